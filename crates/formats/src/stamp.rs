@@ -99,9 +99,9 @@ impl Stamp {
         (!text.is_empty()).then(|| Stamp::parse(text).ok_or_else(damaged)).transpose()
     }
 
-    /// The first stamp in the start of a file, in any format.
-    pub(crate) fn first_in(head: &[u8]) -> Option<Stamp> {
-        head.split(|byte| !byte.is_ascii_alphabetic()).find_map(Stamp::parse)
+    /// Whether some word of `text` has the form of a stamp. It may be part of a value.
+    pub(crate) fn may_be_in(text: &[u8]) -> bool {
+        text.split(|byte| !byte.is_ascii_alphabetic()).any(|word| Stamp::parse(word).is_some())
     }
 
     pub(crate) fn parse(text: &[u8]) -> Option<Stamp> {

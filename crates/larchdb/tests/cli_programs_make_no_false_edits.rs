@@ -183,3 +183,215 @@ fn keys_and_values_may_have_empty_columns_beside_them_and_come_in_either_order()
         assert_eq!(larch.ok("scan"), "a\tpond");
     }
 }
+
+#[test]
+fn a_stamp_inside_a_value_takes_no_apostrophe_off_other_rows() {
+    let larch = Scratch::with_depot();
+    larch.ok("put gate open");
+    let table = larch.ok("export --format csv");
+    let stamp = table.trim_end().rsplit(',').next().unwrap();
+    let rows =
+        [json!({"key": "'s-Gravenhage", "value": "'t Hooft"}), json!({"key": "sheet", "value": table})];
+    larch.write("rows.jsonl", format!("{}\n{}\n", rows[0], rows[1]));
+    larch.ok("import rows.jsonl");
+    assert_eq!(larch.ok("get 's-Gravenhage"), "'t Hooft");
+    for name in ["a.jsonl", "b.geojson"] {
+        let record = json!({"lot": name, "owner": "'t Hooft", "sheet": {"larch_base": stamp}});
+        larch.write(name, record.to_string());
+        larch.ok(&format!("import {name} --key lot"));
+        assert_eq!(larch.ok(&format!("get {name}")), record.to_string());
+    }
+    // The row that is added to a table goes by the column of stamps.
+    let larch = retyped(stamp, stamp);
+    larch.write("work.csv", larch.text("work.csv") + "b,'t Hooft,\n");
+    larch.ok("import work.csv --key lot");
+    assert!(larch.ok("get b").contains("'t Hooft"));
+}
+
+#[test]
+fn a_row_that_is_added_to_a_converted_table_loses_its_guards() {
+    let larch = Scratch::with_depot();
+    put(&larch, "a", json!({"lot": "a", "zip": "02138"}));
+    let table = larch.ok("export --format csv");
+    let old = json!({"lot": "a", "zip": "'02138", "larch_base": table.trim_end().rsplit(',').next()});
+    for (name, lot) in [("w.jsonl", "b"), ("w.geojson", "c")] {
+        larch.write(name, format!("{}\n{old}\n", json!({"lot": lot, "zip": "'02139"})));
+        larch.ok(&format!("import {name} --key lot"));
+        assert_eq!(larch.ok(&format!("get {lot}")), json!({"lot": lot, "zip": "02139"}).to_string());
+    }
+}
+
+/// What an import makes of an export in which the value or field `x` of `a` has become `cell`.
+#[derive(Debug, PartialEq)]
+enum Fate {
+    Refused,
+    Respelt,
+    Saved(String),
+}
+
+fn saved(value: &str) -> Fate {
+    Fate::Saved(value.into())
+}
+
+fn fate(larch: &Scratch, line: &str) -> Fate {
+    let before = larch.ok("get a");
+    let output = larch.shell(&format!("larch -C depot import {line} --json"));
+    let after = larch.ok("get a");
+    if !output.status.success() {
+        let message = String::from_utf8_lossy(&output.stderr) + String::from_utf8_lossy(&output.stdout);
+        assert!(output.status.code() == Some(4) && message.replace('\\', "").contains("\"a\""), "{message}");
+        assert_eq!(after, before);
+        return Fate::Refused;
+    }
+    if after != before {
+        return Fate::Saved(after);
+    }
+    assert_eq!(serde_json::from_slice::<serde_json::Value>(&output.stdout).unwrap()["respelt"], 1);
+    Fate::Respelt
+}
+
+/// Exports `value` under the key `a`, and leaves `work.csv` with these two columns and the stamp.
+fn in_a_table(value: &str, columns: &str, cell: &str) -> Scratch {
+    let larch = Scratch::with_depot();
+    larch.write("put.jsonl", json!({"key": "a", "value": value}).to_string());
+    larch.ok("import put.jsonl");
+    let table = larch.ok("export --format csv");
+    let stamp = table.trim_end().rsplit(',').next().unwrap();
+    larch.write("work.csv", format!("{columns},larch_base\na,\"{cell}\",{stamp}\n"));
+    larch
+}
+
+#[test]
+fn a_number_or_a_time_that_a_spreadsheet_may_have_changed_is_refused() {
+    let record = |json: &str| format!(r#"{{"lot":"a","x":{json}}}"#);
+    for (stored, cell, edited) in [
+        ("1.234", "1234", None),
+        ("-0.125", "-125", None),
+        (r#""1.234""#, "1234", None),
+        ("1250", "1.250", None),
+        (r#""1250.5""#, "1250,5", None),
+        (r#""1250.5""#, "1.250,50", None),
+        (r#""1250.5""#, "1,250.5", None),
+        (r#""1250.5""#, "1\u{a0}250,5", None),
+        ("1.2345678e-05", "1.23E-05", None),
+        ("123456789012", "1.23457E+11", None),
+        ("42.37361111111111", "42.37361111", None),
+        (r#""WAHR""#, "TRUE", None),
+        (r#""2007-06-14T10:30:45""#, "6/14/2007 10:30", None),
+        ("1.234", "1234.0", Some("1234.0")),
+        ("1.234", "1235", Some("1235")),
+        ("12.5", "125", Some("125")),
+        ("1250", "1.2500", Some("1.2500")),
+        (r#""1.234""#, "'1234", Some(r#""1234""#)),
+        (r#""1250.5""#, "1250,6", Some(r#""1250,6""#)),
+        (r#""12""#, "1,2", Some(r#""1,2""#)),
+        ("1.2345678e-05", "1.23e-05", Some("1.23e-05")),
+        ("1.2345678e-05", "1.24E-05", Some("1.24E-05")),
+        ("123456789012", "123456789010", Some("123456789010")),
+        ("42.37361111111111", "42.37", Some("42.37")),
+        ("42.37361111111111", "42.373611110000", Some("42.373611110000")),
+        (r#""2007-06-14T10:30:45""#, "6/14/2007 10:30:00", Some(r#""2007-06-14T10:30:00""#)),
+        (r#""2007-06-14T10:30:45""#, "6/15/2007 10:30", Some(r#""2007-06-15T10:30""#)),
+        (r#""2007-06-14T10:30:45""#, "6/14/2007 9:30", Some(r#""2007-06-14T09:30""#)),
+    ] {
+        let found = fate(&in_a_table(&record(stored), "lot,x", cell), "work.csv --key lot");
+        assert_eq!(found, edited.map_or(Fate::Refused, |json| saved(&record(json))), "{stored} as {cell}");
+    }
+}
+
+fn lot(name: &str, id: &str, coordinates: &str, x: &str) -> String {
+    let geometry = match coordinates {
+        "null" => "null".into(),
+        _ => format!(r#"{{"coordinates":{coordinates},"type":"LineString"}}"#),
+    };
+    format!(r#"{{"geometry":{geometry},"id":{id},"properties":{{"lot":"{name}","x":{x}}},"type":"Feature"}}"#)
+}
+
+/// Exports the first feature as `a` beside one with `other` for its `x`, and imports the second in its place.
+fn through_a_gis([stored, returned]: [&str; 2], other: &str, options: &str) -> Fate {
+    let larch = Scratch::with_depot();
+    larch.write("in.geojsonl", format!("{stored}\n{}", lot("b", "0", "[[1,2],[3,4]]", other)));
+    larch.ok("import in.geojsonl --key lot");
+    let exported = larch.ok("export --format geojsonl");
+    let (first, rest) = exported.split_once('\n').unwrap();
+    let first: serde_json::Value = serde_json::from_str(first).unwrap();
+    let stamped = format!(r#""larch_base":{},"lot""#, first["properties"]["larch_base"]);
+    larch.write("work.geojsonl", format!("{}\n{rest}", returned.replace(r#""lot""#, &stamped)));
+    fate(&larch, &format!("work.geojsonl --key lot{options}"))
+}
+
+#[test]
+fn a_single_value_that_gdal_may_have_put_in_a_list_is_refused() {
+    let with = |x| lot("a", "1", "null", x);
+    let lists = r#"["Omar","Wen"]"#;
+    for (stored, returned) in [
+        (r#""Ines""#, r#"["Ines"]"#),
+        (r#""Ines""#, r#""(1:Ines)""#),
+        (r#""Ines""#, r#""[ \"Ines\" ]""#),
+        (r#""Ines""#, r#""['Ines']""#),
+        ("5", "[5.0]"),
+        ("1.5", r#""(1:1.5)""#),
+    ] {
+        assert_eq!(through_a_gis([&with(stored), &with(returned)], lists, ""), Fate::Refused, "{returned}");
+    }
+    for (returned, other, options) in [
+        (r#"["Ines"]"#, lists, " --exact"),
+        (r#"["Ines"]"#, r#""Omar""#, ""),
+        (r#"["Ines","Wen"]"#, lists, ""),
+    ] {
+        assert_eq!(
+            through_a_gis([&with(r#""Ines""#), &with(returned)], other, options),
+            saved(&with(returned))
+        );
+    }
+}
+
+#[test]
+fn a_property_that_a_program_rounded_or_misread_is_never_saved() {
+    let with = |x| lot("a", "1", "null", x);
+    for (stored, returned, expected) in [
+        ("0.002523735594709733", "0.00252373559471", Fate::Respelt),
+        ("9.334711674252849e-08", "9.3347117e-08", Fate::Respelt),
+        ("1.23456789e-12", "1.235e-12", Fate::Refused),
+        ("1.5e-11", "0.0", Fate::Refused),
+        ("42.37361111111111", "42.3736111111", Fate::Refused),
+        (r#""2007-06-14""#, "2007", Fate::Refused),
+        ("1.5e-11", "0", saved(&with("0"))),
+        ("1.5e-11", "1.6e-11", saved(&with("1.6e-11"))),
+        ("0.002523735594709733", "0.0025", saved(&with("0.0025"))),
+    ] {
+        assert_eq!(through_a_gis([&with(stored), &with(returned)], "1.5", ""), expected, "{returned}");
+    }
+}
+
+#[test]
+fn a_row_number_replaces_no_id() {
+    let with = |id| lot("a", id, "null", "1");
+    for (stored, returned, expected) in [
+        (r#""parcel.7""#, r#""0""#, Fate::Refused),
+        (r#""7""#, r#""0""#, Fate::Refused),
+        ("7", r#""0""#, Fate::Respelt),
+        (r#""parcel.7""#, r#""parcel.8""#, saved(&with(r#""parcel.8""#))),
+    ] {
+        assert_eq!(through_a_gis([&with(stored), &with(returned)], "1", ""), expected, "{stored}");
+    }
+}
+
+#[test]
+fn positions_keep_their_measures_and_an_empty_geometry_stays() {
+    let with = |coordinates| lot("a", "1", coordinates, "1");
+    let timed = "[[1,2,3,1700000000],[4,5,6,1700000060]]";
+    for (stored, returned, expected) in [
+        (timed, "[[1,2,3],[4,5,6]]", Some(Fate::Refused)),
+        (timed, "[[1,2,3],[4,7,6]]", Some(Fate::Refused)),
+        ("[[1,2,3],[4,5]]", "[[1,2],[4,5]]", Some(Fate::Refused)),
+        ("[]", "null", Some(Fate::Respelt)),
+        (timed, "[[1,2,3,1700000000],[4,7,6,1700000060]]", None),
+        (timed, "null", None),
+        ("[[1,2,3],[4,5,6]]", "[[1,2],[4,7]]", None),
+        ("[]", "[[1,2],[4,7]]", None),
+    ] {
+        let expected = expected.unwrap_or_else(|| saved(&with(returned)));
+        assert_eq!(through_a_gis([&with(stored), &with(returned)], "1", ""), expected, "{returned}");
+    }
+}

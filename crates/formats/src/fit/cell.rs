@@ -1,15 +1,12 @@
 //! Whether one field of a file's record was edited, only respelt, or could be either.
 
 use super::Overlay;
+use super::change::Change;
 use crate::Format;
-use crate::error::excerpt;
 use crate::json::text_of;
-use crate::key::{column_name, with_line_feeds};
-use crate::spelling::date::{self, Orders};
-use crate::spelling::{self, Kind, number, python, sheet};
-
-/// The lengths in bytes of a text that a shapefile has cut, at a whole letter and with no space at its end.
-const SHAPEFILE_TEXT: std::ops::RangeInclusive<usize> = 251..=254;
+use crate::key::column_name;
+use crate::spelling::date::Orders;
+use crate::spelling::{self, Kind, number};
 
 pub(super) struct Cell<'a> {
     pub overlay: &'a Overlay,
@@ -41,19 +38,27 @@ impl Cell<'_> {
             return Ok(true);
         }
         let (Ok(cell), Ok(stored)) = (text_of(self.json), text_of(had)) else { return Ok(false) };
-        let is_cut = sheet::is_cut_short(&cell, &stored) && stored.starts_with(&*cell);
+        let (untyped, exported_as) = (self.untyped, self.exported_as);
+        let change = Change {
+            cell: &cell,
+            stored: &stored,
+            kind: Kind::of(self.json),
+            had: Kind::of(had),
+            untyped,
+            exported_as,
+        };
         let is_typed = !matches!(Kind::of(had), None | Some(Kind::Text)) && !self.overlay.key.uses(self.name);
-        if self.is_guarded && self.had_guards() && is_typed {
+        if self.is_guarded && change.had_guards() && is_typed {
             return Ok(false);
         }
         // A shapefile has no empty text.
         if (self.json, had) == ("null", "\"\"") && self.exported_as.is_some() {
             return Ok(true);
         }
-        if self.untyped && (is_cut || with_line_feeds(&cell) == with_line_feeds(&stored)) {
+        if change.is_a_tables_doing() {
             return Ok(true);
         }
-        if self.is_guarded && !self.has_lost_letters(&cell, &stored) {
+        if self.is_guarded && !change.has_lost_letters() {
             // A program may have taken the guard off a text that starts with an apostrophe.
             return Ok(stored.strip_prefix('\'') == Some(&cell));
         }
@@ -65,23 +70,20 @@ impl Cell<'_> {
         }
         let is_same = spelling::is_same(self.json, had, self.untyped);
         let doubt = match is_same {
-            true => self.doubt_of_respelling(&cell, &stored),
-            false => self.doubt_of_edit(&cell, &stored),
+            true => self.doubt_of_respelling(&change),
+            false => self.doubt_of_list().or_else(|| change.doubt()),
         };
-        let Some(doubt) = doubt else { return Ok(is_same) };
-        let [cell, stored] = [cell, stored].map(|text| excerpt(text.as_bytes()));
-        Err(format!("{:?} is stored as {stored:?}, and the file has {cell:?}. {doubt}", self.name))
+        doubt.map_or(Ok(is_same), |doubt| Err(change.refusal(self.name, doubt)))
     }
 
-    fn doubt_of_respelling(&self, cell: &str, stored: &str) -> Option<&'static str> {
-        if self.had_guards() && self.had.and_then(Kind::of) == Some(Kind::Text) && sheet::needs_guard(stored)
-        {
+    fn doubt_of_respelling(&self, change: &Change) -> Option<&'static str> {
+        if change.had_a_guard() {
             return Some(
                 "The cell has lost its apostrophe, so either a person or a program changed it. Write the text \
                  that is meant, with an apostrophe before it",
             );
         }
-        let assumed = Orders::assumed(cell, stored)?;
+        let assumed = Orders::assumed(change.cell, change.stored)?;
         let mut shown = self.overlay.date_orders.get(&*column_name(self.name)).copied().unwrap_or_default();
         if shown == Orders::default() {
             self.overlay.date_orders.values().for_each(|orders| shown.join(*orders));
@@ -92,55 +94,16 @@ impl Cell<'_> {
         )
     }
 
-    /// Whether its row was exported with a guard on each cell that needs one.
-    fn had_guards(&self) -> bool {
-        self.exported_as == Some(Format::Csv)
-    }
-
-    /// A row with no stamp changes a record only when asked to, so its texts are taken as they are.
-    fn is_exported_text(&self) -> bool {
-        self.exported_as.is_some() && self.had.and_then(Kind::of) == Some(Kind::Text)
-    }
-
-    /// A cell that had a guard was safe from this, so a person has cleared or retyped it.
-    fn may_be_misread(&self, cell: &str, stored: &str) -> bool {
-        self.is_exported_text()
-            && !(self.had_guards() && sheet::needs_guard(stored))
-            && sheet::may_be_misread(stored, cell, self.untyped)
-    }
-
-    /// LibreOffice drops tabs and other control characters. A shapefile drops the spaces around a text, and has `?` for
-    /// each letter that Latin-1 lacks.
-    fn has_lost_letters(&self, cell: &str, stored: &str) -> bool {
-        let in_sheet = stored.chars().filter(|letter| *letter == '\n' || !letter.is_ascii_control());
-        let kept = if self.had_guards() { stored } else { stored.trim_matches(' ') };
-        let in_shapefile = || kept.chars().map(|letter| if letter > '\u{ff}' { '?' } else { letter });
-        let is_lost =
-            (self.untyped && in_sheet.eq(cell.chars())) || kept == cell || in_shapefile().eq(cell.chars());
-        self.is_exported_text() && cell != stored && is_lost
-    }
-
-    fn doubt_of_edit(&self, cell: &str, stored: &str) -> Option<&'static str> {
-        let is_cut = stored.len() > *SHAPEFILE_TEXT.end() && SHAPEFILE_TEXT.contains(&cell.len());
-        if self.had.and_then(Kind::of) == Some(Kind::Structure) && python::is_abridged(cell) {
-            Some(
-                "NumPy has left out the middle of the list. Drop that column from the file, or write the whole list",
-            )
-        } else if (is_cut && (stored.starts_with(cell) || cell.len() == *SHAPEFILE_TEXT.end()))
-            || date::has_lost_its_time(cell, stored)
-        {
-            Some(
-                "A program may have cut it short, as a shapefile does. Drop that column from the file. If the value \
-                 is meant, import that record alone with --exact",
-            )
-        } else if self.may_be_misread(cell, stored) || self.has_lost_letters(cell, stored) {
-            Some(
-                "A program may have taken the text for something else, or dropped what it could not hold. Drop that \
-                 column from the file, or write the text as it is stored. If the value is meant, import that record \
-                 alone with --exact",
-            )
-        } else {
-            None
-        }
+    /// If one record has a list in a field, GDAL makes a list of each value of that field.
+    fn doubt_of_list(&self) -> Option<&'static str> {
+        let is_among_lists =
+            Kind::of(self.json) == Some(Kind::Text) || !self.overlay.unlisted_columns.contains(self.name);
+        (matches!(self.exported_as, Some(Format::GeoJson | Format::GeoJsonLines))
+            && is_among_lists
+            && spelling::is_list_of(self.json, self.had?))
+        .then_some(
+            "GDAL makes a list of every value in a field if one record has a list there. Drop that column from the \
+             file. If the list is meant, import that record alone with --exact",
+        )
     }
 }

@@ -11,7 +11,7 @@ use crate::error::excerpt;
 use crate::json::{Fields, Record, quoted, text_of};
 use crate::key::{column_name, id_of, with_line_feeds};
 use crate::marks::{SHAPEFILE_NAME, is_alike};
-use crate::spelling::{self, Kind, geometry, sheet};
+use crate::spelling::{self, Kind, geometry, number, sheet};
 use crate::{Format, Marks, crs};
 
 pub(super) struct Laying<'a> {
@@ -181,6 +181,9 @@ impl Laying<'_> {
         for (name, json) in members.iter().filter(|(name, _)| *name != "crs") {
             let had = old.member(name);
             if (is_new && !row.untyped) || !is_same_member(name, json, had, row.untyped) {
+                if !is_new {
+                    self.refuse_spoilt(row, name, json, had.unwrap_or("null"))?;
+                }
                 has_moved |= name == "geometry";
                 let new = match &name[..] {
                     "geometry" => geometry::with_stored_digits(json, had.unwrap_or_default()),
@@ -230,6 +233,29 @@ impl Laying<'_> {
         };
         self.pass_over_kept(row, members, old, laid);
         Ok(())
+    }
+
+    /// Refuses a change of an exported feature's own member that a program may have made.
+    fn refuse_spoilt(&self, row: &Aligned, name: &str, json: &str, had: &str) -> Result<(), String> {
+        let Some(exported_as) = self.exported_as() else { return Ok(()) };
+        // A spreadsheet takes a geometry for text.
+        let was_read = !(self.overlay.is_table && exported_as == Format::Csv);
+        let is_row_number = || json.starts_with('"') && number::is_whole(json.trim_matches('"'));
+        let doubt = match name {
+            "geometry" if was_read && geometry::has_lost_a_dimension(json, had) => {
+                "its positions have fewer numbers than are stored, and GDAL drops measures and heights unasked. To keep \
+                 them, import the file as CSV with no geometry"
+                    .into()
+            }
+            "id" if row.has_crs && !row.guarded.contains(name) && is_row_number() => format!(
+                "its own id is stored as {}, and the file has {}, which may be a row number of geopandas. Write the \
+                 file with drop_id=True",
+                excerpt(had.as_bytes()),
+                excerpt(json.as_bytes())
+            ),
+            _ => return Ok(()),
+        };
+        Err(doubt + ". If the change is meant, import that record alone with --exact")
     }
 
     /// Notes the stored members that stay, though the row lacks them, empties its `crs` or has another `bbox`.

@@ -4,6 +4,7 @@
 //! field that still shows what is stored changes nothing, and an edited one takes the type of its column.
 
 mod cell;
+mod change;
 mod ids;
 mod lay;
 mod merge;
@@ -40,6 +41,8 @@ pub struct Overlay {
     pub(crate) columns: BTreeSet<String>,
     /// Those that hold a number or a truth in some record, so that no program has made them all text.
     pub(crate) typed_columns: BTreeSet<String>,
+    /// Those that hold a single value in some stamped record, so that no program has made them all lists.
+    pub(crate) unlisted_columns: BTreeSet<String>,
     /// For the columns that show how their dates are written.
     pub(crate) date_orders: BTreeMap<String, Orders>,
 }

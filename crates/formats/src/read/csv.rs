@@ -29,7 +29,7 @@ pub(super) fn read(
     if head.trim_ascii().is_empty() {
         return Ok(());
     }
-    let header = Header::find(head, key, intake.exported_as)?;
+    let header = Header::find(head, key)?;
     if header.line > 1 + u64::from(declared_delimiter(head).is_some()) {
         intake.notes.push(format!("the header is on line {}; the lines above it were left out", header.line));
     }

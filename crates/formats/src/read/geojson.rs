@@ -38,8 +38,15 @@ pub(super) fn read(
         late_crs: None,
         layout: Layout::default(),
     };
-    let has_guards = intake.exported_as == Some(Format::Csv);
-    convert(|| features.piece(), |piece| parse(&piece, key, has_guards), |parsed| intake.add(parsed))?;
+    let mut has_guards = None;
+    let next = || {
+        Ok(features.piece()?.map(|(piece, size)| {
+            let texts = piece.features.iter().map(|feature| &piece.text[feature.text.clone()]);
+            let has_guards = *has_guards.get_or_insert_with(|| records::are_from_a_table(texts));
+            ((piece, has_guards), size)
+        }))
+    };
+    convert(next, |(piece, has_guards)| parse(&piece, key, has_guards), |parsed| intake.add(parsed))?;
     (intake.layout, intake.late_crs) = (features.layout, features.late_crs);
     Ok(())
 }

@@ -8,7 +8,7 @@ use super::text::NOT_UTF8;
 use crate::key::{KeyPattern, column_name};
 use crate::marks::mark_named;
 use crate::spelling::sheet::Guards;
-use crate::{Error, Format, Result, STAMP};
+use crate::{Error, Format, Result, STAMP, Stamp};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 /// How far down the header may be, under titles and notes.
@@ -35,7 +35,7 @@ pub(super) struct Header {
 
 impl Header {
     /// The header is the first row that names the key field, and the delimiter is the one that shows it.
-    pub fn find(head: &[u8], pattern: Option<&KeyPattern>, exported_as: Option<Format>) -> Result<Header> {
+    pub fn find(head: &[u8], pattern: Option<&KeyPattern>) -> Result<Header> {
         let declared = declared_delimiter(head);
         let mut candidates = Vec::new();
         for &delimiter in if declared.is_some() { declared.as_slice() } else { &DELIMITERS } {
@@ -45,7 +45,7 @@ impl Header {
                 let stamp =
                     cells.iter().position(|cell| mark_named(&name(cell, Guards::None)) == Some(STAMP));
                 let guards =
-                    stamp.map_or(Guards::Unknown, |_| Guards::of(exported_as.unwrap_or(Format::Csv)));
+                    stamp.map_or(Guards::Unknown, |column| Guards::of(exported_as(head, delimiter, column)));
                 let names: Vec<_> = cells.iter().map(|cell| name(cell, guards)).collect();
                 let column = |field: &str| names.iter().position(|name| *name == column_name(field));
                 let stored = names.iter().filter(|name| !name.is_empty() && mark_named(name).is_none());
@@ -72,6 +72,14 @@ impl Header {
             other => Err(no_such_field(pattern, &other.map(|header| header.names).unwrap_or_default())),
         }
     }
+}
+
+/// The format that the first stamp in `column` names. The table may have been converted from it.
+fn exported_as(head: &[u8], delimiter: u8, column: usize) -> Format {
+    let (mut table, mut rows) = (Table::new(head, delimiter), Rows::default());
+    while table.read_row(&mut rows).unwrap_or(false) {}
+    let first = rows.iter().find_map(|(_, cells)| Stamp::parse(cells.get(column)?.trim_ascii()));
+    first.map_or(Format::Csv, |stamp| stamp.export.format)
 }
 
 pub(super) fn name(cell: &[u8], guards: Guards) -> String {

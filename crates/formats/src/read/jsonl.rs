@@ -17,7 +17,7 @@ use crate::key::KeyPattern;
 use crate::marks::PROVISIONAL;
 use crate::pipeline::{PIECE_BYTES, convert};
 use crate::spelling::sheet::Guards;
-use crate::{Error, Format, Marks, Result, Stamp};
+use crate::{Error, Marks, Result, Stamp};
 
 /// The longest row that can be valid: every byte of it spelled as `\u0000`.
 const MAX_LINE: usize = 6 * (MAX_KEY + MAX_VALUE) + 1024;
@@ -34,8 +34,15 @@ pub(super) fn read(
     intake: &mut Intake,
 ) -> Result<()> {
     let mut pieces = Pieces { input, ending: line_ending(head), rest: Vec::new(), line: 1 };
-    let has_guards = intake.exported_as == Some(Format::Csv);
-    convert(|| pieces.next(), |piece| parse(&piece, key_field, has_guards), |parsed| intake.add(parsed))
+    let mut has_guards = None;
+    let next = || {
+        Ok(pieces.next()?.map(|(piece, size)| {
+            let rows = piece.text.split(|&byte| byte == b'\n');
+            let has_guards = *has_guards.get_or_insert_with(|| records::are_from_a_table(rows));
+            ((piece, has_guards), size)
+        }))
+    };
+    convert(next, |(piece, has_guards)| parse(&piece, key_field, has_guards), |parsed| intake.add(parsed))
 }
 
 /// Whole lines.

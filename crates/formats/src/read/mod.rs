@@ -125,10 +125,10 @@ pub fn read(input: impl Read, options: &ReadOptions, spill_dir: &Path) -> Result
         notes: Vec::new(),
         columns: BTreeSet::new(),
         typed_columns: BTreeSet::new(),
+        unlisted_columns: BTreeSet::new(),
         date_orders: BTreeMap::new(),
         exports: BTreeMap::new(),
         strays: BTreeSet::new(),
-        exported_as: Stamp::first_in(&head).map(|stamp| stamp.export.format),
         has_features: false,
         has_lookalike_ids: false,
         layout: Layout::default(),
@@ -155,6 +155,8 @@ struct Parsed {
     columns: Vec<String>,
     /// Those that hold a number or a truth in some record.
     typed_columns: BTreeSet<String>,
+    /// Those that hold a text, a number or a truth in some stamped record.
+    unlisted_columns: BTreeSet<String>,
     date_orders: Vec<(String, Orders)>,
     exports: BTreeMap<ExportId, Bytes>,
     strays: Vec<EntryDigest>,
@@ -207,11 +209,10 @@ struct Intake {
     notes: Vec<String>,
     columns: BTreeSet<String>,
     typed_columns: BTreeSet<String>,
+    unlisted_columns: BTreeSet<String>,
     date_orders: BTreeMap<String, Orders>,
     exports: BTreeMap<ExportId, Bytes>,
     strays: BTreeSet<EntryDigest>,
-    /// The format of the export that the file starts with, which it may have been converted from.
-    exported_as: Option<Format>,
     has_features: bool,
     has_lookalike_ids: bool,
     layout: Layout,
@@ -232,6 +233,8 @@ impl Intake {
         );
         let room = MAX_COLUMNS.saturating_sub(self.typed_columns.len());
         self.typed_columns.extend(parsed.typed_columns.into_iter().take(room));
+        let room = MAX_COLUMNS.saturating_sub(self.unlisted_columns.len());
+        self.unlisted_columns.extend(parsed.unlisted_columns.into_iter().take(room));
         for (name, orders) in parsed.date_orders {
             self.date_orders.entry(name).or_default().join(orders);
         }
@@ -293,6 +296,7 @@ impl Intake {
             was_table: is_table || exports.keys().any(|export| export.format == Format::Csv),
             columns,
             typed_columns: self.typed_columns,
+            unlisted_columns: self.unlisted_columns,
             date_orders: self.date_orders,
         });
         Ok(Import {

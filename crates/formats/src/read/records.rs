@@ -46,9 +46,7 @@ pub(super) fn add(
     };
     let properties = if record.is_feature() { record.object("properties") } else { None };
     let fields = properties.as_ref().unwrap_or(&record);
-    let stamp = fields.0.iter().find(|(name, _)| mark_named(name) == Some(STAMP));
-    let stamp =
-        Stamp::in_cell(&json::text_of(stamp.map_or("null", |(_, json)| json.get())).map_err(invalid)?)?;
+    let stamp = stamp_among(fields)?;
     check_is_record(stamp, fields.0.iter().map(|(name, _)| &name[..]))?;
     let has_guards = stamp.map_or(has_guards, |stamp| stamp.export.format == Format::Csv);
     let Some(id) = key.map(|key| id(key, fields, &record, stamp, has_guards)).transpose()?.flatten() else {
@@ -75,6 +73,12 @@ pub(super) fn add(
         {
             parsed.typed_columns.insert(name.to_string());
         }
+        if stamp.is_some()
+            && !matches!(Kind::of(json.get()), None | Some(Kind::Structure))
+            && !parsed.unlisted_columns.contains(&name[..])
+        {
+            parsed.unlisted_columns.insert(name.to_string());
+        }
     }
     parsed.has_features |= record.is_feature();
     parsed.has_geometry |= record.get("geometry").is_some_and(|geometry| geometry != "null");
@@ -96,6 +100,24 @@ pub(super) fn add(
         value = unmarked.into_json().into();
     }
     parsed.add_record(row, &id, &value, &marks)
+}
+
+fn stamp_among(fields: &Object) -> Result<Option<Stamp>, String> {
+    let stamp = fields.0.iter().find(|(name, _)| mark_named(name) == Some(STAMP));
+    let cell = json::text_of(stamp.map_or("null", |(_, json)| json.get()));
+    Stamp::in_cell(&cell.map_err(|error| json::problem(&error))?)
+}
+
+/// Whether the first of these records that has a stamp of its own was exported as CSV.
+pub(super) fn are_from_a_table<'a>(records: impl Iterator<Item = &'a [u8]>) -> bool {
+    let stamp_of = |text: &[u8]| {
+        let mended = without_nan(text);
+        let record = Object::parse(mended.as_deref().unwrap_or(text)).ok()?;
+        let properties = record.object("properties").filter(|_| record.is_feature());
+        stamp_among(properties.as_ref().unwrap_or(&record)).ok()?
+    };
+    let first = records.filter(|text| Stamp::may_be_in(text)).find_map(stamp_of);
+    first.is_some_and(|stamp| stamp.export.format == Format::Csv)
 }
 
 fn drop_guards(record: &mut Record, marks: &mut Marks) {

@@ -1,5 +1,7 @@
 //! Dates and times, in the spellings of ISO 8601, GDAL and spreadsheets.
 
+use itertools::Itertools;
+
 use super::sheet::MONTHS;
 
 /// Nanoseconds in a millisecond, which is all that GDAL keeps of a time.
@@ -75,6 +77,24 @@ pub(crate) fn is_iso(text: &str) -> bool {
 pub(crate) fn has_lost_its_time(new: &str, old: &str) -> bool {
     let Some((new, old)) = parse(new).zip(parse(old)) else { return false };
     new.time.is_none() && old.time.is_some_and(|time| time.nanoseconds > 0) && new.days == old.days
+}
+
+/// Whether `new` is the time `old` to the minute, and shows no seconds.
+pub(crate) fn has_lost_its_seconds(new: &str, old: &str) -> bool {
+    let Some((made, stored)) = parse(new).zip(parse(old)) else { return false };
+    let minute = |moment: &Moment| moment.time.map(|time| (time.nanoseconds / (60 * SECOND), time.zone));
+    let is_same_day =
+        |(new, old): (&Day, &Day)| [old.0, old.0 % 100].contains(&new.0) && (new.1, new.2) == (old.1, old.2);
+    made.time_text.matches(':').count() == 1
+        && stored.time.is_some_and(|time| !time.nanoseconds.is_multiple_of(60 * SECOND))
+        && minute(&made) == minute(&stored)
+        && made.days.iter().cartesian_product(&stored.days).any(is_same_day)
+}
+
+/// Whether `old` is a date or a time whose first figure is `number`. GDAL keeps just that in a field that has both.
+pub(crate) fn starts_with_figure(old: &str, number: &str) -> bool {
+    let first = old.split(|letter: char| !letter.is_ascii_digit()).next().and_then(whole);
+    parse(old).is_some() && first.is_some() && first == whole(number)
 }
 
 /// Whether a spreadsheet would round the time, or move it to the next day. One with a zone stays text there.
@@ -175,6 +195,7 @@ pub(crate) fn respell(new: &str, example: &str) -> Result<Option<String>, ()> {
         return Ok(None);
     }
     let clock = new.time_text.split(['Z', '+', '-']).next().unwrap_or_default();
+    let zero = if clock.find(':') == Some(1) { "0" } else { "" };
     let zone = match time.zone {
         None => String::new(),
         Some(0) if !example.ends_with("+00:00") => "Z".into(),
@@ -182,7 +203,7 @@ pub(crate) fn respell(new: &str, example: &str) -> Result<Option<String>, ()> {
             format!("{}{:02}:{:02}", if zone < 0 { '-' } else { '+' }, zone.abs() / 60, zone.abs() % 60)
         }
     };
-    Ok(Some(format!("{date}{}{clock}{zone}", if example.contains(' ') { ' ' } else { 'T' })))
+    Ok(Some(format!("{date}{}{zero}{clock}{zone}", if example.contains(' ') { ' ' } else { 'T' })))
 }
 
 /// A date in a cell that has lost its format.

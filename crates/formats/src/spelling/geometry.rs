@@ -26,14 +26,41 @@ fn without_zero_heights(geometry: &str) -> String {
     geometry.split('[').map(|piece| flatten(piece).unwrap_or_else(|| piece.into())).join("[")
 }
 
+/// The most numbers that any position has.
+fn dimensions(geometry: &str) -> usize {
+    geometry.split('[').filter_map(|piece| Some(numbers(piece.split_once(']')?.0).count())).max().unwrap_or(0)
+}
+
+/// GDAL drops the fourth number of each position, edited or not. Some formats drop the heights too.
+pub(crate) fn has_lost_a_dimension(new: &str, old: &str) -> bool {
+    let [new, old] = [new, old].map(without_bounds);
+    let flatten = |piece: &str| {
+        let (position, rest) = piece.split_once(']')?;
+        Some(format!("{}]{rest}", numbers(position).take(2).join(",")))
+    };
+    let flat = || old.split('[').map(|piece| flatten(piece).unwrap_or_else(|| piece.into())).join("[");
+    (1..dimensions(&old)).contains(&dimensions(&new)) && (dimensions(&old) > 3 || is_same(&new, &flat()))
+}
+
+/// A `bbox` is no position.
+fn without_bounds(geometry: &str) -> String {
+    let mut pieces = geometry.split("\"bbox\"");
+    let start = pieces.next().unwrap_or_default();
+    std::iter::once(start)
+        .chain(pieces.map(|piece| piece.split_once(']').map_or(piece, |(_, rest)| rest)))
+        .join("\"bbox\":0")
+}
+
+/// An empty geometry counts, since programs drop it too.
 pub(crate) fn is_malformed(geometry: &str) -> bool {
     let Some((kind, parts)) = Object::parse(geometry.as_bytes()).ok().as_ref().and_then(parts) else {
         return false;
     };
-    parts.into_iter().filter_map(items).any(|part| match kind {
-        "Polygon" => part.into_iter().filter_map(items).any(|ring| is_broken(&ring)),
-        _ => kind == "LineString" && part.len() == 1,
-    })
+    parts.iter().all(|part| numbers(part).next().is_none())
+        || parts.into_iter().filter_map(items).any(|part| match kind {
+            "Polygon" => part.into_iter().filter_map(items).any(|ring| is_broken(&ring)),
+            _ => kind == "LineString" && part.len() == 1,
+        })
 }
 
 fn is_broken(ring: &[&str]) -> bool {

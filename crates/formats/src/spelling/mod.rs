@@ -66,7 +66,8 @@ fn is_same_at(new: &str, old: &str, untyped: bool, depth: usize) -> bool {
         }
         (Some(Kind::Truth), Some(Kind::Number)) => false,
         (_, Some(Kind::Number)) => {
-            !number::is_padded(new_text.trim()) && number::is_same(new_text.trim(), old)
+            let new = new_text.trim();
+            !number::is_padded(new) && (number::is_same(new, old) || number::is_cut_to_decimals(new, old))
         }
         (_, Some(Kind::Truth)) => truth(new_text) == Some(old),
         (Some(Kind::Text), Some(Kind::Structure)) => {
@@ -110,6 +111,13 @@ fn is_same_structure(new: &str, old: &str, depth: usize) -> bool {
 pub(crate) fn gdal_list(text: &str) -> Option<(usize, &str)> {
     let (count, items) = text.strip_prefix('(')?.strip_suffix(')')?.split_once(':')?;
     Some((count.parse().ok()?, items))
+}
+
+/// Whether `new` is a list of just the single value `old`, in any of the ways that lists are written.
+pub(crate) fn is_list_of(new: &str, old: &str) -> bool {
+    !matches!(Kind::of(old), None | Some(Kind::Structure))
+        && matches!(Kind::of(new), Some(Kind::Text | Kind::Structure))
+        && is_same(new, &format!("[{old}]"), false)
 }
 
 fn is_same_list(new: &str, old: &str, depth: usize) -> bool {

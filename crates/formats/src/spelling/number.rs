@@ -37,6 +37,44 @@ pub(crate) fn is_same(new_text: &str, old_text: &str) -> bool {
     is_cut_short || new == old
 }
 
+/// A shapefile keeps fifteen decimals. Of a smaller number that leaves so little that a person may have written it.
+pub(crate) fn is_cut_to_decimals(new_text: &str, old_text: &str) -> bool {
+    let Some((new, old)) = parse(new_text).zip(parse(old_text)) else { return false };
+    (1e-9..1.0).contains(&old.abs()) && parse(&format!("{old:.15}")) == Some(new)
+}
+
+/// Whether `new_text` is `old_text` rounded as programs do unasked: by a spreadsheet to a few digits and an exponent, or to
+/// nine digits or more, and by pandas or a shapefile to ten decimals or more.
+pub(crate) fn is_rounded(new_text: &str, old_text: &str) -> bool {
+    let Some((new, old)) = parse(new_text).zip(parse(old_text)) else { return false };
+    let (mantissa, exponent) = new_text.split_once(['e', 'E']).unwrap_or((new_text, "0"));
+    let decimals = mantissa.split_once('.').map_or(0, |(_, decimals)| decimals.len());
+    let last_place = 10f64.powf(parse(exponent).unwrap_or_default() - decimals as f64);
+    // A tie is a little more or less than a half in binary.
+    let is_within = |place: f64| (new - old).abs() <= 0.5001 * place;
+    !is_whole(new_text)
+        && new != old
+        && is_within(last_place)
+        && (new_text.contains('E') || is_within(1e-10) || is_within(1e-8 * old.abs()))
+}
+
+/// Whether a spreadsheet may make `new` of the plain number `old`, by showing it with a decimal comma or with groups of
+/// thousands, or by taking its point for the start of such a group.
+pub(crate) fn has_other_separators(new: &str, old: &str) -> bool {
+    let Some(value) = parse(old) else { return false };
+    let read = |point: char, between: char| {
+        let (whole, decimals) = new.split_once(point).unwrap_or((new, "0"));
+        let is_grouped = whole.split(between).skip(1).all(|group| group.len() == 3);
+        let is_plain = !whole.contains(between) && (point == '.' || !new.contains(point));
+        parse(&format!("{}.{decimals}", whole.replace(between, ""))).filter(|_| is_grouped && !is_plain)
+    };
+    let is_shown =
+        |point| ".,' \u{a0}\u{202f}’".chars().any(|it| it != point && read(point, it) == Some(value));
+    let without_point = old.split_once('.').filter(|(_, decimals)| decimals.len() == 3);
+    let misread = without_point.and_then(|(whole, decimals)| parse(&[whole, decimals].concat()));
+    ['.', ','].into_iter().any(is_shown) || (is_whole(new) && misread.is_some() && misread == parse(new))
+}
+
 /// GDAL prints a coordinate with fifteen digits or fifteen decimals, and then drops a last digit that
 /// follows a run of zeros or nines.
 pub(crate) fn is_same_coordinate(new_text: &str, old_text: &str) -> bool {

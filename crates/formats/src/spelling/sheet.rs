@@ -7,6 +7,8 @@ pub(super) const MONTHS: [&str; 12] =
     ["Jan", "Feb", "Mar", "Apr", "May", "Jun", "Jul", "Aug", "Sep", "Oct", "Nov", "Dec"];
 /// No spreadsheet's number or date is longer.
 const LONGEST_TYPED: usize = 64;
+/// The characters that Excel and LibreOffice keep of a cell.
+const LONGEST_CELLS: [usize; 2] = [32_767, 65_535];
 /// What pandas reads as a missing value by default, apart from those that start with a sign.
 const MISSING: [&str; 14] = [
     "#N/A", "#N/A N/A", "#NA", "1.#IND", "1.#QNAN", "<NA>", "N/A", "n/a", "NA", "NULL", "null", "NaN", "nan",
@@ -149,12 +151,32 @@ pub(crate) fn may_be_misread(old: &str, new: &str, untyped: bool) -> bool {
         new.contains(".0") && without_zeros(old).is_some_and(|old| Some(old) == without_zeros(new));
     date::may_be_misread(old, new)
         || (untyped && is_truth(old) && new.eq_ignore_ascii_case(old))
+        || (untyped
+            && matches!(
+                (&old.to_ascii_uppercase()[..], new),
+                ("WAHR" | "VRAI", "TRUE") | ("FALSCH" | "FAUX", "FALSE")
+            ))
         || (untyped && (has_gained_zeros || (new.is_empty() && MISSING.contains(&old))))
+}
+
+/// Whether `cell` is what a spreadsheet keeps of a `stored` text that is too long for it, even if it has been edited, or
+/// has lost its control characters too.
+pub(crate) fn may_be_cut_from(cell: &str, stored: &str) -> bool {
+    let letters = |text: &str| text.replace(|it: char| it.is_ascii_control(), "");
+    let is_start = || {
+        let (kept, all) = (letters(cell), letters(stored));
+        // The control characters that it has lost were part of a full cell.
+        let lost = (stored.len() - all.len()).saturating_sub(cell.len() - kept.len());
+        let length = cell.encode_utf16().count();
+        all.len() > kept.len()
+            && all.starts_with(&kept)
+            && LONGEST_CELLS.iter().any(|full| (length..=length + lost + 1).contains(full))
+    };
+    stored.len() >= LONGEST_CELLS[0] && !cell.is_empty() && (is_cut_short(cell, stored) || is_start())
 }
 
 /// Whether `cell` has just as many characters as Excel or LibreOffice keeps, and the `stored` text has more.
 pub(crate) fn is_cut_short(cell: &str, stored: &str) -> bool {
-    const LONGEST_CELLS: [usize; 2] = [32_767, 65_535];
     // A guard may have been one of them.
     let is_full = |count: usize| {
         LONGEST_CELLS.contains(&(count + usize::from(needs_guard(stored)))) || LONGEST_CELLS.contains(&count)
