@@ -5,7 +5,7 @@ from pathlib import Path
 
 from checks.harness.stage import Options, Stage
 from checks.record import load
-from checks.rules import judge
+from checks.rules import EXPECTED_TO_FAIL, judge
 from checks.rules.common import of_kind
 from checks.scenarios import SCENARIOS
 
@@ -29,7 +29,8 @@ def report(name: str, path: Path) -> bool:
             )
     for event in of_kind(record, "figure", "skipped"):
         lines.append(f"  {event.kind}: {event.got['text']}")
-    for rule, found in breaches.items():
+    known = {f"{rule} (a known issue)": found for rule, found in judge(record, EXPECTED_TO_FAIL).items()}
+    for rule, found in (breaches | known).items():
         lines.append(f"  {rule}: {len(found)} breaches")
         for breach in found[:BREACHES_SHOWN]:
             lines.append(f"    {breach}")

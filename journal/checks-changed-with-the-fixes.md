@@ -12,6 +12,7 @@ Each of these allows more than its reason calls for, or was changed when the pro
 
 | Check | What it could hide | What would make it strict |
 |---|---|---|
+| Turmoils: a side that comes back after it was settled is an expected failure, if a write-off came between its save and the settling ([S58](bugs/S58-a-settled-lost-field-comes-back.md)) | Such a side whose own commit was not the one written off. It is still printed | Fix S58 |
 | Crew model: a van may refuse a save of a guess if it lacks any write to that key that may be withdrawn | A wrong refusal by a van that knows another value. The refusal must change nothing | Work out the values that the van knows, as the simulator does |
 | `Converges` and `SyncDelivers` ask for a copy's join in place of the commits that it took off its branch, and for nothing if it made no join | `Converges` excuses such a commit on every machine, so a carrier or depot could lose one that the original had sent. After an undo, the values of commits that go with no join are not compared | Excuse only a commit that no other machine holds |
 | Simulator: a depot may join its own value of any key that an unseen commit of a forked author writes. A copy may join any value of its name's commits that its branch lacks | A needless side, and no loss. The first does not ask that a bundle brought the commit, nor the second that the copy has just dropped it | Tie each to that event |

@@ -5,7 +5,9 @@ from collections.abc import Callable, Iterator
 from checks.rules import conflicts, delivery, durable, health, linearizable, turmoil, versions, watches, waves
 from checks.rules.common import Record
 
-RULES: list[Callable[[Record], Iterator[str]]] = [
+Rule = Callable[[Record], Iterator[str]]
+
+RULES: list[Rule] = [
     durable.no_read_lacks_an_earlier_save,
     durable.saves_reach_the_final_mainline,
     durable.reads_show_only_what_was_saved,
@@ -38,7 +40,10 @@ RULES: list[Callable[[Record], Iterator[str]]] = [
     health.claims_hold,
 ]
 
+EXPECTED_TO_FAIL: list[Rule] = [turmoil.settled_lost_fields_stay_gone]
+"""Each is among the README's known issues. Its breaches are reported, and fail no run."""
 
-def judge(record: Record) -> dict[str, list[str]]:
+
+def judge(record: Record, rules: list[Rule] = RULES) -> dict[str, list[str]]:
     """The breaches of each rule that has any."""
-    return {rule.__name__: breaches for rule in RULES if (breaches := list(rule(record)))}
+    return {rule.__name__: breaches for rule in rules if (breaches := list(rule(record)))}

@@ -95,6 +95,14 @@ class Lineage:
     def has_written_off(self, since: float, until: float) -> bool:
         return any(since < time < until for time in self._write_offs)
 
+    def settles_a_lost_field(self, write: Event, register: str, token: Token) -> bool:
+        """Whether it settled a field's conflict, of which that side may have been written off by then."""
+        saw, author = seen_by(write, register), self.authors.get((register, token))
+        if "#" not in register or len(saw) < 2 or token not in saw or author is None:
+            return False
+        merged = min((it.start for it in self.checkpoints if it.start > author.end), default=inf)
+        return self.has_written_off(author.start, min(merged, write.end))
+
     def is_set_aside(self, write: Event, register: str, read: Event) -> bool:
         """Whether a write-off may have taken it from what was read. A tag must then have it."""
         if not self._may_be_written_off(write, read.end):

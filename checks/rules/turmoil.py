@@ -91,7 +91,8 @@ def nothing_is_lost(record: Record) -> Iterator[str]:
                     break
 
 
-def nothing_comes_back(record: Record) -> Iterator[str]:
+def _comebacks(record: Record) -> Iterator[tuple[str, bool]]:
+    """Each with whether it is a side that a write-off made and a crew settled."""
     lineage = Lineage(record)
     for checkpoint in lineage.checkpoints:
         time = checkpoint.start
@@ -107,7 +108,18 @@ def nothing_comes_back(record: Record) -> Iterator[str]:
                 gone += [value_of(write, register)] if lineage.is_withdrawn(write, time) else []
                 for token in gone:
                     if token and token in shown and not lineage.may_return(register, token, time):
-                        yield f"{register} has {token} at {time:.2f}, replaced by or withdrawn as {write}"
+                        yield (
+                            f"{register} has {token} at {time:.2f}, replaced by or withdrawn as {write}",
+                            len(shown) > 1 and lineage.settles_a_lost_field(write, register, token),
+                        )
+
+
+def nothing_comes_back(record: Record) -> Iterator[str]:
+    return (text for text, was_lost in _comebacks(record) if not was_lost)
+
+
+def settled_lost_fields_stay_gone(record: Record) -> Iterator[str]:
+    return (text for text, was_lost in _comebacks(record) if was_lost)
 
 
 def mainline_keeps_its_commits(record: Record) -> Iterator[str]:

@@ -5,7 +5,7 @@ from collections.abc import Callable
 import pytest
 
 from checks.record import Event
-from checks.rules import judge
+from checks.rules import EXPECTED_TO_FAIL, judge
 from checks.tests.events import note
 
 Events = dict[str, Event]
@@ -98,3 +98,29 @@ def test_work_that_was_only_on_a_wiped_van_may_be_lost() -> None:
     for name in ("end", "later"):
         showing(name, "B")(events)
     assert judge(list(events.values())) == {}
+
+
+@pytest.mark.parametrize(
+    ("register", "saw", "write_off", "shown", "is_known"),
+    [
+        ("k#use", "AB", 2.8, "BC", True),
+        ("k", "AB", 2.8, "BC", False),
+        ("k#use", "B", 2.8, "BC", False),
+        ("k#use", "AB", 1.8, "BC", False),
+        ("k#use", "AB", 4, "BC", False),
+        ("k#use", "AB", 2.8, "B", False),
+    ],
+)
+def test_only_a_side_that_was_settled_after_a_write_off_is_known_to_come_back(
+    register: str, saw: str, write_off: float, shown: str, is_known: bool
+) -> None:
+    writes = [write(1, "depot", "A", None), write(2, "van-1", "B", "A"), write(3, "van-2", "C", None)]
+    writes[2].sent["puts"]["k"]["saw"] = list(saw)
+    for event in writes:
+        event.sent["puts"] = {register: event.sent["puts"]["k"]}
+    fault = note("fault", write_off, "depot", fault="writing off a commit")
+    record = [*writes, fault, note("checkpoint", 10, registers={register: list(shown)}, mixed={}, commits=[])]
+    assert ("nothing_comes_back" in judge(record), bool(judge(record, EXPECTED_TO_FAIL))) == (
+        not is_known,
+        is_known,
+    )
