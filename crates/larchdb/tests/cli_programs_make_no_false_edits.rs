@@ -262,6 +262,31 @@ fn in_a_table(value: &str, columns: &str, cell: &str) -> Scratch {
 }
 
 #[test]
+fn a_whole_value_in_a_table_is_as_safe_as_a_field() {
+    let (long, tabbed) = ("word ".repeat(20_000) + ".", "word\t".repeat(20_000) + ".");
+    for (stored, cell, expected) in [
+        (&long[..], &long[..65_535], Fate::Respelt),
+        (&long, &long[..65_535].replacen("word", "ward", 1), Fate::Refused),
+        (&tabbed, &tabbed[..65_535].replace('\t', ""), Fate::Refused),
+        (&long, "word", saved("word")),
+        ("a\r\nb", "a\nb", Fate::Respelt),
+        ("a\tb", "ab", Fate::Refused),
+        ("=a\tb", "'=ab", Fate::Refused),
+        ("a\tb", "a b", saved("a b")),
+        ("Łukasz’s €", "?ukasz’s €", Fate::Refused),
+        ("1.234", "1234", Fate::Refused),
+        ("1.234", "'1234", saved("1234")),
+    ] {
+        assert_eq!(fate(&in_a_table(stored, "key,value", cell), "work.csv"), expected, "{cell:.20}");
+    }
+    assert_eq!(fate(&in_a_table("a\tb", "key,value", "ab"), "work.csv --exact"), saved("ab"));
+
+    let larch = in_a_table("a\tb", "key,value", "");
+    larch.write("work.jsonl", larch.ok("export").replace("\\t", ""));
+    assert_eq!(fate(&larch, "work.jsonl"), saved("ab"));
+}
+
+#[test]
 fn a_number_or_a_time_that_a_spreadsheet_may_have_changed_is_refused() {
     let record = |json: &str| format!(r#"{{"lot":"a","x":{json}}}"#);
     for (stored, cell, edited) in [

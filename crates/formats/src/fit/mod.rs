@@ -11,6 +11,7 @@ mod merge;
 mod receipt;
 mod shape;
 mod value;
+mod whole;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -21,6 +22,7 @@ pub use ids::{is_respellable_id, lookalike_keys, respelt_from};
 pub use merge::{Merged, merge};
 pub use receipt::{Edits, Receipt, Sifted};
 pub use shape::Shape;
+pub use whole::WholeValues;
 
 use crate::error::excerpt;
 use crate::json::{Object, Record};

@@ -179,6 +179,9 @@ impl<'a> Columns<'a> {
                     key, value
                 ));
             }
+            if guards.take_off(value).len() < value.len() {
+                marks.note_guard(0);
+            }
             let [key, value] = [key, value].map(|cell| guards.take_off(cell).as_bytes());
             return parsed.add(line, key, Some(value), &marks);
         };

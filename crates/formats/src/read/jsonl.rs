@@ -153,7 +153,10 @@ fn add_row(parsed: &mut Parsed, line: u64, text: &str, has_guards: bool) -> Resu
     if row.conflict == Some(true) {
         parsed.note_columns([PROVISIONAL].into_iter());
     }
-    let marks = Marks::with(stamp);
+    let mut marks = Marks::with(stamp);
+    if row.value.as_ref().is_some_and(|Text(text)| guards.take_off(text).len() < text.len()) {
+        marks.note_guard(0);
+    }
     match (&value, row.delete == Some(true)) {
         (Some(_), true) => Err(format!("there is both a value and \"delete\". {SHAPE}")),
         (None, false) => Err(format!("there is neither a value nor \"delete\". {SHAPE}")),

@@ -17,7 +17,7 @@ use std::path::Path;
 use bytes::Bytes;
 
 use crate::error::{EXAMPLES, excerpt};
-use crate::fit::Overlay;
+use crate::fit::{Overlay, WholeValues};
 use crate::key::KeyPattern;
 use crate::marks::{PROVISIONAL, mark_named};
 use crate::sort::{Chunk, Repeats};
@@ -90,6 +90,8 @@ pub struct Import {
     pub edits: Sorted,
     /// Present if the edits are records, to be laid over those that are stored.
     pub overlay: Option<Overlay>,
+    /// Present if the edits are whole values, which a spreadsheet may have changed.
+    pub whole_values: Option<WholeValues>,
     /// What the file has besides its records.
     pub layout: Layout,
     /// The exports that its rows' stamps name, each with one of its keys.
@@ -290,6 +292,7 @@ impl Intake {
             None if is_table => Capacity::Text,
             None => Capacity::Anything,
         };
+        let whole_values = (key.is_none() && !options.as_text).then_some(WholeValues { is_table });
         let overlay = key.filter(|_| !options.as_text).map(|key| Overlay {
             key,
             is_table,
@@ -302,6 +305,7 @@ impl Intake {
         Ok(Import {
             edits,
             overlay,
+            whole_values,
             layout,
             exports,
             strays: self.strays,

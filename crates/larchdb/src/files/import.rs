@@ -148,6 +148,7 @@ impl Branch {
                 version,
                 guesses: self.snapshot()?.guesses()?,
                 overlay,
+                whole_values: file.whole_values,
                 capacity: &file.capacity,
                 origins: &origins,
                 fleet: origins::fleet_of(&self.replica),

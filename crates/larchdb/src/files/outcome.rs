@@ -4,7 +4,9 @@ use std::ops::Bound;
 
 use bytes::Bytes;
 use itertools::Itertools;
-use larch_formats::fit::{Edits, Merged, Overlay, Receipt, Respelt, Shape, is_respellable_id, merge};
+use larch_formats::fit::{
+    Edits, Merged, Overlay, Receipt, Respelt, Shape, WholeValues, is_respellable_id, merge,
+};
 use larch_formats::{Capacity, ExportId, SidesDigest, Stamp};
 use larch_store::Session;
 use larch_tree::KeyRange;
@@ -86,6 +88,7 @@ pub struct Judge<'a> {
     pub version: Version,
     pub guesses: Guesses,
     pub overlay: Option<&'a Overlay>,
+    pub whole_values: Option<WholeValues>,
     pub capacity: &'a Capacity,
     pub origins: &'a Origins,
     /// The [`ExportId::fleet`] of this replica's exports.
@@ -312,6 +315,11 @@ impl Judge<'_> {
     }
 
     fn lay(&self, row: &Row, over: Option<&Bytes>, outcome: &mut Outcome) -> Result<Option<Bytes>> {
+        if let Some((rule, value)) = self.whole_values.zip(row.edit.value.as_ref()) {
+            let laid = rule.lay(&row.edit.key, (value, &row.marks), over)?;
+            outcome.respelt = laid.respelt;
+            return Ok(Some(laid.value));
+        }
         let Some((overlay, record)) = self.overlay.zip(row.edit.value.as_ref()) else {
             return Ok(row.edit.value.clone());
         };
