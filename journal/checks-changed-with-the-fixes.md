@@ -16,13 +16,13 @@ Each of these allows more than its reason calls for, or was changed when the pro
 | Crew model: a van may refuse a save of a guess if it lacks any write to that key that may be withdrawn | A wrong refusal by a van that knows another value. The refusal must change nothing | Work out the values that the van knows, as the simulator does |
 | `Converges` and `SyncDelivers` ask for a copy's join in place of the commits that it took off its branch, and for nothing if it made no join | `Converges` excuses such a commit on every machine, so a carrier or depot could lose one that the original had sent. After an undo, the values of commits that go with no join are not compared | Excuse only a commit that no other machine holds |
 | Simulator: a depot may join its own value of any key that an unseen commit of a forked author writes. A copy may join any value of its name's commits that its branch lacks | A needless side, and no loss. The first does not ask that a bundle brought the commit, nor the second that the copy has just dropped it | Tie each to that event |
-| A van that is linked to a lone depot is unsettled while it says that it awaits second copies | Copies that are slow or fetched again and again, on any link: they have the 900 s of `Converges`, and had the 168 s of `GoesQuiet`. It was changed after seed 143 failed on a link of 20 kB/s. It is stricter in that the copies must come. It found [C36](bugs/C36-room-returns-and-no-copy-is-taken.md) | Give the extra time to thin links alone |
 
 ## Looser, and made strict again
 
 | Check | What it could hide | Now |
 |---|---|---|
 | `a_cursor_at_a_sound_version_outlasts_a_rescue_or_a_repair` and the two tests of [A44](bugs/A44-a-deleted-tag-stops-backups.md) expected `verify` to pass on damage to deleted or undone work | A disk that spoils data while `verify` exits with 0, against promise 123. The repair no longer met that damage | `verify` must report it, and the repair runs on a disk that was not verified |
+| A van that is linked to a lone depot is unsettled while it says that it awaits second copies. It was changed after seed 143 failed on a link of 20 kB/s, and found [C36](bugs/C36-room-returns-and-no-copy-is-taken.md) | Copies that are slow or fetched again and again, on any link: they had the 900 s of `Converges`, in place of the 168 s of `GoesQuiet` | They have 168 s once all else has settled, unless the van's link to its depot is under 2 Mbit/s. No second reader yet |
 | Simulator: a save to a provisional key, and any pick or import on a branch that had one, was unpredicted | A lost or wrong write | They are predicted. A restating commit may join only a value that was asked for and shown, and some pending commit must hold that value |
 | Simulator: an image's correcting commits were unpredicted, on the word of their message | Withdrawing writes and joining none | The joins must be of the stale commit's values, the withdrawal of the same keys, and the author must have another commit of that height |
 | Crew model: a depot could refuse a revert while it had any unsealed save | A wrong refusal | After a refusal the saves are committed, and the commit must then be taken back already |
@@ -75,6 +75,8 @@ Those runs gained 30 rounds of three unreadable bytes, and a round with only sin
 
 | Change | Verdict |
 |---|---|
+| `ChangesAreKept` excuses a dropped commit that two depots had only on a replica that keeps no changes | Stricter. No second reader yet |
+| The tests of the hour of a shortage step the clock apart from the time that passes, and `a_clock_that_is_set_back_starts_that_hour_again` is one case of `no_step_of_the_clock_shortens_that_hour_or_lengthens_it` | As strict: the copy stays for 59 minutes, and goes at 60. No second reader yet |
 | Simulator `collect`, barred commits named at a depot, settling by bundles alone, `check_taken`, `NightsEnd` | Stricter |
 | A write-off saw mainline alone, and is judged after the saves' commit | As strict. Its change must be empty |
 | `waits.rs` reads the replica before each look | As strict. The old reading was stale |

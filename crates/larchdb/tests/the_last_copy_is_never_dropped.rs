@@ -163,6 +163,26 @@ fn a_van_keeps_a_depots_commit_whatever_depot_it_met_first() {
 }
 
 #[test]
+fn a_van_takes_its_copy_from_another_depot_if_the_author_is_lost_and_not_revoked() {
+    let fleet = Fleet::with_keys(3);
+    let (lost, van) = (fleet.join("depot-2", Role::Depot), fleet.van("van"));
+    let restored = backup_of(&fleet, &fleet.depot);
+    let Fleet { depot, served, dir: _dir } = fleet;
+    drop(served);
+    // The two never have the same mainline, so there is no word that both have the commit.
+    commit_edit(&home(&depot), Edit::put("here", "work"));
+    let day = commit_edit(&home(&lost), Edit::put("there", "work"));
+    let mut stick = Vec::new();
+    lost.write_bundle(&Scope::Commits, &mut stick).unwrap();
+    depot.apply_bundle(&stick[..]).unwrap();
+
+    van.sync(&serve(&depot, &[]).address).unwrap();
+    assert_eq!((van.status().unwrap().missing_copies, holds(&van, day)), (MissingCopies::default(), true));
+    van.sync(&serve(&restored, &[]).address).unwrap();
+    assert_eq!(main_of(&restored).root(), main_of(&depot).root());
+}
+
+#[test]
 fn any_number_of_a_lone_depots_commits_come_back() {
     let fleet = Fleet::with_keys(3);
     let (van, restored) = (fleet.van("van"), backup_of(&fleet, &fleet.depot));

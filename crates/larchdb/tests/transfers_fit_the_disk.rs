@@ -466,3 +466,32 @@ fn a_commit_that_the_depot_refuses_keeps_mainline_from_neither_its_carrier_nor_i
     disk.set_capacity(None);
     eventually("the carrier has delivered the photos", || photos_at(&fleet.depot) == 20);
 }
+
+#[test]
+fn a_second_copy_that_cannot_fit_waits_for_room_and_fails_no_sync() {
+    let (fleet, disk) = (Fleet::with_keys(3), MemoryDisk::new());
+    let (van, neighbour) = (fleet.van_on("van-1", &disk), fleet.van("van-2"));
+    let office = home(&fleet.depot);
+    office.save(photos(0..70)).unwrap();
+    office.commit("").unwrap();
+    office.save((0..70).map(|n| Edit::delete(format!("photo/{n:03}")))).unwrap();
+    office.commit("").unwrap();
+    let small = commit_edit(&office, Edit::put("office", "work"));
+    fleet.sync(&neighbour);
+    van.sync(&serve(&neighbour, &[]).address).unwrap();
+    van.set_settings(&Settings { version_days: 0, ..van.settings().unwrap() }).unwrap();
+    van.gc().unwrap();
+    leave_free(&disk, 132 * MIB);
+
+    for _ in 0..2 {
+        let received = fleet.sync(&van).traffic.received;
+        let status = van.status().unwrap();
+        assert!(received < 8 * MIB && status.usage.free_bytes > 128 * MIB, "{received}, {:?}", status.usage);
+        assert_eq!((status.missing_copies.awaited, status.missing_copies.given_up), (2, 0));
+    }
+    assert!(van.show(&small.to_string()).unwrap().updates(KeyRange::ALL).is_ok());
+
+    disk.set_capacity(None);
+    fleet.sync(&van);
+    assert_eq!(van.status().unwrap().missing_copies, larchdb::MissingCopies::default());
+}

@@ -121,6 +121,13 @@ impl World {
             && matches!(depots[..], [depot] if peers.any(|it| it.name == self.machines[depot].name))
     }
 
+    /// Whether the machine has a link to a depot that is under 2 Mbit/s.
+    pub fn has_thin_link(&self, index: usize) -> bool {
+        let is_depot = |&end: &usize| self.machines[end].role == Role::Depot;
+        let mut links = self.connections_of(index).filter(|it| it.wire.is_in_use() && !it.wire.is_broken());
+        links.any(|it| it.ends.iter().any(is_depot) && it.wire.shape().bytes_per_second < 250_000)
+    }
+
     /// What a van has dropped matters most just before a depot is lost.
     pub fn collect_on_every_van(&mut self) {
         for van in self.all(|it| it.role == Role::Van && it.is_running()) {

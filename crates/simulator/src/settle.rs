@@ -20,6 +20,9 @@ const SETTLED_WITHIN: Duration = Duration::from_secs(900);
 /// Longer than the longest pause between a task's retries.
 const QUIET_FOR: Duration = Duration::from_secs(21);
 const QUIET_ATTEMPTS: u32 = 8;
+/// Once all else has settled, second copies have no longer than any other traffic has to go quiet, unless their link is thin.
+const COPIES_WITHIN: Duration = QUIET_FOR.saturating_mul(QUIET_ATTEMPTS);
+const TAKING_COPIES: &str = "is still taking second copies";
 /// More than a link's heartbeats in that time.
 const IDLE_BYTES: u64 = 100;
 /// An operator who knows that a disk was lost looks for its effects this soon.
@@ -39,13 +42,18 @@ pub async fn settle(world: &Shared) {
 
 async fn converge(world: &Shared, healed: Instant, owed: &mut BTreeSet<CommitId>) {
     world.borrow_mut().progressed = Instant::now();
+    let mut only_copies_since = Instant::now();
     while let Some(unsettled) = { world.borrow_mut().look(owed) } {
         if trace::has_failed() {
             return;
         }
         let [stalled_after, settled_within] =
             [STALLED_AFTER, SETTLED_WITHIN].map(|limit| world.borrow().plan.allowing_for_links(limit));
-        if world.borrow().progressed.elapsed() > stalled_after || healed.elapsed() > settled_within {
+        if !unsettled.ends_with(TAKING_COPIES) {
+            only_copies_since = Instant::now();
+        }
+        let is_late = healed.elapsed() > settled_within || only_copies_since.elapsed() > COPIES_WITHIN;
+        if world.borrow().progressed.elapsed() > stalled_after || is_late {
             trace::note("phase: the fleet stalls", world.borrow().describe());
             return trace::violate(Violation { check: Check::Converges, detail: unsettled });
         }
@@ -108,7 +116,7 @@ impl World {
             return Some(format!("{} is not running", machine.name));
         }
         (0..self.machines.len()).for_each(|index| _ = self.audit(index));
-        let (mut unsettled, mut needed) = (None, BTreeSet::new());
+        let (mut unsettled, mut needed, mut taking_copies) = (None, BTreeSet::new(), Vec::new());
         let mainline = self.survivors().next()?.1.known.mainline;
         for (index, machine, replica) in self.survivors() {
             let status = self.judge(index, replica.status().map_err(Problem::from))?;
@@ -136,13 +144,19 @@ impl World {
                 (origin.has_saves, "has saves that are not shared"),
                 (Some(origin.mainline) != mainline || is_ahead, "has its branch elsewhere"),
                 (machine.syncing_since.is_some(), "is still syncing"),
-                (self.is_taking_copies(machine, &status), "is still taking second copies"),
             ];
+            if self.is_taking_copies(machine, &status) {
+                taking_copies.push((self.has_thin_link(index), machine.name.clone()));
+            }
             let reason = reasons.iter().find(|(applies, _)| *applies);
             unsettled = unsettled.or(reason.map(|(_, reason)| format!("{} {reason}", machine.name)));
             needed.extend(barred.iter().filter(|it| self.is_to_be_accepted(it)).map(|it| it.id));
             needed.extend(inbox.iter().chain(machine.known.commits.iter()));
             needed.extend(status.waiting.iter().flat_map(|waiting| &waiting.needs));
+        }
+        if let Some((is_thin, name)) = taking_copies.into_iter().min() {
+            let link = if is_thin { " on a thin link" } else { "" };
+            unsettled = unsettled.or(Some(format!("{name} {TAKING_COPIES}{link}")));
         }
         // A revoked member's commit is owed only once it has been merged, since it may yet be barred.
         let is_merged = |id| self.survivors().any(|(_, it, _)| it.known.commits.contains(id));

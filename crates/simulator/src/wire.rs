@@ -125,6 +125,10 @@ impl Wire {
         Arc::strong_count(&self.0) > 1
     }
 
+    pub fn shape(&self) -> Shape {
+        self.0.lock().shape
+    }
+
     pub fn carried(&self) -> u64 {
         self.0.lock().carried
     }

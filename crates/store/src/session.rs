@@ -100,7 +100,7 @@ impl Session {
     }
 
     /// This session, for work that must not fill the disk. A write that would take it past so many more `bytes` fails
-    /// with [`Error::Full`], and leaves the session sound. Use it before the next commit.
+    /// with [`Error::TooLarge`], and leaves the session sound. Use it before the next commit.
     pub fn within(&self, bytes: u64) -> Session {
         Session(self.0.clone(), self.1, Ceiling(self.uncommitted_bytes().saturating_add(bytes)))
     }
@@ -175,7 +175,7 @@ impl Session {
         let entries: Vec<Entry> = encoded.into_iter().flatten_ok().try_collect()?;
         let size = entries.iter().map(|entry| u64::from(entry.size())).sum();
         if uncommitted.load(Relaxed) + size > self.2.0 {
-            return Err(Error::Full);
+            return Err(Error::TooLarge { what: "what this work writes", limit: self.2.0 as usize });
         }
         let is_large =
             uncommitted.fetch_add(size, Relaxed) + size > core.log.options.bulk_threshold() && !is_folding;

@@ -15,7 +15,7 @@ use crate::exchange::safekeeping::Around;
 use crate::exchange::sections::{self, blocks_between};
 use crate::history::{Commit, HeldCommit, Ledger, Mainline, held, tables};
 use crate::limits::limits;
-use crate::replica::custody::InCommon;
+use crate::replica::custody::{InCommon, is_too_large};
 use crate::replica::{current, on_two_depots, retained};
 use crate::{Replica, Result, names};
 
@@ -192,7 +192,7 @@ fn if_it_fits<T>(
 ) -> Result<Option<T>> {
     let mut blocks = reader.blocks();
     match read(sections::Reader::new(&mut blocks)) {
-        Err(error) if error.is_full_disk() => {
+        Err(error) if is_too_large(&error) => {
             Ok(blocks.try_for_each(|block| block.map(drop)).map(|()| None)?)
         }
         made => made.map(Some),

@@ -54,8 +54,9 @@ impl Around {
 pub type Wanted = (usize, CommitId, Option<Around>);
 
 /// The next commits to ask `depots` for, oldest first. Each is asked of its author if that is a depot of the fleet, and
-/// otherwise of any. The rest stay on the list, unless they are here already or on two depots.
-pub fn to_ask_for(van: &Replica, depots: &[String]) -> Result<Vec<Wanted>> {
+/// otherwise of any. Its author may be lost and not revoked, so a depot that is given with its mainline is also asked for
+/// whatever that has merged. The rest stay on the list, unless they are here already or on two depots.
+pub fn to_ask_for(van: &Replica, depots: &[(String, Option<MainlineId>)]) -> Result<Vec<Wanted>> {
     let session = &van.session()?;
     let (unkept, roster) = (van.copies_with_room(session)?, &*van.roster(session)?);
     if unkept.is_empty() {
@@ -67,6 +68,11 @@ pub fn to_ask_for(van: &Replica, depots: &[String]) -> Result<Vec<Wanted>> {
     mainlines.sort_by_key(|it| Reverse(it.number));
     let (mirrored, standing) =
         (on_two_depots(session, roster)?, roster.depots().map(|it| it.name()).collect_vec());
+    let ledger_of = |id: &MainlineId| {
+        mainlines.iter().map(|it| it.mainline).find(|it| it.id() == *id).map(|it| it.ledger)
+    };
+    let ledgers =
+        depots.iter().map(|(_, id)| id.as_ref().and_then(ledger_of).unwrap_or_default()).collect_vec();
     let (mut wanted, mut needless) = (Vec::new(), Batch::default());
     for id in unkept {
         let is_safe = tables::COMMITS.has(session, &id)? || mirrored.has_merged(session, id)?;
@@ -74,8 +80,11 @@ pub fn to_ask_for(van: &Replica, depots: &[String]) -> Result<Vec<Wanted>> {
             UNKEPT.remove(&mut needless, &id);
             continue;
         };
-        let may_ask = |name: &String| *name == summary.author || !standing.contains(&&summary.author[..]);
-        if let Some(depot) = depots.iter().position(may_ask) {
+        let may_ask =
+            |(name, _): &(String, _)| *name == summary.author || !standing.contains(&&summary.author[..]);
+        let has_merged = ledgers.iter().map(|ledger| ledger.has_merged(session, id));
+        let holder = has_merged.process_results(|mut has_merged| has_merged.position(|it| it))?;
+        if let Some(depot) = depots.iter().position(may_ask).or(holder) {
             wanted.push((depot, id, around(session, &mainlines, id)?));
         }
         if wanted.len() == limits().copies_in_a_round {

@@ -172,6 +172,12 @@ impl Node {
 
     /// Frees what a download has taken of a full disk. False if something else had filled it, and has gone.
     async fn take_room_back(&self, tried: Tried, before: Room) -> Result<bool> {
+        let used_when_full = self.free_downloads().await?;
+        self.write(move |node| node.note_shortage(tried, before, used_when_full)).await
+    }
+
+    /// Gives up every download, and collects. Returns the bytes that were in use before.
+    pub(super) async fn free_downloads(&self) -> Result<u64> {
         let giving_up = self.write(|node| {
             let (replica, used_when_full) = (&node.replica, node.used_bytes()?);
             // Old versions give way only while the disk is full, so they go first.
@@ -195,7 +201,7 @@ impl Node {
             timeout(SESSIONS_END_WITHIN, ending).await.ok().transpose()?;
             self.write(|node| node.replica.gc()).await?;
         }
-        self.write(move |node| node.note_shortage(tried, before, used_when_full)).await
+        Ok(used_when_full)
     }
 
     fn used_bytes(&self) -> Result<u64> {

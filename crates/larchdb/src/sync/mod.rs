@@ -8,6 +8,7 @@
 //! sockets or from a simulator, and reads the time only from Tokio.
 
 mod addresses;
+mod allowance;
 mod announce;
 mod answer;
 mod apply;

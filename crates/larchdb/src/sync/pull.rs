@@ -101,7 +101,7 @@ impl Node {
             return Ok(());
         }
         tracing::debug!(?id, peer = peer.name(), "a commit is fetched");
-        self.fetch_in_any_form(peer, id).await
+        self.fetch_in_any_form(peer, id, None).await
     }
 
     /// A van carries a barred commit that a depot seeks, since the depot's operator may have accepted it.

@@ -5,6 +5,7 @@ use larch_transfer::Parcel;
 use larch_tree::{Hash, Tree};
 
 use super::Node;
+use super::allowance::Allowance;
 use super::message::{COMMITS_AS_TREES, Cargo, Package, Request, ask};
 use super::peer::Peer;
 use crate::exchange::packing::Base;
@@ -37,14 +38,19 @@ struct Arriving {
 
 impl Node {
     /// Asks for ever plainer forms, until one can be used.
-    pub(super) async fn fetch_in_any_form(&self, peer: &Peer, id: CommitId) -> Result<()> {
+    pub(super) async fn fetch_in_any_form(
+        &self,
+        peer: &Peer,
+        id: CommitId,
+        allowance: Option<&Allowance<'_>>,
+    ) -> Result<()> {
         let mut undecodable = None;
         let last = peer.can(COMMITS_AS_TREES).then_some(Form::Trees);
         for form in [Form::Patched, Form::PatchedAgain, Form::Whole].into_iter().chain(last) {
             if form == Form::PatchedAgain && undecodable.is_some() {
                 continue;
             }
-            match self.fetch_commit(peer, id, form).await {
+            match self.fetch_commit(peer, id, form, allowance).await {
                 Ok(true) => return Ok(()),
                 Ok(false) => tracing::debug!(?id, "a commit's base is not here, so it is asked for again"),
                 Err(error @ (Error::Malformed(_) | Error::Delta(_))) => {
@@ -59,7 +65,13 @@ impl Node {
     }
 
     /// False if the change came patched against a version that is not here.
-    pub(super) async fn fetch_commit(&self, peer: &Peer, id: CommitId, form: Form) -> Result<bool> {
+    pub(super) async fn fetch_commit(
+        &self,
+        peer: &Peer,
+        id: CommitId,
+        form: Form,
+        allowance: Option<&Allowance<'_>>,
+    ) -> Result<bool> {
         let (request, around) = match form {
             Form::ForSafekeeping(around) => (Request::Safekeep { id, around }, around),
             form => {
@@ -77,13 +89,18 @@ impl Node {
         self.check_author(peer, &commit).await?;
 
         let (session, ledger) = self.ledger_named_by(peer, &commit, ledger_length).await?;
+        let leave = self.leave_for(&cargo, allowance).await?;
+        let session = session.within(leave.bytes);
         let (arrived, change, marks) = (self.replica.now(), Change::default(), Tree::EMPTY);
         let held = HeldCommit { id, commit, signature, arrived, change, ledger, marks };
         let mut arriving = Arriving { held, sessions: vec![session.clone()] };
 
         let (base, bytes) = match &cargo {
             Cargo::Trees(roots) => {
-                return self.take_trees(peer, arriving, *roots, around).await.map(|()| true);
+                return leave
+                    .watch(peer, self.take_trees(peer, arriving, *roots, around))
+                    .await
+                    .map(|()| true);
             }
             Cargo::Blocks { base, blocks } => (*base, blocks.iter().map(|block| block.len() as u64).sum()),
             Cargo::Parcel { base, parcel } => (*base, parcel.bytes),
@@ -106,7 +123,7 @@ impl Node {
             Cargo::Trees(_) => unreachable!("trees were taken above"),
         };
         if let Some(Base::Replaced(roots)) = base {
-            start = match self.fetch_replaced(peer, &mut arriving, parcel, roots).await {
+            start = match leave.watch(peer, self.fetch_replaced(peer, &mut arriving, parcel, roots)).await {
                 // The peer lends those trees only for a while, and asking again renews that.
                 Err(Error::Transfer(_)) if !peer.caller.is_closed() => return Ok(false),
                 fetched => Mainline { version: fetched?, ..start },

@@ -7,9 +7,11 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
+use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
 
 use super::Node;
+use super::allowance::Allowance;
 use super::message::{Package, SAFEKEEPING};
 use super::peer::Peer;
 use super::receive::Form;
@@ -17,6 +19,7 @@ use super::view::View;
 use crate::exchange::references::references;
 use crate::exchange::safekeeping::{Around, to_ask_for};
 use crate::history::CommitId;
+use crate::replica::custody::is_too_large;
 use crate::tables::UNKEPT;
 use crate::{Error, Result};
 
@@ -28,6 +31,8 @@ const LOOK_FOR_ROOM_EVERY: Duration = Duration::from_secs(30);
 
 impl Node {
     pub(super) async fn keep_depots_commits(&self) -> Result<()> {
+        // Word that two depots have a commit usually comes first, and saves asking one that did not make it.
+        let mut has_waited = false;
         loop {
             // Another depot may be the author of what is still wanted.
             let standing =
@@ -35,45 +40,62 @@ impl Node {
             let before =
                 self.until(None, |view| Some(standing(view)).filter(|(_, depots)| !depots.is_empty())).await;
             let depots = self.depots();
-            self.take_for_safekeeping(&depots.iter().map(|depot| &**depot).collect_vec()).await?;
+            self.take_for_safekeeping(&depots.iter().map(|depot| &**depot).collect_vec(), has_waited).await?;
             sleep(REST).await;
             let left = self.work(|node| UNKEPT.keys(&node.replica.session()?)).await?;
             let moved = self.until(None, |view| (standing(view) != before).then_some(()));
-            if left.is_empty() {
+            has_waited = if left.is_empty() {
                 moved.await;
+                false
             } else {
-                _ = timeout(LOOK_FOR_ROOM_EVERY, moved).await;
-            }
+                timeout(LOOK_FOR_ROOM_EVERY, moved).await.is_err()
+            };
         }
     }
 
     /// Asks `depots` for all those of their own commits that this van's mainline has, and the van has not.
-    pub(super) async fn take_for_safekeeping(&self, depots: &[&Peer]) -> Result<()> {
+    /// With `of_any_author`, it also asks them for the other depots' commits that they have merged.
+    pub(super) async fn take_for_safekeeping(&self, depots: &[&Peer], of_any_author: bool) -> Result<()> {
         let depots = depots.iter().filter(|depot| depot.can(SAFEKEEPING)).collect_vec();
         // Mainline goes on arriving meanwhile, and a depot may commit faster than this can follow.
         let newest = self.work(|node| UNKEPT.keys(&node.replica.session()?)).await?.pop();
         loop {
-            let names = depots.iter().map(|depot| depot.name().to_owned()).collect_vec();
+            let source =
+                |depot: &&&Peer| (depot.name().to_owned(), of_any_author.then(|| depot.state().mainline()));
+            let sources = depots.iter().map(source).collect_vec();
             let asking = self.work(move |node| -> Result<_> {
                 // The next step of mainline needs the room more.
-                if node.lacks_room_for(0)? { Ok(Vec::new()) } else { to_ask_for(&node.replica, &names) }
+                if node.lacks_room_for(0)? { Ok(Vec::new()) } else { to_ask_for(&node.replica, &sources) }
             });
             let mut wanted = asking.await?;
             wanted.retain(|(_, id, _)| Some(*id) <= newest);
             if wanted.is_empty() {
                 return Ok(());
             }
-            let asked = wanted.iter().map(|(_, id, _)| *id).collect_vec();
-            let fetches = stream::iter(wanted)
-                .map(async |(depot, id, around)| self.keep_safe(depots[depot], id, around).await);
-            fetches.buffered(AT_ONCE).try_collect::<()>().await?;
+            let turns = Mutex::new(());
+            let fetches = stream::iter(wanted).map(async |(depot, id, around)| {
+                let allowance = Allowance::new(&turns);
+                match self.keep_safe(depots[depot], id, around, &allowance).await {
+                    Err(error) if is_too_large(&error) => Ok(Err((id, allowance))),
+                    kept => kept.map(|()| Ok(id)),
+                }
+            });
+            let outcomes: Vec<_> = fetches.buffered(AT_ONCE).try_collect().await?;
+            let (asked, too_large): (Vec<_>, _) = outcomes.into_iter().partition_result();
+            self.pass_over(too_large).await?;
             self.write(move |node| node.replica.note_asked(&asked)).await?;
         }
     }
 
-    async fn keep_safe(&self, depot: &Peer, id: CommitId, around: Option<Around>) -> Result<()> {
-        let kept = match self.fetch_commit(depot, id, Form::ForSafekeeping(around)).await {
-            Ok(false) => self.fetch_in_any_form(depot, id).await,
+    async fn keep_safe(
+        &self,
+        depot: &Peer,
+        id: CommitId,
+        around: Option<Around>,
+        allowance: &Allowance<'_>,
+    ) -> Result<()> {
+        let kept = match self.fetch_commit(depot, id, Form::ForSafekeeping(around), Some(allowance)).await {
+            Ok(false) => self.fetch_in_any_form(depot, id, Some(allowance)).await,
             fetched => fetched.map(drop),
         };
         if matches!(kept, Err(Error::MissingChange(_))) { Ok(()) } else { kept }

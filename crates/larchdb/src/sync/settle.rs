@@ -109,7 +109,7 @@ impl Node {
         }
         let has_depot_merged = has_branch && peer.is_depot();
         if has_depot_merged && follows {
-            self.take_for_safekeeping(&[peer]).await?;
+            self.take_for_safekeeping(&[peer], true).await?;
         }
         let commits_stuck = if has_depot_merged { self.count_stuck(peer, &offered).await? } else { 0 };
         self.store_underway().await;

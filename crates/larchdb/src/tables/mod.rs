@@ -257,6 +257,8 @@ schema! {
     SOUGHT = "sought/", String => custody::Sought;
     /// On a van: the commits of its mainline that it has yet to take a second copy of.
     UNKEPT = "unkept/", CommitId => ();
+    /// Those of them that did not fit, with the room for copies that there was.
+    TOO_LARGE = "too-large/", CommitId => u64;
     /// The ledger up to which Larch 0.2 had asked for those. [`UNKEPT`] goes on from there.
     ASKED_UP_TO = "safekept", () => KeptLedger, Drop;
     /// On a van: where each van stood that has answered its bundles.

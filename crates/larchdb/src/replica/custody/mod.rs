@@ -14,12 +14,13 @@ use larch_trust::{Role, Roster};
 use serde::{Deserialize, Serialize};
 
 pub use self::mirrors::{InCommon, Mirrored, on_two_depots};
+pub use self::room::is_too_large;
 pub use self::shortage::ShortFor;
 pub use self::sought::{Hops, Sought};
 use super::{Replica, commit_if_any};
 use crate::Result;
 use crate::history::{CommitId, Ledger, plain_record};
-use crate::tables::{ASKED_UP_TO, COMMITS, GIVEN_UP, IDENTITY, UNKEPT};
+use crate::tables::{ASKED_UP_TO, COMMITS, GIVEN_UP, IDENTITY, TOO_LARGE, UNKEPT};
 
 plain_record!(GivenUp);
 
@@ -104,6 +105,11 @@ fn note_missing_copies(
     for id in UNKEPT.keys(session)? {
         if mirrored.has_merged(session, id)? {
             UNKEPT.remove(batch, &id);
+        }
+    }
+    for id in TOO_LARGE.keys(session)? {
+        if !UNKEPT.has(session, &id)? {
+            TOO_LARGE.remove(batch, &id);
         }
     }
     let mut earlier = GIVEN_UP.get(session, &())?;

@@ -1,16 +1,16 @@
 //! Giving up copies when the disk needs their room.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use larch_store::{Session, Usage};
+use larch_store::{Batch, Session, Usage};
 use larch_tree::Tree;
 
 use super::dropping::Reason;
-use crate::Result;
 use crate::history::{CommitId, tables};
 use crate::limits::limits;
-use crate::replica::{Replica, current};
-use crate::tables::UNKEPT;
+use crate::replica::{Replica, commit_if_any, current};
+use crate::tables::{TOO_LARGE, UNKEPT};
+use crate::{Error, Result};
 
 /// A disk is short of room when less is free than one part in so many of the store.
 const FREE_SHARE: u64 = 4;
@@ -30,7 +30,22 @@ fn negligible(usage: &Usage) -> u64 {
     limits().negligible_copies.max(usage.disk_bytes / NEGLIGIBLE_SHARE)
 }
 
+/// Whether a copy was stopped at its share of the room. A disk that is really full says nothing of the copy's size.
+pub fn is_too_large(error: &Error) -> bool {
+    matches!(error, Error::Store(larch_store::Error::TooLarge { .. }))
+}
+
 impl Replica {
+    /// Notes copies that did not fit, each with the room for copies that there was.
+    pub(crate) fn note_too_large(&self, copies: &[(CommitId, u64)]) -> Result<()> {
+        let mut batch = Batch::default();
+        for (id, room) in copies {
+            tracing::warn!(?id, room, "a second copy does not fit, and waits for more room");
+            TOO_LARGE.set(&mut batch, id, room);
+        }
+        commit_if_any(&self.session()?, batch)
+    }
+
     /// The bytes that new copies may take: what leaves the disk its usual room, or else what it would keep anyway.
     pub(crate) fn room_for_copies(&self) -> Result<u64> {
         let usage = self.store().usage()?;
@@ -46,11 +61,14 @@ impl Replica {
 
     /// The copies that a van lacks and has room for. One that is short of room would keep a small one, so it takes that too.
     pub(crate) fn copies_with_room(&self, session: &Session) -> Result<Vec<CommitId>> {
-        let lacking = UNKEPT.keys(session)?;
+        let mut lacking = UNKEPT.keys(session)?;
         if lacking.is_empty() {
             return Ok(lacking);
         }
-        let usage = self.store().usage()?;
+        let (usage, room) = (self.store().usage()?, self.room_for_copies()?);
+        // One that did not fit is tried again once the room has grown by a quarter.
+        let tried: BTreeMap<_, _> = TOO_LARGE.all(session).collect::<Result<_>>()?;
+        lacking.retain(|id| tried.get(id).is_none_or(|had| room > had.saturating_add(had / 4)));
         if usage.free_bytes >= least_free(&usage) {
             return Ok(lacking);
         } else if usage.free_bytes < usage.disk_bytes / NEARLY_FULL_SHARE {
