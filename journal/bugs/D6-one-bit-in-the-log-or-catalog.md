@@ -20,4 +20,17 @@ rotation makes one more write, unsynced. Saves that come back after a lost commi
 
 **What failed.** Applying the later commits as they stand could make a state that never was, such as a branch whose tip is not
 stored. The twin at first protected little: compaction removed the dead nodes between the two copies of a leaf, and one run of 20
-bad bytes took both. It now keeps equal nodes a sector apart. Both copies still share a segment, and so its footer.
+bad bytes took both. It now keeps equal nodes a sector apart.
+
+## Both copies in one file
+
+**How it showed.** A van lost one sealed segment, which held both copies of its catalog. Its later, unsent save could not be got out.
+
+**Fix.** The second copy goes to bulk segments that hold nothing else, and the first stays in logs. A seed links only segments with nodes of its data, so no secret
+is shared. A second copy that lies in a log is written afresh at the next fold.
+
+**Test.** `no_lost_segment_takes_both_copies_of_the_catalog` removes each sealed segment of a van in turn. The open bug's script failed before the fix and passes with it.
+
+**Cost.** Each fold, which comes once in 512 changed records, makes one more small file and syncs it and its folder. The time was not measured.
+
+**What was rejected.** Sealing the log between the two copies would need no new kind of segment, but would rotate the log up to sixteen times as often.

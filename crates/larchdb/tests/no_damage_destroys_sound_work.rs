@@ -829,6 +829,124 @@ fn a_lone_depot_makes_again_the_nodes_that_a_sector_took() {
     }
 }
 
+/// A lone depot that has merged `value` and a van's commit, and then a later save. It comes with the nodes of that first step.
+fn lone_depot_after(value: Bytes) -> (Disks, Vec<(std::path::PathBuf, u64, bool)>) {
+    let disks = Disks { depot: MemoryDisk::new(), sibling: MemoryDisk::new(), van: MemoryDisk::new() };
+    let depot = Replica::init_in(on(&disks.depot), Path::new(DIR), "depot-1").unwrap();
+    home(&depot).save((0..300).map(|n| Edit::put(key(n), noise(n, 64)))).unwrap();
+    let (served, invitation) = (serve(&depot, &[]), depot.invite("van-1", Role::Van).unwrap());
+    let connect = async |key| Ok(larch_net::dial(&served.address, &key).await?);
+    let cloning = clone_over(on(&disks.van), Path::new(DIR), &invitation, CloneOptions::default(), connect);
+    let van = tokio::runtime::Runtime::new().unwrap().block_on(cloning).unwrap();
+    van.sync(&served.address).unwrap();
+    let disks = disks.copy();
+    let (depot, van, start) = (open(&disks.depot), open(&disks.van), frames(&disks.depot).len());
+    home(&van).put(key(290), "surveyed").unwrap();
+    home(&depot).put(key(150), value).unwrap();
+    bundle(&van, &depot).unwrap();
+    let mut nodes = frames(&disks.depot).split_off(start);
+    nodes.retain(|(.., is_node)| *is_node);
+    home(&depot).put(key(7), "later").unwrap();
+    depot.integrate().unwrap();
+    (disks.copy(), nodes)
+}
+
+fn assert_van_catches_up(disks: &Disks, depot: &Replica) {
+    let (van, served) = (open(&disks.van), serve(depot, &[]));
+    home(&van).put("shed", "new").unwrap();
+    night(&van, &served.address);
+    assert_eq!(text(&main_of(&van), "shed").unwrap(), "new");
+    assert_eq!(differences(&states(&main_of(&van)), &states(&main_of(depot))), [""; 0]);
+}
+
+#[test]
+fn a_lone_depot_loses_nothing_to_damage_inside_a_node_of_its_last_steps() {
+    let ((sound, nodes), mut mended) = (lone_depot_after("office".into()), 0);
+    let merged = states(&main_of(&open(&sound.depot.copy())));
+    for ((path, offset, _), is_sealed) in itertools::iproduct!(nodes, [false, true]) {
+        println!("byte {offset}, {is_sealed}");
+        let disks = sound.copy();
+        scribble(&disks.depot, &path, offset);
+        if is_sealed {
+            // A collection ends the log, even if damage then stops it.
+            _ = larch_store::Store::open(Arc::new(disks.depot.clone()), Path::new(DIR)).unwrap().collect();
+        }
+        mended += usize::from(Replica::salvage_in(on(&disks.depot), Path::new(DIR)).unwrap().mended_nodes);
+        let depot = open(&disks.depot);
+        assert_eq!(differences(&states(&main_of(&depot)), &merged), [""; 0]);
+        assert_van_catches_up(&disks, &depot);
+    }
+    assert!(mended > 0);
+}
+
+#[test]
+fn a_lone_depot_saves_again_its_own_commit_that_no_step_gives_back() {
+    let (sound, _) = lone_depot_after("office".into());
+    let (depot, van) = (open(&sound.depot), open(&sound.van));
+    home(&van).put(key(40), "crew").unwrap();
+    home(&depot).put(key(40), "office").unwrap();
+    let start = frames(&sound.depot).len();
+    home(&depot).commit("").unwrap();
+    let nodes = frames(&sound.depot).split_off(start);
+    bundle(&van, &depot).unwrap();
+    let (merged, mut cuts) = (states(&main_of(&depot)), 0);
+    for (path, offset, _) in nodes.into_iter().filter(|(.., is_node)| *is_node) {
+        println!("byte {offset}");
+        let disks = sound.copy();
+        scribble(&disks.depot, &path, offset);
+        cuts += usize::from(Replica::salvage_in(on(&disks.depot), Path::new(DIR)).unwrap().lost_commits);
+        let depot = open(&disks.depot);
+        assert_van_catches_up(&disks, &depot);
+        assert_eq!(differences(&merged, &states(&main_of(&depot))), ["shed"]);
+    }
+    assert!(cuts > 0);
+}
+
+#[test]
+fn a_lone_depot_names_a_merged_value_that_is_ruined_and_goes_on() {
+    let value = Bytes::from(support::noise(1, 3000));
+    let (disks, nodes) = lone_depot_after(value.clone());
+    let (merged, log) = (states(&main_of(&open(&disks.depot.copy()))), &nodes[0].0);
+    let bytes = disks.depot.read(log, u64::MAX).unwrap();
+    for at in bytes.windows(32).positions(|it| it == &value[100..132]) {
+        scribble(&disks.depot, log, at as u64);
+    }
+    let salvaged = Replica::salvage_in(on(&disks.depot), Path::new(DIR)).unwrap();
+    assert!(salvaged.lost_commits && salvaged.damaged_log.is_some());
+    let depot = open(&disks.depot);
+    let Err(Error::EditsLost(named)) = depot.report_lost_edits() else { panic!("no key is named") };
+    assert!(is_named(&named, &key(150)), "{named}");
+    assert_eq!(differences(&merged, &states(&depot.integrate().unwrap().main)), [key(150), key(150)]);
+    assert_eq!(depot.verify().unwrap().damaged, []);
+    assert_van_catches_up(&disks, &depot);
+}
+
+#[test]
+fn no_lost_segment_takes_both_copies_of_the_catalog() {
+    let sound = Disks::new();
+    let van = open(&sound.van);
+    // Enough records for two folds into the catalog's tree.
+    for number in 0..1100 {
+        van.tag(&format!("tag-{number}"), "main").unwrap();
+    }
+    van.gc().unwrap();
+    home(&van).put("shed", "unsent").unwrap();
+    let segments =
+        sound.van.files().into_iter().filter(|path| path.starts_with("/replica/segments")).sorted();
+    // The last is the log, which has the save.
+    for path in segments.rev().skip(1) {
+        println!("{path:?}");
+        let disks = sound.copy();
+        disks.van.remove(&path).unwrap();
+        let (depot, (van, _)) = (open(&disks.depot), open_or_salvage(&disks.van));
+        let served = serve(&depot, &[]);
+        assert_whole(&van, &served.address);
+        assert_eq!(night(&van, &served.address), "");
+        assert_eq!(text(&main_of(&depot), "shed").unwrap(), "unsent");
+        assert_eq!(van.tags().unwrap().len(), 1100);
+    }
+}
+
 #[test]
 fn a_backup_that_is_killed_opens_only_if_it_was_finished() {
     let (sound, mut refusals, mut has_opened) = (Disks::new(), 0, false);

@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::error::unless_unreadable;
 use crate::record::weight;
-use crate::{Batch, Error, Options, Record, Result};
+use crate::segment::split;
+use crate::{Batch, Error, Options, Record, Result, Session};
 
 /// Past this many recent changes, they are folded into the tree.
 const MAX_RECENT: usize = 512;
@@ -20,7 +21,7 @@ const MAX_RECENT: usize = 512;
 pub(crate) struct Fold {
     pub sequence: u64,
     pub tree: Tree,
-    /// The same tree in other places, since no peer could mend it. Empty in a store whose last fold made none.
+    /// The same tree in other files, since no peer could mend it. Empty in a store whose last fold made none.
     #[serde(skip)]
     pub twin: Tree,
 }
@@ -143,12 +144,12 @@ impl Catalog {
     }
 
     /// Writes the tree that holds the recent changes too, and its twin.
-    pub fn folded(&self, nodes: &dyn Nodes) -> Result<Fold> {
+    pub fn folded(&self, nodes: &Session, twins: &Session) -> Result<Fold> {
         let encode = |name: &Bytes, record: Option<&Record>| {
             let value = record.map(postcard::to_stdvec).transpose().map_err(Error::from)?;
             Ok(Edit { key: name.clone(), value: value.map(Bytes::from) })
         };
-        let updated = |old: Tree| {
+        let updated = |nodes: &Session, old: Tree| {
             let edits = self.recent.iter().map(|(name, change)| encode(name, change.record.as_ref()));
             let apply = || unless_unreadable(old.apply(nodes, edits).map_err(Error::from));
             if let Some(new) = (old == self.fold.tree).then(apply).transpose()?.flatten() {
@@ -160,8 +161,11 @@ impl Catalog {
             });
             Ok::<_, Error>(Tree::EMPTY.apply(nodes, all)?)
         };
-        let tree = updated(self.fold.tree)?;
-        let twin = match updated(self.fold.twin) {
+        let tree = updated(nodes, self.fold.tree)?;
+        // A twin that lies in a log may share files with the tree, so it is written afresh.
+        let is_apart = self.fold.twin.root().is_some_and(|root| !split(root.place).0.is_log());
+        let twin = updated(twins, if is_apart { self.fold.twin } else { Tree::EMPTY });
+        let twin = match twin.and_then(|twin| twins.prepare([twin].into_iter()).map(|()| twin)) {
             // Folding is how a log comes to an end, which a full disk needs.
             Err(Error::Full) => Tree::EMPTY,
             twin => twin?,

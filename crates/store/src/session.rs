@@ -48,39 +48,47 @@ struct State {
     snapshot: Pin,
     /// Stored bytes since the last commit.
     uncommitted: AtomicU64,
-    /// Records may be secret, and only bulk segments are ever shared with another store.
-    is_folding: bool,
+    writes: Writes,
     /// In a session for reading, the nodes that it has made.
     in_memory: Option<Mutex<Vec<Place>>>,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Writes {
+    Data,
+    /// To the log at any size, since records may be secret and a log is never shared with another store.
+    Catalog,
+    /// To segments of its own, so that the loss of one file never takes both copies.
+    Twin,
+}
+
 impl Session {
     pub(crate) fn begin(core: Arc<Core>) -> Result<Session> {
-        Session::new(core, false)
+        Session::new(core, Writes::Data)
     }
 
-    fn new(core: Arc<Core>, is_folding: bool) -> Result<Session> {
-        Ok(Session::on(core.log.snapshot()?, core, is_folding, Patience::Waits))
+    fn new(core: Arc<Core>, writes: Writes) -> Result<Session> {
+        Ok(Session::on(core.log.snapshot()?, core, writes, Patience::Waits))
     }
 
     pub(crate) fn begin_ahead(core: Arc<Core>) -> Result<Session> {
-        Ok(Session::on(core.log.snapshot_ahead()?, core, false, Patience::Waits))
+        Ok(Session::on(core.log.snapshot_ahead()?, core, Writes::Data, Patience::Waits))
     }
 
     pub(crate) fn begin_at_once(core: Arc<Core>) -> Option<Session> {
-        Some(Session::on(core.log.snapshot_at_once()?, core, false, Patience::GivesUp))
+        Some(Session::on(core.log.snapshot_at_once()?, core, Writes::Data, Patience::GivesUp))
     }
 
     fn on(
         (snapshot, catalog): (Pin, Arc<Catalog>),
         core: Arc<Core>,
-        is_folding: bool,
+        writes: Writes,
         patience: Patience,
     ) -> Session {
         core.forget_replaced();
         let (written, uncommitted) = Default::default();
         Session(
-            Arc::new(State { core, catalog, snapshot, written, uncommitted, is_folding, in_memory: None }),
+            Arc::new(State { core, catalog, snapshot, written, uncommitted, writes, in_memory: None }),
             patience,
             Ceiling(u64::MAX),
         )
@@ -168,7 +176,7 @@ impl Session {
     }
 
     fn write_batch(&self, nodes: &[Arc<Node>], lowest_cached: u8) -> Result<Vec<Place>> {
-        let State { core, snapshot, written, uncommitted, is_folding, .. } = &*self.0;
+        let State { core, snapshot, written, uncommitted, writes, .. } = &*self.0;
         let nodes: Vec<_> = nodes.iter().map(|node| self.with_stored_children(node)).try_collect()?;
         let groups: Vec<_> = nodes.chunks(ENCODE_GROUP).collect();
         let encoded = map_batch(&groups, |group| Entry::encode_all(group));
@@ -177,15 +185,16 @@ impl Session {
         if uncommitted.load(Relaxed) + size > self.2.0 {
             return Err(Error::TooLarge { what: "what this work writes", limit: self.2.0 as usize });
         }
-        let is_large =
-            uncommitted.fetch_add(size, Relaxed) + size > core.log.options.bulk_threshold() && !is_folding;
+        let is_large = uncommitted.fetch_add(size, Relaxed) + size > core.log.options.bulk_threshold()
+            && *writes == Writes::Data;
         let children = nodes.iter().flat_map(|node| node.places()).copied();
+        let stream = |node: &Node| if *writes == Writes::Twin { Stream::Records } else { Stream::of(node) };
 
-        let places = if is_large || core.bulk.last_holding(children).is_some() {
+        let places = if is_large || *writes == Writes::Twin || core.bulk.last_holding(children).is_some() {
             let mut places = Vec::with_capacity(nodes.len());
-            for alike in nodes.chunk_by(|left, right| Stream::of(left) == Stream::of(right)) {
+            for alike in nodes.chunk_by(|left, right| stream(left) == stream(right)) {
                 let entries = &entries[places.len()..][..alike.len()];
-                let (pin, more) = core.bulk.append(Stream::of(&alike[0]), entries)?;
+                let (pin, more) = core.bulk.append(stream(&alike[0]), entries)?;
                 written.lock().insert(pin.segment, pin);
                 places.extend(more);
             }

@@ -19,7 +19,7 @@ use crate::{DiskFile, Options, Result};
 /// Each time this much is appended it starts for the disk, so that sealing finds little left to write.
 const WRITE_BEHIND: u32 = 2 << 20;
 
-/// The two kinds of node, which never share a bulk segment.
+/// The kinds of node, which never share a bulk segment.
 ///
 /// Scattered edits read most parents and few leaves. Parents that lie together are read in long runs, and die
 /// together within a night, so that collection has nothing to copy.
@@ -27,6 +27,8 @@ const WRITE_BEHIND: u32 = 2 << 20;
 pub(crate) enum Stream {
     Childless,
     Parents,
+    /// Records may be secret, and a store shares only the segments that hold nodes of its data.
+    Records,
 }
 
 impl Stream {

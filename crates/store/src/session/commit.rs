@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use super::Session;
+use super::{Session, Writes};
 use crate::log::Position;
 use crate::nodes::OnThisThread;
 use crate::store::Core;
@@ -55,8 +55,9 @@ impl Session {
     /// Moves the recent changes into the catalog's tree, while others go on committing.
     fn fold(core: &Arc<Core>) -> Result<()> {
         let Some(_folding) = core.folding.try_lock() else { return Ok(()) };
-        let session = Session::new(core.clone(), true)?;
-        let fold = session.catalog().folded(&session)?;
+        let session = Session::new(core.clone(), Writes::Catalog)?;
+        let twins = Session::new(core.clone(), Writes::Twin)?;
+        let fold = session.catalog().folded(&session, &twins)?;
         let appender = core.log.appender()?;
         appender.append_update(fold.into())?;
         appender.rotate_if_full()
