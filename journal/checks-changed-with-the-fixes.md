@@ -77,6 +77,9 @@ Those runs gained 30 rounds of three unreadable bytes, and a round with only sin
 |---|---|
 | `ChangesAreKept` excuses a dropped commit that two depots had only on a replica that keeps no changes | Stricter. No second reader yet |
 | The tests of the hour of a shortage step the clock apart from the time that passes, and `a_clock_that_is_set_back_starts_that_hour_again` is one case of `no_step_of_the_clock_shortens_that_hour_or_lengthens_it` | As strict: the copy stays for 59 minutes, and goes at 60. No second reader yet |
+| Crew model: a save is not booked to an empty report that reached the branch with it | As strict. The old reading named the wrong commit (seed 60001153) |
+| Crew model: a table's edited cell restates the record that reads give | As strict. It names another side as the one that must survive |
+| Crew model: a reverted creation does not stay for an edit that rests on it only by way of written-off commits | As strict, for the opposite end in that case. A test of the oracle allows exactly one end each way (seed 52000331) |
 | Simulator `collect`, barred commits named at a depot, settling by bundles alone, `check_taken`, `NightsEnd` | Stricter |
 | A write-off saw mainline alone, and is judged after the saves' commit | As strict. Its change must be empty |
 | `waits.rs` reads the replica before each look | As strict. The old reading was stale |

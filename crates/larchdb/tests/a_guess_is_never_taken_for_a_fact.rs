@@ -73,6 +73,24 @@ fn a_pick_brings_back_a_side_that_the_van_still_shows() {
     Story::by_field(&format!("{disputed}; v1 revert mine; v1 pick mine")).ends_as("Az|By|Cy");
 }
 
+/// The deletion has replaced `v1`'s own `B`, so a depot makes the other side `Ay`. The van cannot tell.
+#[test]
+fn a_row_that_repeats_a_side_which_only_the_van_has_worked_out_arrives() {
+    let import = |story: &Story| {
+        let (van, row) = (story.replica("v1"), r#"{"key":"k","value":"{\"owner\":\"B\",\"use\":\"y\"}"}"#);
+        let file = read(row.as_bytes(), &ReadOptions::default(), van.dir()).unwrap();
+        home(&van).import_with(file, &ImportOptions::default(), || Ok(())).unwrap().saved.origin()
+    };
+    let wrong = "v2 put Ay; v2 sync; v1 put Bx; v1 send; v1 put -; v1 get; v1 shows -|By";
+    let right = "v2 put By; v2 sync; v1 put -; v1 get; v1 shows -|By";
+    Story::by_field(wrong).ends_as("-|Ay");
+    for (steps, end) in [(wrong, "-|Ay|By"), (right, "-|By")] {
+        let mut story = Story::by_field(steps);
+        assert_eq!(import(&story), import(&story));
+        story.then("v1 shows -|By").ends_as(end);
+    }
+}
+
 #[test]
 fn a_commit_is_reverted_only_once() {
     for (first, second) in [("v1", "v1"), ("v1", "d"), ("d", "d"), ("d", "v1")] {

@@ -122,7 +122,9 @@ impl Witness {
             && name == replica.default_branch()
             && self.read_joined_merges(replica, notebook, (&sight, &mut made), grain)?;
         let committed = std::mem::take(&mut notebook.committed);
-        let sealing = made.first().filter(|id| committed.iter().all(|(other, _)| other != *id));
+        // A report holds no deed, even if it reaches the branch together with the commit that does.
+        let carriers = made.iter().copied().filter(|id| !is_report(id)).collect_vec();
+        let sealing = carriers.first().filter(|id| committed.iter().all(|(other, _)| other != *id));
         let saves = notebook.seal(sealing.copied());
         let only_sealed = origin.mainline == notebook.origin.mainline
             && sight.pending == notebook.sight.pending.iter().chain(&made).copied().collect();
@@ -148,7 +150,8 @@ impl Witness {
         }
 
         let committed = committed.iter().map(|(commit, deeds)| (deeds.clone(), Some(commit)));
-        for (deeds, commit) in [(saves, sealing)].into_iter().chain(committed).chain([(errand, made.last())])
+        for (deeds, commit) in
+            [(saves, sealing)].into_iter().chain(committed).chain([(errand, carriers.last())])
         {
             let Some(&commit) = commit else {
                 self.oracle.judge_unsealed(&deeds, &notebook.sight)?;

@@ -261,15 +261,46 @@ fn a_raw_copy_joins_a_merged_value_that_its_branch_showed_already() {
     ends("k=B|C", "v1/t set k B; d1 set k B; v1 sync d1; v1 merge t; v1 image; v1 restore; d1 set k C");
 }
 
-/// Expected to fail. The oracle wants the reverted creation to stay for the last edit, which rests on it only by way
-/// of a commit that is written off.
 #[test]
-#[should_panic(expected = "k=Cxp, where only A.. can stand")]
-fn a_reverted_creation_stays_under_an_edit_that_follows_a_written_off_one() {
+fn a_save_that_is_sealed_beside_a_report_is_not_taken_for_the_reports() {
+    let resolved = "records; d1 save .y. C..; v2 set j .x.; v2 sync d1; v2 set j ..q; v2 send d2; d2 twin";
+    let reported = "d2 write-off; v2 load d2; v2 get d1; v1 meet v2; v1 set j ..q; v2 merge main";
+    let saved = "v2 set j Axp; v1 sync d2; v2 get d2+; d2 set j .x.; v2 load d2";
+    ends("j=Axp|Axq", &format!("{resolved}; {reported}; {saved}"));
+}
+
+/// While that is written off, the revert holds and the last edit lies on the older record.
+#[test]
+fn a_reverted_creation_returns_with_the_commit_through_which_an_edit_rests_on_it() {
     let resolved = "fields; v1 save T C..; v2 set k -; v2 sync d1; v1 load d1; v1 set k A..; v1 send v2";
     let reverted = "v1 set j Byp; v1 send d2; d2 write-off; v2 send d1; d2 revert 1";
     let edited = "d1 set k .y.; v1 sync d1; v1 set k Axp; v1 send d2; d2 write-off";
     ends("k=Axp", &format!("{resolved}; {reverted}; {edited}"));
+}
+
+/// The edited cell is all that the crew meant, so the side that it restates need not be the one that equals its row.
+#[test]
+fn a_cell_that_repeats_a_guess_restates_the_record_that_reads_give() {
+    let joined =
+        "records; v2 set j .y.; v2 tabulate; d2 set j B..; v2 sync d2; v2 set j .~~; v2 reimport j ..q";
+    let reverted = "v2 set j C..; v2 sync d2; v3 set j ..q; v3 sync d2; v2 revert 0; v3 set j .~~";
+    ends("j=B~~|C~~", &format!("{joined}; {reverted}; v2 reimport j B.."));
+}
+
+#[test]
+fn a_row_that_repeats_a_side_which_a_depot_makes_otherwise_arrives() {
+    let shown = "fields; v2 set k .y.; v2 sync d2; v1 set k B..; v1 send d2; v1 set k -; v1 get d2";
+    ends("k=-|Ayp|Byp", &format!("{shown}; v1 import k Byp"));
+}
+
+/// The last edit had the deletion in its mainline, but was shown a record.
+#[test]
+fn a_put_back_deletion_is_no_side_against_an_object_made_inside_a_new_record() {
+    let remade = "v2 set k -; v2 commit; v2 set k .~~; v2 commit";
+    ends("k=Ay_", &format!("fields; v1 set k -; v1 send d2; v1 undo; {remade}; v2 load d2; v2 set k .y."));
+    // A record that is made over the deletion itself does build on it.
+    let built_on = "v2 load d2; v2 set k .~~; v2 commit; v2 set k .y.";
+    ends("k=Axp|Ay_", &format!("fields; v1 set k -; v1 send d2; v1 undo; {built_on}"));
 }
 
 #[test]

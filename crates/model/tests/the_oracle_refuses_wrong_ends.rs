@@ -135,3 +135,30 @@ fn an_edit_of_a_guess_does_not_write_a_field_that_was_guessed_rightly() {
     ];
     refuses_a_side(&deeds, "Ayp", "Bxq", "Bxp|Bxq");
 }
+
+/// Commit 3 makes the record again, and 6 reverts that. Commit 5 rests on it only by way of 4.
+#[test]
+fn a_reverted_creation_stays_just_while_a_depot_can_tell_that_an_edit_rests_on_it() {
+    let deeds = [
+        (&[][..], Intent::Put, "-", "Cxp"),
+        (&[1], Intent::Put, "Cxp", "-"),
+        (&[1, 2], Intent::Put, "-", "Axp"),
+        (&[1, 2, 3], Intent::Put, "Axp", "Ayp"),
+        (&[1, 2, 3, 4], Intent::Put, "Ayp", "Azp"),
+        (&[1, 2, 3], Intent::Revert(commit(3)), "Axp", ""),
+        (&[1, 2, 3, 6], Intent::Revert(commit(2)), "-", ""),
+    ];
+    let mut oracle = Oracle::default();
+    for (number, (saw, intent, shown, written)) in (1..).zip(deeds) {
+        let sight = &Sight { merged: saw.iter().copied().map(commit).collect(), ..Sight::default() };
+        let deed = Deed { key: "k".into(), intent, shown: sides(shown), written: sides(written) };
+        let occasion = Occasion { commit: commit(number), author: "v1", sight, grain: Grain::Fields };
+        oracle.record(occasion, deed, None);
+    }
+    for (written_off, right) in [(None, "Azp"), (Some(4), "Czp")] {
+        let held = (1..=7).filter(|&it| Some(it) != written_off).map(commit).collect();
+        let passes = |found: &&str| oracle.judge_mainline(&held, b"k", &sides(found)).is_ok();
+        let ends = ["Azp", "Czp", "Axp", "Cxp", "Ayp", "Cyp", "-"];
+        assert_eq!(Vec::from_iter(ends.into_iter().filter(passes)), [right]);
+    }
+}

@@ -80,6 +80,8 @@ impl Change<'_> {
         let Change { cell, stored, .. } = *self;
         let is_cut = stored.len() > *SHAPEFILE_TEXT.end() && SHAPEFILE_TEXT.contains(&cell.len());
         let may_be_a_number = self.was_exposed() && (self.untyped || self.kind == Some(Kind::Number));
+        // That is refused for its type, unless the caller has asked for texts.
+        let is_no_number = self.had == Some(Kind::Number) && number::parse(cell).is_none();
         if self.had == Some(Kind::Structure) && python::is_abridged(cell) {
             Some(
                 "NumPy has left out the middle of the list. Drop that column from the file, or write the whole list",
@@ -102,7 +104,11 @@ impl Change<'_> {
                 "A spreadsheet may have left out the seconds. Have it show them, or drop that column from the file. If \
                  the time is meant, end it with :00",
             )
-        } else if self.was_exposed() && self.untyped && number::has_other_separators(cell, stored) {
+        } else if self.was_exposed()
+            && self.untyped
+            && !is_no_number
+            && number::has_other_separators(cell, stored)
+        {
             Some(
                 "A spreadsheet may have read or written the number with another language's separators. Open and save the \
                  file in English, with no separators of thousands. If the value is meant, write a number as in 1234.0 \

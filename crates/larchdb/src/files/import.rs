@@ -146,7 +146,7 @@ impl Branch {
             let mut judge = Judge {
                 session,
                 version,
-                guesses: self.snapshot()?.guesses()?,
+                guessed: edit.guessed()?,
                 overlay,
                 whole_values: file.whole_values,
                 capacity: &file.capacity,

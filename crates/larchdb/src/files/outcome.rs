@@ -19,7 +19,8 @@ use super::rows::Row;
 use super::selection::digest_of_sides;
 use super::strays::Strays;
 use super::unstamped::Lookalike;
-use crate::history::{CommitId, Guesses, Version};
+use crate::history::{CommitId, Version};
+use crate::replica::Guessed;
 use crate::{Result, State};
 
 const NEIGHBOURS_BYTES: usize = 1 << 20;
@@ -86,7 +87,7 @@ enum Base<'a> {
 pub struct Judge<'a> {
     pub session: &'a Session,
     pub version: Version,
-    pub guesses: Guesses,
+    pub guessed: Guessed,
     pub overlay: Option<&'a Overlay>,
     pub whole_values: Option<WholeValues>,
     pub capacity: &'a Capacity,
@@ -441,7 +442,7 @@ impl Judge<'_> {
     fn restate(&self, key: &[u8], state: &State, outcome: &mut Outcome) -> Result<()> {
         let value = outcome.write.clone().unwrap_or_else(|| state.value().cloned());
         let is_idle = outcome.write.is_none() || (outcome.joins && state.holds(&value));
-        if is_idle && self.guesses.contains(key)? {
+        if is_idle && self.guessed.includes(key, &value)? {
             (outcome.write, outcome.restates, outcome.joins) = (Some(value), true, state.is_conflict());
         }
         Ok(())

@@ -115,16 +115,15 @@ impl Shown {
                 shown.branch = shown.branch.filter(|own| first.branch.as_ref() == Some(own));
                 (shown.ledger, shown.pending) = (first.ledger, first.pending);
             }
-            None => shown.note_commits(source, head)?,
+            None => shown.note_commits(head, head.pending(source, &[])?),
         }
         shown.keep(session, &mut batch, &id)?;
         Ok(source.commit(batch)?)
     }
 
-    fn note_commits(&mut self, session: &Session, head: &BranchHead) -> Result<()> {
+    fn note_commits(&mut self, head: &BranchHead, pending: BTreeSet<CommitId>) {
         self.ledger = head.mainline.ledger.0;
-        self.pending = head.pending(session, &[])?.into_iter().rev().take(MOST_PENDING).collect();
-        Ok(())
+        self.pending = pending.into_iter().rev().take(MOST_PENDING).collect();
     }
 
     /// What the last plain rows that replaced just this range of the branch left there.
@@ -140,7 +139,7 @@ impl Shown {
         }
         let left = Shown::of(edit.head.working.contents, range.clone());
         let mut left = Shown { number: number.max(1), branch: Some(branch.into()), ..left };
-        left.note_commits(session, &edit.head)?;
+        left.note_commits(&edit.head, edit.pending()?);
         left.keep(session, &mut edit.batch, &name_of_rows(branch, range))
     }
 

@@ -49,7 +49,7 @@ pub use rewind::rewind;
 #[cfg(test)]
 pub use rules::Rule;
 pub use rules::Rules;
-pub use settle::with_edit;
+pub use settle::{may_be_object, with_edit};
 pub use sight::Sight;
 pub use slim_joins::SlimJoins;
 pub use state::{Side, Sides, State};

@@ -40,6 +40,7 @@ impl Rule for SoundRecords {
 /// - Where several fields are in dispute, a side has one of the latest values in each.
 /// - A key that is marked [`Restate`](super::Mark::Restate) also has the fields written that its branch guessed wrongly.
 /// - Each side of a put-back is judged by itself, so one that removes an object is at odds with any edit inside it.
+/// - A put-back is no side against a write whose branch hid the edit that it withdraws.
 #[derive(Serialize, Deserialize)]
 pub struct CurrentSides;
 

@@ -71,7 +71,7 @@ pub use mainline::Integrated;
 pub(crate) use mainline::{LARGEST_STEP, current, first_step, inbox, next_step};
 pub use members::{Barred, Member, Membership, Recovered};
 pub(crate) use members::{Recovery, inherit_recovery};
-pub(crate) use merging::Effect;
+pub(crate) use merging::{Effect, Guessed};
 pub(crate) use migration::migrated;
 pub use overnight::Overnight;
 pub(crate) use policy::{Policy, PolicyWord};

@@ -103,7 +103,8 @@ pub fn reimport(scene: &mut Scene) -> Checked<bool> {
         // Rows of JSON Lines with no stamp among them are plain writes, edited or not.
         let is_written = !file.is_table && file.stamps.is_empty() && shown.0.contains(&file.rows[key]);
         if found == shown && (is_written || file.rows[key] != file.saved[key]) {
-            let row = Some(&file.rows[key]).filter(|row| shown.0.contains(row));
+            let laid = laid_over(shown, &file.saved[key], &file.rows[key]).filter(|_| file.is_table);
+            let row = laid.iter().chain([&file.rows[key]]).find(|row| shown.0.contains(row));
             meant.push((key, row.unwrap_or(shown.last()).clone()));
         }
         let old = if is_plain { shown.last() } else { &file.saved[key] };
@@ -134,6 +135,17 @@ pub fn reimport(scene: &mut Scene) -> Checked<bool> {
     }
     note_repeated(scene, repeated);
     Ok(before != after)
+}
+
+/// The record that reads give, with the cells that a table's row has changed since it was `saved`.
+fn laid_over(shown: &Sides, saved: &Value, row: &Value) -> Option<Value> {
+    let read = shown.0.iter().max_by_key(|side| side.stored())?;
+    let (Value::Record(read), Value::Record(saved), Value::Record(row)) = (read, saved, row) else {
+        return None;
+    };
+    let cell = |at| if IN_SITE.contains(&at) { IN_SITE } else { at..at + 1 };
+    let letter = |at| if saved[cell(at)] == row[cell(at)] { read[at] } else { row[at] };
+    Some(Value::Record(std::array::from_fn(letter)))
 }
 
 fn fits_a_table(value: &Value) -> bool {

@@ -206,7 +206,11 @@ impl<'a> Case<'a> {
         for &at in &self.gone.may {
             let Some(object) = self.entries[at].creation_around(field) else { continue };
             let heirs = |among: &'_ Positions| {
-                let all = among.iter().map(|&it| &self.entries[it]);
+                let is_told = |it: &&usize| {
+                    !self.present.contains(&at)
+                        || (self.present.contains(it) && !self.is_cut_off(**it, at, object.clone()))
+                };
+                let all = among.iter().filter(is_told).map(|&it| &self.entries[it]);
                 // If the creation was written off, an heir may know only the writes that were built on it.
                 let inherits = |heir: &Entry| {
                     heir.fields[object.clone()]
@@ -231,6 +235,26 @@ impl<'a> Case<'a> {
             kept.must.extend(is_needed.then_some(at));
         }
         kept
+    }
+
+    /// Whether all that `heir` wrote in `object` rests on its `creation` only by way of commits that are written off.
+    /// No depot can then tell that it does.
+    fn is_cut_off(&self, heir: usize, creation: usize, object: Range<usize>) -> bool {
+        let entry = &self.entries[heir];
+        object.filter(|&field| !entry.fields[field].values.0.is_empty()).all(|field| {
+            let shown = entry.deed.shown.field(field);
+            let leads_there = |&at: &usize| {
+                let write = &self.entries[at].fields[field];
+                !write.values.0.is_disjoint(&shown.0)
+                    && (at == creation || write.replaces.may.iter().any(|(by, _)| *by == creation))
+            };
+            let mut ways = entry.knew.iter().copied().filter(leads_there).peekable();
+            let is_lost = |at| {
+                at != creation
+                    && (self.missing.contains(&at) || self.is_cut_off(at, creation, field..field + 1))
+            };
+            ways.peek().is_some() && ways.all(is_lost)
+        })
     }
 
     /// The values that the field may show, and those that it must.

@@ -16,6 +16,14 @@ type Viewer = Option<usize>;
 /// A withdrawn act, and the field at which it made an object.
 type Creation = (usize, usize);
 
+/// Which of the claims that a write had seen, and that look like its branch's value at one field, it replaces there.
+#[derive(Clone, Copy, PartialEq)]
+enum Reach {
+    /// Also one that its branch hid, such as a deletion that lacks the field just as the record that it showed does.
+    AnyThatStood,
+    OnlyShown,
+}
+
 pub struct Judge<'a> {
     case: &'a Case<'a>,
     /// For each act, the acts that withdraw it.
@@ -62,8 +70,8 @@ impl<'a> Judge<'a> {
 
     /// The claims that count at `field`, and that nothing which counts has replaced.
     pub fn latest(&self, field: usize) -> Result<Vec<usize>> {
-        let replaced =
-            self.replaced_by(field, 0..self.case.acts.len(), |act| Ok(!self.is_void(act, field, None)?))?;
+        let is_chosen = |act| Ok(!self.is_void(act, field, None)?);
+        let replaced = self.replaced_by(field, 0..self.case.acts.len(), Reach::AnyThatStood, is_chosen)?;
         let writers = self.standing.iter().copied().filter(|&act| self.case.covers(act, field)).collect_vec();
         let mut latest = Vec::new();
         for (position, claim) in self.case.claims.iter().enumerate() {
@@ -98,7 +106,10 @@ impl<'a> Judge<'a> {
         let fields = if keeps_object { field..field + 1 } else { self.case.fields.within(field) };
         let Some(&oldest) = targets.first() else { return Ok(false) };
         let later = after(if fields.len() == 1 { writers } else { &self.standing }, oldest);
-        self.is_built_on(&targets, fields, later, |other| Ok(!self.case.saw(other, act)?))
+        // Under rule 2, nobody has built on a write that their branch hid.
+        let reach =
+            if self.case.acts[act].keeps_sides_current { Reach::OnlyShown } else { Reach::AnyThatStood };
+        self.is_built_on(&targets, fields, reach, later, |other| Ok(!self.case.saw(other, act)?))
     }
 
     /// Whether a builder among `later` replaces one of `targets` at one of `fields`. Both lists ascend.
@@ -108,6 +119,7 @@ impl<'a> Judge<'a> {
         &self,
         targets: &[usize],
         fields: Range<usize>,
+        reach: Reach,
         later: impl Iterator<Item = usize>,
         is_builder: impl Fn(usize) -> Result<bool>,
     ) -> Result<bool> {
@@ -120,7 +132,7 @@ impl<'a> Judge<'a> {
             builders.extend(more);
             for field in fields.clone() {
                 let is_chosen = |act| Ok(builders.binary_search(&act).is_ok());
-                let replaced = self.replaced_by(field, targets[0]..newest + 1, is_chosen)?;
+                let replaced = self.replaced_by(field, targets[0]..newest + 1, reach, is_chosen)?;
                 let mut claims = targets.iter().flat_map(|&target| self.case.claims_of(Some(target)));
                 if claims.any(|claim| replaced.contains(&claim)) {
                     return Ok(true);
@@ -135,6 +147,7 @@ impl<'a> Judge<'a> {
         &self,
         field: usize,
         acts: Range<usize>,
+        reach: Reach,
         is_chosen: impl Fn(usize) -> Result<bool>,
     ) -> Result<HashSet<usize>> {
         let case = self.case;
@@ -153,7 +166,8 @@ impl<'a> Judge<'a> {
                     if case.saw(later, act)? {
                         let (was_shown, stood) =
                             (self.was_shown(later, claim, field), !self.is_void(act, field, Some(later))?);
-                        replaced.extend((was_shown || stood).then_some(claim));
+                        replaced
+                            .extend((was_shown || stood && reach == Reach::AnyThatStood).then_some(claim));
                         // Nothing is replaced by way of a write that was hidden, or known to be withdrawn.
                         if was_shown && stood {
                             is_inherited = true;
@@ -232,7 +246,7 @@ impl<'a> Judge<'a> {
         later: impl Iterator<Item = usize>,
         is_builder: impl Fn(usize) -> Result<bool>,
     ) -> Result<bool> {
-        self.is_built_on(&[act], self.case.fields.within(object), later, is_builder)
+        self.is_built_on(&[act], self.case.fields.within(object), Reach::AnyThatStood, later, is_builder)
     }
 
     /// Notes which creations held for each write up to `last`. A write's view rests only on those of earlier ones, so

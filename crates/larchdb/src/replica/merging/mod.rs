@@ -7,6 +7,7 @@ mod taking_back;
 use itertools::Itertools;
 pub use joining::Effect;
 use larch_store::Session;
+pub use restating::Guessed;
 
 use super::revision::{Revision, base_for};
 use super::{BYTES_PER_EDIT, Branch, HeadEdit, Snapshot, current};

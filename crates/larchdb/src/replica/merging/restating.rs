@@ -9,17 +9,38 @@ use larch_store::Session;
 use larch_tree::Tree;
 
 use crate::Result;
-use crate::history::{Change, Guesses, Mark, Measured, Update, Version};
-use crate::replica::{HeadEdit, undo};
+use crate::history::{Change, Guesses, Mark, Measured, Update, Version, may_be_object};
+use crate::replica::{HeadEdit, Policy, undo};
 use crate::streams::batches;
 
 const MESSAGE: &str = "Provisional values that were saved as they stood";
 
-/// Collects the values that one save gives to keys which are guessed to have them.
-pub struct Restated {
+/// Tells the values that a branch may be wrong to show.
+pub struct Guessed {
     guesses: Guesses,
     session: Session,
     sealed: Version,
+    /// Mainline's version, if the branch merges by field.
+    by_field_on: Option<Version>,
+}
+
+impl Guessed {
+    /// Whether `value` may not be in `key`, if the branch shows it there. By field, that goes for a record among the
+    /// sides of a conflict that mainline does not have yet, since only a depot knows who wrote each field.
+    pub fn includes(&self, key: &[u8], value: &Option<Bytes>) -> Result<bool> {
+        let Guessed { guesses, session, sealed, by_field_on } = self;
+        let Some(mainline) = by_field_on.filter(|_| value.as_deref().is_some_and(may_be_object)) else {
+            return guesses.contains(key);
+        };
+        let is_open = sealed.conflicts.get_unloaded(session, key)?.is_some();
+        Ok(guesses.contains(key)?
+            || is_open && sealed.state(session, key)? != mainline.state(session, key)?)
+    }
+}
+
+/// Collects the values that one save gives to keys which are guessed to have them.
+pub struct Restated {
+    guessed: Guessed,
     /// Ascending keys, each with the position of the value among its sides.
     found: Vec<(Bytes, usize)>,
 }
@@ -27,8 +48,13 @@ pub struct Restated {
 impl Restated {
     /// Notes that the save is meant to leave `value` in `key`, alone or as a side. Keys ascend.
     pub fn note(&mut self, key: &Bytes, value: &Option<Bytes>) -> Result<()> {
-        if self.guesses.contains(key)? {
-            let side = self.sealed.state(&self.session, key)?.values().position(|side| side == value);
+        if self.guessed.includes(key, value)? {
+            let side = self
+                .guessed
+                .sealed
+                .state(&self.guessed.session, key)?
+                .values()
+                .position(|side| side == value);
             self.found.extend(side.map(|side| (key.clone(), side)));
         }
         Ok(())
@@ -36,14 +62,26 @@ impl Restated {
 }
 
 impl HeadEdit<'_> {
+    pub fn guessed(&self) -> Result<Guessed> {
+        let (session, sealed, mainline) =
+            (self.session.clone(), self.head.sealed, self.head.mainline.version);
+        let is_by_field =
+            !sealed.conflicts.is_empty() && sealed != mainline && Policy::read(&session)?.merges_fields;
+        Ok(Guessed {
+            guesses: self.guesses()?,
+            session,
+            sealed,
+            by_field_on: is_by_field.then_some(mainline),
+        })
+    }
+
     pub(in crate::replica) fn restated(&self) -> Result<Restated> {
-        let (session, sealed) = (self.session.clone(), self.head.sealed);
-        Ok(Restated { guesses: self.guesses()?, session, sealed, found: Vec::new() })
+        Ok(Restated { guessed: self.guessed()?, found: Vec::new() })
     }
 
     /// Saves `after`, and first commits those of the `restated` values that a commit of the saves would not hold.
     pub(in crate::replica) fn save_restating(&mut self, after: Version, restated: Restated) -> Result<()> {
-        let Restated { session, sealed, found, .. } = restated;
+        let Restated { guessed: Guessed { session, sealed, .. }, found } = restated;
         let mut unrecorded = Vec::new();
         for (key, side) in found {
             let settles =

@@ -12,7 +12,7 @@ use super::super::commits::is_readable;
 use super::super::ranges::{around, damage_in, unreadable};
 use super::super::{unless_damaged, updates_in};
 use crate::history::{Change, HeldCommit, Mainline, Retained, Update, Version, integrate};
-use crate::replica::{commit_if_any, current, held};
+use crate::replica::{commit_if_any, held};
 use crate::streams::batches;
 use crate::tables::{COMMITS, INBOX, MAINLINE, RETAINED, RUNS, if_damaged};
 use crate::{Replica, Result};
