@@ -127,7 +127,9 @@ Before `27f49c3`, two of the crew model's histories came to expect that an impor
 
 ## With the fixes of S47, S49, S50 and S52
 
-The author of the fixes made these changes, and they await a second reader.
+The author of the fixes made these changes. A second reader found the first two **looser, and wider than their reason**: one matching field admits a whole record, and the new kind of join
+need not follow a put-back. Each could hide a needless side. The refusal was then tied to a commit of the van's own that has been written off. It found the others as strict, and did not judge the renamed test.
+The simulator's oracle also does not know that a revert withdraws the joins that a depot kept, so a seed could fail falsely there.
 
 | Check | Change | Why |
 |---|---|---|

@@ -61,6 +61,9 @@ impl World {
             Ok(Some(detail)) => trace::note(&format!("crew: {task:?}"), format_args!("{branch} {detail}")),
             Ok(None) => {}
             Err(error) if is_fair_refusal(task, &error) => trace::note("crew: is told no", error),
+            Err(error @ Error::WrittenOff(id)) if self.would_hide(&replica, task, id) => {
+                trace::note("crew: is told no", error)
+            }
             Err(error) if self.cannot_restate(index, &branch, &error) => {
                 trace::note("crew: is told to sync before a save", error);
                 self.with_branch(index, &branch, |model| model.doubts.truncate(doubts));
@@ -254,6 +257,13 @@ impl World {
         self.verify(index);
         Ok(collected.freed_bytes.to_string())
     }
+
+    /// Whether the task takes in a mainline, and the commit is the replica's own and has been written off.
+    fn would_hide(&self, replica: &Replica, task: Task, id: CommitId) -> bool {
+        matches!(task, Task::MergeLocal | Task::MergeCrew | Task::MergeMain | Task::Revert)
+            && self.history.written_off.contains(&id)
+            && self.history.commits.get(&id).is_some_and(|commit| commit.author == replica.name())
+    }
 }
 
 /// Whether the product may say no to this on a sound replica.
@@ -263,7 +273,6 @@ fn is_fair_refusal(task: Task, error: &Error) -> bool {
         (Task::Undo | Task::Revert | Task::Pick, Error::Invalid(_))
             | (Task::Revert | Task::Pick, Error::NotRetained(_))
             | (Task::MergeCrew, Error::MainlineBehind(_) | Error::MissingChange(_))
-            | (Task::MergeLocal | Task::MergeCrew | Task::MergeMain | Task::Revert, Error::WrittenOff(_))
     )
 }
 
