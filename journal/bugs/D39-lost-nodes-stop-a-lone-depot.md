@@ -14,21 +14,9 @@ as at a lost commit, and what came after is merged again. Otherwise the damaged 
 
 **Cost.** That salvage reads the whole replica, and the depot is then like a restored copy.
 
-## Damage inside a node
+**What is left.** A sector that lies wholly inside a node leaves a log that opens, so salvage finds nothing lost. That node needs a peer or a backup, as before.
+`checks/open_bugs/sector-inside-a-node-stops-a-lone-depot.sh` is expected to fail.
 
-**How it showed.** A sector that lay wholly inside a node left a log that opened. `salvage` found nothing lost, and no van could sync.
-
-**Fix.** A lone depot's salvage always verifies it. A merged commit is made again from the step that merged it, and a retained mainline by merging its commits
-into an earlier one. Hashes decide, so nothing is guessed, and the depot does not go back. If the current mainline or one of its own commits stays damaged,
-the log is cut at the first commit that reaches the damage. That rule replaces the cut at the first lost frame.
-
-**Tests.** `a_lone_depot_loses_nothing_to_damage_inside_a_node_of_its_last_steps` ruins each node of a step, in the current log and in a sealed one.
-`a_lone_depot_saves_again_its_own_commit_that_no_step_gives_back` and `a_lone_depot_names_a_merged_value_that_is_ruined_and_goes_on` cover the cut.
-The open bug's script failed before the fix and passes with it.
-
-**Cost.** Every salvage of a lone depot reads the whole replica, several times if it is damaged.
-
-**Wrong guesses.** The script says that it ruins a node of mainline, and a first fix looked only there. Mainline's leaf was packed, so the script had hit the commit's own
-copy, which every van asks for. Cutting the log alone would not do either: a collection or a mend seals the log, and `serve` may have run one.
-
-**Limit.** If the only copy of a value is ruined in a sealed segment, there is nothing to make it from. That needs a van that has it, or a backup.
+**Tried and undone.** `d55c93c` had a lone depot's salvage make damaged commits and mainlines from each other, by hash, and cut the log at the first commit that reached what was left.
+That passed the script, but a tester showed that the cut brought back undone work and set sound saves against the values that they had replaced ([D48](D48-salvage-cut-a-sound-log.md)).
+It also showed that the script ruins a commit's own copy, which every van asks for, and not mainline's leaf. The half that remakes nodes and cuts nothing is left to try alone.

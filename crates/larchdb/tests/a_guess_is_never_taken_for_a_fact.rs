@@ -6,7 +6,7 @@ mod story;
 mod support;
 
 use itertools::Itertools;
-use larchdb::files::{ExportOptions, Format, ImportOptions, ReadOptions, read};
+use larchdb::files::{ExportOptions, Format, IfStale, ImportOptions, ReadOptions, read};
 use larchdb::{Edit, ErrorKind, KeyRange, Role, State};
 use story::{KEY, Story};
 use support::{home, main_of};
@@ -89,6 +89,19 @@ fn a_row_that_repeats_a_side_which_only_the_van_has_worked_out_arrives() {
         assert_eq!(import(&story), import(&story));
         story.then("v1 shows -|By").ends_as(end);
     }
+}
+
+#[test]
+fn an_untouched_export_of_such_a_side_claims_nothing_even_if_it_overwrites() {
+    let mut story = Story::by_field("v2 put Cx as theirs; v2 sync; v1 put Bx; v1 get; v1 shows Bx|Cx");
+    let (van, mut rows) = (story.replica("v1"), Vec::new());
+    let options = ExportOptions { format: Format::JsonLines, range: KeyRange::ALL, name: None };
+    van.export(van.default_branch(), &options, &mut rows, drop).unwrap();
+    let before = home(&van).snapshot().unwrap().origin();
+    let file = read(std::io::Cursor::new(rows), &ReadOptions::default(), van.dir()).unwrap();
+    let options = ImportOptions { if_stale: IfStale::Overwrite, ..ImportOptions::default() };
+    assert_eq!(home(&van).import_with(file, &options, || Ok(())).unwrap().saved.origin(), before);
+    story.then("v1 sync; d revert theirs").ends_as("Bx");
 }
 
 #[test]

@@ -287,6 +287,13 @@ fn a_whole_value_in_a_table_is_as_safe_as_a_field() {
 }
 
 #[test]
+fn a_decimal_comma_is_refused_in_a_column_that_also_has_a_text() {
+    let larch = in_a_table(r#"{"lot":"a","x":1250.5}"#, "lot,x", "1250,5");
+    larch.ok(r#"put b {"lot":"b","x":"unknown"}"#);
+    larch.fails(4, "import work.csv --key lot", "separators");
+}
+
+#[test]
 fn a_number_or_a_time_that_a_spreadsheet_may_have_changed_is_refused() {
     let record = |json: &str| format!(r#"{{"lot":"a","x":{json}}}"#);
     for (stored, cell, edited) in [

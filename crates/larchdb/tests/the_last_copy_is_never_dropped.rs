@@ -423,10 +423,15 @@ struct Keeper {
 
 impl Keeper {
     fn new() -> Keeper {
+        Keeper::after(|_, _| ())
+    }
+
+    fn after(delivery: impl Fn(&Fleet, &Replica)) -> Keeper {
         let (fleet, disk) = (Fleet::with_keys(3), larch_store::MemoryDisk::new());
         let van = fleet.van_on("van", &disk);
         let day = commit_edit(&home(&van), Edit::put("photo", noise(0, 6_000_000)));
         fleet.sync(&van);
+        delivery(&fleet, &van);
         let now = Arc::new(AtomicU64::new((larchdb::Environment::default().clock)()));
         let uptime = Arc::new(AtomicU64::new(86_400));
         let (clock, running) = (now.clone(), uptime.clone());
@@ -463,6 +468,18 @@ fn second_copies_give_way_only_to_a_disk_that_stays_short_of_room() {
     assert!(keeper.keeps_it_after(120, true) && keeper.keeps_it_after(59, true));
     assert!(!keeper.keeps_it_after(1, true));
     assert_eq!(keeper.van.status().unwrap().missing_copies.given_up, 1);
+}
+
+#[test]
+fn a_copy_that_two_depots_have_gives_way_as_soon_as_the_disk_is_short() {
+    let keeper = Keeper::after(|fleet, van| {
+        let second = fleet.join("depot-2", Role::Depot);
+        for replica in [&second, van] {
+            round(replica, &fleet.depot);
+        }
+    });
+    assert!(keeper.keeps_it_after(0, false));
+    assert!(!keeper.keeps_it_after(0, true));
 }
 
 #[test]

@@ -324,3 +324,22 @@ fn a_raw_copy_joins_a_merged_field_that_its_branch_showed_already() {
     let merged = "fields; v1/t set k B..; d1 set k By.; v1 sync d1; v1 merge t";
     ends("k=Byp|Cyp", &format!("{merged}; v1 image; v1 restore; d1 set k C.."));
 }
+
+/// Expected to fail: seed 72003169.
+#[test]
+#[should_panic(expected = "though no field is in dispute")]
+fn reverts_around_a_written_off_edit_leave_no_needless_side() {
+    let remade =
+        "fields; v2 set j .~~; v2 sync d1; v2 revert 0; v2 sync d2; v2 set j C..; v1 set j .y.; v2 load d2";
+    let written_off = "v2 set k B..; v2 send d1; d1 write-off; v1 sync d1; v1 set j ..q";
+    ends("j=Cxq", &format!("{remade}; {written_off}; v2 revert 1"));
+}
+
+/// Expected to fail: seed 72101728.
+#[test]
+#[should_panic(expected = "where only ..p can stand")]
+fn a_restored_vans_undo_brings_back_no_replaced_field() {
+    let reverted = "fields; v1 save A.. A..; v1 sync d2; d2 set j ..q; v1 sync d2; v1 revert 1; v1 set j B..";
+    let restored = "d2 set j T; v1 backup; v1 sync d2; v1 set j .x.; v1 sync d3; v1 restore";
+    ends("j=Axp", &format!("{reverted}; {restored}; v1 undo"));
+}

@@ -143,7 +143,7 @@ impl World {
             return Ok(0);
         }
         if replica.settings()?.change_days > 0 {
-            return Ok(usize::MAX);
+            return Ok(if self.machines[index].known.copies.has_lacked_room { 2 } else { usize::MAX });
         }
         let may_be_alone = self.has_lost_a_depot || self.plan.depots < 2;
         Ok(if may_be_alone { 1 } else { 2 })

@@ -1,5 +1,6 @@
 //! Commands that give a provisional key the very value that it shows. Some commit must hold that write.
 
+use larch_model::oracle::Grain;
 use larch_model::{Sides, Value};
 use larchdb::{Branch, Bytes, CommitId, KeyRange, Mark, Replica, Result, Update};
 
@@ -37,9 +38,24 @@ impl World {
         branch: &Branch,
         meant: impl IntoIterator<Item = (Bytes, Value)>,
     ) -> Result<Writes> {
-        let restated = self.restatable(index, branch, meant)?;
-        self.with_branch(index, branch.name(), |model| model.restated.extend(restated.clone()));
+        let meant = Vec::from_iter(meant);
+        let restated = self.restatable(index, branch, meant.clone())?;
+        let sides = meant.into_iter().filter(|it| self.is_a_side_worked_out_here(index, branch.name(), it));
+        let allowed = Vec::from_iter(sides.chain(restated.clone()));
+        self.with_branch(index, branch.name(), |model| model.restated.extend(allowed));
         Ok(restated)
+    }
+
+    /// By field, a record among the sides of a conflict that mainline does not have yet is a guess too.
+    fn is_a_side_worked_out_here(&self, index: usize, name: &str, (key, value): &(Bytes, Value)) -> bool {
+        self.machines[index].known.branches.get(name).is_some_and(|model| {
+            let shown = sides(&model.sealed.contents, key);
+            self.history.grain != Grain::Whole
+                && matches!(value, Value::Record(_))
+                && shown.0.len() > 1
+                && shown.0.contains(value)
+                && shown != self.history.sides_on(model.sealed.origin.mainline, key)
+        })
     }
 
     /// A van refuses to restate a value if it knows of no other that the key has had.

@@ -32,7 +32,7 @@ impl Cell<'_> {
     }
 
     /// It fails if the cell could be an edit or a respelling.
-    pub fn is_unedited(&self) -> Result<bool, String> {
+    pub fn is_unedited(&self, column: Option<&str>) -> Result<bool, String> {
         let had = self.had.unwrap_or("null");
         if self.json == had {
             return Ok(true);
@@ -44,6 +44,7 @@ impl Cell<'_> {
             stored: &stored,
             kind: Kind::of(self.json),
             had: Kind::of(had),
+            column: column.and_then(Kind::of),
             untyped,
             exported_as,
         };
@@ -103,7 +104,7 @@ impl Cell<'_> {
             && spelling::is_list_of(self.json, self.had?))
         .then_some(
             "GDAL makes a list of every value in a field if one record has a list there. Drop that column from the \
-             file. If the list is meant, import that record alone with --exact",
+             file. If the list is meant, import that record alone with --exact, as GeoJSON or JSON Lines",
         )
     }
 }

@@ -16,6 +16,8 @@ pub(super) struct Change<'a> {
     pub kind: Option<Kind>,
     /// Of what is stored.
     pub had: Option<Kind>,
+    /// Of what other records have in that field.
+    pub column: Option<Kind>,
     /// It is in a table, or once was.
     pub untyped: bool,
     /// The format that its row's stamp names.
@@ -81,7 +83,8 @@ impl Change<'_> {
         let is_cut = stored.len() > *SHAPEFILE_TEXT.end() && SHAPEFILE_TEXT.contains(&cell.len());
         let may_be_a_number = self.was_exposed() && (self.untyped || self.kind == Some(Kind::Number));
         // That is refused for its type, unless the caller has asked for texts.
-        let is_no_number = self.had == Some(Kind::Number) && number::parse(cell).is_none();
+        let is_no_number =
+            self.had == Some(Kind::Number) && self.column == self.had && number::parse(cell).is_none();
         if self.had == Some(Kind::Structure) && python::is_abridged(cell) {
             Some(
                 "NumPy has left out the middle of the list. Drop that column from the file, or write the whole list",
@@ -91,13 +94,13 @@ impl Change<'_> {
         {
             Some(
                 "A program may have cut it short, as a shapefile does. Drop that column from the file. If the value \
-                 is meant, import that record alone with --exact",
+                 is meant, import that record alone with --exact, as GeoJSON or JSON Lines",
             )
         } else if self.may_be_misread() || self.has_lost_letters() {
             Some(
                 "A program may have taken the text for something else, or dropped what it could not hold. Drop that \
                  column from the file, or write the text as it is stored. If the value is meant, import that record \
-                 alone with --exact",
+                 alone with --exact, as GeoJSON or JSON Lines",
             )
         } else if self.was_exposed() && self.untyped && date::has_lost_its_seconds(cell, stored) {
             Some(
@@ -112,7 +115,7 @@ impl Change<'_> {
             Some(
                 "A spreadsheet may have read or written the number with another language's separators. Open and save the \
                  file in English, with no separators of thousands. If the value is meant, write a number as in 1234.0 \
-                 or 1.2500, or put an apostrophe before a text",
+                 or 1.2500. For a text, export the record as CSV and put an apostrophe before the text",
             )
         } else if may_be_a_number && number::is_rounded(cell, stored) {
             Some(

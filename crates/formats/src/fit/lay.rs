@@ -77,7 +77,7 @@ impl Laying<'_> {
                 exported_as: self.exported_as(),
             };
             let is_added = is_new || (is_new_column && self.is_edition);
-            if !is_added && cell.is_unedited()? {
+            if !is_added && cell.is_unedited(column)? {
                 self.pass_over(name, json, had);
                 continue;
             }
@@ -255,7 +255,8 @@ impl Laying<'_> {
             ),
             _ => return Ok(()),
         };
-        Err(doubt + ". If the change is meant, import that record alone with --exact")
+        Err(doubt
+            + ". If the change is meant, import that record alone with --exact, as GeoJSON or JSON Lines")
     }
 
     /// Notes the stored members that stay, though the row lacks them, empties its `crs` or has another `bbox`.

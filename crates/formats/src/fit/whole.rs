@@ -23,7 +23,7 @@ impl WholeValues {
         let Some(old) = stored.filter(|old| was_a_cell && *old != value) else { return as_it_is() };
         let (Ok(cell), Ok(stored)) = (str::from_utf8(value), str::from_utf8(old)) else { return as_it_is() };
         let text = Some(Kind::Text);
-        let change = Change { cell, stored, kind: text, had: text, untyped: true, exported_as };
+        let change = Change { cell, stored, kind: text, had: text, column: text, untyped: true, exported_as };
         if change.is_a_tables_doing() {
             let (key, field) = (Bytes::copy_from_slice(key), "value".into());
             let respelt =

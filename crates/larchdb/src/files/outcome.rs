@@ -408,7 +408,9 @@ impl Judge<'_> {
         outcome.receipt = (sifted.receipt != received).then(|| (id, sifted.receipt.clone()));
         if self.if_stale == IfStale::Overwrite {
             self.overwrite(row, state, outcome)?;
-            return self.restate(key, state, outcome);
+            let repeats_provisional =
+                state.is_conflict() && self.has_marks && edited == base && edited.as_ref() == current;
+            return if repeats_provisional { Ok(()) } else { self.restate(key, state, outcome) };
         }
         outcome.doubt = sifted.is_doubtful.then_some(Doubt::ImportedBefore);
         let by_field = self.overlay.is_some();

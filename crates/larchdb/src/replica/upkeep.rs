@@ -6,8 +6,8 @@ use larch_store::{Batch, Damage, OnProgress, Salvaged, Store};
 use larch_tree::Hash;
 
 use super::{Replica, copies, rescue};
-use crate::tables::{HEADS_ASIDE, IDENTITY, INBOX_ASIDE, TAGS_ASIDE, UNFINISHED_BACKUP};
-use crate::{Environment, Error, Result, Role};
+use crate::tables::{HEADS_ASIDE, IDENTITY, INBOX_ASIDE, TAGS_ASIDE, UNFINISHED_BACKUP, if_damaged};
+use crate::{Environment, Error, Result};
 
 /// What [`Replica::verify`] found.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -94,14 +94,15 @@ impl Replica {
         let mut salvaged = Store::salvage(environment.disk.clone(), dir, on_loss)?;
         let open = || Store::open(environment.disk.clone(), dir);
         salvaged.mended_catalog = open()?.mend_catalog()?;
-        let Some(identity) = IDENTITY.get(&open()?.session()?, &())? else { return Ok(salvaged) };
-        if !salvaged.lost_commits && identity.certificate.role() == Role::Depot {
-            let first = Replica::open_in(environment.clone(), dir)?.salvage_nodes(&mut salvaged)?;
-            if let Some(first) = first {
-                let again = Store::salvage_from(environment.disk.clone(), dir, first, on_loss)?;
-                salvaged.lost_commits = again.lost_commits;
-                salvaged.damaged_log = salvaged.damaged_log.or(again.damaged_log);
-            }
+        if !IDENTITY.has(&open()?.session()?, &())? {
+            return Ok(salvaged);
+        }
+        if salvaged.lost_nodes
+            && !salvaged.lost_commits
+            && Replica::open_in(environment.clone(), dir)?.still_needs_lost_nodes()?
+        {
+            let again = Store::salvage_from_lost_nodes(environment.disk.clone(), dir, on_loss)?;
+            salvaged.lost_commits = again.lost_commits;
         }
         if salvaged.lost_commits {
             let replica = Replica::open_in(environment, dir)?;
@@ -115,5 +116,17 @@ impl Replica {
             }
         }
         Ok(salvaged)
+    }
+
+    /// A lone depot's newest nodes are nowhere else. It lets go of what it can do without, and says if that is not enough.
+    fn still_needs_lost_nodes(&self) -> Result<bool> {
+        if !self.is_depot() || self.roster(&self.session()?)?.depots().nth(1).is_some() {
+            return Ok(false);
+        }
+        let damaged = self.store().verify()?.damaged;
+        if damaged.iter().any(|damage| !if_damaged(&damage.record).is_spare()) {
+            return Ok(true);
+        }
+        self.drop_damaged_spares(&damaged).map(|()| false)
     }
 }

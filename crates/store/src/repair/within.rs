@@ -3,14 +3,11 @@
 use std::collections::HashSet;
 
 use bytes::Bytes;
-use larch_tree::Link;
 
 use super::Damage;
 use crate::correct::corrected;
 use crate::error::unless_unreadable;
-use crate::log::History;
-use crate::processes::Word;
-use crate::segment::{Entry, fingerprint, split};
+use crate::segment::{Entry, fingerprint};
 use crate::walk::Walk;
 use crate::{Result, Store};
 
@@ -41,8 +38,7 @@ impl Store {
                 shunned.extend(twin.places().iter().map(|place| place.0));
                 Some(twin.canonical().clone())
             });
-            let node =
-                from_twin.or_else(|| (position < MOST_CORRECTIONS).then(|| self.correct(&damage.link))?);
+            let node = from_twin.or_else(|| (position < MOST_CORRECTIONS).then(|| self.correct(damage))?);
             found.extend(node.map(|node| (damage, node)));
         }
         let count = found.len();
@@ -52,39 +48,7 @@ impl Store {
         Ok(count)
     }
 
-    /// The first commit of the current log that reaches a node whose bytes are wrong beyond correction. `None` unless
-    /// going back to before it would do away with one of the `damaged` nodes.
-    pub fn first_commit_with_damage(&self, damaged: &[Damage]) -> Result<Option<u64>> {
-        let (session, log) = (self.session()?, &self.core.log);
-        let end = log.shared.position(Word::Durable);
-        let history = History::read(&log.directory, end.at(0), end)?;
-        let places = HashSet::<u64>::from_iter(damaged.iter().map(|it| it.link.place.0));
-        let inspects = |link: &Link| split(link.place).0 == end.log || places.contains(&link.place.0);
-        let mut walk = Walk::inspecting(&self.core, &inspects);
-        for found in history.first.scan(&session, b"", b"") {
-            found?.1.trees.into_iter().try_for_each(|tree| walk.find_damage(tree).map(drop))?;
-        }
-        let is_ruined = |link: &Link| {
-            self.check_node(link).is_err_and(|it| it.is_damage()) && self.correct(link).is_none()
-        };
-        let mut first = None;
-        for update in history.updates {
-            for tree in update.changes.into_iter().flat_map(|(_, it)| it.record).flat_map(|it| it.trees) {
-                for node in walk.find_damage(tree)? {
-                    let is_wanted = places.contains(&node.link.place.0);
-                    if (is_wanted || first.is_none()) && is_ruined(&node.link) {
-                        first = first.or(Some(update.sequence));
-                        if is_wanted {
-                            return Ok(first);
-                        }
-                    }
-                }
-            }
-        }
-        Ok(None)
-    }
-
-    fn correct(&self, link: &Link) -> Option<Bytes> {
+    fn correct(&self, Damage { link, .. }: &Damage) -> Option<Bytes> {
         let is_sound = |stored: &[u8]| Entry::is_intact(stored, fingerprint(link.hash), link.place);
         let stored = corrected(&self.core.stored(link.place).ok()?, is_sound)?;
         Some(Entry::decode(&stored, link).ok()?.canonical().clone())

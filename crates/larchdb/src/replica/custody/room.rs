@@ -88,10 +88,13 @@ impl Replica {
         let usage = self.store().usage()?;
         let [usual, wanted] =
             [least_free(&usage), wanted_free].map(|free| free.saturating_sub(usage.free_bytes));
-        if self.is_only_briefly_short(usual > 0)? || usual.max(wanted) == 0 {
+        let is_brief = self.is_only_briefly_short(usual > 0)?;
+        if usual.max(wanted) == 0 {
             return Ok(false);
         }
-        let droppable = self.drop_commits(&BTreeSet::new())?;
+        let mut droppable = self.drop_commits(&BTreeSet::new())?;
+        // What two depots have is not worth an hour in which the crew cannot save.
+        droppable.retain(|(_, reason)| !is_brief || *reason == Reason::ThirdCopy);
         let (session, mut copies) = (self.session()?, Vec::new());
         for (id, reason) in droppable {
             let Some(mut held) = tables::COMMITS.get(&session, &id)? else { continue };

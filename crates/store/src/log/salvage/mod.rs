@@ -37,8 +37,6 @@ pub struct Salvaged {
     pub lost_nodes: bool,
     /// Whether nodes of the catalog were mended afterwards, by [`Store::mend_catalog`]. That loses nothing.
     pub mended_catalog: bool,
-    /// Whether the caller made other nodes again, and mended them. That loses nothing either.
-    pub mended_nodes: bool,
     /// The damaged log as it was found, if it had to be replaced.
     pub damaged_log: Option<PathBuf>,
 }
@@ -55,15 +53,23 @@ impl Store {
         dir: &Path,
         on_loss: impl FnOnce(Later) -> Batch,
     ) -> Result<Salvaged> {
-        Store::salvage_from(disk, dir, u64::MAX, on_loss)
+        Store::salvage_doubting(disk, dir, false, on_loss)
     }
 
-    /// [`salvage`](Store::salvage), for when lost nodes are needed and nothing can mend them. The commits from the
-    /// [`first`](Store::first_commit_with_damage) on count as those after a lost commit.
-    pub fn salvage_from(
+    /// [`salvage`](Store::salvage), for when the nodes that one has found lost are needed and nothing can mend them.
+    /// The commits that came after the first of them count as those after a lost commit.
+    pub fn salvage_from_lost_nodes(
         disk: Arc<dyn Disk>,
         dir: &Path,
-        first: u64,
+        on_loss: impl FnOnce(Later) -> Batch,
+    ) -> Result<Salvaged> {
+        Store::salvage_doubting(disk, dir, true, on_loss)
+    }
+
+    fn salvage_doubting(
+        disk: Arc<dyn Disk>,
+        dir: &Path,
+        doubts_blanks: bool,
         on_loss: impl FnOnce(Later) -> Batch,
     ) -> Result<Salvaged> {
         let directory = &Directory::new(disk, dir);
@@ -85,7 +91,7 @@ impl Store {
                 _ => newest_log(directory, acknowledged)?,
             };
             let durable = acknowledged.max(named).map_or(start, |latest| latest.max(start));
-            salvaged = mend_log(directory, start, durable, first, on_loss)?;
+            salvaged = mend_log(directory, start, durable, doubts_blanks, on_loss)?;
             salvaged.rebuilt_head = named != Some(start);
             // Until `acknowledged` goes, the store may still report the loss.
             replace(directory, HEAD, |draft| directory.overwrite(draft, Access::CreateNew, &start))?;
@@ -114,7 +120,7 @@ fn mend_log(
     directory: &Directory,
     start: Position,
     acknowledged: Position,
-    first_doubted: u64,
+    doubts_blanks: bool,
     on_loss: impl FnOnce(Later) -> Batch,
 ) -> Result<Salvaged> {
     let name = start.log.name();
@@ -129,15 +135,13 @@ fn mend_log(
     let needed_copy = restore_first_frame(directory, start, &mut found);
     let marked = start.at(Survey::of_bytes(&found, start).durable);
     let durable = if acknowledged.log == start.log { acknowledged.max(marked) } else { marked };
-    let mut remains = Remains::of(&found, durable, first_doubted)?
+    let mut remains = Remains::of(&found, durable, doubts_blanks)?
         .ok_or_else(|| directory.corrupt(&name, "its first frame is unreadable"))?;
 
     let is_short = start.at(remains.reached) < durable;
     let lost_commits =
         is_short || remains.may_lack_commit || remains.later.is_some() || acknowledged.log > start.log;
-    let is_cut = remains.later.is_some();
-    let damage =
-        remains.first_damage.or((is_short || is_cut || has_gaps || needed_copy).then_some(remains.reached));
+    let damage = remains.first_damage.or((is_short || has_gaps || needed_copy).then_some(remains.reached));
     let keep = |offset| keep_log(directory, start.at(offset), whole.as_deref());
     let damaged_log = damage.map(keep).transpose()?;
     let lost_nodes = remains.has_blanks || remains.has_skipped();

@@ -35,15 +35,15 @@ pub(super) struct Remains {
     pub may_lack_commit: bool,
     /// Whether a node was lost with its frame.
     pub has_blanks: bool,
-    /// The commits from this one on count as those after a lost commit.
-    first_doubted: u64,
+    /// Whether a commit after such a node counts as one after a lost commit.
+    doubts_blanks: bool,
     /// What the commits after a lost one say.
     pub later: Option<Later>,
 }
 
 impl Remains {
     /// What lies past `durable` may be torn, so it counts only as far as it is sound. `None` without a first frame.
-    pub fn of(found: &[u8], durable: Position, first_doubted: u64) -> Result<Option<Remains>> {
+    pub fn of(found: &[u8], durable: Position, doubts_blanks: bool) -> Result<Option<Remains>> {
         let mut remains = Remains {
             bytes: Vec::new(),
             cursor: Cursor::start(durable.log),
@@ -56,7 +56,7 @@ impl Remains {
             first_damage: None,
             may_lack_commit: false,
             has_blanks: false,
-            first_doubted,
+            doubts_blanks,
             later: None,
         };
         let (mut at, mut chain) = (0, Some(0));
@@ -114,7 +114,9 @@ impl Remains {
         self.named_nodes = self.nodes + self.skipped / HEADER;
         let follows = update.sequence <= self.sequence + 1
             && update.fold.is_none_or(|fold| fold.sequence <= self.sequence);
-        if self.bytes.is_empty() || follows && self.later.is_none() && update.sequence < self.first_doubted {
+        if self.bytes.is_empty()
+            || follows && self.later.is_none() && !(self.doubts_blanks && self.has_blanks)
+        {
             self.may_lack_commit &= update.sequence == 0;
             self.sequence = self.sequence.max(update.sequence);
             self.bytes.extend(commit_frame(&mut self.cursor, 0, next_segment, update)?);

@@ -157,7 +157,7 @@ pub fn verify(context: &mut Context, Verify { repair_from }: Verify) -> Result<(
             "stored data was damaged, but only in work that had been deleted or undone. That has been set aside, and the rest is sound. Check the disk"
         }
         _ if repair_from.is_some() => {
-            "stored data is damaged, and that peer does not have it, or this disk cannot read it back. Check the disk, try another peer, run `larch salvage` on a lone depot, or restore this replica from a backup"
+            "stored data is damaged, and that peer does not have it, or this disk cannot read it back. Check the disk, try another peer, or restore this replica from a backup"
         }
         _ => "stored data is damaged. `larch verify --repair-from ADDRESS` mends it from a peer that has it",
     };
@@ -165,7 +165,7 @@ pub fn verify(context: &mut Context, Verify { repair_from }: Verify) -> Result<(
 }
 
 pub fn salvage(context: &mut Context) -> Result<()> {
-    let Salvaged { rebuilt_head, lost_commits, lost_nodes, mended_catalog, mended_nodes, damaged_log } =
+    let Salvaged { rebuilt_head, lost_commits, lost_nodes, mended_catalog, damaged_log } =
         Replica::salvage(context.dir())?;
     let copy = damaged_log.map(|path| path.display().to_string());
     let row = || {
@@ -181,10 +181,9 @@ pub fn salvage(context: &mut Context) -> Result<()> {
             `larch verify`, and then sync: whatever a peer had taken comes back"
         }
         (false, _) if lost_nodes => {
-            "The replica opens with all its records, but data may have been lost. Run \
+            "The replica opens again with all its records, but data may have been in the lost part of its log. Run \
             `larch verify`, and mend any damage from a peer"
         }
-        (false, _) if mended_nodes => "Made damaged data again; no save is lost. Run `larch verify`",
         (false, true) => "Made the file `head` again; no save is known to be lost",
         (false, false) if mended_catalog || copy.is_some() => "Mended the replica's records; no save is lost",
         (false, false) => "Nothing needed salvaging",

@@ -4,7 +4,6 @@
 //! and each comes back once all that it needs is here and can be read.
 
 mod heads;
-mod lone_depot;
 mod mainline;
 
 use itertools::Itertools;
