@@ -80,6 +80,8 @@ Those runs gained 30 rounds of three unreadable bytes, and a round with only sin
 | Crew model: a save is not booked to an empty report that reached the branch with it | As strict. The old reading named the wrong commit (seed 60001153) |
 | Crew model: a table's edited cell restates the record that reads give | As strict. It names another side as the one that must survive |
 | Crew model: a reverted creation does not stay for an edit that rests on it only by way of written-off commits | As strict, for the opposite end in that case. A test of the oracle allows exactly one end each way (seed 52000331) |
+| Simulator: by field, an import or a pick may join a record that is a side of a conflict which mainline lacks | It allows the fix of [S57](bugs/S57-a-row-that-repeats-a-worked-out-side.md), and only for a value that was asked for and shown. It does not require that join |
+| Simulator: a van that has lacked room may drop a commit that two depots have | Stricter than when any van could. [C41](bugs/C41-third-copies-stop-a-vans-saves.md) is why it may |
 | Simulator `collect`, barred commits named at a depot, settling by bundles alone, `check_taken`, `NightsEnd` | Stricter |
 | A write-off saw mainline alone, and is judged after the saves' commit | As strict. Its change must be empty |
 | `waits.rs` reads the replica before each look | As strict. The old reading was stale |

@@ -195,7 +195,9 @@ Fresh seeds from 41,000,000 gave these.
 | 41000246 | Larch | The removal of a row that the file had added was dropped, once the key held a text. |
 | 44005979 | Larch | [S44](bugs/S44-undo-loses-the-deletion-that-it-reopened.md) |
 | 49000014 | Larch | [S48](bugs/S48-row-edited-back-onto-a-guess-is-lost.md) |
-| 52000331 | Probably the oracle | Still open: see `docs/model.md`. |
+| 52000331, 60001153, 70000580 | The model | [S56](bugs/S56-a-hidden-deletion-is-a-side.md) has them. |
+| 60008450, 71000175 | Larch | [S56](bugs/S56-a-hidden-deletion-is-a-side.md) and [S57](bugs/S57-a-row-that-repeats-a-worked-out-side.md) |
+| 72003169, 72101728 | Not settled | [S61](bugs/S61-two-needless-sides-by-field.md) |
 | 46001426 | The oracle | As 44001311, with a nested object. |
 | 44006775 | The model | It expected a table with no stamps to add a row again, though Larch had asked, and the crew had answered no. |
 | 48001028 | The model | A restored van lacked the write that it had reverted, and so refused a save of its guess, as the manual says. The model allows that only where such a write is lacking. |

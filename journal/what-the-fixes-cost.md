@@ -28,3 +28,18 @@ a26c1a89 also syncs twice for each save (D32). It took turns with e7d3cb9 in the
 |---|---|---|
 | 5,000 saves by one HTTP client, ms | 2,665, 3,018, 2,920 | **3,498, 3,972, 4,295** |
 | 200 runs of `larch put`, ms | 1,141, 1,071, 1,491 | **2,746, 2,768, 2,644** |
+
+## The release
+
+c1b1b17 took turns with e7d3cb9 in the same way, on a CSV of a million rows.
+
+| | e7d3cb9 | c1b1b17 |
+|---|---|---|
+| First `import`, ms | 507, 511, 505 | 549, 566, 563 |
+| `export`, ms | 238, 246, 247 | **375, 387, 400** |
+| `import` of the edited export, ms | 2,170, 2,163, 2,257 | 2,603, 2,520, 2,665 |
+| 200 runs of `larch put`, ms | 1,609, 1,853, 1,748 | **3,324, 3,351, 3,389** |
+| `gc`, ms | 171, 153, 157 | 145, 146, 144 |
+| `verify`, ms | 53, 57, 57 | 54, 61, 53 |
+| `backup`, ms | 148, 151, 162 | 162, 164, 150 |
+| The store afterwards, kB | 28,908, 28,912, 28,912 | 28,888, 28,828, 28,824 |

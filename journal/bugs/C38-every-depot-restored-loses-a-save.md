@@ -7,8 +7,8 @@ No replica holds the commit, so it has to be written off. The value stays under 
 
 **Cause.** Such a van keeps only one edit for 64 keys of the commits that two depots have. The retention table says so, but promise 20 makes no such exception.
 
-**Fix.** The budget is gone for commits of mainline, and so is the rule that a carrier drops another van's commit at once. They give way only to a disk that stays
-short of room, before any second copy does, or to `--change-days 0`.
+**Fix.** The budget is gone for commits of mainline, and so is the rule that a carrier drops another van's commit at once. They give way only to a disk that is
+short of room ([C41](C41-third-copies-stop-a-vans-saves.md)), or to `--change-days 0`.
 
 **Test.** `work_comes_back_from_its_author_or_its_carrier_when_every_depot_is_restored`, in `crates/larchdb/tests/the_last_copy_is_never_dropped.rs`. The script that showed the bug
 read `k=old` before the fix and `k=good` after it. The simulator's `ChangesAreKept` no longer takes two depots as an excuse.

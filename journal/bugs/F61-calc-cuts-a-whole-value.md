@@ -13,3 +13,6 @@ is listed. The rest is refused. `?` now counts for any letter outside ASCII.
 **Tests.** In `crates/larchdb/tests/cli_programs_make_no_false_edits.rs`: `a_whole_value_in_a_table_is_as_safe_as_a_field`.
 
 **Cost.** Changing only the line ends or the tabs of a whole value in a table needs `--exact`.
+
+**What is left.** A tester found that a whole value which has lost its apostrophe is not checked, so `'02138` can come back as `2138`. The file was edited by a script, and no program was shown to do that.
+The fix left to try is the check that fields have, `Cell::doubt_of_respelling`. `checks/open_bugs/whole-value-loses-its-zero.sh` is expected to fail.

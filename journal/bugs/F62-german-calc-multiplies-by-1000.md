@@ -16,3 +16,6 @@ after it.
 **Cost.** A person who means `1234` there writes `1234.0`, or an apostrophe before a text.
 
 **What stays.** Only the German and French words for truths are known.
+
+**Two more cases, found by a tester.** A decimal comma was still stored in a column that also had a text, and is now refused: see `a_decimal_comma_is_refused_in_a_column_that_also_has_a_text`.
+The advice to add an apostrophe stored that apostrophe if the table was made from a GeoJSON export, and the advice to use `--exact` made texts of a CSV row's other fields. Each now names the format to use.

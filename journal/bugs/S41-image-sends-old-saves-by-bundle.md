@@ -46,3 +46,6 @@ The test is `a_revert_of_an_images_commit_takes_back_what_was_kept_beside_it`. T
 **Not taken.** A rule of merging would cover every route, but every commit would have to name it, and older depots would then merge nothing. Refusing the bundle loses
 the original's day if its bundle is the one that comes second. Having the depot withdraw the commit and join its values, as the image does, would put a thief's values under the
 depot's name, out of reach of `revert`.
+
+**Another order.** A tester found that an image's old save also stays, with no conflict, if its bundle comes first and its original then syncs over its own link. `keep_fetched` skips the check
+when the peer is the author. No fix was tried. `checks/open_bugs/image-first-then-original-by-link.sh` is expected to fail.

@@ -13,3 +13,6 @@
 **Cost.** Such a commit's first save is dated a second or so early.
 
 **Not taken.** Going by the bundle's list of its maker's commits, since a carrier does not pass that on.
+
+**What is left.** A tester found that with `--change-days 0`, a `gc` between the two branches drops the first commit, so the second is not dated back. No fix was tried.
+`checks/open_bugs/gc-makes-a-remade-branch-an-image.sh` is expected to fail.

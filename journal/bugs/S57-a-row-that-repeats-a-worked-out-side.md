@@ -12,3 +12,6 @@ That was dropped as no change. The depot then made that side otherwise, so the r
 **Tests.** `a_row_that_repeats_a_side_which_only_the_van_has_worked_out_arrives`, in `crates/larchdb/tests/a_guess_is_never_taken_for_a_fact.rs`, and a known history of the model.
 
 **Cost.** One small commit for such a save.
+
+**The fix caused a bug.** A tester found that `--overwrite` of an untouched export then claimed the other crew's side, which outlived its revert. A row that is unedited and repeats the
+provisional value now restates nothing: see `an_untouched_export_of_such_a_side_claims_nothing_even_if_it_overwrites`.

@@ -76,3 +76,17 @@ fn the_first_half_passes() {
 fn the_second_half_passes() {
     sample(120..240);
 }
+
+/// Expected to fail. A seed's meaning changes with the code, so if it passes, search before calling the bug fixed.
+#[test]
+#[should_panic(expected = "has commits that are not merged")]
+fn bundles_bring_a_bulk_load_to_a_restored_depot() {
+    assert_eq!(run_custody(14_000_010, Verbosity::Silent).violation, None);
+}
+
+/// Expected to fail, likewise.
+#[test]
+#[should_panic(expected = "the fleet keeps working")]
+fn a_fleet_with_a_newly_cloned_depot_goes_quiet() {
+    assert_eq!(run(14_101_699, Verbosity::Silent).violation, None);
+}
