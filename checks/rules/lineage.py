@@ -163,6 +163,14 @@ class Lineage:
             return bool(authors) and all(author and author.replica != write.replica for author in authors)
         return True
 
+    def _writer_of_its_value(self, write: Event, register: str) -> Event:
+        """A crew that settles on the only side that is not its own puts that back, and writes nothing new."""
+        value = value_of(write, register)
+        sides = [(token, self.authors.get((register, token))) for token in seen_by(write, register)]
+        others = [token for token, by in sides if not (token and by and by.replica == write.replica)]
+        is_put_back = write.sent.get("keeps_a_side") and value and others == [value]
+        return self.authors[register, value] if is_put_back else write
+
     def accounts_for(
         self, first: Event, register: str, shown: list[Token], time: float, good: set[int]
     ) -> bool:
@@ -178,9 +186,11 @@ class Lineage:
             if write.sent["id"] in good or value in shown or deletes_it:
                 good.add(first.sent["id"])
                 return True
+            since = self._writer_of_its_value(write, register).start
             for later in self.writes[register]:
-                is_in_time = later.end > write.start and later.start < time
-                follows = is_in_time and (later.sent.get("blind") or value in seen_by(later, register))
+                is_in_time = later.end > since and later.start < time
+                may_have_seen = later.sent.get("blind") and later.end > write.start
+                follows = is_in_time and (may_have_seen or value in seen_by(later, register))
                 if follows and later.sent["id"] not in seen:
                     seen.add(later.sent["id"])
                     pending.append(later)

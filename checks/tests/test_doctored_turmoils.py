@@ -124,3 +124,18 @@ def test_only_a_side_that_was_settled_after_a_write_off_is_known_to_come_back(
         not is_known,
         is_known,
     )
+
+
+@pytest.mark.parametrize(
+    ("joined_by", "replaced", "is_right"),
+    [("van-1", "A", True), ("van-3", "A", False), ("van-1", None, False)],
+)
+def test_a_side_that_is_put_back_gives_way_only_to_a_write_that_replaced_it(
+    joined_by: str, replaced: str | None, is_right: bool
+) -> None:
+    settling = write(4, "van-1", "A", None)
+    settling.sent.update(keeps_a_side=True, guarded=False, puts={"k": {"value": "A", "saw": ["A", "B"]}})
+    shown = {"registers": {"k": ["C"]}, "mixed": {}}
+    read = Event("read", "van-1", 0, "cli", 6, 7, sent={"at": None, "floor": 6}, got=shown)
+    earlier = [write(1, "depot", "A", None), write(2, joined_by, "B", None), write(3, "van-2", "C", replaced)]
+    assert ("own_writes_show" not in judge([*earlier, settling, read])) == is_right
