@@ -1,0 +1,13 @@
+# T47. A second restore in one directory is held for its own original's ruling
+
+**Open.** It costs a `members --confirm`, and lets nobody in.
+
+**Found by** a tester of the fix for [T43](T43-a-trials-ruling-counts-at-the-real-depot.md), which caused it. That bug could let a thief in, so its fix stays.
+
+**How it shows.** A depot rules after its backup. The backup is served as a trial in another directory, and later restored there in earnest. It then serves nobody, although the original's record is whole.
+
+**Cause.** The trial copies the original's ruling into its own record, under its own writer. `Recalled::sort` takes the ruling from one file and doubts it from the other.
+
+**Left to try.** Doubting no ruling that is already among the recalled facts.
+
+**Test.** `checks/open_bugs/second-restore-doubts-its-originals-ruling.sh` is expected to fail.
