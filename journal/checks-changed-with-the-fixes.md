@@ -82,7 +82,7 @@ Those runs gained 30 rounds of three unreadable bytes, and a round with only sin
 | Crew model: a reverted creation does not stay for an edit that rests on it only by way of written-off commits | As strict, for the opposite end in that case. A test of the oracle allows exactly one end each way (seed 52000331) |
 | Simulator: by field, an import or a pick may join a record that is a side of a conflict which mainline lacks | It allows the fix of [S57](bugs/S57-a-row-that-repeats-a-worked-out-side.md), and only for a value that was asked for and shown. It does not require that join |
 | Simulator: a van that has lacked room may drop a commit that two depots have | Stricter than when any van could. [C41](bugs/C41-third-copies-stop-a-vans-saves.md) is why it may |
-| Turmoils: a `resolve` to the only side that is not the crew's own is a put-back, so a write that had already replaced that side accounts for it | The old rule was wrong by promise 62, as a tester of the outside check showed from two runs. The value must still show, or have been replaced by a write that saw it. It has had no second reader |
+| Turmoils: a `resolve` to the only side that is not the crew's own is a put-back, so a write that had already replaced that side accounts for it | The old rule was wrong by promise 62, as a tester of the outside check showed from two runs. The value must still show, or have been replaced by a write that saw it. A second reader found it too wide, so an earlier write must now be another replica's, and no side that the crew saw. It is still looser in that it takes a side for the crew's own by name alone |
 | Simulator `collect`, barred commits named at a depot, settling by bundles alone, `check_taken`, `NightsEnd` | Stricter |
 | A write-off saw mainline alone, and is judged after the saves' commit | As strict. Its change must be empty |
 | `waits.rs` reads the replica before each look | As strict. The old reading was stale |

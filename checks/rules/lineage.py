@@ -188,7 +188,10 @@ class Lineage:
                 return True
             since = self._writer_of_its_value(write, register).start
             for later in self.writes[register]:
-                is_in_time = later.end > since and later.start < time
+                is_unheard = later.replica != write.replica and (
+                    value_of(later, register) not in seen_by(write, register)
+                )
+                is_in_time = later.end > (since if is_unheard else write.start) and later.start < time
                 may_have_seen = later.sent.get("blind") and later.end > write.start
                 follows = is_in_time and (may_have_seen or value in seen_by(later, register))
                 if follows and later.sent["id"] not in seen:

@@ -139,3 +139,12 @@ def test_a_side_that_is_put_back_gives_way_only_to_a_write_that_replaced_it(
     read = Event("read", "van-1", 0, "cli", 6, 7, sent={"at": None, "floor": 6}, got=shown)
     earlier = [write(1, "depot", "A", None), write(2, joined_by, "B", None), write(3, "van-2", "C", replaced)]
     assert ("own_writes_show" not in judge([*earlier, settling, read])) == is_right
+
+
+def test_the_side_that_a_resolve_refused_does_not_account_for_it() -> None:
+    settling = write(4, "van-1", "A", None)
+    settling.sent.update(keeps_a_side=True, guarded=False, puts={"k": {"value": "A", "saw": ["A", "B"]}})
+    shown = {"registers": {"k": ["B"]}, "mixed": {}}
+    read = Event("read", "van-1", 0, "cli", 6, 7, sent={"at": None, "floor": 6}, got=shown)
+    earlier = [write(1, "depot", "A", None), write(2, "van-1", "B", "A")]
+    assert "own_writes_show" in judge([*earlier, settling, read])
