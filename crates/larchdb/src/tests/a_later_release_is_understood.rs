@@ -27,7 +27,7 @@ fn unknown_things_are_skipped_or_refused_and_the_link_lives() {
     let (caller, later_notice) = (link.caller.clone(), encode(&(900u32, "a later notice")));
 
     let mut greeting = hello(&fleet.van);
-    (greeting.facts, greeting.copy_check) = (Default::default(), None);
+    greeting.facts = Default::default();
     greeting.abilities.insert("a later ability".into());
     tell(&caller, &Notice::Hello(PROTOCOL, encode(&with_a_later_field(&greeting))));
     caller.notify(CONTROL, later_notice.clone());
@@ -64,7 +64,7 @@ fn a_full_van_does_not_take_an_earlier_depots_silence_for_delivery() {
     let fate = tokio::runtime::Runtime::new().unwrap().block_on(async {
         let (near, far) = tokio::io::duplex(1 << 16);
         let mut depot = Link::over(far, fleet.van.key());
-        let greeting = Hello { facts: Default::default(), copy_check: None, ..hello(&fleet.depot) };
+        let greeting = Hello { facts: Default::default(), ..hello(&fleet.depot) };
         tell(&depot.caller, &Notice::Hello(PROTOCOL, encode(&greeting)));
         tell(&depot.caller, &Notice::News(Box::default()));
         tokio::spawn(async move {

@@ -20,7 +20,7 @@ fn merge_jobs(van: &Replica, count: usize) {
         head.working = head.working.write(&session, [Ok(edit)].into_iter()).unwrap();
         let summary = Summary { author: van.name().into(), branch: "job".into(), ..Summary::default() };
         let saves = (head.saves(&session).unwrap(), Tree::EMPTY);
-        let held = head.seal(&session, &identity, summary, Vec::new(), false, saves).unwrap();
+        let held = head.seal(&session, &identity, summary, Vec::new(), Default::default(), saves).unwrap();
         HeadEdit::store_commit(&mut batch, &held, false);
         held.id
     };

@@ -7,8 +7,6 @@ use super::rogue::Rogue;
 use super::support::*;
 use crate::encoding::decode;
 use crate::exchange::parcels::{Packed, drop_old_parcels};
-use crate::history::{HeldCommit, held, tables};
-use crate::replica::{CopyCheck, current};
 use crate::sync::message::News;
 use crate::tables::PACKED;
 use crate::{CommitId, Hash, Role, work};
@@ -43,23 +41,6 @@ fn a_link_to_a_depot_lasts_however_many_commits_are_wanted_from_it() {
     let opting_in = decode(&[9, 1]).unwrap();
     ahead.say(News { policy: Some(opting_in), ..News::default() });
     eventually("later news was heard", || fleet.depot.merges_fields().unwrap());
-}
-
-#[test]
-fn a_disk_image_is_recognised_by_a_commit_of_any_age() {
-    let depot = in_memory(&larch_store::MemoryDisk::new());
-    home(&depot).put("k", "v").unwrap();
-    let last = home(&depot).commit("").unwrap().unwrap();
-    depot.integrate().unwrap();
-    let (session, mut batch) = (depot.session().unwrap(), Batch::default());
-    let (mut retained, mut other) = (current(&session).unwrap(), held(&session, last).unwrap());
-    let check = CopyCheck { life: other.commit.summary.life, height: last.height };
-    other.commit.summary.author = "van-1".into();
-    let later = (1..=100_001).map(|number| HeldCommit { id: made_up(last.height + number), ..other.clone() });
-    retained.mainline.ledger = retained.mainline.ledger.with(&session, &Vec::from_iter(later)).unwrap();
-    tables::MAINLINE.set(&mut batch, &(), &retained);
-    session.commit(batch).unwrap();
-    assert_eq!(check.answer(&depot.session().unwrap(), depot.name()).unwrap(), Some(last));
 }
 
 #[test]

@@ -46,7 +46,6 @@ pub fn hello(replica: &Replica) -> Hello {
         ruling_keys: None,
         keepsake: None,
         clock: 4,
-        copy_check: Some(crate::replica::CopyCheck { life: 3, height: 4 }),
         is_brief: true,
         abilities: [SAFEKEEPING.into()].into(),
     }
@@ -71,7 +70,6 @@ pub fn samples(Thawed { depot, van, .. }: &Thawed, blocks: Vec<Bytes>) -> Vec<(&
         mirrored_word: None,
         policy_word: None,
         keepsake: None,
-        twin: Some(id),
         policy: Policy::read(&session).ok(),
         sought: Some([id].into()),
         is_behind: Some(true),

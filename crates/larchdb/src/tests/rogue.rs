@@ -46,7 +46,6 @@ impl Rogue {
         let hello = Hello {
             facts: Default::default(),
             clock: 0,
-            copy_check: None,
             is_brief: false,
             ..super::messages::hello(van)
         };

@@ -26,7 +26,6 @@ fn a_van_cannot_set_the_fleets_policy() {
 fn a_van_that_promises_something_and_never_sends_it_is_passed_over() {
     std::thread::scope(|scope| {
         scope.spawn(an_offered_commit_still_reaches_mainline);
-        scope.spawn(a_crew_that_is_told_of_a_twin_still_shares_its_saves);
         scope.spawn(an_announced_mainline_still_comes_from_a_depot);
     });
 }
@@ -41,18 +40,6 @@ fn an_offered_commit_still_reaches_mainline() {
 
     let _served = serve(&honest, &[&fleet.served.address]);
     eventually("the commit merged", || text(&main_of(&fleet.depot), &key(1)).is_some());
-}
-
-fn a_crew_that_is_told_of_a_twin_still_shares_its_saves() {
-    let fleet = Fleet::with_keys(1);
-    let (rogue, victim) = (fleet.van("van-1"), fleet.van("van-2"));
-    let served = serve(&victim, &[&fleet.served.address]);
-    let mut rogue = Rogue::connect(&rogue, &served.address);
-    rogue.say(News { twin: Some(CommitId { height: 2, hash: Hash::of(b"never made") }), ..News::default() });
-    let _unanswered = rogue.next_request();
-
-    home(&victim).put(key(1), "honest").unwrap();
-    eventually("the save merged", || text(&main_of(&fleet.depot), &key(1)).is_some());
 }
 
 fn an_announced_mainline_still_comes_from_a_depot() {
