@@ -1,6 +1,6 @@
 //! A change that would decode to something else is refused by the encoder.
 
-mod support;
+use crate::support;
 
 use anyhow::Result;
 use bytes::Bytes;

@@ -1,6 +1,6 @@
 //! Whatever the base and the change, decoding gives back what was encoded.
 
-mod support;
+use crate::support;
 
 use anyhow::Result;
 use larch_delta::Effort;

@@ -1,6 +1,6 @@
 //! The sizes that the codec is for.
 
-mod support;
+use crate::support;
 
 use anyhow::Result;
 use larch_delta::Effort;

@@ -1,6 +1,6 @@
 //! Any bytes decode to an error or to a well-formed change of bounded size.
 
-mod support;
+use crate::support;
 
 use anyhow::Result;
 use bytes::Bytes;

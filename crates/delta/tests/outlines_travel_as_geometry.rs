@@ -1,6 +1,6 @@
 //! Lists of vertices cost the same in every notation, and come back to the byte.
 
-mod support;
+use crate::support;
 
 use anyhow::Result;
 use larch_delta::Effort;

@@ -3,7 +3,7 @@
 //! If this fails, the format changed: undo that, or give the new format a new method number. The
 //! cases below, and the generators that they call, are part of the fixture.
 
-mod support;
+use crate::support;
 
 use std::collections::BTreeSet;
 use std::io::Write;

@@ -1,6 +1,6 @@
 //! The same features, however they were saved, give the same entries.
 
-mod support;
+use crate::support;
 
 use larch_formats::{Format, ReadOptions};
 use support::*;

@@ -1,7 +1,7 @@
 //! A record that comes back from another program is laid over the stored one.
 #![allow(clippy::unwrap_used)]
 
-mod support;
+use crate::support;
 
 use bytes::Bytes;
 use larch_formats::Row;

@@ -1,6 +1,6 @@
 //! JSON Lines rows: any order, any bytes, and a malformed one is named by its line.
 
-mod support;
+use crate::support;
 
 use larch_formats::{Format, ReadOptions};
 use support::*;

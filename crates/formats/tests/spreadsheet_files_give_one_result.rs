@@ -1,6 +1,6 @@
 //! The same table, however it was saved, gives the same entries or a message that names the cause.
 
-mod support;
+use crate::support;
 
 use larch_formats::{Format, Keep, ReadOptions, Totals};
 use support::*;

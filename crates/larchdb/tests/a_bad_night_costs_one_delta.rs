@@ -2,9 +2,8 @@
 //! Every replica keeps no old version that it is free to drop, as at full size.
 #![allow(clippy::unwrap_used)]
 
-mod cli_support;
-mod support;
-mod weighing;
+use crate::support;
+use crate::weighing;
 
 use larch_workload::{Kind, Workload};
 use larchdb::bundle::{Bundle, Scope};

@@ -1,7 +1,7 @@
 //! A branch shows the work that is its own, all of it and no other.
 #![allow(clippy::unwrap_used)]
 
-mod support;
+use crate::support;
 
 use std::sync::Arc;
 

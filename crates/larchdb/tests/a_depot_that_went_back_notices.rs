@@ -1,7 +1,7 @@
 //! A depot's files are put back from a snapshot, and it stops trusting its invitations and its token.
 #![allow(clippy::unwrap_used)]
 
-mod support;
+use crate::support;
 
 use std::sync::Arc;
 

@@ -2,8 +2,8 @@
 #![cfg(feature = "cli")]
 #![allow(clippy::unwrap_used)]
 
-mod cli_support;
-mod support;
+use crate::cli_support;
+use crate::support;
 
 use std::path::Path;
 use std::time::Duration;

@@ -1,7 +1,7 @@
 //! A guarded merge or revert changes nothing if it is refused, and otherwise gives the version that it made.
 #![allow(clippy::unwrap_used)]
 
-mod support;
+use crate::support;
 
 use larchdb::ErrorKind;
 use support::{Fleet, home, main_of, serve};

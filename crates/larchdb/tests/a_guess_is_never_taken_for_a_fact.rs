@@ -1,9 +1,9 @@
 //! A van can only guess what withdrawing a merged write leaves. No save is lost to that guess, and a depot makes none.
 #![allow(clippy::unwrap_used)]
 
-mod http_support;
-mod story;
-mod support;
+use crate::http_support;
+use crate::story;
+use crate::support;
 
 use itertools::Itertools;
 use larchdb::files::{ExportOptions, Format, IfStale, ImportOptions, ReadOptions, read};

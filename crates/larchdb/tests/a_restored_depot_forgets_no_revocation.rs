@@ -1,7 +1,7 @@
 //! The only depot is backed up, revokes a stolen van, and is restored. The thief calls first.
 #![allow(clippy::unwrap_used)]
 
-mod support;
+use crate::support;
 
 use std::fs;
 use std::path::{Path, PathBuf};

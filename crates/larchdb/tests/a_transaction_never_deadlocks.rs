@@ -1,6 +1,6 @@
 //! Whatever the code inside a transaction calls, it gets an answer or an error, and other writers go on.
 
-mod support;
+use crate::support;
 
 use std::sync::Barrier;
 use std::thread;

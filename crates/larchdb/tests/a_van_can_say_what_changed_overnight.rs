@@ -1,9 +1,9 @@
 //! The evening's mainline stays readable, however many steps the night has and whatever they delete.
 #![allow(clippy::unwrap_used)]
 
-mod cli_support;
-mod http_support;
-mod support;
+use crate::cli_support;
+use crate::http_support;
+use crate::support;
 
 use std::sync::Arc;
 

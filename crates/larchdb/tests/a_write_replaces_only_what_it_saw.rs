@@ -1,8 +1,8 @@
 //! A write replaces what its branch showed, and every other write stays as a side.
 #![allow(clippy::unwrap_used)]
 
-mod story;
-mod support;
+use crate::story;
+use crate::support;
 
 use larchdb::State;
 use story::Story;

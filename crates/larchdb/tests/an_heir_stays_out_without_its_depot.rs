@@ -1,7 +1,7 @@
 //! A member takes a new key at a depot that is lost before any other has heard. It is stolen, and its name is revoked.
 #![allow(clippy::unwrap_used)]
 
-mod support;
+use crate::support;
 
 use larchdb::bundle::{Bundle, Scope};
 use larchdb::sync::CloneOptions;

@@ -1,7 +1,7 @@
 //! A fleet of Larch 0.1 has had a depot replaced and another stolen, as `history.sh` beside the stored replicas tells.
 #![allow(clippy::unwrap_used)]
 
-mod support;
+use crate::support;
 
 use std::path::PathBuf;
 use std::sync::Arc;

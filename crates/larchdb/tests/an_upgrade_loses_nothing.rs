@@ -1,7 +1,7 @@
 //! Opening a store of format 1 upgrades it, whatever interrupts that and whoever else has it open.
 #![allow(clippy::unwrap_used)]
 
-mod support;
+use crate::support;
 
 use std::fs::{self, File};
 use std::path::Path;

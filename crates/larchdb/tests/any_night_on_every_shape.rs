@@ -4,9 +4,7 @@
 //! `LARCH_KEYS` sets the size of a store of short records.
 #![allow(clippy::unwrap_used)]
 
-mod cli_support;
-mod support;
-mod weighing;
+use crate::weighing;
 
 use itertools::Itertools;
 use larch_workload::{Kind, Workload};

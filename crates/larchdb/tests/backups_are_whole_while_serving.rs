@@ -1,7 +1,7 @@
 //! A backup taken under writes and collections holds one moment, and can take the replica's place.
 #![allow(clippy::unwrap_used)]
 
-mod support;
+use crate::support;
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 

@@ -1,7 +1,7 @@
 //! Bundles do what sync does.
 #![allow(clippy::unwrap_used)]
 
-mod support;
+use crate::support;
 
 use larchdb::bundle::{Applied, Bundle, Scope};
 use larchdb::sync::CloneOptions;

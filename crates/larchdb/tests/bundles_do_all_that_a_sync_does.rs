@@ -1,7 +1,7 @@
 //! Rounds of bundles bring back what a depot has lost, report what waits, and work between any two replicas.
 #![allow(clippy::unwrap_used)]
 
-mod support;
+use crate::support;
 
 use larchdb::bundle::{Applied, Bundle, Scope};
 use larchdb::{Edit, KeyRange, MissingCopies, Replica, Role, Settings, Whereabouts};

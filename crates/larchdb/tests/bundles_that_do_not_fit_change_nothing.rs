@@ -1,7 +1,7 @@
 //! A bundle that must be refused is refused with the reason, and leaves the replica as it was.
 #![allow(clippy::unwrap_used)]
 
-mod support;
+use crate::support;
 
 use larchdb::bundle::{Bundle, Scope};
 use larchdb::sync::CloneOptions;

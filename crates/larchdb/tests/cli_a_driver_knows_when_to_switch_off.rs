@@ -1,8 +1,8 @@
 //! `status`, `wait`, `pause`, `resume` and `--link-rate`, each in a process of its own beside a running `serve`.
 #![allow(clippy::unwrap_used)]
 
-mod cli_support;
-mod http_support;
+use crate::cli_support;
+use crate::http_support;
 
 use std::time::{Duration, Instant};
 

@@ -1,6 +1,6 @@
 //! The `bundle` commands, as an operator would use them.
 
-mod cli_support;
+use crate::cli_support;
 
 use cli_support::Scratch;
 

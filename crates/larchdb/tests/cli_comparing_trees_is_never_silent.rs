@@ -2,9 +2,8 @@
 #![cfg(feature = "cli")]
 #![allow(clippy::unwrap_used)]
 
-mod cli_support;
-mod http_support;
-mod support;
+use crate::cli_support;
+use crate::http_support;
 
 use cli_support::Scratch;
 use http_support::Client;

@@ -1,7 +1,7 @@
 //! More large values than fit in a van's memory pass through the real program within it.
 #![allow(clippy::unwrap_used)]
 
-mod cli_support;
+use crate::cli_support;
 
 use std::fs::{self, File};
 use std::io::{BufWriter, Write};

@@ -2,9 +2,9 @@
 #![cfg(feature = "cli")]
 #![allow(clippy::unwrap_used)]
 
-mod cli_support;
-mod http_support;
-mod support;
+use crate::cli_support;
+use crate::http_support;
+use crate::support;
 
 use std::fmt::Display;
 use std::io::{BufRead, BufReader, Write};

@@ -1,7 +1,7 @@
 //! An operator or a failing disk removes, replaces or zeroes a replica's files.
 #![allow(clippy::unwrap_used)]
 
-mod cli_support;
+use crate::cli_support;
 
 use std::io::{Read, Write};
 

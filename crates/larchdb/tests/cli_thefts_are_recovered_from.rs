@@ -1,6 +1,6 @@
 //! The manual's steps for a stolen van and a stolen depot, and the secrets that they handle.
 
-mod cli_support;
+use crate::cli_support;
 
 use std::os::unix::fs::PermissionsExt;
 

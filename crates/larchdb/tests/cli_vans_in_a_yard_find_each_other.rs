@@ -1,7 +1,7 @@
 //! Discovery, only ever on interfaces inside network namespaces that the test makes.
 #![allow(clippy::unwrap_used)]
 
-mod cli_support;
+use crate::cli_support;
 
 use std::process::Command;
 

@@ -1,7 +1,7 @@
 //! When a depot cannot merge a van's work, `sync` and `/health` say so, and a write-off tells what it takes.
 #![allow(clippy::unwrap_used)]
 
-mod cli_support;
+use crate::cli_support;
 
 use cli_support::Scratch;
 

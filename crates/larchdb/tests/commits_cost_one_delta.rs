@@ -1,7 +1,7 @@
 //! However a commit travels, each hop costs about one delta between replicas that share its base.
 #![allow(clippy::unwrap_used)]
 
-mod support;
+use crate::support;
 
 use std::sync::Arc;
 

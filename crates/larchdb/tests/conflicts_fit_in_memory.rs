@@ -1,7 +1,7 @@
 //! Memory does not follow the number of a conflict's sides where they are only read, nor its square where they are joined.
 #![allow(clippy::unwrap_used)]
 
-mod cli_support;
+use crate::cli_support;
 
 use cli_support::Scratch;
 use larchdb::Replica;

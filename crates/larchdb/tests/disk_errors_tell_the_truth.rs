@@ -1,7 +1,7 @@
 //! What a replica does, and says, on a disk that fails or cannot be written to.
 #![allow(clippy::unwrap_used)]
 
-mod support;
+use crate::support;
 
 use larch_store::MemoryDisk;
 use larchdb::{Edit, ErrorKind};

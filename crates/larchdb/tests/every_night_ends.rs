@@ -1,7 +1,7 @@
 //! Nothing is broken in these fleets, and each once stalled for good.
 #![allow(clippy::unwrap_used)]
 
-mod support;
+use crate::support;
 
 use std::sync::mpsc;
 use std::thread::spawn;

@@ -1,8 +1,7 @@
 //! With merging by field, the rules apply to each field that a write changes.
 #![allow(clippy::unwrap_used)]
 
-mod story;
-mod support;
+use crate::story;
 
 use story::Story;
 

@@ -1,7 +1,7 @@
 //! A parcel's first piece goes out with the message that names it, but only to a peer that is sure to want it.
 #![allow(clippy::unwrap_used)]
 
-mod support;
+use crate::support;
 
 use std::sync::Arc;
 use std::time::Duration;

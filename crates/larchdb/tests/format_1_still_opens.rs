@@ -2,7 +2,7 @@
 //! Never change the fixtures: a new format adds its own beside them.
 #![allow(clippy::unwrap_used)]
 
-mod support;
+use crate::support;
 
 use std::fs::{self, File};
 

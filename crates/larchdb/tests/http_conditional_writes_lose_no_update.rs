@@ -1,7 +1,7 @@
 //! ETags give compare-and-swap, on one key or on a whole branch.
 #![cfg(feature = "http")]
 
-mod http_support;
+use crate::http_support;
 
 use http_support::Served;
 

@@ -1,7 +1,7 @@
 //! Every body, header and parameter is heeded or refused.
 #![cfg(feature = "http")]
 
-mod http_support;
+use crate::http_support;
 
 use std::io::Write;
 

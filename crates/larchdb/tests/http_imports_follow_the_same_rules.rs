@@ -2,7 +2,7 @@
 #![cfg(feature = "http")]
 #![allow(clippy::unwrap_used)]
 
-mod http_support;
+use crate::http_support;
 
 use http_support::Served;
 use larchdb::KeyRange;

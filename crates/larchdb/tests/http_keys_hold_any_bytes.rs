@@ -1,7 +1,7 @@
 //! Any key and any value up to the limit go in and come out, and bad input saves nothing.
 #![cfg(feature = "http")]
 
-mod http_support;
+use crate::http_support;
 
 use std::io::Write;
 use std::net::Shutdown;

@@ -1,7 +1,7 @@
 //! Only the health check is open, and the token never crosses a network in clear.
 #![cfg(feature = "http")]
 
-mod http_support;
+use crate::http_support;
 
 use std::os::unix::fs::PermissionsExt;
 

@@ -1,7 +1,7 @@
 //! Scans, diffs and watches give every line in order, and a stream that cannot finish does not look finished.
 #![cfg(feature = "http")]
 
-mod http_support;
+use crate::http_support;
 
 use std::io::{BufRead, BufReader, Read};
 

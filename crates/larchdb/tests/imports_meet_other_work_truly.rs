@@ -1,8 +1,8 @@
 //! What a conflict says when an imported edit is one of its sides.
 #![allow(clippy::unwrap_used)]
 
-mod story;
-mod support;
+use crate::story;
+use crate::support;
 
 use larchdb::State;
 use story::Story;

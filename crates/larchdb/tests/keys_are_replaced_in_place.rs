@@ -1,7 +1,7 @@
 //! A member gets a new key, for whatever reason, and loses nothing.
 #![allow(clippy::unwrap_used)]
 
-mod support;
+use crate::support;
 
 use std::sync::Arc;
 

@@ -1,7 +1,7 @@
 //! Merges that are cut into batches and shared among threads give what small ones do.
 #![allow(clippy::unwrap_used)]
 
-mod support;
+use crate::support;
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -1,7 +1,7 @@
 //! In any order of integration, mainline holds each key's latest writes: those that no other has replaced.
 #![allow(clippy::unwrap_used)]
 
-mod support;
+use crate::support;
 
 use std::collections::{BTreeMap, BTreeSet};
 

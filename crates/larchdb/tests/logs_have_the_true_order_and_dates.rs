@@ -1,7 +1,7 @@
 //! A log goes by when mainline took the work, and a commit is dated by its saves.
 #![allow(clippy::unwrap_used)]
 
-mod support;
+use crate::support;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};

@@ -1,7 +1,7 @@
 //! A key's history of any length can be read, here or from a peer.
 #![allow(clippy::unwrap_used)]
 
-mod support;
+use crate::support;
 
 use itertools::Itertools;
 use larchdb::{Hash, KeyWrite, Replica, Result};

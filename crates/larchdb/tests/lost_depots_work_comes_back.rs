@@ -1,7 +1,7 @@
 //! Vans keep what only one depot has, whatever any clock says, and give it back when that depot's disk is lost.
 #![allow(clippy::unwrap_used)]
 
-mod support;
+use crate::support;
 
 use std::sync::Arc;
 

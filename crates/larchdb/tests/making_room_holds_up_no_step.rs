@@ -1,7 +1,7 @@
 //! A step that may not fit on the disk waits for a collection, which must not stand in its way.
 #![allow(clippy::unwrap_used)]
 
-mod support;
+use crate::support;
 
 use larch_store::{Disk, MemoryDisk};
 use larchdb::{Branch, Edit, ErrorKind, Role, Settings};

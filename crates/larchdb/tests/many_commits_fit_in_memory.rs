@@ -1,7 +1,7 @@
 //! Memory follows the number of commits, not its square, in the real program.
 #![allow(clippy::unwrap_used)]
 
-mod cli_support;
+use crate::cli_support;
 
 use cli_support::Scratch;
 use larchdb::Replica;

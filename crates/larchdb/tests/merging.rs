@@ -1,7 +1,7 @@
 //! Merges report every disagreement, and are the same from either side.
 #![allow(clippy::unwrap_used)]
 
-mod support;
+use crate::support;
 
 use larch_store::MemoryDisk;
 use larchdb::{Choice, Edit, Error, KeyRange, Replica, State};

@@ -1,7 +1,7 @@
 //! Crews' work reaches mainline, and mainline reaches every van.
 #![allow(clippy::unwrap_used)]
 
-mod support;
+use crate::support;
 
 use larchdb::{Choice, Edit, KeyRange, Role, Side, State};
 use support::*;

@@ -4,7 +4,7 @@
 
 #[path = "no_damage/saved_again.rs"]
 mod saved_again;
-mod support;
+use crate::support;
 
 use std::collections::BTreeMap;
 use std::path::Path;

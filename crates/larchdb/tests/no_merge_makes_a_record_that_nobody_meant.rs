@@ -1,8 +1,8 @@
 //! Merging by field, where cutting a record up or taking a write at its word would mix values that do not belong together.
 #![allow(clippy::unwrap_used)]
 
-mod story;
-mod support;
+use crate::story;
+use crate::support;
 
 use larchdb::bundle::Scope;
 use larchdb::{CommitId, MAX_VALUE, Replica, Role, State};

@@ -5,7 +5,7 @@
 //! `SEEDS=1000..2000` plays others.
 #![allow(clippy::unwrap_used)]
 
-mod support;
+use crate::support;
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;

@@ -1,8 +1,8 @@
 //! A write to a key in conflict is refused unless it says `resolve`, and a guard covers the sides.
 #![cfg(feature = "cli")]
 
-mod cli_support;
-mod http_support;
+use crate::cli_support;
+use crate::http_support;
 
 use cli_support::Scratch;
 use http_support::Served;

@@ -1,7 +1,7 @@
 //! The library refuses another user's replica, so every interface does.
 #![allow(clippy::unwrap_used)]
 
-mod support;
+use crate::support;
 
 use larchdb::sync::CloneOptions;
 use larchdb::{ErrorKind, Replica, Role};

@@ -1,7 +1,7 @@
 //! A damaged node never gives a wrong answer, and a peer can mend it.
 #![allow(clippy::unwrap_used)]
 
-mod support;
+use crate::support;
 
 use larchdb::{ErrorKind, KeyRange, Replica};
 use support::*;

@@ -1,7 +1,7 @@
 //! A replica that comes back with an old disk never overwrites or hides newer work.
 #![allow(clippy::unwrap_used)]
 
-mod support;
+use crate::support;
 
 use larchdb::{Replica, State};
 use support::*;

@@ -1,7 +1,7 @@
 //! Stolen depots and vans, with every replica on its own disk and hearing of the theft at its own time.
 #![allow(clippy::unwrap_used)]
 
-mod support;
+use crate::support;
 
 use larchdb::bundle::{Bundle, Scope};
 use larchdb::sync::CloneOptions;

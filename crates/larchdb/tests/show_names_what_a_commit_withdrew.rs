@@ -1,8 +1,8 @@
 //! A withdrawal can leave every key reading as it did, and must still be there to see.
 #![cfg(feature = "cli")]
 
-mod cli_support;
-mod http_support;
+use crate::cli_support;
+use crate::http_support;
 
 use cli_support::Scratch;
 use http_support::Served;

@@ -1,7 +1,7 @@
 //! `status` and the overview say what is delivered, what is left, and what exists nowhere else.
 #![allow(clippy::unwrap_used)]
 
-mod support;
+use crate::support;
 
 use std::io::{self, Read};
 use std::net::{TcpListener, TcpStream};

@@ -1,7 +1,7 @@
 //! A commit that may be the last copy of a day's work is kept, named and fetched, and is not called delivered too soon.
 #![allow(clippy::unwrap_used)]
 
-mod support;
+use crate::support;
 
 use std::time::Duration;
 

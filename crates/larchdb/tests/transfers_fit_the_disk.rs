@@ -1,7 +1,7 @@
 //! A van with little room sends all of its work, takes what fits, and says what does not.
 #![allow(clippy::unwrap_used)]
 
-mod support;
+use crate::support;
 
 use std::ops::Range;
 use std::sync::{Arc, mpsc};

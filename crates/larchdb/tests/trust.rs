@@ -1,7 +1,7 @@
 //! Strangers, and members that overstep, are refused with the reason.
 #![allow(clippy::unwrap_used)]
 
-mod support;
+use crate::support;
 
 use larchdb::sync::CloneOptions;
 use larchdb::{Error, Refusal, Replica, Role};

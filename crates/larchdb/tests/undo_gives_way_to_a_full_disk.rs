@@ -1,7 +1,7 @@
 //! With the default settings, collecting a disk that undo has filled makes room.
 #![allow(clippy::unwrap_used)]
 
-mod support;
+use crate::support;
 
 use larch_store::{Disk, MemoryDisk};
 use larchdb::ErrorKind;

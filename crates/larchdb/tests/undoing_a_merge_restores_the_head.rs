@@ -1,7 +1,7 @@
 //! Undoing a merge leaves a branch as if it had never merged, so it can take nothing from anybody.
 #![allow(clippy::unwrap_used)]
 
-mod support;
+use crate::support;
 
 use larchdb::bundle::Scope;
 use larchdb::{Branch, ErrorKind, Replica, State};

@@ -1,9 +1,8 @@
 //! The uploads and relays of docs/night-costs.md that once cost the most, on small stores.
 #![allow(clippy::unwrap_used)]
 
-mod cli_support;
-mod support;
-mod weighing;
+use crate::support;
+use crate::weighing;
 
 use larch_workload::{Kind, Workload};
 use larchdb::{Edit, Role};

@@ -1,8 +1,8 @@
 //! `revert` and put-backs withdraw writes, which then hold nothing and replace nothing.
 #![allow(clippy::unwrap_used)]
 
-mod story;
-mod support;
+use crate::story;
+use crate::support;
 
 use larchdb::{Edit, ErrorKind};
 use story::{KEY, Story};

@@ -1,7 +1,7 @@
 //! A van's disk is full, or has rotted where only this van has the data. Its crew's work still reaches the depot.
 #![allow(clippy::unwrap_used)]
 
-mod support;
+use crate::support;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;

@@ -1,6 +1,6 @@
 //! A file that comes back is compared with the right export, and with what it has brought already.
 
-mod support;
+use crate::support;
 
 use support::ends;
 

@@ -1,6 +1,6 @@
 //! A conflict that a write-off made, and a crew settled, when the lost commit turns up.
 
-mod support;
+use crate::support;
 
 use support::ends;
 

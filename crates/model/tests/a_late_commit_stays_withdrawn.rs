@@ -1,6 +1,6 @@
 //! A commit is withdrawn and written off, a later write replaces all that its branch shows, and the commit turns up.
 
-mod support;
+use crate::support;
 
 use larch_model::play;
 use support::ends;

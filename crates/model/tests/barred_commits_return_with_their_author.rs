@@ -1,6 +1,6 @@
 //! A write-off takes a revoked van's commits off the branches that had merged them, and loses none for good.
 
-mod support;
+use crate::support;
 
 use support::ends;
 

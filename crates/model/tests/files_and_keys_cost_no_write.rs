@@ -1,6 +1,6 @@
 //! Short histories with exports, new keys and rulings. Most of them once went wrong.
 
-mod support;
+use crate::support;
 
 use support::ends;
 

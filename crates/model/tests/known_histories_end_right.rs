@@ -1,6 +1,6 @@
 //! Short histories whose right end is plain. Most of them once went wrong.
 
-mod support;
+use crate::support;
 
 use support::ends;
 

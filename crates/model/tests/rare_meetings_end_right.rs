@@ -1,6 +1,6 @@
 //! Histories that a search of 100,000 meets about once.
 
-mod support;
+use crate::support;
 
 use support::ends;
 

@@ -1,6 +1,6 @@
 //! A depot rules before it has heard everything. A member may then be refused, but its work gets home in the end.
 
-mod support;
+use crate::support;
 
 use support::ends;
 

@@ -1,6 +1,6 @@
 //! A van loses a commit in a restore and then changes its key, while another crew has merged that commit.
 
-mod support;
+use crate::support;
 
 use support::ends;
 

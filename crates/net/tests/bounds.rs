@@ -1,6 +1,6 @@
 //! No peer can make a link hold more than its stated bounds.
 
-mod common;
+use crate::common;
 
 use std::time::Duration;
 

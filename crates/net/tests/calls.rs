@@ -1,6 +1,6 @@
 //! Both ends ask and answer, and control messages overtake bulk.
 
-mod common;
+use crate::common;
 
 use std::time::Duration;
 

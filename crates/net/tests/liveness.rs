@@ -1,6 +1,6 @@
 //! Only silence closes a link: not idleness, slowness, or a pause of our own.
 
-mod common;
+use crate::common;
 
 use std::time::Duration;
 

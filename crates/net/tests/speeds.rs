@@ -1,7 +1,7 @@
 //! A link is judged by its own speed, whatever that is, and keeps to a limit. The clock is simulated.
 #![allow(clippy::unwrap_used)]
 
-mod common;
+use crate::common;
 
 use std::num::NonZero;
 use std::time::Duration;

@@ -1,6 +1,6 @@
 //! The root hash depends on the contents alone.
 
-mod common;
+use crate::common;
 
 use bytes::Bytes;
 use common::*;

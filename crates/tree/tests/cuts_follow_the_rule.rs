@@ -1,6 +1,6 @@
 //! The one-pass chunker agrees with the rule as it is stated.
 
-mod common;
+use crate::common;
 
 use larch_tree::boundary::{Cut, Mark, WINDOW, cuts, marks};
 use rand::Rng;

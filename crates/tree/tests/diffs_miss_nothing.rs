@@ -1,6 +1,6 @@
 //! A diff finds every difference, whatever the heights of the trees, and reads little else.
 
-mod common;
+use crate::common;
 
 use common::*;
 use larch_tree::{Difference, KeyRange, MemoryNodes, Tree};

@@ -1,6 +1,6 @@
 //! Fast paths at the ends of a tree, and for values that keep their key, are where other trees went wrong.
 
-mod common;
+use crate::common;
 
 use bytes::Bytes;
 use common::*;

@@ -1,6 +1,6 @@
 //! Bad input and a failing store give errors, never a wrong tree or a short answer.
 
-mod common;
+use crate::common;
 
 use std::sync::{
     Arc,

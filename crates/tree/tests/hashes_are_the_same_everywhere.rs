@@ -1,6 +1,6 @@
 //! Root hashes are a stored format. They may not depend on the machine, the threads or a library's version.
 
-mod common;
+use crate::common;
 
 use bytes::Bytes;
 use common::*;

@@ -1,7 +1,7 @@
 //! Bytes from a stranger are refused or are harmless: nothing panics or runs for ever.
 #![allow(clippy::unwrap_used)]
 
-mod common;
+use crate::common;
 
 use std::sync::Arc;
 

@@ -1,6 +1,6 @@
 //! Long rounds give the same tree as short ones, and write fewer parents.
 
-mod common;
+use crate::common;
 
 use common::*;
 use larch_tree::{Edit, Error, MemoryNodes, Tree};

@@ -1,6 +1,6 @@
 //! The writer keeps up with a source that stalls, and does not outrun a store that does.
 
-mod common;
+use crate::common;
 
 use std::{
     sync::{

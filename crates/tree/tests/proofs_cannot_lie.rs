@@ -1,6 +1,6 @@
 //! A proof gives the key's true value, or an error.
 
-mod common;
+use crate::common;
 
 use common::*;
 use larch_tree::{MemoryNodes, Proof, Tree};

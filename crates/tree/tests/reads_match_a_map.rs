@@ -1,6 +1,6 @@
 //! Every way of reading gives what a `BTreeMap` gives.
 
-mod common;
+use crate::common;
 
 use std::collections::VecDeque;
 

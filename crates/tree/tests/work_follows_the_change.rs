@@ -1,6 +1,6 @@
 //! What an operation reads and writes depends on its size, not on the tree's.
 
-mod common;
+use crate::common;
 
 use bytes::Bytes;
 use common::*;

@@ -1,6 +1,6 @@
 //! Only members get in, whichever depot admitted them and whatever a van's clock says.
 
-mod common;
+use crate::common;
 
 use common::*;
 use larch_trust::{Certificate, Identity, LIFETIME, Refusal, Role};

@@ -1,6 +1,6 @@
 //! An invitation survives copying, and a damaged one is never mistaken for another.
 
-mod common;
+use crate::common;
 
 use larch_trust::{Invitation, Refusal, Role};
 

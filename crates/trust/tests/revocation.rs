@@ -1,6 +1,6 @@
 //! Revoking a depot keeps its honest work, and lets a thief bring nobody in.
 
-mod common;
+use crate::common;
 
 use common::*;
 use itertools::Itertools;

@@ -43,12 +43,8 @@ impl Rogue {
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build();
         let (runtime, identity) = (runtime.unwrap(), van.identity(&van.session().unwrap()).unwrap());
         let link = runtime.block_on(dial(address, &identity.key)).unwrap();
-        let hello = Hello {
-            facts: Default::default(),
-            clock: 0,
-            is_brief: false,
-            ..super::messages::hello(van)
-        };
+        let hello =
+            Hello { facts: Default::default(), clock: 0, is_brief: false, ..super::messages::hello(van) };
         tell(&link.caller, &Notice::Hello(PROTOCOL, encode(&hello)));
         Rogue { link, runtime }
     }

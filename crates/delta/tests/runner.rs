@@ -1,0 +1,9 @@
+//! Every test of this crate, as one program.
+
+mod a_bad_change_is_not_encoded;
+mod any_change_survives_the_trip;
+mod changes_stay_small;
+mod damaged_blocks_are_refused_or_harmless;
+mod outlines_travel_as_geometry;
+mod stored_blocks_still_decode;
+mod support;
