@@ -10,9 +10,9 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
 
-use super::Node;
 use crate::Result;
 use crate::replica::{Lock, Locked};
+use crate::sync::Node;
 
 /// Once the branch has been out of reach for this long, peers are answered without it.
 const PEERS_WAIT: Duration = Duration::from_secs(3);

@@ -6,10 +6,10 @@ use std::sync::Arc;
 use larch_net::Link;
 use larch_trust::{Invitation, Refusal, SecretKey};
 
-use super::message::{Request, Welcome, ask};
-use super::{Node, Observer};
 pub(super) use crate::exchange::joining::likeness;
 use crate::exchange::joining::{Begun, Cloning, finish_clone};
+use crate::sync::link::message::{Request, Welcome, ask};
+use crate::sync::{Node, Observer};
 use crate::{Environment, Replica, Result};
 
 /// How to clone.

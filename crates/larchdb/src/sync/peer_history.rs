@@ -8,10 +8,10 @@ use larch_net::Link;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
-use super::Node;
-use super::message::{Request, ask};
-use super::peer::Peer;
 use crate::encoding::{decode, decode_start, encode};
+use crate::sync::Node;
+use crate::sync::link::message::{Request, ask};
+use crate::sync::link::peer::Peer;
 use crate::{CommitId, Error, KeyHistory, KeyWrite, LogEntry, Result, Update, names};
 
 /// A page ends once its writes weigh this much. A write that weighs more travels apart.

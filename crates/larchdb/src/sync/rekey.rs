@@ -5,9 +5,9 @@ use std::sync::Arc;
 use larch_net::Link;
 use larch_trust::{Fact, Identity, Invitation, SecretKey};
 
-use super::Node;
-use super::clone::join;
 use crate::exchange::joining::next_key;
+use crate::sync::Node;
+use crate::sync::clone::join;
 use crate::{Error, Replica, Result};
 
 /// [`Replica::rekey_from`], over the link that `connect` makes with the new key.

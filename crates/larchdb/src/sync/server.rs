@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tokio::sync::oneshot;
 
-use super::{Event, Node, Observer, ServeOptions};
+use crate::sync::{Event, Node, Observer, ServeOptions};
 use crate::{Replica, Result};
 
 /// Every step is atomic and resumes, so a longer one is left to end by itself.

@@ -6,7 +6,9 @@ use super::support::frozen::thaw;
 use super::support::serve;
 use crate::Bytes;
 use crate::encoding::{decode, encode};
-use crate::sync::message::{COMMITS, CONTROL, Hello, News, Notice, PROTOCOL, Request, Settled, ask, tell};
+use crate::sync::link::message::{
+    COMMITS, CONTROL, Hello, News, Notice, PROTOCOL, Request, Settled, ask, tell,
+};
 use crate::sync::{Link, Node};
 
 const UNUSED_CHANNEL: u8 = larch_net::CHANNELS - 1;

@@ -7,7 +7,7 @@ use super::rogue::Rogue;
 use super::support::*;
 use crate::encoding::{decode, encode};
 use crate::sync::Event;
-use crate::sync::message::{News, Notice, Package, Request, Settled, ask};
+use crate::sync::link::message::{News, Notice, Package, Request, Settled, ask};
 use crate::tables::HEAD;
 use crate::{CommitId, Hash, Result, Role};
 

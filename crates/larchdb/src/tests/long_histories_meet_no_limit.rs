@@ -7,7 +7,7 @@ use super::rogue::Rogue;
 use super::support::*;
 use crate::encoding::decode;
 use crate::exchange::parcels::{Packed, drop_old_parcels};
-use crate::sync::message::News;
+use crate::sync::link::message::News;
 use crate::tables::PACKED;
 use crate::{CommitId, Hash, Role, work};
 

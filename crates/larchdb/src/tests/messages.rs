@@ -18,8 +18,8 @@ use crate::history::{HeldCommit, tables};
 use crate::replica::{Policy, current, held};
 use crate::sync::NoDelta;
 use crate::sync::Node;
-use crate::sync::directions::Directions;
-use crate::sync::message::*;
+use crate::sync::depot::directions::Directions;
+use crate::sync::link::message::*;
 use crate::tables::HEAD;
 use crate::{Bytes, Replica};
 

@@ -20,7 +20,7 @@ use crate::exchange::packing::unpack;
 use crate::exchange::sections;
 use crate::replica::current;
 use crate::sync::Node;
-use crate::sync::message::{COMMITS, CONTROL, Notice, PROTOCOL, Request, tell};
+use crate::sync::link::message::{COMMITS, CONTROL, Notice, PROTOCOL, Request, tell};
 use crate::{Bytes, KeyRange, Replica};
 
 fn mutate(random: &mut ChaCha8Rng, original: &[u8]) -> Bytes {

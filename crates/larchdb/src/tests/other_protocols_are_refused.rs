@@ -4,7 +4,7 @@ use itertools::Itertools;
 
 use super::support::frozen::thaw;
 use super::support::serve;
-use crate::sync::message::{CONTROL, PROTOCOL};
+use crate::sync::link::message::{CONTROL, PROTOCOL};
 
 #[test]
 fn an_older_or_newer_peer_is_refused_with_the_reason() {

@@ -8,7 +8,7 @@ use super::messages::samples;
 use super::support::frozen::thaw;
 use crate::Bytes;
 use crate::encoding::{decode, encode};
-use crate::sync::message::{Notice, Request};
+use crate::sync::link::message::{Notice, Request};
 
 /// A line for each message: its name, a colon, and its bytes in hex. Add lines, and change none.
 pub const PINNED: &str = include_str!("../../tests/fixtures/protocol-2/messages.txt");

@@ -7,7 +7,7 @@ use super::support::home;
 use crate::encoding::encode;
 use crate::history::{Change, Commit, CommitId, HeldCommit, tables};
 use crate::replica::{HeadEdit, held};
-use crate::sync::message::{Hello, News, Notice, PROTOCOL, tell};
+use crate::sync::link::message::{Hello, News, Notice, PROTOCOL, tell};
 use crate::{Replica, Result};
 
 /// Seals the van's saves, and puts in that commit's place one that `alter` has changed.

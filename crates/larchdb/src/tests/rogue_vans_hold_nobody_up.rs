@@ -4,7 +4,7 @@ use super::rogue::Rogue;
 use super::support::*;
 use crate::encoding::decode;
 use crate::sync::Event;
-use crate::sync::message::News;
+use crate::sync::link::message::News;
 use crate::tables::HEAD;
 use crate::{CommitId, Hash};
 

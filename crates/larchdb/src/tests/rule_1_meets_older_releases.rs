@@ -4,7 +4,7 @@ use super::rogue::{Rogue, forge};
 use super::support::*;
 use crate::bundle::Scope;
 use crate::history::Rules;
-use crate::sync::message::{Request, Settled, ask};
+use crate::sync::link::message::{Request, Settled, ask};
 use crate::{Bytes, Replica, Role, State};
 
 fn feature(kind: &str, at: u8, owner: &str) -> String {

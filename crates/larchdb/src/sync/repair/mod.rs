@@ -9,9 +9,9 @@ use larch_store::Damage;
 use larch_tree::Hash;
 use tokio::time::{Instant, timeout};
 
-use super::Node;
-use super::peer::{Failure, Peer};
 use crate::replica::rescue::unless_damaged;
+use crate::sync::Node;
+use crate::sync::link::peer::{Failure, Peer};
 use crate::{Error, Result};
 
 const SCRUB_EVERY: Duration = Duration::from_secs(60);

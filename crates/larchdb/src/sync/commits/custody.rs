@@ -1,0 +1,51 @@
+//! Storing what peers say of who has which commits, for collections and bundles that other processes make.
+
+use crate::Result;
+use crate::replica::custody::InCommon;
+use crate::sync::Node;
+use crate::sync::link::peer::Peer;
+
+impl Node {
+    /// Each peer's word is stored once, as soon as this replica has the mainline that it speaks of.
+    pub(in crate::sync) async fn note_custody(&self, peer: &Peer) -> Result<()> {
+        if self.replica.is_depot() {
+            return if peer.is_depot() { self.note_mainline_of(peer).await } else { Ok(()) };
+        }
+        let view = self.view();
+        let word = peer.state().mirrored.take_if(|word| view.reached.contains(&word.mainline));
+        if let Some(word) = word {
+            self.work(move |node| node.replica.note_mirrored(word)).await?;
+        }
+        let (sought, mainline) = {
+            let state = peer.state();
+            (
+                Some(state.sought.clone())
+                    .filter(|it| state.news_heard > 0 && state.noted_sought.as_ref() != Some(it)),
+                state.mainline(),
+            )
+        };
+        if let Some(sought) = sought.filter(|_| peer.is_depot()) {
+            let (name, commits) = (peer.name().to_owned(), sought.iter().map(|id| (*id, 0)).collect());
+            self.work(move |node| node.replica.note_sought(&name, commits, Some(mainline))).await?;
+            peer.state().noted_sought = Some(sought);
+        }
+        Ok(())
+    }
+
+    async fn note_mainline_of(&self, depot: &Peer) -> Result<()> {
+        let (theirs, certificate) = (depot.state().mainline(), depot.certificate.clone());
+        if depot.state().noted_mainline == Some(theirs) {
+            return Ok(());
+        }
+        let noting = self.work(move |node| -> Result<bool> {
+            let session = node.replica.session()?;
+            let common = InCommon::among(&session, &[theirs], &[])?;
+            let is_here = common.mainline.is_some();
+            is_here.then(|| node.replica.note_in_common(&certificate, common)).transpose().map(|_| is_here)
+        });
+        if noting.await? {
+            depot.state().noted_mainline = Some(theirs);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,136 @@
+//! Fetching the commits that a peer has and this replica lacks.
+
+use std::convert::Infallible;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::time::sleep;
+
+use crate::history::{Commit, CommitId};
+use crate::replica::inbox;
+use crate::sync::Node;
+use crate::sync::link::peer::Peer;
+use crate::sync::node::{FIRST_RETRY, LAST_RETRY};
+use crate::{Error, Result};
+
+/// Enough small commits to fill a thin link at a long round trip, so round trips do not grow with commits.
+const AT_ONCE: usize = 192;
+const LOOK_FOR_ACCEPTED_EVERY: std::time::Duration = std::time::Duration::from_secs(3);
+
+impl Node {
+    pub(in crate::sync) async fn keep_pulling(&self, peer: &Peer) -> Infallible {
+        let mut pulls = FuturesUnordered::new();
+        loop {
+            let has_room = pulls.len() < AT_ONCE;
+            let next = peer.until(|| {
+                let mut state = peer.state();
+                // One that is offered again may be there now, although the answer on its way says that it is not.
+                let id = *state.wanted.iter().find(|id| !state.pulling.contains(id))?;
+                state.wanted.remove(&id);
+                state.pulling.insert(id);
+                Some(id)
+            });
+            tokio::select! { biased;
+                Some(()) = pulls.next() => {}
+                id = next, if has_room => pulls.push(self.pull(peer, id)),
+            }
+        }
+    }
+
+    async fn pull(&self, peer: &Peer, id: CommitId) {
+        let (mut pause, mut is_here) = (FIRST_RETRY, true);
+        while let Err(error) = self.claim_and_fetch(peer, id).await {
+            // The peer may have undone the merge that it offered.
+            if matches!(error, Error::MissingChange(_)) && !peer.state().has_planned(id) {
+                tracing::debug!(?id, peer = peer.name(), "a commit is no longer on offer");
+                self.sight_withdrawal(peer, id);
+                is_here = false;
+                break;
+            }
+            self.report_failure("fetching a commit", &error);
+            let is_final = matches!(error, Error::Refused(_) | Error::MissingChange(_));
+            let error = match error {
+                Error::MissingChange(_) => Error::Peer(format!(
+                    "{} no longer has commit {}, which it had merged",
+                    peer.name(),
+                    id.short()
+                )),
+                error => error,
+            };
+            // A van that carried a revoked van's commit, or one that does not fit, has done nothing wrong itself.
+            // But whoever runs a sync here must hear that this disk lacks room.
+            let is_too_large = peer.state().too_large.remove(&id) && !self.is_brief;
+            if !is_too_large && !peer.state().withheld.contains_key(&id) {
+                self.update_peer(peer, |state| state.failure = Some(error.into()));
+            }
+            if is_final || self.is_brief {
+                is_here = false;
+                break;
+            }
+            // Nothing waits for a commit that has failed once, since it may go on failing for hours.
+            self.update_peer(peer, |state| state.pulling.remove(&id));
+            sleep(pause).await;
+            pause = LAST_RETRY.min(pause * 2);
+        }
+        if is_here && !peer.is_depot() {
+            peer.state().taken.push(id);
+        }
+        self.update_peer(peer, |state| {
+            state.pulling.remove(&id);
+        });
+    }
+
+    /// The commits that others in the inbox wait for.
+    pub(in crate::sync) async fn needed(&self) -> Result<Vec<CommitId>> {
+        self.work(|node| {
+            let session = node.replica.session()?;
+            let waiting = inbox(&session)?.waiting;
+            Ok(waiting.into_iter().flat_map(|(_, needs)| needs).collect())
+        })
+        .await
+    }
+
+    async fn claim_and_fetch(&self, peer: &Peer, id: CommitId) -> Result<()> {
+        if self.view().inbox.contains_key(&id) {
+            return Ok(());
+        }
+        let _claim = self.claim(peer, id).await;
+        let is_wanted_anyway = self.is_sought(id);
+        if !self.write(move |node| node.lacks(id, is_wanted_anyway)).await? {
+            return Ok(());
+        }
+        tracing::debug!(?id, peer = peer.name(), "a commit is fetched");
+        self.fetch_in_any_form(peer, id, None).await
+    }
+
+    /// A van carries a barred commit that a depot seeks, since the depot's operator may have accepted it.
+    pub(in crate::sync) async fn check_author(&self, peer: &Peer, commit: &Commit) -> Result<()> {
+        let (id, author, commit) = (commit.id(), commit.certificate.clone(), commit.clone());
+        if !self.replica.is_depot() && self.is_sought(id) && commit.summary.author != self.replica.name() {
+            return Ok(());
+        }
+        let admitted = self.work(move |node| node.replica.admit_commit(id, &commit)).await;
+        if matches!(admitted, Err(Error::Refused(_))) {
+            self.update_peer(peer, |state| state.withheld.insert(id, author));
+        }
+        admitted.map(drop)
+    }
+
+    /// A peer offers a commit only once, so a barred one that was turned away is asked for again when it has been
+    /// accepted or adopted, or its author is back in.
+    pub(in crate::sync) async fn pull_once_accepted(&self, peer: &Peer) -> Result<()> {
+        let withheld = peer.until(|| Some(peer.state().withheld.clone()).filter(|it| !it.is_empty())).await;
+        sleep(LOOK_FOR_ACCEPTED_EVERY).await;
+        for (id, author) in withheld {
+            let may_merge = move |node: &Node| -> Result<bool> {
+                let (replica, session) = (&node.replica, node.replica.session()?);
+                let bar = replica.bar_to_author(&session, &node.view().roster, id, &author)?;
+                Ok(bar.is_none() || replica.is_accepted(&session, id)?)
+            };
+            if self.work(may_merge).await? {
+                self.update_peer(peer, |state| state.withheld.remove(&id).map(|_| state.wanted.insert(id)));
+            }
+        }
+        Ok(())
+    }
+}

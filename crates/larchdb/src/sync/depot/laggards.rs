@@ -1,0 +1,73 @@
+//! Noticing that one depot holds the others up: a leader that is silent or slow, or this depot itself.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+
+use crate::Result;
+use crate::history::HeldCommit;
+use crate::replica::{Lock, inbox};
+use crate::sync::Node;
+use crate::sync::link::pulse::{BEAT, Pulse};
+use crate::sync::view::View;
+
+/// Beats with work to merge and nothing to do, beyond the busy ones. So a leader must be twice as slow to lose by it.
+const MOST_IDLE_BEATS: u32 = 6;
+const PASSED_OVER_FOR: Duration = Duration::from_secs(60);
+/// A depot that replays another is always a little behind.
+const USUAL_LAG_BEATS: usize = 3;
+
+impl Node {
+    /// Passes over a leader that keeps this depot's commits waiting. Its link stays, and so do its steps.
+    pub(in crate::sync) async fn watch_leader(&self) -> Result<()> {
+        let awaited =
+            |view: &View| self.depots_before(view).into_iter().next().filter(|_| !view.inbox.is_empty());
+        let leader = self.until(None, awaited).await;
+        let (mut pulse, mut idle) = (Pulse::of(&leader.caller), 0u32);
+        while awaited(&self.view()).is_some_and(|now| Arc::ptr_eq(&now, &leader)) {
+            if pulse.is_silent() || idle >= MOST_IDLE_BEATS {
+                tracing::debug!(leader = leader.name(), idle, "a silent or slow leader is passed over");
+                self.update_peer(&leader, |state| {
+                    state.passed_over_until = Some(Instant::now() + PASSED_OVER_FOR)
+                });
+                break;
+            }
+            let is_idle = !pulse.beat().await && self.work(Node::could_be_merging).await?;
+            idle = if is_idle { idle + 1 } else { idle.saturating_sub(1) };
+        }
+        Ok(())
+    }
+
+    /// Whether this depot has time on its hands and no merge under way, though there is work that no leader would hold back.
+    fn could_be_merging(&self) -> Result<bool> {
+        if self.coders.are_all_busy() || Lock::Mainline.try_take(self.replica.store())?.is_none() {
+            return Ok(false);
+        }
+        let session = self.replica.session()?;
+        let ready = inbox(&session)?.ready;
+        Ok(!ready.is_empty() && !self.pacing.lock().may_hold_back(HeldCommit::edits_in(&ready)))
+    }
+
+    /// Lets the vans know while this depot lacks what another had a few beats ago.
+    pub(in crate::sync) async fn admit_lag(&self) -> Result<()> {
+        let furthest = || self.depots().iter().map(|depot| depot.state().commits()).max().unwrap_or(0);
+        let published = |view: &View| view.head.map_or(0, |head| head.claim.commits);
+        self.until(None, |view| (furthest() > published(view)).then_some(())).await;
+        let mut earlier = VecDeque::from([0; USUAL_LAG_BEATS]);
+        loop {
+            let (theirs, ours) = (furthest(), published(&self.view()));
+            earlier.push_back(theirs);
+            let is_behind = earlier.pop_front().is_some_and(|then| ours < then.min(theirs));
+            if self.is_behind.swap(is_behind, Relaxed) != is_behind {
+                self.wake();
+            }
+            if theirs <= ours {
+                return Ok(());
+            }
+            sleep(BEAT).await;
+        }
+    }
+}

@@ -1,0 +1,34 @@
+//! Keeping a mainline from a depot that could not have merged it.
+
+use itertools::Itertools;
+
+use crate::history::{Rules, tables};
+use crate::sync::Node;
+use crate::sync::link::message::merging_by;
+use crate::sync::link::peer::Peer;
+use crate::{Error, Result};
+
+impl Node {
+    /// A depot takes a mainline ready merged only as it is cloned. An older one looks for rules that it lacks only in
+    /// its inbox, so it would replay that mainline's commits by the wrong rules, and part from the others for good.
+    pub(in crate::sync) async fn check_may_clone(&self, peer: &Peer) -> Result<()> {
+        let lacked =
+            Rules::known().filter(|&tag| peer.is_depot() && !peer.can(&merging_by(tag))).collect_vec();
+        if lacked.is_empty() {
+            return Ok(());
+        }
+        let needed = self.work(move |node| -> Result<Option<u32>> {
+            let session = node.replica.session()?;
+            let named = tables::COMMITS.all(&session).map_ok(|(_, it)| it.commit.rules);
+            // While the fleet merges by field, such a commit may come before the clone ends.
+            let all = [Ok(Rules::usual(node.replica.merges_fields()?))].into_iter().chain(named);
+            all.filter_map_ok(|rules| rules.tags().find(|tag| lacked.contains(tag))).next().transpose()
+        });
+        if let Some(number) = needed.await? {
+            return Err(Error::Invalid(format!(
+                "this fleet's commits merge by rule {number}, which the new depot's Larch lacks: upgrade it"
+            )));
+        }
+        Ok(())
+    }
+}

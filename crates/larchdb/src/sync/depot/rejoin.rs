@@ -1,0 +1,47 @@
+//! Bringing depots that went different ways back to one mainline, while their vans' links stay full.
+//!
+//! Each depot first takes what others have merged, in steps of its own. The order does not matter, so all arrive
+//! at the same mainline. Waiting for the leader to get there would leave one huge step, and idle links until then.
+
+use std::collections::BTreeSet;
+
+use crate::Result;
+use crate::history::{CommitId, Inbox};
+use crate::replica::first_step;
+use crate::sync::Node;
+use crate::sync::view::View;
+
+/// A step of about `edits`, from among commits that other depots have merged.
+pub struct Rejoin {
+    commits: BTreeSet<CommitId>,
+    edits: u64,
+}
+
+impl Node {
+    /// `None` while the links can wait for all such commits to be merged at once.
+    pub(in crate::sync) fn rejoinable(&self, view: &View) -> Option<Rejoin> {
+        let mut commits = BTreeSet::new();
+        for depot in self.depots() {
+            commits.extend(depot.state().merged_apart.iter().filter(|id| view.inbox.contains_key(id)));
+        }
+        let backlog = view.edits_in(&commits);
+        let pacing = self.pacing.lock();
+        (backlog >= pacing.affordable()).then(|| Rejoin { commits, edits: pacing.next_step(backlog) })
+    }
+
+    pub(in crate::sync) async fn rejoin(&self, Rejoin { commits, edits }: Rejoin) -> Result<usize> {
+        tracing::debug!(edits, "commits that other depots merged apart are taken");
+        self.make_room_for(edits).await;
+        let merging = self.write(move |node| {
+            node.merge_step(|session, mainline| {
+                Ok(first_step(Inbox::sort(session, mainline.ledger, Vec::from_iter(commits))?.ready, edits))
+            })
+        });
+        let merged = merging.await?;
+        // They all wait for others that have not come, and must not stand in the way of new work.
+        if merged == 0 {
+            self.depots().iter().for_each(|depot| depot.state().merged_apart.clear());
+        }
+        Ok(merged.max(1))
+    }
+}

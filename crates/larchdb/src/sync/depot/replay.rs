@@ -1,0 +1,138 @@
+//! Making the same steps as another depot, at the same time if it says what it is about to merge.
+
+use std::cmp::Reverse;
+
+use larch_store::Session;
+
+use crate::history::{CommitId, HeldCommit, Inbox, Mainline, MainlineId};
+use crate::sync::Node;
+use crate::sync::link::message::Intent;
+use crate::sync::link::peer::{Peer, Told};
+use crate::sync::view::View;
+use crate::tables::NEXT;
+use crate::{Error, Result};
+
+/// A depot that is further behind than this asks for a plan.
+const MOST_INTENTS: usize = 64;
+
+/// Another depot's step.
+pub struct Replay {
+    from: MainlineId,
+    /// Known only if that depot has finished it.
+    to: Option<MainlineId>,
+    commits: Vec<CommitId>,
+    /// Whether it only leads to that depot's mainline, from one where that depot never was.
+    pub is_leap: bool,
+}
+
+impl Node {
+    /// Has other depots told that `commits` are about to be merged into `mainline`.
+    pub(in crate::sync) fn declare_intent(
+        &self,
+        session: &Session,
+        mainline: Mainline,
+        commits: &[HeldCommit],
+    ) -> Result<()> {
+        if commits.is_empty() {
+            return Ok(());
+        }
+        // Write-offs make this differ from a plain sum.
+        let commits_after = mainline.ledger.with(session, commits)?.len();
+        let published = self.view().head.map_or(0, |head| head.claim.commits);
+        let mut intents = self.intents.lock();
+        intents.retain(|it| it.commits_after > published && it.from != mainline.id());
+        intents.push(Intent {
+            from: mainline.id(),
+            commits: commits.iter().map(|held| held.id).collect(),
+            commits_after,
+        });
+        drop(intents);
+        self.depots().iter().for_each(|depot| self.update_peer(depot, |_| ()));
+        Ok(())
+    }
+
+    pub(in crate::sync) fn untold_intents(&self, peer: &Peer, told: &mut Told) -> Vec<Intent> {
+        if !peer.is_depot() || peer.is_brief {
+            return Vec::new();
+        }
+        let intents = self.intents.lock();
+        let untold = intents.iter().filter(|it| it.commits_after > told.intended).cloned().collect();
+        told.intended = intents.last().map_or(told.intended, |it| it.commits_after);
+        untold
+    }
+
+    pub(in crate::sync) fn hear_intents(&self, depot: &Peer, intents: Vec<Intent>) {
+        let view = self.view();
+        if intents.is_empty() || !depot.is_depot() || !self.replica.is_depot() || view.branch.is_none() {
+            return;
+        }
+        self.update_peer(depot, |state| {
+            for intent in intents {
+                state.intended = intent.commits_after;
+                if intent.commits_after > view.commits {
+                    state.wanted.extend(intent.commits.iter().filter(|id| !view.inbox.contains_key(id)));
+                    state.intents.push_back(intent);
+                }
+            }
+            state.intents.retain(|it| it.commits_after > view.commits);
+            state.intents.truncate(MOST_INTENTS);
+        });
+        self.coders.reconsider();
+    }
+
+    /// Whether another depot is merging the commit already.
+    pub(in crate::sync) fn is_intended(&self, id: CommitId) -> bool {
+        let names_it = |intent: &Intent| intent.commits.binary_search(&id).is_ok();
+        self.depots().iter().any(|depot| depot.state().intents.iter().any(names_it))
+    }
+
+    /// The step that the furthest depot took from this mainline, among those whose commits are all here.
+    pub(in crate::sync) fn replayable(&self, view: &View) -> Option<Replay> {
+        let is_ready = |from: MainlineId, commits: &[CommitId]| {
+            from == view.mainline && commits.iter().all(|id| view.inbox.contains_key(id))
+        };
+        let depots = self.peers().into_iter().filter(|peer| peer.is_depot());
+        let steps = depots.filter_map(|depot| {
+            let state = depot.state();
+            let finished = state.plan.iter().map(|it| (it.from, Some(it.to), &it.commits));
+            let intended = state.intents.iter().map(|it| (it.from, None, &it.commits));
+            let (from, to, commits) = finished.chain(intended).find(|it| is_ready(it.0, it.2))?;
+            let is_leap = to.is_some() && !state.merged_apart.is_empty();
+            let step = Replay { from, to, commits: commits.clone(), is_leap };
+            Some((Reverse(state.commits_soon()), depot.name().to_owned(), step))
+        });
+        steps.min_by(|left, right| (left.0, &left.1).cmp(&(right.0, &right.1))).map(|(.., step)| step)
+    }
+
+    pub(in crate::sync) async fn replay(&self, Replay { from, to, commits, .. }: Replay) -> Result<usize> {
+        let planned = commits.len();
+        tracing::debug!(?from, ?to, "another depot's step is replayed");
+        self.make_room_for(self.view().edits_in(&commits)).await;
+        let (merged, reached) = self
+            .write(move |node| {
+                let merged = node.merge_step(|session, mainline| {
+                    Ok(if mainline.id() == from {
+                        Inbox::sort(session, mainline.ledger, commits)?.ready
+                    } else {
+                        Vec::new()
+                    })
+                })?;
+                Ok((merged, NEXT.get(&node.replica.session()?, &from)?))
+            })
+            .await?;
+        let went_astray = to.filter(|to| reached != Some(*to));
+        for depot in self.peers().iter().filter(|peer| peer.is_depot()) {
+            self.update_peer(depot, |state| {
+                state.intents.retain(|intent| intent.from != from);
+                state.plan.retain(|step| Some(step.to) != went_astray);
+            });
+        }
+        // Fewer merge if some wait for a write-off in the same step.
+        match went_astray {
+            Some(to) if merged > 0 && merged == planned => {
+                Err(Error::Peer(format!("merging the commits of mainline {to} gave another mainline here")))
+            }
+            _ => Ok(merged.max(1)),
+        }
+    }
+}

@@ -1,0 +1,77 @@
+//! Joining runs of small steps into larger ones, for vans that come later.
+//!
+//! Each step costs a signature, several syncs of the disk and the codec's learning. Runs end where the count of
+//! commits passes a multiple of 4, 16, 64 and so on. So vans that start from different mainlines soon share the
+//! same steps, and depots join the same runs.
+
+use std::ops::Range;
+
+use tokio::time::sleep;
+
+use crate::Result;
+use crate::exchange::step::Step;
+use crate::replica::LARGEST_STEP;
+use crate::sync::Node;
+use crate::sync::depot::pacing::LOOK_AT_VANS_EVERY;
+
+const FAN_IN: u64 = 4;
+const SHORTEST_RUN: usize = 3;
+/// About one block, in bytes. A larger step gains little from joining.
+const SMALL_STEP: u64 = 300_000;
+const MOST_REMEMBERED: usize = 1024;
+
+/// The newest steps to the head, each with the number of commits that it starts from.
+type Chain = Vec<(u64, Step)>;
+
+impl Node {
+    pub(in crate::sync) async fn keep_adding_shortcuts(&self) -> Result<()> {
+        let view = self.view();
+        let (mut chain, mut at, mut start_commits) = (Chain::new(), view.mainline, view.commits);
+        loop {
+            let head = self
+                .until(None, |view| view.head.filter(|it| view.is_published() && it.claim.to != at))
+                .await;
+            let steps =
+                self.work(move |node| node.chain(&node.replica.session()?, at, head.claim.to)).await?;
+            match steps {
+                Some(steps) => chain.extend(
+                    steps
+                        .into_iter()
+                        .map(|step| (std::mem::replace(&mut start_commits, step.claim.commits), step)),
+                ),
+                None => chain.clear(),
+            }
+            (at, start_commits) = (head.claim.to, head.claim.commits);
+            chain.drain(..chain.len().saturating_sub(MOST_REMEMBERED));
+            while let Some(run) = joinable(&chain) {
+                // Vans that are linked now have the small steps, and need the depot's cores for the next ones.
+                while self.pacing.lock().are_vans_busy() {
+                    sleep(LOOK_AT_VANS_EVERY).await;
+                }
+                let steps = chain[run.clone()].iter().map(|(_, step)| *step).collect::<Vec<_>>();
+                match self.write(move |node| node.join_steps(&steps)).await? {
+                    Some(joined) => drop(chain.splice(run.clone(), [(chain[run.start].0, joined)])),
+                    None => drop(chain.drain(..run.end)),
+                }
+            }
+        }
+    }
+}
+
+/// The narrowest finished run that is worth joining.
+fn joinable(chain: &Chain) -> Option<Range<usize>> {
+    let commits = chain.last()?.1.claim.commits;
+    let widths = std::iter::successors(Some(FAN_IN), |width| width.checked_mul(FAN_IN));
+    widths.take_while(|width| *width <= commits).find_map(|width| {
+        let mut end = 0;
+        chain.chunk_by(|left, right| left.0 / width == right.0 / width).find_map(|run| {
+            end += run.len();
+            let edits = run.iter().map(|(_, step)| step.claim.edits).fold(0, u64::saturating_add);
+            let is_small =
+                |(_, step): &(u64, Step)| step.claim.parcel.is_some_and(|it| it.bytes <= SMALL_STEP);
+            let is_worthwhile =
+                run.len() >= SHORTEST_RUN && edits <= LARGEST_STEP && run.iter().all(is_small);
+            (is_worthwhile && run[0].0 / width < commits / width).then(|| end - run.len()..end)
+        })
+    })
+}

@@ -1,0 +1,72 @@
+//! Short visits to a peer that are not a sync.
+
+use std::time::Duration;
+
+use crate::Verified;
+use larch_net::Link;
+use tokio::time::timeout;
+
+use crate::Result;
+use crate::sync::Node;
+use crate::sync::link::conversation::closed;
+use crate::sync::link::message::CONTROL;
+use crate::sync::link::peer::Peer;
+
+const FLUSH: Duration = Duration::from_millis(20);
+
+impl Node {
+    /// Mends this replica's damaged nodes from the peer on `link`, gets round those in unsent work, and reports
+    /// what is still damaged.
+    pub async fn repair(&self, link: Link) -> Result<Verified> {
+        let mending = async |peer: &Peer| self.repair_from(peer, self.find_damage().await?).await;
+        self.rescue(self.visit_to_mend(link, mending).await?).await?;
+        self.work(|node| node.replica.verify()).await
+    }
+
+    /// The usual talk reads ledgers and commits, and any of those may be what is damaged. So this has none.
+    pub(in crate::sync) async fn visit_to_mend<T>(
+        &self,
+        mut link: Link,
+        mending: impl AsyncFnOnce(&Peer) -> Result<T>,
+    ) -> Result<T> {
+        let caller = link.caller.clone();
+        let visit = async move {
+            let peer = self.greet(&mut link).await?;
+            let ignoring = async { while link.incoming.recv().await.is_some() {} };
+            tokio::select! { biased;
+                done = mending(&peer) => done,
+                () = ignoring => Err(closed(&peer.caller)),
+            }
+        };
+        let done = visit.await;
+        timeout(FLUSH, caller.finished()).await.ok();
+        done
+    }
+
+    /// Runs `errand` while talking with the peer, then hangs up.
+    pub(in crate::sync) async fn visit<T>(
+        &self,
+        mut link: Link,
+        errand: impl AsyncFnOnce(&Peer) -> Result<T>,
+    ) -> Result<T> {
+        let caller = link.caller.clone();
+        let visit = async move {
+            let peer = self.greet(&mut link).await?;
+            tokio::select! { biased;
+                error = self.talk(&peer, link) => Err(error),
+                never = self.retrying("reading the replica", || self.poll_replica()) => match never {},
+                never = self.keep_storing_underway() => match never {},
+                done = errand(&peer) => done,
+            }
+        };
+        let done = visit.await;
+        self.put_trees_away().await;
+        if done.is_ok() {
+            caller.sent(CONTROL).await;
+        }
+        // Long enough to hand the last messages to the system. The peer's goodbye would cost a round trip.
+        timeout(FLUSH, caller.finished()).await.ok();
+        self.store_underway().await;
+        done
+    }
+}

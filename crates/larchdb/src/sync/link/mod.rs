@@ -1,0 +1,15 @@
+//! One link: opening it, and what is said on it.
+
+pub(super) mod addresses;
+pub(super) mod announce;
+pub(super) mod answer;
+pub(super) mod conversation;
+pub(super) mod dialling;
+pub(super) mod errands;
+pub(super) mod greeting;
+pub(crate) mod message;
+pub(super) mod orders;
+pub(super) mod peer;
+pub(super) mod pulse;
+pub(super) mod roster_news;
+pub(super) mod sockets;

@@ -1,0 +1,39 @@
+//! Doing what other processes ask of a van's or a depot's links: pause, keep to a rate, and seal for those who wait.
+
+use crate::sync::Node;
+use crate::sync::link::message::{Notice, tell};
+use crate::sync::link::peer::Peer;
+use crate::sync::view::View;
+use crate::{Error, Result};
+
+impl Node {
+    pub(in crate::sync) fn apply_link_settings(&self, peer: &Peer) {
+        let view = self.view();
+        peer.caller.limit_rate(view.links.rate.bytes_a_second());
+        if view.links.is_paused {
+            tell(&peer.caller, &Notice::Paused);
+            peer.caller.close_because(&Error::Paused.to_string());
+        }
+    }
+
+    pub(in crate::sync) async fn until_resumed(&self) {
+        self.until(None, |view| (!view.links.is_paused).then_some(())).await
+    }
+
+    /// Saves are otherwise sealed only about once a minute.
+    pub(in crate::sync) async fn seal_for_waiters(&self) -> Result<()> {
+        let mut done = self.view().tickets.taken();
+        loop {
+            let asked =
+                |view: &View| Some(view.tickets.taken()).filter(|&taken| taken != done && self.may_seal());
+            done = self.until(None, asked).await;
+            if self.view().has_saves() {
+                self.update_branch(true).await?;
+            }
+        }
+    }
+}
+
+pub fn peer_is_paused() -> Error {
+    Error::Peer("the peer's links are paused until it is told to resume".into())
+}

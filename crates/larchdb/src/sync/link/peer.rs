@@ -1,0 +1,308 @@
+//! What is known of one connected peer.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use larch_net::{Caller, Traffic};
+use larch_trust::{Certificate, Refusal, Role};
+use parking_lot::{Mutex, MutexGuard};
+use tokio::sync::Notify;
+use tokio::time::Instant;
+
+use crate::history::{CommitId, Mainline, MainlineId};
+use crate::replica::custody::Mirrored;
+use crate::sync::commits::bases::HeldByPeer;
+use crate::sync::commits::ledgers::LastLedger;
+use crate::sync::link::message::{Intent, PlanStep};
+use crate::sync::link::roster_news::ToldFacts;
+use crate::sync::step::Step;
+use crate::{Error, Result};
+
+/// The distance of a van that knows no way to a depot.
+pub const UNREACHED: u8 = 8;
+/// How long a van's answer may hold up work with other peers. A link lives for as long as its peer sends
+/// heartbeats, so a van that is stuck or lying would otherwise do that for ever.
+pub const VAN_PATIENCE: Duration = Duration::from_secs(20);
+
+/// Heads come in bursts on a busy link. A van that is further behind asks for a route, which may be shorter.
+const MOST_EARLIER_HEADS: usize = 8;
+
+pub struct Peer {
+    pub certificate: Certificate,
+    pub caller: Caller,
+    pub is_brief: bool,
+    abilities: BTreeSet<String>,
+    pub since: Instant,
+    pub told: Mutex<Told>,
+    /// How much of the link's traffic is in the sightings already.
+    pub counted: Mutex<Traffic>,
+    pub changed: Notify,
+    pub mainlines: HeldByPeer,
+    pub last_ledger: LastLedger,
+    state: Mutex<PeerState>,
+}
+
+#[derive(Default)]
+pub struct PeerState {
+    pub news_heard: u64,
+    pub head: Option<Step>,
+    /// Whether the peer can be asked for the parcel of its head.
+    pub has_parcel: bool,
+    /// The heads that led up to it, one after another, whose parcels the peer had.
+    pub earlier_heads: VecDeque<Step>,
+    pub distance: Option<u8>,
+    /// Its word of what two depots have, until that is stored.
+    pub mirrored: Option<Mirrored>,
+    /// What is stored of its mainline, and of the commits that it seeks.
+    pub noted_mainline: Option<MainlineId>,
+    pub noted_sought: Option<BTreeSet<CommitId>>,
+    /// Commits to pull that have not been started, and those that have.
+    pub wanted: BTreeSet<CommitId>,
+    pub pulling: BTreeSet<CommitId>,
+    /// How much of the link's traffic had come when commits that travel as trees were last counted.
+    pub counted_as_trees: u64,
+    /// Commits that this van offered and that are now here, which it has yet to be told.
+    pub taken: Vec<CommitId>,
+    /// Commits that it offered and that were barred.
+    pub withheld: BTreeMap<CommitId, Certificate>,
+    /// Other crews' commits that it offered, and that there was no room for at the last try.
+    pub too_large: BTreeSet<CommitId>,
+    /// Commits that it seeks for the depots.
+    pub sought: BTreeSet<CommitId>,
+    /// A van's commits whose upload may have begun: those from before the link opened, and those pushed on it.
+    pub maybe_begun: BTreeSet<CommitId>,
+    pub is_behind: bool,
+    /// Set for a depot that led too slowly.
+    pub passed_over_until: Option<Instant>,
+    /// How this depot went on from our mainline, and the two mainlines that the plan was made for.
+    pub plan: Vec<PlanStep>,
+    pub planned: Option<(MainlineId, MainlineId)>,
+    /// How much news had been heard when that plan was asked for.
+    pub planned_after_news: Option<u64>,
+    /// Set while a new depot fetches its history from this peer, and so takes no later mainline.
+    pub is_giving_history: bool,
+    /// If no chain of steps leads from our mainline to this depot's: the commits that only it has merged.
+    pub merged_apart: Vec<CommitId>,
+    /// Steps that this depot has begun and we have not, and how many commits it will have after its last.
+    pub intents: VecDeque<Intent>,
+    pub intended: u64,
+    /// Steps beyond this van's head that it is downloading, and will pass on as they arrive.
+    pub coming: Vec<Step>,
+    /// A mainline of the peer's that this van could not get from it.
+    pub out_of_reach: Option<MainlineId>,
+    pub gave_up_at: Option<Instant>,
+    /// The last thing that went wrong with the peer's work, for whoever waits on it.
+    pub failure: Option<Failure>,
+}
+
+/// What this side has said on the link.
+#[derive(Default)]
+pub struct Told {
+    pub news_sent: u64,
+    /// Whether an exchange has done its work, and is about to hang up.
+    pub is_parting: bool,
+    pub facts: ToldFacts,
+    /// The latest heads, newest first.
+    pub heads: VecDeque<Step>,
+    pub offers: BTreeSet<CommitId>,
+    pub intended: u64,
+    pub coming: Vec<Step>,
+    pub distance: Option<u8>,
+    pub mirrored: Option<(Mirrored, Instant)>,
+    pub policy: crate::replica::Policy,
+    pub policy_word: Option<crate::replica::PolicyWord>,
+    pub keepsake: Option<crate::replica::members::keepsake::Keepsake>,
+    pub sought: BTreeSet<CommitId>,
+    /// Those that the peer seeks and has been offered.
+    pub found: BTreeSet<CommitId>,
+    pub addresses: crate::sync::link::addresses::Addresses,
+    pub is_behind: bool,
+}
+
+impl Told {
+    /// False if it is the head that the peer was last told.
+    pub fn note_head(&mut self, head: Step) -> bool {
+        let is_new = self.heads.front() != Some(&head);
+        if is_new {
+            // The peer names only a head that it has lately heard, and others may be on their way to it.
+            self.heads.truncate(4 * MOST_EARLIER_HEADS);
+            self.heads.push_front(head);
+        }
+        is_new
+    }
+
+    pub fn head_named(&self, name: larch_tree::Hash) -> Option<Step> {
+        self.heads.iter().find(|head| head.name() == name).copied()
+    }
+}
+
+/// An error that several waiters can each be given.
+#[derive(Clone, Debug)]
+pub enum Failure {
+    Refused(Refusal),
+    Other(Arc<Error>),
+}
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Failure {
+        match error {
+            Error::Refused(refusal) => Failure::Refused(refusal),
+            error => Failure::Other(Arc::new(error)),
+        }
+    }
+}
+
+impl Failure {
+    pub fn raise<T>(self) -> Result<T> {
+        Err(match self {
+            Failure::Refused(refusal) => Error::Refused(refusal),
+            Failure::Other(error) => Error::Shared(error),
+        })
+    }
+}
+
+/// A connected peer, as an operator sees it.
+#[derive(Clone, Debug)]
+pub struct PeerStatus {
+    /// Its name.
+    pub name: String,
+    /// Depot or van.
+    pub role: Role,
+    /// The mainline that it last reported.
+    pub mainline: MainlineId,
+    /// How many commits that holds.
+    pub commits: u64,
+    /// Commits still to be fetched from it.
+    pub pulling: usize,
+    /// Bytes on this link so far.
+    pub traffic: Traffic,
+}
+
+impl Peer {
+    pub fn new(
+        certificate: Certificate,
+        caller: Caller,
+        is_brief: bool,
+        abilities: BTreeSet<String>,
+        told: Told,
+    ) -> Peer {
+        let (changed, state) = (Notify::new(), Mutex::default());
+        Peer {
+            certificate,
+            caller,
+            is_brief,
+            abilities,
+            mainlines: HeldByPeer::default(),
+            last_ledger: LastLedger::default(),
+            since: Instant::now(),
+            told: Mutex::new(told),
+            counted: Mutex::default(),
+            changed,
+            state,
+        }
+    }
+
+    pub fn name(&self) -> &str {
+        self.certificate.name()
+    }
+
+    pub fn can(&self, ability: &str) -> bool {
+        self.abilities.contains(ability)
+    }
+
+    pub fn is_depot(&self) -> bool {
+        self.certificate.role() == Role::Depot
+    }
+
+    /// For reading. Changes go through [`Node::update_peer`](crate::sync::Node::update_peer), which wakes those who wait.
+    pub fn state(&self) -> MutexGuard<'_, PeerState> {
+        self.state.lock()
+    }
+
+    /// Waits until `check` gives something. Unlike [`Node::until`](crate::sync::Node::until), it is tried only
+    /// when this peer changes, which matters in a task that each of a depot's hundreds of links has.
+    pub async fn until<T>(&self, mut check: impl FnMut() -> Option<T>) -> T {
+        loop {
+            let changed = self.changed.notified();
+            if let Some(found) = check() {
+                return found;
+            }
+            changed.await;
+        }
+    }
+
+    pub fn status(&self) -> PeerStatus {
+        let state = self.state();
+        PeerStatus {
+            name: self.name().into(),
+            role: self.certificate.role(),
+            mainline: state.mainline(),
+            commits: state.commits(),
+            pulling: state.wanted.len() + state.pulling.len(),
+            traffic: self.caller.traffic(),
+        }
+    }
+}
+
+impl PeerState {
+    pub fn hear_head(&mut self, head: Step, has_parcel: bool) {
+        match self.head.replace(head).filter(|old| self.has_parcel && head.claim.starts_at(old.claim.to)) {
+            Some(old) => self.earlier_heads.push_back(old),
+            None => self.earlier_heads.clear(),
+        }
+        self.earlier_heads.drain(..self.earlier_heads.len().saturating_sub(MOST_EARLIER_HEADS));
+        (self.has_parcel, self.out_of_reach) = (has_parcel, None);
+    }
+
+    pub fn has_lately_told(&self, head: &Step) -> bool {
+        self.head.iter().chain(&self.earlier_heads).any(|told| told == head)
+    }
+
+    /// The steps from `start` to the head, if the peer has announced them all.
+    pub fn announced_route(&self, start: MainlineId) -> Option<Vec<Step>> {
+        let heads = self.earlier_heads.iter().copied().chain(self.head);
+        let route = Vec::from_iter(heads.skip_while(|step| !step.claim.starts_at(start)));
+        (self.has_parcel && !route.is_empty()).then_some(route)
+    }
+
+    pub fn mainline(&self) -> MainlineId {
+        self.head.map_or_else(|| Mainline::default().id(), |head| head.claim.to)
+    }
+
+    pub fn commits(&self) -> u64 {
+        self.head.map_or(0, |head| head.claim.commits)
+    }
+
+    /// How many commits its mainline will hold once the steps that it has begun are done.
+    pub fn commits_soon(&self) -> u64 {
+        self.commits().max(self.intended)
+    }
+
+    pub fn counts(&self) -> bool {
+        self.news_heard > 0 && self.passed_over_until.is_none_or(|until| until <= Instant::now())
+    }
+
+    pub fn has_nothing_to_pull(&self) -> bool {
+        self.wanted.is_empty() && self.pulling.is_empty()
+    }
+
+    pub fn offers_in_hand(&self) -> Offers {
+        Offers(self.wanted.union(&self.pulling).copied().collect())
+    }
+
+    /// Whether the peer has said that it merged the commit, and so must have it.
+    pub fn has_planned(&self, id: CommitId) -> bool {
+        self.merged_apart.contains(&id) || self.plan.iter().any(|step| step.commits.contains(&id))
+    }
+}
+
+/// The commits that were to be pulled from a peer at one moment. It may go on offering more for ever.
+pub struct Offers(Vec<CommitId>);
+
+impl Offers {
+    pub fn have_ended(&mut self, state: &PeerState) -> bool {
+        while self.0.pop_if(|id| !state.wanted.contains(id) && !state.pulling.contains(id)).is_some() {}
+        self.0.is_empty()
+    }
+}

@@ -1,0 +1,169 @@
+//! Bringing two replicas' rosters together over a link.
+
+use std::collections::BTreeSet;
+
+use itertools::Itertools;
+use larch_net::Link;
+use larch_trust::{Certificate, Comparison, Fact, FactId, Outline, PublicKey, Rank, Roster, Ruling};
+use serde::{Deserialize, Serialize};
+
+use crate::encoding::{decode, encode};
+use crate::sync::Node;
+use crate::sync::link::conversation::next_known;
+use crate::sync::link::message::{Notice, tell};
+use crate::sync::link::peer::Peer;
+use crate::{Error, Result};
+
+/// What a member may send before it is admitted, if it has a ruling to show. That lists every member.
+const RULING_BYTES: u64 = 8 << 20;
+/// A page ends with the fact that takes it past this.
+const PAGE_BYTES: usize = 256 << 10;
+
+/// What a peer knows of this replica's facts.
+#[derive(Default)]
+pub struct ToldFacts {
+    /// Those that it lacked when the link opened, until they are sent.
+    first: Vec<Fact>,
+    /// How many of the roster's facts, in order, it has or is about to have.
+    count: u64,
+    /// Those that it sent, so that they are not sent back.
+    heard: BTreeSet<FactId>,
+}
+
+impl ToldFacts {
+    pub fn hear(&mut self, facts: &[Fact]) {
+        self.heard = facts.iter().map(Fact::id).collect();
+    }
+
+    pub fn take_untold(&mut self, roster: &Roster, is_depot: bool) -> Vec<Fact> {
+        let mut untold = std::mem::take(&mut self.first);
+        let new = roster.facts_after(self.count).filter(|fact| is_depot || fact.for_vans());
+        untold.extend(new.filter(|fact| !self.heard.contains(&fact.id())).cloned());
+        self.count = self.count.max(roster.fact_count());
+        untold
+    }
+}
+
+/// The ruling that one end of a link has, as its greeting says.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Ruled {
+    pub rank: Option<Rank>,
+    /// `None` with no ruling, and from an older build.
+    pub keys: Option<RulingKeys>,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct RulingKeys {
+    trusted: Option<PublicKey>,
+    /// The key that made the ruling, which may be one that was trusted earlier.
+    signer: PublicKey,
+}
+
+impl Ruled {
+    pub fn of(roster: &Roster) -> Ruled {
+        let keys = roster.ruling().map(|it| RulingKeys { trusted: roster.recovery_key(), signer: it.key() });
+        Ruled { rank: roster.ruling().map(Ruling::rank), keys }
+    }
+
+    /// Ranks order only the rulings of one key.
+    fn would_heed(self, other: Ruled) -> bool {
+        match self.keys.zip(other.keys) {
+            Some((own, RulingKeys { signer, .. })) => {
+                Some(signer) == own.trusted && (signer != own.signer || other.rank > self.rank)
+            }
+            None => other.rank > self.rank,
+        }
+    }
+}
+
+impl Node {
+    /// The later ruling crosses before either end judges the other, since it may be what lets that end back in.
+    pub(in crate::sync) async fn swap_rulings(
+        &self,
+        link: &mut Link,
+        ours: &Roster,
+        theirs: Ruled,
+    ) -> Result<()> {
+        if let Some(ruling) = ours.ruling().filter(|_| theirs.would_heed(Ruled::of(ours))) {
+            tell(&link.caller, &Notice::Ruling(ruling.clone()));
+        }
+        if Ruled::of(ours).would_heed(theirs) {
+            link.caller.ration(Some(RULING_BYTES));
+            let Notice::Ruling(ruling) = next_notice(link).await? else { return Err(out_of_turn()) };
+            self.write(|node| node.replica.learn(vec![Fact::Ruled(ruling)])).await?;
+        }
+        Ok(())
+    }
+
+    /// Sends the facts that the peer lacks and takes those that it sends, a page each way in turn. So any number
+    /// cross, and a link that is cut keeps what it has carried.
+    pub(in crate::sync) async fn swap_facts(&self, link: &mut Link, peer: &Peer) -> Result<()> {
+        let mut untold = std::mem::take(&mut peer.told.lock().facts.first).into_iter().peekable();
+        loop {
+            let mut bytes = 0;
+            let page = untold.peeking_take_while(|fact| {
+                let fits = bytes < PAGE_BYTES;
+                bytes += encode(fact).len();
+                fits
+            });
+            let (page, has_more) = (page.collect(), untold.peek().is_some());
+            tell(&link.caller, &Notice::Facts { page, has_more });
+            let (page, will_send_more) = match next_notice(link).await? {
+                Notice::Facts { page, has_more } => (page, has_more),
+                Notice::Refused(refusal) => return Err(self.hear_refusal(&peer.certificate, refusal).await),
+                _ => return Err(out_of_turn()),
+            };
+            peer.told.lock().facts.heard.extend(page.iter().map(Fact::id));
+            self.write(|node| node.replica.learn(page)).await?;
+            self.view().roster.standing(&peer.certificate)?;
+            if !has_more && !will_send_more {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Finds the facts of `ours` that the peer lacks. Equal rosters need nothing beyond the greetings' outlines.
+    pub(in crate::sync) async fn compare_rosters(
+        &self,
+        link: &mut Link,
+        peer: &Certificate,
+        (ours, mut comparison): (&Roster, Comparison),
+        mut theirs: Outline,
+    ) -> Result<ToldFacts> {
+        loop {
+            comparison.hear(&theirs);
+            let outline = comparison.outline();
+            if outline.is_empty() {
+                let (first, count) = (comparison.untold(ours), ours.fact_count());
+                return Ok(ToldFacts { first, count, heard: BTreeSet::new() });
+            }
+            tell(&link.caller, &Notice::Outline(outline));
+            theirs = match next_notice(link).await? {
+                Notice::Outline(theirs) => theirs,
+                Notice::Refused(refusal) => return Err(self.hear_refusal(peer, refusal).await),
+                _ => return Err(out_of_turn()),
+            };
+        }
+    }
+
+    /// Remembers an admitted peer's refusal, for `status`, and returns it.
+    pub(in crate::sync) async fn hear_refusal(
+        &self,
+        peer: &Certificate,
+        refusal: larch_trust::Refusal,
+    ) -> Error {
+        let (peer, noted) = (peer.clone(), refusal.clone());
+        if let Err(error) = self.work(move |node| node.replica.note_refusal(&peer, &noted)).await {
+            self.report_failure("noting a refusal", &error);
+        }
+        refusal.into()
+    }
+}
+
+async fn next_notice(link: &mut Link) -> Result<Notice> {
+    decode(&next_known(link).await?.body)
+}
+
+fn out_of_turn() -> Error {
+    Error::Malformed("message: it came before the greeting was over".into())
+}

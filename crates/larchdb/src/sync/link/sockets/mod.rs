@@ -1,0 +1,265 @@
+//! Nodes on real sockets.
+
+mod discovery;
+mod report;
+mod turns;
+
+use std::convert::Infallible;
+use std::io::ErrorKind;
+use std::path::{Path, absolute};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use larch_net::{Link, Listener, Places, dial};
+use larch_tree::Hash;
+use larch_trust::{Invitation, SecretKey};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
+
+use self::discovery::Discovery;
+use self::turns::Turns;
+use crate::replica::{Lock, Locked};
+use crate::sync::PeerWrites;
+use crate::sync::{CloneOptions, Event, Node, Observer, Synced, clone_over, rekey_over};
+use crate::{Environment, Error, KeyHistory, Replica, Result, Verified, descriptors, ports, threads};
+
+const SHORT_PAUSE: Duration = Duration::from_millis(100);
+const SERVER_STARTS_WITHIN: Duration = Duration::from_secs(2);
+/// Links that have not shown a certificate yet. Anybody can open one.
+const MOST_STRANGERS: usize = 2048;
+
+/// Where a serving node listens and whom it dials.
+#[derive(Clone, Debug, Default)]
+pub struct ServeOptions {
+    /// A `host:port` to take connections on.
+    pub listen: Option<String>,
+    /// Peers to stay connected to. An entry may be several addresses with commas between them: those
+    /// are alternatives, tried in order, as for a van's own depot and the ones that it fails over to. A van that
+    /// is given only one depot's address learns the others from that depot.
+    pub peers: Vec<String>,
+    /// A network interface, such as `wlan0`, on which to find neighbours by mDNS and be found by them.
+    /// [`listen`](Self::listen) must then be `0.0.0.0` with any port.
+    // Off by default. It lets the vans of a yard share one download without being given each other's addresses: 25 vans
+    // that shared fetched 30 MB in 7 s, against 120 s. It is off because a van's other interfaces are paid for by the
+    // byte, or are not its own network. Turn it on for the yard's interface: journal/vans-that-fall-behind.md.
+    pub discover: Option<String>,
+}
+
+/// The right to serve a replica, which one process has at a time, until this is dropped.
+pub struct ServeLock {
+    _locked: Locked,
+}
+
+impl Replica {
+    /// Takes the right to serve, so that a program can have it before it opens any port. If another process
+    /// has it, this blocks for a few seconds, in case that one is dying.
+    pub fn lock_for_serving(&self) -> Result<ServeLock> {
+        threads::require(threads::FOR_LINKS)?;
+        let already = || Error::Invalid(format!("{} is being served already", self.dir().display()));
+        Ok(ServeLock { _locked: Lock::Serve.take_from_the_dying(self.store())?.ok_or_else(already)? })
+    }
+}
+
+impl Node {
+    /// Serves the replica until the future is dropped. It fails only if it cannot start.
+    pub async fn serve(&self, options: &ServeOptions) -> Result<Infallible> {
+        self.serve_under(&self.work(|node| node.replica.lock_for_serving()).await?, options).await
+    }
+
+    /// [`serve`](Node::serve), for a caller that has [taken the lock](Replica::lock_for_serving).
+    pub async fn serve_under(&self, _alone: &ServeLock, options: &ServeOptions) -> Result<Infallible> {
+        let key = self.replica.identity(&self.replica.session()?)?.key;
+        let mut tasks = JoinSet::new();
+        if let Some(address) = &options.listen {
+            let socket = ports::listen(address, larch_net::BACKLOG)
+                .map_err(|cause| larch_net::Error::Listen { address: address.clone(), cause })?;
+            let listener = Listener::on(socket, &key, descriptors::for_one_listener())?;
+            if let Some(interface) = &options.discover {
+                let nonce = Hash((self.replica.environment().random)());
+                let discovery = Discovery::start(interface, listener.local_addr(), nonce)?;
+                tasks.spawn(self.clone().keep_discovering(discovery, key.clone()));
+            }
+            _ = self.listening.set(listener.local_addr());
+            self.report(Event::Listening { address: listener.local_addr() });
+            tasks.spawn(self.clone().keep_accepting(listener));
+        } else if options.discover.is_some() {
+            return Err(Error::Invalid(
+                "to discover neighbours, also listen, such as on 0.0.0.0:7400".into(),
+            ));
+        }
+        let split = |entry: &String| Vec::from_iter(entry.split(',').map(|it| it.trim().to_owned()));
+        let all_given = Vec::from_iter(options.peers.iter().flat_map(split));
+        for given in options.peers.iter().map(split) {
+            tasks.spawn(self.clone().keep_dialing(given, all_given.clone(), key.clone()));
+        }
+        tokio::select! { biased;
+            never = self.run() => Ok(never),
+            ended = self.watch_files() => ended,
+            never = self.keep_sightings() => Ok(never),
+            never = self.keep_reporting() => Ok(never),
+            Some(Err(failed)) = tasks.join_next() => match failed.try_into_panic() {
+                Ok(panic) => std::panic::resume_unwind(panic),
+                // Only a runtime that is shutting down cancels them, and it is about to drop this task too.
+                Err(_) => std::future::pending().await,
+            },
+        }
+    }
+
+    async fn keep_accepting(self, listener: Listener) -> Infallible {
+        let (mut conversations, mut strangers) = (JoinSet::new(), Places::new(MOST_STRANGERS));
+        let mut turns = Turns::new();
+        loop {
+            let next = async {
+                strangers.make_room().await;
+                listener.accept().await
+            };
+            let accepted = tokio::select! { biased;
+                () = turns.review(&listener) => continue,
+                next = next => next,
+            };
+            match accepted {
+                Ok(mut link) => {
+                    turns.add(link.caller.clone());
+                    let (node, mut place) = (self.clone(), strangers.take(link.caller.peer_ip()));
+                    conversations.spawn(async move {
+                        let peer = place.hold_for(node.greet(&mut link)).await?.ok()?;
+                        drop(place);
+                        Some(node.talk(&peer, link).await)
+                    });
+                }
+                Err(error) => {
+                    self.report_failure("accepting a connection", &error.into());
+                    sleep(SHORT_PAUSE).await;
+                }
+            }
+            while conversations.try_join_next().is_some() {}
+        }
+    }
+
+    async fn keep_dialing(self, given: Vec<String>, all_given: Vec<String>, key: SecretKey) -> Infallible {
+        let learned = || match &given[..] {
+            [only] => self.learned_alternatives(only, &all_given),
+            _ => Vec::new(),
+        };
+        let dial_number = |number: usize| {
+            let (node, key, is_given) = (&self, &key, number < given.len());
+            let address = given.iter().cloned().chain(learned()).nth(number);
+            async move {
+                let address = address.ok_or_else(|| Error::Peer("that depot has been retired".into()))?;
+                let link = dial(&address, key).await?;
+                if is_given {
+                    node.note_reached(address, &link.peer).await;
+                } else if node.depot_with(&link.peer).is_none() {
+                    return Err(Error::Peer(format!("{address} is no longer a depot's address")));
+                }
+                Ok(link)
+            }
+        };
+        self.keep_linked_among(|| given.len() + learned().len(), dial_number).await
+    }
+}
+
+/// A server that has only just been started may not be listening yet.
+async fn dial_patiently(address: &str, key: &SecretKey) -> Result<Link> {
+    let started = Instant::now();
+    loop {
+        match dial(address, key).await {
+            Err(larch_net::Error::Unreachable { cause, .. })
+                if cause.kind() == ErrorKind::ConnectionRefused
+                    && started.elapsed() < SERVER_STARTS_WITHIN =>
+            {
+                sleep(SHORT_PAUSE).await
+            }
+            dialled => return Ok(dialled?),
+        }
+    }
+}
+
+impl Replica {
+    /// Syncs both ways with the replica that serves at `address`, then merges mainline into the default
+    /// branch. With a depot, this replica's commits are in that mainline. A failed sync resumes.
+    pub fn sync(&self, address: &str) -> Result<Synced> {
+        self.sync_observed(address, Arc::new(drop))
+    }
+
+    /// [`sync`](Replica::sync), telling `observer` of its progress.
+    pub fn sync_observed(&self, address: &str, observer: Observer) -> Result<Synced> {
+        self.sync_despite_disk(address, &observer)
+    }
+
+    /// Mends damaged nodes from the replica that serves at `address`, and reports what is still damaged.
+    pub fn repair(&self, address: &str) -> Result<Verified> {
+        self.call_on(address, Arc::new(drop), async |node, link| node.repair(link).await)
+    }
+
+    /// Who wrote `key` on the mainline of the replica that serves at `address`, all at once. A depot knows it
+    /// all. A history of over 256 MiB is refused, and [`writes_from`](Replica::writes_from) reads one of any length.
+    pub fn history_from(&self, address: &str, key: impl AsRef<[u8]>) -> Result<KeyHistory> {
+        let mut writes = self.writes_from(address, key)?;
+        Ok(KeyHistory {
+            writes: KeyHistory::gather(&mut writes)?,
+            commits_not_here: writes.commits_not_here(),
+        })
+    }
+
+    /// The same writes, fetched as they are read. Dropping the result hangs up.
+    pub fn writes_from(&self, address: &str, key: impl AsRef<[u8]>) -> Result<PeerWrites> {
+        let (replica, address, key) =
+            (self.clone(), address.to_owned(), Bytes::copy_from_slice(key.as_ref()));
+        PeerWrites::fetched_by(move |pages| {
+            replica.call_on(&address, Arc::new(drop), async |node, link| {
+                node.ask_history(link, key, pages).await
+            })
+        })
+    }
+
+    pub(in crate::sync) fn call_on<T>(
+        &self,
+        address: &str,
+        observer: Observer,
+        errand: impl AsyncFnOnce(Node, Link) -> Result<T>,
+    ) -> Result<T> {
+        let key = self.identity(&self.session()?)?.key;
+        if self.link_settings()?.is_paused {
+            return Err(Error::Paused);
+        }
+        block_on(async {
+            let (node, link) = (Node::brief(self, observer)?, dial(address, &key).await?);
+            node.note_reached(address.into(), &link.peer).await;
+            let done = tokio::select! { biased;
+                done = errand(node.clone(), link) => done,
+                never = node.keep_reporting() => match never {},
+            };
+            node.swarm.put_away().await;
+            node.note_visit();
+            done
+        })
+    }
+
+    /// Joins the fleet through the depot that made `invitation`, and copies its mainline into `dir`.
+    /// A clone that fails answers no reads, and resumes when it is run again.
+    pub fn clone_from(
+        address: &str,
+        dir: impl AsRef<Path>,
+        invitation: &Invitation,
+        options: CloneOptions,
+    ) -> Result<Replica> {
+        let connect = async |key: SecretKey| dial_patiently(address, &key).await;
+        block_on(clone_over(Environment::default(), &absolute(dir)?, invitation, options, connect))
+    }
+
+    /// Gives this replica a new key, through the depot that made `invitation` for its name, retires the old key, and
+    /// syncs. Everything else stays, and unsent work still merges, even if the old key has expired or been revoked.
+    /// It must not be served meanwhile. If it fails, it can be run again.
+    pub fn rekey_from(&self, address: &str, invitation: &Invitation) -> Result<Replica> {
+        self.require_no_transaction("replace the key")?;
+        block_on(rekey_over(self, invitation, async |key: SecretKey| dial_patiently(address, &key).await))
+    }
+}
+
+fn block_on<T>(job: impl Future<Output = Result<T>>) -> Result<T> {
+    threads::start_runtime(tokio::runtime::Builder::new_multi_thread().worker_threads(2))?.block_on(async {
+        tokio::select! { biased; done = job => done, error = threads::starved() => Err(error) }
+    })
+}

@@ -1,0 +1,132 @@
+//! Whether a serving replica is doing its job.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use crate::sync::Node;
+use crate::{Error, ErrorKind, Result};
+
+/// Tasks are retried within 20 seconds, so one that is still broken fails again well within this.
+const FAILING_FOR: Duration = Duration::from_secs(45);
+/// With less room than this, a night's work or a collection may not fit.
+const LEAST_FREE_BYTES: u64 = 128 << 20;
+
+/// What has gone wrong since the node started.
+#[derive(Default)]
+pub struct Troubles {
+    by_task: BTreeMap<&'static str, TaskFailures>,
+    pub damaged_nodes: usize,
+}
+
+/// The failures of one kind of work.
+#[derive(Clone, Debug)]
+pub struct TaskFailures {
+    /// The work.
+    pub task: &'static str,
+    /// How often it has failed since the node started, for any cause.
+    pub count: u64,
+    /// Why it failed last.
+    pub reason: String,
+    /// When it last failed through this replica's own disk or data.
+    own_fault: Option<Instant>,
+}
+
+/// How a node is faring. Peers that are away or misbehave are normal, and do not count against it.
+#[derive(Clone, Debug)]
+pub struct Health {
+    /// Every kind of work that has failed.
+    pub failures: Vec<TaskFailures>,
+    /// Damaged nodes that have been found and not yet mended.
+    pub damaged_nodes: usize,
+    /// Whether the disk is full, or nearly, or has no room for the next mainline.
+    pub is_disk_full: bool,
+    /// Whether commits cannot merge, because they were built on others that no depot in reach has.
+    pub has_stuck_work: bool,
+    /// Whether the fleet refuses this replica, because it is revoked or its certificate has expired.
+    pub is_shut_out: bool,
+    /// Whether this is a depot that knows of a member on which replicas may disagree, as its revoker is revoked too.
+    pub has_dispute: bool,
+    /// Whether this is a restored depot that may have missed revocations, and so serves nobody yet.
+    pub is_unconfirmed: bool,
+    /// Whether this is a depot whose clock seems to be years out.
+    pub doubts_clock: bool,
+    /// Whether a transaction or an import has long kept the node from the default branch, which therefore neither
+    /// shares its saves nor follows mainline.
+    pub is_blocked: bool,
+}
+
+impl TaskFailures {
+    /// Whether this replica's own disk or data has made it fail in the last 45 seconds.
+    pub fn is_failing(&self) -> bool {
+        self.own_fault.is_some_and(|when| when.elapsed() < FAILING_FOR)
+    }
+}
+
+impl Health {
+    /// Those of `failing`, `damaged`, `disk_full`, `waiting`, `shut_out`, `disputed`, `unconfirmed`, `clock` and `blocked`
+    /// that apply. None means healthy.
+    pub fn problems(&self) -> Vec<&'static str> {
+        let is_failing = self.failures.iter().any(TaskFailures::is_failing);
+        let all = [
+            ("failing", is_failing),
+            ("damaged", self.damaged_nodes > 0),
+            ("disk_full", self.is_disk_full),
+            ("waiting", self.has_stuck_work),
+            ("shut_out", self.is_shut_out),
+            ("disputed", self.has_dispute),
+            ("unconfirmed", self.is_unconfirmed),
+            ("clock", self.doubts_clock),
+            ("blocked", self.is_blocked),
+        ];
+        all.into_iter().filter_map(|(name, applies)| applies.then_some(name)).collect()
+    }
+}
+
+impl Troubles {
+    pub fn note(&mut self, task: &'static str, error: &Error) {
+        let first = || TaskFailures { task, count: 0, reason: String::new(), own_fault: None };
+        let failures = self.by_task.entry(task).or_insert_with(first);
+        failures.count += 1;
+        failures.reason = error.to_string();
+        if error.kind() == ErrorKind::Disk
+            || (error.kind() == ErrorKind::Damaged && !PEERS_WORK.contains(&task))
+        {
+            failures.own_fault = Some(Instant::now());
+        }
+    }
+}
+
+/// In these, malformed data may be the peer's. If it is this disk's, the scrub that follows finds it.
+const PEERS_WORK: [&str; 3] = ["admitting a peer", "fetching a commit", "comparing mainlines"];
+
+impl Node {
+    /// Whether the disk would be full, or nearly, with `bytes` more on it.
+    pub(in crate::sync) fn lacks_room_for(&self, bytes: u64) -> Result<bool> {
+        Ok(self.replica.free_bytes()? < LEAST_FREE_BYTES.saturating_add(bytes))
+    }
+
+    /// How this node is faring. It is cheap enough to ask often.
+    pub fn health(&self) -> Result<Health> {
+        self.replica.store().check_in_place()?;
+        let is_disk_full = self.lacks_room_for(0)? || self.is_short_of_room.load(Relaxed);
+        let has_stuck_work = self.has_stuck_work()?;
+        let (shut_out, doubts_clock) = self.replica.own_standing(&self.replica.session()?)?;
+        let has_dispute = self.replica.is_depot() && self.view().roster.disputed().next().is_some();
+        let is_unconfirmed = self.replica.is_held(&self.replica.session()?)?;
+        let troubles = self.troubles.lock();
+        Ok(Health {
+            failures: troubles.by_task.values().cloned().collect(),
+            damaged_nodes: troubles.damaged_nodes,
+            is_disk_full,
+            has_stuck_work,
+            is_shut_out: shut_out.is_some(),
+            has_dispute,
+            is_unconfirmed,
+            doubts_clock,
+            is_blocked: self.branch_turns.is_blocked(),
+        })
+    }
+}

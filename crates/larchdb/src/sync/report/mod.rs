@@ -1,0 +1,8 @@
+//! What operators see.
+
+pub(super) mod event;
+pub(super) mod health;
+pub(super) mod overview;
+pub(super) mod sightings;
+pub(super) mod tonight;
+pub(super) mod underway;

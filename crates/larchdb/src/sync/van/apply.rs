@@ -1,0 +1,59 @@
+//! Applying a step while it downloads.
+
+use std::time::Duration;
+
+use larch_transfer::{Fetch, Parcel};
+use tokio::time::{Instant, timeout};
+
+use crate::exchange::apply::Outcome;
+use crate::exchange::step::Step;
+use crate::sync::{Event, Node};
+use crate::{Error, Result};
+
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+const REPORT_EVERY: Duration = Duration::from_millis(500);
+impl Node {
+    pub(in crate::sync) async fn download_and_apply(
+        &self,
+        step: Step,
+        parcel: Parcel,
+        mut fetch: Fetch,
+    ) -> Result<()> {
+        let (mut looked_at, mut reported, mut pause) = (0, Instant::now(), LOOK_EVERY);
+        // A peer may have lost the parcel, so after a failure each is asked for a route.
+        let doubt = |_: &_| self.peers().iter().for_each(|peer| peer.state().has_parcel = false);
+        while timeout(pause, &mut fetch).await.ok().transpose().inspect_err(doubt)?.is_none() {
+            if reported.elapsed() >= REPORT_EVERY {
+                let (done, total) = self.swarm.progress();
+                self.report(Event::Downloading { done, total });
+                reported = Instant::now();
+            }
+            // The last block waits for the fetch to end, so that the step is only kept with its whole parcel.
+            let arrived = fetch.arrived().min(parcel.bytes.saturating_sub(1));
+            pause = LOOK_EVERY;
+            if arrived > looked_at {
+                match self.apply_run(step, parcel, arrived).await {
+                    Ok(Outcome::Advanced) => pause = Duration::ZERO,
+                    Ok(Outcome::NeedsBytes) => looked_at = arrived,
+                    Ok(Outcome::Finished) => return Ok(()),
+                    // Ending the fetch would waste what is in flight, and there may be room when it is done.
+                    Err(Error::Store(larch_store::Error::Full)) => looked_at = parcel.bytes,
+                    Err(error) => return Err(error),
+                }
+            }
+        }
+        while self.apply_run(step, parcel, parcel.bytes).await? != Outcome::Finished {}
+        Ok(())
+    }
+
+    async fn apply_run(&self, step: Step, parcel: Parcel, arrived: u64) -> Result<Outcome> {
+        self.write(move |node| {
+            node.try_run(&step, parcel, arrived).inspect_err(|error| {
+                if let Err(error) = node.abandon(parcel, error) {
+                    tracing::warn!(%error, "could not drop a step that failed");
+                }
+            })
+        })
+        .await
+    }
+}

@@ -1,0 +1,282 @@
+//! How a van gets mainline: stored steps if a peer has them, and otherwise by comparing trees.
+//!
+//! A van never moves to a mainline that lacks a commit of its own mainline. When depots have gone
+//! different ways, it waits for them to meet, or applies a much longer chain on the side until that has caught up.
+
+use std::cmp::Reverse;
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use larch_transfer::{Fetch, Parcel};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::exchange::no_delta::{NoDelta, TreeComparisons};
+use crate::exchange::room::Room;
+use crate::exchange::setbacks::Shortage;
+use crate::exchange::step::{Claim, Step};
+use crate::history::{Ledger, Mainline};
+use crate::replica::current;
+use crate::sync::Node;
+use crate::sync::link::announce::DEPOT_GRACE;
+use crate::sync::link::peer::{Peer, VAN_PATIENCE};
+use crate::sync::room::fitting::Tried;
+use crate::sync::van::ask_the_way::Way;
+use crate::sync::view::View;
+use crate::{Error, Result};
+
+/// How many steps may be downloading or waiting to be applied.
+pub const STEPS_AHEAD: usize = 48;
+/// A peer that could not supply its mainline may have had a passing fault, or may have become the only source.
+const ASK_AGAIN_AFTER: Duration = Duration::from_secs(30);
+
+type Queue = mpsc::Sender<(Step, Parcel, Fetch, String)>;
+/// A try that failed, with the room that it began with and the name of the peer that had offered it.
+type Failed = (Error, Tried, Room, String);
+
+/// The queue's downloads end with it, however that happens.
+struct Emptied<'a>(&'a Node);
+
+impl Drop for Emptied<'_> {
+    fn drop(&mut self) {
+        self.0.unapplied.lock().clear();
+        self.0.wake();
+    }
+}
+
+impl Node {
+    /// Downloads steps while it applies earlier ones. Returns when it must start again from what is stored.
+    pub(in crate::sync) async fn follow(&self) -> Result<()> {
+        let (queue, queued): (Queue, _) = mpsc::channel(STEPS_AHEAD);
+        let emptied = Emptied(self);
+        let failed = tokio::select! { biased;
+            failed = self.apply_steps(queued) => failed?,
+            failed = self.queue_steps(queue) => failed?,
+        };
+        drop(emptied);
+        let Some((error, tried, room, source)) = failed else { return Ok(()) };
+        let Err(error) = self.learn_from(error, tried, room).await else { return Ok(()) };
+        // A sync that waits for this van to take its mainline would otherwise wait for ever.
+        let waits_on_it = |peer: &Arc<Peer>| peer.is_brief && peer.name() == source;
+        for peer in self.peers().into_iter().filter(waits_on_it) {
+            self.update_peer(&peer, |state| state.failure = Some(Error::Peer(error.to_string()).into()));
+        }
+        Err(error)
+    }
+
+    async fn apply_steps(
+        &self,
+        mut queued: mpsc::Receiver<(Step, Parcel, Fetch, String)>,
+    ) -> Result<Option<Failed>> {
+        let mut reached = None;
+        while let Some((step, parcel, fetch, source)) = queued.recv().await {
+            let mut room = self.room().await?;
+            // The crew's branch keeps the mainline that it rests on, and a one-off sync moves it only at the end.
+            let view = self.view();
+            if self.is_brief
+                && room.lack_for(&step.claim) > 0
+                && view.branch.is_some_and(|branch| branch.mainline != view.mainline)
+                && let Err(error) = self.update_branch_unless_held(false).await
+            {
+                tracing::debug!(%error, "the branch is not moved to make room");
+            }
+            // A collection may drop any other mainline, such as the one where another depot's chain starts.
+            if reached.into_iter().chain([self.view().mainline]).any(|id| step.claim.starts_at(id))
+                && self.make_room(room.most_for(&step.claim), room.free).await
+            {
+                room = self.room().await?;
+            }
+            if let Err(error) = self.download_and_apply(step, parcel, fetch).await {
+                return Ok(Some((error, Tried::Step(step.claim), room, source)));
+            }
+            reached = Some(step.claim.to);
+            self.unapplied.lock().pop_front();
+            self.wake();
+        }
+        Ok(None)
+    }
+
+    async fn queue_steps(&self, queue: Queue) -> Result<Option<Failed>> {
+        let unapplied = &self.unapplied;
+        loop {
+            let source = self.until(None, |view| {
+                let head = self.best_source(view, &unapplied.lock().clone());
+                head.map(|head| (head, false)).or_else(|| Some((self.next_coming(view)?, true)))
+            });
+            let Ok(((peer, head), is_coming)) = timeout(ASK_AGAIN_AFTER, source).await else { continue };
+            if is_coming {
+                tracing::debug!(
+                    peer = peer.name(),
+                    "a step is taken from a van that is still downloading it"
+                );
+                if self.enqueue(&queue, &peer, head).await?.is_some() {
+                    self.update_peer(&peer, |state| state.coming.clear());
+                }
+                continue;
+            }
+            let view = self.view();
+            if head.claim.to == view.mainline {
+                self.write(move |node| node.adopt_head(&head)).await?;
+                continue;
+            }
+            let last = unapplied.lock().back().map(|step| step.claim.to);
+            if last.is_none() && !view.inbox.is_empty() {
+                match self.write(move |node| node.derive_step(&head)).await {
+                    Ok(true) => continue,
+                    Ok(false) => {}
+                    Err(error) if error.is_own_fault() => return Err(error),
+                    Err(error) => tracing::debug!(%error, "a step cannot be worked out, so it is downloaded"),
+                }
+            }
+            let Some(steps) = self.unless_outdone(&peer, head, self.route_from(&peer, last)).await else {
+                continue;
+            };
+            let steps = match steps {
+                Err(Error::Net(larch_net::Error::Closed(_))) if !self.is_brief => continue,
+                steps => steps.inspect_err(|_| self.give_up_on(&peer, head))?,
+            };
+            let starts_elsewhere = |steps: &[Step]| last.is_some_and(|last| !steps[0].claim.starts_at(last));
+            let no_delta = match steps {
+                Way::None(reason) => Some(reason),
+                Way::Steps(steps) if !starts_elsewhere(&steps) => {
+                    self.enqueue_all(&queue, &peer, steps).await?
+                }
+                Way::Steps(_) if peer.is_depot() => return Ok(None),
+                Way::Steps(_) | Way::NotYet => {
+                    self.give_up_on(&peer, head);
+                    None
+                }
+            };
+            let Some(reason) = no_delta else { continue };
+            let room = self.room().await?;
+            // A one-off sync is asked for, so it tries any mainline but the one that did not fit.
+            let is_worth_a_try = |it: &Shortage| {
+                let is_new = self.is_brief && it.trees != Some(head.claim.to);
+                Shortage { trees: it.trees.filter(|_| !is_new), ..*it }.may_trees_fit()
+            };
+            if let Some(shortage) = self.setbacks().shortage_in(room).filter(|it| !is_worth_a_try(it)) {
+                if self.make_room_from_copies(shortage).await? {
+                    continue;
+                }
+                self.say_what_is_needed(shortage)?;
+                self.give_up_on(&peer, head);
+            } else if !peer.is_depot() && !self.is_last_resort(&peer).await {
+                self.give_up_on(&peer, head);
+            } else if unapplied.lock().is_empty() && (last.is_none() || reason == NoDelta::NoRoom) {
+                let fetched =
+                    self.unless_outdone(&peer, head, self.fetch_mainline(&peer, head, reason)).await;
+                return Ok(fetched
+                    .and_then(Result::err)
+                    .map(|error| (error, Tried::Trees(head.claim.to), room, peer.name().into())));
+            } else {
+                // The steps in hand cost a fifth of what comparing trees would for the same edits.
+                self.until(None, |_| unapplied.lock().is_empty().then_some(())).await;
+            }
+        }
+    }
+
+    /// Stops at a step that does not fit.
+    async fn enqueue_all(&self, queue: &Queue, holder: &Peer, steps: Vec<Step>) -> Result<Option<NoDelta>> {
+        for (position, step) in steps.into_iter().enumerate() {
+            if self.enqueue(queue, holder, step).await?.is_some() {
+                // Once earlier steps have been applied, the way on is asked for again, with the room that is left.
+                return Ok((position == 0).then_some(NoDelta::NoRoom));
+            }
+        }
+        Ok(None)
+    }
+
+    async fn enqueue(&self, queue: &Queue, holder: &Peer, step: Step) -> Result<Option<Shortage>> {
+        if let Some(shortage) = self.admit(step.claim).await? {
+            return Ok(Some(shortage));
+        }
+        if let Some((parcel, place)) = step.claim.parcel.zip(queue.reserve().await.ok()) {
+            let Claim { from, to, .. } = step.claim;
+            tracing::debug!(?from, ?to, parcel.bytes, holder = holder.name(), "a step is queued");
+            place.send((step, parcel, self.swarm.fetch(parcel, holder.name()), holder.name().into()));
+            self.unapplied.lock().push_back(step);
+            self.wake();
+        }
+        Ok(None)
+    }
+
+    /// The peer with the furthest mainline that this van has neither reached nor queued.
+    fn best_source(&self, view: &View, queued: &VecDeque<Step>) -> Option<(Arc<Peer>, Step)> {
+        let frontier = queued.back().map_or(0, |step| step.claim.commits).max(view.commits);
+        let offer = |peer: Arc<Peer>| {
+            let state = peer.state();
+            let is_worth_retrying = state.gave_up_at.is_some_and(|at| at.elapsed() >= ASK_AGAIN_AFTER);
+            let head =
+                state.head.filter(|head| state.out_of_reach != Some(head.claim.to) || is_worth_retrying)?;
+            if peer.caller.is_closed() || !head.still_counts(&view.roster) {
+                return None;
+            }
+            let to = head.claim.to;
+            let is_new = head.claim.commits >= frontier
+                && !view.reached.contains(&to)
+                && queued.iter().all(|step| step.claim.to != to);
+            let vouches = to == view.mainline && !view.is_published();
+            drop(state);
+            (is_new || vouches).then_some((peer, head))
+        };
+        self.peers()
+            .into_iter()
+            .filter_map(offer)
+            .min_by_key(|(peer, head)| (Reverse(head.claim.commits), !peer.is_depot()))
+    }
+
+    /// Comparing trees costs ten times a delta's bytes, so a van asks that of another only with no depot in reach.
+    async fn is_last_resort(&self, van: &Peer) -> bool {
+        if !self.is_brief && !van.is_brief && self.depots().is_empty() {
+            sleep(DEPOT_GRACE.saturating_sub(van.since.elapsed())).await;
+        }
+        self.depots().is_empty()
+    }
+
+    /// Gives up `asking` of a van that is taking long, once a depot is in reach.
+    async fn unless_outdone<T>(&self, peer: &Peer, head: Step, asking: impl Future<Output = T>) -> Option<T> {
+        let outdone = async {
+            sleep(VAN_PATIENCE).await;
+            self.until(None, |_| (!self.depots().is_empty()).then_some(())).await;
+            self.give_up_on(peer, head);
+        };
+        tokio::select! { biased; answer = asking => Some(answer), () = outdone, if !peer.is_depot() => None }
+    }
+
+    fn give_up_on(&self, peer: &Peer, head: Step) {
+        self.update_peer(peer, |state| {
+            (state.out_of_reach, state.gave_up_at) = (Some(head.claim.to), Some(Instant::now()))
+        });
+    }
+
+    async fn fetch_mainline(&self, peer: &Peer, announced: Step, reason: NoDelta) -> Result<()> {
+        tracing::debug!(peer = peer.name(), "no steps lead to the mainline, so trees are compared");
+        let (head, [ledger, version @ ..]) = self.borrow_head(peer, false).await?;
+        if head.claim.to != announced.claim.to {
+            self.give_up_on(peer, announced);
+        }
+        let mut sessions = vec![self.replica.session()?];
+        let ours = current(&sessions[0])?.mainline;
+        let ledger = Ledger(self.fetch_tree(peer, ledger, ours.ledger.0, &mut sessions).await?);
+        let reader = sessions[1].clone();
+        if !self.work(move |_| ledger.succeeds(&reader, ours.ledger)).await? {
+            self.give_up_on(peer, announced);
+            return Ok(());
+        }
+        // A clone has nothing to take a delta against, so for it this is the usual way.
+        if self.view().branch.is_some() {
+            let name = peer.name().to_owned();
+            self.work(move |node| TreeComparisons::note(&node.replica, &name, reason)).await?;
+        }
+        let nearest = crate::sync::clone::likeness(&sessions[0])?.unwrap_or(ours.version);
+        let theirs =
+            Mainline { ledger, version: self.fetch_version(peer, version, nearest, &mut sessions).await? };
+        self.write(move |node| {
+            let arrived = node.arrive(ours, theirs, &head, false);
+            drop(sessions);
+            arrived
+        })
+        .await
+    }
+}

@@ -1,0 +1,183 @@
+//! Getting a depot's receipt for those who wait, directly or through other vans.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+use crate::exchange::receipt::{Finding, Naming, Question, Receipt};
+use crate::history::MainlineId;
+use crate::sync::Node;
+use crate::sync::link::message::{Request, ask};
+use crate::sync::link::peer::{Peer, UNREACHED, VAN_PATIENCE};
+use crate::sync::view::View;
+use crate::{Goal, Result};
+
+/// How long a depot holds a question while its commits may still arrive, so that a long upload costs few questions.
+const HELD_FOR: Duration = Duration::from_secs(10);
+const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
+const LONGEST_PAUSE: Duration = Duration::from_secs(3600);
+
+impl Node {
+    /// A ticket stays open after its waiter has given up. So while nothing changes, questions grow ever rarer.
+    pub(in crate::sync) async fn confirm_for_waiters(&self, goal: Goal) -> Result<()> {
+        let standing = |view: &View| {
+            let peers =
+                self.upstream().into_iter().map(|peer| (peer.caller.clone(), peer.state().mainline()));
+            (view.sequence, Vec::from_iter(peers))
+        };
+        let (mut pause, mut before) = (ASK_AGAIN_AFTER, standing(&self.view()));
+        while !self.try_to_confirm(goal).await? {
+            sleep(ASK_AGAIN_AFTER).await;
+            let news = self.until(None, |view| Some(standing(view)).filter(|now| *now != before));
+            match timeout(pause, news).await {
+                Ok(now) => (pause, before) = (ASK_AGAIN_AFTER, now),
+                Err(_) => pause = LONGEST_PAUSE.min(pause * 4),
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes one attempt to close the newest ticket for `goal`.
+    async fn try_to_confirm(&self, goal: Goal) -> Result<bool> {
+        let turn = self.until(None, |view| view.tickets.open(goal)).await;
+        let lot = (self.replica.environment().random)()[0];
+        let mut first_heard = None;
+        let (ticket, peer) = self
+            .until(None, |view| {
+                let peer = self.way_to_depot(lot).filter(|_| !view.has_saves())?;
+                // Asking for the newest hurries a depot's merging, so a van first takes all that it knows of.
+                let is_ready = goal == Goal::Delivered
+                    || view.inbox_of(self.replica.name()).next().is_none()
+                        && has_caught_up(&peer, view, &mut first_heard);
+                is_ready.then(|| (view.tickets.open(goal).unwrap_or(turn), peer))
+            })
+            .await;
+        // A neighbour may never answer, so it gives way to a depot, or to another neighbour.
+        let depot_in_reach = self.until(None, |_| self.way_to_depot(lot).filter(|it| it.is_depot()));
+        Ok(tokio::select! { biased;
+            () = peer.caller.closed() => false,
+            answered = self.confirm(&peer, goal, ticket) => answered?,
+            _ = timeout(3 * VAN_PATIENCE, depot_in_reach), if !peer.is_depot() => false,
+        })
+    }
+
+    async fn confirm(&self, peer: &Peer, goal: Goal, ticket: u64) -> Result<bool> {
+        for naming in [Naming::ById, Naming::FromOldest, Naming::InPart, Naming::InFull] {
+            let wants_newest = goal == Goal::Current && naming != Naming::InPart;
+            let question = self.work(move |node| node.question(wants_newest, naming)).await?;
+            let request = Request::Receipt { question: question.clone(), hops: UNREACHED };
+            let Some(receipt) = ask::<Option<Receipt>>(&peer.caller, &request).await? else { break };
+            let (finding, depot) = receipt.check(&question, &self.view().roster)?;
+            match finding {
+                Finding::HasAll { .. } if naming == Naming::InPart => {}
+                Finding::HasAll { mainline, commits } => {
+                    // So `status` agrees with the wait.
+                    self.underway
+                        .lock()
+                        .holders
+                        .extend(question.commits.iter().map(|id| (*id, depot.clone())));
+                    self.store_underway().await;
+                    if goal == Goal::Current {
+                        if !self.passes_through(mainline, commits).await {
+                            break;
+                        }
+                        self.write_branch(|node, turn| {
+                            node.replica.despite_full_disk(|| node.update_branch_under(turn, false))
+                        })
+                        .await?;
+                    }
+                    return self.write(move |node| node.close_wait(goal, ticket, &question, mainline)).await;
+                }
+                Finding::UnknownMainline if peer.is_depot() && naming == Naming::ById => {
+                    self.offer_everything(peer).await?
+                }
+                Finding::UnknownMainline => {}
+                Finding::Lacks => break,
+            }
+        }
+        Ok(false)
+    }
+
+    /// False if this van jumps over `mainline`, which has that many commits, or is long in getting there.
+    async fn passes_through(&self, mainline: MainlineId, commits: u64) -> bool {
+        let has_passed =
+            |view: &View| Some(has_passed_through(view, mainline)).filter(|&it| it || view.commits > commits);
+        timeout(VAN_PATIENCE, self.until(None, has_passed)).await.unwrap_or(false)
+    }
+
+    fn close_wait(&self, goal: Goal, ticket: u64, question: &Question, depots: MainlineId) -> Result<bool> {
+        self.replica.despite_full_disk(|| self.replica.close_wait(goal, ticket, &question.commits, depots))
+    }
+
+    /// A depot answers, and a van passes the question on. `None` if it has no way to a depot.
+    pub(in crate::sync) async fn receipt(
+        &self,
+        peer: &Peer,
+        question: Question,
+        hops: u8,
+    ) -> Result<Option<Receipt>> {
+        if !self.replica.is_depot() {
+            let next = self.way_to_depot(question.nonce[0]).zip(hops.min(UNREACHED).checked_sub(1));
+            let Some((next, hops)) = next else { return Ok(None) };
+            return Ok(ask(&next.caller, &Request::Receipt { question, hops }).await.unwrap_or(None));
+        }
+        let question = Arc::new(question);
+        let finding = self.look_into(peer, &question).await?;
+        self.work(move |node| node.sign_receipt(&question, finding)).await.map(Some)
+    }
+
+    async fn look_into(&self, peer: &Peer, question: &Arc<Question>) -> Result<Finding> {
+        let deadline = Instant::now() + HELD_FOR;
+        loop {
+            let (asked, before) = (question.clone(), self.view().mainline);
+            let Some(lacking) = self.work(move |node| node.lacking(&asked)).await? else {
+                return Ok(Finding::UnknownMainline);
+            };
+            if lacking.is_empty() {
+                break;
+            }
+            let may_have_all = |view: &View| {
+                (view.mainline != before || lacking.iter().all(|id| view.inbox.contains_key(id)))
+                    .then_some(())
+            };
+            if Instant::now() >= deadline
+                || timeout_at(deadline, self.until(None, may_have_all)).await.is_err()
+            {
+                return Ok(Finding::Lacks);
+            }
+        }
+        if question.wants_newest && !self.settle(peer).await?.1 {
+            // The van asks again. Mainline is not the newest while saves here are left out of it.
+            return Ok(Finding::Lacks);
+        }
+        let view = self.view();
+        let (mainline, commits) =
+            view.head.map_or((view.mainline, view.commits), |head| (head.claim.to, head.claim.commits));
+        Ok(Finding::HasAll { mainline, commits })
+    }
+
+    /// A depot if one is linked, or else a van that is nearer to one. `lot` chooses among equals.
+    fn way_to_depot(&self, lot: u8) -> Option<Arc<Peer>> {
+        let mut ways = self.upstream();
+        ways.retain(|peer| !peer.caller.is_closed() && peer.state().news_heard > 0);
+        let has_depot = ways.iter().any(|peer| peer.is_depot());
+        ways.retain(|peer| peer.is_depot() == has_depot);
+        ways.get(usize::from(lot).checked_rem(ways.len())?).cloned()
+    }
+}
+
+/// Whether this van has the peer's mainline, and the peer knows of no longer one. A busy peer is always ahead, so it is
+/// enough to have more commits than were `first_heard` of.
+fn has_caught_up(peer: &Peer, view: &View, first_heard: &mut Option<u64>) -> bool {
+    let state = peer.state();
+    let coming = state.coming.iter().map(|step| step.claim.commits).max().unwrap_or(0);
+    let has_all = has_passed_through(view, state.mainline()) && coming <= view.commits;
+    let first_heard = *first_heard.get_or_insert(state.commits().max(coming));
+    !state.is_behind && (has_all || view.commits > first_heard && !view.has_fork)
+}
+
+/// Whether it seems so, which says when to ask. Only the ledgers can end a wait.
+fn has_passed_through(view: &View, mainline: MainlineId) -> bool {
+    view.mainline == mainline || view.reached.contains(&mainline) && !view.has_fork
+}
