@@ -1,0 +1,42 @@
+//! Branches by name, with their saves and what can be undone.
+
+use larch_tree::Hash;
+
+use super::{Table, schema};
+use crate::history::{BranchHead, CommitId, FormerStates, Stint, Withdrawals};
+use crate::replica::{save_times, undo};
+
+schema! {
+    BRANCHES = "branch/", String => BranchHead, Rescue;
+    TAGS = "tag/", String => BranchHead, Fetch;
+    /// For each branch that has saves which are not yet a commit.
+    SAVE_TIMES = "saved/", String => save_times::SaveTimes;
+    /// For each branch that has many pending commits. A record that is stale or missing costs only time.
+    FORMER_STATES = "former/", String => FormerStates, Drop;
+    /// For each branch that has pending commits. A record that is stale or missing costs only time.
+    WITHDRAWALS = "withdrawals/", String => Withdrawals, Drop;
+    /// Branches whose saves were there when the replica was found to be a copy.
+    DOUBTED = "doubted/", String => ();
+    /// For each branch that has saved since its last commit.
+    STINTS = "stint/", String => Stint;
+    /// Local commits whose merge into the default branch was once undone.
+    UNMERGED = "unmerged/", CommitId => ();
+    /// Whether each of those is merged now, until that branch's next commit has said so.
+    UNTOLD_MERGES = "untold-merge/", CommitId => bool;
+    /// Each branch's moves that can be undone.
+    MOVES = "undo/", undo::Place => undo::Move, Wait;
+    /// Versions that have left that log since the last collection, by branch and the store's sequence.
+    PASSED = "passed/", (String, u64) => crate::replica::watch::passed::Passed, Wait;
+    /// Versions of other crews' branches that have been read since the last collection, by stamp.
+    CREW_CURSORS = "crew-cursor/", Hash => crate::replica::watch::passed::CrewCursor;
+    /// The commit that holds a move, and the moves below it down to the next entry.
+    HELD_BY = "undo-held/", undo::Place => CommitId;
+    /// The commit of joins that a save made as it was saved, which is as much a part of it as the move.
+    RESTATED_BY = "undo-restated/", undo::Place => CommitId;
+    /// A merge can be undone only while it has a record here. Sending its commits removes that.
+    MERGES = "undo-merge/", undo::Place => undo::merges::Merge, Wait;
+}
+
+/// [`MOVES`] as format 1 laid it out, which only migration reads.
+pub const MOVES_OF_FORMAT_1: Table<undo::Place, crate::replica::migration::save_times::Move> =
+    Table::new("undo/");

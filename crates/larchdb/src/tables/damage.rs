@@ -1,0 +1,46 @@
+//! What a rescue has set aside or given up.
+
+use bytes::Bytes;
+use larch_store::Scrub;
+use larch_tree::Hash;
+use larch_trust::{Fact, Identity};
+
+use super::{Table, schema};
+use crate::exchange::step;
+use crate::history::{BranchHead, CommitId, HeldCommit, MainlineId, Retained};
+use crate::replica::{arrivals, rescue};
+
+schema! {
+    /// Where saves were given up to damage, until someone has been told.
+    LOST = "lost/", String => rescue::Lost;
+    /// Edits that a rescue could not read.
+    EDITS_ASIDE = "aside/edits/", Hash => rescue::set_aside::Edits;
+    /// Commits that could not be read, and that no branch needs. Here `arrived` is when each was set aside.
+    COMMITS_ASIDE = "aside/commit/", CommitId => HeldCommit;
+    /// Those of them that were bound for mainline.
+    INBOX_ASIDE = "aside/inbox/", CommitId => ();
+    /// Branches as salvage found them after a commit that was lost, until they have been taken back.
+    HEADS_ASIDE = "aside/head/", String => BranchHead;
+    /// The same for `TAGS`, and the four below for `MAINLINE`, `HEAD`, `FACTS` and `IDENTITY`.
+    TAGS_ASIDE = "aside/tag/", String => BranchHead;
+    MAINLINE_ASIDE = "aside/mainline", () => Retained;
+    HEAD_STEP_ASIDE = "aside/step", () => step::Step;
+    FACTS_ASIDE = "aside/fact/", u64 => Fact;
+    IDENTITY_ASIDE = "aside/identity", () => Identity;
+    /// Orders of commits that could not be read, by the last arrival in each.
+    ORDERS_ASIDE = "aside/order/", u64 => arrivals::Order;
+    /// By the name of a record that waits for its reads to succeed. The store knows this prefix.
+    UNREAD_RECORDS = "aside/record/", Bytes => rescue::UnreadRecord;
+    /// There from when work is set aside until a depot has been asked for its nodes.
+    UNASKED = "aside/unasked", () => ();
+    /// Commits whose edits are in others too, and that are withdrawn once the default branch has them.
+    REPLACED = "replaced/", CommitId => rescue::Replaced, SetAside;
+    /// Those of them whose keys could not all be read.
+    UNREAD_COMMITS = "aside/unread/", CommitId => rescue::Unread;
+    /// Records of [`REPLACED`] that could not be read.
+    REPLACED_ASIDE = "aside/replaced/", CommitId => rescue::Replaced;
+    /// Old mainlines that could not be read whole. Only readers use them. Here `arrived` is when each was set aside.
+    RETAINED_ASIDE = "aside/retained/", MainlineId => Retained;
+    /// How far the search for damage has got.
+    SCRUB = "scrub", () => Scrub;
+}

@@ -1,0 +1,22 @@
+//! Links, and what they have seen of other members.
+
+use super::{Table, schema};
+use crate::exchange::sightings;
+use crate::replica::{KnownDepots, LinkSettings, Tickets, Underway};
+
+schema! {
+    /// What an operator has said about the links.
+    LINKS = "links", () => LinkSettings;
+    /// Where depots take connections.
+    KNOWN_DEPOTS = "known-depots", () => KnownDepots;
+    /// What the links last knew of work on its way.
+    UNDERWAY = "underway", () => Underway;
+    /// The waits that have begun and ended.
+    TICKETS = "waits", () => Tickets;
+    /// How each member stood when it was last linked.
+    SIGHTINGS = "sighting/", String => sightings::Sighting;
+    /// On a depot: what each member last offered, so that a cut upload is remembered.
+    OFFERED = "last-offers/", String => sightings::Offered;
+    /// On a depot: each van's last bundle, which may show that those offers are gone.
+    BUNDLED = "last-bundle/", String => sightings::Bundled;
+}

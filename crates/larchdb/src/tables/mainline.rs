@@ -1,0 +1,37 @@
+//! Mainlines, their ledgers, and the order and index of their commits.
+
+use larch_tree::Hash;
+
+use super::{Table, schema};
+use crate::history::{CommitId, Forks, KeptLedger, MainlineId, Retained, Run, SlimJoins};
+use crate::replica::{arrivals, overnight};
+
+schema! {
+    /// The replica's current mainline.
+    MAINLINE = "mainline", () => Retained, Fetch;
+    /// Recent mainlines, the current one included.
+    RETAINED = "retained/", MainlineId => Retained, SetAside;
+    /// The number of the last mainline that was retained.
+    LAST_NUMBER = "last-mainline", () => u64;
+    /// On a depot: the mainline that followed each one.
+    NEXT = "next/", MainlineId => MainlineId;
+    /// Mainlines that are kept because the next one lost much, and when each was replaced.
+    BEFORE_LOSS = "before-loss/", MainlineId => u64;
+    /// What mainline has gained since the last night began.
+    OVERNIGHT = "overnight", () => overnight::Overnight;
+    /// Counted from 1, in the order that the mainlines became current here.
+    ARRIVALS = "arrival/", u64 => arrivals::Arrival;
+    /// The order in which mainline took its commits here.
+    ORDER = "commit-order", () => arrivals::Order, SetAside;
+    /// Ledgers by root. They outlive their mainlines, because late commits name them.
+    LEDGERS = "ledger/", Hash => KeptLedger, Drop;
+    /// A depot's index of who wrote each key, under the complement of the mainline's number so
+    /// that the newest comes first.
+    RUNS = "run/", u64 => Run, Drop;
+    /// The same for the commits that a depot was cloned with, under the first of each run.
+    CLONED_RUNS = "cloned-run/", CommitId => Run, Drop;
+    /// What each write added to a wide conflict. A record that is missing costs only time.
+    SLIM_JOINS = "slim-joins", () => SlimJoins, Drop;
+    /// The commits of mainline that may doubt one another.
+    FORKS = "forks", () => Forks;
+}

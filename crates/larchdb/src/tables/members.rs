@@ -1,0 +1,37 @@
+//! The fleet's members.
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+
+use larch_tree::Hash;
+use larch_trust::{Fact, FactId};
+
+use super::{Table, schema};
+use crate::replica::members::{invitations, keepsake, membership, recovery, revocation_record};
+
+schema! {
+    /// Numbered in the order that this replica learned them.
+    FACTS = "fact/", u64 => Fact;
+    /// By the hash of their secret.
+    INVITATIONS = "invitation/", Hash => invitations::Invited;
+    /// A revoked replica is refused before it is told any facts, so it has only a peer's word for it.
+    TURNED_AWAY = "turned-away", () => membership::TurnedAway;
+    /// When a depot found that it had been restored.
+    RESTORED = "roster-restored", () => u64;
+    /// When any replica last found that. Meeting another depot does not remove it.
+    WENT_BACK = "went-back", () => u64;
+    /// What each lately restored depot gave this replica to show it again, by its key.
+    KEEPSAKES = "keepsake/", String => keepsake::Keepsake;
+    /// Where a depot keeps its revocations outside its directory. Earlier builds keep none.
+    REVOCATION_RECORD = "revocation-record", () => revocation_record::KeptRecord;
+    /// What the depot makes of the rulings in that record.
+    RECORDED_RULINGS = "recorded-rulings", () => revocation_record::RecordedRulings;
+    /// On a depot that cannot rely on that record, until an operator confirms its members.
+    HOLD = "hold", () => ();
+    /// The facts by which revoked depots struck back, and which this replica was ignoring under Larch 0.1.
+    VOID_ANSWERS = "void-answers", () => BTreeSet<FactId>;
+    /// The fleet's recovery key. Absent until a replica of format 1 first learns a fact.
+    RECOVERY = "recovery", () => recovery::Recovery;
+    /// Where this replica wrote that key's secret, so that it can say while the file is still there.
+    KEY_FILE = "key-file", () => PathBuf;
+}

@@ -1,0 +1,37 @@
+//! This replica: who it is, its settings, and how it joins.
+
+use larch_tree::Hash;
+use larch_trust::Identity;
+
+use super::{Table, schema};
+use crate::exchange::{joining, step};
+use crate::replica::{Policy, PolicyWord, Settings, copies};
+
+schema! {
+    /// Written last by `init` and `clone`, so a replica without it answers no reads.
+    IDENTITY = "identity", () => Identity;
+    /// How many steps of migration have run. Format 1 has no such record.
+    STEPS_DONE = "migrated", () => u64;
+    /// What tells the replica from a copy of it. One of format 1 has none until it is first written.
+    LIFE = "life", () => copies::Life;
+    /// In a backup, until it has been verified. It does not open meanwhile.
+    UNFINISHED_BACKUP = "unfinished-backup", () => ();
+    /// How long this replica keeps old versions and changes.
+    SETTINGS = "settings", () => Settings;
+    /// The settings that depots make for the whole fleet.
+    POLICY = "policy", () => Policy;
+    /// On a van: a depot's word for those.
+    POLICY_WORD = "word-for-policy", () => PolicyWord;
+    /// The key of a clone that is under way.
+    JOINING = "joining", () => joining::Joining;
+    /// A mainline of this fleet for a clone to start from.
+    SEED = "seed", () => joining::Seed, Drop;
+    /// A depot's word for that mainline.
+    SEED_STEP = "vouched-seed", () => step::Step;
+    /// Contents that no depot vouches for. They only save a clone fetching the keys that mainline has too.
+    LIKENESS = "likeness", () => joining::Likeness, Drop;
+    /// A digest of the invitation that a finished clone used.
+    JOINED_WITH = "joined-with", () => Hash;
+    /// The key that is replacing this replica's.
+    NEXT_KEY = "rekeying", () => joining::NextKey;
+}

@@ -1,0 +1,32 @@
+//! What travels: steps, parcels and uploads.
+
+use larch_tree::Hash;
+
+use super::{Table, schema};
+use crate::exchange::{apply, no_delta, parcels, setbacks, step, uploads};
+use crate::history::{CommitId, MainlineId, Retained};
+
+schema! {
+    /// The step that vouches for this replica's mainline. On a depot it may lag while the next is encoded.
+    HEAD = "head", () => step::Step;
+    /// The stored steps, by their two ends. Format 1 kept one step out of each mainline, and named only its start.
+    STEPS = "step/", (MainlineId, Option<MainlineId>) => step::KeptStep;
+    /// The one step that is partly applied. Nothing reads its trees until they match the step's signed roots.
+    APPLYING = "applying", () => apply::Applying, Drop;
+    /// The blend that the partly applied step has made of its two versions, if it has two.
+    BLEND = "blend", () => Retained, Drop;
+    /// What has failed to take a van on from its mainline.
+    SETBACKS = "setbacks", () => setbacks::Setbacks;
+    /// By a digest of the commit and the peer's name.
+    UPLOADS = "upload/", Hash => uploads::Upload;
+    /// Changes that are encoded already, so that each is encoded once however many peers ask.
+    PACKED = "packed/", CommitId => parcels::Packed;
+    /// Since when a parcel that no record names has not grown. It may be a download that will resume.
+    STRAYS = "stray/", Hash => u64;
+    /// How much of it was here then.
+    STRAY_BYTES = "stray-bytes/", Hash => u64;
+    /// Versions that peers are comparing trees with. Here `arrived` is when each was last asked for.
+    LENT = "lent/", MainlineId => Retained, Drop;
+    /// The times that a van has had to compare trees for want of a delta.
+    COMPARISONS = "tree-comparisons", () => no_delta::TreeComparisons;
+}
