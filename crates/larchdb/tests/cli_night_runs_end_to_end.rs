@@ -3,8 +3,7 @@
 #![allow(clippy::unwrap_used)]
 
 use crate::cli_support;
-#[path = "support/damage.rs"]
-mod damage;
+use crate::support::damage;
 
 use cli_support::Scratch;
 use serde_json::json;

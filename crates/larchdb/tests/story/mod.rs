@@ -1,7 +1,7 @@
 //! Short histories of one key, told a step at a time, on a depot `d` and the vans that the steps name.
 //!
 //! The key starts as `A`, and `-` is a deletion. By field it starts as `Ax`: an owner and a use.
-#![allow(dead_code)]
+#![allow(dead_code, clippy::unwrap_used)]
 
 use std::collections::BTreeMap;
 
