@@ -1,0 +1,3 @@
+//! Room on the disk.
+
+mod full_disk;
