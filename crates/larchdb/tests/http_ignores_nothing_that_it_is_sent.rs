@@ -93,3 +93,27 @@ fn parameters_that_say_too_little_or_disagree_are_refused() {
         served.client.send("POST /v1/resolve?key=k&side=1", &[("If-Match", read.header("etag"))], "");
     assert_eq!(resolved.is(200).json()["resolved"], 1);
 }
+
+#[test]
+fn a_request_that_cannot_be_parsed_gets_an_error_in_json() {
+    let Served { client, .. } = &Served::new();
+    let (long_key, many_headers) = ("a".repeat(70_000), ["X: 1"; 101].join("\r\n"));
+    let second_request = "X: 1\r\n\r\nGET /\"a\" b HTTP/1.1";
+    for (key, headers, status) in [
+        (&*long_key, "X: 1", "414"),
+        ("a", &many_headers, "431"),
+        (&long_key.repeat(8), "X: 1", "431"),
+        ("\"a\"", "X: 1", "400"),
+        ("a", "no colon", "400"),
+        ("a", second_request, "400"),
+    ] {
+        let answers =
+            std::io::read_to_string(client.raw(&format!("GET /v1/value?key={key}"), headers)).unwrap();
+        let (head, body) = answers.rsplit("HTTP/1.1 ").next().unwrap().split_once("\r\n\r\n").unwrap();
+        assert!(
+            head.starts_with(status) && head.contains(&format!("Content-Length: {}", body.len())),
+            "{head}"
+        );
+        assert_eq!(serde_json::from_str::<serde_json::Value>(body).unwrap()["error"], "invalid");
+    }
+}

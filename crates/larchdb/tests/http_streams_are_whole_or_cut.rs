@@ -3,9 +3,10 @@
 
 use crate::http_support;
 
-use std::io::{BufRead, BufReader, Read};
+use std::io::{BufRead, BufReader, ErrorKind, Read};
+use std::net::TcpStream;
 
-use http_support::Served;
+use http_support::{Served, status_line};
 
 #[test]
 fn scans_agree_whichever_way_they_are_read() {
@@ -127,4 +128,26 @@ fn without_chunks_a_length_tells_a_whole_answer_from_a_cut_one() {
     let (head, watch) = as_proxy(&served, "watch");
     assert!(head.contains(&"X-Accel-Buffering: no".into()));
     assert!(watch.lines().next().unwrap().unwrap().contains("cursor"));
+}
+
+/// Python's `urllib` takes a mere close for the end of the lines.
+#[test]
+fn a_cut_stream_ends_in_a_reset_and_a_whole_one_does_not() {
+    let served = Served::new();
+    served.fill(300_000);
+    served.replica.branch("main").unwrap().put("large", vec![7; 40 << 20]).unwrap();
+    served.replica.create_branch("brief", "main").unwrap();
+    let begin = |(version, path): (&str, &str)| {
+        let socket = served.client.raw_in(version, &format!("GET /v1/{path}"), "Connection: close");
+        assert!(status_line(&socket).contains("200"));
+        socket
+    };
+    let end = |mut socket: TcpStream| socket.read_to_end(&mut Vec::new()).map(drop).map_err(|it| it.kind());
+    assert_eq!(end(begin(("1.1", "scan?limit=50000"))), Ok(()));
+    let watches = [("1.1", "watch?branch=brief"), ("1.0", "watch?branch=brief")].map(begin);
+    served.replica.delete_branch("brief").unwrap();
+    assert_eq!(watches.map(end), [Err(ErrorKind::ConnectionReset); 2]);
+    let unread = [("1.1", "scan"), ("1.0", "scan?prefix=k"), ("1.1", "value?key=large")].map(begin);
+    served.server.stop();
+    assert_eq!(unread.map(end), [Err(ErrorKind::ConnectionReset); 3]);
 }

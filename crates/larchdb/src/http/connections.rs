@@ -2,12 +2,16 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
+use larch_net::Delivery;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
+use super::patience::Look;
 use super::problem::{Outcome, Problem};
+use super::room::Share;
 
 pub const MOST_CONNECTIONS: usize = 1024;
 /// A socket, and the four descriptors of a runtime.
@@ -36,11 +40,15 @@ struct Open {
 struct Occupant {
     /// `None` during a request that showed the token.
     idle_since: Option<Instant>,
+    /// Whether the client was still taking a reply at the last look.
+    is_owed: bool,
     dismissal: Arc<Notify>,
 }
 
 /// One connection's place.
 pub struct Seat {
+    pub room: Share,
+    has_shown_token: AtomicBool,
     all: Arc<Connections>,
     number: u64,
     dismissal: Arc<Notify>,
@@ -57,13 +65,15 @@ impl Connections {
         Connections { most, have_reactors, open: Mutex::default() }
     }
 
-    pub fn seat(self: &Arc<Self>) -> Seat {
+    pub fn seat(self: &Arc<Self>, room: Share) -> Seat {
         let (mut open, dismissal) = (self.open.lock(), Arc::new(Notify::new()));
         open.made += 1;
         let number = open.made;
-        open.seats
-            .insert(number, Occupant { idle_since: Some(Instant::now()), dismissal: dismissal.clone() });
-        Seat { all: self.clone(), number, dismissal }
+        open.seats.insert(
+            number,
+            Occupant { idle_since: Some(Instant::now()), is_owed: false, dismissal: dismissal.clone() },
+        );
+        Seat { room, has_shown_token: false.into(), all: self.clone(), number, dismissal }
     }
 
     /// How long a connection has to send its request, when others are waiting for its place.
@@ -71,12 +81,13 @@ impl Connections {
         BACKLOG_TURNS_WITHIN * self.most as u32 / MOST_CONNECTIONS as u32
     }
 
-    /// Closes the connection that has been idle longest, if its grace is over.
+    /// Closes the connection that has been idle longest, if its grace is over. Those whose clients are still taking
+    /// the end of a reply go last.
     pub fn dismiss_one(&self) {
         let mut open = self.open.lock();
-        let idle = open.seats.iter().filter_map(|(&number, occupant)| Some((occupant.idle_since?, number)));
-        let oldest = idle.min().filter(|(since, _)| since.elapsed() >= self.grace());
-        if let Some(occupant) = oldest.and_then(|(_, number)| open.seats.remove(&number)) {
+        let idle = open.seats.iter().filter_map(|(&number, it)| Some((it.is_owed, it.idle_since?, number)));
+        let oldest = idle.min().filter(|(_, since, _)| since.elapsed() >= self.grace());
+        if let Some(occupant) = oldest.and_then(|(.., number)| open.seats.remove(&number)) {
             occupant.dismissal.notify_one();
         }
     }
@@ -87,6 +98,24 @@ impl Seat {
         self.dismissal.notified().await;
     }
 
+    pub fn is_at_work(&self) -> bool {
+        self.all.open.lock().seats.get(&self.number).is_some_and(|occupant| occupant.idle_since.is_none())
+    }
+
+    pub fn look(&self, delivery: Delivery) -> Look {
+        let is_crowded = self.all.open.lock().at_work > self.all.most / 2;
+        Look {
+            delivery,
+            has_shown_token: self.has_shown_token.load(Relaxed),
+            is_at_work: self.is_at_work(),
+            is_in_the_way: is_crowded || self.room.is_in_the_way(),
+        }
+    }
+
+    pub fn set_owed(&self, is_owed: bool) {
+        self.all.open.lock().seats.entry(self.number).and_modify(|occupant| occupant.is_owed = is_owed);
+    }
+
     /// An eighth of the places never go to such work, so that `/health` can always get in.
     pub fn begin_work(self: &Arc<Self>) -> Outcome<AtWork> {
         let Open { seats, at_work, .. } = &mut *self.all.open.lock();
@@ -94,6 +123,7 @@ impl Seat {
         let occupant = seats.get_mut(&self.number).filter(|_| has_room);
         occupant.ok_or_else(|| Problem::busy("requests are in progress"))?.idle_since = None;
         *at_work += 1;
+        self.has_shown_token.store(true, Relaxed);
         Ok(AtWork(self.clone()))
     }
 }

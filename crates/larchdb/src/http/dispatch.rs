@@ -20,6 +20,7 @@ use super::lines::Lines;
 use super::problem::{Outcome, Problem, TASK};
 use super::query::Query;
 use super::reply::{self, Reply};
+use super::room::Share;
 use super::routes::{Audience, Handler, ROUTES, Route};
 use super::server::Shared;
 use super::token::Access;
@@ -109,13 +110,14 @@ async fn attend(
         return Err(Problem::invalid("this answer can change under one ETag, so If-None-Match is refused"));
     }
     check_plain(&head.headers)?;
-    let reply = run(shared, route, head, conditions.clone(), upload).await?;
+    let reply = run(shared, &seat.room, route, head, conditions.clone(), upload).await?;
     let is_judged = route.method != "GET" || route.is_for_one_key();
     Ok(reply::keeping(at_work, if is_judged { reply } else { conditions.judge(reply) }))
 }
 
 async fn run(
     shared: Arc<Shared>,
+    room: &Share,
     route: &'static Route,
     head: Parts,
     conditions: Conditions,
@@ -132,6 +134,7 @@ async fn run(
     let needs_thread =
         is_stream || route.takes == Takes::File || (route.makes_rows() && !is_for_a_small_value(&call));
     let (done, answered) = oneshot::channel();
+    let lines_room = room.clone();
     let work = move || {
         let problem = match route.handler {
             Handler::Whole(handle) => match handle(&mut call) {
@@ -142,7 +145,7 @@ async fn run(
                 }
             },
             Handler::Lines(handle) => {
-                let mut lines = Lines::new(call.shared.clone(), done, head.version, lines_turn);
+                let mut lines = Lines::new(call.shared.clone(), lines_room, done, head.version, lines_turn);
                 let outcome = handle(&call, &mut lines);
                 lines.finish(&outcome);
                 let Err(problem) = outcome else { return };
@@ -161,5 +164,5 @@ async fn run(
     let reply = answered.await.map_err(|_| {
         Problem::new(StatusCode::INTERNAL_SERVER_ERROR, "bug", "the request failed; see the log")
     })?;
-    if route.method == "GET" { shared.room.hold(reply).await } else { Ok(reply) }
+    if route.method == "GET" { room.hold(reply).await } else { Ok(reply) }
 }

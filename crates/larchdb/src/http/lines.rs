@@ -14,8 +14,8 @@ use tokio::sync::{mpsc, oneshot};
 
 use super::problem::{Outcome, Problem};
 use super::reply::{self, JSON_LINES, Reply};
-use super::room::{PIECE_BYTES, Permit, in_pieces};
-use super::server::{PATIENCE, Shared};
+use super::room::{PIECE_BYTES, Permit, Share, in_pieces};
+use super::server::Shared;
 use crate::Snapshot;
 use crate::rows::Row;
 
@@ -27,6 +27,7 @@ const MEASURE_WITHIN: Duration = Duration::from_secs(45);
 pub struct Lines {
     pub headers: HeaderMap,
     shared: Arc<Shared>,
+    room: Share,
     buffer: Vec<u8>,
     unsent_head: Option<(oneshot::Sender<Reply>, mpsc::Receiver<Option<Bytes>>)>,
     /// `None` is the end. A stream that lacks it is cut, so that no client can take it for whole.
@@ -39,13 +40,20 @@ pub struct Lines {
 }
 
 impl Lines {
-    pub fn new(shared: Arc<Shared>, head: oneshot::Sender<Reply>, version: Version, turn: Permit) -> Lines {
+    pub fn new(
+        shared: Arc<Shared>,
+        room: Share,
+        head: oneshot::Sender<Reply>,
+        version: Version,
+        turn: Permit,
+    ) -> Lines {
         let (pieces, queued) = mpsc::channel(PIECES_AHEAD);
         let (headers, unsent_head) = (HeaderMap::new(), Some((head, queued)));
         let needs_length = version < Version::HTTP_11;
         Lines {
             headers,
             shared,
+            room,
             buffer: Vec::new(),
             unsent_head,
             pieces,
@@ -102,7 +110,7 @@ impl Lines {
             (None, Err(_)) if self.needs_length => {}
             (None, Err(problem)) => {
                 problem.row().write_line(&mut self.buffer);
-                _ = self.pieces.try_send(Some(self.buffer.into()));
+                _ = self.flush();
             }
         }
     }
@@ -121,7 +129,7 @@ impl Lines {
             let is_wanted = self.unsent_head.as_ref().is_some_and(|(head, _)| !head.is_closed());
             return if is_wanted && since.elapsed() < MEASURE_WITHIN { Ok(()) } else { Err(too_long()) };
         }
-        let room = self.shared.room.reserve(text.len())?;
+        let room = self.room.reserve(text.len())?;
         self.turn = None;
         match room {
             None if text.is_empty() => Ok(()),
@@ -136,8 +144,8 @@ impl Lines {
             reply.headers_mut().extend(std::mem::take(&mut self.headers));
             _ = head.send(reply);
         }
-        let sent = self.shared.pool.block_on(self.pieces.send_timeout(piece, PATIENCE));
-        sent.map_err(|_| Problem::invalid("the client stopped reading"))
+        let sent = self.shared.pool.block_on(self.pieces.send(piece));
+        sent.map_err(|_| Problem::invalid("the connection has closed"))
     }
 }
 

@@ -3,7 +3,7 @@
 //! The size of a row is known only once it is made. So a few replies make rows at a time, and one that
 //! turns out large must find room before it may wait for its client.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use http_body_util::BodyExt;
@@ -27,6 +27,20 @@ pub struct Room {
     held_bytes: Arc<Semaphore>,
 }
 
+/// One connection's use of the room.
+#[derive(Clone)]
+pub struct Share {
+    held_bytes: Arc<Semaphore>,
+    /// Each of its reservations has a weak reference to this.
+    holder: Arc<()>,
+}
+
+/// Room that is free again when this is dropped.
+pub struct Reservation {
+    _bytes: OwnedSemaphorePermit,
+    _holder: Weak<()>,
+}
+
 impl Default for Room {
     fn default() -> Room {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
@@ -42,11 +56,24 @@ impl Room {
         self.makers.clone().acquire_owned().await.ok()
     }
 
+    pub fn share(&self) -> Share {
+        Share { held_bytes: self.held_bytes.clone(), holder: Arc::default() }
+    }
+}
+
+impl Share {
+    /// Whether it holds room, while too little is left for the largest reply.
+    pub fn is_in_the_way(&self) -> bool {
+        Arc::weak_count(&self.holder) > 0 && self.held_bytes.available_permits() < MOST_HELD_BYTES / 2
+    }
+
     /// Room for `bytes` of text, and for the values that it was made from. Any two replies fit together.
-    pub fn reserve(&self, bytes: usize) -> Outcome<Permit> {
+    pub fn reserve(&self, bytes: usize) -> Outcome<Option<Reservation>> {
         let needed = (bytes > FREE_BYTES).then(|| (3 * bytes).min(MOST_HELD_BYTES / 2) as u32);
         let reserved = needed.map(|needed| self.held_bytes.clone().try_acquire_many_owned(needed));
-        reserved.transpose().map_err(|_| Problem::busy("large replies are waiting for their clients"))
+        let reserved =
+            reserved.transpose().map_err(|_| Problem::busy("large replies are waiting for their clients"))?;
+        Ok(reserved.map(|bytes| Reservation { _bytes: bytes, _holder: Arc::downgrade(&self.holder) }))
     }
 
     /// Finds room for a reply that was made whole, and keeps it until the last piece has gone.

@@ -1,18 +1,10 @@
 //! Listening, connections and shutdown.
 
-use std::convert::Infallible;
 use std::net::{SocketAddr, ToSocketAddrs};
-use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
 use std::sync::Arc;
 use std::time::Duration;
 
-use hyper::server::conn::http1;
-use hyper::service::service_fn;
-use hyper_util::rt::{TokioIo, TokioTimer};
 use larch_store::ParentOnly;
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use socket2::SockRef;
-use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::{Handle, Runtime};
 use tokio::sync::{Notify, Semaphore, watch};
@@ -22,21 +14,13 @@ use tokio_rustls::TlsAcceptor;
 
 use super::connections::{Connections, MOST_CONNECTIONS, Seat, THREADS_EACH};
 use super::room::Room;
-use super::{TlsFiles, Token, api, dispatch, metrics, upload};
+use super::{TlsFiles, Token, api, conversation, metrics, upload};
 use crate::sync::{Event, Node};
 use crate::{Error, Result, descriptors, ports, threads};
 
-/// Bounds a request's head, and what a connection buffers each way.
-const BUFFER_BYTES: usize = 128 << 10;
-/// How long a connection may be silent, between requests or within one, or leave a reply unread.
-pub(super) const PATIENCE: Duration = Duration::from_secs(75);
 /// Only then does the allocator take back what their replies used.
 const IDLE_THREADS_END_AFTER: Duration = Duration::from_millis(20);
-const GRACE_AT_STOP: Duration = Duration::from_secs(3);
-/// A client that shuts its sending side still gets its answer. That looks the same as leaving, so it ends these, which
-/// would otherwise keep a place for nobody.
-const ENDLESS: [&str; 2] = ["/v1/watch", "/v1/wait"];
-const LOOK_FOR_CLIENT_EVERY: Duration = Duration::from_millis(100);
+pub(super) const GRACE_AT_STOP: Duration = Duration::from_secs(3);
 /// Each holds tens of megabytes. Further scans use one core each.
 const MOST_PARALLEL_SCANS: usize = 2;
 
@@ -52,7 +36,7 @@ pub struct HttpOptions {
 /// A running HTTP server. It has threads of its own, so no load of requests can starve the node's links.
 pub struct HttpServer {
     url: String,
-    shared: Arc<Shared>,
+    pub(super) shared: Arc<Shared>,
     /// Taken on drop.
     running: Option<(Runtime, JoinHandle<()>)>,
 }
@@ -159,7 +143,7 @@ async fn accept(listener: ParentOnly<TcpListener>, tls: Option<TlsAcceptor>, sha
                         all.dismiss_one();
                         _ = timeout(all.grace() / 8, connections.join_next()).await;
                     }
-                    let (tls, shared, seat, has_reactor) = (tls.clone(), shared.clone(), all.seat(), all.have_reactors);
+                    let (tls, shared, seat, has_reactor) = (tls.clone(), shared.clone(), all.seat(shared.room.share()), all.have_reactors);
                     connections.spawn_blocking(move || {
                         attend(stream, tls, shared, seat.into(), has_reactor)
                             .inspect_err(|error| tracing::debug!(%error, "an HTTP connection failed"))
@@ -185,68 +169,11 @@ fn attend(
     seat: Arc<Seat>,
     has_reactor: bool,
 ) -> std::io::Result<()> {
-    stream.set_nodelay(true)?;
-    // This also ends a connection whose client keeps its window shut.
-    SockRef::from(&stream).set_tcp_user_timeout(Some(PATIENCE))?;
-    let (stream, pool) = (stream.into_std()?, shared.pool.clone());
-    let serve = async {
-        let (socket, stream) = (stream.as_raw_fd(), TcpStream::from_std(stream)?);
-        match tls {
-            None => converse(stream, socket, shared, &seat).await,
-            Some(tls) => converse(timeout(PATIENCE, tls.accept(stream)).await??, socket, shared, &seat).await,
-        }
-        Ok(())
-    };
-    let until_dismissed = async {
-        tokio::select! { biased; served = serve => served, () = seat.dismissed() => Ok(()) }
-    };
+    let pool = shared.pool.clone();
+    let conversation = conversation::hold(stream.into_std()?, tls, shared, seat);
     if has_reactor {
-        tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(until_dismissed)
+        tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(conversation)
     } else {
-        pool.block_on(until_dismissed)
+        pool.block_on(conversation)
     }
-}
-
-/// `socket` is the descriptor that `stream` owns.
-async fn converse(
-    stream: impl AsyncRead + AsyncWrite + Unpin,
-    socket: RawFd,
-    shared: Arc<Shared>,
-    seat: &Arc<Seat>,
-) {
-    let is_endless = watch::Sender::new(false);
-    let service = service_fn(|request: hyper::Request<_>| {
-        let is_this_endless = ENDLESS.contains(&request.uri().path());
-        is_endless.send_if_modified(|is| std::mem::replace(is, is_this_endless) != is_this_endless);
-        let (shared, seat) = (shared.clone(), seat.clone());
-        async { Ok::<_, Infallible>(dispatch::answer(shared, seat, request).await) }
-    });
-    let mut builder = http1::Builder::new();
-    builder
-        .timer(TokioTimer::new())
-        .header_read_timeout(PATIENCE)
-        .max_buf_size(BUFFER_BYTES)
-        .half_close(true)
-        .title_case_headers(true);
-    let mut connection = std::pin::pin!(builder.serve_connection(TokioIo::new(stream), service));
-    let client_left = async {
-        loop {
-            _ = is_endless.subscribe().wait_for(|is| *is).await;
-            sleep(LOOK_FOR_CLIENT_EVERY).await;
-            // SAFETY: `connection` owns the descriptor, and outlives this future.
-            if *is_endless.borrow() && has_stopped_sending(unsafe { BorrowedFd::borrow_raw(socket) }) {
-                break;
-            }
-        }
-    };
-    tokio::select! { biased;
-        _ = &mut connection => return,
-        () = client_left => return,
-        () = shared.stopped() => connection.as_mut().graceful_shutdown(),
-    }
-    _ = timeout(GRACE_AT_STOP, connection).await;
-}
-
-fn has_stopped_sending(socket: BorrowedFd) -> bool {
-    poll(&mut [PollFd::new(&socket, PollFlags::RDHUP)], Some(&Timespec::default())) == Ok(1)
 }

@@ -2,7 +2,7 @@
 
 use std::io::{self, Read};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use http_body_util::BodyExt;
@@ -11,10 +11,10 @@ use hyper::header::{CONTENT_ENCODING, CONTENT_RANGE, HeaderName, TRANSFER_ENCODI
 use hyper::{HeaderMap, StatusCode};
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
+use super::patience::PATIENCE;
 use super::problem::{Outcome, Problem};
-use super::server::PATIENCE;
 use crate::MAX_VALUE;
 
 /// A body up to this size needs no turn.
@@ -23,7 +23,7 @@ const MOST_HELD_BYTES: usize = 4 * MAX_VALUE;
 /// A larger file may fill a sorter's 320 MiB, so two of those are read at once.
 const LARGEST_HELD_FILE: usize = 16 << 20;
 const MOST_STREAMED_FILES: usize = 2;
-/// A thirtieth of a van's link. A slower body would hold its turn against others for days.
+/// A thirtieth of a van's link. A slower body could hold its turn for days, so it gives way to any that wait.
 const LEAST_BYTES_A_SECOND: u32 = 8 << 10;
 const DRAIN_FOR: Duration = Duration::from_secs(5);
 
@@ -36,15 +36,39 @@ pub enum Takes {
 }
 
 pub struct Limits {
-    held_bytes: Arc<Semaphore>,
-    streamed_files: Arc<Semaphore>,
+    held_bytes: Arc<Limit>,
+    streamed_files: Arc<Limit>,
 }
 
 impl Default for Limits {
     fn default() -> Limits {
-        let [held_bytes, streamed_files] =
-            [MOST_HELD_BYTES, MOST_STREAMED_FILES].map(|it| Arc::new(Semaphore::new(it)));
+        let [held_bytes, streamed_files] = [MOST_HELD_BYTES, MOST_STREAMED_FILES]
+            .map(|most| Arc::new(Limit { left: Semaphore::new(most).into(), waiters: Arc::default() }));
         Limits { held_bytes, streamed_files }
+    }
+}
+
+struct Limit {
+    left: Arc<Semaphore>,
+    /// Each body that waits has a clone.
+    waiters: Arc<()>,
+}
+
+struct Turn {
+    limit: Arc<Limit>,
+    _taken: Option<OwnedSemaphorePermit>,
+}
+
+impl Limit {
+    async fn take(self: &Arc<Self>, amount: usize) -> Turn {
+        let _waiting = self.waiters.clone();
+        Turn { limit: self.clone(), _taken: self.left.clone().acquire_many_owned(amount as u32).await.ok() }
+    }
+}
+
+impl Turn {
+    fn is_wanted(&self) -> bool {
+        Arc::strong_count(&self.limit.waiters) > 1
     }
 }
 
@@ -55,15 +79,15 @@ pub struct Upload {
     rest: Option<Incoming>,
     /// Whether the client will send nothing until the server starts to read.
     waits_for_continue: bool,
-    /// How much longer the client may keep the server waiting. Bytes that arrive earn it back.
+    /// How much longer the client may keep other bodies waiting. Bytes that arrive earn it back.
     patience: Duration,
-    _turn: Option<OwnedSemaphorePermit>,
+    turn: Option<Turn>,
 }
 
 impl Upload {
     pub fn new(body: Incoming, waits_for_continue: bool) -> Upload {
         let rest = (!body.is_end_stream()).then_some(body);
-        Upload { bytes: Bytes::new(), rest, waits_for_continue, patience: PATIENCE, _turn: None }
+        Upload { bytes: Bytes::new(), rest, waits_for_continue, patience: PATIENCE, turn: None }
     }
 
     pub async fn receive(&mut self, takes: Takes, limits: &Limits) -> Outcome<()> {
@@ -76,8 +100,8 @@ impl Upload {
                 return Err(Problem::invalid("this operation takes no body; its parameters go in the URL"));
             }
             Takes::Value if length > Some(MAX_VALUE) => return Err(too_long()),
-            Takes::File if length.is_none_or(|length| length > LARGEST_HELD_FILE) => {
-                self._turn = limits.streamed_files.clone().acquire_owned().await.ok();
+            Takes::File if length > Some(LARGEST_HELD_FILE) => {
+                self.turn = Some(limits.streamed_files.take(1).await);
                 return Ok(());
             }
             Takes::Value | Takes::File => {}
@@ -88,12 +112,14 @@ impl Upload {
             if so_far > MAX_VALUE {
                 return Err(too_long());
             }
-            if so_far > SMALL && self._turn.is_none() {
-                let turn = limits.held_bytes.clone().acquire_many_owned(length.unwrap_or(MAX_VALUE) as u32);
-                self._turn = turn.await.ok();
+            held.extend_from_slice(&piece);
+            if so_far > SMALL && takes == Takes::File && length.is_none() {
+                self.turn = Some(limits.streamed_files.take(1).await);
+                break;
+            } else if so_far > SMALL && self.turn.is_none() {
+                self.turn = Some(limits.held_bytes.take(length.unwrap_or(MAX_VALUE)).await);
                 held.reserve(length.unwrap_or(0).saturating_sub(held.len()));
             }
-            held.extend_from_slice(&piece);
         }
         self.bytes = held.into();
         Ok(())
@@ -105,10 +131,13 @@ impl Upload {
         self.waits_for_continue = false;
         let failed = |why: &str| io::Error::other(format!("the request's body {why}, so nothing was saved"));
         let started = Instant::now();
-        match timeout(self.patience, body.frame()).await.map_err(|_| failed("came too slowly"))? {
+        match timeout(PATIENCE, body.frame()).await.map_err(|_| failed("stopped coming"))? {
             Some(frame) => {
                 let piece = frame.map_err(|_| failed("was cut short"))?.into_data().unwrap_or_default();
                 self.patience = renewed(self.patience, started.elapsed(), piece.len());
+                if self.patience.is_zero() && self.turn.as_ref().is_some_and(Turn::is_wanted) {
+                    return Err(failed("came too slowly while others were waiting"));
+                }
                 Ok(Some(piece))
             }
             None => {
@@ -139,7 +168,8 @@ impl Drop for Upload {
 }
 
 fn renewed(patience: Duration, waited: Duration, received: usize) -> Duration {
-    (patience.saturating_sub(waited) + Duration::from_secs(received as u64) / LEAST_BYTES_A_SECOND)
+    (patience + Duration::from_secs(received as u64) / LEAST_BYTES_A_SECOND)
+        .saturating_sub(waited)
         .min(PATIENCE)
 }
 
@@ -181,7 +211,7 @@ mod tests {
     fn a_trickle_runs_out_of_patience_and_a_thin_link_does_not() {
         let after_two_minutes =
             |rate| (0..120).fold(PATIENCE, |left, _| renewed(left, Duration::from_secs(1), rate));
-        assert!(after_two_minutes(100) < Duration::from_secs(1));
+        assert_eq!(after_two_minutes(100), Duration::ZERO);
         assert_eq!(after_two_minutes(16 << 10), PATIENCE);
     }
 }

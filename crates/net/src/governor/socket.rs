@@ -14,6 +14,7 @@ use tokio_util::io::{InspectReader, InspectWriter};
 
 use super::records::Records;
 use super::{Governor, Sample};
+use crate::kernel::{set_option, tcp_info};
 
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 
@@ -68,25 +69,4 @@ fn govern(governor: &mut Governor, socket: BorrowedFd, just_written: usize) -> i
         socket.set_tcp_congestion(b"bbr")?;
     }
     Ok(())
-}
-
-fn tcp_info(socket: BorrowedFd) -> io::Result<libc::tcp_info> {
-    let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
-    // SAFETY: the struct is plain numbers, and the kernel writes at most `length` bytes of it.
-    unsafe {
-        let mut info: libc::tcp_info = std::mem::zeroed();
-        let value = (&raw mut info).cast();
-        checked(libc::getsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_INFO, value, &mut length))?;
-        Ok(info)
-    }
-}
-
-fn set_option(socket: BorrowedFd, name: libc::c_int, value: u32) -> io::Result<()> {
-    let (value, length) = ((&raw const value).cast(), size_of::<u32>() as libc::socklen_t);
-    // SAFETY: the kernel reads `length` bytes at `value`.
-    checked(unsafe { libc::setsockopt(socket.as_raw_fd(), libc::SOL_SOCKET, name, value, length) })
-}
-
-fn checked(code: libc::c_int) -> io::Result<()> {
-    if code == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }
