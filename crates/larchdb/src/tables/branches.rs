@@ -3,7 +3,7 @@
 use larch_tree::Hash;
 
 use super::{Table, schema};
-use crate::history::{BranchHead, CommitId, FormerStates, Stint, Withdrawals};
+use crate::history::{BranchHead, CommitId, FormerStates, Stint, Withdrawals, Word};
 use crate::replica::{save_times, undo};
 
 schema! {
@@ -15,14 +15,14 @@ schema! {
     FORMER_STATES = "former/", String => FormerStates, Drop;
     /// For each branch that has pending commits. A record that is stale or missing costs only time.
     WITHDRAWALS = "withdrawals/", String => Withdrawals, Drop;
-    /// Branches whose saves were there when the replica was found to be a copy.
+    /// Branches whose work was unsealed when the replica was found to be a copy.
     DOUBTED = "doubted/", String => ();
     /// For each branch that has saved since its last commit.
     STINTS = "stint/", String => Stint;
-    /// Local commits whose merge into the default branch was once undone.
+    /// Local commits whose merge into the default branch is undone, by the last word that a commit gave on them.
     UNMERGED = "unmerged/", CommitId => ();
-    /// Whether each of those is merged now, until that branch's next commit has said so.
-    UNTOLD_MERGES = "untold-merge/", CommitId => bool;
+    /// The words that the default branch's next commit will give.
+    UNTOLD_WORDS = "untold-word/", CommitId => Word;
     /// Each branch's moves that can be undone.
     MOVES = "undo/", undo::Place => undo::Move, Wait;
     /// Versions that have left that log since the last collection, by branch and the store's sequence.

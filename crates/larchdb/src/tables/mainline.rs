@@ -3,7 +3,7 @@
 use larch_tree::Hash;
 
 use super::{Table, schema};
-use crate::history::{CommitId, Forks, KeptLedger, MainlineId, Retained, Run, SlimJoins};
+use crate::history::{CommitId, ForksIndexed, KeptLedger, MainlineId, Pair, Retained, Run, SlimJoins};
 use crate::replica::{arrivals, overnight};
 
 schema! {
@@ -32,6 +32,10 @@ schema! {
     CLONED_RUNS = "cloned-run/", CommitId => Run, Drop;
     /// What each write added to a wide conflict. A record that is missing costs only time.
     SLIM_JOINS = "slim-joins", () => SlimJoins, Drop;
-    /// The commits of mainline that may doubt one another.
-    FORKS = "forks", () => Forks;
+    /// On a depot: each commit that another may doubt, with that other.
+    DOUBTERS = "doubter/", Pair => ();
+    /// The same pairs the other way round.
+    SUSPECTS = "suspect/", Pair => ();
+    /// The ledger for which those two are complete. A record that is stale or missing costs only time.
+    FORKS_INDEXED = "forks-indexed", () => ForksIndexed;
 }

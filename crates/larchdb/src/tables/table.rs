@@ -70,6 +70,10 @@ key!(
     }
 );
 key!(CommitId, |id| id.to_bytes(), |name| CommitId::from_bytes(name).ok());
+key!((CommitId, CommitId), |pair| [pair.0.to_bytes(), pair.1.to_bytes()].concat(), |name| {
+    let (first, second) = name.split_at(name.len() / 2);
+    CommitId::from_name(first).zip(CommitId::from_name(second))
+});
 key!((String, u64), |pair| [pair.0.as_bytes(), &[0], &pair.1.to_be_bytes()].concat(), |name| {
     let (text, number) = name.split_last_chunk()?;
     Some((String::from_name(text.strip_suffix(&[0])?)?, u64::from_be_bytes(*number)))
