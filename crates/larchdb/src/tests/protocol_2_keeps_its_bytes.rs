@@ -13,6 +13,10 @@ use crate::sync::link::message::{Notice, Request};
 /// A line for each message: its name, a colon, and its bytes in hex. Add lines, and change none.
 pub const PINNED: &str = include_str!("../../tests/fixtures/protocol-2/messages.txt");
 
+/// Fields that 0.2 sends, and that are now skipped.
+const CHECK_FOR_COPIES: u16 = 5;
+const PROOF_OF_A_COPY: u16 = 8;
+
 fn messages() -> BTreeMap<&'static str, Bytes> {
     // Deltas are pinned in their own crate, and compressed bytes may differ with the version of zstd.
     let plain = |(name, bytes): (&'static str, Bytes)| match name {
@@ -22,11 +26,34 @@ fn messages() -> BTreeMap<&'static str, Bytes> {
     samples(&thaw(), vec![Bytes::from_static(b"a block")]).into_iter().map(plain).collect()
 }
 
+/// The message that was released as `name`, less the fields that have been retired since.
+fn as_released(name: &str) -> Option<Bytes> {
+    let line = PINNED.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(": "))?;
+    let bytes = hex::decode(line).unwrap();
+    let without = |retired: u16, mut fields: Vec<(u16, Bytes)>| {
+        fields.remove(fields.iter().position(|(number, _)| *number == retired).unwrap());
+        fields
+    };
+    let rest = match name {
+        "notice hello" => {
+            let (kind, protocol, hello): (u32, u32, Bytes) = decode(&bytes).unwrap();
+            encode(&(kind, protocol, encode(&without(CHECK_FOR_COPIES, decode(&hello).unwrap()))))
+        }
+        "notice news" => {
+            let (kind, fields): (u32, _) = decode(&bytes).unwrap();
+            encode(&(kind, without(PROOF_OF_A_COPY, fields)))
+        }
+        _ => return Some(bytes.into()),
+    };
+    assert_eq!(encode(&decode::<Notice>(&bytes).unwrap()), rest, "{name} is no longer read");
+    Some(rest)
+}
+
 #[test]
 fn each_message_has_the_bytes_that_it_was_released_with() {
-    let hex = |bytes: &Bytes| bytes.iter().map(|byte| format!("{byte:02x}")).join("");
-    let found = messages().iter().map(|(name, bytes)| format!("{name}: {}", hex(bytes))).collect_vec();
-    let unpinned = found.iter().filter(|line| !PINNED.lines().contains(&&line[..])).join("\n");
+    let found = messages();
+    let unpinned = found.iter().filter(|(name, bytes)| as_released(name).as_ref() != Some(bytes));
+    let unpinned = unpinned.map(|(name, bytes)| format!("{name}: {}", hex::encode(bytes))).join("\n");
     assert!(unpinned.is_empty(), "these messages are new, or have changed:\n{unpinned}");
     assert_eq!(found.len(), PINNED.lines().count(), "a pinned message is no longer made");
 }
