@@ -1,6 +1,6 @@
 # T41. A backup from before the upgrade restores with no hold
 
-**Fixed for a backup that e7d3cb9 made. Open for copies that look like an upgrade.** Found by a tester of restores. e7d3cb9 has it too.
+**Fixed, but for a copy that was made under 0.1, which is a stated limit.** Found by a tester of restores. e7d3cb9 has it too.
 
 **How it showed.** A depot was backed up by an earlier release, and upgraded. It revoked a van, and lost its disk. The backup was restored on a new one, and the revoked van synced at once.
 
@@ -13,9 +13,11 @@ A salvage now leaves a mark of its own. It cannot read the old one, so an earlie
 
 **What it costs.** Such a backup needs `members --confirm` on the same disk too, and where nothing was ever revoked. A record beside it proves nothing: an earlier attempt at the same restore may have begun it.
 
-**What is left.** A copy that 0.1 made has the same bytes as a depot that is being upgraded for the first time, since 0.1 noted neither a place nor a backup. Any rule that holds it holds every upgrade.
-A copy of e7d3cb9's files that was made by hand knows that it is a copy, but has the same bytes as a depot that is upgraded by copying its directory, as the stored fleet of format 2 is.
-Holding it is possible, by `is_fresh_copy` in place of `is_unused_backup`, and would stop the first night of those upgrades. We chose not to. The steps for upgrading end with a new backup.
+**Copies made by hand.** The first rule asked whether `backup` had made the copy, so `cp -a` of the same depot still let the thief in. Such a copy has the same bytes as a depot
+that is upgraded by copying its directory, and we had chosen not to stop that upgrade's first night. That was the wrong way round: the hold costs one command and says which, while the thief gets in unseen.
+Now any depot that has moved and knows of no record is held, unless it was only salvaged. `init` and `clone` start the record, or a copy of a new depot that had never served would be held too.
 
-**Tests.** In `an_upgrade_keeps_the_members.rs`, `an_earlier_releases_backup_serves_nobody_until_its_members_are_confirmed`, on a backup that e7d3cb9 made.
-`a_copy_from_before_the_upgrade_forgets_no_revocation_on_a_new_disk` is expected to fail.
+**The limit.** A copy that was made under 0.1 has the same bytes as a depot that is being upgraded for the first time, since 0.1 noted neither a place nor a backup. Any rule that holds it holds every upgrade.
+
+**Tests.** In `an_upgrade_keeps_the_members.rs`: `an_earlier_releases_backup_serves_nobody_until_its_members_are_confirmed`, `so_does_a_hand_copy_of_an_upgraded_depot_that_has_yet_to_serve`,
+and for the limit's remedy `a_copy_from_0_1_shuts_a_revoked_van_out_once_it_has_met_another_depot`. In `a_restored_depot_forgets_no_revocation.rs`: `a_new_depot_has_its_record_before_it_ever_serves`.

@@ -78,6 +78,20 @@ fn the_record_beside_it_keeps_the_thief_out_and_no_van_waits() {
 }
 
 #[test]
+fn a_new_depot_has_its_record_before_it_ever_serves() {
+    let fleet = Fleet::with_keys(1);
+    let founder = Replica::init(fleet.dir.path().join("founder"), "founder").unwrap();
+    for depot in [founder, fleet.join("depot-2", Role::Depot)] {
+        let [beside, on_a_new_disk] = ["beside", "far"].map(|it| depot.dir().with_extension(it));
+        copy_dir(depot.dir(), &beside);
+        copy_dir(depot.dir(), &on_a_new_disk);
+        assert!(!is_unconfirmed(&Replica::open(beside).unwrap()));
+        fs::remove_file(record_beside(depot.dir())).unwrap();
+        assert!(is_unconfirmed(&Replica::open(on_a_new_disk).unwrap()));
+    }
+}
+
+#[test]
 fn also_when_its_files_are_rolled_back_in_place() {
     let fleet = Fleet::with_keys(1);
     let stolen = fleet.van("stolen");

@@ -107,8 +107,12 @@ fn an_earlier_releases_backup_serves_nobody_until_its_members_are_confirmed() {
         let fleet = dir.path().join("fleet");
         copy_dir(&frozen::fixture("..").join("backup-of-format-2"), &fleet);
         let [original, stolen, honest] = ["d1", "stolen", "honest"].map(|name| open(&fleet.join(name)));
-        // The upgrade itself makes nobody wait.
-        honest.sync(&serve(&original, &[]).address).unwrap();
+        // It was upgraded by copying its directory. In place nobody waits, as `format_2_still_opens` shows.
+        let served = serve(&original, &[]);
+        assert!(honest.sync(&served.address).is_err_and(|it| it.to_string().contains("members --confirm")));
+        original.confirm_members().unwrap();
+        honest.sync(&served.address).unwrap();
+        drop(served);
         original.revoke("stolen").unwrap();
         drop(original);
         let place = fleet.join("d1");
@@ -133,11 +137,34 @@ fn an_earlier_releases_backup_serves_nobody_until_its_members_are_confirmed() {
     }
 }
 
-/// An open bug: such a copy has the same bytes as a depot that is being upgraded.
 #[test]
-#[should_panic(expected = "the revoked van gets in")]
-fn a_copy_from_before_the_upgrade_forgets_no_revocation_on_a_new_disk() {
-    let ((_lost, [original]), (_new, [restored, van])) = (upgraded(["d1"]), upgraded(["d1", "van"]));
+fn so_does_a_hand_copy_of_an_upgraded_depot_that_has_yet_to_serve() {
+    let dir = tempfile::tempdir().unwrap();
+    let (fleet, copy) = (dir.path().join("fleet"), dir.path().join("copy"));
+    copy_dir(&frozen::fixture("..").join("backup-of-format-2"), &fleet);
+    let original = open(&fleet.join("d1"));
+    copy_dir(original.dir(), &copy);
+    original.revoke("stolen").unwrap();
+
+    let [stolen, honest] = ["stolen", "honest"].map(|name| open(&fleet.join(name)));
+    let restored = open(&copy);
+    assert!(restored.membership().unwrap().warnings.concat().contains("members --confirm"));
+    let served = serve(&restored, &[]);
+    assert!(stolen.sync(&served.address).is_err_and(|it| it.to_string().contains("members --confirm")));
+    restored.revoke("stolen").unwrap();
+    restored.confirm_members().unwrap();
+    honest.sync(&served.address).unwrap();
+    assert!(stolen.sync(&served.address).is_err());
+}
+
+/// A copy that was made under 0.1 has the same bytes as a depot that is being upgraded, so it is not held.
+#[test]
+fn a_copy_from_0_1_shuts_a_revoked_van_out_once_it_has_met_another_depot() {
+    let ((_lost, [original, other]), (_new, [restored, van])) =
+        (upgraded(["d1", "d3"]), upgraded(["d1", "van"]));
+    let served = serve(&other, &[]);
     original.revoke("van").unwrap();
-    assert!(van.sync(&serve(&restored, &[]).address).is_err(), "the revoked van gets in");
+    original.sync(&served.address).unwrap();
+    restored.sync(&served.address).unwrap();
+    assert!(van.sync(&serve(&restored, &[]).address).is_err_and(|it| it.to_string().contains("revoked")));
 }

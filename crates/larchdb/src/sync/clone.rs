@@ -50,6 +50,7 @@ pub async fn clone_over(
     node.note_visit();
     exchanged?;
     finish_clone(&replica, invitation)?;
+    replica.start_record();
     Ok(replica)
 }
 
