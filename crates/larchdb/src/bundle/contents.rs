@@ -14,6 +14,7 @@ use super::safekeeping::Safekept;
 use super::write::Scope;
 use crate::exchange::Exchange;
 use crate::history::{CommitId, HeldCommit, Ledger, Mainline, MainlineId, tables};
+use crate::replica::commits::Gate;
 use crate::replica::custody::InCommon;
 use crate::replica::{current, held, retained};
 use crate::tables::DEPOTS_AT;
@@ -92,7 +93,7 @@ impl Contents {
 /// What a sync would offer to any depot: the inbox, barred commits, and those that depots are said to lack.
 fn bound_for_depots(maker: &Replica, session: &Session) -> Result<BTreeSet<CommitId>> {
     let mut ids = BTreeSet::from_iter(tables::INBOX.keys(session)?);
-    ids.extend(maker.barred(session)?.iter().map(|it| it.id));
+    ids.extend(Gate::open(maker, session)?.barred()?.iter().map(|it| it.id));
     ids.extend(maker.sought(session)?.keys());
     Ok(ids)
 }

@@ -15,6 +15,7 @@ use crate::exchange::safekeeping::Around;
 use crate::exchange::sections::{self, blocks_between};
 use crate::history::{Commit, HeldCommit, Ledger, Mainline, held, tables};
 use crate::limits::limits;
+use crate::replica::commits::Gate;
 use crate::replica::custody::{InCommon, is_too_large};
 use crate::replica::{current, on_two_depots, retained};
 use crate::{Replica, Result, names};
@@ -176,7 +177,7 @@ impl Safekept {
                 new.push(held.clone());
             }
         }
-        van.keep_shared(&session, Batch::default(), &new)
+        Gate::keep(van, &session, Batch::default(), &new)
     }
 }
 

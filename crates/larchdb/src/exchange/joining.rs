@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::step::Step;
 use crate::encoding::digest;
 use crate::history::{CommitId, Mainline, Run, Stored, Version, plain_record, tables};
+use crate::replica::commits::Commits;
 use crate::replica::{Lock, Locked, Recovery, current, inherit_recovery, migrated};
 use crate::tables::{
     BEFORE_LOSS, HEAD, IDENTITY, JOINED_WITH, JOINING, LIKENESS, NEXT_KEY, SEED, SEED_STEP, STEPS,
@@ -188,7 +189,7 @@ pub fn forget_mainline(replica: &Replica) -> Result<()> {
     let (session, mut batch) = (replica.session()?, Batch::default());
     let contents = current(&session)?.mainline.version.contents;
     for id in tables::COMMITS.keys(&session)? {
-        tables::INBOX.set(&mut batch, &id, &());
+        Commits::share(&mut batch, id);
         batch.take_if_long().map_or(Ok(()), |part| session.commit(part))?;
     }
     LIKENESS.set(&mut batch, &(), &Likeness { contents });

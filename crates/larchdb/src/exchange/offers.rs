@@ -1,34 +1,18 @@
-//! Which commits a replica takes from its peers, and which it gives.
+//! Which commits a replica gives to its peers.
 
-use larch_store::{Batch, Session};
+use larch_store::Session;
 
 use super::Exchange;
 use crate::Result;
 use crate::history::{CommitId, HeldCommit, MainlineId, tables};
 use crate::limits::limits;
-use crate::replica::{current, held, retained};
+use crate::replica::commits::{CommitState, Commits};
+use crate::replica::{current, retained};
 
 /// The most mainlines that one question may name.
 pub const MOST_ASKED: usize = 64;
 
 impl Exchange {
-    /// Whether a commit that a peer offers should be fetched.
-    pub fn lacks(&self, id: CommitId, is_wanted_anyway: bool) -> Result<bool> {
-        let session = self.replica.session()?;
-        let is_merged = current(&session)?.mainline.ledger.has_merged(&session, id)?;
-        if !tables::COMMITS.has(&session, &id)? {
-            return Ok(!is_merged || is_wanted_anyway || self.replica.is_depot());
-        }
-        // A restored replica may hold, as local work, a commit that it went on to share.
-        if !is_merged && !tables::INBOX.has(&session, &id)? {
-            if self.replica.is_barred(&session, id)? {
-                return self.replica.sift_inbox().map(|()| false);
-            }
-            self.replica.keep_shared(&session, Batch::default(), &[held(&session, id)?])?;
-        }
-        Ok(false)
-    }
-
     /// A commit that a peer asks for. Local work is given only if it `is_sought` by the depots.
     pub fn commit_to_give(
         &self,
@@ -39,9 +23,7 @@ impl Exchange {
         let Some(held) = tables::COMMITS.get(session, &id)? else { return Ok(None) };
         // The merge that shared it may have been undone since it was offered. If it has only been barred
         // since, the peer is left to judge it.
-        let is_shared = tables::INBOX.has(session, &id)?
-            || self.replica.is_barred(session, id)?
-            || current(session)?.mainline.ledger.lists(session, id)?;
+        let is_shared = Commits::read(session)?.state(id)? != CommitState::Local;
         Ok((is_shared || is_sought).then_some(held))
     }
 

@@ -15,6 +15,7 @@ use super::step::{check_depots_word, steps_from};
 use crate::Result;
 use crate::encoding::encode;
 use crate::history::{CommitId, Mainline, MainlineId, tables};
+use crate::replica::commits::Commits;
 use crate::replica::{Holder, OwnWork, current};
 
 const SIGNED_AS: &str = "larch receipt";
@@ -96,9 +97,9 @@ impl Exchange {
         if !question.mainline.map_or(Ok(true), |id| has_had(&session, id))? {
             return Ok(None);
         }
-        let (ledger, mut lacking) = (current(&session)?.mainline.ledger, Vec::new());
+        let (commits, mut lacking) = (Commits::read(&session)?, Vec::new());
         for &id in &question.commits {
-            if !tables::INBOX.has(&session, &id)? && !ledger.has_merged(&session, id)? {
+            if !commits.state(id)?.is_admitted() {
                 lacking.push(id);
             }
         }

@@ -79,10 +79,12 @@ key!((String, u64), |pair| [pair.0.as_bytes(), &[0], &pair.1.to_be_bytes()].conc
     Some((String::from_name(text.strip_suffix(&[0])?)?, u64::from_be_bytes(*number)))
 });
 
-/// The records whose names share a prefix.
-pub struct Table<K, V>(&'static str, PhantomData<fn(K) -> V>);
+/// The records whose names share a prefix. Anyone may read them, but to write them takes an `Owner`, if one is named.
+pub struct Table<K, V, Owner = Anyone>(&'static str, PhantomData<fn(K, Owner) -> V>);
 
-impl<K: Key, V: Stored> Table<K, V> {
+pub struct Anyone;
+
+impl<K: Key, V: Stored, Owner> Table<K, V, Owner> {
     pub(super) const fn new(prefix: &'static str) -> Self {
         Table(prefix, PhantomData)
     }
@@ -104,7 +106,10 @@ impl<K: Key, V: Stored> Table<K, V> {
         Ok(session.get(&self.name(key))?.is_some())
     }
 
-    pub fn all<'a>(&self, session: &'a Session) -> impl Iterator<Item = Result<(K, V)>> + use<'a, K, V> {
+    pub fn all<'a>(
+        &self,
+        session: &'a Session,
+    ) -> impl Iterator<Item = Result<(K, V)>> + use<'a, K, V, Owner> {
         self.starting_with(session, &[])
     }
 
@@ -112,7 +117,7 @@ impl<K: Key, V: Stored> Table<K, V> {
         &self,
         session: &'a Session,
         start: &[u8],
-    ) -> impl Iterator<Item = Result<(K, V)>> + use<'a, K, V> {
+    ) -> impl Iterator<Item = Result<(K, V)>> + use<'a, K, V, Owner> {
         let prefix = self.0;
         session.scan(&[prefix.as_bytes(), start].concat()).map(move |item| {
             let (name, record): (Bytes, Record) = item?;
@@ -128,12 +133,9 @@ impl<K: Key, V: Stored> Table<K, V> {
         self.all(session).map(|item| Ok(item?.0)).collect()
     }
 
-    pub fn set(&self, batch: &mut Batch, key: &K, value: &V) {
-        batch.set(self.name(key), to_record(value));
-    }
-
-    pub fn remove(&self, batch: &mut Batch, key: &K) {
-        batch.remove(self.name(key));
+    /// The same table, for its owner to write.
+    pub fn open(&self, _proof: Owner) -> Table<K, V> {
+        Table::new(self.0)
     }
 
     /// Makes `batch` fail unless the record is still as `session` sees it.
@@ -142,6 +144,16 @@ impl<K: Key, V: Stored> Table<K, V> {
         let record = session.get(&name)?;
         batch.expect(name, record);
         Ok(())
+    }
+}
+
+impl<K: Key, V: Stored> Table<K, V> {
+    pub fn set(&self, batch: &mut Batch, key: &K, value: &V) {
+        batch.set(self.name(key), to_record(value));
+    }
+
+    pub fn remove(&self, batch: &mut Batch, key: &K) {
+        batch.remove(self.name(key));
     }
 }
 

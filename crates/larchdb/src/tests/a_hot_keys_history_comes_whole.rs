@@ -5,7 +5,8 @@ use larch_store::Batch;
 
 use super::support::{Fleet, commit_edit, home, main_of};
 use crate::history::{Change, HeldCommit};
-use crate::replica::{HeadEdit, current, held};
+use crate::replica::commits::Commits;
+use crate::replica::{current, held};
 use crate::{Edit, Replica, State, Update};
 
 const CREWS: usize = 800;
@@ -28,7 +29,8 @@ fn dispute(depot: &Replica, like: &HeldCommit, night: usize) {
         (commit.ledger, commit.change) = (ledger.hash(), Change::digest(&change.roots()));
         commit.summary.author = format!("van-{crew}");
         let held = HeldCommit { id: commit.id(), commit, change, ledger, ..like.clone() };
-        HeadEdit::store_commit(&mut batch, &held, true);
+        Commits::store(&mut batch, &held);
+        Commits::share(&mut batch, held.id);
     }
     session.commit(batch).unwrap();
     depot.integrate().unwrap();

@@ -7,6 +7,7 @@ use larch_tree::Tree;
 use super::support::*;
 use crate::bundle::Scope;
 use crate::history::{BranchHead, CommitId, MOST_PARENTS, Summary};
+use crate::replica::commits::Commits;
 use crate::replica::{HeadEdit, current};
 use crate::{Edit, Replica};
 
@@ -21,7 +22,7 @@ fn merge_jobs(van: &Replica, count: usize) {
         let summary = Summary { author: van.name().into(), branch: "job".into(), ..Summary::default() };
         let saves = (head.saves(&session).unwrap(), Tree::EMPTY);
         let held = head.seal(&session, &identity, summary, Vec::new(), Default::default(), saves).unwrap();
-        HeadEdit::store_commit(&mut batch, &held, false);
+        Commits::store(&mut batch, &held);
         held.id
     };
     let tips: Vec<CommitId> = (0..count).map(job).sorted().collect();

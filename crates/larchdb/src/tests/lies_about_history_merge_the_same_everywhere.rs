@@ -9,7 +9,8 @@ use rand_chacha::ChaCha8Rng;
 
 use super::support::{home, in_memory};
 use crate::history::{Change, Commit, HeldCommit, Inbox, Ledger, Mark};
-use crate::replica::{HeadEdit, current, held};
+use crate::replica::commits::Commits;
+use crate::replica::{current, held};
 use crate::{Replica, Side, State, Update};
 
 fn any_state(random: &mut ChaCha8Rng) -> State {
@@ -56,7 +57,8 @@ fn invent_history(depot: &Replica, random: &mut ChaCha8Rng) {
         let marks = Mark::add(&session, Tree::EMPTY, marks.into_iter().flatten()).unwrap();
         commit.marks = Commit::root_of_marks(marks);
         let held = HeldCommit { id: commit.id(), commit, change, ledger, marks, ..commits[0].clone() };
-        HeadEdit::store_commit(&mut batch, &held, true);
+        Commits::store(&mut batch, &held);
+        Commits::share(&mut batch, held.id);
         commits.push(held);
     }
     session.commit(batch).unwrap();

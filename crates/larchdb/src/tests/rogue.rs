@@ -6,7 +6,8 @@ use larch_store::{Batch, Session};
 use super::support::home;
 use crate::encoding::encode;
 use crate::history::{Change, Commit, CommitId, HeldCommit, tables};
-use crate::replica::{HeadEdit, held};
+use crate::replica::commits::Commits;
+use crate::replica::held;
 use crate::sync::link::message::{Hello, News, Notice, PROTOCOL, tell};
 use crate::{Replica, Result};
 
@@ -25,9 +26,9 @@ pub fn forge(van: &Replica, alter: impl FnOnce(&Session, &mut HeldCommit) -> Res
     let name = van.default_branch().to_owned();
     let mainline = tables::BRANCHES.get(&session, &name).unwrap().unwrap().mainline;
     tables::BRANCHES.set(&mut batch, &name, &crate::history::BranchHead::at(mainline));
-    tables::INBOX.remove(&mut batch, &honest);
-    tables::COMMITS.remove(&mut batch, &honest);
-    HeadEdit::store_commit(&mut batch, &held, true);
+    Commits::discard(&mut batch, honest);
+    Commits::store(&mut batch, &held);
+    Commits::share(&mut batch, held.id);
     session.commit(batch).unwrap();
     held.id
 }

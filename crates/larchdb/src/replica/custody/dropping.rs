@@ -10,6 +10,7 @@ use super::{has_one_depot, note_missing_copies, on_two_depots};
 use crate::Result;
 use crate::history::{CommitId, Ledger, Mainline, tables};
 use crate::limits::limits;
+use crate::replica::commits::Commits;
 use crate::replica::{Lock, Replica, commit_if_any, current, days, undo};
 use crate::tables::{BARRED, OVERNIGHT};
 
@@ -59,7 +60,7 @@ impl Replica {
         let most_edits = if is_small { u64::MAX } else { version.contents.len() / KEYS_PER_SPARE_EDIT };
         let roster = self.roster(&session)?;
         let (mirrored, has_one_depot) = (on_two_depots(&session, &roster)?, has_one_depot(&roster));
-        let mut needed = needed_commits(&session, &mut batch, ledger)?;
+        let mut needed = needed_commits(&session, &mut batch)?;
         let (mut ledgers, mut droppable, mut given_up) = (BTreeSet::new(), Vec::new(), Vec::new());
         // The edits and the commits of deleted branches that are kept so far.
         let (mut edits, mut commits) = (0u64, 0);
@@ -85,9 +86,7 @@ impl Replica {
                 if matches!(it.reason, Reason::Barred | Reason::WrittenOff) {
                     BARRED.expect_unchanged(&mut batch, &session, &it.id)?;
                 }
-                tables::COMMITS.remove(&mut batch, &it.id);
-                tables::INBOX.remove(&mut batch, &it.id);
-                tables::BULK.remove(&mut batch, &it.id);
+                Commits::discard(&mut batch, it.id);
                 given_up.extend((it.reason == Reason::SecondCopy).then_some(it.id));
                 continue;
             }
@@ -111,7 +110,7 @@ impl Replica {
     /// This replica's unshared commits that no branch or tag has any more.
     pub(in crate::replica) fn deleted_commits(&self, session: &Session) -> Result<BTreeSet<CommitId>> {
         let ledger = current(session)?.mainline.ledger;
-        let needed = needed_commits(session, &mut Batch::default(), ledger)?;
+        let needed = needed_commits(session, &mut Batch::default())?;
         let all = self.candidates(session, ledger, ledger)?.into_iter();
         Ok(all
             .filter(|it| it.reason == Reason::Deleted && !needed.contains(&it.id))
@@ -130,7 +129,7 @@ impl Replica {
                     continue;
                 }
                 if mirrored.has_merged(session, id)? { Reason::ThirdCopy } else { Reason::SecondCopy }
-            } else if self.is_barred(session, id)? {
+            } else if BARRED.has(session, &id)? {
                 if ledger.lists(session, id)? { Reason::WrittenOff } else { Reason::Barred }
             } else if is_own && !ledger.lists(session, id)? {
                 Reason::Deleted
@@ -151,23 +150,14 @@ impl Replica {
 }
 
 /// The commits that a branch, a tag, undo or the inbox names. Those that have merged leave the inbox and the bar.
-fn needed_commits(session: &Session, batch: &mut Batch, ledger: Ledger) -> Result<BTreeSet<CommitId>> {
+fn needed_commits(session: &Session, batch: &mut Batch) -> Result<BTreeSet<CommitId>> {
     let mut needed = BTreeSet::from_iter(undo::commits_of_earlier_heads(session)?);
     for item in tables::BRANCHES.all(session).chain(tables::TAGS.all(session)) {
         needed.extend(item?.1.pending(session, &[])?);
     }
-    for id in tables::INBOX.keys(session)? {
-        if ledger.has_merged(session, id)? {
-            tables::INBOX.remove(batch, &id);
-        } else {
-            needed.insert(id);
-        }
-    }
-    for id in BARRED.keys(session)? {
-        if ledger.has_merged(session, id)? {
-            BARRED.remove(batch, &id);
-        }
-    }
+    let commits = Commits::read(session)?;
+    needed.extend(commits.unshare_merged(batch)?);
+    commits.lift_bars_of_merged(batch)?;
     Ok(needed)
 }
 

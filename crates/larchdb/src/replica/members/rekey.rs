@@ -6,8 +6,9 @@ use larch_store::Session;
 use larch_trust::{Certificate, Fact, Identity, Roster, SecretKey};
 
 use crate::history::{held, tables};
+use crate::replica::commits::Commits;
 use crate::replica::{Lock, Locked, current};
-use crate::tables::{ACCEPTED, IDENTITY, TURNED_AWAY};
+use crate::tables::{IDENTITY, TURNED_AWAY};
 use crate::{Error, Replica, Result};
 
 impl Replica {
@@ -55,13 +56,11 @@ impl Replica {
             roster.learn(admission.clone())?;
             let adoption = new.adopt(&self.own_unsent_commits(session, &roster, &old.certificate)?);
             let retirement = roster.standing(&old.certificate).is_ok().then(|| old.retire(&roster));
-            // What the operator has accepted here stays accepted.
-            for item in ACCEPTED.all(session) {
-                let (id, by) = item?;
-                if by == old.certificate.key() {
-                    ACCEPTED.set(batch, &id, &new.certificate.key());
-                }
-            }
+            Commits::read(session)?.pass_acceptances_on(
+                batch,
+                old.certificate.key(),
+                new.certificate.key(),
+            )?;
             IDENTITY.set(batch, &(), &new);
             TURNED_AWAY.remove(batch, &());
             Ok(voucher.into_iter().chain([admission]).chain(adoption).chain(retirement).collect())

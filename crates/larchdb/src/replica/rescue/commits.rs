@@ -19,6 +19,7 @@ use crate::history::stand_ins::saved_twice_message;
 use crate::history::{
     BranchHead, Change, CommitId, HeldCommit, Mainline, Mark, State, Stored, Update, Version, tables,
 };
+use crate::replica::commits::{Commits, Gate};
 use crate::replica::{HeadEdit, Lock, commit_if_any, held, retained, undo};
 use crate::streams::batches;
 use crate::tables::{COMMITS_ASIDE, EDITS_ASIDE, INBOX_ASIDE, REPLACED, REPLACED_ASIDE, UNREAD_COMMITS};
@@ -119,7 +120,7 @@ impl Replica {
                 continue;
             }
             if let Some(change) = rebuilt(&session, &held)? {
-                tables::COMMITS.set(&mut batch, &id, &HeldCommit { change, ..held });
+                Commits::mend(&mut batch, &HeldCommit { change, ..held });
             } else if losses == Losses::Allowed && !pending.contains(&id) {
                 self.set_commit_aside(&session, &mut batch, held)?;
             }
@@ -163,9 +164,9 @@ impl Replica {
             (None, None) => return Ok(session.commit(batch)?),
         };
         if self.was_shared(&session, &held)? {
-            return self.keep_shared(&session, batch, &[held]);
+            return Gate::keep(self, &session, batch, &[held]);
         }
-        HeadEdit::store_commit(&mut batch, &held, false);
+        Commits::store(&mut batch, &held);
         Ok(session.commit(batch)?)
     }
 
@@ -173,7 +174,7 @@ impl Replica {
     /// on no such way, and one of this replica's that lacks a parent could never merge.
     fn was_shared(&self, session: &Session, held: &HeldCommit) -> Result<bool> {
         let was_in_inbox = INBOX_ASIDE.has(session, &held.id)?;
-        if !was_in_inbox || held.author() != self.name() || self.is_accepted(session, held.id)? {
+        if !was_in_inbox || held.author() != self.name() || Gate::open(self, session)?.is_accepted(held.id)? {
             return Ok(was_in_inbox);
         }
         let mainline = Mainline { ledger: held.ledger, ..Mainline::default() };
@@ -371,9 +372,5 @@ pub(super) fn sort_commits(session: &Session, head: &BranchHead) -> Result<(Vec<
 }
 
 pub(super) fn drop_commit(batch: &mut Batch, held: &HeldCommit, is_needed: bool) {
-    tables::INBOX.remove(batch, &held.id);
-    if !is_needed {
-        tables::COMMITS.remove(batch, &held.id);
-        tables::BULK.remove(batch, &held.id);
-    }
+    if is_needed { Commits::unshare(batch, held.id) } else { Commits::discard(batch, held.id) }
 }

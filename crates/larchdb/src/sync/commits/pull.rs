@@ -7,6 +7,7 @@ use futures::stream::FuturesUnordered;
 use tokio::time::sleep;
 
 use crate::history::{Commit, CommitId};
+use crate::replica::commits::{Admission, Gate};
 use crate::replica::inbox;
 use crate::sync::Node;
 use crate::sync::link::peer::Peer;
@@ -95,25 +96,35 @@ impl Node {
             return Ok(());
         }
         let _claim = self.claim(peer, id).await;
-        let is_wanted_anyway = self.is_sought(id);
-        if !self.write(move |node| node.lacks(id, is_wanted_anyway)).await? {
+        let is_sought = self.is_sought(id);
+        let is_wanted = self.at_gate(move |gate| gate.hear_of(id, is_sought)).await?;
+        self.refresh().await?;
+        if !is_wanted {
             return Ok(());
         }
         tracing::debug!(?id, peer = peer.name(), "a commit is fetched");
         self.fetch_in_any_form(peer, id, None).await
     }
 
-    /// A van carries a barred commit that a depot seeks, since the depot's operator may have accepted it.
-    pub(in crate::sync) async fn check_author(&self, peer: &Peer, commit: &Commit) -> Result<()> {
+    /// Whether to go on and fetch the commit's change.
+    pub(in crate::sync) async fn admit_from(&self, peer: &Peer, commit: &Commit) -> Result<bool> {
         let (id, author, commit) = (commit.id(), commit.certificate.clone(), commit.clone());
-        if !self.replica.is_depot() && self.is_sought(id) && commit.summary.author != self.replica.name() {
-            return Ok(());
+        let is_sought = self.is_sought(id);
+        match self.at_gate(move |gate| gate.admit(id, &commit, is_sought)).await? {
+            Admission::Take(_) => Ok(true),
+            Admission::Skip => Ok(false),
+            Admission::Refuse(bar) => {
+                self.update_peer(peer, |state| state.withheld.insert(id, author));
+                Err(bar.into())
+            }
         }
-        let admitted = self.work(move |node| node.replica.admit_commit(id, &commit)).await;
-        if matches!(admitted, Err(Error::Refused(_))) {
-            self.update_peer(peer, |state| state.withheld.insert(id, author));
-        }
-        admitted.map(drop)
+    }
+
+    async fn at_gate<T: Send + 'static>(
+        &self,
+        ask: impl FnOnce(Gate) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        self.work(move |node| ask(Gate::open(&node.replica, &node.replica.session()?)?)).await
     }
 
     /// A peer offers a commit only once, so a barred one that was turned away is asked for again when it has been
@@ -122,12 +133,7 @@ impl Node {
         let withheld = peer.until(|| Some(peer.state().withheld.clone()).filter(|it| !it.is_empty())).await;
         sleep(LOOK_FOR_ACCEPTED_EVERY).await;
         for (id, author) in withheld {
-            let may_merge = move |node: &Node| -> Result<bool> {
-                let (replica, session) = (&node.replica, node.replica.session()?);
-                let bar = replica.bar_to_author(&session, &node.view().roster, id, &author)?;
-                Ok(bar.is_none() || replica.is_accepted(&session, id)?)
-            };
-            if self.work(may_merge).await? {
+            if !self.at_gate(move |gate| gate.bars(id, &author)).await? {
                 self.update_peer(peer, |state| state.withheld.remove(&id).map(|_| state.wanted.insert(id)));
             }
         }

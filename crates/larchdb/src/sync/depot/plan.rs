@@ -5,6 +5,7 @@ use std::time::Duration;
 use tokio::time::sleep;
 
 use crate::history::{Ledger, MainlineId, tables};
+use crate::replica::commits::Gate;
 use crate::replica::{current, retained};
 use crate::sync::Node;
 use crate::sync::link::message::{PlanStep, Request, ask};
@@ -69,7 +70,7 @@ impl Node {
         };
         let merged = Vec::from_iter(plan.iter().flat_map(|step| &step.commits).chain(&merged_apart).copied());
         let key = depot.certificate.key();
-        self.write(move |node| node.replica.accept_on_word_of(key, &merged)).await?;
+        self.write(move |node| Gate::accept_on_word_of(&node.replica, key, &merged)).await?;
         self.update_peer(depot, |state| {
             state.wanted.extend(plan.iter().flat_map(|step| &step.commits).chain(&merged_apart));
             (state.plan, state.merged_apart, state.planned) = (plan, merged_apart, Some((ours, theirs)));

@@ -12,9 +12,10 @@ use super::super::set_aside::Origin;
 use super::super::stand_ins::union;
 use super::super::unless_damaged;
 use crate::history::{BranchHead, Change, CommitId, Mark, Measured, State, Update, Version};
+use crate::replica::commits::Commits;
 use crate::replica::{HeadEdit, Lock, current, held};
 use crate::streams::batches;
-use crate::tables::{BRANCHES, COMMITS, COMMITS_ASIDE, HEADS_ASIDE, INBOX, REPLACED, TAGS, TAGS_ASIDE};
+use crate::tables::{BRANCHES, COMMITS, COMMITS_ASIDE, HEADS_ASIDE, REPLACED, TAGS, TAGS_ASIDE};
 use crate::{Replica, Result};
 
 /// The commits of a head that its mainline lacks, as far as they can be followed.
@@ -200,12 +201,12 @@ impl HeadEdit<'_> {
                 if held(session, id)?.author() == self.replica.name()
                     && !head.mainline.ledger.lists(session, id)?
                 {
-                    INBOX.remove(&mut self.batch, &id);
+                    Commits::unshare(&mut self.batch, id);
                 }
             }
             for id in pending {
                 if !mainline.ledger.has_merged(session, id)? {
-                    INBOX.set(&mut self.batch, &id, &());
+                    Commits::share(&mut self.batch, id);
                 }
             }
         }

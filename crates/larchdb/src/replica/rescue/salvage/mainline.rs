@@ -7,9 +7,10 @@ use larch_tree::{Difference, Edit, KeyRange, Tree};
 use super::super::ranges::{readable_ledger, readable_mainline, unreadable};
 use crate::exchange::apply::forget_partial_step;
 use crate::history::{BranchHead, Change, CommitId, Inbox, KeptLedger, Ledger, Mainline};
+use crate::replica::commits::{Commits, Gate};
 use crate::replica::{HeadEdit, LARGEST_STEP, Lock, commit_if_any, current, first_step};
 use crate::tables::{
-    ACCEPTED, COMMITS, COMMITS_ASIDE, HEAD, HEAD_STEP_ASIDE, INBOX_ASIDE, LEDGERS, MAINLINE_ASIDE, TAGS_ASIDE,
+    COMMITS, COMMITS_ASIDE, HEAD, HEAD_STEP_ASIDE, INBOX_ASIDE, LEDGERS, MAINLINE_ASIDE, TAGS_ASIDE,
 };
 use crate::{Replica, Result};
 
@@ -48,7 +49,7 @@ impl Replica {
         self.make_ledgers_again(ledger)?;
         let merged = current(&session)?.mainline.ledger.difference(&session, later.ledger)?.gained;
         // Their authors may have been revoked since.
-        self.accept_on_word_of(self.identity(&session)?.certificate.key(), &merged)?;
+        Gate::accept_on_word_of(self, self.identity(&session)?.certificate.key(), &merged)?;
         let mut batch = Batch::default();
         merged.iter().for_each(|id| INBOX_ASIDE.set(&mut batch, id, &()));
         commit_if_any(&session, batch)?;
@@ -170,7 +171,7 @@ impl Replica {
             let mut edit = HeadEdit::begin(self, self.default_branch())?;
             let mainline = current(&edit.session)?.mainline;
             let branch = std::mem::replace(&mut edit.head, BranchHead::at(mainline));
-            ACCEPTED.remove(&mut edit.batch, &lost);
+            Commits::forget_acceptance(&mut edit.batch, lost);
             let write_off = edit.commit_marked("Write off a lost commit", vec![lost], Tree::EMPTY)?;
             edit.head = branch;
             edit.join(mainline, &[write_off])?;

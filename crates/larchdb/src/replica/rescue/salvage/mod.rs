@@ -26,10 +26,10 @@ pub fn keep_later(later: Later, batch: &mut Batch) {
 }
 
 fn keep(name: &[u8], record: Record, batch: &mut Batch) {
-    fn moved<K: Key, V: Stored>(name: &[u8], from: Table<K, V>, to: Table<K, V>) -> Option<Vec<u8>> {
+    fn moved<K: Key, V: Stored, O>(name: &[u8], from: Table<K, V, O>, to: Table<K, V>) -> Option<Vec<u8>> {
         from.key_in(name).map(|key| to.name(&key))
     }
-    fn kept<K: Key, V: Stored>(name: &[u8], table: Table<K, V>) -> Option<Vec<u8>> {
+    fn kept<K: Key, V: Stored, O>(name: &[u8], table: Table<K, V, O>) -> Option<Vec<u8>> {
         table.key_in(name).map(|_| name.into())
     }
     let places = [

@@ -1,0 +1,162 @@
+//! Advancing mainline. The owners of commits, custody and rescue are each told from here.
+
+use larch_store::{Batch, OnProgress, Progress, Session, Stage};
+use larch_tree::Tree;
+use larch_trust::Refusal;
+
+use super::commits::{CommitState, Commits, Gate};
+use super::rescue::stand_ins::carry_reverts_over;
+use super::{HeadEdit, LARGEST_STEP, Lock, Replica, Snapshot, current, first_step, inbox, mainline};
+use crate::history::{
+    BranchHead, CommitId, HeldCommit, Inbox, Indexed, MOST_PARENTS, Mainline, Retained, integrate, tables,
+};
+use crate::tables::{NEXT, REPLACED};
+use crate::{Error, Result};
+
+/// Every later commit is higher than one that was written off, so a false height could use them all up.
+const LONGEST_LOST_CHAIN: u32 = 1 << 20;
+
+/// What [`Replica::integrate`] did.
+#[derive(Clone, Debug)]
+pub struct Integrated {
+    /// How many commits it merged.
+    pub commits: usize,
+    /// `main` afterwards.
+    pub main: Snapshot,
+}
+
+impl Replica {
+    /// Merges into mainline every commit that this depot has and can merge, its own saves included.
+    pub fn integrate(&self) -> Result<Integrated> {
+        self.integrate_observed(None)
+    }
+
+    /// [`integrate`](Replica::integrate), telling before each step how far it has come.
+    pub fn integrate_observed(&self, on_progress: OnProgress) -> Result<Integrated> {
+        self.require_depot()?;
+        self.seal_default_branch()?;
+        let (mut commits, mut done) = (0, 0u64);
+        let mut choose = |session: &Session, mainline: Mainline| {
+            let ready = Inbox::read(session, mainline.ledger)?.ready;
+            let total = done.saturating_add(HeldCommit::edits_in(&ready));
+            let step = first_step(ready, LARGEST_STEP);
+            if let Some(tell) = on_progress {
+                tell(Progress { stage: Stage::Merging, done, total });
+                done = done.saturating_add(HeldCommit::edits_in(&step));
+            }
+            Ok(step)
+        };
+        loop {
+            while let merged @ 1.. = self.advance_mainline(&mut choose)? {
+                commits += merged;
+            }
+            let (replaced, main) = (REPLACED.keys(&self.session()?)?, self.follow_mainline()?);
+            // Each that has gone has left a withdrawal to merge.
+            if REPLACED.keys(&self.session()?)? == replaced {
+                return Ok(Integrated { commits, main });
+            }
+        }
+    }
+
+    /// On a depot, lets barred commits merge after all, as soon as they are here. One that has merged meanwhile is no
+    /// error. To let only their descendants through, [write them off](Replica::write_off) instead.
+    pub fn accept(&self, commits: &[CommitId]) -> Result<Integrated> {
+        self.require_depot()?;
+        Gate::accept(self, commits)?;
+        self.integrate()
+    }
+
+    /// Stops mainline from waiting for commits that are lost for good, so that the commits made
+    /// after them can merge. One that turns up after all still merges, behind any later write.
+    pub fn write_off(&self, lost: &[CommitId]) -> Result<Integrated> {
+        self.require_depot()?;
+        let mut edit = HeadEdit::begin(self, self.default_branch())?;
+        let lost = still_to_write_off(self, &edit.session, lost)?;
+        if lost.is_empty() {
+            drop(edit);
+            return self.integrate();
+        }
+        lost.iter().for_each(|id| Commits::forget_acceptance(&mut edit.batch, *id));
+        edit.seal_to_send()?;
+        // The branch's own work may be what waits, so the write-off is made on mainline alone and then merged in.
+        let mainline = current(&edit.session)?.mainline;
+        let branch = std::mem::replace(&mut edit.head, BranchHead::at(mainline));
+        let write_off = edit.commit_marked("Write off lost commits", lost, Tree::EMPTY)?;
+        edit.head = branch;
+        edit.join(mainline, &[write_off])?;
+        edit.finish()?;
+        self.integrate()
+    }
+
+    pub(crate) fn require_depot(&self) -> Result<()> {
+        if self.is_depot() { Ok(()) } else { Err(Refusal::NotADepot { name: self.name().into() }.into()) }
+    }
+
+    /// Merges the commits that `choose` picks as one step, and says how many there were.
+    pub(crate) fn advance_mainline(
+        &self,
+        choose: impl FnOnce(&Session, Mainline) -> Result<Vec<HeldCommit>>,
+    ) -> Result<usize> {
+        self.advance_mainline_with(choose, integrate)
+    }
+
+    /// The same, where `merge` does what [`integrate`] does.
+    pub(crate) fn advance_mainline_with(
+        &self,
+        choose: impl FnOnce(&Session, Mainline) -> Result<Vec<HeldCommit>>,
+        merge: impl FnOnce(&Session, Mainline, &[HeldCommit]) -> Result<(Mainline, Indexed)>,
+    ) -> Result<usize> {
+        let _turn = self.lock(Lock::Mainline)?;
+        Gate::sift(self)?;
+        let (session, mut batch) = (self.session()?, Batch::default());
+        let old = current(&session)?;
+        let commits = Gate::open(self, &session)?.without_barred(choose(&session, old.mainline)?)?;
+        if commits.is_empty() {
+            return Ok(0);
+        }
+        let (new, Indexed { run, joins, forks }) = merge(&session, old.mainline, &commits)?;
+        let retained = self.retain(&session, &mut batch, old.mainline, new)?;
+        self.install(&session, &mut batch, &retained)?;
+        carry_reverts_over(&session, &mut batch, new.ledger, &commits)?;
+        NEXT.set(&mut batch, &old.mainline.id(), &new.id());
+        tables::RUNS.set(&mut batch, &!retained.number, &run);
+        forks.store(&mut batch);
+        if let Some(joins) = joins {
+            tables::SLIM_JOINS.set(&mut batch, &(), &joins);
+        }
+        session.commit(batch)?;
+        Ok(commits.len())
+    }
+
+    /// Makes `new`, which covers the current mainline, the current one, with all that follows from that.
+    pub(crate) fn install(&self, session: &Session, batch: &mut Batch, new: &Retained) -> Result<()> {
+        let moved = mainline::move_to(session, batch, new)?;
+        Gate::open(self, session)?.follow(batch, &moved)?;
+        self.note_unkept(session, batch, moved.old.ledger, moved.new.ledger)
+    }
+}
+
+/// Those of `lost` that have yet to be written off. Another depot may have done some since the operator looked.
+fn still_to_write_off(depot: &Replica, session: &Session, lost: &[CommitId]) -> Result<Vec<CommitId>> {
+    if lost.len() >= MOST_PARENTS {
+        return Err(Error::Invalid(format!("write off fewer than {MOST_PARENTS} commits at a time")));
+    }
+    let (commits, next_height) =
+        (Commits::read(session)?, current(session)?.mainline.ledger.next_height(session, &[])?);
+    let (waiting, barred) = (inbox(session)?.waiting, Gate::open(depot, session)?.barred()?);
+    let mut due = Vec::new();
+    for &id in lost {
+        let refuse = |reason| Err(Error::Invalid(format!("commit {} {reason}", id.short())));
+        if id.height.saturating_sub(next_height) > LONGEST_LOST_CHAIN {
+            return refuse("is too high for any crew to have made; revoke the van whose commit names it");
+        }
+        match commits.state(id)? {
+            _ if barred.iter().any(|it| it.id == id) => due.push(id),
+            state if !state.is_here() && waiting.iter().any(|(_, needs)| needs.contains(&id)) => due.push(id),
+            CommitState::WrittenOff { .. } => {}
+            CommitState::Merged { .. } => return refuse("has merged already; `larch revert` takes it back"),
+            _ => return refuse("is not one that this depot lacks and waits for"),
+        }
+    }
+    Ok(due)
+}

@@ -1,0 +1,216 @@
+//! Gathering the facts that [admission](super::admission) goes by, and carrying out what it decides.
+
+use std::sync::Arc;
+
+use larch_store::{Batch, Session};
+use larch_trust::{Certificate, PublicKey, Role, Roster};
+
+use super::admission::{self, Admission, Bar, Facts, Needs, Place};
+use super::{CommitState, Commits};
+use crate::history::{Commit, CommitId, HeldCommit, Inbox, held};
+use crate::replica::commit_if_any;
+use crate::replica::mainline::Move;
+use crate::tables::{ACCEPTED, BARRED, BRANCHES, COMMITS, INBOX, UNKEPT};
+use crate::{Error, Replica, Result};
+
+/// The store limits the bytes of a batch.
+const MOST_IN_A_BATCH: usize = 1024;
+
+/// Judges commits by what a replica knows in one session.
+pub struct Gate<'a> {
+    replica: &'a Replica,
+    pub(super) commits: Commits<'a>,
+    roster: Arc<Roster>,
+    pub(super) own_key: PublicKey,
+    /// Only depots judge expiry.
+    now: Option<u64>,
+}
+
+impl<'a> Gate<'a> {
+    pub fn open(replica: &'a Replica, session: &'a Session) -> Result<Gate<'a>> {
+        let own = replica.identity(session)?.certificate;
+        Ok(Gate {
+            replica,
+            commits: Commits::read(session)?,
+            roster: replica.roster(session)?,
+            own_key: own.key(),
+            now: replica.time_for_expiry(&own, None),
+        })
+    }
+
+    /// Decides about a commit that has come by link or bundle. A depot remembers those that it refuses, for its operator.
+    pub fn admit(&self, id: CommitId, commit: &Commit, is_sought: bool) -> Result<Admission> {
+        let facts = self.facts(id, &commit.certificate)?;
+        let has_spare_room = facts.failed_check.is_some() && self.replica.has_room_for_copies()?;
+        let needs = Needs { has_spare_room, ..self.needs(id, is_sought)? };
+        let admission = admission::decide(facts, needs);
+        if matches!((&admission, needs.role), (Admission::Refuse(_), Role::Depot))
+            && !self.commits.has_bar(id)?
+        {
+            let mut batch = Batch::default();
+            Commits::bar(&mut batch, id, &commit.summary.author);
+            self.commits.session.commit(batch)?;
+        }
+        Ok(admission)
+    }
+
+    /// Whether to ask for a commit of which a peer has offered only the id. One that is here is put where it belongs.
+    pub fn hear_of(&self, id: CommitId, is_sought: bool) -> Result<bool> {
+        let session = self.commits.session;
+        match self.commits.state(id)? {
+            CommitState::Merged { is_here: false } => {
+                return Ok(admission::keeps_history(Needs {
+                    wants_copy: false,
+                    ..self.needs(id, is_sought)?
+                }));
+            }
+            state if !state.is_here() => return Ok(true),
+            state if state.is_admitted() => {}
+            _ if self.commits.has_bar(id)? => Gate::sift(self.replica)?,
+            // A restored replica may hold, as local work, a commit that it went on to share.
+            _ => Gate::keep(self.replica, session, Batch::default(), &[held(session, id)?])?,
+        }
+        Ok(false)
+    }
+
+    /// Where a commit by `author` belongs now.
+    pub fn place(&self, id: CommitId, author: &Certificate) -> Result<Place> {
+        self.facts(id, author).map(admission::place)
+    }
+
+    pub fn bars(&self, id: CommitId, author: &Certificate) -> Result<bool> {
+        Ok(matches!(self.place(id, author)?, Place::Barred(_)))
+    }
+
+    pub fn is_accepted(&self, id: CommitId) -> Result<bool> {
+        let depot = ACCEPTED.get(self.commits.session, &id)?;
+        Ok(depot.is_some_and(|depot| depot == self.own_key || !self.roster.is_revoked(&depot)))
+    }
+
+    fn facts(&self, id: CommitId, author: &Certificate) -> Result<Facts> {
+        let state = self.commits.state(id)?;
+        // One that came in time does not expire while it waits.
+        let now = self.now.filter(|_| state != CommitState::Inbox);
+        let failed_check = self.roster.check_author(author, &id.hash.0, now).err().map(Bar::Author);
+        Ok(Facts {
+            state,
+            failed_check,
+            is_own: author.key() == self.own_key,
+            is_accepted: self.is_accepted(id)?,
+        })
+    }
+
+    fn needs(&self, id: CommitId, is_sought: bool) -> Result<Needs> {
+        let wants_copy = UNKEPT.has(self.commits.session, &id)?;
+        Ok(Needs { role: self.replica.role(), is_sought, wants_copy, has_spare_room: false })
+    }
+
+    /// Stores admitted commits, along with `batch`. `holding` keeps their trees. A transfer can take hours, so each is
+    /// placed by what is known now.
+    pub fn keep(
+        replica: &Replica,
+        holding: &Session,
+        mut batch: Batch,
+        commits: &[HeldCommit],
+    ) -> Result<()> {
+        let session = replica.session()?;
+        let (gate, mut has_barred) = (Gate::open(replica, &session)?, false);
+        for (count, held) in commits.iter().enumerate() {
+            if count > 0 && count % MOST_IN_A_BATCH == 0 {
+                holding.commit(std::mem::take(&mut batch))?;
+            }
+            if UNKEPT.has(&session, &held.id)? {
+                UNKEPT.remove(&mut batch, &held.id);
+            }
+            Commits::store(&mut batch, held);
+            match gate.place(held.id, &held.commit.certificate)? {
+                Place::Barred(_) => {
+                    Commits::bar(&mut batch, held.id, held.author());
+                    has_barred = true;
+                    continue;
+                }
+                Place::Inbox => Commits::share(&mut batch, held.id),
+                Place::History => {}
+            }
+            if gate.commits.has_bar(held.id)? {
+                Commits::lift_bar(&mut batch, held.id);
+            }
+        }
+        commit_if_any(holding, batch)?;
+        // One may have been accepted meanwhile.
+        if has_barred { Gate::sift(replica) } else { Ok(()) }
+    }
+
+    /// Takes barred commits out of the inbox, and puts back those that no longer are.
+    pub fn sift(replica: &Replica) -> Result<()> {
+        let (session, mut batch) = (replica.session()?, Batch::default());
+        let gate = Gate::open(replica, &session)?;
+        if gate.roster.in_force().next().is_none() && gate.roster.ruling().is_none() {
+            return Ok(());
+        }
+        // What a van's own work was built on still counts as that van's to deliver.
+        let home = BRANCHES.get(&session, &replica.default_branch().into())?.filter(|_| !replica.is_depot());
+        let built_on = home.map(|head| head.pending(&session, &[])).transpose()?.unwrap_or_default();
+        for id in INBOX.keys(&session)?.into_iter().filter(|id| !built_on.contains(id)) {
+            gate.bar_if_due(&mut batch, &held(&session, id)?)?;
+        }
+        for id in BARRED.keys(&session)? {
+            if let Some(held) = COMMITS.get(&session, &id)?
+                && !gate.bars(id, &held.commit.certificate)?
+            {
+                gate.commits.let_through(&mut batch, id)?;
+            }
+        }
+        match commit_if_any(&session, batch) {
+            // A collection dropped one of them meanwhile.
+            Err(Error::Store(larch_store::Error::Changed { .. })) => Gate::sift(replica),
+            result => result,
+        }
+    }
+
+    fn bar_if_due(&self, batch: &mut Batch, held: &HeldCommit) -> Result<()> {
+        if self.bars(held.id, &held.commit.certificate)? {
+            Commits::unshare(batch, held.id);
+            Commits::bar(batch, held.id, held.author());
+        }
+        Ok(())
+    }
+
+    /// Adds to `batch`, which moves mainline, what that does to each commit.
+    pub(in crate::replica) fn follow(mut self, batch: &mut Batch, moved: &Move) -> Result<()> {
+        self.commits.ledger = moved.new.ledger;
+        let Commits { session, ledger } = self.commits;
+        let mut unmerged = self.commits.unshare_merged(batch)?;
+        // A commit that was given up for lost goes round again if it is here after all.
+        for &id in &moved.written_off {
+            if COMMITS.has(session, &id)? {
+                self.commits.share_again(batch, id)?;
+                unmerged.push(id);
+            }
+        }
+        // Nothing waits for a barred commit once it is written off, so a van stops offering it.
+        for id in unmerged {
+            if ledger.has_written_off(session, id)?
+                && let Some(held) = COMMITS.get(session, &id)?
+            {
+                self.bar_if_due(batch, &held)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// `step` less its barred commits and their descendants. Every merge passes through here.
+    pub fn without_barred(mut self, step: Vec<HeldCommit>) -> Result<Vec<HeldCommit>> {
+        self.roster = self.replica.roster_once_recalled()?;
+        let mut allowed = Vec::new();
+        for held in &step {
+            if !self.bars(held.id, &held.commit.certificate)? {
+                allowed.push(held.id);
+            }
+        }
+        if allowed.len() == step.len() {
+            return Ok(step);
+        }
+        Ok(Inbox::sort(self.commits.session, self.commits.ledger, allowed)?.ready)
+    }
+}
