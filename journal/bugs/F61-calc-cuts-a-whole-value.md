@@ -14,5 +14,5 @@ is listed. The rest is refused. `?` now counts for any letter outside ASCII.
 
 **Cost.** Changing only the line ends or the tabs of a whole value in a table needs `--exact`.
 
-**What is left.** A tester found that a whole value which has lost its apostrophe is not checked, so `'02138` can come back as `2138`. The file was edited by a script, and no program was shown to do that.
-The fix left to try is the check that fields have, `Cell::doubt_of_respelling`. `checks/open_bugs/whole-value-loses-its-zero.sh` is expected to fail.
+**The first fix was too narrow.** It shared the doubts, but not `spelling::is_same`. So `'02138` could come back as `2138`, and `6/14/2007` was saved over `2007-06-14`.
+Any unguarded respelling of a whole value is now refused. `no_respelling_that_a_field_survives_changes_a_whole_value` tries each cell both ways.

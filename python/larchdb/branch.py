@@ -108,6 +108,9 @@ class Branch(Version, Writable):
         `keep_mine` saves them, and `overwrite` saves all that differs from the branch. An edit of a key in
         conflict joins the conflict, unless `resolve`. With `dry_run` nothing is saved. `list_respelt` lists
         every cell that is taken for another program's spelling of the stored value.
+
+        JSON Lines rows with no stamps and no `replace` are ordinary writes. Any other file with no stamps
+        needs `overwrite` to change, delete or bring back a record.
         """
         _check_bounds("replace every key", prefix, start, stop)
         choices = (overwrite, keep_newer, keep_mine)

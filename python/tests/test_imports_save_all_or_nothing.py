@@ -29,6 +29,17 @@ def test_an_empty_or_missing_file_replaces_nothing(main: Branch, tmp_path: Path)
     assert list(main) == [b"old"]
 
 
+def test_rows_with_no_stamps_need_overwrite_to_replace_a_range(main: Branch, tmp_path: Path) -> None:
+    main.update({"a": "1", "b": "1"})
+    file = tmp_path / "rows.jsonl"
+    file.write_text('{"key": "a", "value": "2"}')
+    with pytest.raises(InvalidError, match='"a", "b"'):
+        main.import_file(file, replace=True)
+    assert main.import_file(file).changed == 1
+    assert main.import_file(file, replace=True, overwrite=True).deleted == 1
+    assert main == {b"a": b"2"}
+
+
 def test_replacing_keeps_to_its_range_and_can_be_tried_first(main: Branch, tmp_path: Path) -> None:
     main.update({key: f'{{"area":1.50,"lot":"{key}"}}' for key in ["a1", "a2", "a3", "b1", "b2", "b3"]})
     before, file = dict(main), tmp_path / "lots.csv"

@@ -303,7 +303,12 @@ fn a_file_that_replaces_all_deletes_a_key_that_is_guessed_to_be_absent() {
         }
         let file = read(&br#"{"key":"j","value":"1"}"#[..], &ReadOptions::default(), story.fleet.dir.path())
             .unwrap();
-        let options = ImportOptions { replace: Some(KeyRange::ALL), force: true, ..ImportOptions::default() };
+        let options = ImportOptions {
+            replace: Some(KeyRange::ALL),
+            force: true,
+            if_stale: IfStale::Overwrite,
+            ..ImportOptions::default()
+        };
         home(&story.replica("v1")).import_with(file, &options, || Ok(())).unwrap();
         story.ends_as("-|B");
     }

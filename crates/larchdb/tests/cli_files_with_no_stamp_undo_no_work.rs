@@ -5,6 +5,7 @@
 use crate::cli_support;
 
 use cli_support::Scratch;
+use serde_json::json;
 
 fn rows(pairs: &[(&str, &str)]) -> String {
     String::from_iter(
@@ -21,22 +22,20 @@ fn parcels() -> Scratch {
 
 #[test]
 fn an_export_with_none_of_its_rows_left_deletes_no_newer_key() {
-    for shown in [None, Some("n0")] {
-        let larch = parcels();
-        shown.iter().for_each(|key| _ = larch.ok(&format!("put {key} old")));
-        larch.ok("export --prefix n -o work.jsonl");
-        larch.ok("put n1 crew");
-        larch.write("work.jsonl", rows(&[("n2", "clerk"), ("n3", "clerk")]));
-        let import = "import work.jsonl --replace --prefix n --force";
-        for _ in 0..2 {
-            larch.fails(4, import, "last change of \"n1\"\n");
-            larch.ok(&format!("{import} --keep-newer"));
-            assert_eq!(larch.ok("scan --prefix n"), "n1\tcrew\nn2\tclerk\nn3\tclerk");
-            larch.ok("gc");
-        }
-        larch.ok("delete n2");
-        larch.fails(4, import, "last change of \"n1\", \"n2\"\n");
+    let larch = parcels();
+    larch.ok("export --prefix n -o work.jsonl");
+    larch.ok("put n1 crew");
+    larch.write("work.jsonl", rows(&[("n2", "clerk"), ("n3", "clerk")]));
+    let import = "import work.jsonl --replace --prefix n --force";
+    for _ in 0..2 {
+        larch.fails(4, import, "exported for \"n1\"\n");
+        larch.ok(&format!("{import} --keep-newer"));
+        assert_eq!(larch.ok("scan --prefix n"), "n1\tcrew\nn2\tclerk\nn3\tclerk");
+        larch.ok("gc");
     }
+    larch.ok("delete n2");
+    larch.fails(4, import, "exported for \"n1\"\n");
+    larch.fails(4, import, "deletion of \"n2\"\n");
 }
 
 #[test]
@@ -45,54 +44,104 @@ fn nor_does_a_district_that_was_empty_in_a_wider_export() {
     larch.ok("export -o all.jsonl");
     larch.ok("put n1 crew");
     larch.write("district.jsonl", rows(&[("n2", "clerk"), ("n3", "clerk")]));
-    larch.fails(4, "import district.jsonl --replace --prefix n --force", "last change of \"n1\"\n");
+    larch.fails(4, "import district.jsonl --replace --prefix n --force", "exported for \"n1\"\n");
+}
+
+/// Each kind of file with no stamps that needs `--overwrite`: its name and options, and its text for some lots.
+fn kinds_of_file(lots: &[(&str, &str)]) -> [(&'static str, &'static str, String); 5] {
+    let lines =
+        |line: fn(&(&str, &str)) -> String| String::from_iter(lots.iter().map(|lot| line(lot) + "\n"));
+    let cells = lines(|(lot, owner)| format!("{lot},{owner}"));
+    let feature = |(lot, owner): &(&str, &str)| {
+        json!({"type": "Feature", "geometry": null, "properties": {"lot": lot, "owner": owner}}).to_string()
+    };
+    [
+        ("w.jsonl", "--replace", rows(lots)),
+        ("w.csv", "--replace", format!("key,value\n{cells}")),
+        ("w.csv", "--replace --key lot", format!("lot,owner\n{cells}")),
+        (
+            "w.jsonl",
+            "--replace --key lot",
+            lines(|(lot, owner)| json!({"lot": lot, "owner": owner}).to_string()),
+        ),
+        ("w.geojsonl", "--replace --key lot", lines(feature)),
+    ]
 }
 
 #[test]
-fn a_programs_rows_replace_a_range_whatever_has_been_dumped() {
-    let larch = Scratch::with_depot();
-    for night in ["n1", "n2", "n3"] {
-        larch.write("all.jsonl", rows(&[("a", night), ("b", "same"), (night, "new")]));
-        larch.ok("import all.jsonl --replace");
-        larch.ok("export -o dump.jsonl");
-    }
-    assert_eq!(larch.ok("scan"), "a\tn3\nb\tsame\nn3\tnew");
-}
-
-#[test]
-fn a_programs_own_earlier_rows_never_stop_it() {
-    for (dump, has_old_key) in [("export", false), ("export", true), ("export --prefix gps/", false)] {
-        let larch = parcels();
-        if has_old_key {
-            larch.ok("put gps/old 0");
+fn it_needs_overwrite_to_change_delete_or_bring_back_a_record_whatever_has_been_dumped() {
+    for (kind, tidying) in itertools::iproduct!(0..5, ["root", "export", "commit", "integrate", "gc"]) {
+        let larch = Scratch::with_depot();
+        let import = |lots: &[(&str, &str)]| {
+            let (name, options, text) = &kinds_of_file(lots)[kind];
+            larch.ok(tidying);
+            larch.write(name, text);
+            format!("import {name} {options}")
+        };
+        larch.ok(&import(&[("a", "Ines"), ("b", "Ines")]));
+        let done = larch.ok(&import(&[("a", "Ines"), ("b", "Ines"), ("c", "Ines")]));
+        assert!(done.contains("1 added, 0 changed, 0 deleted"), "{done}");
+        for (lots, cause, counts) in [
+            (
+                &[("a", "Wen"), ("b", "Ines"), ("c", "Ines")][..],
+                "for \"a\"\n",
+                "0 added, 1 changed, 0 deleted",
+            ),
+            (&[("a", "Wen"), ("b", "Ines")], "for \"c\"\n", "0 added, 0 changed, 1 deleted"),
+            (&[("a", "Wen"), ("b", "Ines"), ("c", "Ines")], "of \"c\"\n", "1 added, 0 changed, 0 deleted"),
+        ] {
+            let (import, root) = (import(lots), larch.ok("root"));
+            larch.fails(4, &import, cause);
+            assert_eq!(larch.ok("root"), root);
+            let done = larch.ok(&format!("{import} --overwrite"));
+            assert!(done.contains(counts), "{import}: {done}");
         }
-        larch.ok(dump);
-        for (night, last) in [("1", "gps/b"), ("2", "gps/b"), ("3", "gps/c"), ("1", "gps/b")] {
-            larch.write("feed.jsonl", rows(&[("gps/a", night), (last, night)]));
-            larch.ok("import feed.jsonl --replace --prefix gps/");
-            assert_eq!(larch.ok("scan --prefix gps/"), format!("gps/a\t{night}\n{last}\t{night}"));
-            for line in ["integrate", &format!("put a1 {night}"), "gc", dump] {
-                larch.ok(line);
-            }
-        }
     }
 }
 
 #[test]
-fn but_other_work_between_two_imports_of_a_filled_in_export_stays() {
+fn rows_that_replace_no_range_are_ordinary_writes() {
     let larch = parcels();
-    larch.ok("export --prefix n -o work.jsonl");
-    let import = "import work.jsonl --replace --prefix n --force";
-    larch.write("work.jsonl", rows(&[("n2", "clerk"), ("n3", "clerk"), ("n4", "clerk")]));
-    for line in [import, "put n1 crew", "put n2 crew", "delete n3", "gc"] {
+    for line in ["export", "delete a2", "integrate"] {
         larch.ok(line);
     }
-    larch.edit("work.jsonl", "work.jsonl", &[(r#"n4","value":"clerk"#, r#"n4","value":"again"#)]);
-    for _ in 0..2 {
-        larch.fails(4, import, "last change of \"n1\", \"n2\", \"n3\"\n");
-        larch.ok(&format!("{import} --keep-newer"));
-        assert_eq!(larch.ok("scan --prefix n"), "n1\tcrew\nn2\tcrew\nn4\tagain");
+    larch.write("w.jsonl", rows(&[("a1", "new"), ("a2", "back")]) + r#"{"key":"a3","delete":true}"#);
+    assert!(larch.ok("import w.jsonl").contains("1 added, 1 changed, 1 deleted"));
+}
+
+#[test]
+fn a_table_does_not_refill_a_branch_that_was_emptied() {
+    let larch = parcels();
+    for line in ["integrate", "delete a1", "delete a2", "delete a3", "delete a4", "integrate"] {
+        larch.ok(line);
     }
+    larch.fails(4, "import in.csv --key lot", "deletion of \"a1\", \"a2\", \"a3\", \"a4\"\n");
+}
+
+#[test]
+fn a_van_adds_records_only_while_it_can_see_every_deletion() {
+    let larch = parcels();
+    let (_server, address) = larch.serve("depot");
+    larch.write("new.csv", "lot,owner\nb1,Wen\n");
+    let on_depot = |lines: &[&str]| lines.iter().for_each(|line| _ = [larch.ok(line), larch.ok("integrate")]);
+    let doubted = |van: &str| {
+        larch.ok(&format!("-C {van} sync {address}"));
+        larch.json(&format!("-C {van} import new.csv --key lot --dry-run"))[0]["doubted"].clone()
+    };
+    larch.add_van("early", &address);
+    assert_eq!(doubted("early"), 0);
+    on_depot(&["put x 1", "delete a2"]);
+    assert_eq!(doubted("early"), 0);
+
+    on_depot(&["put y 1"]);
+    larch.add_van("late", &address);
+    larch.ok("-C late settings --version-days 0 --change-days 0");
+    larch.ok("-C late gc");
+    larch.fails(4, "-C late import in.csv --key lot", "a depot has it, for \"a2\"\n");
+    assert!(larch.ok("-C late import in.csv --key lot --overwrite").contains("1 added"));
+    // A record comes and goes in two commits, which the van may get as one step.
+    on_depot(&["import new.csv --key lot", "delete b1"]);
+    assert_eq!(doubted("early"), 1);
 }
 
 #[test]
@@ -103,24 +152,25 @@ fn a_second_clerks_copy_of_an_empty_export_deletes_none_of_the_firsts_rows() {
         larch.write("first.jsonl", rows(&[("n1", "Ines")]));
         larch.write("second.jsonl", rows(&[("n2", "Wen")]));
         larch.ok("import first.jsonl --replace --prefix n");
-        larch.fails(4, "import second.jsonl --replace --prefix n", "last change of \"n1\"\n");
+        larch.fails(4, "import second.jsonl --replace --prefix n", "exported for \"n1\"\n");
     }
 }
 
 #[test]
 fn a_correction_back_to_an_earlier_run_is_other_work() {
-    for second in ["--prefix n --keep-newer", "--from n --to n5 --keep-mine"] {
+    for second in ["--prefix n --overwrite", "--from n --to n5 --keep-mine"] {
         let larch = parcels();
         larch.ok("export --prefix n");
         larch.write("first.jsonl", rows(&[("n1", "orchard"), ("n2", "wood")]));
         larch.write("work.jsonl", rows(&[("n1", "pond"), ("n2", "wood"), ("n3", "lake")]));
         let second = format!("import work.jsonl --replace {second}");
         for line in
-            ["import first.jsonl --replace --prefix n", "put n9 crew", &second, "put n1 orchard", "delete n3"]
+            ["import first.jsonl --replace --prefix n", &second, "put n9 crew", "put n1 orchard", "delete n3"]
         {
             larch.ok(line);
         }
-        larch.fails(4, "import work.jsonl --replace --prefix n", "last change of \"n1\", \"n3\", \"n9\"\n");
+        larch.fails(4, "import work.jsonl --replace --prefix n", "exported for \"n1\", \"n9\"\n");
+        larch.fails(4, "import work.jsonl --replace --prefix n", "deletion of \"n3\"\n");
     }
 }
 
@@ -134,7 +184,7 @@ fn a_run_that_was_undone_vouches_for_no_key() {
         larch.ok(line);
     }
     larch.drop_row("work.jsonl", r#"{"key":"n1""#);
-    larch.fails(4, import, "last change of \"n1\"\n");
+    larch.fails(4, import, "exported for \"n1\"\n");
 }
 
 #[test]
@@ -146,7 +196,7 @@ fn also_after_rows_that_replaced_no_range() {
     for line in ["import first.jsonl --replace --prefix n", "import work.jsonl", "put n1 orchard"] {
         larch.ok(line);
     }
-    larch.fails(4, "import work.jsonl --replace --prefix n", "last change of \"n1\"\n");
+    larch.fails(4, "import work.jsonl --replace --prefix n", "exported for \"n1\"\n");
 }
 
 #[test]
@@ -164,10 +214,10 @@ fn also_after_an_import_on_another_branch() {
         for line in ["merge side", "put n1 orchard", "delete n3", "put n4 yard", "commit", tidying] {
             larch.ok(line);
         }
-        larch.edit("work.jsonl", "work.jsonl", &[("wood", "copse")]);
-        larch.fails(4, import, "last change of \"n1\", \"n3\", \"n4\"\n");
+        larch.fails(4, import, "exported for \"n1\", \"n4\"\n");
+        larch.fails(4, import, "deletion of \"n3\"\n");
         larch.ok(&format!("{import} --keep-newer"));
-        assert_eq!(larch.ok("scan --prefix n"), "n1\torchard\nn2\tcopse\nn4\tyard");
+        assert_eq!(larch.ok("scan --prefix n"), "n1\torchard\nn2\twood\nn4\tyard");
     }
 }
 
@@ -190,7 +240,7 @@ fn or_on_another_replica_whose_commits_are_not_here() {
             }
         }
         assert_eq!(larch.ok(&format!("-C {clerk} get n1")), "orchard");
-        larch.fails(4, &import, "last change of \"n1\"\n");
+        larch.fails(4, &import, "exported for \"n1\"\n");
     }
 }
 
@@ -201,7 +251,7 @@ fn two_programs_replace_a_range_each() {
     for night in ["1", "2", "3"] {
         for prefix in ["m", "n"] {
             larch.write("feed.jsonl", rows(&[(prefix, night)]));
-            larch.ok(&format!("import feed.jsonl --replace --prefix {prefix}"));
+            larch.ok(&format!("import feed.jsonl --replace --overwrite --prefix {prefix}"));
             assert_eq!(larch.ok(&format!("get {prefix}")), night);
         }
     }
@@ -279,7 +329,8 @@ fn a_row_with_no_stamp_joins_a_conflict_but_does_not_settle_it() {
     larch.json("merge rival");
     larch.write("day.csv", "lot,owner\na1,Wen\n");
     larch.fails(4, "import day.csv --key lot --resolve", "for \"a1\"\n");
-    assert_eq!(larch.json("import day.csv --key lot")[0]["joined_keys"], serde_json::json!(["a1"]));
+    larch.fails(4, "import day.csv --key lot", "for \"a1\"\n");
+    assert_eq!(larch.json("import day.csv --key lot --overwrite")[0]["joined_keys"], json!(["a1"]));
     let sides = larch.ok("conflicts");
     assert!(["Omar", "Li", "Wen"].iter().all(|owner| sides.contains(owner)), "{sides}");
 }

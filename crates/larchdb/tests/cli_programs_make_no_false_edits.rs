@@ -287,6 +287,27 @@ fn a_whole_value_in_a_table_is_as_safe_as_a_field() {
 }
 
 #[test]
+fn no_respelling_that_a_field_survives_changes_a_whole_value() {
+    for (stored, cell) in [
+        ("02138", "2138"),
+        ("267E-17", "2.67E-15"),
+        ("1.50", "1.5"),
+        ("2007-06-14", "6/14/2007"),
+        ("2007-06-14", "2007/06/14"),
+        ("2007-03-04", "4/3/2007"),
+        ("true", "TRUE"),
+        ("0.12345678901234567", "0.123456789012346"),
+        ("12345678901234567890", "1.23457E+19"),
+        ("+5", "5"),
+    ] {
+        let field = in_a_table(&json!({"lot": "a", "x": stored}).to_string(), "lot,x", cell);
+        assert!(!matches!(fate(&field, "work.csv --key lot"), Fate::Saved(_)), "{cell}");
+        assert_eq!(fate(&in_a_table(stored, "key,value", cell), "work.csv"), Fate::Refused, "{cell}");
+        assert_eq!(fate(&in_a_table(stored, "key,value", &format!("'{cell}")), "work.csv"), saved(cell));
+    }
+}
+
+#[test]
 fn a_decimal_comma_is_refused_in_a_column_that_also_has_a_text() {
     let larch = in_a_table(r#"{"lot":"a","x":1250.5}"#, "lot,x", "1250,5");
     larch.ok(r#"put b {"lot":"b","x":"unknown"}"#);

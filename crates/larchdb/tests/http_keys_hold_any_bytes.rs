@@ -83,6 +83,7 @@ fn a_body_that_is_cut_or_malformed_saves_nothing() {
 
     assert_eq!(client.send("POST /v1/save", &[], row).is(200).json()["imported"], 1);
     client.call("POST /v1/import?replace=true").is(400);
-    client.send("POST /v1/import?replace=true", &[], row.replace("\"a\"", "\"1\"")).is(200);
+    client.send("POST /v1/import?replace=true", &[], row.replace("\"a\"", "\"1\"")).is(400);
+    client.send("POST /v1/import?replace=true&overwrite=true", &[], row.replace("\"a\"", "\"1\"")).is(200);
     assert_eq!(client.ok("GET /v1/scan").column("key"), ["1"]);
 }

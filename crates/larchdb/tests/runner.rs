@@ -22,6 +22,7 @@ mod backups_keep_the_key_private;
 mod bundles_carry_work_both_ways;
 mod bundles_do_all_that_a_sync_does;
 mod bundles_that_do_not_fit_change_nothing;
+mod cli_a_correction_outlasts_a_second_import;
 mod cli_a_driver_knows_when_to_switch_off;
 mod cli_bundles_replace_a_link;
 mod cli_comparing_trees_is_never_silent;

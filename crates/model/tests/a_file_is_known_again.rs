@@ -26,9 +26,10 @@ fn a_row_that_was_added_and_deleted_stays_so_when_the_last_stamp_is_gone() {
 }
 
 #[test]
-fn a_table_that_has_lost_every_stamp_may_add_a_key() {
-    let emptied = "records; v2 tabulate; v2 reimport k -; v2 set k .x.";
-    ends("j=Axp", &format!("{emptied}; v2 reimport j ..q; v2 set j -; v2 reimport j Axp"));
+fn a_table_that_has_lost_every_stamp_may_add_a_key_but_not_bring_it_back() {
+    let added = "records; v2 tabulate; v2 reimport k -; v2 set k .x.; v2 reimport j ..q";
+    ends("j=Axq", added);
+    ends("j=-", &format!("{added}; v2 set j -; v2 reimport j Axp"));
 }
 
 #[test]

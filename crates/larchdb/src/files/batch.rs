@@ -8,10 +8,10 @@ use larch_formats::fit::{Overlay, Shape};
 use larch_formats::{Sorted, Sorter};
 
 use super::outcome::{Judge, Outcome};
-use super::past::Past;
+use super::past::{Past, Writer};
 use super::rows::{Row, batches, in_parts, keys_of, rows_of};
 use crate::Result;
-use crate::history::{BranchHead, CommitId};
+use crate::history::BranchHead;
 
 /// So many records on each side of a key show what its table is like.
 const NEIGHBOURS: usize = 64;
@@ -21,7 +21,7 @@ const PART_BYTES: usize = 1 << 20;
 /// Gives the rows of a file their outcomes, in order.
 pub struct Judging<'a, B> {
     pub judge: Judge<'a>,
-    head: &'a BranchHead,
+    branch: (&'a str, &'a BranchHead),
     batches: B,
     /// Read when a row first needs it.
     past: Option<Past>,
@@ -31,12 +31,12 @@ pub struct Judging<'a, B> {
 struct Waiting {
     row: Row,
     outcome: Option<Outcome>,
-    writers: Vec<CommitId>,
+    writers: Vec<Writer>,
 }
 
 impl<'a, B: Iterator<Item = Result<Vec<Row>>>> Judging<'a, B> {
-    pub fn new(judge: Judge<'a>, head: &'a BranchHead, batches: B) -> Self {
-        Judging { judge, head, batches, past: None, waiting: Vec::new().into_iter() }
+    pub fn new(judge: Judge<'a>, branch: (&'a str, &'a BranchHead), batches: B) -> Self {
+        Judging { judge, branch, batches, past: None, waiting: Vec::new().into_iter() }
     }
 
     pub fn next(&mut self) -> Result<Option<(Row, Outcome)>> {
@@ -48,12 +48,9 @@ impl<'a, B: Iterator<Item = Result<Vec<Row>>>> Judging<'a, B> {
         let Some(Waiting { row, outcome, writers }) = self.waiting.next() else { return Ok(None) };
         let Judge { session, version, .. } = self.judge;
         let history = self.past.as_ref().map(|past| (past, &writers[..]));
-        let has_past = || {
-            history
-                .is_some_and(|(past, writers)| past.writes(session, &row.edit.key, writers).next().is_some())
-        };
+        let has_past = history.is_some_and(|(past, writers)| past.hides_deletions || !writers.is_empty());
         let outcome = match outcome {
-            Some(outcome) if !outcome.needs_past || !has_past() => outcome,
+            Some(outcome) if !outcome.needs_past || !has_past => outcome,
             _ => self.judge.outcome(&row, &version.state(session, &row.edit.key)?, history)?,
         };
         Ok(Some((row, outcome)))
@@ -72,9 +69,9 @@ impl<'a, B: Iterator<Item = Result<Vec<Row>>>> Judging<'a, B> {
             .iter_mut()
             .filter(|it| it.outcome.as_ref().is_none_or(|outcome| outcome.needs_past))
             .collect_vec();
-        if !asking.is_empty() && !judge.is_plain_list() {
+        if !asking.is_empty() && !judge.is_plain {
             let past =
-                self.past.take().map_or_else(|| Past::of(judge.session, self.head, judge.origins), Ok)?;
+                self.past.take().map_or_else(|| Past::of(judge.session, self.branch, judge.origins), Ok)?;
             let keys = asking.iter().map(|it| it.row.edit.key.clone()).collect_vec();
             let writers = self.past.insert(past).writers(judge.session, &keys)?;
             asking.into_iter().zip(writers).for_each(|(waiting, writers)| waiting.writers = writers);

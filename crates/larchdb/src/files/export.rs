@@ -4,11 +4,11 @@ use std::io::Write;
 
 use larch_formats::{ExportId, Format, LeftOut, WriteOptions, short_hash};
 
-use super::receipts::Receipts;
 use super::rows::NAMED_KEYS;
-use super::shown::{Shown, view_of};
-use super::{ExportOptions, Exported, Selection, layouts, origins, unstamped};
+use super::{ExportOptions, Exported, Selection, layouts, origins};
 use crate::encoding::encode;
+use crate::history::exports::{Shown, view_of};
+use crate::history::imports::Imports;
 use crate::history::tables;
 use crate::{Replica, Result, Snapshot, names};
 
@@ -81,9 +81,7 @@ impl Replica {
             let is_overtaken =
                 |(_, shown): &(_, Shown)| shown.may_be_overtaken(session, from.head()).unwrap_or(true);
             let id = last.as_ref().map_or(plain, |(id, _)| *id);
-            let has_come_back =
-                Receipts::exist(session, id)? || Receipts::exist(session, unstamped::apart(id))?;
-            if !has_come_back && !last.as_ref().is_some_and(is_overtaken) {
+            if !Imports::exist(session, id)? && !last.as_ref().is_some_and(is_overtaken) {
                 return Ok(id);
             }
         }
@@ -98,12 +96,8 @@ impl Replica {
         options: &ExportOptions,
     ) -> Result<()> {
         let is_local = !names::is_shared(revision) && tables::BRANCHES.has(from.nodes(), &revision.into())?;
-        Shown::store(
-            (from.nodes(), &self.session()?),
-            id,
-            from.head(),
-            is_local.then(|| revision.into()),
-            options.range.clone(),
-        )
+        let (session, branch) = (self.session()?, is_local.then(|| revision.into()));
+        let note = Shown::note((from.nodes(), &session), id, from.head(), branch, options.range.clone())?;
+        Ok(from.nodes().commit(note)?)
     }
 }

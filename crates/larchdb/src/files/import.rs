@@ -10,11 +10,11 @@ use larch_tree::{Edit, KeyRange, Tree};
 use super::batch::{Judging, learn_shape};
 use super::outcome::Judge;
 use super::rows::{Row, batches, rows_of};
-use super::shown::Shown;
 use super::strays::Strays;
 use super::tally::Tally;
-use super::unstamped::Search;
-use super::{IfStale, ImportOptions, Imported, layouts, origins, receipts, respelt_ids};
+use super::{IfStale, ImportOptions, Imported, layouts, origins, respelt_ids};
+use crate::history::exports::Shown;
+use crate::history::imports::Imports;
 use crate::replica::{Effect, HeadEdit};
 use crate::streams::join;
 use crate::{Branch, Error, Result};
@@ -32,8 +32,9 @@ impl Branch {
     }
 
     /// Saves the edits in a file that has been [read](crate::files::read), all or none. What another program only
-    /// respelt is no edit, and nor is an old value in an export that other work has overtaken. A record with no
-    /// stamp can add a new key, and changes a stored one only if [`IfStale`](super::IfStale) says so.
+    /// respelt is no edit, and nor is an old value in an export that other work has overtaken. JSON Lines rows with no
+    /// stamps and no range to replace are ordinary writes. Any other file with no stamps changes, deletes or brings back a
+    /// record only if [`IfStale`] says so.
     ///
     /// An edit of a key in conflict joins the conflict, unless the branch is [`resolving`](Branch::resolving).
     /// `each_row` can report progress, or fail to call the save off.
@@ -104,19 +105,15 @@ impl Branch {
             (file.capacity == Capacity::Anything, options.if_stale != IfStale::Overwrite);
         // Programs rename the keys of JSON Lines rows on purpose, and no other program respells them.
         let mut strays = if needs_proof && !is_list { Strays::new(file.strays) } else { Strays::default() };
-        let mut lookalikes = Vec::new();
         if has_stamps && strays.needs_rows() {
             edits = self.go_over(edits, |row| {
                 strays.add(row);
                 Ok(())
             })?;
-        } else if !has_stamps && needs_proof {
-            let mut search = Search::new(session, self.name(), is_list, replaced, file.rows)?;
-            if search.needs_rows() {
-                edits = self.go_over(edits, |row| search.add(session, contents, row))?;
-            }
-            lookalikes = search.finish(session, self.name(), head)?;
         }
+        let is_plain = is_list && !has_stamps && replaced.is_none();
+        let adds_only = !has_stamps && !is_plain && needs_proof;
+        let earlier_exports = if adds_only { Shown::all_of(session, self.name())? } else { Vec::new() };
 
         // A deletion that other work has made too is still one of the file's edits.
         let shown = origins.values().find_map(|origin| origin.shown.as_ref()).zip(replaced);
@@ -124,9 +121,8 @@ impl Branch {
             shown.into_iter().flat_map(|(it, range)| it.keys_gone_from(session, contents, range.clone()));
         // A file that is to be the whole range also means the absence of a key which is only guessed to be absent.
         let guesses = edit.guesses()?;
-        let is_whole_range = !needs_proof || (is_list && !has_stamps);
         let guessed =
-            replaced.filter(|_| is_whole_range).into_iter().flat_map(|range| guesses.keys(range.clone()));
+            replaced.filter(|_| !needs_proof).into_iter().flat_map(|range| guesses.keys(range.clone()));
         let all_rows = |edits| {
             with_deletions(with_deletions(with_lacking(session, contents, edits, replaced), gone), guessed)
                 .map(move |row| {
@@ -134,9 +130,10 @@ impl Branch {
                     row
                 })
         };
+        let has_past = head.moves > 0 || head.mainline.ledger.len() > 0 || !earlier_exports.is_empty();
         let is_first = version.is_empty()
             && head.tips.is_empty()
-            && lookalikes.is_empty()
+            && !(adds_only && has_past)
             && !origins.values().any(|origin| origin.is_of_this_fleet)
             && !overlay.is_some_and(Overlay::makes_features);
         let mut shape = Shape::default();
@@ -152,7 +149,8 @@ impl Branch {
                 capacity: &file.capacity,
                 origins: &origins,
                 fleet: origins::fleet_of(&self.replica),
-                lookalikes: &lookalikes,
+                is_plain,
+                earlier_exports: &earlier_exports,
                 strays: &strays,
                 if_stale: options.if_stale,
                 resolves: edit.resolves,
@@ -161,7 +159,7 @@ impl Branch {
                 shape,
             };
             let edits = learn_shape(&mut judge, edits, self.replica.dir())?;
-            let mut judging = Judging::new(judge, head, batches(all_rows(edits)));
+            let mut judging = Judging::new(judge, (self.name(), head), batches(all_rows(edits)));
             let outcomes = std::iter::from_fn(|| judging.next().transpose());
             save(
                 edit,
@@ -180,23 +178,12 @@ impl Branch {
         if options.dry_run {
             return Ok(());
         }
-        if is_list && !has_stamps {
-            Shown::forget_rows(edit, self.name(), replaced.unwrap_or(&KeyRange::ALL))?;
-            // Other work that was left in place must not pass for the file's own next time.
-            let is_all_its_own = options.if_stale != IfStale::Merge || tally.counts.doubted == 0;
-            if let Some(range) = replaced.filter(|_| is_all_its_own) {
-                Shown::note_rows(edit, self.name(), range)?;
-            }
-        }
         // An edit that the branch had already gets a receipt too, and so does not count again once other work replaces it.
         let newer = std::mem::take(&mut tally.receipts).into_iter();
-        let earlier = |id| {
-            lookalikes.iter().find(|it| it.id == id).map_or_else(|| &origins[&id].receipts, |it| &it.receipts)
-        };
-        let newer = newer.map(|(id, newer)| Ok((id, earlier(id).with(session, newer.finish()?)?)));
+        let newer = newer.map(|(id, newer)| Ok((id, origins[&id].receipts.with(session, newer.finish()?)?)));
         let newer = newer.collect::<Result<Vec<_>>>()?;
         if !newer.is_empty() {
-            receipts::store(edit, self.name(), newer, has_stamps)?;
+            Imports::of(session, self.name()).record(&mut edit.batch, edit.head.moves, newer)?;
         }
         if edit.head.working == version {
             return Ok(());

@@ -1,23 +1,18 @@
 //! JSON Lines, CSV and GeoJSON. To import, [`read`] a file and give it to [`Branch::import_with`]. To export,
 //! call [`Replica::export`](crate::Replica::export).
 
-pub(crate) mod baselines;
 mod batch;
 mod export;
 mod import;
 pub(crate) mod layouts;
-pub(crate) mod notices;
 mod origins;
 mod outcome;
 mod past;
-pub(crate) mod receipts;
 mod respelt_ids;
 mod rows;
 mod selection;
-pub(crate) mod shown;
 mod strays;
 mod tally;
-mod unstamped;
 
 use std::fmt;
 
@@ -25,9 +20,7 @@ use bytes::Bytes;
 pub use larch_formats::fit::Respelt;
 pub use larch_formats::{Error as FileError, Format, Import, Keep, LeftOut, ReadOptions, Totals, read};
 use larch_tree::KeyRange;
-pub(crate) use receipts::{forget_move, start_branch};
 pub use selection::Selection;
-pub(crate) use shown::trim;
 
 #[cfg(doc)]
 use crate::Branch;
@@ -37,7 +30,8 @@ use crate::{Error, Result, Snapshot};
 /// How to save a file. The default saves the edits that it can prove, and deletes no key that the file merely lacks.
 #[derive(Clone, Debug, Default)]
 pub struct ImportOptions {
-    /// Delete the keys in this range that the file lacks, and that its export showed.
+    /// Delete the keys in this range that the file lacks, and that its export showed. A file with no stamps also needs
+    /// [`IfStale::Overwrite`] to change, delete or bring back a key.
     // This, `force` and all but the default `if_stale` are off because each can delete or undo other crews' work. They
     // gain no speed, and nothing has been measured: each lets in a file that would be refused, or deletes what it lacks.
     // Turn one on for a single import whose dry run shows what was meant: journal/stale-exports.md.

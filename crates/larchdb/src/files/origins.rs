@@ -8,10 +8,9 @@ use larch_formats::{Capacity, ExportId, short_hash};
 use larch_store::Session;
 use larch_tree::KeyRange;
 
-use super::notices::Notice;
 use super::past::each_commit_to_search;
-use super::receipts::Receipts;
-use super::shown::{Shown, view_of};
+use crate::history::exports::{Shown, view_of};
+use crate::history::imports::{Imports, Notice, Receipts};
 use crate::history::{BranchHead, tables};
 use crate::{Branch, Replica, Result};
 
@@ -41,6 +40,7 @@ pub fn find(
     (exports, capacity): (&BTreeMap<ExportId, Bytes>, &Capacity),
     replaced: Option<&KeyRange>,
 ) -> Result<Origins> {
+    let imports = Imports::of(session, branch.name());
     let origin = |(&id, key): (&ExportId, &Bytes)| {
         let own = Shown::find(session, id, branch.name())?;
         let is_own = own.is_some();
@@ -54,7 +54,7 @@ pub fn find(
             is_own,
             is_of_this_fleet: id.fleet == fleet_of(&branch.replica),
             capacity: capacity.as_exported(id.format, example.as_deref()),
-            receipts: Receipts::find(session, id, branch.name())?,
+            receipts: imports.receipts(id)?,
             notices: Vec::new(),
         };
         Ok((id, origin))
@@ -62,9 +62,10 @@ pub fn find(
     let mut origins: Origins = exports.iter().map(origin).collect::<Result<_>>()?;
     let mut notices = Vec::new();
     if !origins.is_empty() {
+        let named = |notice: Notice| Some((notice.export().filter(|id| origins.contains_key(id))?, notice));
+        notices.extend(imports.waiting_notices()?.into_notices().filter_map(named));
         each_commit_to_search(session, head, &origins, |_, summary| {
-            let named = Notice::all_in(&summary).filter_map(|notice| Some((notice.export()?, notice)));
-            notices.extend(named.filter(|(id, _)| origins.contains_key(id)));
+            notices.extend(Notice::all_in(&summary).filter_map(named));
         })?;
     }
     for (id, notice) in notices {
@@ -93,4 +94,44 @@ fn among_versions(
         }
     }
     Ok(None)
+}
+
+#[cfg(test)]
+mod tests {
+    use larch_tree::Edit;
+
+    use super::*;
+    use crate::files::{ExportOptions, Format, ReadOptions, read};
+    use crate::history::CommitId;
+
+    #[test]
+    fn word_of_an_import_is_found_under_any_number_of_commits() {
+        let dir = tempfile::tempdir().unwrap();
+        let depot = Replica::init(dir.path().join("depot"), "depot").unwrap();
+        let main = depot.branch("main").unwrap();
+        main.put("gate", "open").unwrap();
+        let first = main.commit("").unwrap().unwrap();
+        let unaware = depot.create_branch("unaware", "main").unwrap();
+        let (how, mut text) =
+            (ExportOptions { format: Format::Csv, range: KeyRange::ALL, name: None }, Vec::new());
+        depot.export("main", &how, &mut text, drop).unwrap();
+        let text = String::from_utf8(text).unwrap().replace("open", "shut");
+        let file = read(text.as_bytes(), &ReadOptions::default(), dir.path()).unwrap();
+        let mut exports = file.exports.clone();
+        main.import_file(file, false, || Ok(())).unwrap();
+        main.put("other", "1").unwrap();
+        depot.integrate().unwrap();
+
+        let snapshot = main.snapshot().unwrap();
+        let (session, mut head) = (snapshot.nodes(), snapshot.head().clone());
+        let entry = head.mainline.ledger.0.get(session, &first.to_bytes()).unwrap().unwrap();
+        let later = (10..120_000).map(|height| CommitId { height, ..first }.to_bytes().to_vec());
+        let later = later.map(|id| Ok(Edit::put(id, entry.clone())));
+        head.mainline.ledger.0 = head.mainline.ledger.0.apply(session, later).unwrap();
+        // With an export that is unknown here, nothing tells which commits are later than the file.
+        let id = *exports.keys().next().unwrap();
+        exports.insert(ExportId { view: [0; 4], ..id }, "gate".into());
+        let origins = find(&unaware, (session, &head), (&exports, &Capacity::Text), None).unwrap();
+        assert!(origins[&id].notices.iter().any(|notice| notice.covers(b"gate")));
+    }
 }

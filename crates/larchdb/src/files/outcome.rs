@@ -13,13 +13,13 @@ use larch_tree::KeyRange;
 
 use super::IfStale;
 use super::origins::{Origin, Origins};
-use super::past::Past;
+use super::past::{Past, Writer};
 use super::respelt_ids;
 use super::rows::Row;
 use super::selection::digest_of_sides;
 use super::strays::Strays;
-use super::unstamped::Lookalike;
-use crate::history::{CommitId, Version};
+use crate::history::Version;
+use crate::history::exports::Shown;
 use crate::replica::Guessed;
 use crate::{Result, State};
 
@@ -34,8 +34,8 @@ pub enum Doubt {
     OtherKeys,
     /// It has no stamp, and would bring back a key that was deleted.
     WasDeleted,
-    /// The file has no stamps, and is like an export since which the key has changed.
-    LikeAnExport,
+    /// The file has no stamps, and the key may be one whose deletion this replica cannot see.
+    MayBeDeleted,
     /// Its stamp is of a record that cannot be found here.
     UnknownRecord,
     /// The file lacks the key, and its export is not known here.
@@ -94,8 +94,10 @@ pub struct Judge<'a> {
     pub origins: &'a Origins,
     /// The [`ExportId::fleet`] of this replica's exports.
     pub fleet: [u8; 2],
-    /// For a file with no stamps.
-    pub lookalikes: &'a [Lookalike],
+    /// The file is of JSON Lines rows, has no stamps and replaces no range, so its rows are ordinary writes.
+    pub is_plain: bool,
+    /// For any other file with no stamps. A key that one of them showed has been there.
+    pub earlier_exports: &'a [Shown],
     pub strays: &'a Strays,
     pub if_stale: IfStale,
     pub resolves: bool,
@@ -105,8 +107,8 @@ pub struct Judge<'a> {
     pub shape: Shape,
 }
 
-/// A key's history, with the commits in it that wrote the key.
-pub type History<'a> = Option<(&'a Past, &'a [CommitId])>;
+/// A key's history, with what in it wrote the key.
+pub type History<'a> = Option<(&'a Past, &'a [Writer])>;
 
 impl Judge<'_> {
     pub fn outcome(&self, row: &Row, state: &State, history: History) -> Result<Outcome> {
@@ -126,11 +128,8 @@ impl Judge<'_> {
                 if self.if_stale == IfStale::Overwrite {
                     self.restate(key, state, &mut outcome)?;
                 }
-                // One more side of an open conflict replaces nothing, and so needs no proof. In an export, the row
-                // may have been imported before.
-                let is_a_side =
-                    doubt == Doubt::NoStamp && outcome.joins && row.is_in_file && self.origins.is_empty();
-                outcome.doubt = outcome.write.as_ref().filter(|_| !is_a_side).map(|_| doubt);
+                outcome.write.take_if(|side| outcome.joins && !outcome.restates && state.holds(side));
+                outcome.doubt = outcome.write.as_ref().map(|_| doubt);
                 outcome.needs_past = doubt == Doubt::UnknownRecord;
                 if self.if_stale == IfStale::Merge && outcome.doubt.is_some() {
                     outcome.write = None;
@@ -143,9 +142,6 @@ impl Judge<'_> {
                 self.merge(row, state, (id, origin, base), history, &mut outcome)?
             }
         }
-        if self.is_plain_list() && !outcome.is_stale {
-            outcome.receipt = self.receipt_of_lookalike(row)?;
-        }
         outcome.write.take_if(|side| outcome.joins && !outcome.restates && state.holds(side));
         if let Some(overlay) = self.overlay.filter(|_| row.is_in_file) {
             outcome.has_respellable_id = current.is_some() && is_respellable_id(key);
@@ -156,11 +152,6 @@ impl Judge<'_> {
             }
         }
         Ok(outcome)
-    }
-
-    /// Whether the file is of JSON Lines rows, and has no stamps.
-    pub fn is_plain_list(&self) -> bool {
-        *self.capacity == Capacity::Anything && self.origins.is_empty()
     }
 
     fn stamp_of(&self, row: &Row) -> Option<Stamp> {
@@ -177,15 +168,6 @@ impl Judge<'_> {
         origin.is_of_this_fleet.then(|| (id, Receipt::of_unknown_edits()))
     }
 
-    /// With this, the row is doubted even if its key is changed back to what the export showed.
-    fn receipt_of_lookalike(&self, Row { edit, .. }: &Row) -> Result<Option<(ExportId, Receipt)>> {
-        let Some(it) = self.lookalikes.iter().find(|it| it.shown.covers_key(&edit.key)) else {
-            return Ok(None);
-        };
-        let is_edit = it.shown.get(self.session, &edit.key)? != edit.value;
-        Ok(is_edit.then(|| (it.id, Receipt::of_unknown_edits())))
-    }
-
     /// It stands for the file in rows that have no stamp.
     fn first_origin(&self) -> Option<(ExportId, &Origin)> {
         self.origins.first_key_value().map(|(id, origin)| (*id, origin))
@@ -193,10 +175,8 @@ impl Judge<'_> {
 
     fn base(&self, row: &Row, current: Option<&Bytes>, history: History) -> Result<Base<'_>> {
         let key = &row.edit.key;
-        if self.is_plain_list() {
-            let is_doubtful =
-                row.edit.value.as_ref() != current && self.has_left_a_lookalike(key, current)?;
-            return Ok(if is_doubtful { Base::Unproven(Doubt::LikeAnExport) } else { Base::Stored });
+        if self.is_plain {
+            return Ok(Base::Stored);
         }
         if !row.is_in_file {
             return Ok(match self.base_of_lacking(key, current)? {
@@ -236,19 +216,16 @@ impl Judge<'_> {
             _ if current.is_none() && is_moved => Base::Unproven(Doubt::OtherKeys),
             _ if current.is_none() && self.was_deleted(key, history)? => Base::Unproven(Doubt::WasDeleted),
             Some((id, origin)) if current.is_none() => Base::Shown(id, origin, None),
+            None if current.is_none() && history.is_some_and(|(past, _)| past.hides_deletions) => {
+                Base::Unproven(Doubt::MayBeDeleted)
+            }
             None if current.is_none() => Base::Stored,
             _ if is_own_row && self.is_as_exported(key, current)? => Base::Stored,
             _ => Base::Unproven(Doubt::NoStamp),
         })
     }
 
-    /// Whether the key has been written since an export that the file may be.
-    fn has_left_a_lookalike(&self, key: &[u8], current: Option<&Bytes>) -> Result<bool> {
-        let overtaken = self.lookalikes.iter().map(|it| it.is_overtaken(self.session, key, current));
-        overtaken.process_results(|mut all| all.contains(&true))
-    }
-
-    /// Whether an absent key was there when the file or an earlier table was exported, or history shows its deletion.
+    /// Whether an absent key was there in the file's export or an earlier one, or history shows its deletion.
     /// Undoing the import that added it is none.
     fn was_deleted(&self, key: &Bytes, history: History) -> Result<bool> {
         if let Some((_, origin)) = self.first_origin()
@@ -257,13 +234,14 @@ impl Judge<'_> {
             return Ok(false);
         }
         // Outside its range an export has the keys of its version, or of the last collection. Either has been there.
-        for shown in self.origins.values().filter_map(|it| it.shown.as_ref()) {
+        let own = self.origins.values().filter_map(|it| it.shown.as_ref());
+        for shown in own.chain(self.earlier_exports.iter().filter(|it| it.covers_key(key))) {
             if shown.get(self.session, key)?.is_some() {
                 return Ok(true);
             }
         }
         let is_in_history = |(past, writers): (&Past, _)| past.has_deleted(self.session, key, writers);
-        Ok(self.has_left_a_lookalike(key, None)? || history.map_or(Ok(false), is_in_history)?)
+        history.map_or(Ok(false), is_in_history)
     }
 
     /// Whether the file's exports are known here, and those that cover the key showed it as it is. At least one must.

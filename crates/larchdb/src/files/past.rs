@@ -1,53 +1,82 @@
-//! The writes that keys have had. Only history that is kept anyway is read.
+//! The writes that keys have had. All the history that the replica keeps is searched, however long it is.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
+use std::ops::Bound;
 
 use bytes::Bytes;
 use itertools::Itertools;
 use larch_store::Session;
+use larch_tree::KeyRange;
 
 use super::origins::Origins;
-use super::shown::Shown;
-use crate::history::{BranchHead, CommitId, Mainline, Mark, Sight, Summary, Version, Writers, held, tables};
+use crate::history::exports::Shown;
+use crate::history::{
+    BranchHead, Change, CommitId, Mainline, Mark, Sight, Summary, Update, Version, Writers, held, tables,
+};
 use crate::{Result, State};
 
-/// How many commits are searched, and how many mainlines.
-const MOST_COMMITS: usize = 100_000;
-const MOST_MAINLINES: usize = 64;
+/// Reading one difference costs about as much as looking up this many neighbouring keys.
+const KEYS_PER_DIFFERENCE: usize = 16;
 
 pub struct Past {
-    writers: Writers,
-    /// Versions before and after work whose commits are not here.
-    steps: Vec<[Version; 2]>,
-    /// The same for the saves that are not yet a commit, if they count.
-    saves: Option<[Version; 2]>,
+    commits: Writers,
+    /// Work that no commit here holds: steps of mainline, and the saves since the last commit if they count.
+    steps: Vec<Change>,
+    /// The saves that can be undone. They alone show a key that was added and deleted between two commits.
+    moves: Vec<Change>,
     mainline: Version,
     /// If not, the writes are just those since the file's exports.
     pub may_be_older: bool,
+    /// For a file with no stamps: some commit deleted keys, and this replica cannot tell which.
+    pub hides_deletions: bool,
+}
+
+/// Something that wrote a key.
+#[derive(Clone, Copy)]
+pub enum Writer {
+    Commit(CommitId),
+    Step(usize),
+    Move,
 }
 
 impl Past {
-    pub fn of(session: &Session, head: &BranchHead, origins: &Origins) -> Result<Past> {
-        let (own, mut commits) = (own_exports(origins), BTreeSet::new());
-        each_commit_to_search(session, head, origins, |id, _| _ = commits.insert(id))?;
-        let (writers, missing) = Writers::among_held(&Sight::new(session, &[]), commits)?;
-        let saves = (own.is_none() && head.has_saves()).then_some([head.sealed, head.working]);
-        let mut steps = Vec::new();
+    pub fn of(session: &Session, (branch, head): (&str, &BranchHead), origins: &Origins) -> Result<Past> {
+        let (own, has_stamps, mut commits) = (own_exports(origins), !origins.is_empty(), BTreeSet::new());
+        each_commit_to_search(session, head, origins, |id, summary| {
+            commits.extend((has_stamps || most_deleted(id, &summary) > 0).then_some(id));
+        })?;
+        let (commits, missing) = Writers::among_held(&Sight::new(session, &[]), commits)?;
+        let saves = Change { before: head.sealed, after: head.working };
+        let mut steps = Vec::from_iter((own.is_none() && head.has_saves()).then_some(saves));
         let mainlines =
             if missing.is_empty() { Vec::new() } else { mainlines_up_to(session, head.mainline)? };
         for (new, old) in mainlines.iter().tuple_windows() {
             let covered = own.iter().flatten().map(|shown| shown.covers(session, new.ledger));
-            if own.is_none() || !covered.process_results(|mut all| all.all(|is_covered| is_covered))? {
-                steps.push([old.version, new.version]);
+            if own.is_some() && covered.process_results(|mut all| all.all(|is_covered| is_covered))? {
+                break;
             }
+            steps.push(Change { before: old.version, after: new.version });
         }
-        Ok(Past { writers, steps, saves, mainline: head.mainline.version, may_be_older: own.is_none() })
+        Ok(Past {
+            commits,
+            steps,
+            moves: if has_stamps { Vec::new() } else { crate::replica::undo::changes(session, branch)? },
+            mainline: head.mainline.version,
+            may_be_older: own.is_none(),
+            hides_deletions: !has_stamps && !shows_deletions(session, &mainlines, missing)?,
+        })
     }
 
-    /// The commits that wrote each of the keys, which ascend.
-    pub fn writers(&self, session: &Session, keys: &[Bytes]) -> Result<Vec<Vec<CommitId>>> {
-        self.writers.of(&Sight::new(session, &[]), keys)
+    /// What wrote each of the keys, which ascend.
+    pub fn writers(&self, session: &Session, keys: &[Bytes]) -> Result<Vec<Vec<Writer>>> {
+        let commits = self.commits.of(&Sight::new(session, &[]), keys)?.into_iter();
+        let mut writers = commits.map(|ids| ids.into_iter().map(Writer::Commit).collect_vec()).collect_vec();
+        let steps = self.steps.iter().enumerate().map(|(at, step)| (step, Writer::Step(at)));
+        for (change, writer) in steps.chain(self.moves.iter().map(|it| (it, Writer::Move))) {
+            touched(session, change, keys)?.into_iter().for_each(|at| writers[at].push(writer));
+        }
+        Ok(writers)
     }
 
     /// The state of `key` before and after each write.
@@ -55,31 +84,23 @@ impl Past {
         &'a self,
         session: &'a Session,
         key: &'a Bytes,
-        writers: &'a [CommitId],
+        writers: &'a [Writer],
     ) -> impl Iterator<Item = Result<[State; 2]>> {
-        let by_commits = writers.iter().map(move |id| {
-            let keys = std::slice::from_ref(key);
-            let update = held(session, *id)?.change.updates_of(session, keys)?.next().transpose()?.flatten();
-            Ok(update.map(|update| [update.old, update.new]))
-        });
-        let by_steps = self.saves.iter().chain(&self.steps);
-        let by_steps =
-            by_steps.map(move |[old, new]| Ok([old.state(session, key)?, new.state(session, key)?]));
-        by_commits.flatten_ok().chain(by_steps.filter_ok(|[old, new]| old != new))
+        let write = move |writer: &Writer| match *writer {
+            Writer::Commit(id) => update_of(session, held(session, id)?.change, key),
+            Writer::Step(at) => update_of(session, self.steps[at], key),
+            Writer::Move => Ok(None),
+        };
+        writers.iter().map(write).flatten_ok().map_ok(|update| [update.old, update.new])
     }
 
-    /// Whether somebody deleted a key that is absent now. A crew that only took back its own addition does not count,
-    /// unless that was after the file's export.
-    pub fn has_deleted(&self, session: &Session, key: &Bytes, writers: &[CommitId]) -> Result<bool> {
-        for version in self.steps.iter().flatten().chain([&self.mainline]) {
-            if version.contents.get_unloaded(session, key)?.is_some() {
-                return Ok(true);
-            }
-        }
-        for id in writers {
-            let held = held(session, *id)?;
-            let update =
-                held.change.updates_of(session, std::slice::from_ref(key))?.next().transpose()?.flatten();
+    /// Whether somebody deleted a key that is absent now. A commit that only took back its crew's own addition does not
+    /// count, as it may be an undo, unless it is later than the file's export.
+    pub fn has_deleted(&self, session: &Session, key: &Bytes, writers: &[Writer]) -> Result<bool> {
+        for writer in writers {
+            let Writer::Commit(id) = *writer else { return Ok(true) };
+            let held = held(session, id)?;
+            let update = update_of(session, held.change, key)?;
             if update.is_some_and(|it| it.old.value().is_some() && it.new.value().is_none())
                 && !(self.may_be_older
                     && matches!(Mark::of(session, held.marks, key)?, Some(Mark::PutBack(_))))
@@ -87,8 +108,56 @@ impl Past {
                 return Ok(true);
             }
         }
-        Ok(false)
+        Ok(self.mainline.contents.get_unloaded(session, key)?.is_some())
     }
+}
+
+fn update_of(session: &Session, change: Change, key: &Bytes) -> Result<Option<Update>> {
+    Ok(change.updates_of(session, std::slice::from_ref(key))?.next().transpose()?.flatten())
+}
+
+/// The indexes of the keys that `change` writes. The work follows the smaller of the two.
+fn touched(session: &Session, change: &Change, keys: &[Bytes]) -> Result<Vec<usize>> {
+    let few = keys.len() / KEYS_PER_DIFFERENCE;
+    if let [first, .., last] = keys {
+        let range = KeyRange { start: Bound::Included(first.clone()), end: Bound::Included(last.clone()) };
+        let written = change.before.diff(session, change.after, range).map_ok(|update| update.key);
+        let written: Vec<_> = written.take(few).try_collect()?;
+        if written.len() < few {
+            return Ok(written.iter().filter_map(|key| keys.binary_search(key).ok()).collect());
+        }
+    }
+    Ok(change.touches(session, keys)?.into_iter().positions(|is_touched| is_touched).collect())
+}
+
+/// How many keys a commit may have deleted. Larch 0.1 did not count them, but a first commit had none to delete.
+fn most_deleted(id: CommitId, summary: &Summary) -> u64 {
+    summary.tally.map_or(if id.height > 1 { summary.edits } else { 0 }, |tally| tally.deleted)
+}
+
+/// Whether every key that the `missing` commits deleted is seen to go from one of `mainlines` to the next.
+fn shows_deletions(session: &Session, mainlines: &[Mainline], missing: Vec<CommitId>) -> Result<bool> {
+    let mut missing = BTreeSet::from_iter(missing);
+    let mut steps = Vec::new();
+    for (new, old) in mainlines.iter().tuple_windows() {
+        let (mut deleted, mut is_needed) = (0, false);
+        for commit in new.ledger.gained_since(session, old.ledger) {
+            let (id, summary) = commit?;
+            deleted = most_deleted(id, &summary).saturating_add(deleted);
+            is_needed |= missing.remove(&id);
+        }
+        steps.extend(is_needed.then_some((old.version.contents, new.version.contents, deleted as usize)));
+    }
+    if !missing.is_empty() {
+        return Ok(false);
+    }
+    for (old, new, deleted) in steps {
+        let gone = old.diff(session, new, KeyRange::ALL).filter_ok(|it| it.new.is_none());
+        if gone.take(deleted).process_results(|gone| gone.count())? < deleted {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }
 
 /// What the file's exports showed, if it has any and this replica made them all.
@@ -104,31 +173,25 @@ pub fn each_commit_to_search(
     origins: &Origins,
     mut visit: impl FnMut(CommitId, Summary),
 ) -> Result<()> {
-    let mut visit = |commit: Result<(CommitId, Summary)>| commit.map(|(id, summary)| visit(id, summary));
-    let Some(own) = own_exports(origins) else {
-        let merged = head.mainline.ledger.commits(session, &[]).rev().take(MOST_COMMITS);
-        return pending_commits(session, head)?.chain(merged).try_for_each(visit);
-    };
-    own.iter()
-        .try_for_each(|shown| shown.commits_since(session, head)?.take(MOST_COMMITS).try_for_each(&mut visit))
-}
-
-/// The commits of `head` that its mainline lacks.
-pub fn pending_commits<'a>(
-    session: &'a Session,
-    head: &BranchHead,
-) -> Result<impl Iterator<Item = Result<(CommitId, Summary)>> + use<'a>> {
-    Ok(head.pending(session, &[])?.into_iter().map(|id| Ok((id, held(session, id)?.commit.summary))))
+    let before_all = Shown::of(Default::default(), KeyRange::ALL);
+    for shown in own_exports(origins).unwrap_or(vec![&before_all]) {
+        for commit in shown.commits_since(session, head)? {
+            let (id, summary) = commit?;
+            visit(id, summary);
+        }
+    }
+    Ok(())
 }
 
 /// `last`, and the retained mainlines that led to it, newest first.
-fn mainlines_up_to(session: &Session, last: Mainline) -> Result<Vec<Mainline>> {
+fn mainlines_up_to(session: &Session, mut last: Mainline) -> Result<Vec<Mainline>> {
     let mut retained: Vec<_> = tables::RETAINED.all(session).map_ok(|(_, it)| it).try_collect()?;
     retained.sort_by_key(|it| Reverse(it.number));
     let mut mainlines = vec![last];
-    for mainline in retained.into_iter().take(MOST_MAINLINES).map(|it| it.mainline) {
+    for mainline in retained.into_iter().map(|it| it.mainline) {
         if mainline != last && last.ledger.covers(session, mainline.ledger)? {
             mainlines.push(mainline);
+            last = mainline;
         }
     }
     Ok(mainlines)

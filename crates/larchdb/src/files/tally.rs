@@ -187,8 +187,9 @@ impl<'a> Tally<'a> {
                 Doubt::WasDeleted => {
                     "there is no larch_base stamp to show that the file is newer than the deletion of"
                 }
-                Doubt::LikeAnExport => {
-                    "the file has no larch_base stamps, and may be an export that is older than the last change of"
+                Doubt::MayBeDeleted => {
+                    "the file has no larch_base stamps, and this replica lacks the history to tell a new record from a \
+                     deleted one, though a depot has it, for"
                 }
                 Doubt::UnknownRecord => {
                     "this replica cannot find the record that was exported, though the exporting one may, for"
@@ -208,7 +209,7 @@ impl<'a> Tally<'a> {
         match absent.filter(|_| self.options.replace.is_some()) {
             _ if has_stamps => problem,
             None if self.options.replace.is_none() => problem + ", as does --overwrite",
-            None => problem + ". For a new edition, add --overwrite",
+            None => problem + ". For a new edition, or a program's own rows, add --overwrite",
             Some(names) => format!(
                 "{problem}. For a new edition, add --overwrite, which also drops {names} from every record"
             ),

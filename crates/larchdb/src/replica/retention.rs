@@ -4,11 +4,11 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use itertools::Itertools;
-use larch_store::{Batch, Collected, OnProgress, Usage};
+use larch_store::{Batch, Collected, OnProgress, Session, Usage};
 
 use super::watch::passed;
 use super::{Lock, Replica, Settings, commit_if_any, current, undo};
-use crate::history::{Retained, tables};
+use crate::history::{Retained, exports, tables};
 use crate::limits::limits;
 use crate::tables::{APPLYING, BEFORE_LOSS, HEAD, NEXT, OVERNIGHT};
 use crate::{Error, Result};
@@ -86,7 +86,7 @@ impl Replica {
         let is_tight = is_full || usage.free_bytes < usage.disk_bytes / 16;
         undo::trim(self, change_days > 0 && !is_tight, since(version_days.min(change_days)))?;
         self.drop_old_set_aside(is_tight)?;
-        crate::files::trim(self)?;
+        trim_exports(&self.session()?, self.default_branch())?;
         self.drop_commits(&BTreeSet::new())?;
         crate::exchange::parcels::drop_old_parcels(self, since(change_days), &usage)
     }
@@ -149,5 +149,13 @@ impl Replica {
             }
         }
         commit_if_any(&session, batch)
+    }
+}
+
+fn trim_exports(session: &Session, default_branch: &str) -> Result<()> {
+    match commit_if_any(session, exports::trim(session, default_branch)?) {
+        // An export came between, and the next collection will try again.
+        Err(Error::Store(larch_store::Error::Changed { .. })) => Ok(()),
+        done => done,
     }
 }

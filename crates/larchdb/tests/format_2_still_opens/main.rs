@@ -239,50 +239,29 @@ fn import_rows(replica: &Replica, rows: &str, options: &ImportOptions) -> larchd
         .import_with(read(rows.as_bytes(), &ReadOptions::default(), replica.dir())?, options, || Ok(()))
 }
 
-/// The depot remembers its JSON Lines export of lots 200 to 209. Another crew has changed lot 201 since.
+/// That build exported lots 200 to 209 as JSON Lines, with no stamps. Another crew has changed lot 201 since.
 #[test]
-fn an_old_export_of_json_lines_undoes_no_later_work() {
-    let edited =
-        |lots: std::ops::Range<usize>| rows_of(lots.map(|n| (n, if n == 202 { "Wen" } else { "Ines" })));
-    let district = Some(KeyRange::prefix(b"parcel/000020"));
-    let rewritten = rows_of((200..210).map(|n| (n, "Wen")));
-    let new = key(209) + "b";
-    for (file, replace, doubted) in [
-        (edited(200..210), None, vec![key(201), key(208)]),
-        (edited(200..210), district, vec![key(201), key(208), new.clone()]),
-        (rewritten, None, vec![key(201), key(208)]),
-        (edited(200..210).lines().skip(1).take(5).join("\n"), None, vec![key(201)]),
-    ] {
-        let Thawed { depot, dir: _dir, .. } = thaw(BEFORE_STAMPS);
-        home(&depot).delete(key(208)).unwrap();
-        home(&depot).put(new.clone(), "new").unwrap();
-        depot.gc().unwrap();
-        let mut right = states(&home(&depot).snapshot().unwrap());
-        let options = ImportOptions { replace, ..ImportOptions::default() };
-        let refusal = import_rows(&depot, &file, &options).unwrap_err().to_string();
-        assert!(
-            refusal.contains(&format!("last change of {:?}\n", doubted.iter().format(", "))),
-            "{refusal}"
-        );
+fn an_old_export_of_json_lines_that_replaces_its_range_undoes_no_later_work() {
+    let (file, new) = (rows_of((200..210).map(|n| (n, "Ines"))), key(209) + "b");
+    let Thawed { depot, dir: _dir, .. } = thaw(BEFORE_STAMPS);
+    home(&depot).delete(key(208)).unwrap();
+    home(&depot).put(new.clone(), "new").unwrap();
+    depot.gc().unwrap();
+    let right = states(&home(&depot).snapshot().unwrap());
+    let options =
+        ImportOptions { replace: Some(KeyRange::prefix(b"parcel/000020")), ..ImportOptions::default() };
+    assert_eq!(import_rows(&depot, &file, &options).unwrap_err().kind(), ErrorKind::Invalid);
 
-        let done =
-            import_rows(&depot, &file, &ImportOptions { if_stale: IfStale::Merge, ..options }).unwrap();
-        assert_eq!(text(&done.saved, &key(202)), lot(202, "Wen", "field"));
-        let mut found = states(&done.saved);
-        for all in [&mut found, &mut right] {
-            all.retain(|key, _| doubted.iter().any(|it| it == key));
-        }
-        assert_eq!(found, right);
-    }
+    let done = import_rows(&depot, &file, &ImportOptions { if_stale: IfStale::Merge, ..options }).unwrap();
+    assert_eq!(done.doubted, [key(201), key(208), new]);
+    assert_eq!(states(&done.saved), right);
 }
 
 #[test]
-fn a_list_of_edits_is_saved_unless_it_mostly_repeats_an_old_export() {
+fn a_list_of_edits_is_saved_even_if_it_is_like_an_old_export() {
     let Thawed { depot, dir: _dir, .. } = thaw(BEFORE_STAMPS);
-    let cut_down = rows_of([201, 203, 204].map(|n| (n, "Ines")));
-    import_rows(&depot, &cut_down, &ImportOptions::default()).unwrap_err();
     for owner in ["Ines", "Wen", "Ines"] {
-        let list = rows_of([(201, owner), (203, "Ines"), (300, owner), (301, "Kofi")]);
+        let list = rows_of([(201, owner), (203, "Ines"), (204, "Ines")]);
         let done = import_rows(&depot, &list, &ImportOptions::default()).unwrap();
         assert_eq!(states(&done.saved)[key(201).as_bytes()], [lot(201, owner, "field").map(Into::into)]);
     }

@@ -5,18 +5,17 @@
 
 use itertools::Itertools;
 use larch_formats::{ExportId, short_hash};
-use larch_store::{Batch, Session};
+use larch_store::Session;
 use larch_tree::{KeyRange, Tree};
 use serde::{Deserialize, Serialize};
 
 use crate::Result;
 use crate::encoding::{decode_start, encode};
 use crate::history::{Summary, plain_record};
-use crate::tables::NOTICES;
 
 /// Every van receives and keeps each notice, so one for more keys names none, and stands for them all.
 const MOST_KEYS: u64 = 64;
-/// More than a commit has room for.
+/// Past this many, only the latest notice of each export waits.
 const MOST_WAITING: usize = 1000;
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -60,61 +59,47 @@ impl Notice {
     }
 }
 
-/// Leaves notices for the branch's next commit.
-pub fn post(
-    session: &Session,
-    batch: &mut Batch,
-    branch: &str,
-    move_number: Option<u64>,
-    notices: Vec<Notice>,
-) -> Result<()> {
-    change(session, batch, branch, |waiting| {
-        waiting.extend(notices.into_iter().map(|notice| (move_number, notice)));
-        waiting.drain(..waiting.len().saturating_sub(MOST_WAITING));
-    })
-}
+impl Waiting {
+    pub(super) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
 
-/// An import that is undone before any commit has told of it needs no notice.
-pub fn forget_move(session: &Session, batch: &mut Batch, branch: &str, move_number: u64) -> Result<()> {
-    change(session, batch, branch, |waiting| waiting.retain(|(own, _)| *own != Some(move_number)))
-}
+    pub fn into_notices(self) -> impl Iterator<Item = Notice> {
+        self.0.into_iter().map(|(_, notice)| notice)
+    }
 
-/// The [`Summary::imports`] of the branch's next commit, in at most `room` bytes. Any notice that does not fit even
-/// without its keys waits for the commit after.
-pub fn take(session: &Session, batch: &mut Batch, branch: &str, room: usize) -> Result<Option<String>> {
-    let mut words = Vec::new();
-    change(session, batch, branch, |waiting| {
-        let word = |notice: &Notice| hex::encode(encode(notice));
-        // A later notice of an export includes the earlier ones.
-        *waiting = waiting.drain(..).rev().unique_by(|(_, notice)| notice.export.clone()).collect();
-        waiting.reverse();
-        let has_room = waiting.iter().map(|(_, notice)| word(notice).len() + 1).sum::<usize>() <= room;
-        let mut room = room;
-        waiting.retain(|(_, notice)| {
+    pub(super) fn post(&mut self, move_number: Option<u64>, notices: Vec<Notice>) {
+        if self.0.len() >= MOST_WAITING {
+            self.keep_latest();
+            // Each now stands for earlier imports too, so no undo may remove it.
+            self.0.iter_mut().for_each(|(own, _)| *own = None);
+        }
+        self.0.extend(notices.into_iter().map(|notice| (move_number, notice)));
+    }
+
+    /// An import that is undone before any commit has told of it needs no notice.
+    pub(super) fn forget_move(&mut self, move_number: u64) {
+        self.0.retain(|(own, _)| *own != Some(move_number));
+    }
+
+    /// Any notice that does not fit in `room` bytes even without its keys waits for the commit after.
+    pub(super) fn take(&mut self, mut room: usize) -> Option<String> {
+        let (word, mut words) = (|notice: &Notice| hex::encode(encode(notice)), Vec::new());
+        self.keep_latest();
+        let has_room = self.0.iter().map(|(_, notice)| word(notice).len() + 1).sum::<usize>() <= room;
+        self.0.retain(|(_, notice)| {
             let word = word(&Notice { keys: notice.keys.clone().filter(|_| has_room), ..notice.clone() });
             let Some(left) = room.checked_sub(word.len() + 1) else { return true };
             room = left;
             words.push(word);
             false
         });
-    })?;
-    Ok((!words.is_empty()).then(|| words.join(" ")))
-}
-
-fn change(
-    session: &Session,
-    batch: &mut Batch,
-    branch: &str,
-    change: impl FnOnce(&mut Vec<(Option<u64>, Notice)>),
-) -> Result<()> {
-    let branch = branch.to_owned();
-    let Waiting(mut waiting) = NOTICES.get(session, &branch)?.unwrap_or_default();
-    let had_any = !waiting.is_empty();
-    change(&mut waiting);
-    if !waiting.is_empty() {
-        NOTICES.set(batch, &branch, &Waiting(waiting));
-    } else if had_any {
-        NOTICES.remove(batch, &branch);
+        (!words.is_empty()).then(|| words.join(" "))
     }
-    Ok(())
+
+    /// A later notice of an export includes the earlier ones.
+    fn keep_latest(&mut self) {
+        self.0 = self.0.drain(..).rev().unique_by(|(_, notice)| notice.export.clone()).collect();
+        self.0.reverse();
+    }
 }

@@ -3,8 +3,6 @@
 //! That is a version, with overrides for some keys. It starts as the exported version and costs nothing. Each
 //! collection moves it on to the branch's present version, and puts the old values of the keys that differ among the
 //! overrides. So it never keeps a whole old version. Losing one costs refusals, and never a wrong edit.
-//!
-//! What a program's rows left in a range that they replaced is kept in the same way, under a name that is no export's.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -14,16 +12,15 @@ use bytes::Bytes;
 use itertools::Itertools;
 use larch_formats::{ExportId, short_hash};
 use larch_store::{Batch, Session};
-use larch_tree::{Edit, Hash, KeyRange, Tree};
+use larch_tree::{Edit, KeyRange, Tree};
 use serde::{Deserialize, Serialize};
 
-use super::past::pending_commits;
+use super::imports::Imports;
+use super::{BranchHead, CommitId, Ledger, Stored, Summary, Update, held, tables};
+use crate::Result;
 use crate::encoding::encode;
-use crate::history::{BranchHead, Change, CommitId, Ledger, Stored, Summary, Update, tables};
-use crate::replica::{HeadEdit, Replica, commit_if_any};
 use crate::streams::join;
-use crate::tables::{BASELINES, EXPORTS, Key, Table};
-use crate::{Error, Result, State};
+use crate::tables::{BASELINES, EXPORTS};
 
 const MOST_EXPORTS: usize = 1000;
 /// A commit that is not noted counts as later than the export, which can only cost a refusal.
@@ -33,23 +30,22 @@ const KEYS_PER_OVERRIDE: u64 = 64;
 const LEAST_ALLOWANCE: u64 = 250_000;
 /// The override for a key that the export did not have.
 const ABSENT: &[u8] = b"\0\xfflarch: absent\xff\0";
-const ROWS: &str = "rows ";
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Shown {
     /// Later ones have higher numbers.
     number: u64,
     /// The local branch that was exported. Its work is not an earlier state of any other.
-    pub(super) branch: Option<String>,
+    branch: Option<String>,
     range: (Bound<Bytes>, Bound<Bytes>),
     /// The newest commits that the version held beyond its ledger.
     pending: BTreeSet<CommitId>,
     #[serde(skip)]
     ledger: Tree,
     #[serde(skip)]
-    pub(super) version: Tree,
+    version: Tree,
     #[serde(skip)]
-    pub(super) overrides: Tree,
+    overrides: Tree,
 }
 
 impl Stored for Shown {
@@ -89,8 +85,15 @@ impl Shown {
         Ok(all.filter_map(|(id, shown)| Some((ExportId::parse(&id)?, shown))).collect())
     }
 
+    /// The different sets of keys that earlier states of `branch` were exported with.
+    pub fn all_of(session: &Session, branch: &str) -> Result<Vec<Shown>> {
+        let all = Shown::all(session)?.into_iter().map(|(_, shown)| shown);
+        let all = all.filter(|it| it.is_for(branch) && !(it.version.is_empty() && it.overrides.is_empty()));
+        Ok(all.unique_by(|it| (it.version.hash(), it.overrides.hash(), it.range.clone())).collect())
+    }
+
     /// Whether it is an earlier state of `branch`.
-    pub fn is_for(&self, branch: &str) -> bool {
+    fn is_for(&self, branch: &str) -> bool {
         self.branch.as_ref().is_none_or(|own| own == branch)
     }
 
@@ -98,14 +101,14 @@ impl Shown {
         Ok(newest_first(session)?.first().map_or(0, |(_, newest)| newest.number + 1))
     }
 
-    /// Notes an export of `head`, which is a local `branch` if one is named. `source` holds it, and `session` is newer.
-    pub fn store(
+    /// What notes an export of `head`, which is a local `branch` if one is named. `source` holds it, and `session` is newer.
+    pub fn note(
         (source, session): (&Session, &Session),
         id: ExportId,
         head: &BranchHead,
         branch: Option<String>,
         range: KeyRange,
-    ) -> Result<()> {
+    ) -> Result<Batch> {
         let (id, mut batch) = (id.to_string(), Batch::default());
         let mut shown =
             Shown { number: Shown::next_number(session)?, branch, ..Shown::of(head.working.contents, range) };
@@ -115,67 +118,15 @@ impl Shown {
                 shown.branch = shown.branch.filter(|own| first.branch.as_ref() == Some(own));
                 (shown.ledger, shown.pending) = (first.ledger, first.pending);
             }
-            None => shown.note_commits(head, head.pending(source, &[])?),
-        }
-        shown.keep(session, &mut batch, &id)?;
-        Ok(source.commit(batch)?)
-    }
-
-    fn note_commits(&mut self, head: &BranchHead, pending: BTreeSet<CommitId>) {
-        self.ledger = head.mainline.ledger.0;
-        self.pending = pending.into_iter().rev().take(MOST_PENDING).collect();
-    }
-
-    /// What the last plain rows that replaced just this range of the branch left there.
-    pub fn left_by_rows(session: &Session, branch: &str, range: &KeyRange) -> Result<Option<Shown>> {
-        EXPORTS.get(session, &name_of_rows(branch, range))
-    }
-
-    /// Notes that for the import which `edit` has saved. It matters only beside an older export.
-    pub fn note_rows(edit: &mut HeadEdit, branch: &str, range: &KeyRange) -> Result<()> {
-        let (session, number) = (&edit.session, Shown::next_number(&edit.session)?);
-        if number == 0 && BASELINES.keys(session)?.is_empty() {
-            return Ok(());
-        }
-        let left = Shown::of(edit.head.working.contents, range.clone());
-        let mut left = Shown { number: number.max(1), branch: Some(branch.into()), ..left };
-        left.note_commits(&edit.head, edit.pending()?);
-        left.keep(session, &mut edit.batch, &name_of_rows(branch, range))
-    }
-
-    /// Once other rows have replaced a part of its range, a key that is as such a note has it may have been changed back.
-    pub fn forget_rows(edit: &mut HeadEdit, branch: &str, range: &KeyRange) -> Result<()> {
-        for (name, left) in newest_first(&edit.session)? {
-            let is_apart = comes_before(&left.range(), range) || comes_before(range, &left.range());
-            if is_of_rows(&name) && left.is_for(branch) && !is_apart {
-                EXPORTS.remove(&mut edit.batch, &name);
+            None => {
+                shown.ledger = head.mainline.ledger.0;
+                shown.pending = head.pending(source, &[])?.into_iter().rev().take(MOST_PENDING).collect();
             }
         }
-        Ok(())
-    }
-
-    /// For a branch whose last move is being undone. That may have been the import which left its present contents.
-    pub fn forget_last_rows(session: &Session, batch: &mut Batch, branch: &str) -> Result<()> {
-        let contents = tables::BRANCHES.get(session, &branch.into())?.map(|head| head.working.contents);
-        for (name, left) in EXPORTS.starting_with(session, ROWS.as_bytes()).collect::<Result<Vec<_>>>()? {
-            if left.is_for(branch) && Some(left.version) == contents {
-                EXPORTS.remove(batch, &name);
-            }
-        }
-        Ok(())
-    }
-
-    /// The oldest of its own kind make way.
-    fn keep(&self, session: &Session, batch: &mut Batch, name: &String) -> Result<()> {
-        let others = newest_first(session)?.into_iter().map(|(other, _)| other);
-        let alike = others.filter(|other| other != name && is_of_rows(other) == is_of_rows(name));
-        alike.skip(MOST_EXPORTS - 1).for_each(|other| EXPORTS.remove(batch, &other));
-        EXPORTS.set(batch, name, self);
-        Ok(())
-    }
-
-    pub fn is_later_than(&self, other: &Shown) -> bool {
-        self.number > other.number
+        let others = newest_first(session)?.into_iter().filter(|(other, _)| *other != id);
+        others.skip(MOST_EXPORTS - 1).for_each(|(other, _)| EXPORTS.remove(&mut batch, &other));
+        EXPORTS.set(&mut batch, &id, &shown);
+        Ok(batch)
     }
 
     pub fn range(&self) -> KeyRange {
@@ -193,7 +144,9 @@ impl Shown {
         head: &BranchHead,
     ) -> Result<impl Iterator<Item = Result<(CommitId, Summary)>> + use<'a>> {
         let merged = head.mainline.ledger.gained_since(session, Ledger(self.ledger));
-        Ok(pending_commits(session, head)?.chain(merged).filter_ok(|(id, _)| !self.pending.contains(id)))
+        let pending = head.pending(session, &[])?.into_iter();
+        let pending = pending.map(|id| Ok((id, held(session, id)?.commit.summary)));
+        Ok(pending.chain(merged).filter_ok(|(id, _)| !self.pending.contains(id)))
     }
 
     /// For a `head` that has the exported contents: whether it may have had others since, or the export came back.
@@ -211,23 +164,6 @@ impl Shown {
             }
         }
         Ok(false)
-    }
-
-    /// The changes of `head` that have since given a key of the range another state than this has. `None` if a commit
-    /// is not here to tell.
-    pub fn departures(&self, session: &Session, head: &BranchHead) -> Result<Option<Vec<Change>>> {
-        let mut departures = Vec::new();
-        for commit in self.commits_since(session, head)?.filter_ok(|(_, summary)| summary.edits > 0) {
-            let Some(held) = tables::COMMITS.get(session, &commit?.0)? else { return Ok(None) };
-            for update in held.change.before.diff(session, held.change.after, self.range()) {
-                let Update { key, new, .. } = update?;
-                if new != State::Settled(self.get(session, &key)?) {
-                    departures.push(held.change);
-                    break;
-                }
-            }
-        }
-        Ok(Some(departures))
     }
 
     /// Whether the export had all the commits of `ledger`.
@@ -278,75 +214,41 @@ impl Shown {
     }
 }
 
-fn comes_before(low: &KeyRange, high: &KeyRange) -> bool {
-    matches!(&high.start, Bound::Included(key) | Bound::Excluded(key) if low.ends_before(key))
-}
-
-fn name_of_rows(branch: &str, range: &KeyRange) -> String {
-    format!("{ROWS}{}", Hash::of(&encode(&(branch, &range.start, &range.end))))
-}
-
-fn is_of_rows(name: &str) -> bool {
-    name.starts_with(ROWS)
-}
-
 fn newest_first(session: &Session) -> Result<Vec<(String, Shown)>> {
     let mut all: Vec<_> = EXPORTS.all(session).try_collect()?;
     all.sort_by_key(|(_, shown)| Reverse(shown.number));
     Ok(all)
 }
 
-/// Moves every export on to its branch's present version, so that a collection can free the older ones.
-pub fn trim(replica: &Replica) -> Result<()> {
-    let (session, mut batch, mut kept) = (replica.session()?, Batch::default(), 0);
-    super::receipts::trim(&session, &mut batch)?;
-    let mut move_on = |shown: Shown| -> Result<Option<Shown>> {
-        let branch = shown.branch.clone().unwrap_or_else(|| replica.default_branch().into());
-        let version = tables::BRANCHES.get(&session, &branch)?.map(|head| head.working.contents);
-        let allowance =
-            |version: Tree| (version.len() / KEYS_PER_OVERRIDE).max(LEAST_ALLOWANCE).saturating_sub(kept);
-        let moved = match version.map(|version| shown.clone().moved_to(&session, version, allowance(version)))
-        {
-            Some(Err(error)) if error.is_failing_disk() => Some(shown),
+/// What moves every export on to its branch's present version, so that a collection can free the older ones, and drops
+/// the imports of deleted branches. It fails to commit if an export comes between.
+pub fn trim(session: &Session, default_branch: &str) -> Result<Batch> {
+    let (mut batch, mut kept) = (Batch::default(), 0);
+    Imports::trim(session, &mut batch)?;
+    for record in session.scan(&BASELINES.name(&())) {
+        batch.remove(record?.0);
+    }
+    for (id, shown) in newest_first(session)? {
+        let branch = shown.branch.clone().unwrap_or_else(|| default_branch.into());
+        // Larch 0.2 also kept records here that are of no export.
+        let head = tables::BRANCHES.get(session, &branch)?.filter(|_| ExportId::parse(&id).is_some());
+        let moved = head.map(|head| head.working.contents).map(|version| {
+            let allowance = (version.len() / KEYS_PER_OVERRIDE).max(LEAST_ALLOWANCE).saturating_sub(kept);
+            shown.clone().moved_to(session, version, allowance)
+        });
+        let moved = match moved {
+            Some(Err(error)) if error.is_failing_disk() => Some(shown.clone()),
             Some(Err(error)) if error.is_on_this_disk() => None,
             moved => moved.transpose()?.flatten(),
         };
         kept += moved.as_ref().map_or(0, |moved| moved.overrides.len());
-        Ok(moved)
-    };
-    // Exports have the first call on the allowance.
-    for (id, shown) in newest_first(&session)?.into_iter().sorted_by_key(|(id, _)| is_of_rows(id)) {
-        let (before, moved) = (shown.version, move_on(shown)?);
-        if moved.as_ref().is_none_or(|moved| moved.version != before) {
-            replace(&session, &mut batch, EXPORTS, &id, moved)?;
+        if moved.as_ref().is_none_or(|moved| moved.version != shown.version) {
+            EXPORTS.expect_unchanged(&mut batch, session, &id)?;
+            match moved {
+                Some(moved) => EXPORTS.set(&mut batch, &id, &moved),
+                None => EXPORTS.remove(&mut batch, &id),
+            }
         }
     }
-    let baselines: Vec<_> = BASELINES.all(&session).try_collect()?;
-    for (id, baseline) in baselines.into_iter().sorted_by_key(|(_, it)| Reverse(it.number)) {
-        let before = baseline.shown().map(|shown| shown.version);
-        let moved = baseline.shown().map(&mut move_on).transpose()?.flatten();
-        if moved.as_ref().is_none_or(|moved| Some(moved.version) != before) {
-            replace(&session, &mut batch, BASELINES, &id, moved.map(|moved| baseline.resting_on(&moved)))?;
-        }
-    }
-    match commit_if_any(&session, batch) {
-        // An export came between, and the next collection will try again.
-        Err(Error::Store(larch_store::Error::Changed { .. })) => Ok(()),
-        done => done,
-    }
-}
-
-fn replace<K: Key, V: Stored>(
-    session: &Session,
-    batch: &mut Batch,
-    table: Table<K, V>,
-    id: &K,
-    value: Option<V>,
-) -> Result<()> {
-    table.expect_unchanged(batch, session, id)?;
-    match value {
-        Some(value) => table.set(batch, id, &value),
-        None => table.remove(batch, id),
-    }
-    Ok(())
+    Ok(batch)
 }
