@@ -93,6 +93,7 @@ impl<'a> Pass<'a> {
     }
 
     fn load(&self, links: &[Link], mut take: impl FnMut(usize, Arc<Node>)) {
+        self.core.count_moved(links.len());
         let (room, taken) = (self.core.log.options.room_for_a_pass(), self.shared.lock().bytes);
         let mut kept = Vec::new();
         let mut arrive = |index: usize, stored: &[u8], source| {

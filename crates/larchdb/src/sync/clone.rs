@@ -9,6 +9,7 @@ use larch_trust::{Invitation, Refusal, SecretKey};
 pub(super) use crate::exchange::joining::likeness;
 use crate::exchange::joining::{Begun, Cloning, finish_clone};
 use crate::sync::link::message::{Request, Welcome, ask};
+use crate::sync::waiting::answers::unless_unanswered;
 use crate::sync::{Node, Observer};
 use crate::{Environment, Replica, Result};
 
@@ -59,8 +60,9 @@ pub(super) async fn join(link: &Link, invitation: &Invitation) -> Result<Welcome
     if link.peer != invitation.issuer {
         return Err(Refusal::InvitationUnknown.into());
     }
+    let request = Request::Join { secret: invitation.secret };
     let welcome: Result<Welcome, Refusal> =
-        ask(&link.caller, &Request::Join { secret: invitation.secret }).await?;
+        unless_unanswered(&link.caller, ask(&link.caller, &request)).await?;
     let welcome = welcome?;
     welcome.certificate.check(invitation.fleet)?;
     welcome.certificate.require_enforced()?;

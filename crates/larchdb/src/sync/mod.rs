@@ -25,6 +25,7 @@ mod settle;
 mod tend;
 pub(crate) mod van;
 mod view;
+mod waiting;
 
 use crate::exchange::step;
 

@@ -16,6 +16,7 @@ mod lies_about_history_merge_the_same_everywhere;
 mod long_histories_meet_no_limit;
 mod messages;
 mod mutated_input_gives_errors;
+mod no_wait_lasts_for_ever;
 mod other_protocols_are_refused;
 mod protocol_2_keeps_its_bytes;
 mod put_backs_cost_no_square;

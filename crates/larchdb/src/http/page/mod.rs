@@ -110,6 +110,7 @@ fn troubles(health: &Health, warnings: &[String]) -> Markup {
         section.alarm role="alert" {
             @if health.has_stuck_work { p { b { "Commits are waiting for others that no depot in reach can merge." } " " code { "larch status" } " on a depot says which, and what to do." } }
             @for warning in warnings { p { b { "Warning:" } " " (warning) } }
+            @if health.is_stalled { p { b { "The disk has stopped working." } " Peers are told to go elsewhere meanwhile." } }
             @if health.is_blocked { p { b { "A transaction or an import is holding the default branch." } " Its saves and mainline wait until that ends." } }
             @if health.is_disk_full { p { b { "The disk is nearly full." } " Free some room, and run " code { "larch gc" } "." } }
             @if health.damaged_nodes > 0 {

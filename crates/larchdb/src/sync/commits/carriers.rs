@@ -10,22 +10,23 @@ use tokio::time::Instant;
 use crate::encoding::digest;
 use crate::history::CommitId;
 use crate::sync::link::announce::DEPOT_GRACE;
-use crate::sync::link::peer::{UNREACHED, VAN_PATIENCE};
+use crate::sync::link::peer::UNREACHED;
+use crate::sync::waiting::patience::{Awaited, Patience, Sign};
 
 /// With no depot in anyone's reach, work spreads by one van in this time, since any of them may be the first to find one.
 const SPREAD_EVERY: Duration = Duration::from_secs(60);
-/// A van that has the commit and a way to a depot is trusted for about a night, which is when mainline brings proof.
-const TRUSTED_FOR: Duration = Duration::from_secs(300);
 /// Routes are reviewed at least this often while any van is linked.
 const LONGEST_GLANCE: Duration = Duration::from_secs(1);
 /// More than a link carries for any reason but an upload.
-const PROGRESS_BYTES: u64 = 16 << 10;
+const UPLOAD_BYTES: u64 = 16 << 10;
+/// For so long after those bytes, an upload counts as under way.
+const UPLOADING_FOR: Duration = Duration::from_secs(5);
 
 /// A van that is linked to this one.
 pub struct Neighbour<'a> {
     pub name: &'a str,
     pub distance: u8,
-    /// Bytes sent to it on this link.
+    /// Bytes sent to it on this link, or none if it says that it cannot store them.
     pub sent: u64,
 }
 
@@ -41,8 +42,11 @@ struct Route {
     /// In the order that they were chosen.
     carriers: Vec<String>,
     holders: BTreeSet<String>,
-    /// When the commit last got further, and how much its newest carrier had been sent by then.
+    /// When the newest carrier was chosen or last sent more, and how much it had been sent by then.
     moved: (Instant, u64),
+    uploading_until: Instant,
+    /// With the carriers that have a way to a depot.
+    patience: Patience,
     /// Since when no carrier has had a way to a depot, if one ever did.
     had_way: Option<Instant>,
     reviewed: Instant,
@@ -60,7 +64,11 @@ impl Carriers {
 
     pub fn note_taken(&mut self, van: &str, taken: &[CommitId]) {
         for id in taken {
-            self.routes.get_mut(id).map(|route| route.holders.insert(van.into()));
+            if let Some(route) = self.routes.get_mut(id)
+                && route.holders.insert(van.into())
+            {
+                route.patience.note(route.reviewed, Sign::Progress);
+            }
         }
     }
 
@@ -84,6 +92,8 @@ impl Carriers {
                 carriers: Vec::new(),
                 holders: BTreeSet::new(),
                 moved: (now, 0),
+                uploading_until: now,
+                patience: Patience::new(Awaited::Carrier, now),
                 had_way: None,
                 reviewed: now,
             };
@@ -108,23 +118,30 @@ impl Route {
 
         let newest = vans.iter().find(|van| self.carriers.last().is_some_and(|name| name == van.name));
         if let Some(van) = newest.filter(|van| !self.holders.contains(van.name)) {
-            let is_uploading = van.sent >= self.moved.1 + PROGRESS_BYTES;
-            self.moved =
-                if is_uploading { (now, van.sent) } else { (self.moved.0, self.moved.1.min(van.sent)) };
+            if van.sent >= self.moved.1 + UPLOAD_BYTES {
+                (self.moved, self.uploading_until) = ((now, van.sent), now + UPLOADING_FOR);
+            }
+            self.moved.1 = self.moved.1.min(van.sent);
         }
         // While distances settle, a carrier that lies behind this van can seem for a moment to have a way of its
         // own. So time with a way only works off time without one.
         let since_review = (now - std::mem::replace(&mut self.reviewed, now)).min(LONGEST_GLANCE);
         if !on_way.is_empty() {
             self.had_way = Some(self.had_way.map_or(now, |at| now.min(at + 2 * since_review)));
+            let is_held = on_way.iter().any(|van| self.holders.contains(van.name));
+            let sign = match (now < self.uploading_until, is_held) {
+                (true, _) => Sign::Traffic,
+                (_, true) => Sign::Busy,
+                _ => Sign::Idle,
+            };
+            self.patience.note(now, sign);
         }
 
         let (waited, lost_for) = (now - self.moved.0, self.had_way.map(|at| now - at));
         let is_due = if self.carriers.is_empty() && (is_reached || author == own.name) {
             true
         } else if !on_way.is_empty() {
-            let is_held = on_way.iter().any(|van| self.holders.contains(van.name));
-            waited >= if is_held { TRUSTED_FOR } else { VAN_PATIENCE }
+            self.patience.has_run_out()
         } else if let Some(lost_for) = lost_for {
             lost_for >= if self.holders.is_empty() { DEPOT_GRACE } else { SPREAD_EVERY }
         } else {
@@ -132,6 +149,7 @@ impl Route {
         };
         if let Some(best) = best.filter(|_| is_due) {
             self.carriers.push(best.name.into());
+            self.patience = Patience::new(Awaited::Carrier, now);
             (self.moved, self.had_way) = ((now, best.sent), is_reached.then_some(now));
         }
     }
@@ -189,6 +207,21 @@ mod tests {
         assert_eq!(run(it, now, 10, "a", &[("b", 1), ("c", 1)]).len(), 2);
         assert_eq!(run(it, now, 2, "a", &[("d", 1)]).len(), 2);
         assert!(run(it, now, 4, "a", &[("d", 1)]).ends_with('d'));
+    }
+
+    #[test]
+    fn a_carrier_that_keeps_starting_again_is_replaced_and_a_slow_one_is_not() {
+        let carriers_after = |bytes_by: fn(u64) -> u64| {
+            let (mut it, start) = (Carriers::default(), Instant::now());
+            for second in 0..60 {
+                let vans = ["b", "c"].map(|name| Neighbour { name, distance: 1, sent: bytes_by(second) });
+                let own = Neighbour { name: "a", distance: 2, sent: 0 };
+                it.review(start + Duration::from_secs(second), &own, &vans, &[(ID, "a")].into());
+            }
+            it.routes[&ID].carriers.len()
+        };
+        assert_eq!(carriers_after(|second| second / 20 * 100_000), 2);
+        assert_eq!(carriers_after(|second| second * 2_000), 1);
     }
 
     #[test]

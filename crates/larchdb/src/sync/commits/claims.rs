@@ -1,18 +1,13 @@
 //! Fetching each commit from one peer only, unless that one stalls.
 
-use std::time::Duration;
-
 use larch_net::Caller;
 use tokio::time::Instant;
 
 use crate::history::CommitId;
 use crate::sync::Node;
-use crate::sync::link::peer::{Peer, VAN_PATIENCE};
+use crate::sync::link::peer::Peer;
 use crate::sync::link::pulse::Pulse;
-
-/// A peer that owes answers and whose link has been idle for this many beats has stalled.
-const STALLED_BEATS: u32 = 4;
-const STALLED_AFTER: Duration = Duration::from_secs(STALLED_BEATS as u64);
+use crate::sync::waiting::patience::{Awaited, Patience, Sign};
 
 /// The peer that a commit is being fetched from.
 #[derive(Clone)]
@@ -47,7 +42,7 @@ impl Node {
                     }
                 }
             };
-            if !source.is_depot && started.elapsed() >= VAN_PATIENCE {
+            if !source.is_depot && started.elapsed() >= Awaited::Van.limit() {
                 return None;
             }
             let is_free = |_: &_| (!self.claims.lock().contains_key(&id)).then_some(());
@@ -59,14 +54,16 @@ impl Node {
     }
 }
 
+/// Whether the peer owes answers, and its link stays idle.
 async fn has_stalled(caller: &Caller) -> bool {
-    let mut pulse = Pulse::of(caller);
-    for _ in 0..STALLED_BEATS {
+    let (mut pulse, mut patience) = (Pulse::of(caller), Patience::new(Awaited::Commit, Instant::now()));
+    while !patience.has_run_out() {
         if pulse.beat().await {
             return false;
         }
+        patience.note(Instant::now(), Sign::Idle);
     }
-    caller.longest_wait() >= STALLED_AFTER
+    caller.longest_wait() >= Awaited::Commit.limit()
 }
 
 pub struct Claim<'a> {

@@ -49,6 +49,9 @@ impl Node {
                 break;
             }
             self.report_failure("fetching a commit", &error);
+            if error.is_own_fault() {
+                self.update_peer(peer, |state| state.conduct.note_own_failure_to_store());
+            }
             let is_final = matches!(error, Error::Refused(_) | Error::MissingChange(_));
             let error = match error {
                 Error::MissingChange(_) => Error::Peer(format!(

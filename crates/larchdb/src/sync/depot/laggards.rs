@@ -3,7 +3,6 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 
@@ -13,10 +12,8 @@ use crate::replica::{Lock, inbox};
 use crate::sync::Node;
 use crate::sync::link::pulse::{BEAT, Pulse};
 use crate::sync::view::View;
+use crate::sync::waiting::patience::{Awaited, Patience, Sign};
 
-/// Beats with work to merge and nothing to do, beyond the busy ones. So a leader must be twice as slow to lose by it.
-const MOST_IDLE_BEATS: u32 = 6;
-const PASSED_OVER_FOR: Duration = Duration::from_secs(60);
 /// A depot that replays another is always a little behind.
 const USUAL_LAG_BEATS: usize = 3;
 
@@ -26,17 +23,17 @@ impl Node {
         let awaited =
             |view: &View| self.depots_before(view).into_iter().next().filter(|_| !view.inbox.is_empty());
         let leader = self.until(None, awaited).await;
-        let (mut pulse, mut idle) = (Pulse::of(&leader.caller), 0u32);
+        let (mut pulse, mut patience) =
+            (Pulse::of(&leader.caller), Patience::new(Awaited::Leader, Instant::now()));
         while awaited(&self.view()).is_some_and(|now| Arc::ptr_eq(&now, &leader)) {
-            if pulse.is_silent() || idle >= MOST_IDLE_BEATS {
-                tracing::debug!(leader = leader.name(), idle, "a silent or slow leader is passed over");
-                self.update_peer(&leader, |state| {
-                    state.passed_over_until = Some(Instant::now() + PASSED_OVER_FOR)
-                });
+            if pulse.is_silent() || patience.has_run_out() {
+                tracing::info!(leader = leader.name(), "a silent or slow leader is passed over");
+                self.update_peer(&leader, |state| state.conduct.pass_over(Instant::now()));
                 break;
             }
             let is_idle = !pulse.beat().await && self.work(Node::could_be_merging).await?;
-            idle = if is_idle { idle + 1 } else { idle.saturating_sub(1) };
+            // So a leader must be twice as slow as this depot to lose by it.
+            patience.note(Instant::now(), if is_idle { Sign::Idle } else { Sign::Traffic });
         }
         Ok(())
     }

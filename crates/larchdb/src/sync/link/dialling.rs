@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::sync::Node;
 use crate::sync::link::peer::Peer;
-use crate::sync::van::failover::{Patience, outdoes};
+use crate::sync::waiting::patience::{Awaited, Patience};
 use crate::{Error, Result};
 
 const FIRST_REDIAL: Duration = Duration::from_millis(200);
@@ -109,7 +109,8 @@ impl Node {
             (number, peer.clone(), Box::pin(async move { self.talk(&peer, link).await }))
         };
         let (mut number, mut peer, mut talk) = start(opened);
-        let (mut patience, mut tried) = (Patience::default(), number);
+        let fresh = || Patience::new(Awaited::Service, Instant::now());
+        let (mut patience, mut tried) = (fresh(), number);
         loop {
             let next_try = async {
                 self.until(None, |_| (count() > 1).then_some(())).await;
@@ -117,7 +118,6 @@ impl Node {
                 let count = count();
                 tried = (tried + 1) % count;
                 tried = (tried + usize::from(tried == number)) % count;
-                tracing::debug!(peer = peer.name(), "a van is kept waiting, so it tries another depot");
                 self.open(tried, dial(tried), Duration::ZERO).await
             };
             let opened = tokio::select! { biased;
@@ -126,7 +126,7 @@ impl Node {
             };
             let Ok((rival_number, rival, mut rival_talk)) = opened.map(start) else { continue };
             let trial = async {
-                if outdoes(&rival, &peer).await {
+                if self.outdoes(&rival, &peer).await {
                     tracing::debug!(from = peer.name(), to = rival.name(), "a van moves to a better depot");
                     peer.caller.close_because("another depot serves this van better");
                 } else {
@@ -139,7 +139,7 @@ impl Node {
                 _ = &mut rival_talk => continue,
                 never = trial => match never {},
             }
-            (number, peer, talk, patience) = (rival_number, rival, rival_talk, Patience::default());
+            (number, peer, talk, patience) = (rival_number, rival, rival_talk, fresh());
         }
     }
 }

@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 use crate::Verified;
+use crate::sync::waiting::answers::unless_unanswered;
+use crate::sync::waiting::vitals::reassure_peers;
 use larch_net::Link;
 use tokio::time::timeout;
 
@@ -34,7 +36,7 @@ impl Node {
             let peer = self.greet(&mut link).await?;
             let ignoring = async { while link.incoming.recv().await.is_some() {} };
             tokio::select! { biased;
-                done = mending(&peer) => done,
+                done = unless_unanswered(&peer.caller, mending(&peer)) => done,
                 () = ignoring => Err(closed(&peer.caller)),
             }
         };
@@ -56,6 +58,7 @@ impl Node {
                 error = self.talk(&peer, link) => Err(error),
                 never = self.retrying("reading the replica", || self.poll_replica()) => match never {},
                 never = self.keep_storing_underway() => match never {},
+                never = reassure_peers(self) => match never {},
                 done = errand(&peer) => done,
             }
         };

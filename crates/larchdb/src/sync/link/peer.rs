@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
-use std::time::Duration;
 
 use larch_net::{Caller, Traffic};
 use larch_trust::{Certificate, Refusal, Role};
@@ -17,13 +16,12 @@ use crate::sync::commits::ledgers::LastLedger;
 use crate::sync::link::message::{Intent, PlanStep};
 use crate::sync::link::roster_news::ToldFacts;
 use crate::sync::step::Step;
+use crate::sync::van::failover::Owed;
+use crate::sync::waiting::conduct::Conduct;
 use crate::{Error, Result};
 
 /// The distance of a van that knows no way to a depot.
 pub const UNREACHED: u8 = 8;
-/// How long a van's answer may hold up work with other peers. A link lives for as long as its peer sends
-/// heartbeats, so a van that is stuck or lying would otherwise do that for ever.
-pub const VAN_PATIENCE: Duration = Duration::from_secs(20);
 
 /// Heads come in bursts on a busy link. A van that is further behind asks for a route, which may be shorter.
 const MOST_EARLIER_HEADS: usize = 8;
@@ -40,6 +38,8 @@ pub struct Peer {
     pub changed: Notify,
     pub mainlines: HeldByPeer,
     pub last_ledger: LastLedger,
+    /// Cloned by each answer that is being made for the peer.
+    answering: Arc<()>,
     state: Mutex<PeerState>,
 }
 
@@ -72,9 +72,11 @@ pub struct PeerState {
     pub sought: BTreeSet<CommitId>,
     /// A van's commits whose upload may have begun: those from before the link opened, and those pushed on it.
     pub maybe_begun: BTreeSet<CommitId>,
-    pub is_behind: bool,
-    /// Set for a depot that led too slowly.
-    pub passed_over_until: Option<Instant>,
+    /// Commits that it was offered, and has not said that it holds. Only a van is told that.
+    pub untaken: BTreeSet<CommitId>,
+    pub conduct: Conduct,
+    /// What this depot has owed for long enough to tell the crew of.
+    pub overdue: Option<Owed>,
     /// How this depot went on from our mainline, and the two mainlines that the plan was made for.
     pub plan: Vec<PlanStep>,
     pub planned: Option<(MainlineId, MainlineId)>,
@@ -118,6 +120,7 @@ pub struct Told {
     pub found: BTreeSet<CommitId>,
     pub addresses: crate::sync::link::addresses::Addresses,
     pub is_behind: bool,
+    pub is_disk_down: bool,
 }
 
 impl Told {
@@ -195,6 +198,7 @@ impl Peer {
             abilities,
             mainlines: HeldByPeer::default(),
             last_ledger: LastLedger::default(),
+            answering: Arc::default(),
             since: Instant::now(),
             told: Mutex::new(told),
             counted: Mutex::default(),
@@ -230,6 +234,15 @@ impl Peer {
             }
             changed.await;
         }
+    }
+
+    pub fn begin_answer(&self) -> Arc<()> {
+        self.answering.clone()
+    }
+
+    /// Whether this end owes it an answer, or word that it has taken a commit.
+    pub fn is_waiting_for_us(&self) -> bool {
+        Arc::strong_count(&self.answering) > 1 || !self.state().has_nothing_to_pull()
     }
 
     pub fn status(&self) -> PeerStatus {
@@ -280,7 +293,7 @@ impl PeerState {
     }
 
     pub fn counts(&self) -> bool {
-        self.news_heard > 0 && self.passed_over_until.is_none_or(|until| until <= Instant::now())
+        self.news_heard > 0 && !self.conduct.is_passed_over(Instant::now())
     }
 
     pub fn has_nothing_to_pull(&self) -> bool {

@@ -35,7 +35,7 @@ pub struct TaskFailures {
 }
 
 /// How a node is faring. Peers that are away or misbehave are normal, and do not count against it.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Health {
     /// Every kind of work that has failed.
     pub failures: Vec<TaskFailures>,
@@ -56,6 +56,8 @@ pub struct Health {
     /// Whether a transaction or an import has long kept the node from the default branch, which therefore neither
     /// shares its saves nor follows mainline.
     pub is_blocked: bool,
+    /// Whether the disk hangs, or fails every write. Nothing else is then checked, since that could hang too.
+    pub is_stalled: bool,
 }
 
 impl TaskFailures {
@@ -66,8 +68,8 @@ impl TaskFailures {
 }
 
 impl Health {
-    /// Those of `failing`, `damaged`, `disk_full`, `waiting`, `shut_out`, `disputed`, `unconfirmed`, `clock` and `blocked`
-    /// that apply. None means healthy.
+    /// Those of `failing`, `damaged`, `disk_full`, `waiting`, `shut_out`, `disputed`, `unconfirmed`, `clock`, `blocked`
+    /// and `stalled` that apply. None means healthy.
     pub fn problems(&self) -> Vec<&'static str> {
         let is_failing = self.failures.iter().any(TaskFailures::is_failing);
         let all = [
@@ -80,12 +82,17 @@ impl Health {
             ("unconfirmed", self.is_unconfirmed),
             ("clock", self.doubts_clock),
             ("blocked", self.is_blocked),
+            ("stalled", self.is_stalled),
         ];
         all.into_iter().filter_map(|(name, applies)| applies.then_some(name)).collect()
     }
 }
 
 impl Troubles {
+    pub fn is_failing(&self) -> bool {
+        self.by_task.values().any(TaskFailures::is_failing)
+    }
+
     pub fn note(&mut self, task: &'static str, error: &Error) {
         let first = || TaskFailures { task, count: 0, reason: String::new(), own_fault: None };
         let failures = self.by_task.entry(task).or_insert_with(first);
@@ -110,6 +117,10 @@ impl Node {
 
     /// How this node is faring. It is cheap enough to ask often.
     pub fn health(&self) -> Result<Health> {
+        if self.vitals.is_disk_down() {
+            let failures = self.troubles.lock().by_task.values().cloned().collect();
+            return Ok(Health { failures, is_stalled: true, ..Health::default() });
+        }
         self.replica.store().check_in_place()?;
         let is_disk_full = self.lacks_room_for(0)? || self.is_short_of_room.load(Relaxed);
         let has_stuck_work = self.has_stuck_work()?;
@@ -127,6 +138,7 @@ impl Node {
             is_unconfirmed,
             doubts_clock,
             is_blocked: self.branch_turns.is_blocked(),
+            is_stalled: false,
         })
     }
 }

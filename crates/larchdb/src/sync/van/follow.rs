@@ -4,7 +4,6 @@
 //! different ways, it waits for them to meet, or applies a much longer chain on the side until that has caught up.
 
 use std::cmp::Reverse;
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,10 +19,13 @@ use crate::history::{Ledger, Mainline};
 use crate::replica::current;
 use crate::sync::Node;
 use crate::sync::link::announce::DEPOT_GRACE;
-use crate::sync::link::peer::{Peer, VAN_PATIENCE};
+use crate::sync::link::peer::Peer;
+use crate::sync::link::pulse::BEAT;
 use crate::sync::room::fitting::Tried;
 use crate::sync::van::ask_the_way::Way;
 use crate::sync::view::View;
+use crate::sync::waiting::answers::Calls;
+use crate::sync::waiting::patience::{Awaited, Patience};
 use crate::{Error, Result};
 
 /// How many steps may be downloading or waiting to be applied.
@@ -101,7 +103,7 @@ impl Node {
         let unapplied = &self.unapplied;
         loop {
             let source = self.until(None, |view| {
-                let head = self.best_source(view, &unapplied.lock().clone());
+                let head = self.best_source(view, self.peers());
                 head.map(|head| (head, false)).or_else(|| Some((self.next_coming(view)?, true)))
             });
             let Ok(((peer, head), is_coming)) = timeout(ASK_AGAIN_AFTER, source).await else { continue };
@@ -202,7 +204,8 @@ impl Node {
     }
 
     /// The peer with the furthest mainline that this van has neither reached nor queued.
-    fn best_source(&self, view: &View, queued: &VecDeque<Step>) -> Option<(Arc<Peer>, Step)> {
+    fn best_source(&self, view: &View, among: Vec<Arc<Peer>>) -> Option<(Arc<Peer>, Step)> {
+        let queued = self.unapplied.lock().clone();
         let frontier = queued.back().map_or(0, |step| step.claim.commits).max(view.commits);
         let offer = |peer: Arc<Peer>| {
             let state = peer.state();
@@ -220,10 +223,9 @@ impl Node {
             drop(state);
             (is_new || vouches).then_some((peer, head))
         };
-        self.peers()
-            .into_iter()
-            .filter_map(offer)
-            .min_by_key(|(peer, head)| (Reverse(head.claim.commits), !peer.is_depot()))
+        among.into_iter().filter_map(offer).min_by_key(|(peer, head)| {
+            (!peer.state().counts(), Reverse(head.claim.commits), !peer.is_depot())
+        })
     }
 
     /// Comparing trees costs ten times a delta's bytes, so a van asks that of another only with no depot in reach.
@@ -234,14 +236,27 @@ impl Node {
         self.depots().is_empty()
     }
 
-    /// Gives up `asking` of a van that is taking long, once a depot is in reach.
+    /// Gives up `asking` of a peer that is getting nowhere, once another has a mainline for this van. A van that
+    /// takes long gives way to a depot in any case.
     async fn unless_outdone<T>(&self, peer: &Peer, head: Step, asking: impl Future<Output = T>) -> Option<T> {
         let outdone = async {
-            sleep(VAN_PATIENCE).await;
-            self.until(None, |_| (!self.depots().is_empty()).then_some(())).await;
-            self.give_up_on(peer, head);
+            let (started, mut calls) = (Instant::now(), Calls::on(&peer.caller));
+            let mut patience = Patience::new(Awaited::Route, started);
+            loop {
+                sleep(BEAT).await;
+                patience.note(Instant::now(), peer.excusing(calls.look(&peer.caller)));
+                let is_stuck = patience.has_run_out() || peer.state().conduct.is_disk_down;
+                let is_slow_van = !peer.is_depot() && started.elapsed() >= Awaited::Van.limit();
+                let mut others = self.peers();
+                others.retain(|other| other.caller != peer.caller && other.state().counts());
+                if is_stuck && self.best_source(&self.view(), others).is_some()
+                    || is_slow_van && !self.depots().is_empty()
+                {
+                    return self.give_up_on(peer, head);
+                }
+            }
         };
-        tokio::select! { biased; answer = asking => Some(answer), () = outdone, if !peer.is_depot() => None }
+        tokio::select! { biased; answer = asking => Some(answer), () = outdone => None }
     }
 
     fn give_up_on(&self, peer: &Peer, head: Step) {

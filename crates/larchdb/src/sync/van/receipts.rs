@@ -3,14 +3,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use itertools::Itertools;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::exchange::receipt::{Finding, Naming, Question, Receipt};
 use crate::history::MainlineId;
 use crate::sync::Node;
 use crate::sync::link::message::{Request, ask};
-use crate::sync::link::peer::{Peer, UNREACHED, VAN_PATIENCE};
+use crate::sync::link::peer::{Peer, UNREACHED};
 use crate::sync::view::View;
+use crate::sync::waiting::patience::Awaited;
 use crate::{Goal, Result};
 
 /// How long a depot holds a question while its commits may still arrive, so that a long upload costs few questions.
@@ -53,12 +55,13 @@ impl Node {
                 is_ready.then(|| (view.tickets.open(goal).unwrap_or(turn), peer))
             })
             .await;
-        // A neighbour may never answer, so it gives way to a depot, or to another neighbour.
-        let depot_in_reach = self.until(None, |_| self.way_to_depot(lot).filter(|it| it.is_depot()));
+        // A peer may never answer, so it gives way to a better one. A neighbour also does to another, in time.
+        let better_way = self.until(None, |_| self.way_to_depot(lot).filter(|it| rank(it) < rank(&peer)));
         Ok(tokio::select! { biased;
             () = peer.caller.closed() => false,
             answered = self.confirm(&peer, goal, ticket) => answered?,
-            _ = timeout(3 * VAN_PATIENCE, depot_in_reach), if !peer.is_depot() => false,
+            _ = better_way => false,
+            () = sleep(Awaited::Receipt.limit()), if !peer.is_depot() => false,
         })
     }
 
@@ -103,7 +106,7 @@ impl Node {
     async fn passes_through(&self, mainline: MainlineId, commits: u64) -> bool {
         let has_passed =
             |view: &View| Some(has_passed_through(view, mainline)).filter(|&it| it || view.commits > commits);
-        timeout(VAN_PATIENCE, self.until(None, has_passed)).await.unwrap_or(false)
+        timeout(Awaited::Van.limit(), self.until(None, has_passed)).await.unwrap_or(false)
     }
 
     fn close_wait(&self, goal: Goal, ticket: u64, question: &Question, depots: MainlineId) -> Result<bool> {
@@ -120,7 +123,9 @@ impl Node {
         if !self.replica.is_depot() {
             let next = self.way_to_depot(question.nonce[0]).zip(hops.min(UNREACHED).checked_sub(1));
             let Some((next, hops)) = next else { return Ok(None) };
-            return Ok(ask(&next.caller, &Request::Receipt { question, hops }).await.unwrap_or(None));
+            let request = Request::Receipt { question, hops };
+            let answer = timeout(Awaited::Receipt.limit(), ask(&next.caller, &request)).await;
+            return Ok(answer.ok().and_then(Result::ok).flatten());
         }
         let question = Arc::new(question);
         let finding = self.look_into(peer, &question).await?;
@@ -157,14 +162,18 @@ impl Node {
         Ok(Finding::HasAll { mainline, commits })
     }
 
-    /// A depot if one is linked, or else a van that is nearer to one. `lot` chooses among equals.
+    /// The best of the depots that are linked and the vans that are nearer to one. `lot` chooses among equals.
     fn way_to_depot(&self, lot: u8) -> Option<Arc<Peer>> {
         let mut ways = self.upstream();
         ways.retain(|peer| !peer.caller.is_closed() && peer.state().news_heard > 0);
-        let has_depot = ways.iter().any(|peer| peer.is_depot());
-        ways.retain(|peer| peer.is_depot() == has_depot);
+        let ways = ways.into_iter().min_set_by_key(|peer| rank(peer));
         ways.get(usize::from(lot).checked_rem(ways.len())?).cloned()
     }
+}
+
+/// Lower is better: a depot, unless it is passed over.
+fn rank(peer: &Peer) -> (bool, bool) {
+    (!peer.state().counts(), !peer.is_depot())
 }
 
 /// Whether this van has the peer's mainline, and the peer knows of no longer one. A busy peer is always ahead, so it is
@@ -174,7 +183,7 @@ fn has_caught_up(peer: &Peer, view: &View, first_heard: &mut Option<u64>) -> boo
     let coming = state.coming.iter().map(|step| step.claim.commits).max().unwrap_or(0);
     let has_all = has_passed_through(view, state.mainline()) && coming <= view.commits;
     let first_heard = *first_heard.get_or_insert(state.commits().max(coming));
-    !state.is_behind && (has_all || view.commits > first_heard && !view.has_fork)
+    !state.conduct.is_behind && (has_all || view.commits > first_heard && !view.has_fork)
 }
 
 /// Whether it seems so, which says when to ask. Only the ledgers can end a wait.

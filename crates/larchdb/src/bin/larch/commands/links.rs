@@ -84,7 +84,7 @@ fn obstacle(replica: &Replica) -> Result<Option<&'static str>> {
     })
 }
 
-pub fn transfer_lines(Transfers { work, peers, sending, receiving }: &Transfers) -> Vec<String> {
+pub fn transfer_lines(Transfers { work, peers, sending, receiving, delays }: &Transfers) -> Vec<String> {
     let place = match work {
         Whereabouts::OnlyHere => "some is only here",
         Whereabouts::WithVan => "with another van, and not yet known to be at a depot",
@@ -98,6 +98,7 @@ pub fn transfer_lines(Transfers { work, peers, sending, receiving }: &Transfers)
     }));
     lines.extend(remaining(sending).map(|left| format!("  To send: {left}")));
     lines.extend(remaining(receiving).map(|left| format!("  To receive: {left}")));
+    lines.extend(delays.iter().map(|why| format!("  Held up: {why}")));
     lines
 }
 

@@ -74,7 +74,7 @@ impl Node {
         };
         let peers = peers.iter().map(|peer| peer.name().to_owned()).sorted().dedup().collect();
         let commits_after = arriving.back().map(|step| step.claim.commits);
-        Ok(LinkReport { peers, sending, receiving, commits_after })
+        Ok(LinkReport { peers, sending, receiving, commits_after, delays: self.delays() })
     }
 
     fn own_commits_short_of(&self, goal: Whereabouts) -> Result<BTreeMap<CommitId, Option<u64>>> {
