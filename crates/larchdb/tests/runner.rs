@@ -6,6 +6,7 @@ mod a_depot_that_went_back_notices;
 mod a_dying_process_is_waited_for;
 mod a_guard_covers_all_that_a_call_does;
 mod a_guess_is_never_taken_for_a_fact;
+mod a_message_decides_nothing;
 mod a_name_never_shadows_an_id;
 mod a_restored_depot_forgets_no_revocation;
 mod a_slow_download_outlasts_collections;

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use itertools::Itertools;
 use larch_tree::{Edit, Hash, KeyRange, Nodes, Tree};
 
-use super::{CommitId, HeldCommit, Stored, Summary};
+use super::{CommitId, HeldCommit, Purpose, Stored, Summary};
 use crate::Result;
 
 /// Commit ids with their summaries. A commit that was written off has an empty entry.
@@ -57,6 +57,28 @@ impl Ledger {
         prefix: &[u8],
     ) -> impl DoubleEndedIterator<Item = Result<(CommitId, Summary)>> + use<'a> {
         self.0.range(nodes, KeyRange::prefix(prefix)).filter_map(|entry| read_merged(entry).transpose())
+    }
+
+    /// The merged commits of at least that height, highest first.
+    pub fn purposes_down_to(
+        self,
+        nodes: &dyn Nodes,
+        height: u32,
+    ) -> impl Iterator<Item = Result<(CommitId, Purpose)>> {
+        let merged = self.0.range(nodes, KeyRange::ALL).rev().filter_ok(|(_, entry)| !entry.is_empty());
+        let purposes = merged.map(|item| {
+            let (key, entry) = item?;
+            let (summary, end) = Summary::from_entry(&entry)?;
+            Ok((CommitId::from_bytes(&key)?, Purpose::in_entry(&summary, end)?))
+        });
+        purposes.take_while(move |item| !matches!(item, Ok((id, _)) if id.height < height))
+    }
+
+    /// The stand-ins and the reverts that may concern an original of that `height`, or a higher one.
+    pub fn concerning(self, nodes: &dyn Nodes, height: u32) -> Result<Vec<(CommitId, Purpose)>> {
+        // A stand-in is lower than those of its originals that were built on others.
+        let lowest = height.saturating_sub(Purpose::MOST_NAMED as u32);
+        self.purposes_down_to(nodes, lowest).filter_ok(|(_, it)| *it != Purpose::Ordinary).collect()
     }
 
     /// The commit that has `rank` entries below it, if that one is merged.
@@ -136,7 +158,7 @@ impl Ledger {
                 entries.insert(lost, Bytes::new());
             }
         }
-        entries.extend(commits.iter().map(|held| (held.id, held.commit.summary.to_entry())));
+        entries.extend(commits.iter().map(|held| (held.id, entry_of(held))));
         let edit =
             |(id, entry): (CommitId, Bytes)| Ok(Edit { key: id.to_bytes().into(), value: Some(entry) });
         Ok(Ledger(self.0.apply(nodes, entries.into_iter().map(edit))?))
@@ -149,7 +171,11 @@ fn read_merged(entry: larch_tree::Result<(Bytes, Bytes)>) -> Result<Option<(Comm
 }
 
 fn read_entry(entry: &[u8]) -> Result<Option<Summary>> {
-    (!entry.is_empty()).then(|| Summary::from_entry(entry)).transpose()
+    (!entry.is_empty()).then(|| Ok(Summary::from_entry(entry)?.0)).transpose()
+}
+
+fn entry_of(HeldCommit { commit, .. }: &HeldCommit) -> Bytes {
+    [commit.summary.to_entry(), Purpose::end_of_entry(commit)].concat().into()
 }
 
 /// A ledger in a record of its own.

@@ -5,9 +5,9 @@ use std::borrow::Cow;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::Update;
-use crate::Result;
-use crate::encoding::{decode, decode_start, encode};
+use super::{MAX_MESSAGE, Update};
+use crate::encoding::{decode_start, encode};
+use crate::{Error, Result};
 
 /// What every replica knows about a commit in mainline.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -90,6 +90,19 @@ impl Summary {
         self.edits == edits && self.tally.is_none_or(|own| own == tally)
     }
 
+    /// Refuses a message that could not be stored as it is.
+    pub(crate) fn check_message(message: &str) -> Result<()> {
+        if message.len() > MAX_MESSAGE {
+            return Err(Error::Invalid(format!("a commit message may have at most {MAX_MESSAGE} bytes")));
+        }
+        if message.contains(IMPORTS_MARK) {
+            return Err(Error::Invalid(
+                "a commit message may not have a NUL before the word \"imports\"".into(),
+            ));
+        }
+        Ok(())
+    }
+
     pub(super) fn stored_message(&self) -> Cow<'_, str> {
         match &self.imports {
             Some(imports) => [&self.message, IMPORTS_MARK, imports].concat().into(),
@@ -99,7 +112,7 @@ impl Summary {
 
     /// How many bytes [`imports`](Summary::imports) may have beside `message`.
     pub(crate) fn room_for_imports(message: &str) -> usize {
-        super::MAX_MESSAGE.saturating_sub(message.len() + IMPORTS_MARK.len())
+        MAX_MESSAGE.saturating_sub(message.len() + IMPORTS_MARK.len())
     }
 
     pub(super) fn split(&self) -> (impl Serialize, Option<Added>) {
@@ -130,7 +143,7 @@ impl Summary {
         }
     }
 
-    /// Its entry in a ledger. That of a commit of format 1 ends early, and so has the bytes that 0.1 gave it.
+    /// The start of its entry in a ledger. That of a commit of format 1 ends early, and so has the bytes that 0.1 gave it.
     pub(super) fn to_entry(&self) -> Bytes {
         match self.split() {
             (common, None) => encode(&common),
@@ -138,9 +151,10 @@ impl Summary {
         }
     }
 
-    /// Whatever follows the known fields is left for later releases.
-    pub(super) fn from_entry(entry: &[u8]) -> Result<Summary> {
+    /// Also gives the rest of the entry, which starts with the commit's [`Purpose`](super::Purpose) unless it is empty.
+    pub(super) fn from_entry(entry: &[u8]) -> Result<(Summary, &[u8])> {
         let (common, rest) = decode_start(entry)?;
-        Ok(Summary::join(common, (!rest.is_empty()).then(|| decode(rest)).transpose()?))
+        let (added, rest) = (!rest.is_empty()).then(|| decode_start(rest)).transpose()?.unzip();
+        Ok((Summary::join(common, added), rest.unwrap_or_default()))
     }
 }

@@ -15,10 +15,10 @@ use super::past::{self, Past};
 use super::reader::KeyReader;
 use super::settle::{Act, Case, Kind};
 use super::sight::{Answers, Listing};
-use super::stand_ins::withdraws_a_copy;
 use super::version::WriteContents;
 use super::{
-    CommitId, HeldCommit, Ledger, Mainline, Mark, Sight, State, Version, Writers, format_1, is_on_a_depot,
+    CommitId, HeldCommit, Ledger, Mainline, Mark, Purpose, Sight, State, Version, Writers, format_1,
+    is_on_a_depot,
 };
 use crate::Result;
 
@@ -105,10 +105,9 @@ pub fn state(reader: &KeyReader, mainline: Mainline, start: State, pending: Vec<
         let mut lacks_a_change = false;
         for &target in &act.targets {
             if sight.listing(mainline.ledger, target)? == Listing::Merged {
-                let others = match sight.find(act.id)?.is_some_and(|it| withdraws_a_copy(&it.commit.summary))
-                {
-                    true => sight.stand_ins_for(mainline.ledger, target)?,
-                    false => Vec::new(),
+                let others = match sight.find(act.id)?.map(|it| Purpose::of(&it.commit)) {
+                    Some(Purpose::WithdrawsDuplicate(_)) => sight.stand_ins_for(mainline.ledger, target)?,
+                    _ => Vec::new(),
                 };
                 let changes = others.iter().chain([&target]).map(|&id| sight.find(id));
                 if changes.process_results(|mut all| all.all(|held| held.is_some()))? {

@@ -15,9 +15,8 @@ use super::ranges::{Gap, around, readable_ledger, unreadable};
 use super::stand_ins::{Arrived, union};
 use super::{Losses, unless_damaged, updates_in, with_updates};
 use crate::encoding::digest;
-use crate::history::stand_ins::saved_twice_message;
 use crate::history::{
-    BranchHead, Change, CommitId, HeldCommit, Mainline, Mark, State, Stored, Update, Version, tables,
+    BranchHead, Change, CommitId, HeldCommit, Mainline, Mark, Purpose, State, Stored, Update, Version, tables,
 };
 use crate::replica::commits::{Commits, Gate};
 use crate::replica::{HeadEdit, Lock, commit_if_any, held, retained, undo};
@@ -219,7 +218,7 @@ impl HeadEdit<'_> {
             let marks = marked.process_results(|marked| Mark::add(&session, Tree::EMPTY, marked))??;
             if !marks.is_empty() {
                 self.seal("")?;
-                self.commit_marked(&saved_twice_message(id), Vec::new(), marks)?;
+                self.commit_marked(Purpose::WithdrawsDuplicate(id.into()), Vec::new(), marks)?;
                 undo::forget_after_seal(self)?;
             }
         }
