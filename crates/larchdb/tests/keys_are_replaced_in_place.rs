@@ -179,6 +179,17 @@ fn an_expired_van_follows_the_errors_advice() {
 }
 
 #[test]
+fn a_depot_that_renewed_itself_by_a_clock_that_was_ahead_is_healthy_once_that_is_set() {
+    let fleet = Fleet::with_keys(10);
+    let sibling = fleet.join("depot-2", Role::Depot);
+    drop(fleet.served);
+    let before = fleet.depot.members().unwrap();
+    sibling.sync(&serve(&years_on(&fleet.depot, 2), &[]).address).unwrap();
+    assert_ne!(fleet.depot.members().unwrap(), before, "nobody was renewed");
+    assert_eq!([problems(&fleet.depot), problems(&sibling)], [[""; 0]; 2]);
+}
+
+#[test]
 fn a_depot_whose_clock_is_in_2099_serves_its_vans_says_so_and_leaves_no_trace() {
     let fleet = Fleet::with_keys(10);
     let (van, members) = (fleet.van("van-1"), fleet.depot.members().unwrap());

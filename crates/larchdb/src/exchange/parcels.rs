@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::apply::forget_partial_step;
 use crate::history::{plain_record, tables};
+use crate::replica::members::calendar::{ALL_EXPIRED, Expired};
 use crate::replica::{Lock, commit_if_any, days};
 use crate::tables::{APPLYING, HEAD, PACKED, STEPS, STRAY_BYTES, STRAYS, UPLOADS};
 use crate::{Replica, Result};
@@ -58,12 +59,13 @@ pub fn set_aside_damaged_parcels(replica: &Replica) -> Result<Vec<Hash>> {
         .collect()
 }
 
-/// Drops a van's steps from before `oldest` or beyond the disk's allowance, and whatever transfers left behind.
-pub fn drop_old_parcels(replica: &Replica, oldest: u64, usage: &Usage) -> Result<()> {
+/// Drops a van's steps that have `expired` or are beyond the disk's allowance, and whatever transfers left behind.
+pub fn drop_old_parcels(replica: &Replica, expired: Expired, usage: &Usage) -> Result<()> {
     let (shelf, now) = (open_shelf(replica)?, replica.now());
     let shelved = shelf.held_bytes()?;
     let (session, mut batch) = (replica.session()?, Batch::default());
-    let recently = now.saturating_sub(LEAST_LIFETIME);
+    let calendar = replica.calendar(&session)?;
+    let is_recent = |time| !calendar.has_run_out(time, LEAST_LIFETIME);
     let (mut kept, mut dropped) = (BTreeSet::new(), BTreeSet::new());
     // Any parcel can be done without, so all give way to a disk that is filling up.
     let room = usage.free_bytes / 2;
@@ -71,7 +73,7 @@ pub fn drop_old_parcels(replica: &Replica, oldest: u64, usage: &Usage) -> Result
     kept.extend(head.filter(|parcel| parcel.bytes < room).map(|parcel| parcel.id));
 
     // A depot keeps every step, for vans however long away, unless it is set to keep none.
-    let keeps_all = replica.is_depot() && oldest != u64::MAX;
+    let keeps_all = replica.is_depot() && expired != ALL_EXPIRED;
     let allowance = (usage.disk_bytes / 16).max(LEAST_ALLOWANCE);
     let mut used = 0;
     let steps: Vec<_> = STEPS.all(&session).try_collect()?;
@@ -79,7 +81,8 @@ pub fn drop_old_parcels(replica: &Replica, oldest: u64, usage: &Usage) -> Result
         let parcel = it.step.claim.parcel;
         let bytes = parcel.map_or(0, |parcel| parcel.bytes);
         // Vans are still fetching tonight's steps, whatever the settings.
-        let is_wanted = keeps_all || it.arrived >= recently || (it.arrived >= oldest && used < allowance);
+        let is_wanted =
+            keeps_all || is_recent(it.arrived) || (!expired.contains(&it.arrived) && used < allowance);
         if is_wanted && used + bytes < room {
             used += bytes;
             kept.extend(parcel.map(|parcel| parcel.id));
@@ -93,14 +96,14 @@ pub fn drop_old_parcels(replica: &Replica, oldest: u64, usage: &Usage) -> Result
         let (name, upload) = item?;
         if tables::INBOX.has(&session, &upload.id)? {
             uploads.insert(upload.base.record_of(upload.id));
-        } else if upload.begun.abs_diff(now) > days(STRAY_DAYS) {
+        } else if calendar.has_run_out(upload.begun, days(STRAY_DAYS)) {
             UPLOADS.remove(&mut batch, &name);
         }
     }
     for item in PACKED.all(&session) {
         let (id, packed) = item?;
         let is_wanted =
-            packed.made >= recently || uploads.contains(&id) || tables::INBOX.has(&session, &id)?;
+            is_recent(packed.made) || uploads.contains(&id) || tables::INBOX.has(&session, &id)?;
         if is_wanted && used + packed.parcel.bytes < room {
             used += packed.parcel.bytes;
             kept.insert(packed.parcel.id);
@@ -127,7 +130,7 @@ pub fn drop_old_parcels(replica: &Replica, oldest: u64, usage: &Usage) -> Result
         let is_waiting = is_minded && idle_since.is_some_and(|since| since.abs_diff(now) < IDLE_AFTER);
         let is_under_way = has_grown || is_waiting || applying.is_some_and(|parcel| parcel.id == id);
         used += if is_under_way { 0 } else { bytes };
-        let is_stale = idle_since.is_some_and(|since| since.abs_diff(now) > days(STRAY_DAYS));
+        let is_stale = idle_since.is_some_and(|since| calendar.has_run_out(since, days(STRAY_DAYS)));
         let gives_way = !is_spared && (is_full || !is_under_way && used > room);
         if dropped.contains(&id) || is_stale || gives_way {
             shelf.remove(id)?;
@@ -145,6 +148,10 @@ pub fn drop_old_parcels(replica: &Replica, oldest: u64, usage: &Usage) -> Result
     commit_if_any(&session, batch)?;
     if is_full && !is_spared {
         forget_partial_trees(replica)?;
+    }
+    // Loans and pins hold whole versions, so those that a doubted clock keeps give way to a disk that is filling up.
+    if calendar.is_doubted() && usage.free_bytes >= usage.disk_bytes / 4 {
+        return Ok(());
     }
     super::loans::end_loans(replica)?;
     Ok(larch_transfer::expire_pins(replica.store(), now)?)

@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use itertools::Itertools;
 use larch_store::{Batch, Collected, OnProgress, Session, Usage};
 
+use super::members::calendar::{ALL_EXPIRED, Expired};
 use super::watch::passed;
 use super::{Lock, Replica, Settings, commit_if_any, current, undo};
 use crate::history::{Retained, exports, tables};
@@ -76,19 +77,20 @@ impl Replica {
 
     pub(crate) fn drop_old_history(&self, is_full: bool) -> Result<()> {
         passed::forget(self)?;
-        let (settings, usage, now) = (self.settings()?, self.store().usage()?, self.now());
-        let since = |count: u32| if count == 0 { u64::MAX } else { now.saturating_sub(days(count)) };
+        let (settings, usage) = (self.settings()?, self.store().usage()?);
+        let calendar = self.calendar(&self.session()?)?;
+        let past = |count: u32| if count == 0 { ALL_EXPIRED } else { calendar.older_than(days(count)) };
         let Settings { version_days, change_days } = settings;
         let has_spare_room = !is_full && usage.free_bytes >= usage.disk_bytes / 4;
-        self.forget_losses(if has_spare_room { since(change_days) } else { u64::MAX })?;
+        self.forget_losses(if has_spare_room { past(change_days) } else { ALL_EXPIRED })?;
         let keeps_evening = has_spare_room && version_days > 0;
-        self.drop_mainlines(since(version_days), self.version_allowance(&usage), keeps_evening)?;
+        self.drop_mainlines(past(version_days), self.version_allowance(&usage), keeps_evening)?;
         let is_tight = is_full || usage.free_bytes < usage.disk_bytes / 16;
-        undo::trim(self, change_days > 0 && !is_tight, since(version_days.min(change_days)))?;
+        undo::trim(self, change_days > 0 && !is_tight, past(version_days.min(change_days)))?;
         self.drop_old_set_aside(is_tight)?;
         trim_exports(&self.session()?, self.default_branch())?;
         self.drop_commits(&BTreeSet::new())?;
-        crate::exchange::parcels::drop_old_parcels(self, since(change_days), &usage)
+        crate::exchange::parcels::drop_old_parcels(self, past(change_days), &usage)
     }
 
     fn version_allowance(&self, usage: &Usage) -> u64 {
@@ -104,22 +106,22 @@ impl Replica {
         }
     }
 
-    /// Mainlines from before losses earlier than `oldest` become ordinary ones.
-    fn forget_losses(&self, oldest: u64) -> Result<()> {
+    /// Mainlines from before losses that have `expired` become ordinary ones.
+    fn forget_losses(&self, expired: Expired) -> Result<()> {
         let (session, mut batch) = (self.session()?, Batch::default());
         for item in BEFORE_LOSS.all(&session) {
             let (id, when) = item?;
-            if when < oldest || !tables::RETAINED.has(&session, &id)? {
+            if expired.contains(&when) || !tables::RETAINED.has(&session, &id)? {
                 BEFORE_LOSS.remove(&mut batch, &id);
             }
         }
         commit_if_any(&session, batch)
     }
 
-    fn drop_mainlines(&self, oldest: u64, allowance: u64, keeps_evening: bool) -> Result<()> {
+    fn drop_mainlines(&self, expired: Expired, allowance: u64, keeps_evening: bool) -> Result<()> {
         let _turn = self.lock(Lock::Mainline)?;
         let (session, mut batch) = (self.session()?, Batch::default());
-        let newest = current(&session)?;
+        let (newest, calendar) = (current(&session)?, self.calendar(&session)?);
         let head = HEAD.get(&session, &())?.map(|head| tables::RETAINED.get(&session, &head.claim.to));
         let published = head.transpose()?.flatten().filter(|_| self.is_depot());
         let mut all: Vec<Retained> = tables::RETAINED.all(&session).map_ok(|(_, it)| it).try_collect()?;
@@ -136,10 +138,10 @@ impl Replica {
         for (position, (later, retained)) in all.iter().tuple_windows().enumerate() {
             let keys = retained.mainline.version.contents.len();
             cost = cost.saturating_add(later.edits.min(keys).saturating_mul(BYTES_PER_EDIT));
-            let is_wanted = later.arrived >= oldest && cost <= allowance && position < most;
+            let is_wanted = !expired.contains(&later.arrived) && cost <= allowance && position < most;
             // Vans of other depots may stop at any of these, so each is published in its turn.
             let is_unpublished = published.as_ref().is_some_and(|head| retained.number >= head.number)
-                && later.arrived.abs_diff(self.now()) < PUBLISHED_WITHIN;
+                && !calendar.has_run_out(later.arrived, PUBLISHED_WITHIN);
             let id = retained.mainline.id();
             let is_base =
                 bases.contains(&id) || applying.is_some_and(|it| it.starts_at(id) || it.draws_on(id));

@@ -39,6 +39,7 @@ pub struct Roster {
     void: (BTreeSet<FactId>, BTreeSet<usize>),
     recovery_key: Option<PublicKey>,
     verdicts: Verdicts,
+    founded: u64,
 }
 
 impl Roster {
@@ -56,6 +57,7 @@ impl Roster {
             void: Default::default(),
             recovery_key: None,
             verdicts: Verdicts::default(),
+            founded: u64::MAX,
         }
     }
 
@@ -78,6 +80,11 @@ impl Roster {
     /// The fleet that it describes.
     pub fn fleet(&self) -> FleetId {
         self.fleet
+    }
+
+    /// The earliest date on any certificate that it knows, in Unix seconds. With none, it is the end of time.
+    pub fn founded(&self) -> u64 {
+        self.founded
     }
 
     /// Verifies a fact and keeps it. Returns whether it was new. One that is too long to pass on is dropped, and so
@@ -103,6 +110,7 @@ impl Roster {
         self.places.extend((!fact.is_too_long()).then_some((id, place)));
         if let Some(subject) = fact.subject() {
             self.about.entry(subject.key()).or_default().push(place);
+            self.founded = self.founded.min(subject.issued());
         }
         let mut has_fallen = fact.subject().is_some_and(|subject| self.verdicts.strand(subject));
         match &*fact {

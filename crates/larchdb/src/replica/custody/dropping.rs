@@ -52,7 +52,8 @@ impl Replica {
         for_room: &BTreeSet<CommitId>,
     ) -> Result<Vec<(CommitId, Reason)>> {
         let change_days = self.settings()?.change_days;
-        let (keeps_any, oldest) = (change_days > 0, self.now().saturating_sub(days(change_days)));
+        let (keeps_any, expired) =
+            (change_days > 0, self.calendar(&self.session()?)?.older_than(days(change_days)));
         let is_small = self.store().usage()?.disk_bytes < limits().small_van;
         let _commits = self.lock(Lock::Commits)?;
         let (session, mut batch) = (self.session()?, Batch::default());
@@ -78,7 +79,9 @@ impl Replica {
                         // Whoever keeps no changes still waits for a second depot, if the fleet has one.
                         Reason::SecondCopy => keeps_any || !has_one_depot,
                         Reason::ThirdCopy | Reason::WrittenOff => keeps_any,
-                        Reason::Deleted => keeps_any && (is_within_budget() || it.arrived >= oldest),
+                        Reason::Deleted => {
+                            keeps_any && (is_within_budget() || !expired.contains(&it.arrived))
+                        }
                         Reason::Barred | Reason::Unshared => true,
                     };
             if !is_kept {

@@ -1,32 +1,36 @@
 //! Expiry and renewal of certificates, by a depot whose clock may be wrong.
 //!
-//! A depot renews its own certificate every year. So one that finds it years old, or not issued yet, doubts its
-//! clock: it renews nobody, and calls a certificate expired by that clock only if the peer's agrees.
+//! A depot renews its own certificate every year. So one that finds it years old, or the fleet not founded yet,
+//! doubts its clock: it renews nobody, and calls a certificate expired by that clock only if the peer's agrees.
 
-use larch_store::Batch;
-use larch_trust::{Certificate, Fact, Identity};
+use larch_store::{Batch, Session};
+use larch_trust::{Certificate, Fact, Identity, Role, Roster};
 
+use super::calendar::{Calendar, YEAR};
 use crate::replica::Lock;
 use crate::tables::IDENTITY;
 use crate::{Replica, Result};
 
-const YEAR: u64 = 365 * 24 * 60 * 60;
-/// Members in use have four years left, so a clock that is ahead by less than this shuts none of them out.
-const DOUBT_AFTER: u64 = 3 * YEAR;
-
 impl Replica {
-    pub(super) fn doubts_clock(&self, own: &Certificate) -> bool {
-        let now = self.now();
-        self.is_depot()
-            && (now.saturating_sub(own.issued()) > DOUBT_AFTER || own.issued().saturating_sub(now) > YEAR)
+    pub(crate) fn calendar(&self, session: &Session) -> Result<Calendar> {
+        Ok(self.calendar_by(&self.identity(session)?.certificate, &*self.roster(session)?))
+    }
+
+    fn calendar_by(&self, own: &Certificate, roster: &Roster) -> Calendar {
+        let (now, founded) = (self.now(), roster.founded().min(own.issued()));
+        match own.role() {
+            Role::Depot => Calendar::of_depot(now, founded, own.issued()),
+            _ => Calendar::of_van(now, founded, own.issued()),
+        }
     }
 
     /// The time to judge a peer's certificate by. A van judges none.
     pub(crate) fn time_for_expiry(&self, own: &Certificate, peers_clock: Option<u64>) -> Option<u64> {
         let now = self.now();
-        let is_sure =
-            !self.doubts_clock(own) || peers_clock.is_some_and(|theirs| theirs.abs_diff(now) < YEAR);
-        self.is_depot().then(|| if is_sure { now } else { now.min(own.issued()) })
+        // A clock that is behind shuts nobody out.
+        let is_ahead = Calendar::of_depot(now, 0, own.issued()).is_doubted();
+        let is_sure = !is_ahead || peers_clock.is_some_and(|theirs| theirs.abs_diff(now) < YEAR);
+        self.is_depot().then(|| if is_sure { now } else { own.issued() })
     }
 
     /// A fresh certificate for a member whose own is getting old, if this is a depot.
@@ -36,7 +40,7 @@ impl Replica {
         }
         let (identity, now) = (self.identity(&self.session()?)?, self.now());
         let (own, roster) = (&identity.certificate, self.roster(&self.session()?)?);
-        if self.doubts_clock(own) || roster.standing(own).is_err() {
+        if self.calendar_by(own, &roster).is_doubted() || roster.standing(own).is_err() {
             return Ok(None);
         }
         let renew = |old: &Certificate| -> Result<_> {
@@ -57,7 +61,8 @@ impl Replica {
         let Some(Identity { key, certificate: old }) = IDENTITY.get(&session, &())? else { return Ok(()) };
         self.roster(&session)?.admit(&certificate, key.public(), None)?;
         // A depot renews itself, and a longer chain would pass to all that it admits.
-        let is_needless = self.is_depot() && certificate.depth() > old.depth() && !self.doubts_clock(&old);
+        let is_needless =
+            self.is_depot() && certificate.depth() > old.depth() && !self.calendar(&session)?.is_doubted();
         if !is_needless
             && (certificate.name(), certificate.role(), certificate.restrictions())
                 == (old.name(), old.role(), old.restrictions())

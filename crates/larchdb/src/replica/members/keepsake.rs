@@ -35,8 +35,10 @@ pub struct Keepsake(Visited, Signature);
 impl Keepsake {
     /// `None` unless `replica` is a depot that was lately restored.
     pub fn of(replica: &Replica, session: &Session) -> Result<Option<Keepsake>> {
-        let lately = WENT_BACK.get(session, &())?.filter(|&at| replica.is_catching_up(at));
-        let Some(went_back) = lately.filter(|_| replica.is_depot()) else { return Ok(None) };
+        let went_back = WENT_BACK.get(session, &())?.filter(|_| replica.is_depot());
+        let (Some(went_back), true) = (went_back, replica.is_catching_up(session, went_back)?) else {
+            return Ok(None);
+        };
         let mainline = current(session)?.mainline;
         let (mainline, commits) = (mainline.id(), mainline.ledger.len());
         // Otherwise it would take its own word for a sign.

@@ -229,7 +229,7 @@ impl Replica {
             unless_damaged(self.finish_replacing(id))?;
         }
         unless_damaged(self.take_back_order())?;
-        self.review_unread_records(0)
+        self.review_unread_records()
     }
 
     /// Says whether it made one.
@@ -285,11 +285,11 @@ impl Replica {
 
     /// Lets go of what has been unreadable for long, or at once if the disk `is_tight`.
     pub(in crate::replica) fn drop_old_set_aside(&self, is_tight: bool) -> Result<()> {
-        let oldest = self.now().saturating_sub(days(KEPT_DAYS));
-        self.review_unread_records(oldest)?;
+        let expired = self.calendar(&self.session()?)?.older_than(days(KEPT_DAYS));
+        self.end_waits_of_unread_records(&expired)?;
         unless_damaged(self.take_back_order())?;
         let (session, mut batch) = (self.session()?, Batch::default());
-        let is_old = |time: u64| time < oldest;
+        let is_old = |time: u64| expired.contains(&time);
         // Edits that can be read only wait for room, and so does all that they need to come back rightly.
         let is_tight = is_tight && !self.has_readable_edits_aside(&session)?;
         for item in EDITS_ASIDE.all(&session).filter_ok(|(_, edits)| is_tight || is_old(edits.time)) {

@@ -13,6 +13,7 @@ use super::commits::pending_on_others;
 use super::unless_damaged;
 use crate::history::{CommitId, Retained, Stored, tables};
 use crate::replica::arrivals::Order;
+use crate::replica::members::calendar::{Expired, NONE_EXPIRED};
 use crate::replica::watch::passed;
 use crate::replica::{Lock, commit_if_any, held};
 use crate::tables::{
@@ -131,17 +132,22 @@ impl Replica {
         ORDER.key_in(name).map_or(Ok(()), |()| Order::set_aside(session, batch))
     }
 
-    /// Ends the wait of each record that can be read again, or has changed. One from before `oldest` is dropped.
-    pub(in crate::replica) fn review_unread_records(&self, oldest: u64) -> Result<()> {
+    /// Ends the wait of each record that can be read again, or has changed.
+    pub(in crate::replica) fn review_unread_records(&self) -> Result<()> {
+        self.end_waits_of_unread_records(&NONE_EXPIRED)
+    }
+
+    /// The same, and drops the records whose waits have `expired`.
+    pub(super) fn end_waits_of_unread_records(&self, expired: &Expired) -> Result<()> {
         let (session, mut batch) = (self.session()?, Batch::default());
         for (name, unread) in UNREAD_RECORDS.all(&session).try_collect::<_, Vec<_>, _>()? {
             let record = session.get(&name)?.filter(|record| record.trees == unread.trees);
             let is_unread = record.is_some() && self.fails_to_read(&unread);
-            if is_unread && unread.time < oldest {
+            if is_unread && expired.contains(&unread.time) {
                 batch.expect(&name, record);
                 batch.remove(&name);
             }
-            if !is_unread || unread.time < oldest {
+            if !is_unread || expired.contains(&unread.time) {
                 UNREAD_RECORDS.remove(&mut batch, &name);
             }
         }

@@ -5,6 +5,7 @@ use larch_store::{Batch, Session};
 use super::{Move, Place, merges, prefix};
 use crate::history::Change;
 use crate::replica::current;
+use crate::replica::members::calendar::{ALL_EXPIRED, Expired};
 use crate::replica::rescue::unless_damaged;
 use crate::tables::{HELD_BY, MOVES};
 use crate::{Replica, Result};
@@ -26,9 +27,9 @@ fn newest_in_mainline(session: &Session, branch: &str) -> Result<Option<Place>> 
 }
 
 /// Drops moves that are out of reach, or all unless it `keeps_any`, and makes the rest keep only the keys that
-/// they changed. A bulk save or a merge needs whole versions, so it goes if it is from before `oldest_version`.
-pub fn trim(replica: &Replica, keeps_any: bool, oldest_version: u64) -> Result<()> {
-    merges::drop_spent(replica, if keeps_any { oldest_version } else { u64::MAX })?;
+/// they changed. A bulk save or a merge needs whole versions, so it goes once it has `expired`.
+pub fn trim(replica: &Replica, keeps_any: bool, expired: Expired) -> Result<()> {
+    merges::drop_spent(replica, if keeps_any { &expired } else { &ALL_EXPIRED })?;
     let session = replica.session()?;
     let (mut trimmed, barrier) = (Vec::new(), newest_in_mainline(&session, replica.default_branch())?);
     for item in MOVES.all(&session) {
@@ -36,12 +37,12 @@ pub fn trim(replica: &Replica, keeps_any: bool, oldest_version: u64) -> Result<(
         if !keeps_any || barrier.as_ref().is_some_and(|last| last.0 == key.0 && last.1 >= key.1) {
             trimmed.push((key, found, None));
         } else if found.form.is_bulk() {
-            trimmed.extend((found.time < oldest_version).then_some((key, found, None)));
+            trimmed.extend(expired.contains(&found.time).then_some((key, found, None)));
         } else if found.form.is_whole() {
             let cut = Change::between(&session, found.change.before, found.change.after);
             let Some(cut) = unless_damaged(cut)? else { continue };
             let kept = Move { form: found.form.clone().measured(cut.bulk), change: cut.change, ..found };
-            let kept = (!cut.bulk || found.time >= oldest_version).then_some(kept);
+            let kept = (!cut.bulk || !expired.contains(&found.time)).then_some(kept);
             trimmed.push((key, found, kept));
         }
     }
@@ -77,6 +78,7 @@ pub fn trim(replica: &Replica, keeps_any: bool, oldest_version: u64) -> Result<(
 mod tests {
     use super::*;
     use crate::Edit;
+    use crate::replica::members::calendar::NONE_EXPIRED;
 
     #[test]
     fn a_bulk_save_is_measured_once_and_can_still_be_undone() {
@@ -87,16 +89,16 @@ mod tests {
         branch.import((0..100_001).map(|n| Ok(Edit::put(format!("{n:06}"), "bulk")))).unwrap();
         let moves = || MOVES.all(&replica.session().unwrap()).map(|it| it.unwrap().1).collect::<Vec<_>>();
 
-        trim(&replica, true, 0).unwrap();
+        trim(&replica, true, NONE_EXPIRED).unwrap();
         assert!(moves()[1].form.is_bulk());
         let sequence = replica.store().sequence().unwrap();
-        trim(&replica, true, 0).unwrap();
+        trim(&replica, true, NONE_EXPIRED).unwrap();
         assert_eq!(replica.store().sequence().unwrap(), sequence);
         assert_eq!(branch.undo().unwrap().root(), before);
 
         branch.import((0..100_001).map(|n| Ok(Edit::put(format!("{n:06}"), "again")))).unwrap();
-        trim(&replica, true, 0).unwrap();
-        trim(&replica, true, u64::MAX).unwrap();
+        trim(&replica, true, NONE_EXPIRED).unwrap();
+        trim(&replica, true, ALL_EXPIRED).unwrap();
         assert_eq!(moves().len(), 1);
     }
 }
