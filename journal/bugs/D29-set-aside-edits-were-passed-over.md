@@ -19,11 +19,16 @@ and `edits_of_a_local_branch_come_back_for_its_merge_or_after_its_deletion`. The
 
 **Cost.** A served van with a bad sector sends its day half a minute later. While edits are aside, each opening tries to read them.
 
-**What is left.** While they cannot be read, such keys read as their earlier values. `checks/open_bugs/lost-edit-reads-as-the-earlier-value.py` is expected to fail.
-Which keys were edited is part of what is lost, so Larch can only refuse a whole range, which may be every key.
+**Reads.** While the edits could not be read, their keys gave the earlier values. Which keys were edited is part of what is lost, so Larch knows only a range, which may be every key.
 
-That was built for as long as the loss had not been reported, and undone. A tester showed that a van which only serves then refused for good the keys that its crew had entered
-again, and every count and export. Sparing the keys saved since would leave those scans refused, and the crew must read the range to enter its edits.
+The first answer refused every read there, and was undone. A van that only serves then refused for good the keys that its crew had entered again, and every count and export, though the crew must read the range to enter its edits.
+Now only a read of one key is refused, and not if the key differs from the version that the rescue left. Scans, counts and exports run, and are marked provisional.
+
+The refusal was first meant to end whenever the loss had been named. But `bundle create` rescues and names in one go, so the very next `get` would still have given the earlier value.
+So it has a record of its own, which `bundle create` and `backup` leave, since they have asked no peer for the edits. `sync`, `wait` and `verify` end it.
+
+That costs one more look at the records for each snapshot of a branch. A key that is entered again with its earlier value stays refused, since that save changes nothing.
+The tests are `no_damage/lost_saves.rs`, `lost_saves_show_in_every_interface.rs` and `python/tests/test_lost_saves_are_not_read_as_earlier_values.py`.
 
 **What failed.** The simplest rule is that a failed read never changes a head. But a bad sector fails in the same way for ever, and
 would then keep a whole day on the van.

@@ -44,6 +44,15 @@ class Conflicted(bytes):
     __str__ = __repr__
 
 
+class Provisional(bytes):
+    """What a scan gives for a key whose last save may have been lost to damage: its earlier value."""
+
+    def __repr__(self) -> str:
+        return f"Provisional({bytes(self)!r})"
+
+    __str__ = __repr__
+
+
 class Conflict(NamedTuple):
     """A key whose latest writes disagree. Sides ascend by value, a deletion first. Reads give the last."""
 

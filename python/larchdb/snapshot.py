@@ -49,8 +49,14 @@ class Version(Ordered):
         return self._now().conflict_count()
 
     def is_provisional(self, key: Data) -> bool:
-        """Whether the key's state is this van's guess at a withdrawal, until a depot has merged that."""
+        """Whether the key's state is a guess at a withdrawal, or may lack a save that damage took."""
         return self._now().is_provisional(key)
+
+    def may_lack_saves(
+        self, prefix: Data | None = None, *, start: Data | None = None, stop: Data | None = None
+    ) -> bool:
+        """Whether damage may have taken saves in that range, so that a `scan` or `count` is provisional."""
+        return self._now().may_lack_saves((prefix, start, stop))
 
     def _keys(self, reverse: bool) -> Iterator[bytes]:
         return self.scan_keys(reverse=reverse)

@@ -51,6 +51,7 @@ impl Snapshot {
     /// ```
     pub fn prove(&self, key: impl AsRef<[u8]>) -> Result<Proof> {
         let (version, key) = (self.version(), key.as_ref());
+        self.check_not_lost(key)?;
         let conflicts = Some((version.roots(), version.conflicts.prove(self.nodes(), key)?));
         Ok(Proof { value: version.contents.prove(self.nodes(), key)?, conflicts })
     }

@@ -48,5 +48,5 @@ fn nor_does_setting_one_that_was_behind() {
 #[test]
 fn a_right_clock_does_and_so_does_a_vans_that_is_always_wrong() {
     assert_eq!(keep_old_mainline(0, 100 * DAY), [false; 2]);
-    assert_eq!(keep_old_mainline(DECADES, DECADES + 100 * DAY), [true, false]);
+    assert_eq!(keep_old_mainline(1200 * DAY, 1300 * DAY), [true, false]);
 }

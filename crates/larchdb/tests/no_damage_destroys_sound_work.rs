@@ -2,6 +2,8 @@
 //! the night ends, and every confirmed edit has arrived or has been named as lost.
 #![allow(clippy::unwrap_used)]
 
+#[path = "no_damage/lost_saves.rs"]
+mod lost_saves;
 #[path = "no_damage/saved_again.rs"]
 mod saved_again;
 use crate::support;

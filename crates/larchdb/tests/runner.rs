@@ -73,6 +73,7 @@ mod logs_have_the_true_order_and_dates;
 mod long_histories_are_streamed;
 mod long_work_reports_its_progress;
 mod lost_depots_work_comes_back;
+mod lost_saves_show_in_every_interface;
 mod making_room_holds_up_no_step;
 mod many_commits_fit_in_memory;
 mod merging;

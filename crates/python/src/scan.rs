@@ -5,6 +5,7 @@ use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 
+use crate::calling::call_named;
 use crate::errors::Result;
 use crate::records::Record;
 use crate::stream::{ChunkSize, Ending};
@@ -34,6 +35,7 @@ struct Extent {
     key_end: usize,
     end: usize,
     in_conflict: bool,
+    may_lack_save: bool,
 }
 
 struct Reading {
@@ -51,7 +53,7 @@ impl Reading {
         bytes.clear();
         extents.clear();
         *taken = 0;
-        source.with_dependent_mut(|_, cursor| {
+        source.with_dependent_mut(|snapshot, cursor| {
             while size.has_room(extents.len(), bytes.len())
                 && let Some(entry) = cursor.advance()?
             {
@@ -59,7 +61,13 @@ impl Reading {
                 bytes.extend_from_slice(entry.key);
                 bytes.extend_from_slice(value);
                 let key_end = start + entry.key.len();
-                extents.push(Extent { start, key_end, end: bytes.len(), in_conflict: entry.in_conflict });
+                extents.push(Extent {
+                    start,
+                    key_end,
+                    end: bytes.len(),
+                    in_conflict: entry.in_conflict,
+                    may_lack_save: snapshot.may_lack_save_of(entry.key)?,
+                });
             }
             size.grow();
             Ok(())
@@ -77,9 +85,15 @@ impl Reading {
         let key = &self.bytes[extent.start..extent.key_end];
         let value = || -> Result<_> {
             if extent.in_conflict {
-                return Ok(py.detach(|| self.source.borrow_owner().state(key))?.to_python(py)?);
+                return Ok(py
+                    .detach(|| self.source.borrow_owner().despite_losses().state(key))?
+                    .to_python(py)?);
             }
-            Ok(PyBytes::new(py, &self.bytes[extent.key_end..extent.end]).into_any())
+            let value = PyBytes::new(py, &self.bytes[extent.key_end..extent.end]).into_any();
+            if extent.may_lack_save {
+                return Ok(call_named(py, ("larchdb.records", "Provisional"), (value,))?);
+            }
+            Ok(value)
         };
         Ok(Some(match self.parts {
             Parts::Keys => PyBytes::new(py, key).into_any(),

@@ -99,6 +99,10 @@ impl Snapshot {
         self.look_up(py, |snapshot| snapshot.is_provisional(&key.0))
     }
 
+    fn may_lack_saves(&self, keys: Keys) -> Result<bool> {
+        Ok(self.0.get()?.may_lack_saves(&keys.0))
+    }
+
     fn provisional_keys(&self, py: Python) -> Result<Vec<Vec<u8>>> {
         let snapshot = self.0.get()?;
         let keys = || snapshot.guesses()?.keys(KeyRange::ALL).map(|key| key.map(Vec::from)).collect();

@@ -61,6 +61,11 @@ impl Replica {
                 key.escape_ascii()
             )
         }));
+        if from.may_lack_saves(range) {
+            notes.push(
+                "this file is provisional: damage on this disk may have taken saves in its range".into(),
+            );
+        }
         Ok(Exported { keys, left_out_count, left_out, has_conflicts, notes, from })
     }
 

@@ -67,6 +67,10 @@ impl Lines {
         reply::name_version(&mut self.headers, version);
     }
 
+    pub fn mark_provisional(&mut self) {
+        reply::mark_provisional(&mut self.headers);
+    }
+
     /// Sends an answer that has an end. `write` may be called twice, and must write the same each time.
     pub fn whole(&mut self, write: impl Fn(&mut Writer) -> Outcome<()>) -> Outcome<()> {
         if self.needs_length {

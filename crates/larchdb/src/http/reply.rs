@@ -75,6 +75,10 @@ pub fn name_version(headers: &mut HeaderMap, version: &Snapshot) {
     set_tag(headers, version_tag(version));
 }
 
+pub fn mark_provisional(headers: &mut HeaderMap) {
+    set(headers, HeaderName::from_static("larch-provisional"), true);
+}
+
 pub fn set_tag(headers: &mut HeaderMap, tag: Hash) {
     set(headers, ETAG, format_args!("\"{tag}\""));
 }

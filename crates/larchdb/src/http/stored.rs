@@ -14,6 +14,7 @@ pub struct StoredKey {
 
 impl Snapshot {
     pub(super) fn stored(&self, key: &[u8]) -> Result<Option<StoredKey>> {
+        self.check_not_lost(key)?;
         let version = self.version();
         let conflict = version.conflicts.get_unloaded(self.nodes(), key)?;
         Ok(version.contents.get_unloaded(self.nodes(), key)?.map(|value| StoredKey { value, conflict }))

@@ -83,7 +83,7 @@ impl Branch {
     /// Checks this branch's terms, and holds the edit's next save to them.
     pub(super) fn check_expected(&self, edit: &mut HeadEdit) -> Result<()> {
         let Terms { expected, condition, resolves } = &self.terms;
-        let now = Snapshot::new(edit.session.clone(), edit.head.clone());
+        let now = Snapshot::of_branch(edit.session.clone(), edit.head.clone(), &edit.name)?;
         if let Some(condition) = condition {
             // It is the caller's code under the branch's lock, as a transaction is.
             let _inside = InTransaction::enter(&self.replica, &self.name);

@@ -29,10 +29,10 @@ impl Replica {
     /// root of a retained mainline, or `main@evening`, which is mainline before the last night. Hashes may be cut short.
     pub fn snapshot(&self, revision: &str) -> Result<Snapshot> {
         let session = self.store().session_for_reading()?;
-        let revision = Revision::parse(&session, revision)?;
-        let is_of_crew = matches!(revision, Revision::Crew(_));
-        let head = revision.into_head(&session)?;
-        let version = Snapshot::new(session, head);
+        let named = Revision::parse(&session, revision)?;
+        let is_of_crew = matches!(named, Revision::Crew(_));
+        let head = named.into_head(&session)?;
+        let version = Snapshot::of_branch(session, head, revision)?;
         if is_of_crew {
             passed::note_crew(self, &version);
         }

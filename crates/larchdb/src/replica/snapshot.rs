@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::ops::Bound;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use itertools::Itertools;
@@ -9,6 +10,7 @@ use larch_store::Session;
 use larch_tree::{Hash, KeyRange, Tree};
 
 use super::Cursor;
+use super::rescue::unsure::Unsure;
 use crate::history::{BranchHead, CommitId, Guesses, MainlineId, Sides, Sight, State, Update, Version};
 use crate::{Branch, Result, tables};
 
@@ -18,6 +20,7 @@ use crate::{Branch, Result, tables};
 pub struct Snapshot {
     pub(super) session: Session,
     pub(super) head: BranchHead,
+    unsure: Option<Arc<Unsure>>,
 }
 
 /// A key whose latest writes disagree.
@@ -49,7 +52,36 @@ impl fmt::Display for Origin {
 
 impl Snapshot {
     pub(super) fn new(session: Session, head: BranchHead) -> Snapshot {
-        Snapshot { session, head }
+        Snapshot { session, head, unsure: None }
+    }
+
+    /// For a reader of the branch `name`, if that is one.
+    pub(super) fn of_branch(session: Session, head: BranchHead, name: &str) -> Result<Snapshot> {
+        Ok(Snapshot { unsure: Unsure::on(&session, name, head.sealed)?, session, head })
+    }
+
+    /// Comes before every read of one key.
+    #[inline]
+    pub(crate) fn check_not_lost(&self, key: &[u8]) -> Result<()> {
+        self.unsure.as_ref().map_or(Ok(()), |unsure| unsure.check(&self.session, self.head.working, key))
+    }
+
+    /// Whether damage may have taken the last save of this key. A read of it alone then fails with
+    /// [`Error::EditsLost`](crate::Error::EditsLost), and a scan gives its earlier value.
+    #[inline]
+    pub fn may_lack_save_of(&self, key: impl AsRef<[u8]>) -> Result<bool> {
+        let Some(unsure) = &self.unsure else { return Ok(false) };
+        Ok(unsure.gap_of(&self.session, self.head.working, key.as_ref())?.is_some())
+    }
+
+    /// Whether damage may have taken saves in `range`, so that a scan or a count of it is provisional.
+    pub fn may_lack_saves(&self, range: &KeyRange) -> bool {
+        self.unsure.as_ref().is_some_and(|unsure| unsure.meets(range))
+    }
+
+    /// This version, where a key that [may lack a save](Snapshot::may_lack_save_of) gives its earlier value.
+    pub fn despite_losses(&self) -> Snapshot {
+        Snapshot::new(self.session.clone(), self.head.clone())
     }
 
     pub(crate) fn nodes(&self) -> &Session {
@@ -98,6 +130,7 @@ impl Snapshot {
 
     /// The key's value. For a key in conflict that is provisional; [`state`](Snapshot::state) tells.
     pub fn get(&self, key: impl AsRef<[u8]>) -> Result<Option<Bytes>> {
+        self.check_not_lost(key.as_ref())?;
         Ok(self.contents().get(&self.session, key.as_ref())?)
     }
 
@@ -114,16 +147,19 @@ impl Snapshot {
     /// ```
     #[inline]
     pub fn get_into<'a>(&self, key: impl AsRef<[u8]>, buffer: &'a mut Vec<u8>) -> Result<Option<&'a [u8]>> {
+        self.check_not_lost(key.as_ref())?;
         Ok(self.contents().get_into(&self.session, key.as_ref(), buffer)?)
     }
 
     /// Whether the key has a value. A large value is not read.
     pub fn contains(&self, key: impl AsRef<[u8]>) -> Result<bool> {
+        self.check_not_lost(key.as_ref())?;
         Ok(self.contents().get_unloaded(&self.session, key.as_ref())?.is_some())
     }
 
     /// The key's value, or the sides of its conflict.
     pub fn state(&self, key: impl AsRef<[u8]>) -> Result<State> {
+        self.check_not_lost(key.as_ref())?;
         self.head.working.state(&self.session, key.as_ref())
     }
 
@@ -149,9 +185,9 @@ impl Snapshot {
         Guesses::of(&Sight::new(session, &[]), head, known.unwrap_or_default())
     }
 
-    /// Whether the key is among the [`guesses`](Snapshot::guesses).
+    /// Whether the key is among the [`guesses`](Snapshot::guesses), or [may lack a save](Snapshot::may_lack_save_of).
     pub fn is_provisional(&self, key: impl AsRef<[u8]>) -> Result<bool> {
-        Ok(!self.head.tips.is_empty() && self.guesses()?.contains(key)?)
+        Ok(self.may_lack_save_of(&key)? || !self.head.tips.is_empty() && self.guesses()?.contains(key)?)
     }
 
     /// This version, for a thread that must not block, such as one that holds an interpreter's lock. A read of it
@@ -166,7 +202,7 @@ impl Snapshot {
     /// # Ok::<(), Box<dyn std::error::Error>>(())
     /// ```
     pub fn at_once(&self) -> Snapshot {
-        Snapshot::new(self.session.at_once(), self.head.clone())
+        Snapshot { session: self.session.at_once(), head: self.head.clone(), unsure: self.unsure.clone() }
     }
 
     /// The entries in `range`, ascending. Reverse the iterator to descend.
@@ -291,7 +327,7 @@ impl Branch {
     pub fn snapshot_at_once(&self) -> Option<Snapshot> {
         let session = self.replica.store().session_at_once()?;
         let head = tables::BRANCHES.get(&session, &self.name().into()).ok()??;
-        Some(Snapshot::new(session, head))
+        Snapshot::of_branch(session, head, self.name()).ok()
     }
 }
 

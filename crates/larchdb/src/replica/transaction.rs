@@ -38,7 +38,7 @@ impl Branch {
     ) -> Result<Snapshot, E> {
         self.replica.collect_if_filling();
         let mut edit = self.begin()?;
-        let start = Snapshot::new(edit.session.clone(), edit.head.clone());
+        let start = Snapshot::of_branch(edit.session.clone(), edit.head.clone(), &edit.name)?;
         let mut transaction = Transaction { start, writes: BTreeMap::new() };
         let inside = InTransaction::enter(&self.replica, &self.name);
         work(&mut transaction)?;

@@ -13,6 +13,10 @@ use crate::replica::{arrivals, rescue};
 schema! {
     /// Where saves were given up to damage, until someone has been told.
     LOST = "lost/", String => rescue::Lost;
+    /// The same, until reads there may give the earlier values.
+    UNSURE = "unsure/", String => rescue::Lost;
+    /// What each of those branches showed after its rescue.
+    LEFT_BY_RESCUE = "aside/left/", String => rescue::unsure::Left;
     /// Edits that a rescue could not read.
     EDITS_ASIDE = "aside/edits/", Hash => rescue::set_aside::Edits;
     /// Commits that could not be read, and that no branch needs. Here `arrived` is when each was set aside.

@@ -42,3 +42,17 @@ pub fn frames(disk: &MemoryDisk) -> Vec<(PathBuf, u64, bool)> {
     }
     found
 }
+
+/// Zeroes `bytes` wherever the replica stores them as they are, and says how often that was.
+pub fn ruin_every_copy(replica: &Path, bytes: &[u8]) -> usize {
+    let mut copies = 0;
+    for path in replica.join("segments").read_dir().unwrap().map(|entry| entry.unwrap().path()) {
+        let mut stored = std::fs::read(&path).unwrap();
+        while let Some(at) = stored.windows(bytes.len()).position(|it| it == bytes) {
+            stored[at..][..bytes.len()].fill(0);
+            copies += 1;
+        }
+        std::fs::write(path, stored).unwrap();
+    }
+    copies
+}

@@ -18,6 +18,9 @@ const LEAST_PARALLEL_KEYS: u64 = 20_000;
 pub fn scan(call: &Call, lines: &mut Lines) -> Outcome<()> {
     let version = call.snapshot()?;
     lines.come_from(&version);
+    if version.may_lack_saves(&call.query.range()) {
+        lines.mark_provisional();
+    }
     lines.whole(|out| write_scan(call, &version, out))
 }
 
@@ -27,6 +30,7 @@ fn write_scan(call: &Call, version: &Snapshot, out: &mut Writer) -> Outcome<()> 
     let guesses = version.guesses()?;
     if !reverse
         && guesses.is_empty()
+        && !version.may_lack_saves(&range)
         && limit == usize::MAX
         && version.count(range.clone())? >= LEAST_PARALLEL_KEYS
         && version.stored_conflicts(range.clone()).next().is_none()
@@ -48,14 +52,15 @@ fn write_scan(call: &Call, version: &Snapshot, out: &mut Writer) -> Outcome<()> 
     for _ in 0..limit {
         let Some(entry) = cursor.advance()? else { break };
         let row = entry_row(entry.key, has_values.then_some(entry.value), entry.in_conflict);
-        out.row(provisional(row, guesses.contains(entry.key)?))?;
+        out.row(provisional(row, guesses.contains(entry.key)? || version.may_lack_save_of(entry.key)?))?;
     }
     Ok(())
 }
 
 pub fn count(call: &mut Call) -> Outcome {
     let version = call.snapshot()?;
-    Ok(read_from(&version, Row::new().with("count", version.count(call.query.range())?)))
+    let row = Row::new().with("count", version.count(call.query.range())?);
+    Ok(read_from(&version, provisional(row, version.may_lack_saves(&call.query.range()))))
 }
 
 pub fn root(call: &mut Call) -> Outcome {

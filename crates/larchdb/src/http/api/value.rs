@@ -66,7 +66,7 @@ fn read(call: &Call, show: impl FnOnce(&Snapshot, &[u8], StoredKey) -> Outcome) 
         reply::set(reply.headers_mut(), HeaderName::from_static("larch-conflict"), true);
     }
     if version.is_provisional(&key)? {
-        reply::set(reply.headers_mut(), HeaderName::from_static("larch-provisional"), true);
+        reply::mark_provisional(reply.headers_mut());
     }
     Ok(tagged(reply, tag))
 }

@@ -78,7 +78,7 @@ impl Rewriters {
         edit.check_sides(before, after, false)?;
         let keys = |(_, save): &(usize, &Save)| save.sorted.iter().map(|edit| edit.key.clone()).collect();
         undo::save_shared(edit, after, round.iter().map(keys).collect());
-        Ok(Snapshot::new(edit.session.clone(), edit.head.clone()))
+        Snapshot::of_branch(edit.session.clone(), edit.head.clone(), &edit.name)
     }
 
     fn in_pool(&self, rewrite: impl FnOnce() -> Result<Version> + Send) -> Result<Version> {
@@ -125,5 +125,5 @@ fn apply_alone(edit: &mut HeadEdit, save: &Save) -> Outcome {
     // A guard only reads a snapshot, so its panic leaves the edit sound.
     let checked = catch_unwind(AssertUnwindSafe(|| save.branch.check_expected(edit)))?;
     let written = checked.and_then(|()| edit.write(save.sorted.iter().cloned().map(Ok)));
-    Ok(written.map(|()| Snapshot::new(edit.session.clone(), edit.head.clone())))
+    Ok(written.and_then(|()| Snapshot::of_branch(edit.session.clone(), edit.head.clone(), &edit.name)))
 }

@@ -11,6 +11,7 @@ pub(crate) mod salvage;
 pub(crate) mod set_aside;
 mod spare;
 pub(crate) mod stand_ins;
+pub(crate) mod unsure;
 mod within;
 
 use std::ops::Bound;
@@ -22,10 +23,11 @@ use larch_tree::{KeyRange, Tree};
 pub(super) use ranges::unreadable;
 use ranges::{Gap, around};
 use set_aside::Origin;
+use unsure::Unsure;
 
 pub(crate) use self::commits::{Replaced, Unread};
 pub(crate) use self::spare::UnreadRecord;
-use super::{HeadEdit, Replica, undo};
+use super::{HeadEdit, Replica, commit_if_any, undo};
 use crate::history::{BranchHead, Change, HeldCommit, Update, Version, plain_record, tables};
 use crate::tables::{COMMITS_ASIDE, LOST, REPLACED, UNASKED, UNREAD_COMMITS};
 use crate::{Error, Result};
@@ -76,8 +78,18 @@ impl Replica {
         Ok((!all.is_empty()).then(|| Error::EditsLost(all.join("; "))))
     }
 
-    /// Fails with [`Error::EditsLost`], once, if saves had to be given up so that the rest could be sent.
+    /// Fails with [`Error::EditsLost`], once, if saves had to be given up so that the rest could be sent. Their keys
+    /// can then be read again, and give their earlier values.
     pub fn report_lost_edits(&self) -> Result<()> {
+        let (session, mut batch) = (self.session()?, Batch::default());
+        Unsure::end_all(&session, &mut batch)?;
+        // If that cannot be stored, reads stay refused.
+        let _ = commit_if_any(&session, batch);
+        self.name_lost_edits()
+    }
+
+    /// The same for work that has asked no peer for those saves, such as a backup. Their keys still cannot be read.
+    pub fn name_lost_edits(&self) -> Result<()> {
         let (session, mut batch) = (self.session()?, Batch::default());
         let Some(lost) = self.lost_edits()? else { return Ok(()) };
         for branch in LOST.keys(&session)? {
@@ -147,7 +159,7 @@ impl Replica {
         if !named.is_empty() {
             let origin =
                 Origin { left_at: Some(edit.moment()?), commits: originals.clone(), ..Origin::default() };
-            edit.set_aside(Change { before: working, after: old.working }, named, origin)?;
+            edit.set_aside(Change { before: working, after: old.working }, named, working, origin)?;
         }
         let needed = pending_on_others(&session, name)?;
         for held in &spoilt {

@@ -21,6 +21,13 @@ pub struct Gap {
 }
 
 impl Gap {
+    pub fn may_meet(&self, range: &KeyRange) -> bool {
+        let is_below = self.through.as_ref().is_some_and(|last| range.starts_after(last));
+        let is_above =
+            self.after.as_ref().is_some_and(|after| range.ends_before(&[after, &[0][..]].concat()));
+        !is_below && !is_above
+    }
+
     pub fn keys(&self) -> KeyRange {
         KeyRange {
             start: self.after.clone().map_or(Bound::Unbounded, Bound::Excluded),

@@ -7,13 +7,15 @@ use serde::{Deserialize, Serialize};
 
 use super::ranges::{Gap, around, readable_version, unreadable};
 use super::stand_ins::Arrived;
+use super::unsure::Left;
 use super::{Lost, unless_damaged, with_updates};
 use crate::encoding::digest;
-use crate::history::{BranchHead, Change, CommitId, MainlineId, Stored, Update, tables};
+use crate::history::{BranchHead, Change, CommitId, MainlineId, Stored, Update, Version, tables};
 use crate::replica::{HeadEdit, Lock, commit_if_any, copies, current, days};
 use crate::tables::{
-    ARRIVALS, COMMITS_ASIDE, EDITS_ASIDE, HEADS_ASIDE, INBOX_ASIDE, LOST, MOVES, ORDERS_ASIDE,
-    REPLACED_ASIDE, RESTATED_BY, RETAINED_ASIDE, TAGS_ASIDE, UNASKED, UNREAD_COMMITS, WENT_BACK,
+    ARRIVALS, COMMITS_ASIDE, EDITS_ASIDE, HEADS_ASIDE, INBOX_ASIDE, LEFT_BY_RESCUE, LOST, MOVES,
+    ORDERS_ASIDE, REPLACED_ASIDE, RESTATED_BY, RETAINED_ASIDE, TAGS_ASIDE, UNASKED, UNREAD_COMMITS, UNSURE,
+    WENT_BACK,
 };
 use crate::{Replica, Result};
 
@@ -69,11 +71,16 @@ impl Edits {
     /// They are back, so they are no longer lost.
     fn forget(&self, session: &Session, batch: &mut Batch, id: Hash) -> Result<()> {
         EDITS_ASIDE.remove(batch, &id);
-        let Lost(mut untold) = LOST.get(session, &self.branch)?.unwrap_or_default();
-        untold.retain(|gap| !self.gaps.contains(gap));
-        match untold.is_empty() {
-            true => LOST.remove(batch, &self.branch),
-            false => LOST.set(batch, &self.branch, &Lost(untold)),
+        for table in [LOST, UNSURE] {
+            let Lost(mut gaps) = table.get(session, &self.branch)?.unwrap_or_default();
+            // Another loss may have named the same range.
+            for gap in &self.gaps {
+                gaps.iter().position(|it| it == gap).map(|place| gaps.remove(place));
+            }
+            match gaps.is_empty() {
+                true => table.remove(batch, &self.branch),
+                false => table.set(batch, &self.branch, &Lost(gaps)),
+            }
         }
         Ok(())
     }
@@ -110,15 +117,24 @@ impl HeadEdit<'_> {
         Ok(())
     }
 
-    /// Keeps a change that is unreadable in `gaps`, and names those as lost.
-    pub(super) fn set_aside(&mut self, change: Change, gaps: Vec<Gap>, origin: Origin) -> Result<()> {
+    /// Keeps a change that is unreadable in `gaps`, and names those as lost. The branch is `left` with that version.
+    pub(super) fn set_aside(
+        &mut self,
+        change: Change,
+        gaps: Vec<Gap>,
+        left: Version,
+        origin: Origin,
+    ) -> Result<()> {
         tracing::warn!(
             branch = self.name,
             "saves to {} cannot be read, and are set aside",
             gaps.iter().join(", and to ")
         );
-        let Lost(earlier) = LOST.get(&self.session, &self.name)?.unwrap_or_default();
-        LOST.set(&mut self.batch, &self.name, &Lost([earlier, gaps.clone()].concat()));
+        for table in [LOST, UNSURE] {
+            let Lost(earlier) = table.get(&self.session, &self.name)?.unwrap_or_default();
+            table.set(&mut self.batch, &self.name, &Lost([earlier, gaps.clone()].concat()));
+        }
+        LEFT_BY_RESCUE.set(&mut self.batch, &self.name, &Left { time: self.replica.now(), version: left });
         if change.before == change.after {
             return Ok(());
         }
@@ -296,6 +312,12 @@ impl Replica {
             let (id, edits) = item?;
             if !edits.is_readable(&session)? {
                 EDITS_ASIDE.remove(&mut batch, &id);
+            }
+        }
+        for item in LEFT_BY_RESCUE.all(&session) {
+            let (branch, left) = item?;
+            if is_tight || is_old(left.time) || !UNSURE.has(&session, &branch)? {
+                LEFT_BY_RESCUE.remove(&mut batch, &branch);
             }
         }
         for item in UNREAD_COMMITS.all(&session).filter_ok(|(_, unread)| is_tight || is_old(unread.time)) {

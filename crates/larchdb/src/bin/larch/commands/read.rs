@@ -5,8 +5,8 @@ use std::io::{self, Write};
 use anyhow::Result;
 use clap::Args;
 use larch_formats::fold_parts;
-use larchdb::ErrorKind;
 use larchdb::files::Selection;
+use larchdb::{ErrorKind, KeyRange, Snapshot};
 
 use crate::context::Context;
 use crate::exit::{failure, from_formats};
@@ -75,12 +75,14 @@ pub struct Scan {
 pub fn scan(context: &mut Context, scan: Scan) -> Result<()> {
     let (snapshot, range) = (context.snapshot(&scan.revision)?, scan.range.keys()?);
     context.out.name_source(&snapshot);
+    let may_lack_saves = note_lost_saves(context, &snapshot, &range);
     let (json, out) = (context.out.json, context.out.raw());
     let guesses = snapshot.guesses()?;
     // With no place to stop and no keys to mark, every core can take a part.
     if !scan.reverse
         && scan.limit.is_none()
         && guesses.is_empty()
+        && !may_lack_saves
         && snapshot.stored_conflicts(range.clone()).next().is_none()
     {
         let source = Selection::new(&snapshot, range);
@@ -91,9 +93,19 @@ pub fn scan(context: &mut Context, scan: Scan) -> Result<()> {
     let mut cursor = snapshot.cursor(range, scan.reverse);
     for _ in 0..scan.limit.unwrap_or(usize::MAX) {
         let Some(entry) = cursor.advance()? else { break };
-        scan.line(out, json, entry.key, entry.value, [entry.in_conflict, guesses.contains(entry.key)?])?;
+        let is_provisional = guesses.contains(entry.key)? || snapshot.may_lack_save_of(entry.key)?;
+        scan.line(out, json, entry.key, entry.value, [entry.in_conflict, is_provisional])?;
     }
     Ok(())
+}
+
+/// A key whose first save was lost has no row to mark.
+fn note_lost_saves(context: &mut Context, snapshot: &Snapshot, range: &KeyRange) -> bool {
+    let may_lack_saves = snapshot.may_lack_saves(range);
+    if may_lack_saves {
+        context.out.note("this is provisional: damage on this disk may have taken saves in that range");
+    }
+    may_lack_saves
 }
 
 impl Scan {
@@ -131,7 +143,9 @@ pub struct Count {
 pub fn count(context: &mut Context, Count { revision, range }: Count) -> Result<()> {
     let snapshot = context.snapshot(&revision)?;
     let count = snapshot.count(range.keys()?)?;
-    let row = || show::source_row(Row::new().with("count", count), &snapshot);
+    let may_lack_saves = note_lost_saves(context, &snapshot, &range.keys()?);
+    let row =
+        || show::source_row(show::provisional(Row::new().with("count", count), may_lack_saves), &snapshot);
     context.out.emit(row, || count)
 }
 

@@ -116,7 +116,7 @@ pub fn backup(context: &mut Context, Backup { dir, expose_key }: Backup) -> Resu
     })?;
     let (branch, done) = (copy.default_branch(), format!("Backed up to {}", dir.display()));
     print_save(context, &done, show::replica_row(&copy), branch, &copy.snapshot(branch)?)?;
-    Ok(replica.report_lost_edits()?)
+    Ok(replica.name_lost_edits()?)
 }
 
 #[derive(Args)]

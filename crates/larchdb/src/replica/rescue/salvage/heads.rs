@@ -183,7 +183,7 @@ impl Replica {
         if rest.before != rest.after || !hidden.is_empty() {
             let commits = if edit.is_home() { originals.clone() } else { Vec::new() };
             let origin = Origin { left_at: None, commits, is_salvaged: true, done };
-            edit.set_aside(rest, [gaps, hidden].concat(), origin)?;
+            edit.set_aside(rest, [gaps, hidden].concat(), shown, origin)?;
         }
         edit.finish()?;
         let later = Change { before: later.mainline.version, after: later.working };

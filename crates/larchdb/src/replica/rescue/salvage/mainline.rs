@@ -192,7 +192,7 @@ impl Replica {
             &Default::default(),
         )?;
         if rest.before != rest.after {
-            edit.set_aside(rest, gaps, Default::default())?;
+            edit.set_aside(rest, gaps, edit.head.working, Default::default())?;
         }
         edit.seal("Edits of commits that were lost with a part of the log")?;
         forget_later_mainline(&mut edit.batch);

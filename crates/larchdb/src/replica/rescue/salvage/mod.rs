@@ -14,7 +14,7 @@ use crate::replica::commit_if_any;
 use crate::tables::{
     BARRED, BRANCHES, COMMITS, COMMITS_ASIDE, EXPORTS, FACTS, FACTS_ASIDE, HEAD, HEAD_STEP_ASIDE,
     HEADS_ASIDE, IDENTITY, IDENTITY_ASIDE, INBOX, INBOX_ASIDE, Key, LINKS, LOST, MAINLINE, MAINLINE_ASIDE,
-    POLICY, RECOVERY, REPLACED, SETTINGS, Stored, TAGS, TAGS_ASIDE, Table,
+    POLICY, RECOVERY, REPLACED, SETTINGS, Stored, TAGS, TAGS_ASIDE, Table, UNSURE,
 };
 use crate::{Replica, Result};
 
@@ -48,6 +48,7 @@ fn keep(name: &[u8], record: Record, batch: &mut Batch) {
         kept(name, RECOVERY),
         kept(name, BARRED),
         kept(name, LOST),
+        kept(name, UNSURE),
         kept(name, REPLACED),
         kept(name, EXPORTS),
         name.starts_with(SET_ASIDE.as_bytes()).then(|| name.into()),
