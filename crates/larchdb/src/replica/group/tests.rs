@@ -87,7 +87,7 @@ fn undo_takes_back_one_save_at_a_time_whether_sealed_or_trimmed() {
                 branch.commit("").unwrap();
             }
             if step == trim_at {
-                undo::trim(&branch.replica, true, 0).unwrap();
+                undo::trim(&branch.replica, true, 0..0).unwrap();
             }
             assert_eq!(shown(&branch.undo().unwrap()), *state);
         }
