@@ -24,7 +24,7 @@ class Crews:
         """What `K` stands for."""
         self.commit = ""
         """What `LAST` stands for: the commit that the last `commit` made."""
-        self._spares: dict[Replica, tuple[Path, float]] = {}
+        self._spares: dict[Replica, tuple[tuple[Path, float], str]] = {}
 
     def play(self, steps: str) -> None:
         for step in steps.split(";"):
@@ -44,12 +44,13 @@ class Crews:
                 self._carry(self.depot, replica, "--whole")
             case ["backup"]:
                 now = self.stage.record.now()
-                self._spares[replica] = (self.stage.directory / f"backup-{now:.4f}", now)
-                replica.must("backup", str(self._spares[replica][0]))
-            case ["image"]:
-                self._spares[replica] = replica.copy()
+                path = self.stage.directory / f"backup-{now:.4f}"
+                replica.must("backup", str(path))
+                self._spares[replica] = ((path, now), "backup")
+            case ["raw" | "image" as how]:
+                self._spares[replica] = (replica.copy(), how)
             case ["restore"]:
-                replica.restore(self._spares.pop(replica))
+                replica.restore(*self._spares.pop(replica))
             case ["row", key, value]:
                 replica.must(
                     *on_branch, "import", "-", data=json.dumps({"key": key, "value": value}).encode()

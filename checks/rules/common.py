@@ -58,3 +58,8 @@ def final_rows(record: Record) -> dict[str, str | None] | None:
     return next(
         (event.got["rows"] for event in of_kind(record, "final") if event.got["rows"] is not None), None
     )
+
+
+def is_raw(restore: Event) -> bool:
+    """Whether files were copied with their unsealed saves, so that the replica can tell it is a copy."""
+    return bool(restore.got["how"] == "raw")

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from math import inf
 
 from checks.record import Event
-from checks.rules.common import WITHOUT_EFFECT, Disks, Record, final_rows, grouped, of_kind, rows_of
+from checks.rules.common import WITHOUT_EFFECT, Disks, Record, final_rows, grouped, is_raw, of_kind, rows_of
 
 
 def _witnesses(record: Record) -> list[Event]:
@@ -82,18 +82,21 @@ def saves_reach_the_final_mainline(record: Record) -> Iterator[str]:
 
 def _creations_in_copies(record: Record) -> dict[str, float]:
     """A raw copy's uncommitted saves replace nothing, so a key that one of them created keeps its absence as
-    a side. Gives the time from which it may."""
+    a side. So does an image's, if the original took it back. Gives the time from which it may."""
     since: dict[str, float] = {}
     saves, commits = of_kind(record, "save"), [each for each in of_kind(record, "commit") if each.ok]
     for restore in of_kind(record, "restore"):
         name, copied_at = restore.replica, restore.got["copied_at"]
         sealed = [each for each in commits if each.replica == name and each.end <= copied_at]
         sealed_at = max((each.start for each in sealed if each.life == restore.life), default=-inf)
+        later = (it for it in saves if (it.replica, it.life) == (name, restore.life) and it.end > copied_at)
+        deleted = {key for it in later for key, value in it.sent["rows"].items() if value is None}
         for save in saves:
             is_in_copy = save.replica == name and save.start <= copied_at and save.end >= sealed_at
             if is_in_copy and save.outcome not in WITHOUT_EFFECT and None in save.sent.get("saw", [None]):
                 for key in rows_of(save):
-                    since.setdefault(key, restore.start)
+                    if is_raw(restore) or (restore.got["how"] == "image" and key in deleted):
+                        since.setdefault(key, restore.start)
     return since
 
 

@@ -6,12 +6,12 @@ that read ended. If none did, it is a *ghost*, and can only explain why a swap w
 """
 
 import math
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from dataclasses import dataclass
 from typing import NamedTuple
 
 from checks.record import Event
-from checks.rules.common import WITHOUT_EFFECT, Record, grouped, of_kind
+from checks.rules.common import WITHOUT_EFFECT, Record, grouped, is_raw, of_kind
 
 GHOST = "a value that nobody read"
 
@@ -35,7 +35,7 @@ def _key(event: Event) -> str:
     return str(event.sent.get("key") or next(iter(event.sent["rows"]), ""))
 
 
-def _requests(events: list[Event]) -> tuple[list[Request], list[Event]]:
+def _requests(events: list[Event], raw_lives: Container[int]) -> tuple[list[Request], list[Event]]:
     first_read: dict[str | None, float] = {}
     requests, ghosts = [], []
     for read in of_kind(events, "get"):
@@ -47,9 +47,9 @@ def _requests(events: list[Event]) -> tuple[list[Request], list[Event]]:
         value = save.sent["rows"][_key(save)]
         action, expected = ("swap", save.sent["saw"][-1]) if "saw" in save.sent else ("write", None)
         if save.outcome == "head_moved":
-            # On a default branch, other keys move the root too. So do the saves that a restored copy came
+            # On a default branch, other keys move the root too. So do the saves that a raw copy came
             # with, which its first write seals as joins.
-            is_alone = save.sent["branch"] and (save.life == 0 or save.start > first_saved)
+            is_alone = save.sent["branch"] and (save.life not in raw_lives or save.start > first_saved)
             if action == "swap" and (save.sent["guard"] == "key" or is_alone):
                 requests.append(Request(save, save.end, "refusal", expected))
         elif save.ok:
@@ -78,8 +78,8 @@ def _apply(state: State, request: Request, ghosts: list[Event], now: float) -> S
     return None
 
 
-def _first_impossible(events: list[Event]) -> Request | None:
-    requests, ghosts = _requests(events)
+def _first_impossible(events: list[Event], raw_lives: Container[int] = ()) -> Request | None:
+    requests, ghosts = _requests(events, raw_lives)
     moments = [(each.event.start, False, each) for each in requests] + [
         (each.end, True, each) for each in requests
     ]
@@ -110,7 +110,8 @@ def registers_are_linearizable(record: Record) -> Iterator[str]:
     for events in grouped(
         requests, lambda event: (event.replica, _key(event), event.sent["branch"])
     ).values():
-        if culprit := _first_impossible(events):
+        restores = (it for it in of_kind(record, "restore") if it.replica == events[0].replica)
+        if culprit := _first_impossible(events, {it.life + 1 for it in restores if is_raw(it)}):
             nearby = [event for event in events if event.start <= culprit.end][-8:]
             yield f"no order explains {culprit.event}, after" + "".join(
                 f"\n      {event}" for event in nearby

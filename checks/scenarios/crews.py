@@ -1,4 +1,4 @@
-"""Promise 8, where features meet: undo, revert, merges, imports, bundles, backups and raw copies.
+"""Promise 8, where features meet: undo, revert, merges, imports, bundles, backups, copies and images.
 
 First come histories whose right end is known. Then a seed mixes the same steps. There each value is written
 only once, so what a branch showed says exactly which writes a new one replaces.
@@ -11,6 +11,7 @@ from checks.harness.crews import Crews
 from checks.harness.stage import Stage
 
 CONFLICT = "v1 put K B; v2 put K C; v1 sync; v2 sync; v1 sync; v3 sync"
+MERGED = "v1 branch t; v1/t put K B; v1 merge t"
 
 HISTORIES = [
     ("B|C", f"{CONFLICT}; v3 refuses put K D; v3 refuses delete K"),
@@ -33,6 +34,16 @@ HISTORIES = [
     ("A", "v1 put K B; v1 backup; v1 put K A; v1 sync; v1 restore"),
     ("-", "v1 put K B; v1 backup; v1 sync; v1 delete K; v1 sync; v1 restore; v1 send d"),
     ("A|B", "v1 put K B; v1 image; v1 put K A; v1 put other x; v1 sync; v1 restore; v1 delete other"),
+    ("A|B", "v1 put K B; v1 raw; v1 put K A; v1 put other x; v1 sync; v1 restore; v1 delete other"),
+    ("A|B", "v1 put K B; v1 raw; v1 restore"),
+    ("B", "v1 put K B; v1 image; v1 restore"),
+    ("B", "v1 put K B; v1 image; v1 sync; v1 restore"),
+    ("A|B", "v1 put K B; v1 image; v1 put K A; v1 sync; v1 restore; v1 send d"),
+    ("A|B", "v1 put K B; v1 image; v1 commit; v1 sync; d revert LAST; v1 restore"),
+    ("A|B", "v1 put K B; v1 commit; v1 put K A; v1 image; v1 put K B; v1 sync; v1 restore"),
+    ("A|B", f"{MERGED}; v1 image; v1 undo; v1 sync; v1 restore; v1 branch -d t"),
+    ("B", f"{MERGED}; v1 image; v1 undo; v1 sync; v1 merge t; v1 sync; v1 restore; v1 branch -d t"),
+    ("A|B", f"{MERGED}; v1 raw; v1 restore; v1 branch -d t"),
 ]
 """How `K` must end, from `A`, and the steps."""
 
@@ -40,6 +51,7 @@ FIELD_HISTORIES = [
     ("Byq", "v2 put K Ayp; v2 sync; v1 put K Bxp; v1 load; v1 put K Byq"),
     ("Byp|Cyp", "v1 put K Bxp; v2 put K Cxp; v3 put K Ayp"),
     ("Ayp", "v1 put K Bxp; v1 commit; v1 sync; d put K Byp; d revert LAST"),
+    ("Ayp|Byp", "v1 put K Byp; v1 image; v1 put K Ayp; v1 sync; v1 restore"),
 ]
 """The same from `Axp`, where three letters stand for a record of three fields."""
 
@@ -109,8 +121,9 @@ class Mix:
             case 6:
                 self.write(van, f"{van} backup; {put}; {van} sync; {van} restore")
             case 7:
+                how = ("raw", "image")[len(self.steps) % 2]
                 self.copied.add(
-                    self.write(van, f"{van} commit; {put}; {van} image; {van} sync; {van} restore")
+                    self.write(van, f"{van} commit; {put}; {van} {how}; {van} sync; {van} restore")
                 )
                 self.play(f"{van} commit")
             case 8:
@@ -126,7 +139,7 @@ class Mix:
         due = standing.difference(*(self.replaces[value] for value in standing))
         found, steps = set(self.crews.shown("d")), "; ".join(self.steps)
         self.crews.stage.record.claim(f"no write is lost by {steps}", sorted(due - found), equals=[])
-        # A raw copy makes its saves a second time, as sides.
+        # A copy makes its saves a second time, as sides.
         extra = found - due - (self.copied if len(found) > 1 else set())
         self.crews.stage.record.claim(f"no write comes back by {steps}", sorted(extra), equals=[])
 

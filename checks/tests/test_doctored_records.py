@@ -24,7 +24,7 @@ from checks.tests.test_doctored_turmoils import DOCTORINGS
 A, B = {"once/van.0/a": "a"}, {"once/van.0/b": "b"}
 OLD, NEW = {"group/g/0": "1", "group/g/1": "1"}, {"group/g/0": "2", "group/g/1": "2"}
 R, S = "register/van.0", "shared/0"
-RESTORE = note("restore", 6, copied_at=2)
+RESTORE = note("restore", 6, copied_at=2, how="raw")
 SYNC = Event("sync", "van", 1, "cli", 8, 9, "ok", {"peer": "depot", "peer_life": 0}, {"same_mainline": True})
 COUNT = Event("count", "van", sent={"whole": 9}, got={"count": 9})
 RIVALS = [swap(0, S, [None], "a"), swap(0, S, [None], "b")]
@@ -208,13 +208,13 @@ CASES: dict[str, tuple[str, list[Event], Event, Event]] = {
     ),
     "delivered work is lost with its van": (
         "delivered_work_outlives_its_van",
-        [save(0, A), save(2.5, B), wait(3, "delivered"), note("restore", 6, copied_at=0)],
+        [save(0, A), save(2.5, B), wait(3, "delivered"), note("restore", 6, copied_at=0, how="raw")],
         final(A),
         final({}),
     ),
     "a wait succeeds for work that no depot has": (
         "delivered_work_outlives_its_van",
-        [save(0, A), note("restore", 6, copied_at=0), final({})],
+        [save(0, A), note("restore", 6, copied_at=0, how="raw"), final({})],
         wait(3, "delivered", "waiting"),
         wait(3, "delivered"),
     ),
@@ -253,6 +253,12 @@ CASES: dict[str, tuple[str, list[Event], Event, Event]] = {
         [save(0, {S: "a"}, replica="depot"), swap(0, S, ["a"], "b"), RESTORE],
         doctored(get(8, S, "b"), sides=["a", "b"], conflict=True),
         doctored(get(8, S, "b"), sides=[None, "b"], conflict=True),
+    ),
+    "a key is absent on one side though an image's save was never taken back": (
+        "reads_show_only_what_was_saved",
+        [save(0, {S: "a"}), doctored(RESTORE, how="image")],
+        get(8, S, "a"),
+        doctored(get(8, S, "a"), sides=[None, "a"], conflict=True),
     ),
     "a client crashes": ("nothing_fails_without_a_cause", [], save(0, A, "unknown"), save(0, A, "crashed")),
     "a plain save is refused": ("nothing_fails_without_a_cause", [], save(0, A), save(0, A, "head_moved")),

@@ -18,7 +18,7 @@ use crate::{Fault, Sides, Violation};
 
 pub const VANS: [&str; 4] = ["v1", "v2", "v3", "v4"];
 pub const DEPOTS: [&str; 3] = ["d1", "d2", "d3"];
-/// After a machine's name: a raw copy of it, which is in use too.
+/// After a machine's name: a copy of it, which is in use too.
 pub const TWIN: char = '+';
 /// A depot that hears nothing until the end, and so merges everything in steps of its own.
 const LATE_DEPOT: &str = "d9";
@@ -147,9 +147,11 @@ impl Fleet {
             }
             behind = self.unsettled(&owed)?;
             if behind.is_empty() {
-                let (commits, contents) = self.witness.mainline(&self.machines[DEPOTS[0]])?;
-                // A crew may have changed its mind about a copied save since this was first judged.
-                self.witness.judge_contents(commits, contents)?;
+                let is_open = |it: &Machine| it.notebooks[it.replica.default_branch()].stint.is_open();
+                Fault::Stuck.unless(!self.machines.values().any(is_open), || {
+                    "no commit tells of work that was taken back".into()
+                })?;
+                let (_, contents) = self.witness.mainline(&self.machines[DEPOTS[0]])?;
                 return Ok(contents.iter().map(|(key, sides)| (key.to_string(), sides.clone())).collect());
             }
             let mut lost = self.machines[DEPOTS[0]].awaited()?;

@@ -47,6 +47,8 @@ pub enum Theme {
     Keys,
     /// Revocations, and rulings with the recovery key.
     Recovery,
+    /// Snapshots of a whole disk, which are restored or used beside the original.
+    Snapshots,
 }
 
 impl Theme {
@@ -58,7 +60,7 @@ impl Theme {
 
 /// Sequences that chance alone would seldom put together. Their steps are spread among the others, in order.
 /// `V` and `W` are vans, `D` and `E` depots, `K` is a key, each `X` is some value, and every `Y` is the same one.
-const MOTIFS: [(&[Theme], &str); 29] = [
+const MOTIFS: &[(&[Theme], &str)] = &[
     (&[], "V set K X; D set K X; V sync D; V keep K 0; D keep K 1; V load D; V set K X"),
     (
         &[Theme::Undo],
@@ -109,6 +111,26 @@ const MOTIFS: [(&[Theme], &str); 29] = [
         &[Theme::Revert, Theme::Fields],
         "D set K -; D integrate; D set K X; V sync D; V revert 1; V set K X; D set K T; D integrate; V load D",
     ),
+    (&[Theme::Snapshots], "V set K Y; V sync D; V set K X; V snapshot; V set K Y; V sync D; V restore"),
+    (
+        &[Theme::Snapshots],
+        "V set K Y; V commit; V set K X; V mirror; V commit; V set K Y; V+ sync D; D set K X",
+    ),
+    (&[Theme::Snapshots], "V set K Y; V commit; V set K X; V commit; V set K Y; V mirror; V set K X"),
+    (
+        &[Theme::Snapshots, Theme::Undo],
+        "V set K X; V mirror; V undo; V+ send D; W load D; W set K X; V sync E",
+    ),
+    (&[Theme::Snapshots, Theme::Revert], "V set K X; V mirror; V sync D; D revert 0; V+ set K X"),
+    (
+        &[Theme::Snapshots, Theme::Branches, Theme::Undo],
+        "V/t set K X; V/t commit; V/t set K X; V merge t; V mirror; V undo; V sync D; V merge t",
+    ),
+    (
+        &[Theme::Snapshots, Theme::Branches, Theme::Undo],
+        "V/t set K X; V merge t; V mirror; V undo; V+ set K X",
+    ),
+    (&[Theme::Files], "V set K Y; V sync D; V export; V reimport K X; V set K Y; D set K X"),
 ];
 
 /// The words that one history draws from.

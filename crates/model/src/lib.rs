@@ -18,7 +18,7 @@ mod value;
 mod violation;
 mod witness;
 
-pub use actions::import_row;
+pub use actions::{import_row, undo_all_merges};
 pub use history::History;
 pub use invent::{Theme, invent};
 pub use office::{Errand, errands, play_errands, shrink_errands};

@@ -61,8 +61,6 @@ pub struct Machine {
     pub entrusted: Commits,
     /// Its own commits that were unsent when it took a new key.
     pub carried_over: Commits,
-    /// The commits that it has made since it was started, or last took itself for a copy.
-    pub made_in_life: Commits,
     /// The keys that it has revoked since it was started.
     pub has_revoked: BTreeSet<PublicKey>,
     /// On a depot: revocations that it surely knows, each as the key and the key of the depot that revoked it.
@@ -85,7 +83,6 @@ impl Machine {
             has_collected: false,
             entrusted,
             carried_over,
-            made_in_life: Commits::new(),
             has_revoked,
             has_heard,
         }

@@ -1,12 +1,10 @@
 //! What the crew of one branch has done and been shown.
 
-use std::cell::Cell;
 use std::collections::BTreeMap;
-use std::rc::Rc;
 
 use larchdb::{CommitId, Origin};
 
-use crate::oracle::{Commits, Deed, Intent, Sight};
+use crate::oracle::{Commits, Deed, Intent, Sight, Stint};
 use crate::{Sides, Value};
 
 pub const KEYS: [&str; 2] = ["j", "k"];
@@ -24,15 +22,18 @@ pub struct Notebook {
     pub sealed: Contents,
     /// Whether the replica merged by field when it was last read.
     pub merges_fields: bool,
-    saves: BTreeMap<&'static str, Save>,
+    saves: Contents,
+    pub stint: Stint,
+    /// Whether those saves were found on a copy that can tell what it is, and so must be sealed as joins.
+    is_copied: bool,
+    /// What imports have changed since the last commit.
+    pub imported: Vec<Deed>,
+    /// The local commits whose merge a commit of this branch has called undone.
+    pub unmerged: Commits,
     /// Deeds that cannot be folded with the saves, and are sealed after them.
     pub errand: Vec<Deed>,
     /// Deeds that the command has put in commits of their own, oldest first.
     pub committed: Vec<(CommitId, Vec<Deed>)>,
-    /// Whether this is a copy's branch that has not moved yet, and so may hold a merge that its original undid.
-    pub is_fresh_copy: bool,
-    /// Whether the crew has just merged into it.
-    pub has_merged: bool,
     /// What `undo` would take back, as far as the crew can be sure. The newest is last.
     pub moves: Vec<Move>,
     /// The commits that were sealed on this branch, on this disk or on one that it was copied from.
@@ -53,14 +54,6 @@ pub struct File {
     pub rows: Rows,
 }
 
-#[derive(Clone)]
-struct Save {
-    written: Sides,
-    is_copied: bool,
-    /// Shared with the copies of this save.
-    is_disowned: Rc<Cell<bool>>,
-}
-
 /// What a save did to one key.
 #[derive(Clone)]
 pub struct Changed {
@@ -79,8 +72,13 @@ pub enum Move {
         /// If the save was an import of the file: what had been saved of it before.
         file_had: Option<Rows>,
     },
-    /// With the commits that it brought, and those of them that it was the first to offer to mainline.
-    Merge { brought: Commits, offered: Commits },
+    Merge {
+        brought: Commits,
+        /// Those of them that this machine did not hold for mainline until then.
+        shared: Commits,
+        /// Those that no machine did.
+        offered: Commits,
+    },
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -100,8 +98,10 @@ impl Notebook {
             saves: BTreeMap::new(),
             errand: Vec::new(),
             committed: Vec::new(),
-            is_fresh_copy: false,
-            has_merged: false,
+            stint: Stint::default(),
+            is_copied: false,
+            imported: Vec::new(),
+            unmerged: Commits::new(),
             moves: Vec::new(),
             made: Commits::new(),
             file: None,
@@ -109,26 +109,23 @@ impl Notebook {
     }
 
     pub fn shows(&self, key: &str) -> &Sides {
-        self.saves.get(key).map_or(&self.sealed[key], |save| &save.written)
+        self.saves.get(key).unwrap_or(&self.sealed[key])
     }
 
     pub fn contents(&self) -> Contents {
         KEYS.map(|key| (key, self.shows(key).clone())).into()
     }
 
-    /// Whether it came with saves or merged commits, which its first write may turn into joins.
+    /// Whether it came with work that it must seal before its first write.
     pub fn has_copied_work(&self) -> bool {
-        self.saves.values().any(|save| save.is_copied)
-            || (self.is_fresh_copy && !self.sight.pending.is_subset(&self.made))
+        self.is_copied
     }
 
     pub fn save(&mut self, key: &'static str, written: Sides) {
-        let save = Save { written, is_copied: false, is_disowned: Rc::default() };
-        if let Some(earlier) = self.saves.insert(key, save) {
-            earlier.is_disowned.set(true);
-        }
+        let before = self.shows(key).clone();
+        self.stint.save(key.as_bytes(), &self.sealed[key], &before, &written);
+        self.saves.insert(key, written);
     }
-
     /// A save that `undo` can take back.
     pub fn save_as_move(&mut self, changes: Vec<Changed>) {
         if !changes.is_empty() {
@@ -170,30 +167,22 @@ impl Notebook {
                 *seal = Seal::Done(commit);
             }
         }
-        let changes = std::mem::take(&mut self.saves)
-            .into_iter()
-            .filter(|(key, save)| save.written != self.sealed[key]);
-        let deed = |(key, save): (&'static str, Save)| Deed {
+        let intent = if std::mem::take(&mut self.is_copied) { Intent::Join } else { Intent::Put };
+        let changes =
+            std::mem::take(&mut self.saves).into_iter().filter(|(key, saved)| *saved != self.sealed[key]);
+        let deed = |(key, written): (&'static str, Sides)| Deed {
             key: key.into(),
-            intent: if save.is_copied { Intent::Copied(save.is_disowned) } else { Intent::Put },
+            intent: intent.clone(),
             shown: self.sealed[key].clone(),
-            written: save.written,
+            written,
         };
         changes.map(deed).collect()
     }
 
-    /// The notebook of a copy of the disk.
-    pub fn copy(&self) -> Notebook {
-        let mut copy = self.clone();
-        copy.doubt();
-        copy
-    }
-
-    /// The replica takes itself for a copy.
-    pub fn doubt(&mut self) {
-        self.is_fresh_copy = true;
-        self.saves.values_mut().for_each(|save| save.is_copied = true);
-        if !self.saves.is_empty() {
+    /// The replica is in another place than before, and so can tell that it is a copy.
+    pub fn notice_copy(&mut self) {
+        self.is_copied = self.stint.is_open();
+        if self.is_copied {
             self.moves.clear();
         }
     }

@@ -4,18 +4,16 @@ use std::collections::BTreeMap;
 
 use itertools::Itertools;
 use larch_trust::PublicKey;
-use larchdb::{CommitId, KeyRange, MainlineId, Replica, Snapshot, Update};
+use larchdb::{CommitId, MainlineId, Replica, Snapshot};
 
 use crate::actions::known_key;
 use crate::keys::Keys;
 use crate::machine::Machine;
 use crate::notebook::{Contents, KEYS, Notebook};
 use crate::oracle::{Commits, Deed, Grain, Intent, Occasion, Oracle, Sight};
+use crate::value::FIELDS;
 use crate::violation::Checked;
 use crate::{Fault, Sides, Value};
-
-const JOINING_MERGES: &str = "A merge that was found on a copy of the replica";
-const JOINING_REPEATS: &str = "Values that a merge on a copy of the replica had repeated";
 
 /// Everything that has been seen anywhere in the fleet.
 #[derive(Clone, Default)]
@@ -25,9 +23,9 @@ pub struct Witness {
     pub commits: Vec<CommitId>,
     /// Those that a default branch has held, and that no undo has taken off it again.
     pub offered: Commits,
-    /// Those that a merge has brought to a default branch while another had them too.
+    /// Those that the default branches of two disks have held.
     pub offered_twice: Commits,
-    /// Those whose one merge was undone. No copy of the machine may send them.
+    /// Those whose one merge was undone. Nothing may send them.
     pub undone: Commits,
     pub written_off: Commits,
     pub keys: Keys,
@@ -45,43 +43,14 @@ pub struct Witness {
 impl Witness {
     /// Notes the commits that the machine has made since it was last read.
     pub fn read_branches(&mut self, machine: &mut Machine) -> Checked {
-        let (known, is_exposed) = (self.commits.len(), self.has_met_its_twin(machine)?);
         let replica = &machine.replica;
         for (name, notebook) in &mut machine.notebooks {
-            if is_exposed && !self.has_sealed_plainly(replica, name)? {
-                notebook.doubt();
-            }
-            notebook.has_merged = false;
             self.read_branch(replica, name, notebook)?;
             if name == replica.default_branch() {
                 self.offered.extend(notebook.sight.all());
             }
         }
-        machine.made_in_life.extend(&self.commits[known..]);
-        if is_exposed {
-            machine.made_in_life.clear();
-        }
         Ok(())
-    }
-
-    /// Whether it has just received a commit that it had made on a local branch, and that a twin has merged. A disk image
-    /// whose original had gone on would see just the same, so it must take itself for one.
-    fn has_met_its_twin(&self, machine: &Machine) -> Checked<bool> {
-        let home = &machine.notebooks[machine.replica.default_branch()];
-        let mut sent = &machine.made_in_life & &self.offered;
-        sent.retain(|id| !home.has_merged && !home.sight.holds(id) && !self.written_off.contains(id));
-        if sent.is_empty() {
-            return Ok(false);
-        }
-        let (inbox, merged) = (machine.replica.status()?.inbox, sight_of(&mainline_of(machine)?, "", "")?.0);
-        Ok(inbox.iter().map(|it| &it.id).chain(merged.all()).any(|id| sent.contains(id)))
-    }
-
-    /// Whether the branch has sealed since it was last read, and before the replica had any doubt.
-    fn has_sealed_plainly(&self, replica: &Replica, name: &str) -> Checked<bool> {
-        let own = sight_of(&replica.snapshot(name)?, replica.name(), name)?.1;
-        let Some(first) = own.into_iter().find(|id| !self.commits.contains(id)) else { return Ok(false) };
-        Ok(!replica.show(&first.to_string())?.entry.summary.message.contains("on a copy of the replica"))
     }
 
     fn read_branch(&mut self, replica: &Replica, name: &str, notebook: &mut Notebook) -> Checked {
@@ -99,6 +68,16 @@ impl Witness {
             Fault::WrongView.unless(found == expected, detail)
         };
         if (origin.mainline, &origin.commits) == (notebook.origin.mainline, &notebook.origin.commits) {
+            let is_folded = notebook.imported.iter().any(|edit| {
+                let key = known_key(&edit.key);
+                edit.cells().any(|(field, cell)| {
+                    field < FIELDS
+                        && cell != notebook.sealed[key].field(field)
+                        && cell != found[key].field(field)
+                })
+            });
+            Fault::Lost
+                .unless(!is_folded, || "an imported cell was corrected, and is in no commit".into())?;
             return self.oracle.judge_unsealed(&errand, &notebook.sight).and_then(|()| is_as_left());
         }
 
@@ -118,9 +97,11 @@ impl Witness {
             self.origins.insert(id, (replica.key(), under.clone()));
             under.insert(id);
         }
-        let has_rejoined = std::mem::take(&mut notebook.is_fresh_copy)
-            && name == replica.default_branch()
-            && self.read_joined_merges(replica, notebook, (&sight, &mut made), grain)?;
+        if let Some(&first) = made.first() {
+            notebook.unmerged.extend(notebook.stint.undone());
+            self.oracle.record_stint(first, std::mem::take(&mut notebook.stint), &notebook.sight);
+        }
+        let imported = std::mem::take(&mut notebook.imported);
         let committed = std::mem::take(&mut notebook.committed);
         // A report holds no deed, even if it reaches the branch together with the commit that does.
         let carriers = made.iter().copied().filter(|id| !is_report(id)).collect_vec();
@@ -128,12 +109,7 @@ impl Witness {
         let saves = notebook.seal(sealing.copied());
         let only_sealed = origin.mainline == notebook.origin.mainline
             && sight.pending == notebook.sight.pending.iter().chain(&made).copied().collect();
-        if has_rejoined && origin.mainline == notebook.origin.mainline && errand.is_empty() {
-            let is_kept = expected.iter().all(|(key, sides)| sides.0.is_subset(&found[key].0));
-            Fault::Lost.unless(is_kept, || format!("a copy made {} of {}", show(&found), show(&expected)))?;
-        }
         if only_sealed
-            && !has_rejoined
             && !made.is_empty()
             && errand.is_empty()
             && committed.is_empty()
@@ -161,56 +137,17 @@ impl Witness {
             for deed in deeds {
                 let mainline = self.mainlines.get(&notebook.origin.mainline);
                 let held = mainline.and_then(|(_, contents)| contents.get(str::from_utf8(&deed.key).ok()?));
+                let mut edits = imported.iter().filter(|it| it.key == deed.key).flat_map(Deed::cells);
+                let (key, is_imported) =
+                    (deed.key.clone(), edits.any(|cell| cell.0 < FIELDS && deed.cells().contains(&cell)));
                 self.oracle.record(occasion, deed, held);
+                self.oracle.set_imported(commit, &key, is_imported);
             }
             notebook.sight.pending.insert(commit);
         }
         Fault::WrongView.unless(!origin.has_saves, || format!("{name} has saves that nobody made"))?;
         (notebook.origin, notebook.sight, notebook.sealed) = (origin, sight, found);
         Ok(())
-    }
-
-    /// A copy takes off its default branch the merged commits that its original may have undone, and joins their values
-    /// in the first commits that it `made`. Notes that, if it has.
-    fn read_joined_merges(
-        &mut self,
-        replica: &Replica,
-        notebook: &mut Notebook,
-        (sight, made): (&Sight, &mut Vec<CommitId>),
-        grain: Grain,
-    ) -> Checked<bool> {
-        let mut joins = Vec::new();
-        while let Some(next) = made.first().map(|id| replica.show(&id.to_string())).transpose()?
-            && [JOINING_MERGES, JOINING_REPEATS].contains(&next.entry.summary.message.as_str())
-        {
-            joins.push((made.remove(0), next));
-        }
-        let mut merged = &notebook.sight.pending - &notebook.made;
-        // If the original has sent them, they may have come back since.
-        merged.retain(|id| !joins.is_empty() && !sight.pending.contains(id) || !sight.holds(id));
-        notebook.sight.pending.retain(|id| !merged.contains(id));
-        for (commit, view) in &joins {
-            for update in view.updates_as_made(KeyRange::ALL)? {
-                let Update { key, old, new } = update?;
-                let (mut shown, mut written) = (Sides::from(&old), notebook.sealed[known_key(&key)].clone());
-                if view.entry.summary.message == JOINING_REPEATS {
-                    (shown, written) = (written, Sides::from(&new));
-                    let mut writes = merged.iter().flat_map(|&id| self.oracle.writes_of(id));
-                    let is_due =
-                        writes.any(|it| it.key == key && written.0.iter().all(|side| it.is_in(side, grain)));
-                    Fault::FalseConflict.unless(is_due && shown.0.is_superset(&written.0), || {
-                        format!("a copy joined {written} of its own accord")
-                    })?;
-                } else if written.is_conflict() {
-                    written.0.retain(|side| !shown.0.contains(side));
-                }
-                let occasion =
-                    Occasion { commit: *commit, author: replica.name(), sight: &notebook.sight, grain };
-                self.oracle.record(occasion, Deed { key, intent: Intent::Join, shown, written }, None);
-            }
-            notebook.sight.pending.insert(*commit);
-        }
-        Ok(!joins.is_empty() || !merged.is_empty())
     }
 
     /// Whether a branch of this replica may let go of the commit. Writing off another member's barred commit takes

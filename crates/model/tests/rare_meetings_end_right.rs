@@ -154,7 +154,7 @@ fn undo_takes_back_both_keys_of_a_save_that_restated_one() {
 }
 
 #[test]
-fn a_raw_copy_joins_a_merge_that_was_undone() {
+fn a_raw_copy_doubts_a_merge_that_was_undone() {
     ends("k=A|B", "v1/t set k B; v1 merge t; v1 image; v1 undo; v1 restore; v1 collect");
 }
 
@@ -199,10 +199,10 @@ fn a_field_that_only_written_off_commits_had_replaced_is_back_until_they_turn_up
 }
 
 #[test]
-fn a_van_whose_twin_has_sent_its_local_commit_doubts_the_saves_that_it_has_then() {
+fn a_van_whose_twin_has_sent_its_local_commit_seals_its_own_saves_plainly() {
     let sent = "v2/t set j B; v2/t commit; v2 twin; v2+ merge t; v2+ sync d1";
-    ends("k=A|B", &format!("{sent}; v2 set k B; v2 load d1"));
-    ends("k=A|B", &format!("{sent}; v2/t set k B; v2 sync d1; v2 merge t"));
+    ends("k=B", &format!("{sent}; v2 set k B; v2 load d1"));
+    ends("k=B", &format!("{sent}; v2/t set k B; v2 sync d1; v2 merge t"));
     ends("k=B", &format!("{sent}; v2 load d1; v2 set k B"));
 }
 
@@ -257,7 +257,7 @@ fn a_van_that_lacks_the_reverted_write_refuses_a_save_of_its_guess() {
 }
 
 #[test]
-fn a_raw_copy_joins_a_merged_value_that_its_branch_showed_already() {
+fn a_raw_copy_keeps_a_merged_value_that_its_branch_showed_already() {
     ends("k=B|C", "v1/t set k B; d1 set k B; v1 sync d1; v1 merge t; v1 image; v1 restore; d1 set k C");
 }
 
@@ -320,7 +320,7 @@ fn a_raw_copy_does_not_lose_a_merged_revert_under_a_later_write() {
 }
 
 #[test]
-fn a_raw_copy_joins_a_merged_field_that_its_branch_showed_already() {
+fn a_raw_copy_keeps_a_merged_field_that_its_branch_showed_already() {
     let merged = "fields; v1/t set k B..; d1 set k By.; v1 sync d1; v1 merge t";
     ends("k=Byp|Cyp", &format!("{merged}; v1 image; v1 restore; d1 set k C.."));
 }

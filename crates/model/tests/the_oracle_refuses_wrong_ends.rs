@@ -1,6 +1,6 @@
 //! The oracle alone, given deeds and then right and wrong results. One that passed everything would prove nothing.
 
-use larch_model::oracle::{Commits, Deed, Grain, Intent, Occasion, Oracle, Sight};
+use larch_model::oracle::{Commits, Deed, Grain, Intent, Merge, Occasion, Oracle, Sight, Stint};
 use larch_model::{Fault, Sides, Value};
 use larchdb::{CommitId, Hash};
 
@@ -160,5 +160,35 @@ fn a_reverted_creation_stays_just_while_a_depot_can_tell_that_an_edit_rests_on_i
         let passes = |found: &&str| oracle.judge_mainline(&held, b"k", &sides(found)).is_ok();
         let ends = ["Azp", "Czp", "Axp", "Cxp", "Ayp", "Cyp", "-"];
         assert_eq!(Vec::from_iter(ends.into_iter().filter(passes)), [right]);
+    }
+}
+
+/// Commit 2 is a copy's, and writes `B` over `A`. The original's commit, 3, has no write.
+#[test]
+fn a_copys_write_replaces_until_the_commit_that_disowns_it_is_merged() {
+    let mut copy = Stint::default();
+    copy.save(b"k", &sides("A"), &sides("A"), &sides("B"));
+    let (mut returned, mut undone) = (copy.clone(), Stint::default());
+    returned.save(b"k", &sides("A"), &sides("B"), &sides("A"));
+    undone.tell([commit(2)], Merge::Undone);
+    for original in [returned, undone] {
+        let mut oracle = Oracle::default();
+        let first = Sight { merged: [commit(1)].into(), ..Sight::default() };
+        for (number, sight, shown, written) in [(1, &Sight::default(), "-", "A"), (2, &first, "A", "B")] {
+            let deed =
+                Deed { key: "k".into(), intent: Intent::Put, shown: sides(shown), written: sides(written) };
+            oracle.record(
+                Occasion { commit: commit(number), author: "v1", sight, grain: Grain::Whole },
+                deed,
+                None,
+            );
+        }
+        oracle.record_stint(commit(2), copy.clone(), &first);
+        oracle.record_stint(commit(3), original, &first);
+        for (merged, right) in [(2, "B"), (3, "A|B")] {
+            let held = (1..=merged).map(commit).collect();
+            let passes = |found: &&str| oracle.judge_mainline(&held, b"k", &sides(found)).is_ok();
+            assert_eq!(Vec::from_iter(["A", "B", "A|B"].into_iter().filter(passes)), [right]);
+        }
     }
 }

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use itertools::Either::{Left, Right};
 use itertools::Itertools;
 use larch_model::Value;
-use larch_model::oracle::Sight;
+use larch_model::oracle::{Merge, Sight, Stint};
 use larch_trust::PublicKey;
 use larchdb::{CommitId, Hash, KeyRange, MainlineId, Mark, Origin, Replica, Role, Snapshot};
 
@@ -17,11 +17,11 @@ use crate::{Check, trace};
 
 const REPORT: &str = "Report a mainline that no depot in reach has";
 const WRITE_OFF: &str = "Write off lost commits";
-const JOINING_REPEATS: &str = "Values that a merge on a copy of the replica had repeated";
-const JOINING_MERGES: &str = "A merge that was found on a copy of the replica";
-const KEEPING: &str = "Values kept beside ";
-const UNCOVERING: &str = "Values from under ";
-const CANCELLED: &str = "Saves that cancelled out";
+const TELLING: [&str; 3] = [
+    "Saves that cancelled out",
+    "A merge that was undone",
+    "A merge that was found on a copy of the replica",
+];
 const RESTATING: &str = "Provisional values that were saved as they stood";
 
 /// What a disk is known to hold. A copy of the disk takes a copy of this with it.
@@ -31,20 +31,31 @@ pub struct Known {
     pub commits: Commits,
     pub revoked: BTreeSet<PublicKey>,
     pub branches: BTreeMap<String, BranchModel>,
-    /// Whether the disk was restored, and so may seal saves as joins.
+    /// Whether the disk was restored, and so may make a commit that its original has made.
     pub is_copy: bool,
     /// Whether it was restored from copied files, and no crew has written to it since.
     pub is_unused_copy: bool,
     /// Whether it is a depot's that was restored from copied files, and its members have not been confirmed since.
     pub is_unconfirmed: bool,
-    /// The commits that a copy has taken off its default branch, each with the commit that joined its values, if any.
-    pub taken_off: BTreeMap<CommitId, Option<CommitId>>,
+    /// The local commits whose merge a commit of this disk has called undone.
+    pub unmerged: BTreeSet<CommitId>,
+    /// On a disk that is set aside: those whose merge the original could still undo.
+    pub undoable: BTreeSet<CommitId>,
     pub copies: Copies,
     /// Each branch as it was last read in full. Forgetting one makes the next audit read it again.
     pub last_read: BTreeMap<String, (Origin, Hash)>,
 }
 
 impl Known {
+    /// The replica is in another place than before, and so can tell that it is a copy.
+    pub fn notice_copy(&mut self, author: &str) {
+        self.is_unused_copy = true;
+        self.branches.values_mut().for_each(|branch| branch.is_copied = true);
+        if let Some(home) = self.branches.get_mut(&format!("crew/{author}")) {
+            home.stint.tell(std::mem::take(&mut self.undoable), Merge::Copied);
+        }
+    }
+
     /// Checks whatever has changed since the last audit, and says whether a head moved.
     pub fn audit(&mut self, replica: &Replica, machine: usize, history: &mut History) -> Checked<bool> {
         let mut names = replica.branches()?;
@@ -98,40 +109,40 @@ impl Known {
         };
 
         let log: Vec<_> = snapshot.log()?.try_collect()?;
-        let (merged, pending) =
+        let (merged, pending): (_, BTreeSet<_>) =
             log.iter().partition_map(|it| if it.in_mainline { Left(it.id) } else { Right(it.id) });
-        let commits = Rc::new(log.iter().map(|entry| entry.id).collect());
+        let commits: Commits = Rc::new(log.iter().map(|entry| entry.id).collect());
         let mut sealed = (!origin.has_saves).then(|| contents.clone());
+        let mut stint = Stint::default();
         if let Some(branch) = branch {
             let is_new = |id: &CommitId| !history.commits.contains_key(id);
             let own =
                 log.iter().filter(|it| it.summary.branch == name && it.summary.author == replica.name());
             let new = own.map(|entry| entry.id).filter(is_new);
-            let mut made: Vec<_> = new.map(|id| read_made(replica, id, self.is_copy)).try_collect()?;
+            let mut made: Vec<_> = new.map(|id| read_made(replica, id)).try_collect()?;
             // A write-off is made on mainline alone, after the saves are sealed, and so may be lower than their commit.
             made.sort_by_key(|it| (it.purpose == Purpose::WritesOff, it.id));
-            if self.is_copy && name == replica.default_branch() {
-                let joins = made.extract_if(.., |it| matches!(it.purpose, Purpose::JoinsMerges(_))).next();
-                let in_their_place = joins.as_ref().map(|it| it.id);
-                let dropped = branch.check_doubted_merges(
-                    history,
-                    replica.name(),
-                    joins,
-                    (&origin, &commits, &contents),
-                )?;
-                self.taken_off.retain(|id, _| !commits.contains(id));
-                self.taken_off.extend(dropped.into_iter().map(|id| (id, in_their_place)));
-            }
+            let is_home = name == replica.default_branch();
             if !branch.may_shrink {
                 history.check_covers(&branch.sealed.commits, &commits)?;
+            } else if is_home {
+                let inbox = replica.status()?.inbox.iter().map(|entry| entry.id).collect();
+                let unmerged = &(&branch.sealed.sight.pending - &commits) - &inbox;
+                branch.unmerge(&unmerged);
             }
+            self.unmerged.extend(branch.stint.undone().filter(|_| !made.is_empty()));
             sealed = sealed.or_else(|| branch.under_saves(&origin, &made, &contents));
             branch.check_sealing(history, replica.name(), self.is_copy, made, origin.has_saves, &commits)?;
+            stint = branch.stint.clone();
+            let gained = &pending - &branch.sealed.commits;
+            stint.merge(gained.into_iter().filter(|_| is_home), &self.unmerged);
         }
         let unexplained = || Problem::of(Check::SavesSurvive, format!("{name} has saves that nobody made"));
         let (sight, sealed) = (Sight { merged, pending }, sealed.ok_or_else(unexplained)?);
-        let sealed = BranchModel::new(Seen { origin, sight, commits, contents: sealed });
-        Ok(Some(BranchModel { working: contents, ..sealed }))
+        let mut moved =
+            BranchModel { stint, ..BranchModel::new(Seen { origin, sight, commits, contents: sealed }) };
+        moved.acknowledge(contents);
+        Ok(Some(moved))
     }
 
     /// A van whose branch waits out a write-off reports its mainline by an empty commit that is on no branch.
@@ -199,29 +210,15 @@ pub fn holds(replica: &Replica, id: CommitId) -> bool {
     replica.show(&id.to_string()).is_ok_and(|commit| commit.base().is_some())
 }
 
-fn read_made(replica: &Replica, id: CommitId, is_copy: bool) -> Checked<Made> {
+fn read_made(replica: &Replica, id: CommitId) -> Checked<Made> {
     let commit = replica.show(&id.to_string())?;
     let written = || -> larchdb::Result<Contents> {
         commit.updates_as_made(KeyRange::ALL)?.map_ok(|it| (it.key, (&it.new).into())).try_collect()
     };
-    let message = commit.entry.summary.message.as_str();
-    let purpose = match message.strip_prefix("Saves of ").and_then(|it| it.split_once(' ')) {
-        Some((stale, _)) if is_copy => {
-            let stale = replica.show(stale)?.entry.id;
-            match commit.marks(KeyRange::ALL)?.next().transpose()? {
-                Some((_, Mark::Join)) => Purpose::Rejoins(stale, written()?),
-                _ => Purpose::Withdraws(stale),
-            }
-        }
-        _ if is_copy && message == JOINING_REPEATS => Purpose::Repeats(written()?),
-        _ if is_copy && message == JOINING_MERGES => Purpose::JoinsMerges(written()?),
-        _ if message.starts_with(KEEPING) && replica.role() == Role::Depot => Purpose::Keeps(written()?),
-        _ if let Some((stale, _)) = message.strip_prefix(UNCOVERING).and_then(|it| it.split_once(',')) => {
-            Purpose::Uncovers(replica.show(stale)?.entry.id, written()?)
-        }
-        _ if message == RESTATING => Purpose::Restates(written()?),
-        _ if message == CANCELLED => Purpose::CancelsOut,
-        _ if message == WRITE_OFF => Purpose::WritesOff,
+    let purpose = match commit.entry.summary.message.as_str() {
+        RESTATING => Purpose::Restates(written()?),
+        WRITE_OFF => Purpose::WritesOff,
+        message if TELLING.contains(&message) => Purpose::Tells,
         _ => Purpose::Seals,
     };
     Ok(Made { id, change: change_of(replica, id)?, purpose })

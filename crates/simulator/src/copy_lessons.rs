@@ -1,8 +1,62 @@
 //! Scripts in which a disk is copied while it has saves. Each is held to all the same checks as a seed.
 
+use larch_model::Sides;
 use larchdb::Edit;
 
 use crate::lessons::{fleet, rehearse, then};
+use crate::world::{Shared, World};
+
+const DEPOT: usize = 0;
+const VAN: usize = 1;
+const HOME: &str = "crew/van-1";
+
+/// Plays `script`, which sets the van's disk aside. The van syncs and is restored from that, and `key` must end as
+/// `ends` has it for an image and for copied files, by link and by bundle.
+fn ends(ends: [&str; 2], script: impl AsyncFn(&Shared)) {
+    rehearse(
+        || fleet(1, 1, 0),
+        0..8,
+        "restored from a copy",
+        async |world, variation| {
+            then(world, 10.0, |_| ()).await;
+            script(world).await;
+            then(world, 10.0, |it| it.sync(VAN, DEPOT)).await;
+            then(world, 30.0, |it| it.restore_as(VAN, variation % 2 == 0)).await;
+            match variation / 2 % 2 {
+                0 => then(world, 10.0, |it| (it.commit(VAN, "later", "c"), it.sync(VAN, DEPOT))).await,
+                _ => then(world, 10.0, |it| it.exchange_bundles(VAN, DEPOT)).await,
+            }
+            let mainline =
+                world.borrow().machines[DEPOT].replica.as_ref().unwrap().status().unwrap().mainline;
+            assert_eq!(
+                Sides::from(&mainline.state("key").unwrap()).to_string(),
+                ends[variation as usize % 2]
+            );
+        },
+    );
+}
+
+impl World {
+    fn save_at_home(&mut self, edit: Edit) {
+        self.save(VAN, HOME, vec![edit]).unwrap();
+    }
+
+    fn save_on_trial(&mut self, value: &'static str) {
+        self.machines[VAN].replica.as_ref().unwrap().create_branch("trial", HOME).unwrap();
+        self.audit(VAN);
+        self.save(VAN, "trial", vec![Edit::put("key", value)]).unwrap();
+    }
+
+    fn merge_trial(&mut self) {
+        self.machines[VAN].replica.as_ref().unwrap().branch(HOME).unwrap().merge("trial").unwrap();
+        self.audit(VAN);
+    }
+
+    fn undo_at_home(&mut self) {
+        let home = self.machines[VAN].replica.as_ref().unwrap().branch(HOME).unwrap();
+        self.undo(VAN, &home).unwrap();
+    }
+}
 
 /// The copy's commit adds no value to the conflict that it was made on, and the copy takes back the original's
 /// commit of the same save in the same turn. It is a side all the same.
@@ -26,108 +80,87 @@ fn a_copied_resolution_is_a_side_beside_a_later_write() {
 }
 
 #[test]
-fn an_image_that_commits_first_turns_its_stale_writes_into_sides() {
-    rehearse(
-        || fleet(1, 1, 0),
-        0..12,
-        "an image corrects its commit",
-        async |world, _| {
-            then(world, 10.0, |_| ()).await;
-            let edits = vec![Edit::put("key", "a"), Edit::put("other", "a")];
-            then(world, 5.0, |it| (it.save(1, "crew/van-1", edits).unwrap(), it.back_up(1))).await;
-            then(world, 10.0, |it| (it.commit(1, "key", "b"), it.sync(1, 0))).await;
-            then(world, 30.0, |it| it.restore(1)).await;
-            then(world, 10.0, |it| (it.commit(1, "later", "c"), it.sync(1, 0))).await;
-        },
-    );
+fn a_copied_save_is_a_side_beside_its_originals_correction() {
+    ends(["a|b", "a|b"], async |world| {
+        then(world, 5.0, |it| (it.save_at_home(Edit::put("key", "a")), it.back_up(VAN))).await;
+        then(world, 0.0, |it| it.commit(VAN, "key", "b")).await;
+    });
 }
 
 #[test]
-fn an_image_that_commits_a_put_back_joins_the_value_from_under_it() {
-    rehearse(
-        || fleet(1, 1, 0),
-        0..6,
-        "from under an image's commit",
-        async |world, _| {
-            then(world, 10.0, |_| ()).await;
-            then(world, 5.0, |it| it.commit(1, "key", "a")).await;
-            let edits = vec![Edit::delete("key")];
-            then(world, 5.0, |it| (it.save(1, "crew/van-1", edits).unwrap(), it.back_up(1))).await;
-            then(world, 10.0, |it| (it.commit(1, "key", "a"), it.sync(1, 0))).await;
-            then(world, 30.0, |it| it.restore(1)).await;
-            then(world, 10.0, |it| (it.commit(1, "later", "c"), it.sync(1, 0))).await;
-        },
-    );
+fn a_copied_save_that_its_original_took_back_replaces_nothing() {
+    for is_sealed_first in [false, true] {
+        ends(["-|a", "-|a"], async |world| {
+            then(world, 5.0, |it| (it.save_at_home(Edit::put("key", "a")), it.back_up(VAN))).await;
+            then(world, 0.0, |it| is_sealed_first.then(|| it.commit(VAN, "other", "a"))).await;
+            then(world, 0.0, |it| it.save_at_home(Edit::delete("key"))).await;
+        });
+    }
 }
 
 #[test]
-fn a_depot_doubts_the_old_saves_that_an_image_sends_in_a_bundle() {
-    rehearse(
-        || fleet(1, 1, 0),
-        0..12,
-        "a depot keeps its values",
-        async |world, _| {
-            then(world, 10.0, |_| ()).await;
-            let edits = vec![Edit::put("key", "a"), Edit::put("other", "a")];
-            then(world, 5.0, |it| (it.save(1, "crew/van-1", edits).unwrap(), it.back_up(1))).await;
-            then(world, 0.0, |it| it.save(1, "crew/van-1", vec![Edit::delete("other")]).unwrap()).await;
-            then(world, 10.0, |it| (it.commit(1, "key", "b"), it.sync(1, 0))).await;
-            then(world, 30.0, |it| it.restore(1)).await;
-            then(world, 10.0, |it| it.exchange_bundles(1, 0)).await;
-        },
-    );
-}
-
-/// In half of the variations the copy syncs at once. In the others the operator first sees the merge in its inbox.
-#[test]
-fn a_copy_delivers_a_join_in_place_of_a_merge_that_it_had_not_sent() {
-    rehearse(
-        || fleet(1, 1, 0),
-        0..12,
-        "a copy joins the values of a merge",
-        async |world, variation| {
-            then(world, 10.0, |_| ()).await;
-            then(world, 0.0, |it| {
-                let van = it.machines[1].replica.clone().unwrap();
-                van.create_branch("trial", "crew/van-1").unwrap();
-                it.audit(1);
-                it.save(1, "trial", vec![Edit::put("key", "a")]).unwrap();
-                van.branch("crew/van-1").unwrap().merge("trial").unwrap();
-                it.back_up(1);
-                it.restore(1);
-                it.boot(1);
-                (variation % 2 == 0).then(|| it.sync(1, 0));
-            })
-            .await;
-        },
-    );
+fn a_copied_save_that_its_original_sent_is_no_conflict() {
+    ends(["a", "a"], async |world| {
+        then(world, 5.0, |it| (it.save_at_home(Edit::put("key", "a")), it.back_up(VAN))).await;
+    });
 }
 
 #[test]
-fn a_copy_joins_a_merged_value_that_the_depot_had_written_too() {
+fn a_copied_put_back_that_its_original_thought_better_of_withdraws_nothing() {
+    ends(["-|a", "-|a"], async |world| {
+        then(world, 5.0, |it| it.commit(VAN, "key", "a")).await;
+        then(world, 5.0, |it| (it.save_at_home(Edit::delete("key")), it.back_up(VAN))).await;
+        then(world, 0.0, |it| it.save_at_home(Edit::put("key", "a"))).await;
+    });
+}
+
+#[test]
+fn a_copied_merge_that_its_original_undid_replaces_nothing() {
+    ends(["-|a", "-|a"], async |world| {
+        then(world, 5.0, |it| (it.save_on_trial("a"), it.merge_trial(), it.back_up(VAN))).await;
+        then(world, 0.0, World::undo_at_home).await;
+    });
+}
+
+/// Copied files cannot know that it was.
+#[test]
+fn an_images_merge_that_was_undone_and_made_again_is_in_no_doubt() {
+    ends(["a", "-|a"], async |world| {
+        then(world, 5.0, |it| (it.save_on_trial("a"), it.merge_trial(), it.back_up(VAN))).await;
+        then(world, 10.0, |it| (it.undo_at_home(), it.sync(VAN, DEPOT))).await;
+        then(world, 0.0, World::merge_trial).await;
+    });
+}
+
+/// `World::save` makes two steps of it, so the single one is tried on an image of the copy's disk.
+#[test]
+fn a_copy_keeps_a_new_save_apart_from_those_that_it_found_wherever_the_power_fails() {
+    let save_in_one_step = |it: &mut World| {
+        let disk = std::sync::Arc::new(it.machines[VAN].disk.copy());
+        let environment = larchdb::Environment { disk, ..it.new_process(VAN) };
+        let copy = larchdb::Replica::open_in(environment, crate::machine::DIR.as_ref()).unwrap();
+        let shown = copy.branch(HOME).unwrap().put("later", "c").unwrap();
+        assert_eq!(
+            ["key", "later"].map(|key| Sides::from(&shown.state(key).unwrap()).to_string()),
+            ["-|a", "c"]
+        );
+    };
     rehearse(
         || fleet(1, 1, 0),
-        0..12,
-        "a merge had repeated",
-        async |world, _| {
+        0..32,
+        "power is lost while saving",
+        async |world, operations| {
             then(world, 10.0, |_| ()).await;
-            then(world, 5.0, |it| {
-                let van = it.machines[1].replica.clone().unwrap();
-                van.create_branch("trial", "crew/van-1").unwrap();
-                it.audit(1);
-                it.save(1, "trial", vec![Edit::put("key", "a")]).unwrap();
-                it.commit(0, "key", "a");
-            })
-            .await;
-            then(world, 10.0, |it| it.sync(1, 0)).await;
+            then(world, 0.0, |it| (it.save_at_home(Edit::put("key", "a")), it.back_up(VAN))).await;
             then(world, 10.0, |it| {
-                let van = it.machines[1].replica.clone().unwrap();
-                van.branch("crew/van-1").unwrap().merge("trial").unwrap();
-                it.back_up(1);
-                it.restore(1);
-                it.boot(1);
-                it.commit(0, "key", "b");
-                it.sync(1, 0);
+                it.restore_as(VAN, false);
+                it.boot(VAN);
+                it.machines[VAN].is_ailing = true;
+                it.machines[VAN].disk.power_off_after(operations);
+                it.work(VAN, crate::crew::Task::Commit);
+                it.cut_power(VAN);
+                it.boot(VAN);
+                save_in_one_step(it);
             })
             .await;
         },

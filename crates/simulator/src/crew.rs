@@ -175,21 +175,15 @@ impl World {
         Edit { key: key.into(), value }
     }
 
-    /// A copy seals the saves that it came with at a branch's next write. Doing that apart keeps the write plain.
+    /// A raw copy seals the saves that it came with at a branch's next write. Doing that apart keeps the write plain.
     fn seal_if_copy(&mut self, index: usize, name: &str) -> larchdb::Result<()> {
         let Machine { replica: Some(replica), known, .. } = &mut self.machines[index] else { return Ok(()) };
-        let is_home = name == replica.default_branch();
-        if known.is_unused_copy || (known.is_copy && !is_home) {
+        if known.branches.get(name).is_some_and(|branch| branch.is_copied) {
             replica.branch(name)?.commit("")?;
-            known.is_unused_copy &= !is_home;
-            self.audit(index);
-        } else if known.is_copy {
-            // An image does so only if it has learnt what it is.
-            let branch = replica.branch(name)?;
-            if branch.snapshot()?.origin() != branch.save([])?.origin() {
-                trace::note("crew: an image seals its saves before a write", "");
+            known.is_unused_copy &= name != replica.default_branch();
+            if self.audit(index) {
+                self.with_branch(index, name, |model| model.is_copied = false);
             }
-            self.audit(index);
         }
         Ok(())
     }
@@ -274,53 +268,4 @@ fn is_fair_refusal(task: Task, error: &Error) -> bool {
             | (Task::Revert | Task::Pick, Error::NotRetained(_))
             | (Task::MergeCrew, Error::MainlineBehind(_) | Error::MissingChange(_))
     )
-}
-
-/// The image has its original's later commit, but the power failed before it had sealed the saves that it came with.
-#[test]
-fn an_image_keeps_a_new_save_apart_from_those_that_it_doubts() {
-    use crate::lessons::{fleet, rehearse, then};
-    use crate::machine::DIR;
-
-    // `World::save` makes two steps of it, so the single one is tried on a copy of the disk.
-    let save_in_one_step = |it: &mut World| {
-        let disk = std::sync::Arc::new(it.machines[1].disk.copy());
-        let image =
-            Replica::open_in(larchdb::Environment { disk, ..it.new_process(1) }, DIR.as_ref()).unwrap();
-        let branch = image.branch("crew/van-1").unwrap();
-        branch.put("later", "c").unwrap();
-        let commit = branch.commit("").unwrap().unwrap();
-        assert_eq!(image.show(&commit.to_string()).unwrap().entry.summary.edits, 1);
-        let shown = branch.snapshot().unwrap();
-        assert_eq!(shown.get("later").unwrap().unwrap(), "c");
-        let sides = larch_model::Sides::from(&shown.state(b"key").unwrap());
-        assert!(sides.0.contains(&Value::read(Some(&"a".into()))));
-    };
-    rehearse(
-        || fleet(1, 1, 0),
-        0..32,
-        "an image seals its saves before a write",
-        async |world, operations| {
-            then(world, 10.0, |_| ()).await;
-            let edits = vec![Edit::put("key", "a")];
-            then(world, 0.0, |it| (it.save(1, "crew/van-1", edits).unwrap(), it.back_up(1))).await;
-            then(world, 10.0, |it| (it.commit(1, "key", "b"), it.sync(1, 0))).await;
-            then(world, 0.0, |it| (it.restore(1), it.boot(1), it.sync(1, 0))).await;
-            then(world, 15.0, |it| {
-                it.machines[1].is_ailing = true;
-                it.machines[1].disk.power_off_after(operations);
-            })
-            .await;
-            then(world, 10.0, |it| {
-                it.cut_power(1);
-                it.boot(1);
-                let proof = *it.history.commits.iter().find(|(_, it)| it.author == "van-1").unwrap().0;
-                if it.machines[1].replica.iter().any(|image| holds(image, proof)) {
-                    save_in_one_step(it);
-                }
-                it.save(1, "crew/van-1", vec![Edit::put("later", "c")]).unwrap();
-            })
-            .await;
-        },
-    );
 }

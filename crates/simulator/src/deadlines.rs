@@ -145,13 +145,19 @@ fn a_paused_van_moves_nothing_and_its_wait_ends_once_it_resumes() {
         then(world, 60.0, |it| FAULTS[variation as usize % FAULTS.len()].map(|fault| it.inflict(fault)))
             .await;
         then(world, 30.0, |it| (0..it.machines.len()).for_each(|index| it.boot(index))).await;
-        let wait = van().start_wait(Goal::Current).unwrap();
+        let mut wait = van().start_wait(Goal::Current).unwrap();
         then(world, 30.0, |_| ()).await;
         assert!(!wait.at_most(Duration::ZERO).unwrap());
         assert_eq!((commits(), van().snapshot("main").unwrap().get("office").unwrap()), (before, None));
         van().resume().unwrap();
+        let mut starts = trace::count("machine: starts");
         for _ in 0..1200 {
-            if wait.at_most(Duration::ZERO).unwrap() {
+            // A power cut may strike only now, at the van's next write, and ends the process that waits.
+            let is_on = world.borrow().machines[VAN].is_on;
+            if is_on && std::mem::replace(&mut starts, trace::count("machine: starts")) != starts {
+                wait = van().start_wait(Goal::Current).unwrap();
+            }
+            if is_on && wait.at_most(Duration::ZERO).unwrap() {
                 return assert_eq!(commits(), before + 2);
             }
             then(world, 0.1, |_| ()).await;

@@ -110,6 +110,9 @@ impl World {
         let saved = save();
         if saved.as_ref().map_or_else(|error| self.machines[index].excuses(error), |_| true) {
             self.with_branch(index, name, |model| model.doubts.push(Doubt::Unpredicted(reverted)));
+            if saved.is_err() {
+                self.with_branch(index, name, |model| model.stint.blur());
+            }
         }
         // If the power went just after the save, the doubt lasts until the machine is up again.
         if saved.is_ok() && self.audit(index) {

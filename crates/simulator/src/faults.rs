@@ -2,11 +2,13 @@
 
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use larch_model::undo_all_merges;
 use larch_store::{Disk, MemoryDisk};
-use larchdb::{Edit, Goal, Role};
+use larchdb::{Edit, Environment, Goal, Replica, Role};
 use tokio::time::Instant;
 
 use crate::audit::Known;
@@ -233,9 +235,9 @@ impl World {
         let dir = PathBuf::from(format!("/backup-{}", self.machines[index].disk.operations()));
         let taken = replica.back_up(&dir).map(drop);
         let is_sound = self.judge(index, taken.map_err(Problem::from)).is_some() && self.audit(index);
-        let machine = &mut self.machines[index];
-        if is_sound && let Ok(disk) = put_in_place(&machine.disk, &dir) {
-            machine.backup = Some((disk, Known { is_unused_copy: true, ..machine.known.clone() }));
+        if is_sound && let Ok(disk) = put_in_place(&self.machines[index].disk, &dir) {
+            let known = self.known_of_copy(index, &self.machines[index].disk.clone());
+            self.machines[index].backup = Some((disk, Known { is_unused_copy: true, ..known }));
         }
         self.end_turn(index, "backing up");
         Some(())
@@ -250,16 +252,11 @@ impl World {
         let machine = &self.machines[original];
         let (copy, known) =
             machine.backup.clone().filter(|_| self.all(|it| it.name == machine.name).len() == 1)?;
-        let home = format!("crew/{}", machine.name);
-        let is_local =
-            |id: &_| !machine.known.branches.get(&home).is_some_and(|it| it.sealed.commits.contains(id));
-        let commits = known.branches.values().flat_map(|branch| branch.sealed.commits.iter().copied());
-        let local_commits = commits.filter(is_local).collect();
         let mut twin = Machine::new(machine.name.clone(), Role::Van, machine.serves, machine.is_remote);
-        (twin.disk, twin.known) = (copy.raw_copy(), Known { is_copy: true, is_unused_copy: true, ..known });
+        (twin.disk, twin.known) = (copy.raw_copy(), Known { is_copy: true, ..known });
+        twin.known.notice_copy(&twin.name);
         (twin.key, twin.all_keys) = (machine.key, machine.all_keys.clone());
         trace::note("fault: a copy of a van runs beside it", &twin.name);
-        twin.local_commits_of = Some((original, local_commits));
         self.machines.push(twin);
         self.boot(self.machines.len() - 1);
         Some(())
@@ -276,22 +273,41 @@ impl World {
         copy.set_capacity(None);
         trace::speak_as(&machine.name);
         trace::note("machine: is backed up", "");
-        machine.backup = Some((copy, machine.known.clone()));
+        let known = self.known_of_copy(index, &copy);
+        self.machines[index].backup = Some((copy, known));
+    }
+
+    /// What goes with a copy of the machine's `disk`.
+    fn known_of_copy(&mut self, index: usize, disk: &MemoryDisk) -> Known {
+        let trial = disk.copy();
+        trial.set_capacity(None);
+        let environment = Environment { disk: Arc::new(trial), ..self.new_process(index) };
+        let undoable = Replica::open_in(environment, Path::new(DIR)).and_then(|it| undo_all_merges(&it));
+        let undoable = self.judge(index, undoable.map_err(Problem::from)).unwrap_or_default();
+        Known { undoable, ..self.machines[index].known.clone() }
     }
 
     pub fn restore(&mut self, index: usize) {
-        let Some((copy, known)) = self.machines[index].backup.clone() else { return self.back_up(index) };
+        let is_image = self.one_in(2);
+        self.restore_as(index, is_image);
+    }
+
+    /// An image of the whole disk looks like the original to the replica, and copied files do not.
+    pub fn restore_as(&mut self, index: usize, is_image: bool) {
+        let Some((copy, mut known)) = self.machines[index].backup.clone() else { return self.back_up(index) };
         let role = self.machines[index].role;
         trace::note(&format!("fault: a {role} is restored from a copy"), "");
         self.has_lost_a_depot |= role == Role::Depot;
         self.machines[index].lost_disks += 1;
         self.kill(index);
-        // An image of the whole disk looks like the original to the replica, and copied files do not.
-        let is_unused_copy = self.one_in(2) || known.is_unused_copy;
-        let disk = if is_unused_copy { copy.raw_copy() } else { copy.copy() };
-        let is_unconfirmed = role == Role::Depot && is_unused_copy || known.is_unconfirmed;
-        (self.machines[index].disk, self.machines[index].known) =
-            (disk, Known { is_copy: true, is_unused_copy, is_unconfirmed, ..known });
+        let can_tell = !is_image || known.is_unused_copy;
+        let machine = &mut self.machines[index];
+        if can_tell {
+            known.notice_copy(&machine.name);
+        }
+        machine.disk = if can_tell { copy.raw_copy() } else { copy.copy() };
+        let is_unconfirmed = role == Role::Depot && can_tell || known.is_unconfirmed;
+        machine.known = Known { is_copy: true, is_unconfirmed, ..known };
         self.confirm_members_later(index);
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use larch_trust::PublicKey;
 use larchdb::sync::{Event, Link, Node, Observer, Synced};
-use larchdb::{CommitId, Replica, Role};
+use larchdb::{Replica, Role};
 use tokio::time::{Instant, sleep};
 
 use crate::audit::holds;
@@ -185,10 +185,7 @@ impl World {
         let Some(replica) = peer.replica.as_ref().filter(|_| !machine.has_left && takes_commits) else {
             return;
         };
-        // Where a copy has joined a merge's values in place of its commits, that join is due.
-        let due = |&id: &CommitId| machine.known.taken_off.get(&id).copied().unwrap_or(Some(id));
-        let mut own =
-            sealed.iter().filter(|id| self.history.commits[id].author == machine.name).filter_map(due);
+        let mut own = sealed.iter().filter(|id| self.history.commits[id].author == machine.name).copied();
         let lacking = own.find(|id| !self.history.merged_at.contains_key(id) && !holds(replica, *id));
         self.judge(to, Check::SyncDelivers.require(lacking.is_none(), || format!("it lacks {lacking:?}")));
     }

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use larch_store::{Disk, MemoryDisk};
 use larch_trust::PublicKey;
 use larchdb::sync::Node;
-use larchdb::{CommitId, Environment, Error, ErrorKind, Invitation, Replica, Role};
+use larchdb::{Environment, Error, ErrorKind, Invitation, Replica, Role};
 use parking_lot::Mutex;
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
@@ -41,8 +41,6 @@ pub struct Machine {
     pub is_rekeying: bool,
     /// Whether the refusal of a bundle of its own has asked for that command.
     pub is_told_to_rekey: bool,
-    /// On a twin: its original, and the commits that both had on local branches alone.
-    pub local_commits_of: Option<(usize, BTreeSet<CommitId>)>,
     /// Whether its clone has finished.
     pub is_member: bool,
     /// With the depot that made it.
@@ -84,7 +82,6 @@ impl Machine {
             all_keys: BTreeSet::new(),
             is_rekeying: false,
             is_told_to_rekey: false,
-            local_commits_of: None,
             is_member: false,
             invitation: None,
             has_left: false,
@@ -244,22 +241,7 @@ impl World {
             (None, Some(before)) => self.machines[index].known = before,
             _ => {}
         }
-        self.excuse_original(index);
         has_moved.is_some()
-    }
-
-    /// Once a twin shares a commit of a local branch, the original may find its own commit in mainline unasked. That
-    /// shows it that there are two, and not which is the copy.
-    fn excuse_original(&mut self, twin: usize) {
-        let Machine { name, known, local_commits_of: Some((original, local)), .. } = &self.machines[twin]
-        else {
-            return;
-        };
-        if known.branches.get(&format!("crew/{name}")).is_some_and(|it| !it.sealed.commits.is_disjoint(local))
-        {
-            let original = *original;
-            self.machines[original].known.is_copy = true;
-        }
     }
 
     pub fn verify(&mut self, index: usize) {

@@ -238,12 +238,6 @@ impl World {
     }
 
     fn check_end(&mut self, owed: &BTreeSet<CommitId>) {
-        // Where a copy has joined a merge's values in place of its commits, that join is owed.
-        let due = |&id: &CommitId| {
-            let join = self.machines.iter().find_map(|it| it.known.taken_off.get(&id).copied());
-            join.filter(|_| !self.history.merged_at.contains_key(&id)).unwrap_or(Some(id))
-        };
-        let owed = owed.iter().filter_map(due).collect_vec();
         for index in self.all(|it| !it.has_left) {
             let merged = &self.machines[index].known.commits;
             let missing =

@@ -1,9 +1,12 @@
 //! A quick sample of what `larch-sim` runs at length.
 
-use std::collections::BTreeSet;
-use std::ops::Range;
+#[path = "../../model/tests/parts.rs"]
+mod parts;
 
-use larch_simulator::{Verbosity, run, run_custody};
+use std::collections::BTreeSet;
+
+use larch_simulator::{Outcome, Verbosity, run, run_custody};
+use parts::in_parts;
 
 /// A sample that missed any of these would say little.
 const MUST_HAPPEN: [&str; 19] = [
@@ -28,17 +31,32 @@ const MUST_HAPPEN: [&str; 19] = [
     "work: a mainline is made with conflicts",
 ];
 
-fn sample(seeds: Range<u64>) {
-    let mut happened = BTreeSet::new();
-    for seed in seeds {
+const MUST_HAPPEN_IN_CUSTODY: [&str; 5] = [
+    "custody: a copy is dropped that 2 depots had",
+    "fault: a depot is restored from a copy",
+    "fault: a van is revoked",
+    "bundle: goes there and back",
+    "crew: Collect",
+];
+
+fn playing(run: fn(u64, Verbosity) -> Outcome, option: &str) -> impl Fn(u64) -> Vec<String> {
+    move |seed| {
         let outcome = run(seed, Verbosity::Silent);
-        assert_eq!(outcome.violation, None, "see `larch-sim --replay {seed}`");
-        happened.extend(outcome.counts.into_keys());
-    }
-    for kind in MUST_HAPPEN {
-        assert!(happened.contains(kind), "no seed led to {kind:?}");
+        assert_eq!(outcome.violation, None, "see `larch-sim --replay {seed} {option}`");
+        outcome.counts.into_keys().collect()
     }
 }
+
+fn all_of(kinds: &[&str]) -> impl Fn(&BTreeSet<String>) {
+    move |happened| kinds.iter().for_each(|kind| assert!(happened.contains(*kind), "no seed led to {kind:?}"))
+}
+
+in_parts!(the_first_half_passes, 0..120, playing(run, ""), all_of(&MUST_HAPPEN), a b c d e f g h);
+in_parts!(the_second_half_passes, 120..240, playing(run, ""), all_of(&MUST_HAPPEN), a b c d e f g h);
+in_parts!(
+    no_copy_is_lost_when_small_stores_cross_the_limits_of_retention,
+    0..100, playing(run_custody, "--custody"), all_of(&MUST_HAPPEN_IN_CUSTODY), a b c d e f
+);
 
 /// In each, a crew has merged a revoked crew's commit, so its wait can never end.
 #[test]
@@ -46,47 +64,4 @@ fn a_wait_for_a_barred_commit_lets_the_fleet_go_quiet() {
     for seed in [21967, 22580] {
         assert_eq!(run(seed, Verbosity::Silent).violation, None, "see `larch-sim --replay {seed}`");
     }
-}
-
-#[test]
-fn no_copy_is_lost_when_small_stores_cross_the_limits_of_retention() {
-    let mut happened = BTreeSet::new();
-    for seed in 0..100 {
-        let outcome = run_custody(seed, Verbosity::Silent);
-        assert_eq!(outcome.violation, None, "see `larch-sim --custody --replay {seed}`");
-        happened.extend(outcome.counts.into_keys());
-    }
-    for kind in [
-        "custody: a copy is dropped that 2 depots had",
-        "fault: a depot is restored from a copy",
-        "fault: a van is revoked",
-        "bundle: goes there and back",
-        "crew: Collect",
-    ] {
-        assert!(happened.contains(kind), "no seed led to {kind:?}");
-    }
-}
-
-#[test]
-fn the_first_half_passes() {
-    sample(0..120);
-}
-
-#[test]
-fn the_second_half_passes() {
-    sample(120..240);
-}
-
-/// Expected to fail. A seed's meaning changes with the code, so if it passes, search before calling the bug fixed.
-#[test]
-#[should_panic(expected = "has commits that are not merged")]
-fn bundles_bring_a_bulk_load_to_a_restored_depot() {
-    assert_eq!(run_custody(14_000_010, Verbosity::Silent).violation, None);
-}
-
-/// Expected to fail, likewise.
-#[test]
-#[should_panic(expected = "the fleet keeps working")]
-fn a_fleet_with_a_newly_cloned_depot_goes_quiet() {
-    assert_eq!(run(14_101_699, Verbosity::Silent).violation, None);
 }

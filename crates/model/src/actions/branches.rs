@@ -3,7 +3,7 @@
 use super::scene::unless_refused;
 use super::{Scene, Slot};
 use crate::Fault;
-use crate::notebook::Move;
+use crate::notebook::{Move, Notebook};
 use crate::oracle::Commits;
 use crate::violation::Checked;
 use crate::witness::open_notebook;
@@ -56,10 +56,10 @@ fn merge_in(
     source: &str,
     wanted: impl FnOnce(&Scene) -> Checked<Commits>,
 ) -> Checked<bool> {
+    let inbox: Commits = scene.replica().status()?.inbox.iter().map(|entry| entry.id).collect();
     if unless_refused(scene.handle()?.merge(source))?.is_none() {
         return Ok(false);
     }
-    scene.notebook().has_merged = true;
     if source == LOCAL {
         let merged = scene.machine().notebooks[LOCAL].sight.pending.clone();
         let new = &merged - &scene.notebook().sight.pending;
@@ -83,9 +83,11 @@ fn merge_in(
     let is_home = scene.branch == replica.default_branch();
     let offered = if is_home { &brought - &offered } else { Commits::new() };
     let has_acted = !brought.is_empty();
-    let moves = &mut scene.notebook().moves;
+    let shared = if is_home { &(&brought & &after.pending) - &inbox } else { Commits::new() };
+    let Notebook { moves, stint, unmerged, .. } = scene.notebook();
+    stint.merge(&brought & &after.pending, unmerged);
     if has_acted {
-        moves.push(Move::Merge { brought, offered });
+        moves.push(Move::Merge { brought, shared, offered });
     } else if before.merged != after.merged {
         moves.clear();
     }

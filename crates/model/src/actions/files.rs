@@ -114,7 +114,14 @@ pub fn reimport(scene: &mut Scene) -> Checked<bool> {
         Fault::FalseConflict.unless(*shown != old || *found == new, detail)?;
         let change = Deed { key: key.into(), intent: Intent::Put, shown: old, written: new };
         deeds.extend(repeat(&change, shown, found, file.is_table)?);
+        let replica = scene.replica();
+        scene.fleet.witness.oracle.note_import(replica.name(), change);
     }
+    let has_stamps = file.stamps.keys().any(|key| !file.is_table || file.rows[key].is_record());
+    scene
+        .notebook()
+        .imported
+        .extend(deeds.iter().filter(|it| it.intent == Intent::Put && has_stamps).cloned());
     let mut repeated = note_restated(scene, &imported.saved, meant)?;
     repeated.retain(|(key, value)| {
         *value != Value::Absent && file.rows[key] == *value && !before[key].is_conflict()

@@ -10,6 +10,7 @@ mod upkeep;
 mod writing;
 
 pub use scene::{Scene, known_key};
+pub use upkeep::undo_all_merges;
 pub use writing::import_row;
 
 use crate::Theme;
@@ -84,7 +85,9 @@ pub const ACTIONS: &[Action] = {
         action(Machine, "collect",   &[],            2,  &[Collections],     upkeep::collect),
         action(Machine, "backup",    &[],            2,  &[Backups],         upkeep::backup),
         action(Machine, "image",     &[],            2,  &[Images],          upkeep::image),
-        action(Machine, "restore",   &[],            3,  &[Backups, Images], upkeep::restore),
+        action(Machine, "snapshot",  &[],            3,  &[Snapshots],       upkeep::snapshot),
+        action(Machine, "mirror",    &[],            1,  &[Snapshots],       upkeep::mirror),
+        action(Machine, "restore",   &[],            3,  &[Backups, Images, Snapshots], upkeep::restore),
         action(Machine, "twin",      &[],            1,  &[Twins],           upkeep::twin),
         action(Machine, "rekey",     &[Depot],       2,  &[Keys],            membership::rekey),
         action(Depot,   "rotate",    &[],            1,  &[Keys],            membership::rotate),

@@ -37,9 +37,7 @@ impl<'f, 's> Scene<'f, 's> {
             super::branches::fork(&mut scene)?;
         }
         // A raw copy seals the saves that it came with at its first write, which may then meet a conflict.
-        if step.action.place == Slot::Branch
-            && scene.machine().notebooks.values().any(Notebook::has_copied_work)
-        {
+        if step.action.place == Slot::Branch && scene.notebook().has_copied_work() {
             scene.seal_errand(Vec::new())?;
         }
         Ok(Some(scene))

@@ -7,7 +7,7 @@ use super::Scene;
 use super::scene::{known_key, unless_refused};
 use super::writing::follow;
 use crate::notebook::{Changed, Move, Notebook, Seal};
-use crate::oracle::{Deed, Intent, repeat};
+use crate::oracle::{Deed, Intent, Merge, repeat};
 use crate::violation::Checked;
 use crate::witness::sight_of;
 use crate::{Fault, Sides};
@@ -20,6 +20,14 @@ pub fn undo(scene: &mut Scene) -> Checked<bool> {
         return Ok(false);
     };
     scene.notebook().forget_last_move();
+    if let Move::Save { changes, seal, .. } = &last {
+        for Changed { key, .. } in changes {
+            scene.notebook().imported.retain(|edit| edit.key != key);
+            if let Seal::Done(Some(commit)) = seal {
+                scene.fleet.witness.oracle.set_imported(*commit, key.as_bytes(), false);
+            }
+        }
+    }
     match last {
         Move::Save { changes, seal: Seal::NotYet, .. } => {
             changes.into_iter().for_each(|change| scene.notebook().save(change.key, change.before))
@@ -27,7 +35,7 @@ pub fn undo(scene: &mut Scene) -> Checked<bool> {
         Move::Save { changes, restated, seal: Seal::Done(commit), .. } => {
             undo_sealed(scene, &undone, changes, commit, restated)?
         }
-        Move::Merge { brought, offered } => {
+        Move::Merge { brought, shared, offered } => {
             let sight = sight_of(&undone, "", "")?.0;
             let is_gone = sight.pending.is_disjoint(&brought);
             Fault::WrongView
@@ -35,6 +43,7 @@ pub fn undo(scene: &mut Scene) -> Checked<bool> {
             let notebook = scene.notebook();
             notebook.sight.pending.retain(|id| !brought.contains(id));
             notebook.sight.merged.retain(|id| !brought.contains(id));
+            notebook.stint.tell(shared, Merge::Undone);
             let witness = &mut scene.fleet.witness;
             witness.undone.extend(&offered - &witness.offered_twice);
             witness.offered.retain(|id| !witness.undone.contains(id));

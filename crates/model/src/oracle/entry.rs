@@ -1,10 +1,12 @@
 //! One deed, with the earlier deeds that it may and must have replaced or taken back.
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::ops::Range;
 
 use larchdb::CommitId;
 
+use super::stint::Doubts;
 use super::verdict::open_to_doubt;
 use super::{Commits, Deed, Grain, Intent, Occasion};
 use crate::value::{FIELDS, IN_SITE};
@@ -27,6 +29,19 @@ pub struct Bounds<T> {
 impl<T> Default for Bounds<T> {
     fn default() -> Self {
         Bounds { may: BTreeSet::new(), must: BTreeSet::new() }
+    }
+}
+
+/// Whether something may be so, and whether it must.
+#[derive(Clone, Copy, Default)]
+pub struct Whether {
+    pub may: bool,
+    pub must: bool,
+}
+
+impl Bounds<usize> {
+    fn has(&self, at: usize) -> Whether {
+        Whether { may: self.may.contains(&at), must: self.must.contains(&at) }
     }
 }
 
@@ -55,6 +70,14 @@ pub struct Entry {
     pub chain: Commits,
     pub takes_back: Bounds<usize>,
     pub fields: [FieldWrite; FIELDS + 1],
+    pub is_imported: bool,
+    pub may_be_imported: bool,
+    /// A doubted write keeps its value. What it had replaced is gone only once the write is replaced in its turn.
+    pub is_doubted: Whether,
+    /// Even a doubted write replaces one whose merge was undone.
+    pub is_unmerged: Whether,
+    /// Whether it may have been a put-back until it was doubted. Crews may then have been shown neither it nor its targets.
+    was_put_back: bool,
 }
 
 impl Entry {
@@ -78,6 +101,11 @@ impl Entry {
             chain: Commits::new(),
             takes_back: Bounds::default(),
             fields: Default::default(),
+            is_imported: false,
+            may_be_imported: false,
+            is_doubted: Whether::default(),
+            is_unmerged: Whether::default(),
+            was_put_back: false,
         }
     }
 
@@ -201,13 +229,20 @@ impl Entry {
             if !may_be_plain || first.deed.shown != self.deed.written || !first.takes_back.must.is_empty() {
                 continue;
             }
+            // A file can bring its edit again, so correcting one is an ordinary write.
+            let mut since = self.own(earlier).filter(|&at| at == start || earlier[at].knew.contains(&start));
+            if since.any(|at| earlier[at].is_imported) {
+                continue;
+            }
+            let is_typed =
+                self.own(earlier).all(|at| first.knew.contains(&at) || !earlier[at].may_be_imported);
             let run: Positions = self.own(earlier).filter(|&at| at >= start).collect();
             let is_one_line = run
                 .iter()
                 .all(|&at| is_plain(&earlier[at]) && (at == start || earlier[at].knew.contains(&start)));
             let is_undisturbed = &self.knew ^ &first.knew == run && self.pending.is_superset(&first.pending);
             let is_clear = may.is_empty() && first.takes_back.may.is_empty() && !gone.may.contains(&start);
-            if is_one_line && is_undisturbed && is_clear && !self.may_be_on_a_guess(earlier) {
+            if is_one_line && is_undisturbed && is_clear && is_typed && !self.may_be_on_a_guess(earlier) {
                 return Bounds { may: run.clone(), must: run };
             }
             // With no other pending write under the first, only mainline's value can be left.
@@ -232,14 +267,14 @@ impl Entry {
                 is_surely_taken_back,
             ),
             Intent::Undo(_) | Intent::Revert(_) => (is_taken_back, is_surely_taken_back),
-            Intent::Join | Intent::Copied(_) => (true, true),
+            Intent::Join => (true, true),
             Intent::Unknown(_) => (true, false),
         };
         if !is_written {
             return FieldWrite::default();
         }
         let mut replaces = Bounds::default();
-        if matches!(self.deed.intent, Intent::Put | Intent::Copied(_) | Intent::Unknown(_)) {
+        if matches!(self.deed.intent, Intent::Put | Intent::Unknown(_)) {
             replaces = self.replaced(earlier, gone, field, &shown);
         }
         if !is_certain || self.deed.intent != Intent::Put || !self.takes_back.may.is_empty() {
@@ -258,7 +293,7 @@ impl Entry {
     ) -> Bounds<Claim> {
         let mut replaces = Bounds::default();
         // A written-off write can still show, through the fields that a later one carried. It then hides what it replaced.
-        let mut is_hidden = false;
+        let mut is_hidden = self.knew.iter().any(|&at| earlier[at].was_put_back);
         let may_be_carried = self.may_be_by_field() || self.knew.iter().any(|&at| earlier[at].edits_fields());
         for at in written_off_under(earlier, &self.knew) {
             let write = &earlier[at].fields[field];
@@ -286,8 +321,9 @@ impl Entry {
                 || !entry.deed.written.0.is_disjoint(&self.deed.shown.0);
             for value in &write.values.0 {
                 let is_shown = shown.0.contains(value);
+                // A put-back only restored its value, so no crew is owed that.
+                replaces.may.extend((is_shown || entry.was_put_back).then(|| (at, value.clone())));
                 if is_shown {
-                    replaces.may.insert((at, value.clone()));
                     if !gone.must.contains(&at) || entry.creation_around(field).is_some() {
                         replaces.may.extend(write.replaces.may.iter().cloned());
                     }
@@ -302,6 +338,32 @@ impl Entry {
         }
         replaces
     }
+}
+
+/// The entries as those doubts leave them. A doubted put-back withdraws nothing, and is a write of its value.
+pub fn under<'a>(entries: &'a [Entry], doubts: &Doubts) -> Cow<'a, [Entry]> {
+    let Some(&first) = doubts.writes.may.first() else { return entries.into() };
+    let mut earlier = entries[..first].to_vec();
+    for (at, entry) in entries.iter().enumerate().skip(first) {
+        let mut entry = entry.clone();
+        if !matches!(entry.deed.intent, Intent::Join | Intent::Revert(_)) {
+            (entry.is_doubted, entry.is_unmerged) = (doubts.writes.has(at), doubts.unmerged.has(at));
+        }
+        if entry.is_doubted.may && !entry.takes_back.may.is_empty() {
+            (entry.was_put_back, entry.may_restate) = (true, [true; FIELDS + 1]);
+            entry.takes_back.must.clear();
+            if let Intent::Undo(_) = entry.deed.intent {
+                entry.deed.intent = Intent::Put;
+            }
+        }
+        if entry.is_doubted.must && entry.deed.intent == Intent::Put {
+            entry.takes_back.may.clear();
+        }
+        let gone = taken_back(&earlier, &entry.knew);
+        entry.fields = std::array::from_fn(|field| entry.write(&earlier, &gone, field));
+        earlier.push(entry);
+    }
+    earlier.into()
 }
 
 /// The entries of the commits that pass the test, and the absence that came before them.

@@ -6,18 +6,19 @@
 
 mod entry;
 mod repeat;
+mod stint;
 mod verdict;
 
-use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
-use std::rc::Rc;
 
 use entry::Entry;
 use larchdb::{Bytes, CommitId};
 pub use repeat::repeat;
+use stint::Stints;
+pub use stint::{Merge, Stint};
 
 use crate::value::FIELDS;
-use crate::{Fault, Sides, Value, Violation};
+use crate::{Fault, Sides, Violation};
 
 /// A set of commits.
 pub type Commits = BTreeSet<CommitId>;
@@ -50,9 +51,6 @@ pub enum Intent {
     Put,
     /// The value is to be one more side.
     Join,
-    /// A put that was not yet sealed when the disk was copied, as the copy has it. The flag is raised
-    /// if the crew at the original changes its mind before sealing.
-    Copied(Rc<Cell<bool>>),
     /// The crew's writes from this commit on are to be taken back.
     Undo(CommitId),
     /// This commit's write is to be taken back.
@@ -76,13 +74,10 @@ pub struct Deed {
 }
 
 impl Deed {
-    /// Whether `value` is one that it wrote or, by field, a record with a field that it changed.
-    pub fn is_in(&self, value: &Value, grain: Grain) -> bool {
-        let has_its_field = |field| {
-            let written = self.written.field(field);
-            written != self.shown.field(field) && written.0.contains(&value.field(field))
-        };
-        self.written.0.contains(value) || grain != Grain::Whole && (0..FIELDS).any(has_its_field)
+    /// The fields that it changed, each with its new value. The whole value counts as one more.
+    pub(crate) fn cells(&self) -> impl Iterator<Item = (usize, Sides)> {
+        let written = (0..=FIELDS).map(|field| (field, self.written.field(field)));
+        written.filter(|(field, value)| *value != self.shown.field(*field))
     }
 }
 
@@ -116,13 +111,44 @@ pub struct Occasion<'a> {
 pub struct Oracle {
     /// For each key, in the order in which they were done. The first is the key's absence at the start.
     entries: BTreeMap<Bytes, Vec<Entry>>,
+    stints: Stints,
+    /// For each author, the edits that its files have brought.
+    imports: BTreeMap<String, Vec<Deed>>,
 }
 
 impl Oracle {
     /// Notes a deed that has been sealed. `on_mainline` is what the branch's mainline held, if that is known.
     pub fn record(&mut self, occasion: Occasion, deed: Deed, on_mainline: Option<&Sides>) {
         let entries = self.entries.entry(deed.key.clone()).or_insert_with(|| vec![Entry::absence()]);
+        let imports = self.imports.get(occasion.author).into_iter().flatten().filter(|it| it.key == deed.key);
+        let cells = Vec::from_iter(imports.flat_map(Deed::cells));
+        for entry in entries.iter_mut().filter(|_| !cells.is_empty()) {
+            // Once a cell has been imported with two values, any value there counts as imported.
+            entry.may_be_imported |= entry.author == occasion.author
+                && entry.deed.cells().any(|(field, own)| {
+                    let mut values = cells.iter().filter(|it| it.0 == field).map(|it| &it.1);
+                    values.next().is_some_and(|first| *first == own || values.any(|it| it != first))
+                });
+        }
         entries.push(Entry::new(entries, occasion, deed, on_mainline));
+    }
+
+    /// Notes the stint that a commit ends. Its branch held `sight`.
+    pub fn record_stint(&mut self, commit: CommitId, stint: Stint, sight: &Sight) {
+        if stint.is_open() {
+            self.stints.end(commit, stint, sight);
+        }
+    }
+
+    /// Notes an edit in a file that `author` has imported. A write of the same cell cannot be told from it.
+    pub(crate) fn note_import(&mut self, author: &str, edit: Deed) {
+        self.imports.entry(author.into()).or_default().push(edit);
+    }
+
+    /// Says whether the commit's write to the key surely holds an import that stands. No put-back reaches over one.
+    pub fn set_imported(&mut self, commit: CommitId, key: &[u8], is_imported: bool) {
+        let entries = self.entries.get_mut(key).into_iter().flatten();
+        entries.filter(|it| it.commit == Some(commit)).for_each(|it| it.is_imported = is_imported);
     }
 
     /// Every key that anybody has written.
@@ -215,7 +241,9 @@ impl Oracle {
 
     /// Judges what a mainline of these commits holds for a key.
     pub fn judge_mainline(&self, commits: &Commits, key: &[u8], found: &Sides) -> Result<(), Violation> {
-        self.with_entries(key, |entries| verdict::of_mainline(entries, commits, found))
+        self.with_entries(key, commits, &Commits::new(), |entries| {
+            verdict::of_mainline(entries, commits, found)
+        })
     }
 
     /// Judges what a branch shows. Only a depot knows who wrote mainline's values, so the view of a key with
@@ -227,7 +255,7 @@ impl Oracle {
         found: &Sides,
         on_mainline: Option<&Sides>,
     ) -> Result<(), Violation> {
-        let verdict = self.with_entries(key, |entries| match on_mainline {
+        let verdict = self.with_entries(key, &sight.merged, &sight.pending, |entries| match on_mainline {
             _ if self.is_touched(key, &sight.pending) => {
                 verdict::of_branch(entries, sight, found, on_mainline)
             }
@@ -254,10 +282,12 @@ impl Oracle {
     fn with_entries(
         &self,
         key: &[u8],
+        merged: &Commits,
+        pending: &Commits,
         judge: impl FnOnce(&[Entry]) -> Result<(), Violation>,
     ) -> Result<(), Violation> {
         let verdict = match self.entries.get(key) {
-            Some(entries) => judge(entries),
+            Some(entries) => judge(&entry::under(entries, &self.stints.doubts(entries, merged, pending))),
             None => judge(&[Entry::absence()]),
         };
         verdict.map_err(|wrong| wrong.fault.with(format_args!("{}={}", key.escape_ascii(), wrong.detail)))

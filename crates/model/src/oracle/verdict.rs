@@ -50,10 +50,11 @@ pub fn of_branch(entries: &[Entry], sight: &Sight, found: &Sides, on_mainline: O
     claims
         .iter()
         .try_for_each(|(field, claims)| require_all(found, *field, claims.must.iter().filter(is_own)))?;
-    // Only a depot can work out a withdrawal, or tell which fields of mainline's value anybody changed.
+    // Only a depot can work out a withdrawal or a doubt, or tell which fields of mainline's value anybody changed.
     let is_settled = on_mainline.is_some_and(|held| !held.is_conflict());
     let mut pending = entries.iter().filter(|it| it.commit.is_some_and(|id| sight.pending.contains(&id)));
     let is_plain = case.gone.may.is_empty()
+        && !entries.iter().any(|it| it.is_doubted.may)
         && (case.fields().start == WHOLE || (is_settled && pending.all(Entry::edits_fields)));
     if is_plain && !case.has_holes { case.allow_only(found, &claims) } else { Ok(()) }
 }
@@ -162,6 +163,7 @@ impl<'a> Case<'a> {
         let is_in_line = |&at: &usize| {
             let deed = &self.entries[at].deed;
             self.follows_all(at)
+                && !self.entries[at].is_doubted.may
                 && matches!(deed.intent, Intent::Put | Intent::Undo(_))
                 && !deed.written.is_conflict()
         };
@@ -265,16 +267,22 @@ impl<'a> Case<'a> {
         };
         let kept = self.foundations(field, &standing);
         let replaces = |at: &usize| &self.entries[*at].fields[field].replaces;
-        let is_disowned =
-            |at: &&usize| matches!(&self.entries[**at].deed.intent, Intent::Copied(flag) if flag.get());
-        let may_be_replaced: BTreeSet<_> = standing
-            .may
-            .union(&kept.may)
-            .filter(|at| !is_disowned(at))
-            .flat_map(|at| &replaces(at).may)
-            .collect();
-        let is_replaced: BTreeSet<_> =
-            standing.must.union(&kept.must).flat_map(|at| &replaces(at).must).collect();
+        let may_replace = |at: &usize| {
+            let is_doubted = self.entries[*at].is_doubted.must;
+            replaces(at)
+                .may
+                .iter()
+                .filter(move |(under, _)| !is_doubted || self.entries[*under].is_unmerged.may)
+        };
+        let must_replace = |at: &usize| {
+            let is_doubted = self.entries[*at].is_doubted.may;
+            replaces(at)
+                .must
+                .iter()
+                .filter(move |(under, _)| !is_doubted || self.entries[*under].is_unmerged.must)
+        };
+        let may_be_replaced: BTreeSet<_> = standing.may.union(&kept.may).flat_map(may_replace).collect();
+        let is_replaced: BTreeSet<_> = standing.must.union(&kept.must).flat_map(must_replace).collect();
 
         let mut claims = Bounds::default();
         for &at in self.present.union(&self.missing) {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use itertools::Itertools;
-use larch_model::oracle::{Deed, Intent, Occasion, Sight};
+use larch_model::oracle::{Deed, Intent, Merge, Occasion, Sight, Stint};
 use larch_model::{Sides, Value};
 use larchdb::{Bytes, CommitId, Origin};
 
@@ -45,22 +45,10 @@ pub struct Made {
 pub enum Purpose {
     Seals,
     WritesOff,
-    /// It says that the saves before it cancelled out, and has no writes.
-    CancelsOut,
+    /// It has no writes, and tells of saves that cancelled out or of a merge.
+    Tells,
     /// It joins these values, which a command gave to provisional keys that showed them already.
     Restates(Contents),
-    /// A copy joins these values, in place of merged commits that its original may have undone.
-    JoinsMerges(Contents),
-    /// A disk image joins these values of its stale commit.
-    Rejoins(CommitId, Contents),
-    /// Its next commit withdraws the stale one's writes to the same keys.
-    Withdraws(CommitId),
-    /// Joins these values, which an image's commit has taken away.
-    Uncovers(CommitId, Contents),
-    /// A depot joins these values of its own, before it takes a disk image's commit from a bundle.
-    Keeps(Contents),
-    /// A copy joins these values of the merged commits that it has dropped, though it shows them without those.
-    Repeats(Contents),
 }
 
 #[derive(Clone)]
@@ -70,6 +58,9 @@ pub struct BranchModel {
     /// That, with the acknowledged saves since.
     pub working: Contents,
     pub doubts: Vec<Doubt>,
+    pub stint: Stint,
+    /// Whether its saves were found on a copy that can tell what it is, and so must be sealed as joins.
+    pub is_copied: bool,
     /// What a revert, a cherry-pick or an import has just committed, in place of saves.
     pub errand: Vec<Deed>,
     /// The values that commands have given to provisional keys which showed them already.
@@ -87,6 +78,8 @@ impl BranchModel {
             sealed,
             working,
             doubts,
+            stint: Stint::default(),
+            is_copied: false,
             errand,
             restated: Vec::new(),
             may_vanish: false,
@@ -121,12 +114,22 @@ impl BranchModel {
         Check::SavesSurvive.require(is_allowed, || {
             format!("it differs from its saves: {}", describe(&difference(&self.working, &found)))
         })?;
+        self.blur_if_a_save_failed();
         self.acknowledge(found);
         Ok(())
     }
 
+    fn blur_if_a_save_failed(&mut self) {
+        if self.candidates().count() > 1 {
+            self.stint.blur();
+        }
+    }
+
     pub fn acknowledge(&mut self, contents: Contents) {
         if contents != self.working {
+            for (key, (before, after)) in difference(&self.working, &contents) {
+                self.stint.save(&key, sides(&self.sealed.contents, &key), &before, &after);
+            }
             self.doubts.clear();
             self.working = contents;
         }
@@ -152,84 +155,16 @@ impl BranchModel {
         Some(contents)
     }
 
-    /// A copy may take its own unsent commits off the default branch, if it `joins` the values that they left there.
-    /// Gives those that have left it.
-    pub fn check_doubted_merges(
-        &mut self,
-        history: &mut History,
-        author: &str,
-        joins: Option<Made>,
-        (origin, now, found): (&Origin, &Commits, &Contents),
-    ) -> Checked<BTreeSet<CommitId>> {
-        let is_dropped = |id: &CommitId| {
-            !now.contains(id) && history.commits[id].author == author && !history.written_off.contains(id)
-        };
-        let dropped = BTreeSet::from_iter(self.sealed.sight.pending.iter().copied().filter(is_dropped));
-        if self.may_shrink && joins.is_none() {
-            return Ok(dropped);
-        }
-        let is_comparable = origin.mainline == self.sealed.origin.mainline
-            && self.doubts.is_empty()
-            && self.errand.is_empty();
-        for deed in dropped.iter().filter(|_| is_comparable).flat_map(|&id| history.oracle.writes_of(id)) {
-            let is_kept = sides(&self.working, &deed.key).0.is_subset(&sides(found, &deed.key).0);
-            Check::SavesSurvive
-                .require(is_kept, || format!("a copy dropped its merge of {}", deed.key.escape_ascii()))?;
-        }
-        self.sealed.sight.pending.retain(|id| !dropped.contains(id));
-        Rc::make_mut(&mut self.sealed.commits).retain(|id| !dropped.contains(id));
-        // Whatever is not joined must read the same without them.
-        let is_joined = |key: &Bytes| joins.as_ref().is_some_and(|it| it.change.contains_key(key));
-        for deed in
-            dropped.iter().flat_map(|&id| history.oracle.writes_of(id)).filter(|it| !is_joined(&it.key))
-        {
-            let (key, Seen { origin, sight, contents, .. }) = (&deed.key, &self.sealed);
-            let held = history.sides_on(origin.mainline, key);
-            history.oracle.judge_branch(sight, key, sides(contents, key), Some(held))?;
-        }
-        let Some(Made { id, change, purpose: Purpose::JoinsMerges(values) }) = joins else {
-            return Ok(dropped);
-        };
-
-        trace::note("work: a copy joins the values of a merge", "");
-        for (key, (shown, new)) in change {
-            let merged = sides(&self.sealed.contents, &key).clone();
-            Check::SavesSurvive.require(*sides(&values, &key) == merged, || {
-                format!(
-                    "it joined {} to {}, where it showed {merged}",
-                    sides(&values, &key),
-                    key.escape_ascii()
-                )
-            })?;
-            let written = if merged.is_conflict() { Sides(&merged.0 - &shown.0) } else { merged.clone() };
-            let occasion = Occasion { commit: id, author, sight: &self.sealed.sight, grain: history.grain };
-            history.oracle.record(
-                occasion,
-                Deed { key: key.clone(), intent: Intent::Join, shown, written },
-                None,
-            );
-            let doubted = self.doubts.iter_mut().filter_map(|doubt| match doubt {
-                Doubt::Leaves(contents) => Some(contents),
-                Doubt::Unpredicted(_) => None,
-            });
-            for contents in doubted.chain([&mut self.working, &mut self.sealed.contents]) {
-                if *sides(contents, &key) == merged {
-                    contents.insert(key.clone(), new.clone());
-                }
-            }
-        }
-        let saw = self.sealed.commits.clone();
-        let follows =
-            saw.iter().flat_map(|id| history.commits[id].follows.iter().chain([id])).copied().collect();
-        history.commits.insert(id, Commit { author: author.into(), saw, follows });
-        Rc::make_mut(&mut self.sealed.commits).insert(id);
-        self.sealed.sight.pending.insert(id);
-        Ok(dropped)
+    /// An undo has taken these commits off the default branch, and they are no longer bound for mainline.
+    pub fn unmerge(&mut self, commits: &BTreeSet<CommitId>) {
+        self.stint.tell(commits.iter().copied(), Merge::Undone);
+        self.sealed.sight.pending.retain(|id| !commits.contains(id));
+        Rc::make_mut(&mut self.sealed.commits).retain(|id| !commits.contains(id));
     }
 
     /// A branch that moved has first sealed its saves, unless `under_saves` has found that it rightly keeps them.
     pub fn check_sealing(
-        &self,
+        &mut self,
         history: &mut History,
         author: &str,
         is_copy: bool,
@@ -250,14 +185,21 @@ impl BranchModel {
                 && self.candidates().any(|saves| difference(&self.sealed.contents, saves) == written)
         };
         let has_repeated = is_copy && now.difference(&self.sealed.commits).any(is_repeat);
+        self.blur_if_a_save_failed();
+        match made.first() {
+            Some(first) => {
+                history.oracle.record_stint(first.id, std::mem::take(&mut self.stint), &self.sealed.sight)
+            }
+            None if has_repeated => self.stint = Stint::default(),
+            None => {}
+        }
         let (mut sight, mut saw) = (self.sealed.sight.clone(), self.sealed.commits.clone());
         let mut shown = self.sealed.contents.clone();
         let sealing = made.iter().find(|it| it.purpose == Purpose::Seals).map(|it| it.id);
         if sealing.is_none() && !has_repeated && !keeps_saves && self.unpredicted().next().is_none() {
-            self.deeds_of_saves(&Change::new(), is_copy)?;
+            self.deeds_of_saves(&Change::new())?;
             history.oracle.judge_unsealed(&self.errand, &sight)?;
         }
-        let mut rejoined = Contents::new();
         for Made { id, change, purpose } in made {
             trace::note("work: a commit is made", format_args!("{id:?} {}", describe(&change)));
             let is_first = sealing == Some(id);
@@ -269,70 +211,11 @@ impl BranchModel {
                             || self.restated.contains(&(key.clone(), value.clone()))
                     })?
                 }
-                Purpose::Rejoins(stale, values) => {
-                    trace::note("work: an image corrects its commit", "");
-                    let rivals = history
-                        .commits
-                        .iter()
-                        .filter(|(id, it)| id.height == stale.height && it.author == author);
-                    let rivals = rivals.map(|(id, _)| id).collect_vec();
-                    Check::SavesSurvive.require(rivals.len() > 1 && rivals.contains(&stale), || {
-                        format!("it took {stale:?} for stale, though no original made a commit in its place")
-                    })?;
-                    rejoined = values.clone();
-                    joins(values, &shown, |key, value| {
-                        history
-                            .oracle
-                            .writes_of(*stale)
-                            .any(|it| it.key == key && it.written.0.contains(value))
-                    })?
-                }
-                Purpose::Uncovers(stale, values) => {
-                    trace::note("work: the values from under an image's commit are joined", "");
-                    let writes =
-                        history.oracle.writes_of(*stale).filter(|_| is_forked(history, stale)).collect_vec();
-                    let is_due = |key: &Bytes, value| {
-                        writes.iter().any(|it| it.key == key && it.shown.0.contains(value))
-                    };
-                    let join = |(key, written): (&Bytes, &Sides)| {
-                        let shown = sides(&shown, key).clone();
-                        Deed { key: key.clone(), intent: Intent::Join, shown, written: written.clone() }
-                    };
-                    let are_due = values.iter().all(|(key, sides)| sides.0.iter().all(|it| is_due(key, it)));
-                    Check::SavesSurvive
-                        .require(are_due, || format!("it joined a value that {stale:?} never showed"))?;
-                    values.iter().map(join).collect()
-                }
-                Purpose::Keeps(values) => {
-                    trace::note("work: a depot keeps its values beside an image's", "");
-                    let coming =
-                        history.commits.keys().filter(|id| !saw.contains(id) && is_forked(history, id));
-                    let writes = coming.flat_map(|&id| history.oracle.writes_of(id)).collect_vec();
-                    joins(values, &shown, |key, _| writes.iter().any(|it| it.key == key))?
-                }
-                Purpose::Repeats(values) => {
-                    trace::note("work: a copy joins the values that a merge had repeated", "");
-                    let dropped =
-                        history.commits.iter().filter(|(id, it)| it.author == author && !now.contains(id));
-                    let writes = dropped.flat_map(|(&id, _)| history.oracle.writes_of(id)).collect_vec();
-                    joins(values, &shown, |key, value| {
-                        writes.iter().any(|it| it.key == key && it.is_in(value, history.grain))
-                    })?
-                }
-                Purpose::Withdraws(stale) => {
-                    let withdraw = |key: Bytes| {
-                        let shown = sides(&shown, &key).clone();
-                        Deed { key, intent: Intent::Revert(*stale), shown, written: Sides::default() }
-                    };
-                    std::mem::take(&mut rejoined).into_keys().map(withdraw).collect()
-                }
                 _ if is_first && !self.errand.is_empty() => self.errand.clone(),
                 Purpose::Seals if self.unpredicted().next().is_some() => {
                     self.unknown_deeds(history, &sight, &shown, &change)
                 }
-                _ if is_first && !(has_repeated && change.is_empty()) => {
-                    self.deeds_of_saves(&change, is_copy)?
-                }
+                _ if is_first && !(has_repeated && change.is_empty()) => self.deeds_of_saves(&change)?,
                 _ => Check::SavesSurvive
                     .require(change.is_empty(), || describe(&change))
                     .map(|()| Vec::new())?,
@@ -360,21 +243,23 @@ impl BranchModel {
                 shown.extend(change.into_iter().map(|(key, (_, new))| (key, new)));
             }
         }
-        Check::SavesSurvive.require(rejoined.is_empty(), || "an image left its stale writes standing".into())
+        Ok(())
     }
 
-    /// The saves that a commit seals. It has all of them and no more, though a copy's may be joins.
-    fn deeds_of_saves(&self, sealed: &Change, is_copy: bool) -> Checked<Vec<Deed>> {
+    /// The saves that a commit seals. It has all of them and no more, and a copy's are joins.
+    fn deeds_of_saves(&self, sealed: &Change) -> Checked<Vec<Deed>> {
         let explain = |contents: &Contents| {
             let saves = difference(&self.sealed.contents, contents);
             sealed.keys().all(|key| saves.contains_key(key)).then_some(())?;
             let deed = |(key, (shown, written)): (Bytes, (Sides, Sides))| {
                 let (old, new) = sealed.get(&key).map_or((&shown, &shown), |(old, new)| (old, new));
-                let is_join = is_copy && new.0 == &shown.0 | &written.0;
-                let intent = if *new == written { Intent::Put } else { is_join.then_some(Intent::Join)? };
+                let (intent, due) = match self.is_copied {
+                    true => (Intent::Join, Sides(&shown.0 | &written.0)),
+                    false => (Intent::Put, written.clone()),
+                };
                 // Only a command that failed, and was not predicted, leaves a conflict among the saves.
                 let intent = if written.is_conflict() { Intent::Unknown(None) } else { intent };
-                (*old == shown).then_some(())?;
+                (*old == shown && *new == due).then_some(())?;
                 Some(Deed { key, intent, shown, written })
             };
             saves.into_iter().map(deed).collect()
@@ -408,17 +293,6 @@ impl BranchModel {
         }
         deeds
     }
-}
-
-/// Whether the commit's author has made another, and neither follows the other.
-fn is_forked(history: &History, id: &CommitId) -> bool {
-    let commit = &history.commits[id];
-    history.commits.iter().any(|(other, it)| {
-        other != id
-            && it.author == commit.author
-            && !it.follows.contains(id)
-            && !commit.follows.contains(other)
-    })
 }
 
 /// Joins that Larch makes of its own accord. Each must be of a value that the branch shows, and that `is_due`.
