@@ -7,6 +7,7 @@ use larch_store::Session;
 use larch_tree::Hash;
 use larch_trust::Role;
 
+use super::bulk_base::BulkBase;
 use super::header::{Bundle, Leg};
 use super::legs::choose_legs;
 use super::offers;
@@ -102,12 +103,12 @@ fn merged_since(session: &Session, common: Ledger) -> Result<Vec<CommitId>> {
     current(session)?.mainline.ledger.gained_since(session, common).map_ok(|(id, _)| id).try_collect()
 }
 
-fn mainline_or_nothing(session: &Session, id: Option<MainlineId>) -> Result<Mainline> {
+pub fn mainline_or_nothing(session: &Session, id: Option<MainlineId>) -> Result<Mainline> {
     Ok(id.map(|id| retained(session, id)).transpose()?.flatten().unwrap_or_default())
 }
 
 /// For a recipient that is not known. A depot adds all that any other depot may lack of its mainline.
-fn for_anyone(maker: &Replica, session: &Session) -> Result<Contents> {
+pub fn for_anyone(maker: &Replica, session: &Session) -> Result<Contents> {
     let mut ids = bound_for_depots(maker, session)?;
     let roster = maker.roster(session)?;
     let (mut bases, mut carries_since) = (Vec::new(), Vec::new());
@@ -124,6 +125,7 @@ fn for_anyone(maker: &Replica, session: &Session) -> Result<Contents> {
     });
     // What a depot said itself counts before what a van passed on, since the van may have the mainline that was lost.
     bases.extend(seekers.min_set_by_key(|(hops, _)| *hops).into_iter().map(|(_, base)| base));
+    bases.extend(BulkBase::read(session, &ids)?.map(|it| it.mainline));
     let bases: Vec<_> = bases.into_iter().map(|id| mainline_or_nothing(session, id)).try_collect()?;
     // The maker's own mainline is only a guess. A restored depot may have a longer one, and never have had this.
     let bulk_base = bases.into_iter().min_by_key(|it| it.ledger.len()).unwrap_or(current(session)?.mainline);
