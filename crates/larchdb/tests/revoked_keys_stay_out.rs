@@ -379,6 +379,30 @@ fn a_revoked_commit_waits_with_its_descendants_until_an_operator_decides() {
 }
 
 #[test]
+fn a_decision_that_another_depot_has_made_meanwhile_is_no_error() {
+    for accepts in [true, false] {
+        let fleet = Fleet::with_keys(10);
+        let (van, second) = (built_on_stolen_work(&fleet), fleet.join("d2", Role::Depot));
+        for depot in [&fleet.depot, &second] {
+            depot.revoke("stolen").unwrap();
+            depot.apply_bundle(&bundle(&van, Scope::Commits)[..]).unwrap();
+        }
+        let id = second.membership().unwrap().barred[0].id;
+        let decide = |depot: &Replica| if accepts { depot.accept(&[id]) } else { depot.write_off(&[id]) };
+        decide(&fleet.depot).unwrap();
+        second.apply_bundle(&answer(&fleet.depot, &second)[..]).unwrap();
+
+        assert_eq!(decide(&second).unwrap().commits, 0);
+        assert_eq!(on_main(&second), [if accepts { "thief" } else { "value 1" }, "honest"]);
+        if accepts {
+            assert!(second.write_off(&[id]).unwrap_err().to_string().contains("has merged already"));
+        }
+        let unsent = commit_edit(&home(&van), larchdb::Edit::put("unsent", "work"));
+        assert!(second.accept(&[unsent]).unwrap_err().to_string().contains("is not one that"));
+    }
+}
+
+#[test]
 fn depots_agree_when_one_merged_the_commit_before_it_heard() {
     for by_bundle in [false, true] {
         let fleet = Fleet::with_keys(10);
