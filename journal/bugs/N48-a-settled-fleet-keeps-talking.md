@@ -1,9 +1,11 @@
 # N48. A fleet that had settled did not go quiet
 
-**Open, and not traced.** Every replica has the right mainline.
-
 **Found by** the simulator: `--replay 14101699`, one of 3,000 fresh seeds.
 
-**How it shows.** Just after a fourth depot is cloned, the fleet settles. It then exchanges 417 kB and makes 26 disk operations in under three minutes, with no event. No fix was tried.
+**How it showed.** Every replica had the right mainline, and the fleet still exchanged 417 kB in under three minutes.
 
-**Test.** `a_fleet_with_a_newly_cloned_depot_goes_quiet`, in `crates/simulator/tests/a_sample_of_seeds_passes.rs`, is expected to fail.
+**Cause.** A van had begun to fetch a neighbour's commit of 4 MB on a link of 20 kB/s, to carry it to a depot. It went on after the commit had reached mainline by another way.
+
+**Fix.** At each new mainline a van asks the gate whether it still has a use for each commit that it is fetching, and gives up those that have merged. It goes on if a depot seeks the commit, or if it is to keep a second copy.
+
+**Test.** `crates/larchdb/tests/a_van_stops_carrying_what_has_merged.rs`.

@@ -73,6 +73,12 @@ impl<'a> Gate<'a> {
         Ok(false)
     }
 
+    /// Whether mainline has the commit, and this replica has no use for its change.
+    pub fn is_needless(&self, id: CommitId, is_sought: bool) -> Result<bool> {
+        let is_merged = self.commits.state(id)? == CommitState::Merged { is_here: false };
+        Ok(is_merged && !admission::keeps_history(self.needs(id, is_sought)?))
+    }
+
     /// Where a commit by `author` belongs now.
     pub fn place(&self, id: CommitId, author: &Certificate) -> Result<Place> {
         self.facts(id, author).map(admission::place)

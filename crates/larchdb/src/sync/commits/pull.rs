@@ -6,7 +6,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::sleep;
 
-use crate::history::{Commit, CommitId};
+use crate::history::{Commit, CommitId, MainlineId};
 use crate::replica::commits::{Admission, Gate};
 use crate::replica::inbox;
 use crate::sync::Node;
@@ -99,14 +99,30 @@ impl Node {
             return Ok(());
         }
         let _claim = self.claim(peer, id).await;
-        let is_sought = self.is_sought(id);
+        let (is_sought, mainline) = (self.is_sought(id), self.view().mainline);
         let is_wanted = self.at_gate(move |gate| gate.hear_of(id, is_sought)).await?;
         self.refresh().await?;
         if !is_wanted {
             return Ok(());
         }
         tracing::debug!(?id, peer = peer.name(), "a commit is fetched");
-        self.fetch_in_any_form(peer, id, None).await
+        tokio::select! { biased;
+            fetched = self.fetch_in_any_form(peer, id, None) => fetched,
+            // A depot keeps every commit, and has too many fetches to wake each at every change.
+            needless = self.until_needless(id, mainline), if !self.replica.is_depot() => needless,
+        }
+    }
+
+    /// Ready once a mainline after `judged` has brought the commit's edits, so that there is nothing left to carry.
+    async fn until_needless(&self, id: CommitId, mut judged: MainlineId) -> Result<()> {
+        loop {
+            judged = self.until(None, |view| (view.mainline != judged).then_some(view.mainline)).await;
+            let is_sought = self.is_sought(id);
+            if self.at_gate(move |gate| gate.is_needless(id, is_sought)).await? {
+                tracing::debug!(?id, "a commit has merged, so its fetch is given up");
+                return Ok(());
+            }
+        }
     }
 
     /// Whether to go on and fetch the commit's change.
