@@ -14,6 +14,7 @@ use super::step::blend::Bases;
 use super::step::{Claim, Step};
 use crate::history::{Mainline, Retained, Stored};
 use crate::replica::retained;
+use crate::replica::steps::forget_partial_step;
 use crate::tables::{APPLYING, BLEND};
 use crate::{Error, Result};
 
@@ -90,9 +91,4 @@ impl Exchange {
         forget_partial_step(&mut batch);
         Ok(self.replica.session()?.commit(batch)?)
     }
-}
-
-pub fn forget_partial_step(batch: &mut Batch) {
-    APPLYING.remove(batch, &());
-    BLEND.remove(batch, &());
 }

@@ -3,10 +3,10 @@
 use larch_store::Batch;
 
 use super::Exchange;
-use super::apply::forget_partial_step;
 use super::step::{Step, keep_step};
 use crate::Result;
 use crate::history::{Mainline, tables};
+use crate::replica::steps::forget_partial_step;
 use crate::replica::{Lock, current};
 use crate::tables::{HEAD, IDENTITY};
 

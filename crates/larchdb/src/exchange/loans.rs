@@ -9,12 +9,11 @@ use parking_lot::Mutex;
 use super::Exchange;
 use super::step::Step;
 use crate::history::{CommitId, HeldCommit, Retained, Stored, tables};
-use crate::replica::{commit_if_any, held};
+use crate::replica::held;
+use crate::replica::steps::LENT_FOR;
 use crate::tables::{HEAD, LENT};
-use crate::{Error, Replica, Result};
+use crate::{Error, Result};
 
-/// In seconds. It need only last until the largest tree's transfer starts, which has a pin of its own.
-const LENT_FOR: u64 = 600;
 const MOST_LENT_ROOTS: usize = 1 << 16;
 
 impl Exchange {
@@ -38,17 +37,6 @@ impl Exchange {
         }
         Ok((head, roots))
     }
-}
-
-pub fn end_loans(replica: &Replica) -> Result<()> {
-    let (session, mut batch) = (replica.session()?, Batch::default());
-    for item in LENT.all(&session) {
-        let (id, lent) = item?;
-        if lent.arrived.abs_diff(replica.now()) > LENT_FOR {
-            LENT.remove(&mut batch, &id);
-        }
-    }
-    commit_if_any(&session, batch)
 }
 
 /// The commits that peers have been told to fetch as trees, by the roots of those. Lending one writes nothing.

@@ -41,10 +41,6 @@ impl Room {
 }
 
 impl Replica {
-    pub(crate) fn free_bytes(&self) -> Result<u64> {
-        Ok(self.environment().disk.free_bytes(self.dir())?)
-    }
-
     /// The largest parcel worth making. A collection would drop one that took more of the disk.
     pub(crate) fn room_for_a_parcel(&self) -> Result<u64> {
         Ok(self.free_bytes()? / 3)

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use super::{Lock, Replica, commit_if_any};
 use crate::Result;
 use crate::encoding::encode;
-use crate::exchange::step::check_depots_word;
 use crate::history::plain_record;
+use crate::replica::steps::step::check_depots_word;
 use crate::tables::{POLICY, POLICY_WORD};
 
 plain_record!(Policy, PolicyWord);

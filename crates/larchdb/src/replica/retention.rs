@@ -90,7 +90,7 @@ impl Replica {
         self.drop_old_set_aside(is_tight)?;
         trim_exports(&self.session()?, self.default_branch())?;
         self.drop_commits(&BTreeSet::new())?;
-        crate::exchange::parcels::drop_old_parcels(self, past(change_days), &usage)
+        super::steps::parcels::drop_old_parcels(self, past(change_days), &usage)
     }
 
     fn version_allowance(&self, usage: &Usage) -> u64 {

@@ -11,8 +11,8 @@ use super::{
     current, inbox,
 };
 use crate::Result;
-use crate::exchange::no_delta::TreeComparisons;
 use crate::history::{BranchHead, Change, CommitId, Inbox};
+use crate::replica::steps::no_delta::TreeComparisons;
 
 /// A summary of a replica.
 #[derive(Clone, Debug)]

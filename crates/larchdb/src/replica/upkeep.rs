@@ -39,7 +39,7 @@ impl Replica {
             && self.may_tidy()
             && self.gets_round(&damaged)
             && self.store().verify_observed(on_progress)?.damaged.is_empty();
-        let damaged_deltas = crate::sync::set_aside_damaged_parcels(self)?;
+        let damaged_deltas = super::steps::parcels::set_aside_damaged_parcels(self)?;
         Ok(Verified { nodes, bytes, damaged, only_in_deleted_work, damaged_deltas })
     }
 

@@ -36,7 +36,6 @@ pub use self::report::health::{Health, TaskFailures};
 pub use self::report::overview::{MemberStatus, Overview, Standing};
 pub use self::report::tonight::RECENT_HOURS;
 pub use crate::exchange::no_delta::{NoDelta, TreeComparisons};
-pub(crate) use crate::exchange::parcels::set_aside_damaged_parcels;
 pub use crate::replica::{Barred, Membership, Recovered};
 pub use crate::threads::start_runtime;
 pub use clone::{CloneOptions, clone_over};

@@ -12,7 +12,7 @@ use larch_delta::Effort;
 use larch_store::Session;
 use larch_tree::{Difference, Edit, KeyRange, Tree};
 
-use super::Claim;
+use super::{Claim, HALF};
 use crate::exchange::sections::{step_blocks, unnumbered_blocks};
 use crate::history::{BranchHead, Change, CommitId, Mainline, MainlineId, tables};
 use crate::replica::{held, retained};
@@ -21,7 +21,6 @@ use crate::{Error, Result};
 /// The section of the picks, which comes before those of an ordinary step.
 const PICKS: u8 = u8::MAX;
 /// A step names both of its versions in `from`, by this many bytes of each. The result is checked in any case.
-pub const HALF: usize = 16;
 /// A whole value costs about ten patches, so fewer picks than one in so many edits could not save much of a step.
 pub const EDITS_PER_PICK: u64 = 32;
 

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use super::note_missing_copies;
 use crate::Result;
 use crate::encoding::encode;
-use crate::exchange::step::check_depots_word;
 use crate::history::{KeptLedger, Ledger, MainlineId, Stored, plain_record, tables};
+use crate::replica::steps::step::check_depots_word;
 use crate::replica::{Replica, commit_if_any, current};
 use crate::tables::{DEPOTS_AT, MIRRORED, MIRRORED_WORD};
 

@@ -5,9 +5,9 @@ use larch_store::Batch;
 use larch_tree::{Difference, Edit, KeyRange, Tree};
 
 use super::super::ranges::{readable_ledger, readable_mainline, unreadable};
-use crate::exchange::apply::forget_partial_step;
 use crate::history::{BranchHead, Change, CommitId, Inbox, KeptLedger, Ledger, Mainline};
 use crate::replica::commits::{Commits, Gate};
+use crate::replica::steps::forget_partial_step;
 use crate::replica::{HeadEdit, LARGEST_STEP, Lock, commit_if_any, current, first_step};
 use crate::tables::{
     COMMITS, COMMITS_ASIDE, HEAD, HEAD_STEP_ASIDE, INBOX_ASIDE, LEDGERS, MAINLINE_ASIDE, TAGS_ASIDE,

@@ -43,14 +43,14 @@ macro_rules! tagged {
 
         impl serde::Serialize for $name {
             fn serialize<S: serde::Serializer>(&self, out: S) -> std::result::Result<S::Ok, S::Error> {
-                let fields = $crate::sync::link::message::tagged::Written::default()$(.with($number, &self.$field))*;
+                let fields = $crate::tagged::Written::default()$(.with($number, &self.$field))*;
                 serde::Serialize::serialize(&fields, out)
             }
         }
 
         impl<'de> serde::Deserialize<'de> for $name {
             fn deserialize<D: serde::Deserializer<'de>>(input: D) -> std::result::Result<Self, D::Error> {
-                let fields: $crate::sync::link::message::tagged::Read = serde::Deserialize::deserialize(input)?;
+                let fields: $crate::tagged::Read = serde::Deserialize::deserialize(input)?;
                 Ok($name { $($field: fields.field($number)?,)* })
             }
         }
@@ -70,7 +70,7 @@ macro_rules! tagged {
 
         impl serde::Serialize for $name {
             fn serialize<S: serde::Serializer>(&self, out: S) -> std::result::Result<S::Ok, S::Error> {
-                let fields = $crate::sync::link::message::tagged::Written::default();
+                let fields = $crate::tagged::Written::default();
                 let message: (u16, _) = match self {
                     $($name::$variant $({ $($field),* })? => ($tag, fields$($(.with($number, $field))*)?),)*
                 };
@@ -80,7 +80,7 @@ macro_rules! tagged {
 
         impl<'de> serde::Deserialize<'de> for $name {
             fn deserialize<D: serde::Deserializer<'de>>(input: D) -> std::result::Result<Self, D::Error> {
-                let (tag, fields): (u16, $crate::sync::link::message::tagged::Read) =
+                let (tag, fields): (u16, $crate::tagged::Read) =
                     serde::Deserialize::deserialize(input)?;
                 Ok(match tag {
                     $($tag => $name::$variant $({ $($field: fields.field($number)?),* })?,)*

@@ -9,7 +9,7 @@ use larch_transfer::{Parcel, Shelf};
 use larch_tree::Hash;
 use serde::{Deserialize, Serialize};
 
-use super::apply::forget_partial_step;
+use super::forget_partial_step;
 use crate::history::{plain_record, tables};
 use crate::replica::members::calendar::{ALL_EXPIRED, Expired};
 use crate::replica::{Lock, commit_if_any, days};
@@ -153,7 +153,7 @@ pub fn drop_old_parcels(replica: &Replica, expired: Expired, usage: &Usage) -> R
     if calendar.is_doubted() && usage.free_bytes >= usage.disk_bytes / 4 {
         return Ok(());
     }
-    super::loans::end_loans(replica)?;
+    super::end_loans(replica)?;
     Ok(larch_transfer::expire_pins(replica.store(), now)?)
 }
 

@@ -3,7 +3,7 @@
 use itertools::Itertools;
 use larch_store::{BorrowedRoom, Session};
 
-use super::parcels::{give_way_if_full, is_sparing_downloads};
+use super::steps::parcels::{give_way_if_full, is_sparing_downloads};
 use crate::history::{Change, tables};
 use crate::replica::{HeadEdit, Locked};
 use crate::{Replica, Result};

@@ -1,0 +1,31 @@
+//! What a replica stores for its peers and from them: steps, parcels and lent mainlines.
+
+pub mod no_delta;
+pub mod parcels;
+pub mod step;
+
+use larch_store::Batch;
+
+use super::commit_if_any;
+use crate::tables::{APPLYING, BLEND, LENT};
+use crate::{Replica, Result};
+
+/// How long a mainline is lent to a peer, in seconds. It need only last until the largest tree's transfer starts, which
+/// has a pin of its own.
+pub const LENT_FOR: u64 = 600;
+
+pub fn forget_partial_step(batch: &mut Batch) {
+    APPLYING.remove(batch, &());
+    BLEND.remove(batch, &());
+}
+
+fn end_loans(replica: &Replica) -> Result<()> {
+    let (session, mut batch) = (replica.session()?, Batch::default());
+    for item in LENT.all(&session) {
+        let (id, lent) = item?;
+        if lent.arrived.abs_diff(replica.now()) > LENT_FOR {
+            LENT.remove(&mut batch, &id);
+        }
+    }
+    commit_if_any(&session, batch)
+}

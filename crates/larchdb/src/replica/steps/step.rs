@@ -1,0 +1,92 @@
+//! A step: a depot's signed word that one mainline led to another, and the delta between them.
+
+use itertools::Itertools;
+use larch_store::{Batch, Session};
+use larch_transfer::Parcel;
+use larch_trust::{Certificate, Identity, PublicKey, Refusal, Roster, Signature};
+use serde::{Deserialize, Serialize};
+
+use crate::encoding::{digest, encode};
+use crate::history::{MainlineId, plain_record};
+use crate::tables::STEPS;
+
+/// How many bytes of a mainline's id a step that draws on two gives to each.
+pub const HALF: usize = 16;
+const SIGNED_AS: &str = "larch mainline step";
+
+plain_record!(Step, KeptStep);
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Claim {
+    /// A mainline, or half of each of two.
+    pub from: MainlineId,
+    pub to: MainlineId,
+    /// The size of the ledger of `to`.
+    pub commits: u64,
+    pub edits: u64,
+    /// Depots encode the same step to the same bytes, so vans of different depots can trade pieces.
+    pub parcel: Option<Parcel>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Step {
+    pub claim: Claim,
+    signer: PublicKey,
+    signature: Signature,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct KeptStep {
+    pub step: Step,
+    pub arrived: u64,
+}
+
+/// Stores a step whose parcel is on the shelf. It replaces no other, which a van may be downloading.
+pub fn keep_step(batch: &mut Batch, step: Step, now: u64) {
+    STEPS.set(batch, &(step.claim.from, Some(step.claim.to)), &KeptStep { step, arrived: now });
+}
+
+/// The steps that start there, some of which may also draw on another mainline.
+pub fn steps_from(session: &Session, start: MainlineId) -> crate::Result<Vec<Step>> {
+    STEPS.starting_with(session, &start.0.0[..HALF]).map_ok(|(_, kept)| kept.step).collect()
+}
+
+impl Step {
+    pub fn sign(claim: Claim, depot: &Identity) -> Step {
+        Step { claim, signer: depot.certificate.key(), signature: depot.sign(SIGNED_AS, &encode(&claim)) }
+    }
+
+    pub fn signer(&self) -> PublicKey {
+        self.signer
+    }
+
+    /// Stands for the step between two ends that both have it.
+    pub fn name(&self) -> larch_tree::Hash {
+        digest(SIGNED_AS, self)
+    }
+
+    /// Whether a step that was checked earlier still counts. Its depot may have been retired since.
+    pub fn still_counts(&self, roster: &Roster) -> bool {
+        !roster.is_revoked(&self.signer)
+    }
+
+    /// Only a depot in good standing may move `main`.
+    pub fn check(&self, roster: &Roster) -> Result<(), Refusal> {
+        check_depots_word(roster, self.signer, SIGNED_AS, &encode(&self.claim), &self.signature).map(drop)
+    }
+}
+
+/// Checks that `signer` is a depot in good standing, and signed `message` for `purpose`.
+pub fn check_depots_word<'a>(
+    roster: &'a Roster,
+    signer: PublicKey,
+    purpose: &str,
+    message: &[u8],
+    signature: &Signature,
+) -> Result<&'a Certificate, Refusal> {
+    let unknown = || Refusal::NotOwner { name: signer.to_string(), branch: crate::names::MAIN.into() };
+    let signer = roster.member(&signer).ok_or_else(unknown)?.certificate;
+    signer.require_depot()?;
+    roster.standing(signer)?;
+    signer.verify(purpose, message, signature).map(|()| signer)
+}

@@ -1,0 +1,109 @@
+//! Each crate or folder in the architecture page's table of layers uses only those above it.
+#![allow(clippy::unwrap_used)]
+
+use std::fs::{read_dir, read_to_string};
+use std::path::{Path, PathBuf};
+
+const FOLDERS: &str = "larchdb/src/";
+/// It names the stored types of every layer, and calls nothing.
+const SCHEMA: &str = "tables";
+/// The types of `replica`, to which a higher layer may add methods for users.
+const EXTENDED: [&str; 4] = ["impl Replica {", "impl Branch {", "impl Snapshot {", "impl HeadEdit<'_> {"];
+
+fn crates() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("..")
+}
+
+/// The names in the table's first column, from the top.
+fn layers() -> Vec<String> {
+    let page = read_to_string(crates().join("../docs/architecture.md")).unwrap();
+    let section = page.split("\n## ").find(|it| it.starts_with("Layers")).unwrap();
+    let cells = section.lines().filter_map(|line| line.strip_prefix('|')?.split('|').next());
+    cells.flat_map(|cell| cell.split('`').skip(1).step_by(2)).map(String::from).collect()
+}
+
+fn folders() -> Vec<String> {
+    layers().iter().filter_map(|it| it.strip_prefix(FOLDERS)).map(String::from).collect()
+}
+
+fn entries(dir: &Path) -> Vec<PathBuf> {
+    read_dir(dir).unwrap().map(|entry| entry.unwrap().path()).collect()
+}
+
+/// Each Rust file under `path`, with its text less its lines of comment.
+fn sources(path: PathBuf) -> Vec<(PathBuf, String)> {
+    if path.is_dir() {
+        return entries(&path).into_iter().flat_map(sources).collect();
+    } else if path.extension().is_none_or(|it| it != "rs") {
+        return Vec::new();
+    }
+    let text = read_to_string(&path).unwrap();
+    let code = Vec::from_iter(text.lines().filter(|line| !line.trim_start().starts_with("//")));
+    vec![(path, code.join("\n"))]
+}
+
+fn sources_of(folder: &str) -> Vec<(PathBuf, String)> {
+    sources(crates().join(FOLDERS).join(folder))
+}
+
+#[test]
+fn the_table_names_every_crate_and_folder() {
+    let layers = layers();
+    for prefix in ["", FOLDERS] {
+        for dir in entries(&crates().join(prefix)).into_iter().filter(|it| it.is_dir()) {
+            let name = dir.file_name().unwrap().to_str().unwrap();
+            let is_listed =
+                ["larchdb", "tests"].contains(&name) || layers.contains(&format!("{prefix}{name}"));
+            assert!(is_listed, "add `{prefix}{name}` to the layers in docs/architecture.md");
+        }
+    }
+}
+
+#[test]
+fn no_crate_depends_on_one_below_it() {
+    let mut names = Vec::from_iter(layers().iter().map(|it| it.split('/').next().unwrap().to_owned()));
+    names.dedup();
+    names.retain(|name| crates().join(name).is_dir());
+    for (place, name) in names.iter().enumerate() {
+        let manifest = read_to_string(crates().join(name).join("Cargo.toml")).unwrap();
+        let needs = manifest.split("\n[").find(|it| it.starts_with("dependencies]")).unwrap();
+        for need in needs.lines().filter_map(|line| line.split([' ', '.']).next()) {
+            let is_below = |it: &String| need == format!("larch-{it}") || need == it;
+            assert!(!names[place + 1..].iter().any(is_below), "{name} depends on {need}");
+        }
+    }
+}
+
+#[test]
+fn no_folder_names_one_below_it() {
+    let folders = folders();
+    for (place, folder) in folders.iter().enumerate().filter(|(_, it)| *it != SCHEMA) {
+        for (path, code) in sources_of(folder) {
+            for below in &folders[place + 1..] {
+                assert!(!code.contains(&format!("crate::{below}::")), "{} uses {below}", path.display());
+            }
+        }
+    }
+}
+
+/// A method hides the folder that it comes from.
+#[test]
+fn the_replica_calls_no_method_that_a_later_layer_adds() {
+    let (replica, mut added) = (sources_of("replica"), 0);
+    for folder in folders().iter().skip_while(|it| *it != "replica").skip(1) {
+        for (home, code) in sources_of(folder) {
+            let blocks = EXTENDED.iter().flat_map(|start| code.split(start).skip(1));
+            for method in blocks.flat_map(|it| it.split("\n}").next().unwrap().split(" fn ").skip(1)) {
+                let name = method.split(['(', '<']).next().unwrap();
+                added += 1;
+                for (path, code) in replica.iter().filter(|(_, code)| !code.contains(&format!("fn {name}(")))
+                {
+                    let calls = |on: &&str| code.contains(&format!("{on}.{name}("));
+                    let is_called = ["self", "replica", "depot", "van", "edit"].iter().any(calls);
+                    assert!(!is_called, "{} calls {name} of {}", path.display(), home.display());
+                }
+            }
+        }
+    }
+    assert!(added > 0, "no added method was found, so this test reads nothing");
+}
