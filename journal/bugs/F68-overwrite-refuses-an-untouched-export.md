@@ -1,13 +1,11 @@
-# F68. `--overwrite` refuses an untouched export as rounded
-
-**Open.** Nothing is saved or lost.
+# F68. `--overwrite` refused an untouched export as rounded
 
 **Found by** a tester of the fix for F64, which caused it.
 
-**How it shows.** `42.3736111` is exported, and then refined to `42.37361112`. Putting the export back with `--overwrite` is refused, as if a program had rounded the number.
+**How it showed.** `42.3736111` was exported, and then refined to `42.37361112`. Putting the export back with `--overwrite` was refused, as if a program had rounded the number.
 
-**Cause.** `Judge::overwrite` lays the row over the current value, so the doubts compare it with a value that the export never had.
+**Cause.** The row was laid over the current value, so the doubts compared it with a value that the export never had.
 
-**Why F64's fix stays.** Its bug stored wrong numbers with exit 0, and this is a refusal. The fix left to try is to judge the row against its base alone.
+**Fix.** A stamped row is judged against its exported record alone. `fit/restore.rs` then puts the result over the current record, for just the columns that the file has.
 
-**Test.** `checks/open_bugs/overwrite-refuses-an-untouched-export.sh` is expected to fail.
+**Tests.** In `crates/larchdb/tests/cli_programs_make_no_false_edits.rs`: `overwrite_puts_an_export_back_even_if_it_looks_like_a_respelling_of_later_work`.

@@ -91,7 +91,7 @@ class Branch(Version, Writable):
         resolve: bool = False,
         keep: Literal["first", "last"] | None = None,
         skip_missing: bool = False,
-        format: Literal["jsonl", "csv", "geojson", "geojsonl"] | None = None,
+        format: Literal["jsonl", "csv", "geojson", "geojsonl", "geojsons"] | None = None,
         encoding: str | None = None,
         totals: Literal["skip", "keep"] | None = None,
         as_text: bool = False,

@@ -25,7 +25,7 @@ impl Capacity {
             Format::JsonLines => self.clone(),
             Format::Csv if *self == Capacity::Text => Capacity::Text,
             Format::Csv => Capacity::Records,
-            Format::GeoJsonLines => Capacity::Features,
+            Format::GeoJsonLines | Format::GeoJsonSeq => Capacity::Features,
             Format::GeoJson => {
                 let example = example.and_then(|value| Object::parse(value).ok());
                 Capacity::FeaturesIn(crs::system(example.and_then(|feature| feature.get("crs"))))

@@ -14,6 +14,8 @@ pub enum Format {
     GeoJson,
     /// The same to read, but written with one feature on each line and no collection.
     GeoJsonLines,
+    /// The same with the byte 0x1E before each feature, as RFC 8142 has it.
+    GeoJsonSeq,
 }
 
 impl Format {
@@ -57,8 +59,9 @@ impl FromStr for Format {
             "jsonl" | "ndjson" => Ok(Format::JsonLines),
             "csv" | "tsv" => Ok(Format::Csv),
             "geojson" => Ok(Format::GeoJson),
-            "geojsonl" | "geojsons" | "geojsonseq" => Ok(Format::GeoJsonLines),
-            _ => Err("the formats are jsonl, csv, geojson and geojsonl".into()),
+            "geojsonl" => Ok(Format::GeoJsonLines),
+            "geojsons" | "geojsonseq" => Ok(Format::GeoJsonSeq),
+            _ => Err("the formats are jsonl, csv, geojson, geojsonl and geojsons".into()),
         }
     }
 }

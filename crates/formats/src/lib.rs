@@ -18,6 +18,7 @@ mod crs;
 mod error;
 pub mod fit;
 mod format;
+mod geometry;
 pub mod json;
 mod key;
 mod layout;

@@ -48,13 +48,15 @@ impl Row {
 pub struct Marks {
     /// Its stamp, which may have been copied from another row.
     pub stamp: Option<Stamp>,
+    /// Its line, or its number among the features. It is zero for a row that is of no file.
+    pub(crate) row: u64,
     /// A bit for each field that had a guard, in order of name.
     guarded: Vec<u8>,
 }
 
 impl Marks {
     pub(crate) fn with(stamp: Option<Stamp>) -> Marks {
-        Marks { stamp, guarded: Vec::new() }
+        Marks { stamp, ..Marks::default() }
     }
 
     pub(crate) fn note_guard(&mut self, field: usize) {
@@ -68,18 +70,18 @@ impl Marks {
         self.guarded.get(field / 8).is_some_and(|bits| bits >> (field % 8) & 1 == 1)
     }
 
-    /// Empty if there are none.
+    /// Empty if there are none. A sorted record has its row apart from these.
     pub(crate) fn encode(&self) -> Vec<u8> {
-        if *self == Marks::default() {
+        if self.stamp.is_none() && self.guarded.is_empty() {
             return Vec::new();
         }
         let stamp = self.stamp.map(|stamp| stamp.to_string()).unwrap_or_default();
         [&[stamp.len() as u8], stamp.as_bytes(), &self.guarded].concat()
     }
 
-    pub(crate) fn decode(bytes: &[u8]) -> Marks {
-        let Some((&length, rest)) = bytes.split_first() else { return Marks::default() };
+    pub(crate) fn decode(row: u64, bytes: &[u8]) -> Marks {
+        let Some((&length, rest)) = bytes.split_first() else { return Marks { row, ..Marks::default() } };
         let (stamp, guarded) = rest.split_at(length.into());
-        Marks { stamp: Stamp::parse(stamp), guarded: guarded.into() }
+        Marks { stamp: Stamp::parse(stamp), row, guarded: guarded.into() }
     }
 }

@@ -11,8 +11,14 @@ pub const STAMP: &str = "larch_base";
 
 /// Stamps are written in these for the digits 0 to 15, so that no program takes one for a number, a date or a word.
 const DIGITS: &[u8; 16] = b"bcdfghjkmnpqrstv";
-const FORMATS: [(u8, Format); 4] =
-    [(b'j', Format::JsonLines), (b'c', Format::Csv), (b'g', Format::GeoJson), (b's', Format::GeoJsonLines)];
+/// The two kinds of sequence hold the same, so they share a letter.
+const FORMATS: [(u8, Format); 5] = [
+    (b'j', Format::JsonLines),
+    (b'c', Format::Csv),
+    (b'g', Format::GeoJson),
+    (b's', Format::GeoJsonLines),
+    (b's', Format::GeoJsonSeq),
+];
 /// In place of CSV's letter, in a table of keys and whole values.
 const WHOLE_VALUES: u8 = b'v';
 

@@ -418,16 +418,155 @@ fn a_property_that_a_program_rounded_or_misread_is_never_saved() {
 }
 
 #[test]
-fn a_row_number_replaces_no_id() {
+fn a_made_up_id_replaces_no_features_own() {
     let with = |id| lot("a", id, "null", "1");
     for (stored, returned, expected) in [
         (r#""parcel.7""#, r#""0""#, Fate::Refused),
         (r#""7""#, r#""0""#, Fate::Refused),
         ("7", r#""0""#, Fate::Respelt),
-        (r#""parcel.7""#, r#""parcel.8""#, saved(&with(r#""parcel.8""#))),
+        (r#""parcel.7""#, "0", Fate::Respelt),
+        (r#""parcel.7""#, r#""(0, 0)""#, Fate::Refused),
+        (r#""parcel.7""#, r#""parcel.8""#, Fate::Refused),
+        ("7", "0", Fate::Refused),
+        ("7", "0.5", Fate::Refused),
+        ("7", "7.0", Fate::Respelt),
     ] {
-        assert_eq!(through_a_gis([&with(stored), &with(returned)], "1", ""), expected, "{stored}");
+        let features = [&with(stored)[..], &with(returned)];
+        assert_eq!(through_a_gis(features, "1", ""), expected, "{stored}");
+        assert_eq!(through_a_gis(features, "1", " --overwrite"), expected, "{stored}");
+        assert_eq!(through_a_gis(features, "1", " --exact"), saved(&with(returned)));
     }
+    for (cell, expected) in [("0", Fate::Refused), ("", Fate::Refused), ("'x", saved(&with(r#""x""#)))] {
+        assert_eq!(fate(&in_a_table(&with("7"), "lot,id", cell), "work.csv --key lot"), expected, "{cell}");
+    }
+}
+
+const BROKEN_GEOMETRIES: [&str; 16] = [
+    r#"{"coordinates":[["1","2"],["3","4"]],"type":"LineString"}"#,
+    r#"{"coordinates":[NaN,2],"type":"Point"}"#,
+    r#"{"coordinates":[1,2,null],"type":"Point"}"#,
+    r#"{"coordinates":[true,2],"type":"Point"}"#,
+    r#"{"coordinates":[1e999,2],"type":"Point"}"#,
+    r#"{"coordinates":[1],"type":"Point"}"#,
+    r#"{"coordinates":[[1,2]],"type":"Point"}"#,
+    r#"{"coordinates":[[1,2],[3,4]],"type":"Polygon"}"#,
+    r#"{"coordinates":"[1,2]","type":"Point"}"#,
+    r#"{"coordinates":null,"type":"Point"}"#,
+    r#"{"coordinates":[1,2],"type":"point"}"#,
+    r#"{"coordinates":[1,2]}"#,
+    r#"{"type":"Point"}"#,
+    r#"{"geometries":[{"coordinates":[1,"2"],"type":"Point"}],"type":"GeometryCollection"}"#,
+    r#"{"geometries":[null],"type":"GeometryCollection"}"#,
+    r#""POINT (1 2)""#,
+];
+
+#[test]
+fn a_broken_geometry_replaces_no_sound_one_in_any_format() {
+    let sound = r#"{"coordinates":[[1,2],[3,4]],"type":"LineString"}"#;
+    let larch = in_a_table(&lot("a", "1", "[[1,2],[3,4]]", "1"), "lot,geometry", "?");
+    let [collection, lines, rows] =
+        ["geojson", "geojsonl", "jsonl"].map(|format| larch.ok(&format!("export --format {format}")));
+    let (table, escaped) = (larch.text("work.csv"), |text: &str| text.replace('"', "\\\""));
+    let open_ring = r#"{"coordinates":[[[0,0],[1,0],[1,1],[0,1]]],"type":"Polygon"}"#;
+    for broken in BROKEN_GEOMETRIES.into_iter().chain([open_ring]) {
+        for (how, text, row) in [
+            ("geojson --key lot", collection.replace(sound, broken), "feature 1: the record"),
+            ("geojsonl --key lot --overwrite", lines.replace(sound, broken), "feature 1: the record"),
+            ("jsonl --key lot", lines.replace(sound, broken), "line 1: the record"),
+            ("csv --key lot", table.replace('?', &broken.replace('"', "\"\"")), "line 2: the record"),
+            ("jsonl", rows.replace(&escaped(sound), &escaped(broken)), "line 1: the key"),
+        ] {
+            larch.write("edited", text);
+            larch.fails(4, &format!("import edited --format {how}"), &format!("{row} \"a\""));
+        }
+    }
+    for text in ["POINT (nan 2)", "POINT (inf 2)", "POINT (1)", "LINESTRING (1 2)", "POLYGON ((0 0,1 0,1 1))"]
+    {
+        larch.write("edited.csv", table.replace('?', text));
+        larch.fails(4, "import edited.csv --key lot", "line 2: the record \"a\"");
+    }
+}
+
+#[test]
+fn a_new_broken_geometry_needs_exact_and_then_stops_no_other_edit() {
+    for broken in BROKEN_GEOMETRIES {
+        let larch = Scratch::with_depot();
+        let second = lot("a", "1", "null", "1").replace("null", broken);
+        larch
+            .write("in.geojsonl", format!("{}\n{second}", lot("b", "2", "[[1e2, -2.5E-3], [3,4,5,6]]", "1")));
+        larch.fails(4, "import in.geojsonl --key lot", "feature 2: the record \"a\": its geometry is broken");
+        larch.ok("import in.geojsonl --key lot --exact");
+        larch.ok("export -o work.geojson");
+        larch.write("work.geojson", larch.text("work.geojson").replace(r#""x":1"#, r#""x":2"#));
+        assert!(larch.ok("import work.geojson --key lot").contains("2 changed"));
+    }
+}
+
+#[test]
+fn overwrite_puts_an_export_back_even_if_it_looks_like_a_respelling_of_later_work() {
+    for (old, new) in [
+        ("42.3736111", "42.37361112"),
+        ("1.5", "1.50"),
+        (r#""2007-06-14""#, r#""2007-06-14T10:30:45""#),
+        (r#""2138""#, r#""02138""#),
+    ] {
+        type Holding = fn(&str) -> String;
+        let kinds: [(Holding, _); 3] = [
+            (|x| x.replace('"', ""), "work.csv"),
+            (|x| format!(r#"{{"lot":"a","x":{x}}}"#), "work.csv --key lot"),
+            (|x| lot("a", "1", "[[1,2],[3,4]]", x), "work.geojson --key lot"),
+        ];
+        for (value, import) in kinds {
+            let larch = Scratch::with_depot();
+            larch.ok(&format!("put a {}", value(old)));
+            larch.ok(&format!("export -o {}", import.split(' ').next().unwrap()));
+            larch.ok(&format!(
+                "put a {}",
+                value(new).replace("[3,4]", "[3,4,5]").replace(r#""id":1"#, r#""id":2"#)
+            ));
+            assert_eq!(fate(&larch, &format!("{import} --overwrite")), saved(&value(old)));
+        }
+    }
+    let larch = in_a_table(r#"{"lot":"a","x":42.3736111,"y":1}"#, "lot,x", "42.3736111");
+    larch.ok(r#"put a {"lot":"a","x":42.37361112,"z":1}"#);
+    assert_eq!(fate(&larch, "work.csv --key lot --overwrite"), saved(r#"{"lot":"a","x":42.3736111,"z":1}"#));
+}
+
+#[test]
+fn a_column_that_every_row_omits_is_empty_in_new_records_and_clears_none() {
+    let larch = Scratch::with_depot();
+    larch.ok(r#"put a {"KEY":"a","Status":"done","plot":"north"}"#);
+    let many = String::from_iter((0..50_000).map(|n| format!("{n},north\n")));
+    for (rows, line) in [
+        ("a,north\nb,south,new\n".into(), "line 2"),
+        ("a,nor".into(), "line 2"),
+        ("a;north;new\nb;south;new\n".into(), "line 2"),
+        (many.clone() + "b,south,new\n", "line 50002"),
+        (many + "b\n", "line 50002"),
+    ] {
+        larch.write("form.csv", format!("KEY,plot,Status\n{rows}"));
+        larch.fails(4, "import form.csv --key KEY --overwrite", line);
+    }
+    larch.write("form.csv", "KEY,plot,Status\na,east\nb,south");
+    let notes = larch.json("import form.csv --key KEY --overwrite")[0]["notes"].to_string();
+    assert!(notes.contains("no row has a cell for"), "{notes}");
+    assert_eq!(larch.ok("get a"), r#"{"KEY":"a","Status":"done","plot":"east"}"#);
+    assert_eq!(larch.ok("get b"), r#"{"KEY":"b","Status":"","plot":"south"}"#);
+}
+
+#[test]
+fn a_geojsons_export_has_a_separator_before_each_feature() {
+    let larch = Scratch::with_depot();
+    for name in ["a", "b"] {
+        larch.ok(&format!("put {name} {}", lot(name, "1", "[[1,2],[3,4]]", "1")));
+    }
+    larch.ok("export -o work.geojsons");
+    let text = larch.text("work.geojsons");
+    assert_eq!(Vec::from_iter(text.lines().map(|line| &line[..2])), ["\x1e{"; 2]);
+    larch.ok(&format!("put c {}", lot("c", "1", "null", "1")));
+    larch.write("work.geojsons", text.replacen(r#""x":1"#, r#""x":2"#, 1));
+    assert!(larch.ok("import work.geojsons --key lot --replace").contains("1 changed, 0 deleted"));
+    assert!(larch.ok("export --format geojsonl").starts_with('{'));
 }
 
 #[test]

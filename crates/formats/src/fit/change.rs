@@ -81,7 +81,7 @@ impl Change<'_> {
     pub fn doubt(&self) -> Option<&'static str> {
         let Change { cell, stored, .. } = *self;
         let is_cut = stored.len() > *SHAPEFILE_TEXT.end() && SHAPEFILE_TEXT.contains(&cell.len());
-        let may_be_a_number = self.was_exposed() && (self.untyped || self.kind == Some(Kind::Number));
+        let may_be_a_number = self.exported_as.is_some() && (self.untyped || self.kind == Some(Kind::Number));
         // That is refused for its type, unless the caller has asked for texts.
         let is_no_number =
             self.had == Some(Kind::Number) && self.column == self.had && number::parse(cell).is_none();

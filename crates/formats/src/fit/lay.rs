@@ -11,7 +11,7 @@ use crate::error::excerpt;
 use crate::json::{Fields, Record, quoted, text_of};
 use crate::key::{column_name, id_of, with_line_feeds};
 use crate::marks::{SHAPEFILE_NAME, is_alike};
-use crate::spelling::{self, Kind, geometry, number, sheet};
+use crate::spelling::{self, Kind, geometry, sheet};
 use crate::{Format, Marks, crs};
 
 pub(super) struct Laying<'a> {
@@ -63,6 +63,15 @@ impl Laying<'_> {
         }
         for (name, json) in &row.record.fields {
             let (had, column) = (old.fields.get(name).map(|json| &json[..]), self.shape.field(name));
+            // Every row of the table stops before this column.
+            if self.overlay.is_table
+                && !is_new
+                && !self.is_edition
+                && json == "\"\""
+                && !self.overlay.has_column(name)
+            {
+                continue;
+            }
             let is_new_column = had.is_none() && column.is_none();
             if is_new_column {
                 self.refuse_renamed(name, &old)?;
@@ -180,6 +189,9 @@ impl Laying<'_> {
         let mut has_moved = is_new;
         for (name, json) in members.iter().filter(|(name, _)| *name != "crs") {
             let had = old.member(name);
+            if name == "geometry" {
+                refuse_broken(json, had.unwrap_or("null"), self.marks.stamp.is_some())?;
+            }
             if (is_new && !row.untyped) || !is_same_member(name, json, had, row.untyped) {
                 if !is_new {
                     self.refuse_spoilt(row, name, json, had.unwrap_or("null"))?;
@@ -187,6 +199,7 @@ impl Laying<'_> {
                 has_moved |= name == "geometry";
                 let new = match &name[..] {
                     "geometry" => geometry::with_stored_digits(json, had.unwrap_or_default()),
+                    "id" if row.guarded.contains("id") => json.to_string(),
                     _ if row.untyped => value::from_cell(name, json, had, self.shape.member(name))?,
                     _ => json.to_string(),
                 };
@@ -240,16 +253,15 @@ impl Laying<'_> {
         let Some(exported_as) = self.exported_as() else { return Ok(()) };
         // A spreadsheet takes a geometry for text.
         let was_read = !(self.overlay.is_table && exported_as == Format::Csv);
-        let is_row_number = || json.starts_with('"') && number::is_whole(json.trim_matches('"'));
         let doubt = match name {
             "geometry" if was_read && geometry::has_lost_a_dimension(json, had) => {
                 "its positions have fewer numbers than are stored, and GDAL drops measures and heights unasked. To keep \
                  them, import the file as CSV with no geometry"
                     .into()
             }
-            "id" if row.has_crs && !row.guarded.contains(name) && is_row_number() => format!(
-                "its own id is stored as {}, and the file has {}, which may be a row number of geopandas. Write the \
-                 file with drop_id=True",
+            "id" if !row.guarded.contains(name) && (row.has_crs || had != "null") => format!(
+                "its own id is stored as {}, and the file has {}, which a program may have made up. Write the file \
+                 without ids, as geopandas does with drop_id=True",
                 excerpt(had.as_bytes()),
                 excerpt(json.as_bytes())
             ),
@@ -387,6 +399,26 @@ impl Laying<'_> {
                 _ => name == "fid" && !self.overlay.key.uses(name) && !self.is_edition,
             }
     }
+}
+
+/// Refuses a geometry that no program could read, unless it is the stored one. Real data has open rings, so those are
+/// refused only where one `was_exported` whole.
+pub(super) fn refuse_broken(json: &str, had: &str, was_exported: bool) -> Result<(), String> {
+    if json == had {
+        return Ok(());
+    }
+    let was_whole = || was_exported && had != "null" && !geometry::is_malformed(had);
+    let problem = match crate::geometry::check(json) {
+        Err(_) if crate::geometry::check(had).is_err() && geometry::is_same(json, had) => return Ok(()),
+        Err(problem) => problem,
+        Ok(()) if was_whole() && geometry::has_broken_outline(json) => {
+            "a ring does not end where it starts, or a ring or line has too few positions".into()
+        }
+        Ok(()) => return Ok(()),
+    };
+    Err(format!(
+        "its geometry is broken: {problem}. Correct it, or store it as it is by importing that record alone with --exact"
+    ))
 }
 
 fn is_same_member(name: &str, json: &str, had: Option<&str>, untyped: bool) -> bool {

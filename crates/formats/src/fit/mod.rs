@@ -9,6 +9,7 @@ mod ids;
 mod lay;
 mod merge;
 mod receipt;
+mod restore;
 mod shape;
 mod value;
 mod whole;
@@ -35,6 +36,10 @@ use crate::{Error, Marks, Result};
 #[derive(Clone, Debug)]
 pub struct Overlay {
     pub(crate) key: KeyPattern,
+    /// What messages call a row.
+    pub(crate) unit: &'static str,
+    /// Some feature's geometry is no geometry.
+    pub(crate) has_broken_geometry: bool,
     /// The records are rows of a table, in which everything is text.
     pub(crate) is_table: bool,
     /// They are, or were exported as such and converted.
@@ -84,9 +89,10 @@ impl fmt::Display for Respelt {
 }
 
 impl Overlay {
-    /// Whether rows change shape even when nothing is stored, as those with a `WKT` column do.
-    pub fn makes_features(&self) -> bool {
-        self.is_table && self.columns.iter().any(|name| lay::is_wkt(name))
+    /// Whether rows must be laid even when nothing is stored. Those with a `WKT` column become features, and one with a
+    /// broken geometry is refused.
+    pub fn judges_new_rows(&self) -> bool {
+        self.has_broken_geometry || (self.is_table && self.columns.iter().any(|name| lay::is_wkt(name)))
     }
 
     /// Whether keys are made of more than one field's text.
@@ -107,11 +113,13 @@ impl Overlay {
         is_edition: bool,
     ) -> Result<Laid> {
         let as_it_is = || Ok(Laid { value: row.clone(), respelt: Vec::new() });
-        if stored == Some(row) || (shape.is_empty() && stored.is_none() && !self.makes_features()) {
+        if stored == Some(row) || (shape.is_empty() && stored.is_none() && !self.judges_new_rows()) {
             return as_it_is();
         }
         let Some(record) = Record::parse(row) else { return as_it_is() };
-        let refusal = |problem| Error::File(format!("the record {:?}: {problem}", excerpt(key)));
+        let refusal = |problem| {
+            Error::File(format!("{} {}: the record {:?}: {problem}", self.unit, marks.row, excerpt(key)))
+        };
         let mut laying =
             lay::Laying { overlay: self, shape, adjacent, key, marks, is_edition, respelt: Vec::new() };
         let value =

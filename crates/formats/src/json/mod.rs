@@ -125,6 +125,23 @@ pub(crate) fn text_of(value: &str) -> serde_json::Result<Cow<'_, str>> {
     }
 }
 
+/// Python writes a missing number as `NaN`, which JSON lacks. `None` if there is no such word.
+pub(crate) fn without_nan(text: &[u8]) -> Option<Vec<u8>> {
+    let (mut mended, mut rest, mut in_string) = (Vec::new(), text, false);
+    while let Some(&byte) = rest.first() {
+        if !in_string && let Some(after) = rest.strip_prefix(b"NaN") {
+            mended.extend_from_slice(b"null");
+            rest = after;
+            continue;
+        }
+        in_string ^= byte == b'"';
+        let (taken, after) = rest.split_at(if byte == b'\\' { rest.len().min(2) } else { 1 });
+        mended.extend_from_slice(taken);
+        rest = after;
+    }
+    (mended.len() > text.len()).then_some(mended)
+}
+
 /// A parser's message without its position, which is relative to a fragment of the file.
 pub(crate) fn problem(error: &serde_json::Error) -> String {
     let message = error.to_string();

@@ -2,6 +2,8 @@
 
 use std::io::{BufReader, Read};
 
+use itertools::Itertools;
+
 use super::header::{Header, declared_delimiter, name};
 use super::table::{Rows, Table};
 use super::text::NOT_UTF8;
@@ -33,11 +35,17 @@ pub(super) fn read(
     if header.line > 1 + u64::from(declared_delimiter(head).is_some()) {
         intake.notes.push(format!("the header is on line {}; the lines above it were left out", header.line));
     }
-    intake.columns.extend(header.names.iter().filter(|name| !name.is_empty()).cloned());
+    let short_width = short_width(head, &header);
+    let (present, omitted) = header.names.split_at(short_width.unwrap_or(header.names.len()));
+    if !omitted.is_empty() {
+        intake.notes.push(format!("no row has a cell for {omitted:?}, so only new records get an empty one"));
+    }
+    intake.columns.extend(present.iter().filter(|name| !name.is_empty()).cloned());
     if key.is_some() {
         intake.layout.columns = header.names.iter().filter(|name| is_stored(name)).cloned().collect();
     }
     let mut columns = Columns::of(header, key, totals)?;
+    columns.short_width = short_width;
     if key.is_some() && totals != Some(Totals::Keep) {
         columns.units = units::find(head, &columns.header);
     }
@@ -54,6 +62,24 @@ pub(super) fn read(
         Ok((size > 0).then_some((rows, size)))
     };
     convert(piece, |rows| columns.parse(&rows), |parsed| intake.add(parsed))
+}
+
+/// Form servers such as ODK's name last columns that no row has a cell for. A file that was cut short, or whose rows
+/// have another delimiter, must not pass for such a one.
+fn short_width(head: &[u8], header: &Header) -> Option<usize> {
+    let whole_lines = &head[..=memchr::memrchr2(b'\r', b'\n', head)?];
+    let (mut table, mut rows) = (Table::new(whole_lines, header.delimiter), Rows::default());
+    while table.read_row(&mut rows).unwrap_or(false) {}
+    let is_blank = |cells: &[&[u8]]| cells.iter().all(|cell| cell.trim_ascii().is_empty());
+    let body = rows.iter().filter(|(line, cells)| *line > header.line && !is_blank(cells));
+    let width = body.map(|(_, cells)| cells.len()).all_equal_value().ok()?;
+    let has_key = header.key.iter().flatten().all(|&column| column < width);
+    (has_key && (width + 1..2 * width).contains(&full_width(header))).then_some(width)
+}
+
+/// A row may stop before the columns that are not stored.
+fn full_width(header: &Header) -> usize {
+    header.names.iter().rposition(|name| is_stored(name)).map_or(0, |last| last + 1)
 }
 
 /// What spreadsheets, and the people who use them, call a row of sums.
@@ -80,6 +106,8 @@ struct Columns<'a> {
     totals: Option<Totals>,
     /// The line of a row of units, to be left out.
     units: Option<u64>,
+    /// How many cells each row has, if they all omit the last columns.
+    short_width: Option<usize>,
 }
 
 impl<'a> Columns<'a> {
@@ -106,6 +134,7 @@ impl<'a> Columns<'a> {
             overhead,
             totals,
             units: None,
+            short_width: None,
         })
     }
 
@@ -164,6 +193,7 @@ impl<'a> Columns<'a> {
             *cell = cell.strip_prefix(' ').unwrap_or(cell);
         }
         self.check_shape(&cells)?;
+        cells.resize(width.max(names.len()), "");
         let (mut marks, guards) =
             (Marks::with(stamp), stamp.map_or(*guards, |it| Guards::of(it.export.format)));
         let Some(pattern) = self.pattern else {
@@ -241,9 +271,14 @@ impl<'a> Columns<'a> {
 
     fn check_shape(&self, cells: &[&str]) -> Result<(), String> {
         let names = &self.header.names;
-        let width = names.iter().rposition(|name| is_stored(name)).map_or(0, |last| last + 1);
-        if cells.len() < width {
-            let (found, start) = (cells.len(), excerpt(cells[0].as_bytes()));
+        let (width, found) = (full_width(&self.header), cells.len());
+        if let Some(short) = self.short_width.filter(|short| found > *short) {
+            return Err(format!(
+                "the header has {width} columns and this row has {found}, but the rows above it have {short}; complete those"
+            ));
+        }
+        if found < self.short_width.unwrap_or(width) {
+            let start = excerpt(cells[0].as_bytes());
             return Err(format!(
                 "the header has {width} columns, but the row that starts {start:?} has {found}; complete it or remove it"
             ));

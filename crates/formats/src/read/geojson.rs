@@ -29,7 +29,7 @@ pub(super) fn read(
     let mut features = Features {
         scanner: Scanner::new(input),
         key,
-        is_sequence: format == Format::GeoJsonLines,
+        is_sequence: format != Format::GeoJson,
         opening: Looks::default(),
         place: Place::Top,
         count: 0,

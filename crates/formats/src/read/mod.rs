@@ -106,6 +106,8 @@ pub struct Import {
     pub has_lookalike_ids: bool,
     /// How many rows had a key, repeats included.
     pub rows: u64,
+    /// The bytes of those rows' keys and values.
+    pub bytes: u64,
     /// The records left out for having no id.
     pub skipped: Lines,
     /// What was done to the file that its owner may want to know.
@@ -122,6 +124,7 @@ pub fn read(input: impl Read, options: &ReadOptions, spill_dir: &Path) -> Result
     let mut intake = Intake {
         sorter: Sorter::new(spill_dir),
         rows: 0,
+        bytes: 0,
         missing: Lines::default(),
         fields: Vec::new(),
         notes: Vec::new(),
@@ -132,6 +135,7 @@ pub fn read(input: impl Read, options: &ReadOptions, spill_dir: &Path) -> Result
         exports: BTreeMap::new(),
         strays: BTreeSet::new(),
         has_features: false,
+        has_broken_geometry: false,
         has_lookalike_ids: false,
         layout: Layout::default(),
         late_crs: None,
@@ -139,7 +143,9 @@ pub fn read(input: impl Read, options: &ReadOptions, spill_dir: &Path) -> Result
     match format {
         Format::JsonLines => jsonl::read(&head, input, key, &mut intake)?,
         Format::Csv => csv::read(&head, input, key, options.totals, &mut intake)?,
-        Format::GeoJson | Format::GeoJsonLines => geojson::read(input, format, key, &mut intake)?,
+        Format::GeoJson | Format::GeoJsonLines | Format::GeoJsonSeq => {
+            geojson::read(input, format, key, &mut intake)?
+        }
     }
     intake.finish(format, pattern, options)
 }
@@ -148,6 +154,7 @@ pub fn read(input: impl Read, options: &ReadOptions, spill_dir: &Path) -> Result
 #[derive(Default)]
 struct Parsed {
     chunk: Chunk,
+    bytes: u64,
     /// The records with no id.
     missing: Vec<u64>,
     /// The fields of the first of them, in case the key field is misspelt.
@@ -163,6 +170,7 @@ struct Parsed {
     exports: BTreeMap<ExportId, Bytes>,
     strays: Vec<EntryDigest>,
     has_features: bool,
+    has_broken_geometry: bool,
     has_geometry: bool,
     has_lookalike_ids: bool,
 }
@@ -184,6 +192,7 @@ impl Parsed {
             }
             stray => self.strays.extend(stray.map(|stamp| stamp.entry())),
         }
+        self.bytes += (key.len() + value.map_or(0, <[u8]>::len)) as u64;
         self.chunk.push(row, key, value, marks).map_err(|error| error.to_string())
     }
 
@@ -206,6 +215,7 @@ impl Parsed {
 struct Intake {
     sorter: Sorter,
     rows: u64,
+    bytes: u64,
     missing: Lines,
     fields: Vec<String>,
     notes: Vec<String>,
@@ -216,6 +226,7 @@ struct Intake {
     exports: BTreeMap<ExportId, Bytes>,
     strays: BTreeSet<EntryDigest>,
     has_features: bool,
+    has_broken_geometry: bool,
     has_lookalike_ids: bool,
     layout: Layout,
     late_crs: Option<String>,
@@ -224,6 +235,7 @@ struct Intake {
 impl Intake {
     fn add(&mut self, parsed: Parsed) -> Result<()> {
         self.rows += parsed.chunk.rows;
+        self.bytes += parsed.bytes;
         parsed.missing.into_iter().for_each(|line| self.missing.add(line));
         if self.fields.is_empty() {
             self.fields = parsed.fields;
@@ -248,6 +260,7 @@ impl Intake {
                 "the file has rows of over {MAX_EXPORTS} exports; import it in parts"
             )));
         }
+        self.has_broken_geometry |= parsed.has_broken_geometry;
         self.has_features |= parsed.has_features;
         self.has_lookalike_ids |= parsed.has_lookalike_ids;
         self.sorter.push_chunk(parsed.chunk)
@@ -295,6 +308,8 @@ impl Intake {
         let whole_values = (key.is_none() && !options.as_text).then_some(WholeValues { is_table });
         let overlay = key.filter(|_| !options.as_text).map(|key| Overlay {
             key,
+            unit,
+            has_broken_geometry: self.has_broken_geometry,
             is_table,
             was_table: is_table || exports.keys().any(|export| export.format == Format::Csv),
             columns,
@@ -313,6 +328,7 @@ impl Intake {
             has_marks,
             has_lookalike_ids,
             rows,
+            bytes: self.bytes,
             skipped: missing,
             notes,
         })

@@ -7,11 +7,11 @@ use serde_json::value::RawValue;
 use super::text::NOT_UTF8;
 use super::{Parsed, check_is_record};
 use crate::error::excerpt;
-use crate::json::{self, Object, Record};
+use crate::json::{self, Object, Record, without_nan};
 use crate::key::KeyPattern;
 use crate::marks::mark_named;
 use crate::spelling::Kind;
-use crate::{Format, Marks, STAMP, Stamp};
+use crate::{Format, Marks, STAMP, Stamp, geometry};
 
 /// What a collection says of its features' coordinate system. It overrules what they say themselves, since
 /// a program that reprojects them copies their own `crs` unread.
@@ -82,6 +82,8 @@ pub(super) fn add(
     }
     parsed.has_features |= record.is_feature();
     parsed.has_geometry |= record.get("geometry").is_some_and(|geometry| geometry != "null");
+    parsed.has_broken_geometry |=
+        record.is_feature() && record.get("geometry").is_some_and(|json| geometry::check(json).is_err());
     let is_marked = has_guards || fields.0.iter().any(|(name, _)| mark_named(name).is_some());
     if let Some(crs) = crs {
         record.0.retain(|(name, _)| name != "crs");
@@ -150,23 +152,6 @@ fn id<'a>(
         Ok(if has_guards { without_guard(text) } else { text })
     };
     Ok(key.key_of(key.fields().map(text).collect::<Result<_, _>>()?, stamp))
-}
-
-/// Python writes a missing number as `NaN`, which JSON lacks. `None` if there is no such word.
-fn without_nan(text: &[u8]) -> Option<Vec<u8>> {
-    let (mut mended, mut rest, mut in_string) = (Vec::new(), text, false);
-    while let Some(&byte) = rest.first() {
-        if !in_string && let Some(after) = rest.strip_prefix(b"NaN") {
-            mended.extend_from_slice(b"null");
-            rest = after;
-            continue;
-        }
-        in_string ^= byte == b'"';
-        let (taken, after) = rest.split_at(if byte == b'\\' { rest.len().min(2) } else { 1 });
-        mended.extend_from_slice(taken);
-        rest = after;
-    }
-    (mended.len() > text.len()).then_some(mended)
 }
 
 /// Quotes the text at the fault, since a whole collection may be on one line.

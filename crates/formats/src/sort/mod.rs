@@ -76,7 +76,8 @@ impl Sorter {
 
     /// Adds an edit with its marks.
     pub fn push_row(&mut self, Row { edit, marks }: Row) -> Result<()> {
-        self.open.push(self.pushed, &edit.key, edit.value.as_deref(), &marks)?;
+        let row = if marks.row == 0 { self.pushed } else { marks.row };
+        self.open.push(row, &edit.key, edit.value.as_deref(), &marks)?;
         self.pushed += 1;
         if self.open.packed.len() >= PIECE_BYTES.min(self.pile_limit) {
             let full = take(&mut self.open);

@@ -137,10 +137,11 @@ impl Sorted {
 
     fn unpack(&self, mut record: Bytes) -> Result<Row> {
         let (kind, key_length) = (Record(&record).kind(), Record(&record).key().len());
+        let row = Record(&record).row();
         record.advance(HEADER);
         let key = record.split_to(key_length);
         let marks_length = if kind & MARKED == 0 { 0 } else { record.get_u16_le() };
-        let marks = Marks::decode(&record[..marks_length.into()]);
+        let marks = Marks::decode(row, &record[..marks_length.into()]);
         record.advance(marks_length.into());
         let value = match (kind & !MARKED, &self.spill) {
             (DELETE, _) => None,

@@ -3,9 +3,8 @@
 use itertools::Itertools;
 
 use super::{items, number};
+use crate::geometry::MAX_DEPTH;
 use crate::json::Object;
-
-const MAX_DEPTH: usize = 8;
 
 /// Programs also wrap a geometry in a "multi" of one part, and wind its rings the other way. Shapely drops one
 /// that it cannot read, or closes its rings. A shapefile gives every position a height if one has any.
@@ -53,14 +52,23 @@ fn without_bounds(geometry: &str) -> String {
 
 /// An empty geometry counts, since programs drop it too.
 pub(crate) fn is_malformed(geometry: &str) -> bool {
-    let Some((kind, parts)) = Object::parse(geometry.as_bytes()).ok().as_ref().and_then(parts) else {
-        return false;
-    };
-    parts.iter().all(|part| numbers(part).next().is_none())
-        || parts.into_iter().filter_map(items).any(|part| match kind {
-            "Polygon" => part.into_iter().filter_map(items).any(|ring| is_broken(&ring)),
-            _ => kind == "LineString" && part.len() == 1,
-        })
+    let found = Object::parse(geometry.as_bytes()).ok().as_ref().and_then(parts);
+    found.is_some_and(|(_, parts)| parts.iter().all(|part| numbers(part).next().is_none()))
+        || crate::geometry::check(geometry).is_err()
+        || has_broken_outline(geometry)
+}
+
+/// Whether a geometry that has been checked has a ring that is open or too short, or a line of one position.
+pub(crate) fn has_broken_outline(geometry: &str) -> bool {
+    let Ok(geometry) = Object::parse(geometry.as_bytes()) else { return false };
+    if geometry.get("type") == Some("\"GeometryCollection\"") {
+        return geometry.get("geometries").and_then(items).into_iter().flatten().any(has_broken_outline);
+    }
+    let Some((kind, parts)) = parts(&geometry) else { return false };
+    parts.into_iter().filter_map(items).any(|part| match kind {
+        "Polygon" => part.into_iter().filter_map(items).any(|ring| is_broken(&ring)),
+        _ => kind == "LineString" && part.len() == 1,
+    })
 }
 
 fn is_broken(ring: &[&str]) -> bool {

@@ -3,17 +3,7 @@
 use itertools::Itertools;
 
 use super::number;
-
-/// Each type, with how deeply its positions are nested.
-const TYPES: [(&str, usize); 6] = [
-    ("Point", 0),
-    ("MultiPoint", 1),
-    ("LineString", 1),
-    ("MultiLineString", 2),
-    ("Polygon", 2),
-    ("MultiPolygon", 3),
-];
-const MAX_DEPTH: usize = 8;
+use crate::geometry::{MAX_DEPTH, TYPES};
 
 /// `None` if the text is malformed, or has curves or measures, which GeoJSON lacks.
 pub(crate) fn to_geojson(text: &str) -> Option<String> {

@@ -41,12 +41,16 @@ pub(super) fn write_collection(mut writer: Writer<impl Source, impl Write + Send
     Ok(count)
 }
 
-pub(super) fn write_lines(mut writer: Writer<impl Source, impl Write + Send>) -> Result<u64> {
+pub(super) fn write_lines(
+    mut writer: Writer<impl Source, impl Write + Send>,
+    before_each: &[u8],
+) -> Result<u64> {
     let adds_key = needs_key(writer.source)?;
     let feature = |part: &mut Part, key: &[u8], value: &[u8], stamp: Stamp| {
         crs_of(value).ok_or(NO_FEATURE)?;
         // A string has its line ends escaped, so any others are only white space.
         let text = as_written(value, adds_key.then_some(key), stamp, false)?;
+        part.text.extend_from_slice(before_each);
         part.text.extend(text.iter().map(|&byte| if matches!(byte, b'\r' | b'\n') { b' ' } else { byte }));
         part.text.push(b'\n');
         Ok(())

@@ -54,7 +54,8 @@ pub fn write(
         )?,
         Format::Csv => csv::write(writer)?,
         Format::GeoJson => geojson::write_collection(writer)?,
-        Format::GeoJsonLines => geojson::write_lines(writer)?,
+        Format::GeoJsonLines => geojson::write_lines(writer, b"")?,
+        Format::GeoJsonSeq => geojson::write_lines(writer, b"\x1e")?,
     };
     out.flush()?;
     Ok(count)

@@ -135,7 +135,7 @@ impl Branch {
             && head.tips.is_empty()
             && !(adds_only && has_past)
             && !origins.values().any(|origin| origin.is_of_this_fleet)
-            && !overlay.is_some_and(Overlay::makes_features);
+            && !overlay.is_some_and(Overlay::judges_new_rows);
         let mut shape = Shape::default();
         if is_first {
             save(edit, all_rows(edits).filter_map_ok(|row| tally.add_first(row.edit)), options)?;

@@ -343,10 +343,14 @@ impl Judge<'_> {
     /// Takes all that differs from the stored record for an edit.
     fn overwrite(&self, row: &Row, state: &State, outcome: &mut Outcome) -> Result<()> {
         let value = self.lay(row, state.value(), outcome)?;
+        self.overwrite_with(value, row, state, outcome);
+        Ok(())
+    }
+
+    fn overwrite_with(&self, value: Option<Bytes>, row: &Row, state: &State, outcome: &mut Outcome) {
         let chooses_provisional = state.is_conflict() && self.resolves && row.is_in_file && !self.has_marks;
         outcome.write = (value.as_ref() != state.value() || chooses_provisional).then_some(value);
         outcome.joins = state.is_conflict() && !self.resolves;
-        Ok(())
     }
 
     /// Saves only what the row changes of its base.
@@ -385,7 +389,14 @@ impl Judge<'_> {
         let sifted = edits.sift(current, &earlier, !leaves_doubts, state.is_conflict());
         outcome.receipt = (sifted.receipt != received).then(|| (id, sifted.receipt.clone()));
         if self.if_stale == IfStale::Overwrite {
-            self.overwrite(row, state, outcome)?;
+            // Only the exported record can show what a program has respelt, so the row is not judged again.
+            let value = match (self.overlay, &edited, current) {
+                (Some(overlay), Some(edited), Some(current)) if base.as_ref() != Some(current) => {
+                    Some(overlay.restore(edited, current))
+                }
+                _ => edited.clone(),
+            };
+            self.overwrite_with(value, row, state, outcome);
             let repeats_provisional =
                 state.is_conflict() && self.has_marks && edited == base && edited.as_ref() == current;
             return if repeats_provisional { Ok(()) } else { self.restate(key, state, outcome) };

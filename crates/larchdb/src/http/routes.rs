@@ -66,7 +66,11 @@ const SCAN: &[Parameter] = &[
 ];
 const IMPORT: &[Parameter] = &[
     BRANCH,
-    parameter("format", OneOf(&["jsonl", "csv", "geojson"]), "The default is to judge by the contents"),
+    parameter(
+        "format",
+        OneOf(&["jsonl", "csv", "geojson", "geojsonl", "geojsons"]),
+        "The default is to judge by the contents",
+    ),
     parameter(
         "key",
         Text,
