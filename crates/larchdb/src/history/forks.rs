@@ -164,6 +164,7 @@ impl Forks {
             return Ok(evidence.doubt);
         }
         for (twin, stint) in &evidence.twins {
+            work::note(1);
             let theirs = reader.act(*twin)?;
             let took_back = stint.may_have_returned(reader.key) || theirs.kind == Kind::PutBack;
             if took_back && (theirs.old == theirs.new || theirs.new != reader.act(id)?.new) {

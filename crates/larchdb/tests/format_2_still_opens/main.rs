@@ -2,6 +2,7 @@
 //! Never change the fixtures, nor the texts beside them. The history in each folder shows what they hold.
 #![allow(clippy::unwrap_used)]
 
+mod copies;
 mod same_place;
 #[path = "../support/mod.rs"]
 mod support;

@@ -4,6 +4,7 @@
 //! are never rewritten, so no step's time depends on the number of keys.
 
 mod arrivals;
+mod doubts;
 pub(crate) mod save_times;
 
 use larch_store::{Batch, Session, Store};
@@ -21,6 +22,7 @@ type Step = fn(&Session, &mut Batch) -> Result<()>;
 const STEPS: &[Step] = &[
     |session, batch| if_readable(save_times::date_unsealed_saves(session, batch)),
     |session, batch| if_readable(arrivals::date_retained_mainlines(session, batch)),
+    doubts::put_doubts_into_words,
 ];
 
 /// For a step that only adds dates. No repair could run on a replica that did not open for want of them.

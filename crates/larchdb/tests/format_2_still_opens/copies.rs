@@ -1,0 +1,55 @@
+//! Vans that were upgraded in the midst of dealing with a copy, as `history.sh` in their folder shows.
+
+use super::*;
+
+const FLEET: &str = "copies-under-0.2";
+/// A day after the fleet was made, so that no certificate has run out.
+const NOW: u64 = 1_799_490_000;
+
+fn thaw_with_depot(van: &str) -> ([Replica; 2], tempfile::TempDir) {
+    let dir = tempfile::tempdir().unwrap();
+    let replicas = [van, "depot"].map(|name| {
+        copy_dir(&fixture(FLEET, name), &dir.path().join(name));
+        let environment = Environment { clock: Arc::new(|| NOW), ..Environment::default() };
+        Replica::open_in(environment, &dir.path().join(name)).unwrap()
+    });
+    replicas[1].confirm_members().unwrap();
+    (replicas, dir)
+}
+
+fn deliver(van: &Replica, depot: &Replica) {
+    let mut bundle = Vec::new();
+    van.write_bundle(&larchdb::bundle::Scope::Commits, &mut bundle).unwrap();
+    depot.apply_bundle(&bundle[..]).unwrap();
+}
+
+fn sides(depot: &Replica, key: &str) -> Vec<larchdb::Bytes> {
+    states(&main_of(depot))[key.as_bytes()].iter().flatten().cloned().sorted().collect()
+}
+
+#[test]
+fn what_a_copy_had_put_in_doubt_arrives_and_replaces_nothing() {
+    for name in ["copied", "stale"] {
+        let ([van, depot], _dir) = thaw_with_depot(name);
+        van.gc().unwrap();
+        deliver(&van, &depot);
+        assert_eq!(sides(&depot, name), ["new", "old"]);
+    }
+}
+
+#[test]
+fn a_merge_that_was_undone_before_the_upgrade_is_doubted_until_it_is_made_again() {
+    for is_image_first in [true, false] {
+        let ([van, depot], _dir) = thaw_with_depot("undid");
+        if !is_image_first {
+            deliver(&van, &depot);
+        }
+        apply(&depot, FLEET, "undid-image.bundle");
+        deliver(&van, &depot);
+        assert_eq!(sides(&depot, "undid"), ["new", "old"]);
+
+        home(&van).merge("trial").unwrap();
+        deliver(&van, &depot);
+        assert_eq!(sides(&depot, "undid"), ["new"]);
+    }
+}
