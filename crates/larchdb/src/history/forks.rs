@@ -5,8 +5,9 @@
 //! 2. a commit that had not seen it withdraws its twin's write to that key; or
 //! 3. the latest [`Word`] on its commit is that its merge was undone, or any word is that a copy found it.
 //!
-//! A depot indexes the pairs of commits that these clauses compare. Whether two commits are a pair depends on nothing
-//! else, so the index only grows, and a step reads only the entries of the commits that it handles.
+//! A depot indexes the commits that these clauses compare. The index only grows, by one entry for each twin and each
+//! word, and a step reads only the entries of the commits that it handles. Depots need not have the same index: an entry
+//! too many costs only time.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -17,23 +18,80 @@ use larch_tree::Hash;
 use serde::{Deserialize, Serialize};
 
 use super::reader::KeyReader;
-use super::settle::Kind;
 use super::sight::{Answers, Listing};
+use super::twins::Twins;
 use super::{CommitId, HeldCommit, Ledger, Sight, Stint, Word, plain_record};
-use crate::tables::{COMMITS_ASIDE, DOUBTERS, FORKS_INDEXED, MAINLINE, SUSPECTS, Table};
+use crate::tables::{COMMITS_ASIDE, DOUBTERS, FORKS_INDEXED, MAINLINE, SUSPECTS, TWIN_NAMES, TWINS, Table};
 use crate::{Error, Result, work};
 
 plain_record!(ForksIndexed);
 
-/// A *suspect*, and a commit that may doubt it.
+/// A *suspect*, and a commit that gives a word on it.
 pub type Pair = (CommitId, CommitId);
+
+/// Entries for the index.
+#[derive(Default)]
+pub(super) struct Found {
+    pairs: BTreeSet<Pair>,
+    /// Commits by their [name as twins](Twins::name), and the other way round.
+    twins: BTreeMap<Hash, Vec<CommitId>>,
+    names: BTreeMap<CommitId, Hash>,
+}
+
+impl Found {
+    /// What `commits` say of each other and of `ledger`. Twins do not count if one has the other in its own ledger, so
+    /// a step need only give its own commits, and what their authors made and had not seen merged.
+    pub fn among(
+        sight: &Sight,
+        ledger: Ledger,
+        commits: impl IntoIterator<Item = CommitId>,
+    ) -> Result<Found> {
+        let (mut found, mut stints) = (Found::default(), Vec::new());
+        for id in commits {
+            let held = header(sight, id)?;
+            let stint = Stint::of(&held.commit)?;
+            stints.push((Twins::name(&held, &stint), id, held.commit.rules.has::<Stint>()));
+            for &named in stint.words.keys() {
+                if sight.listing(ledger, named)? == Listing::Merged
+                    && header(sight, named)?.author() == held.author()
+                {
+                    found.pairs.insert((named, id));
+                }
+            }
+        }
+        stints.sort_unstable();
+        for twins in stints.chunk_by(|one, other| one.0 == other.0) {
+            if twins.len() > 1 && twins.iter().any(|&(_, _, names_the_rule)| names_the_rule) {
+                twins.iter().for_each(|&(name, id, _)| found.add_twin(name, id));
+            }
+        }
+        Ok(found)
+    }
+
+    fn add_twin(&mut self, name: Hash, id: CommitId) {
+        self.names.insert(id, name);
+        self.twins.entry(name).or_default().push(id);
+    }
+
+    /// Only the entries that concern `step`.
+    pub fn concerning(mut self, step: &BTreeSet<CommitId>) -> Found {
+        self.pairs.retain(|(suspect, doubter)| step.contains(suspect) || step.contains(doubter));
+        self.twins.retain(|_, members| members.iter().any(|id| step.contains(id)));
+        self.names.retain(|_, name| self.twins.contains_key(name));
+        self
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.pairs.is_empty() && self.names.is_empty()
+    }
+}
 
 /// How far the index is complete.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct ForksIndexed {
     ledger: Hash,
     /// No fewer than that ledger has.
-    pairs: u64,
+    entries: u64,
 }
 
 /// Why a write replaces nothing, until one that replaces it does so in its turn.
@@ -44,33 +102,30 @@ pub enum Doubt {
     Unmerged,
 }
 
-/// What other commits say of one.
-#[derive(Default)]
-struct Evidence {
-    twins: Vec<(CommitId, Stint)>,
-    /// It holds for every key.
-    doubt: Option<Doubt>,
-}
-
-/// The pairs within one ledger. A fleet that has had no copy and no repeated merge has none.
+/// The twins and words within one ledger. A fleet that has had no copy and no repeated merge has none.
 pub struct Forks {
     ledger: Ledger,
-    /// How many pairs the index has.
+    /// How many entries the index has.
     stored: u64,
     /// Those that it may lack.
-    found: BTreeSet<Pair>,
-    evidence: Answers<CommitId, Arc<Evidence>>,
+    found: Found,
+    twins: Answers<Hash, Arc<Twins>>,
+    said: Answers<CommitId, Said>,
     unheard: Answers<Hash, Arc<BTreeSet<CommitId>>>,
 }
 
+/// The doubt that words cast on all of a commit's writes, and its twins.
+type Said = (Option<Doubt>, Option<Arc<Twins>>);
+
 impl Forks {
-    fn new(ledger: Ledger, stored: u64, found: BTreeSet<Pair>) -> Forks {
-        Forks { ledger, stored, found, evidence: Answers::new([]), unheard: Answers::new([]) }
+    fn new(ledger: Ledger, stored: u64, found: Found) -> Forks {
+        let (twins, said, unheard) = (Answers::new([]), Answers::new([]), Answers::new([]));
+        Forks { ledger, stored, found, twins, said, unheard }
     }
 
     /// Those of a ledger whose commits are all older than the rule.
     pub fn none(ledger: Ledger) -> Forks {
-        Forks::new(ledger, 0, BTreeSet::new())
+        Forks::new(ledger, 0, Found::default())
     }
 
     /// Those of `ledger`, which the current mainline covers. If that came by a clone or a rescue, and not by merging,
@@ -79,29 +134,78 @@ impl Forks {
         let session = sight.session;
         let current = MAINLINE.get(session, &())?.map_or(ledger, |it| it.mainline.ledger);
         if let Some(indexed) = FORKS_INDEXED.get(session, &())?.filter(|it| it.ledger == current.hash()) {
-            return Ok(Forks::new(ledger, indexed.pairs, BTreeSet::new()));
+            return Ok(Forks::new(ledger, indexed.entries, Found::default()));
         }
         let all = ledger.commits(session, &[]).map_ok(|(id, _)| id);
-        Ok(Forks::new(ledger, 0, all.process_results(|all| pairs_among(sight, ledger, all, []))??))
+        Ok(Forks::new(ledger, 0, all.process_results(|all| Found::among(sight, ledger, all))??))
     }
 
-    /// Those of `ledger`, which has the `new` pairs as well.
-    pub(super) fn with(mut self, ledger: Ledger, new: &BTreeSet<Pair>) -> Forks {
-        self.found.extend(new);
-        Forks::new(ledger, self.stored, self.found)
+    /// Those of `ledger`, which has the `new` entries as well.
+    pub(super) fn with(mut self, session: &Session, ledger: Ledger, new: &Found) -> Result<Forks> {
+        self.found.pairs.extend(&new.pairs);
+        for (&id, &name) in &new.names {
+            if self.name_of(session, id)?.is_none() {
+                self.found.add_twin(name, id);
+            }
+        }
+        Ok(Forks::new(ledger, self.stored, self.found))
+    }
+
+    /// The commits of the `earlier` ledger whose keys must be settled again, now that `step` has brought those entries.
+    pub(super) fn revisited(
+        &self,
+        sight: &Sight,
+        earlier: Ledger,
+        step: &BTreeSet<CommitId>,
+        new: &Found,
+    ) -> Result<BTreeSet<CommitId>> {
+        let mut suspects = BTreeSet::from_iter(new.pairs.iter().map(|(suspect, _)| *suspect));
+        for (&name, members) in &new.twins {
+            let twins = self.twins_named(sight, name)?;
+            // One that was written off may have been withdrawn before it came.
+            let arrivals =
+                members.iter().filter(|id| step.contains(id)).map(|&id| sight.listing(earlier, id));
+            if twins.takers().any(|id| step.contains(id))
+                || arrivals.process_results(|mut all| all.contains(&Listing::WrittenOff))?
+            {
+                suspects.extend(&twins.members);
+            }
+        }
+        Ok(&suspects - step)
     }
 
     /// Completes the index, as mainline moves to this ledger.
     pub fn store(&self, batch: &mut Batch) {
-        for &(suspect, doubter) in &self.found {
+        for &(suspect, doubter) in &self.found.pairs {
             DOUBTERS.set(batch, &(suspect, doubter), &());
             SUSPECTS.set(batch, &(doubter, suspect), &());
         }
-        FORKS_INDEXED.set(batch, &(), &ForksIndexed { ledger: self.ledger.hash(), pairs: self.count() });
+        for (id, name) in &self.found.names {
+            TWINS.set(batch, &(*name, *id), &());
+            TWIN_NAMES.set(batch, id, name);
+        }
+        FORKS_INDEXED.set(batch, &(), &ForksIndexed { ledger: self.ledger.hash(), entries: self.count() });
     }
 
     fn count(&self) -> u64 {
-        self.stored + self.found.len() as u64
+        self.stored + (self.found.pairs.len() + self.found.names.len()) as u64
+    }
+
+    /// `None` if the commit has no twin.
+    fn name_of(&self, session: &Session, id: CommitId) -> Result<Option<Hash>> {
+        match self.found.names.get(&id) {
+            None if self.stored > 0 => TWIN_NAMES.get(session, &id),
+            found => Ok(found.copied()),
+        }
+    }
+
+    fn twins_named(&self, sight: &Sight, name: Hash) -> Result<Arc<Twins>> {
+        self.twins.get_or(name, || {
+            let stored = TWINS.starting_with(sight.session, &name.0).inspect(|_| work::note(1));
+            let mut members: Vec<_> = stored.map_ok(|((_, id), ())| id).try_collect()?;
+            members.extend(self.found.twins.get(&name).into_iter().flatten());
+            Twins::read(sight, self.merged_among(sight, members)?).map(Arc::new)
+        })
     }
 
     /// The commits that `table` pairs with `id`.
@@ -119,10 +223,15 @@ impl Forks {
         sight: &Sight,
         doubters: &BTreeSet<CommitId>,
     ) -> Result<BTreeSet<CommitId>> {
-        let found = self.found.iter().filter(|(_, doubter)| doubters.contains(doubter));
+        let found = self.found.pairs.iter().filter(|(_, doubter)| doubters.contains(doubter));
         let mut suspects = found.map(|(suspect, _)| *suspect).collect_vec();
+        let mut names = BTreeSet::new();
         for &doubter in doubters {
             suspects.extend(self.look_up(sight.session, SUSPECTS, doubter)?);
+            names.extend(self.name_of(sight.session, doubter)?);
+        }
+        for name in names {
+            suspects.extend(&self.twins_named(sight, name)?.members);
         }
         self.merged_among(sight, suspects)
     }
@@ -135,7 +244,10 @@ impl Forks {
             if self.count() > self.ledger.len().saturating_sub(earlier.len()) {
                 doubters.extend(earlier.difference(sight.session, self.ledger)?.gained);
             } else if self.count() > 0 {
-                for &(_, doubter) in DOUBTERS.keys(sight.session)?.iter().chain(&self.found) {
+                let pairs = DOUBTERS.keys(sight.session)?.into_iter().chain(self.found.pairs.iter().copied());
+                let twins =
+                    TWIN_NAMES.keys(sight.session)?.into_iter().chain(self.found.names.keys().copied());
+                for doubter in pairs.map(|(_, doubter)| doubter).chain(twins) {
                     doubters.extend((sight.listing(earlier, doubter)? != Listing::Merged).then_some(doubter));
                 }
             }
@@ -145,8 +257,7 @@ impl Forks {
 
     /// Whether any write of `id` may be doubted.
     pub(super) fn is_suspect(&self, sight: &Sight, id: CommitId) -> Result<bool> {
-        Ok(self.count() > 0
-            && self.evidence(sight, id).map(|it| it.doubt.is_some() || !it.twins.is_empty())?)
+        Ok(self.count() > 0 && !matches!(self.said_of(sight, id)?, (None, None)))
     }
 
     /// Why the write of `id` to the reader's key is doubted. `withdrawals` has the target and the maker of each.
@@ -159,102 +270,65 @@ impl Forks {
         if self.count() == 0 {
             return Ok(None);
         }
-        let evidence = self.evidence(reader.sight, id)?;
-        if evidence.doubt.is_some() {
-            return Ok(evidence.doubt);
-        }
-        for (twin, stint) in &evidence.twins {
-            work::note(1);
-            let theirs = reader.act(*twin)?;
-            let took_back = stint.may_have_returned(reader.key) || theirs.kind == Kind::PutBack;
-            if took_back && (theirs.old == theirs.new || theirs.new != reader.act(id)?.new) {
-                return Ok(Some(Doubt::Copied));
+        Ok(match self.said_of(reader.sight, id)? {
+            (None, Some(twins)) => {
+                twins.doubt(reader, id, withdrawals, Ledger::default())?.then_some(Doubt::Copied)
             }
-            for &[_, maker] in withdrawals.iter().filter(|[target, _]| target == twin) {
-                if !reader.sight.saw(maker, id)? {
-                    return Ok(Some(Doubt::Copied));
-                }
-            }
-        }
-        Ok(None)
+            (doubt, _) => doubt,
+        })
     }
 
-    fn evidence(&self, sight: &Sight, id: CommitId) -> Result<Arc<Evidence>> {
-        self.evidence.get_or(id, || {
-            let mut doubters = self.look_up(sight.session, DOUBTERS, id)?;
-            let found = self.found.range((id, CommitId { height: 0, hash: Hash([0; 32]) })..);
-            doubters.extend(found.take_while(|(suspect, _)| *suspect == id).map(|(_, doubter)| *doubter));
-            let (mut twins, mut words) = (Vec::new(), BTreeMap::new());
-            for doubter in self.merged_among(sight, doubters)? {
+    /// Whether a commit that the `earlier` ledger lacks has a part in that doubt.
+    pub(super) fn is_news_to(
+        &self,
+        earlier: Ledger,
+        reader: &KeyReader,
+        id: CommitId,
+        withdrawals: &[[CommitId; 2]],
+    ) -> Result<bool> {
+        for doubter in self.doubters_of(reader.sight, id)? {
+            if reader.sight.listing(earlier, doubter)? != Listing::Merged {
+                return Ok(true);
+            }
+        }
+        let (_, twins) = self.said_of(reader.sight, id)?;
+        twins.map_or(Ok(false), |twins| twins.doubt(reader, id, withdrawals, earlier))
+    }
+
+    /// The commits that give a word on `id`.
+    fn doubters_of(&self, sight: &Sight, id: CommitId) -> Result<BTreeSet<CommitId>> {
+        let mut doubters = self.look_up(sight.session, DOUBTERS, id)?;
+        let found = self.found.pairs.range((id, CommitId { height: 0, hash: Hash([0; 32]) })..);
+        doubters.extend(found.take_while(|(suspect, _)| *suspect == id).map(|(_, doubter)| *doubter));
+        self.merged_among(sight, doubters)
+    }
+
+    fn said_of(&self, sight: &Sight, id: CommitId) -> Result<Said> {
+        self.said.get_or(id, || {
+            let mut words = BTreeMap::new();
+            for doubter in self.doubters_of(sight, id)? {
                 let stint = Stint::of(&header(sight, doubter)?.commit)?;
-                match stint.words.get(&id) {
-                    Some(&word) => words.extend([(doubter, word)]),
-                    None => twins.push((doubter, stint)),
-                }
+                words.extend(stint.words.get(&id).map(|&word| (doubter, word)));
             }
             let doubt = if sight.latest(words.keys().copied())?.iter().any(|by| words[by] == Word::Unmerged) {
                 Some(Doubt::Unmerged)
             } else {
                 words.values().contains(&Word::Doubted).then_some(Doubt::Copied)
             };
-            Ok(Arc::new(Evidence { twins, doubt }))
+            let twins = self.name_of(sight.session, id)?.map(|name| self.twins_named(sight, name));
+            Ok((doubt, twins.transpose()?))
         })
     }
 
-    /// The index also has the pairs of later mainlines.
+    /// The index also has the entries of later mainlines.
     fn merged_among(&self, sight: &Sight, commits: Vec<CommitId>) -> Result<BTreeSet<CommitId>> {
         let if_merged = |id| Ok((sight.listing(self.ledger, id)? == Listing::Merged).then_some(id));
         commits.into_iter().map(if_merged).flatten_ok().collect()
     }
 }
 
-/// The pairs that the `new` commits bring to `ledger`. Twins do not count if one has the other in its own ledger, so
-/// `earlier` need only have what the authors of `new` made, and had not seen merged.
-pub(super) fn pairs_among(
-    sight: &Sight,
-    ledger: Ledger,
-    new: impl IntoIterator<Item = CommitId>,
-    earlier: impl IntoIterator<Item = CommitId>,
-) -> Result<BTreeSet<Pair>> {
-    let (mut pairs, mut stints) = (BTreeSet::new(), Vec::new());
-    for (id, is_new) in new.into_iter().map(|id| (id, true)).chain(earlier.into_iter().map(|id| (id, false)))
-    {
-        let held = header(sight, id)?;
-        let stint = Stint::of(&held.commit)?;
-        stints.push((stint.id, id, is_new));
-        for &named in stint.words.keys() {
-            if sight.listing(ledger, named)? == Listing::Merged
-                && header(sight, named)?.author() == held.author()
-            {
-                pairs.insert((named, id));
-            }
-        }
-    }
-    stints.sort_unstable();
-    for twins in stints.chunk_by(|one, other| one.0 == other.0) {
-        for (&(_, one, _), &(_, other, _)) in twins.iter().filter(|it| it.2).cartesian_product(twins) {
-            for (suspect, doubter) in [(one, other), (other, one)] {
-                if one != other && may_doubt_its_twin(sight, doubter, suspect)? {
-                    pairs.insert((suspect, doubter));
-                }
-            }
-        }
-    }
-    Ok(pairs)
-}
-
-/// What is true of all honest twins is checked, so that depots agree even if a commit lies about its stint.
-fn may_doubt_its_twin(sight: &Sight, doubter: CommitId, suspect: CommitId) -> Result<bool> {
-    let (one, other) = (header(sight, doubter)?, header(sight, suspect)?);
-    let listings = [sight.listing(one.ledger, suspect)?, sight.listing(other.ledger, doubter)?];
-    // An earlier release's commit merges as it did.
-    Ok(other.commit.rules.has::<Stint>()
-        && one.author() == other.author()
-        && !listings.contains(&Listing::Merged))
-}
-
 /// A commit whose change may be damaged. That must hold up only the steps that need the change.
-fn header(sight: &Sight, id: CommitId) -> Result<Arc<HeldCommit>> {
+pub(super) fn header(sight: &Sight, id: CommitId) -> Result<Arc<HeldCommit>> {
     match sight.peek(id)? {
         Some(held) => Ok(held),
         None => COMMITS_ASIDE.get(sight.session, &id)?.map(Arc::new).ok_or(Error::MissingChange(id)),

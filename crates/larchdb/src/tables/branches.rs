@@ -40,3 +40,11 @@ schema! {
 /// [`MOVES`] as format 1 laid it out, which only migration reads.
 pub const MOVES_OF_FORMAT_1: Table<undo::Place, crate::replica::migration::save_times::Move> =
     Table::new("undo/");
+
+// Tables of Larch 0.2, which migration empties.
+/// The commits of a copy's unsent merges. They are still on its default branch, but out of the inbox.
+pub const DOUBTED_MERGES: Table<CommitId, ()> = Table::new("doubted-merge/");
+/// Commits that a disk image made of its old saves, before it knew what it was.
+pub const STALE_COMMITS: Table<CommitId, ()> = Table::new("stale/");
+/// Set if the default branch has undone a merge since its last commit.
+pub const UNDID_A_MERGE: Table<(), ()> = Table::new("undid-merge");

@@ -32,10 +32,14 @@ schema! {
     CLONED_RUNS = "cloned-run/", CommitId => Run, Drop;
     /// What each write added to a wide conflict. A record that is missing costs only time.
     SLIM_JOINS = "slim-joins", () => SlimJoins, Drop;
-    /// On a depot: each commit that another may doubt, with that other.
+    /// On a depot: each commit that another gives a word on, with that other.
     DOUBTERS = "doubter/", Pair => ();
     /// The same pairs the other way round.
     SUSPECTS = "suspect/", Pair => ();
-    /// The ledger for which those two are complete. A record that is stale or missing costs only time.
+    /// The commits that share a stint, under a name for it.
+    TWINS = "twins/", (Hash, CommitId) => ();
+    /// The same, by commit.
+    TWIN_NAMES = "twin-name/", CommitId => Hash;
+    /// The ledger for which those four are complete. A record that is stale or missing costs only time.
     FORKS_INDEXED = "forks-indexed", () => ForksIndexed;
 }

@@ -74,6 +74,10 @@ key!((CommitId, CommitId), |pair| [pair.0.to_bytes(), pair.1.to_bytes()].concat(
     let (first, second) = name.split_at(name.len() / 2);
     CommitId::from_name(first).zip(CommitId::from_name(second))
 });
+key!((Hash, CommitId), |pair| [&pair.0.0[..], &pair.1.to_bytes()].concat(), |name| {
+    let (hash, id) = name.split_first_chunk()?;
+    Some((Hash(*hash), CommitId::from_name(id)?))
+});
 key!((String, u64), |pair| [pair.0.as_bytes(), &[0], &pair.1.to_be_bytes()].concat(), |name| {
     let (text, number) = name.split_last_chunk()?;
     Some((String::from_name(text.strip_suffix(&[0])?)?, u64::from_be_bytes(*number)))

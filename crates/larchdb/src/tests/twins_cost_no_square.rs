@@ -4,7 +4,7 @@ use larch_store::MemoryDisk;
 
 use super::support::*;
 use crate::bundle::Scope;
-use crate::tables::DOUBTERS;
+use crate::tables::TWINS;
 use crate::{Edit, Environment, Replica, work};
 
 #[test]
@@ -18,7 +18,7 @@ fn a_constant_source_of_randomness_makes_no_twins() {
         home(&depot).merge(name).unwrap();
     }
     depot.integrate().unwrap();
-    assert_eq!(DOUBTERS.keys(&depot.session().unwrap()).unwrap(), []);
+    assert_eq!(TWINS.keys(&depot.session().unwrap()).unwrap(), []);
 }
 
 /// The image was taken in the middle of a stint, and the van starts every day from it.

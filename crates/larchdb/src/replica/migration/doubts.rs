@@ -10,14 +10,7 @@ use crate::replica::commits::Commits;
 use crate::replica::current;
 use crate::replica::rescue::unless_damaged;
 use crate::replica::stints::UntoldWords;
-use crate::tables::{COMMITS, DOUBTED, IDENTITY, INBOX, Table};
-
-/// The commits of a copy's unsent merges. They are still on its default branch, but out of the inbox.
-const DOUBTED_MERGES: Table<CommitId, ()> = Table::new("doubted-merge/");
-/// Commits that a disk image made of its old saves, before it knew what it was.
-const STALE_COMMITS: Table<CommitId, ()> = Table::new("stale/");
-/// Set if the default branch has undone a merge since its last commit.
-const UNDID_A_MERGE: Table<(), ()> = Table::new("undid-merge");
+use crate::tables::{COMMITS, DOUBTED, DOUBTED_MERGES, IDENTITY, INBOX, STALE_COMMITS, UNDID_A_MERGE};
 
 pub fn put_doubts_into_words(session: &Session, batch: &mut Batch) -> Result<()> {
     let (unsent, stale) = (DOUBTED_MERGES.keys(session)?, STALE_COMMITS.keys(session)?);
