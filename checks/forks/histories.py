@@ -33,7 +33,7 @@ _KNOWN = [
     ("S41, by field", "o|x y", "a put x.; a image b; a put o.; b send; w get; w put .y"),
     ("S41, one field", "o|x y", "a put xy; a image b; a put o."),
     ("S41, put back later", "o|x", "a put x; a image b; a seal; a put o"),
-    ("S41, reverted", "o|x", "a put x; a image b; a sync; w get; w revert 0"),
+    ("S41, reverted", "o|x", "a put x; a image b; a sync; a revert 0"),
     ("S20", "o|x", "a fork; a/t put y; a/t seal; a/t put x; a merge; a image b; a unmerge"),
     ("S20, merged again", "x", "a fork; a/t put x; a merge; a image b; a unmerge; a sync; a merge"),
     ("S47", "x|y", "w put x; w sync; a fork; a/t put x; a get; a merge; a image b; w put y"),

@@ -27,6 +27,8 @@ class Head:
     minds: tuple[tuple[Commit, bool], ...] = ()
     """For the oracle: the crew merged this commit, or undid that."""
     seals_as_joins: bool = False
+    made: Commits = NONE
+    """Its own commits, which are all that a van is sure to be able to revert."""
 
 
 class Model:
@@ -100,14 +102,16 @@ class Model:
             back = replace(made, kind="back", targets=frozenset(own[at:]))
             made = back if settle(head.ledger, head.pending | {back}) == saved else made
         self.minds[made] = dict(head.minds)
-        self.heads[who] = Head(head.ledger, head.pending | {made}, told=head.told | stint.unmerged)
+        told = head.told | stint.unmerged
+        self.heads[who] = Head(head.ledger, head.pending | {made}, told=told, made=head.made | {made})
         return True
 
     def revert(self, who: str, nth: str) -> bool:
         """Counts from the newest write that stands."""
         has_sealed = self.seal(who)
-        acts = writers(self.heads[who].ledger | self.heads[who].pending)[:0:-1]
-        left = [it for it in acts if it.kind in ("put", "join") and not any(it in by.targets for by in acts)]
+        head = self.heads[who]
+        gone = NONE.union(*(it.targets for it in head.ledger | head.pending))
+        left = [it for it in writers((head.made | head.pending) - gone)[::-1] if it.kind in ("put", "join")]
         return self.seal(who, frozenset(left[int(nth) :][:1])) or has_sealed
 
     def fork(self, who: str) -> bool:

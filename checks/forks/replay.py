@@ -73,7 +73,11 @@ class Replay(Model):
     def seal(self, who: str, targets: Commits = NONE) -> bool:
         if not super().seal(who, targets):
             return False
-        self._run(who, *(["revert", *(self.ids[it] for it in targets)] if targets else ["commit"]))
+        if targets:
+            self._run(who, "revert", *(self.ids[it] for it in targets))
+        else:
+            # With no message, twins that do the same within one second would be one commit.
+            self._run(who, "commit", "-m", str(self.clock))
         made = max(self.heads[who].pending, key=lambda it: it.id)
         logged = (it["commit"] for it in self._run(who, "log"))
         self.ids[made] = max(logged, key=lambda it: int(it.split("-")[0]))
