@@ -18,12 +18,8 @@ the saves that it finds as joins, which replace nothing. The price is a conflict
 
 The device number is left out, since it changes from one boot to the next. A false alarm costs conflicts and loses nothing.
 
-**Our first plan** kept 0.1's question to peers: "has my next commit's place in history been taken?" It fails twice. If the original's saves
-cancelled out, it made no commit at that place, and the image is never told. And with a copy and its original both in use, each finds its place
-taken every night, so every save would become a conflict for ever. Now each commit names its author's *life*, a number that changes whenever a replica finds that it is a
-copy. The question is "have you a commit of this life, at least this high?" A peer answers from the end of its ledger and its inbox, so the index of places
-is gone, and a van can answer as well as a depot. The life costs up to five bytes for each commit in the ledger. A peer's word alone changes nothing: it only makes the
-replica wait for the signed commit or mainline that proves it, or any van could turn another's day into conflicts.
+Each commit names its author's *life*, a number that changes whenever a replica finds that it is a copy. A commit of this life that the replica did not make
+exposes an image, which then voids its token and invitations. An image's saves do not depend on that: [depots judge them](disk-images.md).
 
 **When to seal.** Sealing on opening would be simplest, but then reading or verifying a copy would change it, and show conflicts where the crew had saved
 values. So the saves are marked, and sealed before the branch is next written. They cannot wait longer, folded with newer saves: a save that
@@ -31,10 +27,3 @@ returns such a key to its old value would then be no change at all, and would be
 
 **A backup under a stream of saves** cannot seal and copy in one step without holding every branch's lock, which can deadlock with transactions. It leaves out the saves
 that came between the two, all of which are later than the call.
-
-## What is left
-
-An image that seals before it hears from any peer, by `commit` or for a bundle, seals plain writes. Nothing on it can know. They are
-concurrent with the original's commits, so they hide nothing, but a key that the original saved and took back before committing returns. It is a conflict
-once the image sees the original's commit ([S14](bugs/S14-image-brings-back-a-deleted-key.md)), or at once if a depot that has that commit applies the bundle
-([S41](bugs/S41-image-sends-old-saves-by-bundle.md)).

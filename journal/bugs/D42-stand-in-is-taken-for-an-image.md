@@ -11,3 +11,5 @@
 **Tests.** Those of D30 and D36 in `crates/larchdb/tests/no_damage/saved_again.rs` failed without it.
 
 **Cost.** An empty commit, where a rescue can read nothing.
+
+[Rule 4](../disk-images.md) has since replaced this fix.

@@ -13,3 +13,5 @@
 **Cost.** An empty commit at a sync. If an image commits first, its values can stand unmarked on mainline until its next commits arrive, and all of that commit's keys can become conflicts.
 
 **Not taken.** Comparing the files' inodes would pass the script, which copies them, and miss a real snapshot.
+
+[Rule 4](../disk-images.md) has since replaced this fix.

@@ -25,3 +25,5 @@ old values. Holding the commits back until the branch seals made every merge wai
 as it does with saves. And between noticing and joining, the doubted commits were in no list of own work. So `status` said that all was in mainline, and a full copy said that
 it had delivered. Both now count them. The tests are `a_served_image_does_not_follow_mainline_past_its_merge`, `a_copy_says_that_a_doubted_merge_is_only_here`, and
 `and_a_merge_that_it_had_not_sent` in `transfers_fit_the_disk.rs`.
+
+[Rule 4](../disk-images.md) has since replaced this fix.

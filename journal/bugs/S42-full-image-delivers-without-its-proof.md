@@ -17,3 +17,5 @@ A tester found the last two. A server now takes the peer's word as soon as some 
 **Cost.** A van that lies can turn a full neighbour's saves into conflicts.
 
 **Not taken.** Waiting for the proof would keep the crew's day on a full disk.
+
+[Rule 4](../disk-images.md) has since replaced this fix.

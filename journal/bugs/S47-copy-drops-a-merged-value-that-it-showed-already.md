@@ -22,3 +22,5 @@ When the other crew changed its value, the first crew's was gone, with no confli
 **Cost.** One more commit for each such merged commit. A copy with no room for the repeated values sends nothing until it has. `undo` stops at a merge of a revert.
 
 **Not taken.** Sending the merged commits and joining the old values beside them. That makes a conflict of every merged key in the usual case, where the original did send them.
+
+[Rule 4](../disk-images.md) has since replaced this fix.

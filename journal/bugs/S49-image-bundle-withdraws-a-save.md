@@ -14,3 +14,5 @@ An image that committed before it learnt what it is joins the value that it took
 `an_image_that_commits_a_put_back_joins_the_value_from_under_it`. The script that showed the bug failed before the fix and passes with it.
 
 **Cost.** The key is a conflict even if the original made the same put-back, when the image commits before it syncs.
+
+[Rule 4](../disk-images.md) has since replaced this fix.

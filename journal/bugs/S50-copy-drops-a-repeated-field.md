@@ -11,3 +11,5 @@
 **Tests.** `a_raw_copy_joins_a_merged_field_that_its_branch_showed_already`, in the model's `rare_meetings_end_right.rs`. The script that showed the bug failed before the fix and passes with it.
 
 **Cost.** A joined record is whole, so the next edit of any field that has not seen the join makes a conflict.
+
+[Rule 4](../disk-images.md) has since replaced this fix.

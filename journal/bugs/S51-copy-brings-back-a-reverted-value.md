@@ -14,3 +14,5 @@ After the other write was reverted too, the value was still a side.
 **Cost.** None.
 
 **Not taken.** Skipping any key that a later dropped commit touches would lose a write whose successor was reverted.
+
+[Rule 4](../disk-images.md) has since replaced this fix.

@@ -11,3 +11,5 @@
 **Test.** `a_raw_copy_on_a_full_disk_sends_large_saves_that_follow_a_merge`, in `copies_drop_nothing_on_a_guess.rs`.
 
 **Cost.** None.
+
+[Rule 4](../disk-images.md) has since replaced this fix.

@@ -1,13 +1,11 @@
 # S59. A value that a depot keeps beside a disk image's commit outlives its crew's correction
 
-**Open.** Nothing is lost, and the key is marked as a conflict.
-
 **Found by** a tester of the outside check, at seed 72010. `e7d3cb9` does not show it, so it came with the check of images' bundles ([S41](S41-image-sends-old-saves-by-bundle.md)), whose bug overwrote work with no conflict.
 
-**How it shows.** A crew saves `first`, syncs, and saves `corrected`. Before it syncs again, the depot takes a disk image's commit to that key. The sides are then `corrected`, the image's value and `first`.
+**How it showed.** A crew saves `first`, syncs, and saves `corrected`. Before it syncs again, the depot takes a disk image's commit to that key. The sides are then `corrected`, the image's value and `first`.
 
-**Cause.** The depot joins what mainline shows as a write of its own, which the correction never saw.
+**Cause.** The depot joined what mainline showed as a write of its own, which the correction never saw.
 
-**Left to try.** Joining only if the doubted commit would replace the value. That would narrow it, and not end it.
+**Fix.** Under [rule 4](../disk-images.md) the depot writes nothing. The old value stays its own author's write, so correcting it removes it.
 
-**Test.** `checks/open_bugs/kept-value-outlives-its-correction.sh` is expected to fail.
+**Test.** The history named S59 in `checks/forks`.

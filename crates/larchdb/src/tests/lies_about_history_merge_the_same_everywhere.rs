@@ -8,7 +8,9 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::support::{home, in_memory};
-use crate::history::{Change, Commit, HeldCommit, Inbox, Ledger, Mark};
+use crate::history::{
+    BranchHead, Change, Commit, HeldCommit, Inbox, Ledger, Mainline, Mark, Rules, Stint, Word,
+};
 use crate::replica::commits::Commits;
 use crate::replica::{current, held};
 use crate::{Replica, Side, State, Update};
@@ -31,8 +33,17 @@ fn any_mark(random: &mut ChaCha8Rng, commits: &[HeldCommit]) -> Option<Mark> {
     }
 }
 
+fn any_stint(random: &mut ChaCha8Rng, commits: &[HeldCommit]) -> Stint {
+    let mut stint = Stint::new([random.random_range(0..3); 32], "", &BranchHead::at(Mainline::default()));
+    if random.random_ratio(1, 5) {
+        let word = *[Word::Unmerged, Word::Remerged, Word::Doubted].choose(random).unwrap();
+        stint.words.insert(commits.choose(random).unwrap().id, word);
+    }
+    if random.random_ratio(1, 4) { stint.with_every_key() } else { stint }
+}
+
 /// Fills the inbox with commits of both formats, whose ledgers, parents, old values and marks are drawn at random.
-fn invent_history(depot: &Replica, random: &mut ChaCha8Rng) {
+fn invent_history(depot: &Replica, random: &mut ChaCha8Rng, has_twins: bool) {
     home(depot).put("first", "").unwrap();
     let first = home(depot).commit("").unwrap().unwrap();
     let (session, mut batch) = (depot.session().unwrap(), Batch::default());
@@ -52,6 +63,11 @@ fn invent_history(depot: &Replica, random: &mut ChaCha8Rng) {
             (format!("van-{number}"), random.random_ratio(by_field_in_eight, 8));
         let is_old = random.random_ratio(old_in_eight, 8);
         commit.summary.tally = commit.summary.tally.filter(|_| !is_old);
+        if has_twins {
+            commit.summary.author = "van".into();
+            let rules = Rules::usual(commit.merges_fields).with(&any_stint(random, &commits));
+            commit.rules = if is_old { Rules::default() } else { rules };
+        }
         let marks =
             ["a", "b", "c"].map(|key| Some((key.into(), any_mark(random, &commits).filter(|_| !is_old)?)));
         let marks = Mark::add(&session, Tree::EMPTY, marks.into_iter().flatten()).unwrap();
@@ -66,9 +82,18 @@ fn invent_history(depot: &Replica, random: &mut ChaCha8Rng) {
 
 #[test]
 fn whatever_the_order_and_the_size_of_the_steps() {
+    assert_depots_agree(false);
+}
+
+#[test]
+fn also_if_they_claim_to_be_twins() {
+    assert_depots_agree(true);
+}
+
+fn assert_depots_agree(has_twins: bool) {
     for seed in 0..1000 {
         let (disk, mut random) = (MemoryDisk::new(), ChaCha8Rng::seed_from_u64(seed));
-        invent_history(&in_memory(&disk), &mut random);
+        invent_history(&in_memory(&disk), &mut random, has_twins);
         let mainlines = [1, 1, 3, 20].map(|most| {
             let depot = in_memory(&disk.copy());
             let mut step = || {

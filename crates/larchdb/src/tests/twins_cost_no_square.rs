@@ -1,4 +1,4 @@
-//! Commits of one stint are compared in pairs, which must not make a long history cost its square.
+//! Comparing the commits of one stint does not cost the square of their number.
 
 use larch_store::MemoryDisk;
 
@@ -40,10 +40,7 @@ fn one_more_restore_of_an_image_costs_in_step_with_the_earlier_ones() {
                 home(&image).undo().unwrap();
             }
             image.write_bundle(&Scope::Commits, &mut bundle).unwrap();
-            let t = std::time::Instant::now();
-            let w = work::of(|| drop(depot.apply_bundle(&bundle[..]).unwrap()));
-            eprintln!("{day} {w} {:?}", t.elapsed());
-            w
+            work::of(|| drop(depot.apply_bundle(&bundle[..]).unwrap()))
         }));
         assert_eq!(main_of(&depot).conflicts(crate::KeyRange::ALL).count(), 0);
         let (few, many) = (costs[11], costs[47]);
