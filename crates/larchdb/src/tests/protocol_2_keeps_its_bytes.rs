@@ -8,7 +8,7 @@ use super::messages::samples;
 use super::support::frozen::thaw;
 use crate::Bytes;
 use crate::encoding::{decode, encode};
-use crate::sync::link::message::{Notice, Request};
+use crate::sync::link::message::{Hello, Notice, Request};
 
 /// A line for each message: its name, a colon, and its bytes in hex. Add lines, and change none.
 pub const PINNED: &str = include_str!("../../tests/fixtures/protocol-2/messages.txt");
@@ -45,7 +45,11 @@ fn as_released(name: &str) -> Option<Bytes> {
         }
         _ => return Some(bytes.into()),
     };
-    assert_eq!(encode(&decode::<Notice>(&bytes).unwrap()), rest, "{name} is no longer read");
+    let read = match decode(&bytes).unwrap() {
+        Notice::Hello(protocol, hello) => Notice::Hello(protocol, encode(&decode::<Hello>(&hello).unwrap())),
+        notice => notice,
+    };
+    assert_eq!(encode(&read), rest, "{name} is no longer read");
     Some(rest)
 }
 
