@@ -64,6 +64,8 @@ pub enum Error {
     Malformed(String),
     #[error("{0}")]
     Peer(String),
+    #[error("the peer's links are paused until it is told to resume")]
+    PeerPaused,
     #[error(transparent)]
     Refused(#[from] Refusal),
     #[error(transparent)]
@@ -152,7 +154,7 @@ impl Error {
                 | Refusal::InvitationDamaged,
             ) => ErrorKind::Invalid,
             Error::Refused(_) | Error::Paused | Error::OtherOwner { .. } => ErrorKind::Refused,
-            Error::Peer(_) | Error::Net(_) | Error::Transfer(_) => ErrorKind::Peer,
+            Error::Peer(_) | Error::PeerPaused | Error::Net(_) | Error::Transfer(_) => ErrorKind::Peer,
             Error::EditsLost(_)
             | Error::Malformed(_)
             | Error::Delta(_)

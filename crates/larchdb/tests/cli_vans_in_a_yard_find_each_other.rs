@@ -78,6 +78,20 @@ fn a_van_gets_mainline_from_a_neighbour_that_it_found_and_a_stranger_is_refused(
 }
 
 #[test]
+fn an_interface_is_found_by_its_other_name_and_with_a_labelled_address() {
+    let Some(yard) = Yard::new("names") else { return };
+    let scratch = Scratch::with_depot();
+    let (depot, address) = scratch.serve("depot");
+    scratch.add_van("van-1", &address);
+    drop(depot);
+    assert!(ip(&format!("-n {} link property add dev yard0 altname radio", yard.0[0])));
+    assert!(ip(&format!("-n {} address flush dev yard0", yard.0[1])));
+    assert!(ip(&format!("-n {} address add 192.0.2.2/24 dev yard0 label yard0:1", yard.0[1])));
+    let _depot = Running::of(yard.serve(0, &scratch, "depot", "--listen 0.0.0.0:0 --discover radio"));
+    yard.discovering(1, &scratch, "van-1").until(|line| line["event"] == "connected");
+}
+
+#[test]
 fn discovery_that_could_not_work_is_refused() {
     let Some(yard) = Yard::new("refused") else { return };
     let scratch = Scratch::with_depot();

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use tokio::sync::oneshot::{self, error::TryRecvError};
 use tokio::time::Instant;
 
+use crate::dial::segments::Ending;
 use crate::frame::{Kind, RECORD};
 use crate::state::{Asked, CallId, Shared, weight};
 use crate::{CHANNELS, Error, Flow, MAX_MESSAGE, Result, Traffic};
@@ -154,6 +155,20 @@ impl Caller {
     /// Why the link closed, if it has.
     pub fn close_reason(&self) -> Option<String> {
         self.0.state.lock().close_reason.clone()
+    }
+
+    /// Whether it closed while packets were not getting through. Dialling again may mend that.
+    pub fn has_stalled(&self) -> bool {
+        self.ending() != Ending::Plain
+    }
+
+    pub(crate) fn ending(&self) -> Ending {
+        self.0.state.lock().ending
+    }
+
+    /// Stops sending heartbeats and minding silence, so that the link costs nothing while it waits to be closed.
+    pub fn hush(&self) {
+        self.0.is_hushed.store(true, Relaxed);
     }
 
     /// How many bytes of answers have come on `channel`, counting those that are not whole yet.

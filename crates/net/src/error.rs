@@ -15,6 +15,15 @@ pub enum Error {
     Closed(String),
     #[error("cannot reach {address}: {cause}; check the address, and that `larch serve` runs there")]
     Unreachable { address: String, cause: io::Error },
+    #[error("cannot look up {name}: {reason}")]
+    Lookup { name: String, reason: String },
+    #[error(
+        "what answers at {address} is not a Larch replica of this version: its handshake failed ({cause}); check the \
+         address, and that no Wi-Fi sign-in page or proxy is in the way"
+    )]
+    NotLarch { address: String, cause: io::Error },
+    #[error("no other address is worth trying")]
+    NoOtherAddress,
     #[error("cannot listen on {address}: {cause}")]
     Listen { address: String, cause: io::Error },
     #[error("the TLS handshake failed: {0}; check that the peer is a Larch replica of this version")]

@@ -3,7 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -16,6 +16,7 @@ use tokio_util::io::{InspectReader, InspectWriter};
 use crate::frame::{Kind, RECORD};
 use crate::meter::Meter;
 use crate::reader::Reader;
+use crate::socket::Probe;
 use crate::state::Shared;
 use crate::throttle::Throttle;
 use crate::{Caller, Incoming, MAX_CALLS};
@@ -40,8 +41,8 @@ impl Link {
         Link::start(stream, meter, peer)
     }
 
-    pub(crate) fn at(self, address: SocketAddr, arrived: Arc<AtomicU64>) -> Link {
-        _ = self.caller.0.meter.arrived.set(arrived);
+    pub(crate) fn at(self, address: SocketAddr, probe: Arc<Probe>) -> Link {
+        _ = self.caller.0.meter.probe.set(probe);
         self.caller.0.state.lock().peer_ip = Some(address.ip().to_canonical());
         self
     }
@@ -112,7 +113,9 @@ async fn write(mut output: impl AsyncWrite + Unpin, link: &Shared) -> io::Result
             throttle.pay(record.len(), link.rate_limit.load(Relaxed)).await;
         } else if closing {
             return output.shutdown().await;
-        } else if timeout(HEARTBEAT, link.has_output.notified()).await.is_err() {
+        } else if timeout(HEARTBEAT, link.has_output.notified()).await.is_err()
+            && !link.is_hushed.load(Relaxed)
+        {
             link.send(&mut link.state.lock(), Kind::Heartbeat, 0, Bytes::new());
         }
     }

@@ -1,12 +1,15 @@
 //! How a link is doing: its bytes, and its speed against the best that it has lately kept up.
 
 use std::collections::VecDeque;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
+
+use crate::silence::Signs;
+use crate::socket::Probe;
 
 /// A speed is taken over this many seconds, which evens out the pause and the burst around a lost packet.
 const SPAN: u64 = 4;
@@ -52,14 +55,29 @@ impl Flow {
 pub struct Meter {
     pub sent: Gauge,
     pub received: Gauge,
-    /// The kernel's count of what has arrived, in any order.
-    pub arrived: OnceLock<Arc<AtomicU64>>,
+    /// Set if the stream is a socket.
+    pub probe: OnceLock<Arc<Probe>>,
 }
 
 impl Meter {
     pub fn arrived(&self) -> u64 {
-        let counted = self.arrived.get().map(|count| count.load(Relaxed)).filter(|&count| count > 0);
+        let counted = self.probe.get().map(|probe| probe.arrived.load(Relaxed)).filter(|&count| count > 0);
         counted.unwrap_or_else(|| self.received.total())
+    }
+
+    pub fn signs(&self) -> Signs {
+        let Traffic { sent: written, received } = self.traffic();
+        let Some(info) = self.probe.get().and_then(|probe| probe.info()) else {
+            return Signs { written, received, ..Signs::default() };
+        };
+        Signs {
+            written,
+            acknowledged: info.tcpi_bytes_acked,
+            delivered: info.tcpi_delivered,
+            received: received.max(info.tcpi_bytes_received),
+            out_of_order: info.tcpi_rcv_ooopack,
+            round_trip: Duration::from_micros(u64::from(info.tcpi_rtt) + 4 * u64::from(info.tcpi_rttvar)),
+        }
     }
 
     pub fn traffic(&self) -> Traffic {

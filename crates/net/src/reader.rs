@@ -1,6 +1,7 @@
 //! Turns the peer's frames back into messages, holding the peer to the protocol's bounds.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -9,14 +10,15 @@ use bytes::Bytes;
 use futures::StreamExt;
 use tokio::io::AsyncRead;
 use tokio::sync::mpsc;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
 
 use crate::frame::{self, Header, Kind, Lane, RECORD};
 use crate::state::{Owed, Shared, weight};
 use crate::throttle::Throttle;
-use crate::{Answer, Error, Incoming, MAX_MESSAGE, Reply};
+use crate::{Answer, Caller, Error, Incoming, MAX_MESSAGE, Reply, Silence};
 
+const SECOND: Duration = Duration::from_secs(1);
 const SILENT_SECONDS: u32 = 15;
 /// The most held in unfinished messages, over all lanes.
 const MAX_UNFINISHED: usize = 3 * MAX_MESSAGE;
@@ -75,12 +77,19 @@ impl<R: AsyncRead + Unpin> Reader<R> {
     /// bytes would reset it, and the peer could lose our last words.
     pub async fn linger(mut self) {
         let link = self.link.clone();
-        let discard = async { while let Some(Ok(_)) = self.frames.next().await {} };
-        watch_over(discard, || link.meter.sent.total()).await;
+        let mut discard = pin!(async { while let Some(Ok(_)) = self.frames.next().await {} });
+        let (taken, mut still) = (|| (link.meter.sent.total(), link.meter.signs().delivered), 0);
+        while still < SILENT_SECONDS {
+            let before = taken();
+            if timeout(SECOND, &mut discard).await.is_ok() {
+                return;
+            }
+            still = if taken() == before { still + 1 } else { 0 };
+        }
     }
 
     async fn next_frame(&mut self) -> Result<Bytes, Ended> {
-        match watch_over(self.frames.next(), || self.link.meter.received.total()).await {
+        match unless_silent(&self.link, self.frames.next()).await {
             Some(Some(Ok(frame))) => Ok(frame.freeze()),
             Some(Some(Err(error))) if error.kind() == std::io::ErrorKind::UnexpectedEof => {
                 Err("the connection was cut".into())
@@ -166,19 +175,23 @@ impl<R: AsyncRead + Unpin> Reader<R> {
     }
 }
 
-/// Awaits `future`, unless `progress` stands still for too long. It counts seconds that it was awake for
-/// rather than reading the clock, so a process that was paused gets to read before it blames the peer.
-async fn watch_over<T>(future: impl Future<Output = T>, progress: impl Fn() -> u64) -> Option<T> {
-    let mut future = std::pin::pin!(future);
-    let mut silent = 0;
-    while silent < SILENT_SECONDS {
-        let before = progress();
-        if let Ok(value) = timeout(Duration::from_secs(1), &mut future).await {
-            return Some(value);
+/// Awaits `future`, unless nothing moves on the link for too long.
+async fn unless_silent<T>(link: &Arc<Shared>, future: impl Future<Output = T>) -> Option<T> {
+    let watch = async {
+        let caller = Caller(link.clone());
+        let mut silence = Silence::since_last_read(&caller);
+        while !silence.has_lasted(SILENT_SECONDS) {
+            sleep(SECOND).await;
+            if link.is_hushed.load(Relaxed) {
+                return std::future::pending().await;
+            }
+            link.meter.probe.get().inspect(|probe| probe.wake_for_any_byte());
+            silence.look_at(&caller);
+            link.silent_seconds.store(silence.seconds(), Relaxed);
         }
-        silent = if progress() == before { silent + 1 } else { 0 };
-    }
-    None
+    };
+    link.silent_seconds.store(0, Relaxed);
+    tokio::select! { biased; value = future => Some(value), () = watch => None }
 }
 
 /// A peer's words end up in logs and on terminals.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,10 +12,15 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot, watch};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-use crate::frame::Kind;
+use crate::dial::segments::Ending;
+use crate::frame::{Kind, RECORD};
 use crate::meter::Meter;
 use crate::outbox::Outbox;
 use crate::{Answer, CHANNELS, Error, MAX_CALLS, MAX_MESSAGE, Result};
+
+/// A link has stalled if it misses a heartbeat by some seconds, or has sent one packet so many times in vain.
+const STALLED_SECONDS: u32 = 8;
+const STALLED_RESENDS: u8 = 3;
 
 /// A channel and a call's number on it.
 pub type CallId = (u8, u8);
@@ -33,6 +38,9 @@ pub struct Shared {
     pub ration: watch::Sender<u64>,
     /// Bytes a second in each direction, or 0 for no limit.
     pub rate_limit: AtomicU64,
+    /// Whether it neither sends heartbeats nor expects them.
+    pub is_hushed: AtomicBool,
+    pub silent_seconds: AtomicU32,
     pub has_output: Notify,
     pub wrote: Notify,
     pub closed: CancellationToken,
@@ -53,6 +61,7 @@ pub struct State {
     pub prodded: Option<Instant>,
     pub round_trip: Option<Duration>,
     pub peer_ip: Option<IpAddr>,
+    pub ending: Ending,
     pub close_reason: Option<String>,
 }
 
@@ -81,6 +90,8 @@ impl Shared {
             call_budgets: std::array::from_fn(|_| Arc::new(Semaphore::new(MAX_MESSAGE))),
             ration: watch::Sender::new(u64::MAX),
             rate_limit: AtomicU64::new(0),
+            is_hushed: false.into(),
+            silent_seconds: 0.into(),
             has_output: Notify::new(),
             wrote: Notify::new(),
             closed: CancellationToken::new(),
@@ -99,13 +110,24 @@ impl Shared {
     /// Fails every open call and takes no more messages. The first reason stands.
     pub fn close(&self, reason: &str) {
         let mut state = self.state.lock();
-        state.close_reason.get_or_insert_with(|| reason.to_owned());
+        if state.close_reason.is_none() {
+            (state.close_reason, state.ending) = (Some(reason.to_owned()), self.ending());
+        }
         state.asked.clear();
         drop(state);
         self.call_budgets.iter().for_each(|budget| budget.close());
         self.closed.cancel();
         self.has_output.notify_one();
         self.wrote.notify_waiters();
+    }
+
+    fn ending(&self) -> Ending {
+        let Some(info) = self.meter.probe.get().and_then(|probe| probe.info()) else { return Ending::Plain };
+        if self.silent_seconds.load(Relaxed) < STALLED_SECONDS && info.tcpi_retransmits < STALLED_RESENDS {
+            return Ending::Plain;
+        }
+        let each_way = info.tcpi_bytes_acked.min(info.tcpi_bytes_received);
+        Ending::Stalled { had_carried_bulk_both_ways: each_way > RECORD as u64 }
     }
 
     pub fn closed_error(&self) -> Error {

@@ -43,3 +43,15 @@ async fn a_paused_process_reads_before_it_blames_the_peer() {
     far.write_all(b"\0\x05\x03\0\x01hi").await.unwrap();
     assert_eq!(link.incoming.recv().await.unwrap().body, "hi");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_hushed_link_costs_nothing_and_still_hears_the_close() {
+    let (a, b) = pair();
+    [&a, &b].iter().for_each(|link| link.caller.hush());
+    sleep(Duration::from_secs(1)).await;
+    let before = a.caller.traffic();
+    sleep(Duration::from_secs(3600)).await;
+    assert!(!a.caller.is_closed() && a.caller.traffic() == before);
+    drop(b);
+    a.caller.closed().await;
+}

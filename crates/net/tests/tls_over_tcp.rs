@@ -76,5 +76,5 @@ async fn the_address_with_the_most_places_gives_up_its_oldest() {
 #[tokio::test]
 async fn a_bad_address_is_named() {
     let error = dial("no port", &key(2)).await.unwrap_err();
-    assert!(matches!(&error, Error::Unreachable { address, .. } if address == "no port"));
+    assert!(matches!(&error, Error::Lookup { name, .. } if name == "no port"));
 }

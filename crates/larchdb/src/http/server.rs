@@ -1,6 +1,6 @@
 //! Listening, connections and shutdown.
 
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -60,7 +60,7 @@ impl HttpServer {
     pub fn start(node: &Node, options: &HttpOptions) -> Result<HttpServer> {
         let tls = options.tls.as_ref().map(TlsFiles::acceptor).transpose()?;
         let cannot = |error| Error::Invalid(format!("cannot serve HTTP at {}: {error}", options.address));
-        let address = options.address.to_socket_addrs().map_err(cannot)?.next();
+        let address = larch_net::resolve(&options.address).map_err(cannot)?.into_iter().next();
         let address = address.ok_or_else(|| cannot(std::io::ErrorKind::AddrNotAvailable.into()))?;
         if tls.is_none() && !address.ip().to_canonical().is_loopback() {
             return Err(Error::Invalid(format!(
@@ -127,7 +127,7 @@ impl Shared {
 
 fn listen(runtime: &Runtime, address: SocketAddr) -> std::io::Result<ParentOnly<TcpListener>> {
     let _inside = runtime.enter();
-    ports::listen(address, MOST_CONNECTIONS as u32)
+    ports::listen([address], MOST_CONNECTIONS as u32)
 }
 
 async fn accept(listener: ParentOnly<TcpListener>, tls: Option<TlsAcceptor>, shared: Arc<Shared>) {

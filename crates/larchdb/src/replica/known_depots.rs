@@ -14,7 +14,7 @@ plain_record!(KnownDepots);
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct KnownDepots {
-    /// Each depot's address, by its name, as a depot last gave it.
+    /// Each depot's addresses, by their [labels](KnownDepots::label), as a depot last gave them.
     pub told: BTreeMap<String, String>,
     /// The address at which this van last reached each depot, by its name, if the operator gave that address.
     pub given: BTreeMap<String, String>,
@@ -25,9 +25,22 @@ impl KnownDepots {
         Ok(KNOWN_DEPOTS.get(session, &())?.unwrap_or_default())
     }
 
+    /// A depot's first address goes by its name. No name has a space, so 0.2 ignores the labels of the others.
+    pub fn label(depot: &str, number: usize) -> String {
+        if number == 0 { depot.into() } else { format!("{depot} {number}") }
+    }
+
+    pub fn depot_of(label: &str) -> &str {
+        label.split_once(' ').map_or(label, |(depot, _)| depot)
+    }
+
     /// The name of the depot at `address`, if one is known to be there.
     pub fn at(&self, address: &str) -> Option<&str> {
-        self.given.iter().chain(&self.told).find(|(_, known)| *known == address).map(|(name, _)| &**name)
+        self.given
+            .iter()
+            .chain(&self.told)
+            .find(|(_, known)| *known == address)
+            .map(|(label, _)| Self::depot_of(label))
     }
 }
 

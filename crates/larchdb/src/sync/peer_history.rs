@@ -69,6 +69,7 @@ impl Node {
         link: Link,
         key: Bytes,
         pages: &mpsc::Sender<KeyHistory>,
+        has_given_pages: &mut bool,
     ) -> Result<()> {
         self.visit(link, async |peer| {
             let mut after = None;
@@ -87,7 +88,7 @@ impl Node {
                     let is_provisional = provisional.contains(&entry.id);
                     history.writes.push(KeyWrite { entry, update, is_provisional });
                 }
-                after = page.next;
+                (after, *has_given_pages) = (page.next, true);
                 if pages.send(history).await.is_err() || after.is_none() {
                     return Ok(());
                 }

@@ -88,7 +88,7 @@ async fn after_only_small_records_each_part_of_a_long_one_is_read_as_it_comes() 
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let mut sender = tokio::net::TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-    let (mut receiver, _) = crate::tcp::tuned(listener.accept().await.unwrap().0).unwrap();
+    let mut receiver = crate::socket::Socket::new(listener.accept().await.unwrap().0).unwrap();
     for part in [&[23, 3, 3, 0, 1, 9][..], &[23, 3, 3, 64, 0, 9], &[9; 500], &[9; 500]] {
         let mut buffer = [0; 2000];
         let reading = tokio::time::timeout(Duration::from_secs(15), receiver.read(&mut buffer));

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 
+use itertools::Itertools;
 use larch_trust::PublicKey;
 
 use crate::Result;
@@ -14,18 +15,66 @@ use crate::sync::Node;
 use crate::sync::link::peer::{Peer, Told};
 use crate::sync::view::View;
 
-/// Addresses by the names of their depots.
+/// Of each family, a depot that listens on every interface names so many of its own addresses.
+const MOST_OWN: usize = 2;
+
+/// Depots' addresses by their [labels](KnownDepots::label).
 pub type Addresses = BTreeMap<String, String>;
+
+/// Where a server takes connections.
+pub struct Listening {
+    at: SocketAddr,
+    /// The machine's addresses when it began.
+    hosts: Vec<IpAddr>,
+}
+
+impl Listening {
+    pub fn at(at: SocketAddr) -> Listening {
+        let interfaces = if_addrs::get_if_addrs().unwrap_or_default().into_iter();
+        let usable = interfaces.filter(|it| it.is_oper_up() && !it.is_link_local());
+        Listening { at, hosts: usable.map(|it| it.ip()).collect() }
+    }
+
+    /// The peer completes a wildcard with the address that it sees, which works behind NAT too. But that gives only the
+    /// link's own family, on which this server may not listen, and which a van may not have.
+    fn addresses_for(&self, peer: Option<IpAddr>) -> Vec<String> {
+        let Some(peer) = peer.filter(|_| self.at.ip().is_unspecified()) else {
+            return vec![self.at.to_string()];
+        };
+        let is_completed = completes(self.at, peer);
+        let of_family = |is_ipv6: bool| {
+            let is_needed = !is_completed || peer.is_ipv6() != is_ipv6;
+            let hosts = self.hosts.iter().filter(move |host| is_needed && host.is_ipv6() == is_ipv6);
+            hosts
+                .filter(|&&host| completes(self.at, host) && host.is_loopback() == peer.is_loopback())
+                .take(MOST_OWN)
+        };
+        let named =
+            [false, true].into_iter().flat_map(of_family).map(|&host| SocketAddr::new(host, self.at.port()));
+        is_completed.then_some(self.at).into_iter().chain(named).map(|it| it.to_string()).collect()
+    }
+}
+
+/// Whether others could reach at `host` a server that listens on `wildcard`. One on `[::]` takes both families.
+fn completes(wildcard: SocketAddr, host: IpAddr) -> bool {
+    match host {
+        IpAddr::V4(_) => true,
+        IpAddr::V6(host) => wildcard.is_ipv6() && !host.is_unicast_link_local(),
+    }
+}
 
 impl Node {
     pub(in crate::sync) fn untold_addresses(&self, peer: &Peer, view: &View, told: &mut Told) -> Addresses {
         if !self.replica.is_depot() {
             return Addresses::new();
         }
-        let listening = self.listening.get().map(SocketAddr::to_string);
-        let own = listening.map(|address| view.links.public_address.clone().unwrap_or(address));
+        let own = match (self.listening.get(), &view.links.public_address) {
+            (None, _) => Vec::new(),
+            (Some(_), Some(public)) => vec![public.clone()],
+            (Some(listening), None) => listening.addresses_for(peer.caller.peer_ip()),
+        };
         let mut all = if peer.is_depot() { Addresses::new() } else { self.depot_addresses.lock().clone() };
-        all.extend(own.map(|address| (self.replica.name().into(), address)));
+        all.extend((0..).map(|number| KnownDepots::label(self.replica.name(), number)).zip(own));
         all.retain(|name, address| {
             told.addresses.insert(name.clone(), address.clone()).as_ref() != Some(address)
         });
@@ -38,12 +87,15 @@ impl Node {
         }
         let roster = self.view().roster.clone();
         let heard = addresses.into_iter().filter_map(|(name, address)| {
-            let is_believed = peer.is_depot() && roster.depots().any(|depot| depot.name() == name);
+            let is_believed =
+                peer.is_depot() && roster.depots().any(|depot| depot.name() == KnownDepots::depot_of(&name));
             Some((name, as_seen_from_here(address, peer.caller.peer_ip()).filter(|_| is_believed)?))
         });
         let heard = Addresses::from_iter(heard);
         if self.replica.is_depot() {
-            self.depot_addresses.lock().extend(heard.into_iter().filter(|(name, _)| name == peer.name()));
+            self.depot_addresses
+                .lock()
+                .extend(heard.into_iter().filter(|(label, _)| KnownDepots::depot_of(label) == peer.name()));
             self.peers().iter().for_each(|peer| peer.changed.notify_waiters());
         } else if heard.iter().any(|(name, address)| self.view().depots.told.get(name) != Some(address)) {
             self.note_depots(|known| known.told.extend(heard)).await;
@@ -81,17 +133,21 @@ impl Node {
         let has_others = all_given.iter().any(|other| other != own && view.depots.at(other).is_some());
         let Some(own_name) = view.depots.at(own).filter(|_| !has_others) else { return Vec::new() };
         let is_member = |name: &str| view.roster.depots().any(|depot| depot.name() == name);
-        let mut others =
-            Vec::from_iter(view.depots.told.iter().filter(|(it, _)| *it != own_name && is_member(it)));
-        others.sort_by_cached_key(|(name, _)| crate::encoding::digest("order", &(self.replica.name(), name)));
-        others.into_iter().map(|(_, address)| address.clone()).collect()
+        let told =
+            view.depots.told.iter().map(|(label, address)| (KnownDepots::depot_of(label), label, address));
+        let others = told.filter(|(name, ..)| *name != own_name && is_member(name));
+        let place = |name: &str| crate::encoding::digest("order", &(self.replica.name(), name));
+        let ordered = others.sorted_by_cached_key(|(name, label, _)| (name != label, place(name)));
+        ordered.map(|(.., address)| address.clone()).unique().collect()
     }
 }
 
 /// A depot that listens on every interface is where its link comes from. Loopback means nothing on another host.
 fn as_seen_from_here(address: String, teller: Option<IpAddr>) -> Option<String> {
     match address.parse::<SocketAddr>() {
-        Ok(any) if any.ip().is_unspecified() => Some(SocketAddr::new(teller?, any.port()).to_string()),
+        Ok(any) if any.ip().is_unspecified() => teller
+            .filter(|&host| completes(any, host))
+            .map(|host| SocketAddr::new(host, any.port()).to_string()),
         Ok(local) if local.ip().is_loopback() && !teller?.is_loopback() => None,
         _ => is_address(&address).then_some(address),
     }
@@ -99,7 +155,24 @@ fn as_seen_from_here(address: String, teller: Option<IpAddr>) -> Option<String> 
 
 #[cfg(test)]
 mod tests {
-    use super::as_seen_from_here;
+    use super::{Listening, as_seen_from_here};
+
+    #[test]
+    fn a_depot_is_learned_in_each_family_that_it_listens_on_and_no_other() {
+        let learned = |at: &str, link: &str| {
+            let hosts = ["127.0.0.1", "::1", "192.0.2.7", "2001:db8::7"].map(|it| it.parse().unwrap()).into();
+            let told = Listening { at: at.parse().unwrap(), hosts }.addresses_for(link.parse().ok());
+            Vec::from_iter(told.into_iter().map(|it| as_seen_from_here(it, link.parse().ok()).unwrap()))
+        };
+        assert_eq!(learned("0.0.0.0:1", "198.51.100.9"), ["198.51.100.9:1"]);
+        assert_eq!(learned("0.0.0.0:1", "2001:db8::9"), ["192.0.2.7:1"]);
+        assert_eq!(learned("0.0.0.0:1", "::1"), ["127.0.0.1:1"]);
+        assert_eq!(learned("[::]:1", "198.51.100.9"), ["198.51.100.9:1", "[2001:db8::7]:1"]);
+        assert_eq!(learned("[::]:1", "2001:db8::9"), ["[2001:db8::9]:1", "192.0.2.7:1"]);
+        assert_eq!(learned("[::]:1", "fe80::9"), ["192.0.2.7:1", "[2001:db8::7]:1"]);
+        assert_eq!(learned("192.0.2.8:1", "2001:db8::9"), ["192.0.2.8:1"]);
+        assert_eq!(as_seen_from_here("0.0.0.0:1".into(), "2001:db8::9".parse().ok()), None);
+    }
 
     #[test]
     fn an_address_is_completed_or_dropped_by_where_it_came_from() {

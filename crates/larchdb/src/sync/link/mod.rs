@@ -11,5 +11,6 @@ pub(crate) mod message;
 pub(super) mod orders;
 pub(super) mod peer;
 pub(super) mod pulse;
+mod rests;
 pub(super) mod roster_news;
 pub(super) mod sockets;

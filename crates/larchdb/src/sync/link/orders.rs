@@ -1,8 +1,12 @@
 //! Doing what other processes ask of a van's or a depot's links: pause, keep to a rate, and seal for those who wait.
 
+use larch_net::Link;
+use tokio::time::sleep;
+
 use crate::sync::Node;
 use crate::sync::link::message::{Notice, tell};
 use crate::sync::link::peer::Peer;
+use crate::sync::link::rests::LONGEST_WAIT_FOR_RESUME;
 use crate::sync::view::View;
 use crate::{Error, Result};
 
@@ -20,6 +24,16 @@ impl Node {
         self.until(None, |view| (!view.links.is_paused).then_some(())).await
     }
 
+    /// Keeps a caller that has been told of the pause on the line, so that it need not dial again to learn of its end.
+    pub(in crate::sync) async fn hold_until_resumed(&self, link: Link) {
+        link.caller.hush();
+        tokio::select! { biased;
+            () = self.until_resumed() => {}
+            () = link.caller.closed() => {}
+            () = sleep(2 * LONGEST_WAIT_FOR_RESUME) => {}
+        }
+    }
+
     /// Saves are otherwise sealed only about once a minute.
     pub(in crate::sync) async fn seal_for_waiters(&self) -> Result<()> {
         let mut done = self.view().tickets.taken();
@@ -32,8 +46,4 @@ impl Node {
             }
         }
     }
-}
-
-pub fn peer_is_paused() -> Error {
-    Error::Peer("the peer's links are paused until it is told to resume".into())
 }

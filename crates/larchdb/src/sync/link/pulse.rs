@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use larch_net::{Caller, Traffic};
+use larch_net::{Caller, Silence, Traffic};
 use tokio::time::sleep;
 
 pub const BEAT: Duration = Duration::from_secs(1);
@@ -12,30 +12,30 @@ const SILENT_BEATS: u32 = 4;
 /// It counts beats that it was awake for, so a process that was paused does not blame its peer.
 pub struct Pulse {
     caller: Caller,
-    silent_beats: u32,
+    silence: Silence,
 }
 
 impl Pulse {
     pub fn of(caller: &Caller) -> Pulse {
-        Pulse { caller: caller.clone(), silent_beats: 0 }
+        Pulse { caller: caller.clone(), silence: Silence::of(caller) }
     }
 
     /// Waits for one beat, and says whether the link was busy in it, for what that link can do.
     pub async fn beat(&mut self) -> bool {
-        if self.silent_beats > 0 {
+        if self.silence.seconds() > 0 {
             self.caller.ping();
         }
         let before = self.caller.traffic();
         sleep(BEAT).await;
         let after = self.caller.traffic();
-        self.silent_beats = if after.received == before.received { self.silent_beats + 1 } else { 0 };
+        self.silence.look_at(&self.caller);
         let carried = Traffic { sent: after.sent - before.sent, received: after.received - before.received };
         self.caller.flow().is_busy_with(carried)
     }
 
     /// Whether the peer has stopped answering. Its link stays open for much longer.
     pub fn is_silent(&self) -> bool {
-        self.silent_beats >= SILENT_BEATS
+        self.silence.has_lasted(SILENT_BEATS)
     }
 }
 

@@ -23,6 +23,8 @@ pub enum Event {
     Connected { peer: String },
     /// Its link closed, after this many bytes each way.
     Disconnected { peer: String, reason: String, sent: u64, received: u64 },
+    /// No link could be opened to this address. It is dialled again, and reported again if the reason changes.
+    Unreached { address: String, reason: String },
     /// This replica refused a peer or something that it sent, or was refused.
     Refused { reason: String },
     /// This mainline is durable here. It is also reported once at the start.

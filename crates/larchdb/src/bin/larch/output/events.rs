@@ -95,6 +95,9 @@ fn describe(event: Event) -> (&'static str, Vec<(&'static str, Value)>) {
             ("downloading", vec![("bytes", json!(done)), ("total", json!(total))])
         }
         Event::Copying { done, total } => ("copying", vec![("keys", json!(done)), ("total", json!(total))]),
+        Event::Unreached { address, reason } => {
+            ("unreached", vec![("dialled", json!(address)), ("reason", json!(reason))])
+        }
         Event::Failed { task, reason } => ("failed", vec![("task", json!(task)), ("reason", json!(reason))]),
         other => ("other", vec![("detail", json!(format!("{other:?}")))]),
     }

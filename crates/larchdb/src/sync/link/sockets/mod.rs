@@ -2,30 +2,34 @@
 
 mod discovery;
 mod report;
+mod route;
 mod turns;
+mod visits;
 
 use std::convert::Infallible;
-use std::io::ErrorKind;
 use std::path::{Path, absolute};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use larch_net::{Link, Listener, Places, dial};
+use itertools::Itertools;
+use larch_net::{Link, Listener, Places, resolve};
 use larch_tree::Hash;
 use larch_trust::{Invitation, SecretKey};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use self::discovery::Discovery;
+use self::route::Routes;
 use self::turns::Turns;
+use self::visits::Visits;
 use crate::replica::{Lock, Locked};
 use crate::sync::PeerWrites;
+use crate::sync::link::addresses::Listening;
 use crate::sync::{CloneOptions, Event, Node, Observer, Synced, clone_over, rekey_over};
 use crate::{Environment, Error, KeyHistory, Replica, Result, Verified, descriptors, ports, threads};
 
 const SHORT_PAUSE: Duration = Duration::from_millis(100);
-const SERVER_STARTS_WITHIN: Duration = Duration::from_secs(2);
 /// Links that have not shown a certificate yet. Anybody can open one.
 const MOST_STRANGERS: usize = 2048;
 
@@ -70,17 +74,18 @@ impl Node {
     /// [`serve`](Node::serve), for a caller that has [taken the lock](Replica::lock_for_serving).
     pub async fn serve_under(&self, _alone: &ServeLock, options: &ServeOptions) -> Result<Infallible> {
         let key = self.replica.identity(&self.replica.session()?)?.key;
-        let mut tasks = JoinSet::new();
+        let (mut tasks, routes) = (JoinSet::new(), Routes::new(self.clone(), key.clone()));
         if let Some(address) = &options.listen {
-            let socket = ports::listen(address, larch_net::BACKLOG)
+            let socket = resolve(address)
+                .and_then(|found| ports::listen(found, larch_net::BACKLOG))
                 .map_err(|cause| larch_net::Error::Listen { address: address.clone(), cause })?;
             let listener = Listener::on(socket, &key, descriptors::for_one_listener())?;
             if let Some(interface) = &options.discover {
                 let nonce = Hash((self.replica.environment().random)());
                 let discovery = Discovery::start(interface, listener.local_addr(), nonce)?;
-                tasks.spawn(self.clone().keep_discovering(discovery, key.clone()));
+                tasks.spawn(routes.clone().keep_discovering(discovery));
             }
-            _ = self.listening.set(listener.local_addr());
+            _ = self.listening.set(Listening::at(listener.local_addr()));
             self.report(Event::Listening { address: listener.local_addr() });
             tasks.spawn(self.clone().keep_accepting(listener));
         } else if options.discover.is_some() {
@@ -91,13 +96,17 @@ impl Node {
         let split = |entry: &String| Vec::from_iter(entry.split(',').map(|it| it.trim().to_owned()));
         let all_given = Vec::from_iter(options.peers.iter().flat_map(split));
         for given in options.peers.iter().map(split) {
-            tasks.spawn(self.clone().keep_dialing(given, all_given.clone(), key.clone()));
+            let (only, all_given) = (given.iter().exactly_one().ok().cloned(), all_given.clone());
+            let learned = move |node: &Node| {
+                only.iter().flat_map(|only| node.learned_alternatives(only, &all_given)).collect()
+            };
+            tasks.spawn(routes.clone().keep_linked(given, learned));
         }
         tokio::select! { biased;
             never = self.run() => Ok(never),
             ended = self.watch_files() => ended,
             never = self.keep_sightings() => Ok(never),
-            never = self.keep_reporting() => Ok(never),
+            never = self.keep_reporting(|| routes.delays()) => Ok(never),
             Some(Err(failed)) = tasks.join_next() => match failed.try_into_panic() {
                 Ok(panic) => std::panic::resume_unwind(panic),
                 // Only a runtime that is shutting down cancels them, and it is about to drop this task too.
@@ -123,9 +132,13 @@ impl Node {
                     turns.add(link.caller.clone());
                     let (node, mut place) = (self.clone(), strangers.take(link.caller.peer_ip()));
                     conversations.spawn(async move {
-                        let peer = place.hold_for(node.greet(&mut link)).await?.ok()?;
+                        let greeted = place.hold_for(node.greet(&mut link)).await?;
+                        if let Err(Error::Paused) = greeted {
+                            place.hold_for(node.hold_until_resumed(link)).await;
+                            return None;
+                        }
                         drop(place);
-                        Some(node.talk(&peer, link).await)
+                        Some(node.talk(&greeted.ok()?, link).await)
                     });
                 }
                 Err(error) => {
@@ -134,44 +147,6 @@ impl Node {
                 }
             }
             while conversations.try_join_next().is_some() {}
-        }
-    }
-
-    async fn keep_dialing(self, given: Vec<String>, all_given: Vec<String>, key: SecretKey) -> Infallible {
-        let learned = || match &given[..] {
-            [only] => self.learned_alternatives(only, &all_given),
-            _ => Vec::new(),
-        };
-        let dial_number = |number: usize| {
-            let (node, key, is_given) = (&self, &key, number < given.len());
-            let address = given.iter().cloned().chain(learned()).nth(number);
-            async move {
-                let address = address.ok_or_else(|| Error::Peer("that depot has been retired".into()))?;
-                let link = dial(&address, key).await?;
-                if is_given {
-                    node.note_reached(address, &link.peer).await;
-                } else if node.depot_with(&link.peer).is_none() {
-                    return Err(Error::Peer(format!("{address} is no longer a depot's address")));
-                }
-                Ok(link)
-            }
-        };
-        self.keep_linked_among(|| given.len() + learned().len(), dial_number).await
-    }
-}
-
-/// A server that has only just been started may not be listening yet.
-async fn dial_patiently(address: &str, key: &SecretKey) -> Result<Link> {
-    let started = Instant::now();
-    loop {
-        match dial(address, key).await {
-            Err(larch_net::Error::Unreachable { cause, .. })
-                if cause.kind() == ErrorKind::ConnectionRefused
-                    && started.elapsed() < SERVER_STARTS_WITHIN =>
-            {
-                sleep(SHORT_PAUSE).await
-            }
-            dialled => return Ok(dialled?),
         }
     }
 }
@@ -208,33 +183,60 @@ impl Replica {
         let (replica, address, key) =
             (self.clone(), address.to_owned(), Bytes::copy_from_slice(key.as_ref()));
         PeerWrites::fetched_by(move |pages| {
-            replica.call_on(&address, Arc::new(drop), async |node, link| {
-                node.ask_history(link, key, pages).await
+            replica.make_visits(&address, async |visits, secret| {
+                let mut has_given_pages = false;
+                let ask = async |node: Node, link| {
+                    node.ask_history(link, key.clone(), pages, &mut has_given_pages).await
+                };
+                let done = replica.call_over(visits.link(secret), &address, Arc::new(drop), ask).await;
+                if has_given_pages {
+                    visits.make_this_the_last();
+                }
+                done
             })
         })
     }
 
+    /// Runs `errand` with the peer at `address`, and again if it fails and there is another way to try.
     pub(in crate::sync) fn call_on<T>(
         &self,
         address: &str,
         observer: Observer,
-        errand: impl AsyncFnOnce(Node, Link) -> Result<T>,
+        errand: impl AsyncFn(Node, Link) -> Result<T>,
+    ) -> Result<T> {
+        self.make_visits(address, async |visits, key| {
+            self.call_over(visits.link(key), address, observer.clone(), &errand).await
+        })
+    }
+
+    fn make_visits<T>(
+        &self,
+        address: &str,
+        visit: impl AsyncFn(&mut Visits, &SecretKey) -> Result<T>,
     ) -> Result<T> {
         let key = self.identity(&self.session()?)?.key;
         if self.link_settings()?.is_paused {
             return Err(Error::Paused);
         }
-        block_on(async {
-            let (node, link) = (Node::brief(self, observer)?, dial(address, &key).await?);
-            node.note_reached(address.into(), &link.peer).await;
-            let done = tokio::select! { biased;
-                done = errand(node.clone(), link) => done,
-                never = node.keep_reporting() => match never {},
-            };
-            node.swarm.put_away().await;
-            node.note_visit();
-            done
-        })
+        block_on(Visits::make(address, async |visits| visit(visits, &key).await))
+    }
+
+    async fn call_over<T>(
+        &self,
+        dialling: impl Future<Output = Result<Link>>,
+        address: &str,
+        observer: Observer,
+        errand: impl AsyncFnOnce(Node, Link) -> Result<T>,
+    ) -> Result<T> {
+        let (node, link) = (Node::brief(self, observer)?, dialling.await?);
+        node.note_reached(address.into(), &link.peer).await;
+        let done = tokio::select! { biased;
+            done = errand(node.clone(), link) => done,
+            never = node.keep_reporting(Vec::new) => match never {},
+        };
+        node.swarm.put_away().await;
+        node.note_visit();
+        done
     }
 
     /// Joins the fleet through the depot that made `invitation`, and copies its mainline into `dir`.
@@ -245,8 +247,11 @@ impl Replica {
         invitation: &Invitation,
         options: CloneOptions,
     ) -> Result<Replica> {
-        let connect = async |key: SecretKey| dial_patiently(address, &key).await;
-        block_on(clone_over(Environment::default(), &absolute(dir)?, invitation, options, connect))
+        let dir = absolute(dir)?;
+        block_on(Visits::make(address, async |visits| {
+            let connect = async |key: SecretKey| visits.link_patiently(&key).await;
+            clone_over(Environment::default(), &dir, invitation, options.clone(), connect).await
+        }))
     }
 
     /// Gives this replica a new key, through the depot that made `invitation` for its name, retires the old key, and
@@ -254,7 +259,9 @@ impl Replica {
     /// It must not be served meanwhile. If it fails, it can be run again.
     pub fn rekey_from(&self, address: &str, invitation: &Invitation) -> Result<Replica> {
         self.require_no_transaction("replace the key")?;
-        block_on(rekey_over(self, invitation, async |key: SecretKey| dial_patiently(address, &key).await))
+        block_on(Visits::make(address, async |visits| {
+            rekey_over(self, invitation, async |key: SecretKey| visits.link_patiently(&key).await).await
+        }))
     }
 }
 

@@ -29,7 +29,7 @@ struct Upload {
 }
 
 impl Node {
-    pub(super) async fn keep_reporting(&self) -> Infallible {
+    pub(super) async fn keep_reporting(&self, unreached: impl Fn() -> Vec<String>) -> Infallible {
         if self.replica.is_depot() {
             return std::future::pending().await;
         }
@@ -39,7 +39,7 @@ impl Node {
             let linked = links_heard();
             reporter = reporter.or_else(|| Reporter::of(&self.replica));
             if let Some(reporter) = &reporter {
-                let report = self.describe_links(&mut upload).await.unwrap_or_default();
+                let report = self.describe_links(&mut upload, unreached()).await.unwrap_or_default();
                 if last.as_ref() != Some(&report) {
                     last = reporter.write(&report).ok().map(|()| report);
                 }
@@ -48,7 +48,7 @@ impl Node {
         }
     }
 
-    async fn describe_links(&self, upload: &mut Upload) -> Result<LinkReport> {
+    async fn describe_links(&self, upload: &mut Upload, unreached: Vec<String>) -> Result<LinkReport> {
         let (peers, view) = (self.peers(), self.view());
         let has_depot = peers.iter().any(|peer| peer.is_depot());
         let far_enough = if has_depot { Whereabouts::AtDepot } else { Whereabouts::WithVan };
@@ -74,7 +74,13 @@ impl Node {
         };
         let peers = peers.iter().map(|peer| peer.name().to_owned()).sorted().dedup().collect();
         let commits_after = arriving.back().map(|step| step.claim.commits);
-        Ok(LinkReport { peers, sending, receiving, commits_after, delays: self.delays() })
+        Ok(LinkReport {
+            peers,
+            sending,
+            receiving,
+            commits_after,
+            delays: [unreached, self.delays()].concat(),
+        })
     }
 
     fn own_commits_short_of(&self, goal: Whereabouts) -> Result<BTreeMap<CommitId, Option<u64>>> {

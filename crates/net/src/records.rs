@@ -6,7 +6,7 @@ use tokio::time::Instant;
 
 /// A type, a version and a length (RFC 8446, section 5.1).
 const HEADER: usize = 5;
-/// A link whose records take longer is read packet by packet, so that it is not taken for silent.
+/// A link whose records take longer is read packet by packet, so that its speed shows.
 const SLOW_RECORD: Duration = Duration::from_secs(1);
 /// Fewer reads slow TCP's start, so a link's first records are read packet by packet too.
 const FIRST_RECORDS: usize = 128;
