@@ -129,7 +129,7 @@ impl World {
         self.save_on_default_branch(index, edits).map(|()| keys)
     }
 
-    fn save_on_default_branch(&mut self, index: usize, edits: Vec<Edit>) -> Option<()> {
+    pub fn save_on_default_branch(&mut self, index: usize, edits: Vec<Edit>) -> Option<()> {
         let replica = self.machines[index].replica.clone()?;
         trace::speak_as(replica.name());
         let saved = self.save(index, replica.default_branch(), edits);

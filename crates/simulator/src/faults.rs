@@ -14,6 +14,7 @@ use tokio::time::Instant;
 use crate::audit::Known;
 use crate::links::Connection;
 use crate::machine::{DIR, EPOCH, Machine};
+use crate::sick_disks::Sickness;
 use crate::trace;
 use crate::violation::Problem;
 use crate::wire::Break;
@@ -48,6 +49,8 @@ pub enum Fault {
     Feud,
     LoseHead,
     HastyWriteOff,
+    SickDisk,
+    DepotsApart,
 }
 
 impl World {
@@ -130,6 +133,14 @@ impl World {
             Fault::Twin => self.start_twin()?,
             Fault::Rekey => self.rekey()?,
             Fault::Feud => self.feud()?,
+            Fault::SickDisk => {
+                let (sickness, duration) = (self.random.pick(&Sickness::ALL), self.some_time(300_000));
+                self.sicken(index, sickness, duration);
+            }
+            Fault::DepotsApart => {
+                let duration = self.some_time(300_000);
+                self.part_depots(duration);
+            }
             Fault::LoseHead => self.lose_head(index)?,
         }
         Some(())
@@ -227,6 +238,19 @@ impl World {
         }
     }
 
+    /// Cuts every depot off from the others. Vans still reach them all.
+    pub fn part_depots(&mut self, duration: Duration) {
+        trace::note("fault: the depots are cut off from each other", format_args!("{duration:?}"));
+        self.depots_apart_until = Instant::now() + duration;
+        let is_between_depots =
+            |it: &&Connection| it.ends.iter().all(|&end| self.machines[end].role == Role::Depot);
+        self.connections.iter().filter(is_between_depots).for_each(|it| it.wire.cut(Break::Silence));
+    }
+
+    pub fn are_depots_apart(&self) -> bool {
+        Instant::now() < self.depots_apart_until
+    }
+
     /// Runs the `backup` command, and sets aside a disk that has the backup in the replica's place.
     pub fn take_backup(&mut self, index: usize) -> Option<()> {
         let replica = self.machines[index].replica.clone().filter(|_| self.audit(index))?;
@@ -315,7 +339,7 @@ impl World {
     pub fn heal(&mut self) {
         trace::speak_as("");
         trace::note("phase: the faults end", "");
-        self.has_faults = false;
+        (self.has_faults, self.depots_apart_until) = (false, Instant::now());
         for Connection { wire, .. } in &self.connections {
             wire.cut_after(None);
             (0..2).for_each(|side| wire.alter(side, None));
@@ -329,7 +353,7 @@ impl World {
             machine.disk.set_capacity(None);
             // The end of any process makes the disk forget the faults that were planned.
             machine.disk.process().kill();
-            machine.failing_operation = None;
+            (machine.failing_operation, machine.sick_disk) = (None, None);
             machine.slow_until = Instant::now();
             if machine.has_left {
                 self.stop(index, Break::Reset);

@@ -25,11 +25,13 @@ mod machine;
 mod membership;
 mod model;
 mod nights;
+mod outages;
 mod restating;
 mod revoked;
 mod salvage;
 mod scenario;
 mod settle;
+mod sick_disks;
 mod trace;
 mod violation;
 mod waits;
@@ -52,6 +54,11 @@ pub fn run(seed: u64, verbosity: Verbosity) -> Outcome {
 /// Runs one seed with retention's limits scaled down, and follows every copy of every commit.
 pub fn run_custody(seed: u64, verbosity: Verbosity) -> Outcome {
     on_a_new_thread(|| simulate(verbosity, || custody::play(seed)))
+}
+
+/// Runs one seed's night, which must end although a fault lasts.
+pub fn run_outage(seed: u64, verbosity: Verbosity) -> Outcome {
+    on_a_new_thread(|| simulate(verbosity, || outages::play(seed)))
 }
 
 fn on_a_new_thread(run: impl FnOnce() -> Outcome + Send) -> Outcome {

@@ -32,7 +32,8 @@ impl World {
     /// Connects to a serving machine, if it is in reach, as the holder of `key`.
     pub fn dial(&mut self, from: usize, key: PublicKey, to: usize) -> Option<Link> {
         let far = &self.machines[to];
-        let is_split = Instant::now() < self.split_until && far.side != self.machines[from].side;
+        let is_split = Instant::now() < self.split_until && far.side != self.machines[from].side
+            || self.are_depots_apart() && [far.role, self.machines[from].role] == [Role::Depot; 2];
         let (node, far_key) = (far.node.clone().filter(|_| far.is_running() && !is_split)?, far.key);
         let thinnest = self.plan.thinnest_link();
         let shape = Shape {
@@ -81,23 +82,42 @@ impl World {
     pub fn serve(&mut self, index: usize, replica: &Replica) -> larchdb::Result<()> {
         let node = Node::new(replica, observer())?;
         self.machines[index].node = Some(node.clone());
-        self.keep_link(index, &node, World::uplink);
-        for _ in 0..self.random.below(self.plan.most_extra_links + 1) {
-            self.keep_link(index, &node, World::neighbour);
+        if self.plan.has_fixed_addresses {
+            for peers in self.addresses(index) {
+                trace::note("machine: is given addresses", format_args!("{peers:?}"));
+                self.keep_link(index, &node, peers.len(), move |_, number| Some(peers[number]));
+            }
+        } else {
+            self.keep_any_link(index, &node, World::uplink);
+            for _ in 0..self.random.below(self.plan.most_extra_links + 1) {
+                self.keep_any_link(index, &node, World::neighbour);
+            }
         }
         self.spawn_on(index, async move { match node.run().await {} });
         Ok(())
     }
 
     /// The alternatives are chosen afresh at each dial, so a van may even try the peer that it has.
-    fn keep_link(&mut self, index: usize, node: &Node, choose: fn(&mut World, usize) -> Option<usize>) {
-        let (world, node) = (self.shared(), node.clone());
+    fn keep_any_link(&mut self, index: usize, node: &Node, choose: fn(&mut World, usize) -> Option<usize>) {
         let count = if self.plan.first_depots_first { self.plan.depots } else { 1 + self.random.below(3) };
+        let is_listed = self.plan.first_depots_first && self.machines[index].role == Role::Van;
+        self.keep_link(index, node, count as usize, move |world, number| {
+            if is_listed { Some(number) } else { choose(world, index) }
+        });
+    }
+
+    fn keep_link(
+        &mut self,
+        index: usize,
+        node: &Node,
+        count: usize,
+        peer: impl Fn(&mut World, usize) -> Option<usize> + 'static,
+    ) {
+        let (world, node) = (self.shared(), node.clone());
         self.spawn_on(index, async move {
             let dial = |number| {
                 let world = &mut *world.borrow_mut();
-                let is_listed = world.plan.first_depots_first && world.machines[index].role == Role::Van;
-                let to = if is_listed { Some(number) } else { choose(world, index) };
+                let to = peer(world, number);
                 let link = to.and_then(|to| world.dial(index, world.machines[index].key, to));
                 // A peer that is out of reach may refuse at once, or the packets may be lost.
                 let is_unanswered = link.is_none() && world.has_faults && world.one_in(4);
@@ -108,7 +128,7 @@ impl World {
                     link.ok_or_else(|| larchdb::Error::Peer("the peer is out of reach".into()))
                 }
             };
-            match node.keep_linked(count as usize, dial).await {}
+            match node.keep_linked(count, dial).await {}
         });
     }
 

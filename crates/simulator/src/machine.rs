@@ -16,6 +16,7 @@ use tokio::time::Instant;
 use crate::audit::Known;
 use crate::faults::Fault;
 use crate::revoked::revoked_keys;
+use crate::sick_disks::SickDisk;
 use crate::violation::{Checked, Problem};
 use crate::wire::Break;
 use crate::world::World;
@@ -61,6 +62,7 @@ pub struct Machine {
     pub syncing_since: Option<Instant>,
     pub paused_until: Instant,
     pub slow_until: Instant,
+    pub sick_disk: Option<Arc<SickDisk>>,
     pub side: bool,
     /// Whether its disk has been made to fail since it started.
     pub is_ailing: bool,
@@ -96,6 +98,7 @@ impl Machine {
             syncing_since: None,
             paused_until: Instant::now(),
             slow_until: Instant::now(),
+            sick_disk: None,
             side: false,
             is_ailing: false,
             failing_operation: None,
@@ -109,6 +112,16 @@ impl Machine {
 
     pub fn has_wrong_clock(&self) -> bool {
         self.clock_error.load(Relaxed) != 0
+    }
+
+    fn lasting_syncs(&self) -> u64 {
+        self.disk.syncs() - self.disk.nameless_syncs()
+    }
+
+    /// Operations on its disk, but for the write and the sync with which a depot keeps testing it.
+    pub fn disk_work(&self) -> u64 {
+        let probes = if self.role == Role::Depot { self.disk.nameless_syncs() } else { 0 };
+        self.disk.operations() - 2 * probes
     }
 
     fn has_lost_power(&self) -> bool {
@@ -215,7 +228,7 @@ impl World {
         if machine.is_ailing && machine.has_lost_power() {
             trace::note(&format!("fault: power is lost while {activity}"), "");
             self.cut_power(index);
-        } else if machine.audited_syncs != machine.disk.syncs() {
+        } else if machine.audited_syncs != machine.lasting_syncs() {
             self.audit(index);
         }
     }
@@ -228,7 +241,7 @@ impl World {
         };
         // A failed audit may have recorded half of what it read, so it works on a copy if it can fail.
         let before = machine.is_ailing.then(|| machine.known.clone());
-        machine.audited_syncs = machine.disk.syncs();
+        machine.audited_syncs = machine.lasting_syncs();
         let earlier = machine.known.commits.clone();
         let audited = revoked_keys(&replica).and_then(|revoked| {
             let has_moved = self.machines[index].known.audit(&replica, index, &mut self.history)?;

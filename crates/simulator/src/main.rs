@@ -8,7 +8,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use clap::Parser;
-use larch_simulator::{Cost, Outcome, Verbosity, run, run_custody, run_nights};
+use larch_simulator::{Cost, Outcome, Verbosity, run, run_custody, run_nights, run_outage};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -39,6 +39,9 @@ struct Arguments {
     /// Scales retention's limits down, loses depots often, and follows every copy of every commit.
     #[arg(long, conflicts_with = "nights")]
     custody: bool,
+    /// Runs nights that must end while a disk hangs or fails, or the depots are cut off from each other.
+    #[arg(long, conflicts_with_all = ["nights", "custody"])]
+    outages: bool,
     /// Runs bad nights with real amounts of data, and compares each van's bytes with one direct delta.
     #[arg(long)]
     nights: bool,
@@ -52,6 +55,7 @@ impl Arguments {
         match (self.nights, self.custody) {
             (true, _) => run_nights,
             (_, true) => run_custody,
+            _ if self.outages => run_outage,
             _ => run,
         }
     }

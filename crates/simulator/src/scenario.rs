@@ -36,7 +36,7 @@ const TASKS: [(Task, usize); 15] = [
     (Task::Integrate, 3),
     (Task::Collect, 4),
 ];
-const FAULTS: [(Fault, usize); 20] = [
+const FAULTS: [(Fault, usize); 22] = [
     (Fault::Cut, 3),
     (Fault::Alter, 1),
     (Fault::Split, 3),
@@ -57,6 +57,8 @@ const FAULTS: [(Fault, usize); 20] = [
     (Fault::Feud, 3),
     (Fault::LoseHead, 1),
     (Fault::HastyWriteOff, 3),
+    (Fault::SickDisk, 2),
+    (Fault::DepotsApart, 1),
 ];
 
 /// Each seed leaves out some tasks and faults, because one that is always there hides the bugs of others.
@@ -69,6 +71,8 @@ pub struct Plan {
     pub most_extra_links: u64,
     /// Whether every van lists all the depots in order, in place of choosing at random.
     pub first_depots_first: bool,
+    /// Whether each machine keeps the [addresses](World::addresses) that it starts with.
+    pub has_fixed_addresses: bool,
     pub imported_keys: u64,
     pub hot_keys: u64,
     pub has_large_values: bool,
@@ -99,6 +103,7 @@ impl Plan {
         let faults_in_four = 1 + random.below(3);
         let merges_fields = random.below(4) == 0;
         let mut plan = Plan {
+            has_fixed_addresses: false,
             depots: random.pick(&[1, 2, 2, 3]),
             vans: random.pick(&[2, 2, 2, 3, 3, 4, 5, 6]),
             serving_vans_in_four: random.pick(&[1, 3, 3, 4]),

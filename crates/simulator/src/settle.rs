@@ -25,6 +25,8 @@ const COPIES_WITHIN: Duration = QUIET_FOR.saturating_mul(QUIET_ATTEMPTS);
 const TAKING_COPIES: &str = "is still taking second copies";
 /// More than a link's heartbeats in that time.
 const IDLE_BYTES: u64 = 100;
+/// A depot tests its disk every two seconds.
+const IDLE_PROBES: u64 = QUIET_FOR.as_secs().div_ceil(2);
 /// An operator who knows that a disk was lost looks for its effects this soon.
 const OPERATOR_AFTER: Duration = Duration::from_secs(10);
 
@@ -67,10 +69,15 @@ async fn go_quiet(world: &Shared, owed: &mut BTreeSet<CommitId>) {
     let mut detail = String::new();
     for _ in 0..QUIET_ATTEMPTS {
         let (before, carried) = world.borrow().activity();
+        let probes = world.borrow().probes();
         sleep(QUIET_FOR).await;
         let world = world.borrow();
+        let probes_often = world.probes().iter().zip(probes).any(|(now, then)| *now > then + IDLE_PROBES);
         let (after, carried_since) = world.activity();
-        if before == after && carried_since <= carried + IDLE_BYTES * world.connections.len() as u64 {
+        if before == after
+            && !probes_often
+            && carried_since <= carried + IDLE_BYTES * world.connections.len() as u64
+        {
             return;
         }
         let (events, operations) = (after.0 - before.0, after.1 - before.1);
@@ -91,8 +98,12 @@ impl World {
 
     /// Events and disk operations so far, and bytes on the open links.
     fn activity(&self) -> ((u64, u64), u64) {
-        let operations = self.machines.iter().map(|machine| machine.disk.operations()).sum();
+        let operations = self.machines.iter().map(Machine::disk_work).sum();
         ((trace::count("node: "), operations), self.connections.iter().map(|it| it.wire.carried()).sum())
+    }
+
+    fn probes(&self) -> Vec<u64> {
+        self.machines.iter().map(|machine| machine.disk.nameless_syncs()).collect()
     }
 
     /// Whether an operator could find out about a barred commit, and accept it.
@@ -250,7 +261,7 @@ impl World {
         }
     }
 
-    fn describe(&self) -> String {
+    pub fn describe(&self) -> String {
         let one = |(_, machine, replica): (usize, &Machine, &Replica)| {
             let status = replica.status().map(|status| {
                 let inbox = status.inbox.iter().map(|entry| entry.id).collect_vec();

@@ -25,7 +25,7 @@ pub enum Check {
     BundlesDeliver,
     /// A key that a replica knows to be revoked has no power there, unless a ruling names it.
     RevokedStayOut,
-    /// With nothing broken, neither an empty fleet, a small disk nor a user's lock stops work from arriving.
+    /// While a sound route is left, work arrives: whatever else is empty, full, held, hung or cut off.
     NightsEnd,
     /// Once the faults end, everyone reaches one mainline that holds all surviving work.
     Converges,

@@ -39,6 +39,8 @@ pub struct World {
     pub progressed: Instant,
     /// Until then, machines on different sides cannot reach each other.
     pub split_until: Instant,
+    /// Until then, no depot can reach another.
+    pub depots_apart_until: Instant,
     pub has_faults: bool,
     /// Whether a depot has been restored, emptied or retired.
     pub has_lost_a_depot: bool,
@@ -71,6 +73,7 @@ impl World {
                 started: now,
                 progressed: now,
                 split_until: now,
+                depots_apart_until: now,
                 has_faults: false,
                 has_lost_a_depot: false,
                 has_changed_keys: false,
@@ -138,7 +141,7 @@ impl World {
                 let outcome = task.as_mut().poll(context);
                 world.borrow_mut().end_turn(index, "syncing");
                 trace::speak_as("");
-                jobs::set_crawling(false);
+                jobs::set_disk(false, None);
                 outcome
             });
             take_turn.await;
@@ -156,7 +159,7 @@ impl World {
             trace::violate(Violation { check: Check::GoesQuiet, detail: format!("{} spins", machine.name) });
         }
         trace::speak_as(&machine.name);
-        jobs::set_crawling(now < machine.slow_until);
+        jobs::set_disk(now < machine.slow_until, machine.sick_disk.clone());
         (!trace::has_failed()).then_some(machine.paused_until)
     }
 }

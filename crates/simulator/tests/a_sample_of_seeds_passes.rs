@@ -1,12 +1,10 @@
 //! A quick sample of what `larch-sim` runs at length.
 
-#[path = "../../model/tests/parts.rs"]
-mod parts;
-
 use std::collections::BTreeSet;
 
-use larch_simulator::{Outcome, Verbosity, run, run_custody};
-use parts::in_parts;
+use larch_simulator::{Outcome, Verbosity, run, run_custody, run_outage};
+
+use crate::parts::in_parts;
 
 /// A sample that missed any of these would say little.
 const MUST_HAPPEN: [&str; 19] = [
@@ -39,6 +37,15 @@ const MUST_HAPPEN_IN_CUSTODY: [&str; 5] = [
     "crew: Collect",
 ];
 
+const MUST_HAPPEN_IN_OUTAGES: [&str; 6] = [
+    "phase: a night ends in DepotsApart",
+    "phase: a night ends in Disk(Depot, Stalls)",
+    "phase: a night ends in Disk(Depot, SyncsHang)",
+    "phase: a night ends in Disk(Depot, WritesHang)",
+    "phase: a night ends in Disk(Depot, WritesFail)",
+    "phase: a night ends in Disk(Van, SyncsHang)",
+];
+
 fn playing(run: fn(u64, Verbosity) -> Outcome, option: &str) -> impl Fn(u64) -> Vec<String> {
     move |seed| {
         let outcome = run(seed, Verbosity::Silent);
@@ -56,6 +63,10 @@ in_parts!(the_second_half_passes, 120..240, playing(run, ""), all_of(&MUST_HAPPE
 in_parts!(
     no_copy_is_lost_when_small_stores_cross_the_limits_of_retention,
     0..100, playing(run_custody, "--custody"), all_of(&MUST_HAPPEN_IN_CUSTODY), a b c d e f
+);
+in_parts!(
+    a_night_ends_while_a_sound_route_is_left,
+    0..48, playing(run_outage, "--outages"), all_of(&MUST_HAPPEN_IN_OUTAGES), a b c d e f
 );
 
 /// In each, a crew has merged a revoked crew's commit, so its wait can never end.
