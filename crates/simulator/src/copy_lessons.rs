@@ -12,7 +12,7 @@ const HOME: &str = "crew/van-1";
 
 /// Plays `script`, which sets the van's disk aside. The van syncs and is restored from that, and `key` must end as
 /// `ends` has it for an image and for copied files, by link and by bundle.
-fn ends(ends: [&str; 2], script: impl AsyncFn(&Shared)) {
+fn ends(ends: [&str; 2], script: impl AsyncFn(&Shared) + Sync) {
     rehearse(
         || fleet(1, 1, 0),
         0..8,

@@ -243,6 +243,7 @@ impl World {
         let needed = self.depots_needed(index, replica)?;
         for id in held.into_iter().filter(|id| !holds(replica, *id)) {
             trace::note("work: a van drops a change", format_args!("{id:?}"));
+            self.machines[index].known.copies.collected.insert(id);
             let depots = self.depots_with(id);
             let detail = || format!("it dropped {id:?}, which only {depots} depots had");
             self.judge(index, Check::ChangesAreKept.require(depots >= needed, detail));

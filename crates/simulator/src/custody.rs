@@ -37,6 +37,8 @@ const FAULTS: [(Fault, usize); 11] = [
 #[derive(Clone, Default)]
 pub struct Copies {
     held: BTreeSet<CommitId>,
+    /// Those that it was given, and that a collection has dropped since. Each drop is judged as it happens.
+    pub collected: BTreeSet<CommitId>,
     pub has_lacked_room: bool,
 }
 
@@ -107,8 +109,8 @@ impl World {
         };
         let is_only_there =
             |id: &&CommitId| self.history.commits[id].author == depot.name && self.depots_with(**id) < 2;
-        let lacking =
-            van.known.commits.intersection(new).filter(is_only_there).find(|id| !holds(replica, **id));
+        let was_given = |id: &CommitId| holds(replica, *id) || van.known.copies.collected.contains(id);
+        let lacking = van.known.commits.intersection(new).filter(is_only_there).find(|id| !was_given(id));
         let detail = || format!("it has been given no copy of {lacking:?}");
         self.judge(near, Check::ChangesAreKept.require(lacking.is_none(), detail))
     }

@@ -59,11 +59,12 @@ fn vans_leave_a_depot_that_is_slow() {
 
 #[test]
 fn a_fleet_that_is_slow_everywhere_gets_few_more_links() {
-    rehearse(two_depots, 0..8, "it tries another depot", async |world, _| {
+    const TRIAL: &str = "so this van tries another depot";
+    rehearse(two_depots, 0..8, TRIAL, async |world, _| {
         then(world, 30.0, |_| ()).await;
         then(world, 0.0, |it| (0..2).for_each(|depot| it.slow_down(depot, Duration::from_secs(600)))).await;
         let seconds = night(world).await;
-        let trials = trace::count("path: a van is kept waiting");
+        let trials = trace::count(TRIAL);
         assert!(trials <= VANS * (1 + seconds / 24), "{trials} trials in {seconds} s");
     });
 }

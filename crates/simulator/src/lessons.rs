@@ -13,24 +13,32 @@ use crate::crew::Task;
 use crate::scenario::{Plan, stage};
 use crate::wire::Break;
 use crate::world::{Shared, World};
-use crate::{Verbosity, simulate, trace};
+use crate::{Verbosity, on_a_new_thread, simulate, trace};
 
 /// Machines are numbered from the founder, depots first.
 pub fn fleet(depots: u64, vans: u64, serving_vans_in_four: u64) -> Plan {
     Plan { depots, vans, serving_vans_in_four, imported_keys: 3, ..Plan::default() }
 }
 
-/// Runs `script` once for each variation, and requires that `event` happened in at least one.
+/// Runs `script` once for each variation, side by side, and requires that `event` happened in at least one.
 pub fn rehearse(
-    plan: impl Fn() -> Plan,
+    plan: impl Fn() -> Plan + Sync,
     variations: Range<u64>,
     event: &str,
-    script: impl AsyncFn(&Shared, u64),
+    script: impl AsyncFn(&Shared, u64) + Sync,
 ) {
-    let mut has_happened = false;
-    for variation in variations {
+    let play = &|variation, verbosity| {
         let act = async |world: &Shared| script(world, variation).await;
-        let outcome = simulate(Verbosity::Trace, || stage(plan(), Random::new(variation), act));
+        on_a_new_thread(|| simulate(verbosity, || stage(plan(), Random::new(variation), act)))
+    };
+    let outcomes = std::thread::scope(|scope| {
+        let runs =
+            Vec::from_iter(variations.map(|it| scope.spawn(move || (it, play(it, Verbosity::Silent)))));
+        Vec::from_iter(runs.into_iter().map(|run| run.join().unwrap()))
+    });
+    let mut has_happened = false;
+    for (variation, outcome) in outcomes {
+        outcome.violation.is_some().then(|| play(variation, Verbosity::Trace));
         assert_eq!(outcome.violation, None, "in variation {variation}");
         has_happened |= outcome.counts.keys().any(|kind| kind.contains(event));
     }

@@ -102,10 +102,10 @@ pub fn fingerprint(bytes: &[u8]) {
     with(|trace| trace.hasher.write(bytes));
 }
 
-/// How often the kinds that start with `prefix` have happened.
-pub fn count(prefix: &str) -> u64 {
+/// How often the kinds with these words have happened.
+pub fn count(words: &str) -> u64 {
     let sum = |trace: &mut Trace| {
-        trace.outcome.counts.iter().filter(|(kind, _)| kind.starts_with(prefix)).map(|(_, count)| count).sum()
+        trace.outcome.counts.iter().filter(|(kind, _)| kind.contains(words)).map(|(_, count)| count).sum()
     };
     with(sum).unwrap_or(0)
 }

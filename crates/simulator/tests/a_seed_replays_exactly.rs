@@ -12,7 +12,7 @@ fn play_both_ways(row: u64) -> Option<String> {
     let seeds = (0..IN_A_ROW).map(move |at| 1000 + row * IN_A_ROW + at);
     let first: Vec<_> = seeds.clone().map(|seed| run(seed, Verbosity::Silent)).collect();
     let again = thread::spawn(move || Vec::from_iter(seeds.rev().map(|seed| run(seed, Verbosity::Silent))));
-    for (first, again) in first.iter().zip(again.join().unwrap().iter().rev()) {
+    for (first, again) in first.iter().zip(again.join().expect("a run catches its own panics").iter().rev()) {
         assert_eq!(first, again);
     }
     assert_ne!(first[0].fingerprint, first[1].fingerprint);

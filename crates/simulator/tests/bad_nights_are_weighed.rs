@@ -21,8 +21,9 @@ fn weigh(position: u64) -> Vec<String> {
 
 /// A van cannot do much better than one direct delta, so a figure far below 1 would be the yardstick's fault.
 fn check_median(nights: &BTreeSet<String>) {
-    let ratios = nights.iter().map(|line| line.split_once(' ').unwrap().0.parse().unwrap());
-    let ratios = ratios.sorted_by(f64::total_cmp).collect_vec();
+    let ratios = nights.iter().map(|line| line.split_once(' ')?.0.parse().ok());
+    let ratios =
+        ratios.map(|it| it.expect("a line begins with a number")).sorted_by(f64::total_cmp).collect_vec();
     assert!((0.7..1.5).contains(&ratios[ratios.len() / 2]), "{ratios:?}");
 }
 
