@@ -19,6 +19,7 @@ mod peer_history;
 mod rekey;
 mod repair;
 pub(crate) mod report;
+pub(crate) mod role;
 pub(crate) mod room;
 mod server;
 mod settle;

@@ -75,7 +75,8 @@ fn a_full_van_does_not_take_an_earlier_depots_silence_for_delivery() {
                 incoming.reply.into_iter().for_each(|reply| reply.send(Ok(encode(&settled))));
             }
         });
-        let van = Node::brief(&fleet.van, std::sync::Arc::new(drop)).unwrap();
+        let node = Node::brief(&fleet.van, std::sync::Arc::new(drop)).unwrap();
+        let crate::sync::role::Acting::Van(van) = node.acting() else { panic!("it is no van") };
         van.deliver(Link::over(near, fleet.depot.key())).await.unwrap()
     });
     assert!(fate.contains("does not say whether it could merge"), "{fate}");

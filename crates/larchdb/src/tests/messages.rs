@@ -18,7 +18,7 @@ use crate::history::{HeldCommit, tables};
 use crate::replica::{Policy, current, held};
 use crate::sync::NoDelta;
 use crate::sync::Node;
-use crate::sync::depot::directions::Directions;
+use crate::sync::link::directions::Directions;
 use crate::sync::link::message::*;
 use crate::tables::HEAD;
 use crate::{Bytes, Replica};

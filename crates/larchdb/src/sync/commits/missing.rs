@@ -4,24 +4,10 @@
 //! depot for what is missing. The depot's list of those spreads outwards, and whoever holds one offers it.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
-use itertools::Itertools;
-use larch_store::Session;
-use tokio::time::{sleep, timeout};
-
-use crate::Result;
-use crate::history::{CommitId, Ledger, tables};
-use crate::limits::limits;
-use crate::replica::current;
+use crate::history::CommitId;
 use crate::sync::Node;
-use crate::sync::link::peer::Peer;
-use crate::sync::view::View;
 
-/// Commits arrive out of order, so one is missing only if it is awaited at two looks in a row.
-const LOOK_EVERY: Duration = Duration::from_secs(5);
-/// Depots that are only slow, or parted for a moment, catch up within this.
-const STRANDED_AFTER: Duration = Duration::from_secs(60);
 pub const MOST_SOUGHT: usize = crate::Limits::REAL.sought;
 
 /// The commits that depots lack and wait for.
@@ -33,199 +19,15 @@ pub struct Search {
 }
 
 impl Node {
-    pub(in crate::sync) async fn list_missing(&self) -> Result<()> {
-        let mut before = BTreeSet::new();
-        loop {
-            self.until(None, |view| {
-                let may_wait = !view.inbox.is_empty() || !view.accepted.is_empty();
-                (!before.is_empty() || may_wait || *self.search.lock() != Search::default()).then_some(())
-            })
-            .await;
-            sleep(LOOK_EVERY).await;
-            let missing = self.missing().await?;
-            before.extend(&self.search.lock().sought);
-            self.seek(&before & &missing);
-            before = missing;
-        }
-    }
-
-    /// The commits that the inbox waits for and lacks, and those that were accepted and have not come.
-    pub(in crate::sync) async fn missing(&self) -> Result<BTreeSet<CommitId>> {
-        let (needed, view) = (self.needed().await?, self.view());
-        Ok(needed
-            .into_iter()
-            .chain(view.accepted.clone())
-            .filter(|id| !view.inbox.contains_key(id))
-            .collect())
-    }
-
-    pub(in crate::sync) fn seek(&self, missing: BTreeSet<CommitId>) {
-        self.set_search(Search {
-            sought: missing.into_iter().take(limits().sought).collect(),
-            ..Search::default()
-        });
-    }
-
-    /// Whether work waits for commits that depots are known to lack: any in a depot's inbox, or a van's own.
-    pub(in crate::sync) fn has_stuck_work(&self) -> Result<bool> {
-        let (view, session) = (self.view(), self.replica.session()?);
-        let ledger = current(&session)?.mainline.ledger;
-        if self.replica.is_depot() {
-            let sought = self.search.lock().sought.clone();
-            let is_here = |id| Ok(ledger.lists(&session, id)? || tables::INBOX.has(&session, &id)?);
-            return sought.into_iter().map(is_here).process_results(|mut found| found.contains(&false));
-        }
-        if view.inbox_of(self.replica.name()).next().is_none() || !self.is_stranded(&view) {
-            return Ok(false);
-        }
-        let was_seen = |id| ledger.lists(&session, id);
-        self.sought_upstream().into_iter().map(was_seen).process_results(|mut seen| seen.contains(&true))
-    }
-
-    pub(in crate::sync) async fn help_search(&self) -> Result<()> {
-        let mut looked = None;
-        loop {
-            let question = |view: &View| {
-                let asked = self.sought_by_anyone(view);
-                Some((view.sequence, self.sought_upstream(), asked)).filter(|(.., asked)| !asked.is_empty())
-            };
-            looked = self.until(None, |view| Some(question(view)).filter(|now| *now != looked)).await;
-            self.look_for_sought().await?;
-        }
-    }
-
-    /// A van gives what it holds to any peer that seeks it. It seeks only what it has heard of from the depots' side,
-    /// by link or bundle, so that no list goes round for ever.
-    pub(in crate::sync) async fn look_for_sought(&self) -> Result<()> {
-        let (mut search, view) = (Search::default(), self.view());
-        let (asked, upstream) = (self.sought_by_anyone(&view), self.sought_upstream());
-        if !asked.is_empty() {
-            let sorting = self.work(move |node| -> Result<Search> {
-                let session = node.replica.session()?;
-                for id in asked {
-                    if tables::COMMITS.has(&session, &id)? {
-                        search.found.insert(id);
-                    } else if search.sought.len() < limits().sought
-                        && (upstream.contains(&id) || view.sought.contains(&id))
-                    {
-                        search.sought.insert(id);
-                    }
-                }
-                Ok(search)
-            });
-            search = sorting.await?;
-        }
-        self.set_search(search);
-        Ok(())
-    }
-
-    fn sought_by_anyone(&self, view: &View) -> BTreeSet<CommitId> {
-        let peers = self.peers().into_iter().flat_map(|peer| peer.state().sought.clone());
-        peers.chain(view.sought.iter().copied()).collect()
-    }
-
-    pub(in crate::sync) fn sought_upstream(&self) -> BTreeSet<CommitId> {
-        self.upstream().iter().flat_map(|peer| peer.state().sought.clone()).take(limits().sought).collect()
-    }
-
     pub(in crate::sync) fn is_sought(&self, id: CommitId) -> bool {
         self.search.lock().sought.contains(&id)
     }
 
-    fn set_search(&self, search: Search) {
+    pub(in crate::sync) fn set_search(&self, search: Search) {
         if *self.search.lock() != search {
             tracing::debug!(?search.sought, ?search.found, "missing commits are sought");
             *self.search.lock() = search;
             self.wake();
         }
-    }
-
-    pub(in crate::sync) async fn speak_up_if_stranded(&self) -> Result<()> {
-        let stranded_on = |view: &View| self.is_stranded(view).then_some(view.mainline);
-        let mainline = self.until(None, stranded_on).await;
-        let freed = || self.until(None, |view| (stranded_on(view) != Some(mainline)).then_some(()));
-        let mut tried_at = None;
-        loop {
-            // No depot catches up with one that is revoked, so there is then nothing to wait for.
-            let is_disowned = self
-                .until(None, |view| (!view.is_published() && tried_at != Some(view.sequence)).then_some(()));
-            tokio::select! { biased;
-                () = freed() => return Ok(()),
-                _ = timeout(STRANDED_AFTER, is_disowned) => {}
-            }
-            tried_at = Some(self.view().sequence);
-            if self.write_branch(|node, turn| node.commit_on_mainline(turn)).await? {
-                freed().await;
-                return Ok(());
-            }
-        }
-    }
-
-    /// The same in a one-off sync, which goes by the age of the mainline unless the crew's own work is at stake.
-    /// True if there is a commit to send.
-    pub(in crate::sync) async fn speak_up_now(&self, peer: &Peer) -> Result<bool> {
-        if !self.is_stranded(&self.view()) {
-            return Ok(false);
-        }
-        let arrived = self.work(|node| current(&node.replica.session()?)).await?.arrived;
-        let is_due = arrived.abs_diff(self.replica.now()) >= STRANDED_AFTER.as_secs()
-            || !self.view().is_published()
-            || peer.is_depot() && self.lacks_own_work(peer).await?;
-        Ok(is_due && self.write_branch(|node, turn| node.commit_on_mainline(turn)).await?)
-    }
-
-    /// Whether the depot's ledger lacks a commit of this van's that the van's own mainline has.
-    async fn lacks_own_work(&self, depot: &Peer) -> Result<bool> {
-        let (sessions, theirs) = self.published_ledger(depot).await?;
-        self.work(move |node| {
-            let ours = current(&sessions[0])?.mainline.ledger;
-            let lacked = ours.gained_since(&sessions[sessions.len() - 1], theirs);
-            lacked.process_results(|mut lacked| lacked.any(|(_, it)| it.author == node.replica.name()))
-        })
-        .await
-    }
-
-    /// How many of `commits` the depot has not merged. After a split, its mainline is not one that this van can move to.
-    pub(in crate::sync) async fn count_unmerged_at(
-        &self,
-        depot: &Peer,
-        commits: Vec<CommitId>,
-    ) -> Result<usize> {
-        if commits.is_empty() || depot.state().mainline() == self.view().mainline {
-            return Ok(commits.len());
-        }
-        let (sessions, theirs) = self.published_ledger(depot).await?;
-        self.work(move |_| {
-            let merged = commits.iter().map(|id| theirs.has_merged(&sessions[sessions.len() - 1], *id));
-            merged.process_results(|merged| merged.filter(|is_merged| !is_merged).count())
-        })
-        .await
-    }
-
-    /// The ledger that the depot has published, and the sessions that keep it.
-    async fn published_ledger(&self, depot: &Peer) -> Result<(Vec<Session>, Ledger)> {
-        let mut sessions = vec![self.replica.session()?];
-        let (ours, mut theirs) = (current(&sessions[0])?.mainline.ledger, Ledger::default());
-        if depot.state().head.is_some() {
-            let (_, [root, ..]) = self.borrow_head(depot, true).await?;
-            theirs = Ledger(self.fetch_tree(depot, root, ours.0, &mut sessions).await?);
-        }
-        Ok((sessions, theirs))
-    }
-
-    fn is_stranded(&self, view: &View) -> bool {
-        let upstream = self.upstream();
-        !upstream.is_empty() && upstream.iter().all(|peer| peer.lacks_some_of(view))
-    }
-}
-
-impl Peer {
-    /// Whether its mainline seems to lack commits of ours. One that is ahead shows it when it is fetched.
-    pub fn lacks_some_of(&self, view: &View) -> bool {
-        let state = self.state();
-        let is_passed_over =
-            view.has_fork || view.reached.contains(&state.mainline()) || state.out_of_reach.is_some();
-        let is_apart = state.commits() <= view.commits || is_passed_over;
-        state.news_heard > 0 && state.mainline() != view.mainline && is_apart
     }
 }

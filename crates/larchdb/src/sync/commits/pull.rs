@@ -8,7 +8,6 @@ use tokio::time::sleep;
 
 use crate::history::{Commit, CommitId, MainlineId};
 use crate::replica::commits::{Admission, Gate};
-use crate::replica::inbox;
 use crate::sync::Node;
 use crate::sync::link::peer::Peer;
 use crate::sync::node::{FIRST_RETRY, LAST_RETRY};
@@ -82,16 +81,6 @@ impl Node {
         self.update_peer(peer, |state| {
             state.pulling.remove(&id);
         });
-    }
-
-    /// The commits that others in the inbox wait for.
-    pub(in crate::sync) async fn needed(&self) -> Result<Vec<CommitId>> {
-        self.work(|node| {
-            let session = node.replica.session()?;
-            let waiting = inbox(&session)?.waiting;
-            Ok(waiting.into_iter().flat_map(|(_, needs)| needs).collect())
-        })
-        .await
     }
 
     async fn claim_and_fetch(&self, peer: &Peer, id: CommitId) -> Result<()> {

@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep};
 use crate::Result;
 use crate::history::HeldCommit;
 use crate::replica::{Lock, inbox};
-use crate::sync::Node;
+use crate::sync::depot::Depot;
 use crate::sync::link::pulse::{BEAT, Pulse};
 use crate::sync::view::View;
 use crate::sync::waiting::patience::{Awaited, Patience, Sign};
@@ -17,7 +17,7 @@ use crate::sync::waiting::patience::{Awaited, Patience, Sign};
 /// A depot that replays another is always a little behind.
 const USUAL_LAG_BEATS: usize = 3;
 
-impl Node {
+impl Depot {
     /// Passes over a leader that keeps this depot's commits waiting. Its link stays, and so do its steps.
     pub(in crate::sync) async fn watch_leader(&self) -> Result<()> {
         let awaited =
@@ -31,7 +31,7 @@ impl Node {
                 self.update_peer(&leader, |state| state.conduct.pass_over(Instant::now()));
                 break;
             }
-            let is_idle = !pulse.beat().await && self.work(Node::could_be_merging).await?;
+            let is_idle = !pulse.beat().await && self.work(Depot::could_be_merging).await?;
             // So a leader must be twice as slow as this depot to lose by it.
             patience.note(Instant::now(), if is_idle { Sign::Idle } else { Sign::Traffic });
         }
@@ -45,7 +45,7 @@ impl Node {
         }
         let session = self.replica.session()?;
         let ready = inbox(&session)?.ready;
-        Ok(!ready.is_empty() && !self.pacing.lock().may_hold_back(HeldCommit::edits_in(&ready)))
+        Ok(!ready.is_empty() && !self.state.pacing.lock().may_hold_back(HeldCommit::edits_in(&ready)))
     }
 
     /// Lets the vans know while this depot lacks what another had a few beats ago.
@@ -58,7 +58,7 @@ impl Node {
             let (theirs, ours) = (furthest(), published(&self.view()));
             earlier.push_back(theirs);
             let is_behind = earlier.pop_front().is_some_and(|then| ours < then.min(theirs));
-            if self.is_behind.swap(is_behind, Relaxed) != is_behind {
+            if self.state.is_behind.swap(is_behind, Relaxed) != is_behind {
                 self.wake();
             }
             if theirs <= ours {

@@ -3,12 +3,12 @@
 use itertools::Itertools;
 
 use crate::history::{Rules, tables};
-use crate::sync::Node;
+use crate::sync::depot::Depot;
 use crate::sync::link::message::merging_by;
 use crate::sync::link::peer::Peer;
 use crate::{Error, Result};
 
-impl Node {
+impl Depot {
     /// A depot takes a mainline ready merged only as it is cloned. An older one looks for rules that it lacks only in
     /// its inbox, so it would replay that mainline's commits by the wrong rules, and part from the others for good.
     pub(in crate::sync) async fn check_may_clone(&self, peer: &Peer) -> Result<()> {

@@ -1,50 +1,59 @@
 //! Noticing that a depot's mainline differs from ours, and finding the commits that make the difference.
 
-use std::time::Duration;
+use std::collections::VecDeque;
+use std::convert::Infallible;
 
-use tokio::time::sleep;
+use larch_store::Session;
 
-use crate::history::{Ledger, MainlineId, tables};
+use crate::history::{CommitId, Ledger, MainlineId, tables};
 use crate::replica::commits::Gate;
 use crate::replica::{current, retained};
-use crate::sync::Node;
-use crate::sync::link::message::{PlanStep, Request, ask};
-use crate::sync::link::peer::Peer;
+use crate::sync::depot::Depot;
+use crate::sync::link::message::{Intent, PlanStep, Request, ask};
+use crate::sync::link::peer::{Peer, PeerState};
 use crate::sync::view::View;
 use crate::tables::NEXT;
 use crate::{Error, Result};
 
 const MOST_PLANNED_COMMITS: usize = 20_000;
-/// A depot that replays another is often a moment behind its own vans.
-const LAG_GRACE: Duration = Duration::from_secs(3);
 
-impl Node {
-    pub(in crate::sync) async fn compare_mainlines(&self, peer: &Peer) -> Result<()> {
-        match (self.replica.is_depot(), peer.is_depot()) {
-            // A clone takes mainline first. Its bulk commits then share those trees, and cost nothing.
-            (true, true) if self.view().branch.is_none() => std::future::pending().await,
-            // A sync that waits for the plan must fail with it, or it would wait for ever.
-            (true, true) => self.learn_plan(peer).await.inspect_err(|error| {
-                self.update_peer(peer, |state| state.failure = Some(Error::Peer(error.to_string()).into()));
-            }),
-            (false, true) if !self.is_brief => self.make_up_for(peer).await,
-            _ => std::future::pending().await,
-        }
+/// What is known of the steps that another depot has taken, or has begun.
+#[derive(Default)]
+pub struct TheirSteps {
+    /// How it went on from our mainline, and the two mainlines that the plan was made for.
+    pub(super) plan: Vec<PlanStep>,
+    planned: Option<(MainlineId, MainlineId)>,
+    /// How much news had been heard when that plan was asked for.
+    pub(super) planned_after_news: Option<u64>,
+    /// If no chain of steps leads from our mainline to its own: the commits that only it has merged.
+    pub(super) merged_apart: Vec<CommitId>,
+    /// Steps that it has begun and we have not, and how many commits it will have after its last.
+    pub(super) intents: VecDeque<Intent>,
+    pub(super) intended: u64,
+}
+
+impl PeerState {
+    /// How many commits its mainline will hold once the steps that it has begun are done.
+    pub(super) fn commits_soon(&self) -> u64 {
+        self.commits().max(self.steps.intended)
     }
 
-    /// A depot that lacks part of a van's mainline may have lost it with its disk or with its leader.
-    async fn make_up_for(&self, depot: &Peer) -> Result<()> {
-        let lacks_some = |view: &View| depot.lacks_some_of(view);
-        let before = self
-            .until(Some(depot), |view| lacks_some(view).then(|| (depot.state().mainline(), view.has_fork)))
-            .await;
-        sleep(if before.1 { Duration::ZERO } else { LAG_GRACE }).await;
-        let view = self.view();
-        if lacks_some(&view) && (view.has_fork || depot.state().mainline() == before.0) {
-            self.offer_everything(depot).await?;
-            self.until(Some(depot), |view| (!lacks_some(view)).then_some(())).await;
-        }
-        Ok(())
+    /// Whether the peer has said that it merged the commit, and so must have it.
+    pub fn has_planned(&self, id: CommitId) -> bool {
+        self.steps.merged_apart.contains(&id) || self.steps.plan.iter().any(|step| step.commits.contains(&id))
+    }
+}
+
+impl Depot {
+    pub(in crate::sync) async fn keep_comparing_with(&self, depot: &Peer) -> Infallible {
+        // A clone takes mainline first. Its bulk commits then share those trees, and cost nothing.
+        self.until(None, |view| view.branch).await;
+        // A sync that waits for the plan must fail with it, or it would wait for ever.
+        let fail = |error: &Error| {
+            self.update_peer(depot, |state| state.failure = Some(Error::Peer(error.to_string()).into()))
+        };
+        self.retrying("comparing mainlines", || async { self.learn_plan(depot).await.inspect_err(fail) })
+            .await
     }
 
     async fn learn_plan(&self, depot: &Peer) -> Result<()> {
@@ -73,8 +82,9 @@ impl Node {
         self.write(move |node| Gate::accept_on_word_of(&node.replica, key, &merged)).await?;
         self.update_peer(depot, |state| {
             state.wanted.extend(plan.iter().flat_map(|step| &step.commits).chain(&merged_apart));
-            (state.plan, state.merged_apart, state.planned) = (plan, merged_apart, Some((ours, theirs)));
-            state.planned_after_news = Some(news_heard);
+            (state.steps.plan, state.steps.merged_apart, state.steps.planned) =
+                (plan, merged_apart, Some((ours, theirs)));
+            state.steps.planned_after_news = Some(news_heard);
         });
         Ok(())
     }
@@ -83,14 +93,14 @@ impl Node {
     pub(in crate::sync) fn unplanned(&self, depot: &Peer, view: &View) -> Option<MainlineId> {
         let state = depot.state();
         let theirs = state.mainline();
-        let is_planned = state.plan.iter().any(|step| step.from == view.mainline)
-            && state.planned.is_some_and(|(_, target)| target == theirs);
-        (theirs != view.mainline && !is_planned && state.planned != Some((view.mainline, theirs)))
+        let is_planned = state.steps.plan.iter().any(|step| step.from == view.mainline)
+            && state.steps.planned.is_some_and(|(_, target)| target == theirs);
+        (theirs != view.mainline && !is_planned && state.steps.planned != Some((view.mainline, theirs)))
             .then_some(theirs)
     }
 
     /// With no mainline in common, the two ledgers tell which commits are missing.
-    async fn plan_by_ledger(&self, depot: &Peer) -> Result<(Vec<PlanStep>, Vec<crate::CommitId>)> {
+    async fn plan_by_ledger(&self, depot: &Peer) -> Result<(Vec<PlanStep>, Vec<CommitId>)> {
         tracing::debug!(peer = depot.name(), "depots share no mainline, so ledgers are compared");
         let (head, roots) = self.borrow_head(depot, true).await?;
         let mut sessions = vec![self.replica.session()?];
@@ -107,21 +117,20 @@ impl Node {
         });
         Ok((Vec::from_iter(step), difference.gained))
     }
+}
 
-    /// The steps that this depot took after `from`, if it was ever there and still knows.
-    pub(in crate::sync) fn plan_from(&self, mut from: MainlineId) -> Result<Option<Vec<PlanStep>>> {
-        let session = self.replica.session()?;
-        let Some(mut mainline) = retained(&session, from)? else { return Ok(None) };
-        let (mut plan, mut planned) = (Vec::new(), 0);
-        while planned < MOST_PLANNED_COMMITS
-            && let Some(to) = NEXT.get(&session, &from)?
-            && let Some(next) = tables::RETAINED.get(&session, &to)?
-        {
-            let commits = mainline.ledger.difference(&session, next.mainline.ledger)?.gained;
-            planned += commits.len();
-            plan.push(PlanStep { from, to, commits });
-            (from, mainline) = (to, next.mainline);
-        }
-        Ok((!plan.is_empty()).then_some(plan))
+/// The steps that this depot took after `from`, if it was ever there and still knows.
+pub fn plan_from(session: &Session, mut from: MainlineId) -> Result<Option<Vec<PlanStep>>> {
+    let Some(mut mainline) = retained(session, from)? else { return Ok(None) };
+    let (mut plan, mut planned) = (Vec::new(), 0);
+    while planned < MOST_PLANNED_COMMITS
+        && let Some(to) = NEXT.get(session, &from)?
+        && let Some(next) = tables::RETAINED.get(session, &to)?
+    {
+        let commits = mainline.ledger.difference(session, next.mainline.ledger)?.gained;
+        planned += commits.len();
+        plan.push(PlanStep { from, to, commits });
+        (from, mainline) = (to, next.mainline);
     }
+    Ok((!plan.is_empty()).then_some(plan))
 }

@@ -4,15 +4,15 @@ use tokio::time::Instant;
 
 use crate::Result;
 use crate::exchange::step::Claim;
-use crate::sync::Node;
+use crate::sync::depot::Depot;
 
-impl Node {
+impl Depot {
     pub(in crate::sync) async fn publish_steps(&self) -> Result<()> {
         self.until(None, |view| (!view.is_published()).then_some(())).await;
         let (started, _way) = (Instant::now(), self.make_way_for_a_step());
         self.write(|node| node.publish_next()).await?;
         if let Some(Claim { commits, parcel, .. }) = self.view().head.map(|head| head.claim) {
-            self.pacing.lock().published(commits, parcel.map_or(0, |it| it.bytes), started.elapsed());
+            self.state.pacing.lock().published(commits, parcel.map_or(0, |it| it.bytes), started.elapsed());
         }
         Ok(())
     }

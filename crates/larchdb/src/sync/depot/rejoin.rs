@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use crate::Result;
 use crate::history::{CommitId, Inbox};
 use crate::replica::first_step;
-use crate::sync::Node;
+use crate::sync::depot::Depot;
 use crate::sync::view::View;
 
 /// A step of about `edits`, from among commits that other depots have merged.
@@ -17,15 +17,15 @@ pub struct Rejoin {
     edits: u64,
 }
 
-impl Node {
+impl Depot {
     /// `None` while the links can wait for all such commits to be merged at once.
     pub(in crate::sync) fn rejoinable(&self, view: &View) -> Option<Rejoin> {
         let mut commits = BTreeSet::new();
         for depot in self.depots() {
-            commits.extend(depot.state().merged_apart.iter().filter(|id| view.inbox.contains_key(id)));
+            commits.extend(depot.state().steps.merged_apart.iter().filter(|id| view.inbox.contains_key(id)));
         }
         let backlog = view.edits_in(&commits);
-        let pacing = self.pacing.lock();
+        let pacing = self.state.pacing.lock();
         (backlog >= pacing.affordable()).then(|| Rejoin { commits, edits: pacing.next_step(backlog) })
     }
 
@@ -40,7 +40,7 @@ impl Node {
         let merged = merging.await?;
         // They all wait for others that have not come, and must not stand in the way of new work.
         if merged == 0 {
-            self.depots().iter().for_each(|depot| depot.state().merged_apart.clear());
+            self.depots().iter().for_each(|depot| depot.state().steps.merged_apart.clear());
         }
         Ok(merged.max(1))
     }

@@ -4,8 +4,10 @@ use std::cmp::Reverse;
 
 use larch_store::Session;
 
+use crate::Role;
 use crate::history::{CommitId, HeldCommit, Inbox, Mainline, MainlineId};
 use crate::sync::Node;
+use crate::sync::depot::Depot;
 use crate::sync::link::message::Intent;
 use crate::sync::link::peer::{Peer, Told};
 use crate::sync::view::View;
@@ -25,7 +27,7 @@ pub struct Replay {
     pub is_leap: bool,
 }
 
-impl Node {
+impl Depot {
     /// Has other depots told that `commits` are about to be merged into `mainline`.
     pub(in crate::sync) fn declare_intent(
         &self,
@@ -39,7 +41,7 @@ impl Node {
         // Write-offs make this differ from a plain sum.
         let commits_after = mainline.ledger.with(session, commits)?.len();
         let published = self.view().head.map_or(0, |head| head.claim.commits);
-        let mut intents = self.intents.lock();
+        let mut intents = self.state.intents.lock();
         intents.retain(|it| it.commits_after > published && it.from != mainline.id());
         intents.push(Intent {
             from: mainline.id(),
@@ -52,10 +54,10 @@ impl Node {
     }
 
     pub(in crate::sync) fn untold_intents(&self, peer: &Peer, told: &mut Told) -> Vec<Intent> {
-        if !peer.is_depot() || peer.is_brief {
+        if peer.is_brief {
             return Vec::new();
         }
-        let intents = self.intents.lock();
+        let intents = self.state.intents.lock();
         let untold = intents.iter().filter(|it| it.commits_after > told.intended).cloned().collect();
         told.intended = intents.last().map_or(told.intended, |it| it.commits_after);
         untold
@@ -63,27 +65,21 @@ impl Node {
 
     pub(in crate::sync) fn hear_intents(&self, depot: &Peer, intents: Vec<Intent>) {
         let view = self.view();
-        if intents.is_empty() || !depot.is_depot() || !self.replica.is_depot() || view.branch.is_none() {
+        if intents.is_empty() || view.branch.is_none() {
             return;
         }
         self.update_peer(depot, |state| {
             for intent in intents {
-                state.intended = intent.commits_after;
+                state.steps.intended = intent.commits_after;
                 if intent.commits_after > view.commits {
                     state.wanted.extend(intent.commits.iter().filter(|id| !view.inbox.contains_key(id)));
-                    state.intents.push_back(intent);
+                    state.steps.intents.push_back(intent);
                 }
             }
-            state.intents.retain(|it| it.commits_after > view.commits);
-            state.intents.truncate(MOST_INTENTS);
+            state.steps.intents.retain(|it| it.commits_after > view.commits);
+            state.steps.intents.truncate(MOST_INTENTS);
         });
         self.coders.reconsider();
-    }
-
-    /// Whether another depot is merging the commit already.
-    pub(in crate::sync) fn is_intended(&self, id: CommitId) -> bool {
-        let names_it = |intent: &Intent| intent.commits.binary_search(&id).is_ok();
-        self.depots().iter().any(|depot| depot.state().intents.iter().any(names_it))
     }
 
     /// The step that the furthest depot took from this mainline, among those whose commits are all here.
@@ -91,13 +87,13 @@ impl Node {
         let is_ready = |from: MainlineId, commits: &[CommitId]| {
             from == view.mainline && commits.iter().all(|id| view.inbox.contains_key(id))
         };
-        let depots = self.peers().into_iter().filter(|peer| peer.is_depot());
+        let depots = self.linked(Role::Depot).into_iter();
         let steps = depots.filter_map(|depot| {
             let state = depot.state();
-            let finished = state.plan.iter().map(|it| (it.from, Some(it.to), &it.commits));
-            let intended = state.intents.iter().map(|it| (it.from, None, &it.commits));
+            let finished = state.steps.plan.iter().map(|it| (it.from, Some(it.to), &it.commits));
+            let intended = state.steps.intents.iter().map(|it| (it.from, None, &it.commits));
             let (from, to, commits) = finished.chain(intended).find(|it| is_ready(it.0, it.2))?;
-            let is_leap = to.is_some() && !state.merged_apart.is_empty();
+            let is_leap = to.is_some() && !state.steps.merged_apart.is_empty();
             let step = Replay { from, to, commits: commits.clone(), is_leap };
             Some((Reverse(state.commits_soon()), depot.name().to_owned(), step))
         });
@@ -121,10 +117,10 @@ impl Node {
             })
             .await?;
         let went_astray = to.filter(|to| reached != Some(*to));
-        for depot in self.peers().iter().filter(|peer| peer.is_depot()) {
+        for depot in &self.linked(Role::Depot) {
             self.update_peer(depot, |state| {
-                state.intents.retain(|intent| intent.from != from);
-                state.plan.retain(|step| Some(step.to) != went_astray);
+                state.steps.intents.retain(|intent| intent.from != from);
+                state.steps.plan.retain(|step| Some(step.to) != went_astray);
             });
         }
         // Fewer merge if some wait for a write-off in the same step.
@@ -134,5 +130,13 @@ impl Node {
             }
             _ => Ok(merged.max(1)),
         }
+    }
+}
+
+impl Node {
+    /// Whether another depot is merging the commit already.
+    pub(in crate::sync) fn is_intended(&self, id: CommitId) -> bool {
+        let names_it = |intent: &Intent| intent.commits.binary_search(&id).is_ok();
+        self.depots().iter().any(|depot| depot.state().steps.intents.iter().any(names_it))
     }
 }

@@ -11,7 +11,7 @@ use tokio::time::sleep;
 use crate::Result;
 use crate::exchange::step::Step;
 use crate::replica::LARGEST_STEP;
-use crate::sync::Node;
+use crate::sync::depot::Depot;
 use crate::sync::depot::pacing::LOOK_AT_VANS_EVERY;
 
 const FAN_IN: u64 = 4;
@@ -23,7 +23,7 @@ const MOST_REMEMBERED: usize = 1024;
 /// The newest steps to the head, each with the number of commits that it starts from.
 type Chain = Vec<(u64, Step)>;
 
-impl Node {
+impl Depot {
     pub(in crate::sync) async fn keep_adding_shortcuts(&self) -> Result<()> {
         let view = self.view();
         let (mut chain, mut at, mut start_commits) = (Chain::new(), view.mainline, view.commits);
@@ -45,7 +45,7 @@ impl Node {
             chain.drain(..chain.len().saturating_sub(MOST_REMEMBERED));
             while let Some(run) = joinable(&chain) {
                 // Vans that are linked now have the small steps, and need the depot's cores for the next ones.
-                while self.pacing.lock().are_vans_busy() {
+                while self.are_vans_busy() {
                     sleep(LOOK_AT_VANS_EVERY).await;
                 }
                 let steps = chain[run.clone()].iter().map(|(_, step)| *step).collect::<Vec<_>>();

@@ -1,13 +1,19 @@
 //! Answering an admitted peer's requests.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 
 use crate::encoding::encode;
+use crate::exchange::no_delta::NoDelta;
 use crate::exchange::route::{Holdings, MOST_HOLDINGS};
 use crate::sync::Node;
 use crate::sync::commits::receive::Form;
+use crate::sync::depot::plan::plan_from;
+use crate::sync::link::directions::Directions;
 use crate::sync::link::message::Request;
 use crate::sync::link::peer::Peer;
+use crate::sync::role::Acting;
 use crate::{Error, Result};
 
 impl Node {
@@ -21,27 +27,36 @@ impl Node {
                     _ => Form::Patched,
                 };
                 let package = self.package(peer, id, form, was_cut).await?;
-                match &package {
-                    Some(package) => self.push_commit(peer, id, &package.cargo),
-                    None => self.withdraw_offer(peer, id).await?,
+                match (&package, self.acting()) {
+                    (Some(package), Acting::Van(van)) => van.push_commit(peer, id, &package.cargo),
+                    (Some(_), Acting::Depot(_)) => {}
+                    (None, _) => self.withdraw_offer(peer, id).await?,
                 }
                 encode(&package)
             }
             Request::Holds { among } => encode(&self.work(|node| node.mainlines_held(among)).await?),
-            Request::Receipt { question, hops } => encode(&self.receipt(peer, question, hops).await?),
+            Request::Receipt { question, hops } => encode(&match self.acting() {
+                Acting::Van(van) => van.relay_question(question, hops).await,
+                Acting::Depot(depot) => Some(depot.receipt(peer, question).await?),
+            }),
             Request::Safekeep { id, around } => {
                 encode(&self.package_for_safekeeping(peer, id, around).await?)
             }
             Request::Route { from, arrived, own_work, room, mut failed } => {
-                self.check_may_clone(peer).await?;
                 let starts = from.into_iter().take(MOST_HOLDINGS).collect();
                 let arrived = arrived.into_iter().take(MOST_HOLDINGS).collect();
                 failed.truncate(MOST_HOLDINGS);
-                encode(&self.directions(peer, Holdings { starts, arrived, own_work, room, failed }).await?)
+                let holdings = Arc::new(Holdings { starts, arrived, own_work, room, failed });
+                encode(&match self.acting() {
+                    Acting::Van(van) => {
+                        Directions::along(van.stored_route_for(&holdings).await?, &holdings, NoDelta::NoDepot)
+                    }
+                    Acting::Depot(depot) => depot.directions(peer, holdings).await?,
+                })
             }
             Request::Plan { from } => {
                 peer.certificate.require_depot()?;
-                encode(&self.work(move |node| node.plan_from(from)).await?)
+                encode(&self.work(move |node| plan_from(&node.replica.session()?, from)).await?)
             }
             Request::Roots { is_for_ledger } => {
                 let name = peer.name().to_owned();
@@ -63,13 +78,13 @@ impl Node {
                 encode(&self.work(move |node| node.part_of_write(id, key, part)).await?)
             }
             Request::Settle => {
-                // A clone whose seed has this very mainline asks for no route, and has no head to announce.
-                if peer.state().head.is_none() {
-                    self.check_may_clone(peer).await?;
-                }
-                encode(&match self.settle(peer).await {
+                let settled = match self.acting() {
+                    Acting::Van(van) => van.settle(peer).await,
+                    Acting::Depot(depot) => depot.settle_a_sync(peer).await,
+                };
+                encode(&match settled {
                     Err(Error::Refused(refusal)) => Err(refusal),
-                    settled => Ok(settled?.0),
+                    settled => Ok(settled?),
                 })
             }
             Request::Join { .. } => return Err(Error::Malformed("request: a member asked to join".into())),

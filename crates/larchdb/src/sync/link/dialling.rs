@@ -12,6 +12,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use crate::sync::Node;
 use crate::sync::link::peer::Peer;
 use crate::sync::link::rests::Rests;
+use crate::sync::role::Acting;
 use crate::sync::waiting::patience::{Awaited, Patience};
 use crate::{Error, Result};
 
@@ -134,12 +135,13 @@ impl Node {
             (number, peer.clone(), Box::pin(async move { self.talk(&peer, link).await }))
         };
         let (mut number, mut peer, mut talk) = start(opened);
+        let Acting::Van(van) = self.acting() else { return (number, talk.await) };
         let fresh = || Patience::new(Awaited::Service, Instant::now());
         let (mut patience, mut tried) = (fresh(), number);
         loop {
             let next_try = async {
                 self.until(None, |_| (count() > 1).then_some(())).await;
-                self.until_neglected_by(&peer, &mut patience).await;
+                van.until_neglected_by(&peer, &mut patience).await;
                 let count = count();
                 tried = (tried + 1) % count;
                 tried = (tried + usize::from(tried == number)) % count;
@@ -147,11 +149,11 @@ impl Node {
             };
             let opened = tokio::select! { biased;
                 ended = &mut talk => return (number, ended),
-                opened = next_try, if !self.replica.is_depot() => opened,
+                opened = next_try => opened,
             };
             let Ok((rival_number, rival, mut rival_talk)) = opened.map(start) else { continue };
             let trial = async {
-                if self.outdoes(&rival, &peer).await {
+                if van.outdoes(&rival, &peer).await {
                     tracing::debug!(from = peer.name(), to = rival.name(), "a van moves to a better depot");
                     peer.caller.close_because("another depot serves this van better");
                 } else {

@@ -3,12 +3,11 @@
 use larch_net::Link;
 use tokio::time::sleep;
 
+use crate::Error;
 use crate::sync::Node;
 use crate::sync::link::message::{Notice, tell};
 use crate::sync::link::peer::Peer;
 use crate::sync::link::rests::LONGEST_WAIT_FOR_RESUME;
-use crate::sync::view::View;
-use crate::{Error, Result};
 
 impl Node {
     pub(in crate::sync) fn apply_link_settings(&self, peer: &Peer) {
@@ -31,19 +30,6 @@ impl Node {
             () = self.until_resumed() => {}
             () = link.caller.closed() => {}
             () = sleep(2 * LONGEST_WAIT_FOR_RESUME) => {}
-        }
-    }
-
-    /// Saves are otherwise sealed only about once a minute.
-    pub(in crate::sync) async fn seal_for_waiters(&self) -> Result<()> {
-        let mut done = self.view().tickets.taken();
-        loop {
-            let asked =
-                |view: &View| Some(view.tickets.taken()).filter(|&taken| taken != done && self.may_seal());
-            done = self.until(None, asked).await;
-            if self.view().has_saves() {
-                self.update_branch(true).await?;
-            }
         }
     }
 }

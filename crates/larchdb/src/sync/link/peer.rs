@@ -13,10 +13,10 @@ use crate::history::{CommitId, Mainline, MainlineId};
 use crate::replica::custody::Mirrored;
 use crate::sync::commits::bases::HeldByPeer;
 use crate::sync::commits::ledgers::LastLedger;
-use crate::sync::link::message::{Intent, PlanStep};
+use crate::sync::depot::plan::TheirSteps;
 use crate::sync::link::roster_news::ToldFacts;
 use crate::sync::step::Step;
-use crate::sync::van::failover::Owed;
+use crate::sync::van::source::{Source, Taker};
 use crate::sync::waiting::conduct::Conduct;
 use crate::{Error, Result};
 
@@ -70,30 +70,10 @@ pub struct PeerState {
     pub too_large: BTreeSet<CommitId>,
     /// Commits that it seeks for the depots.
     pub sought: BTreeSet<CommitId>,
-    /// A van's commits whose upload may have begun: those from before the link opened, and those pushed on it.
-    pub maybe_begun: BTreeSet<CommitId>,
-    /// Commits that it was offered, and has not said that it holds. Only a van is told that.
-    pub untaken: BTreeSet<CommitId>,
     pub conduct: Conduct,
-    /// What this depot has owed for long enough to tell the crew of.
-    pub overdue: Option<Owed>,
-    /// How this depot went on from our mainline, and the two mainlines that the plan was made for.
-    pub plan: Vec<PlanStep>,
-    pub planned: Option<(MainlineId, MainlineId)>,
-    /// How much news had been heard when that plan was asked for.
-    pub planned_after_news: Option<u64>,
-    /// Set while a new depot fetches its history from this peer, and so takes no later mainline.
-    pub is_giving_history: bool,
-    /// If no chain of steps leads from our mainline to this depot's: the commits that only it has merged.
-    pub merged_apart: Vec<CommitId>,
-    /// Steps that this depot has begun and we have not, and how many commits it will have after its last.
-    pub intents: VecDeque<Intent>,
-    pub intended: u64,
-    /// Steps beyond this van's head that it is downloading, and will pass on as they arrive.
-    pub coming: Vec<Step>,
-    /// A mainline of the peer's that this van could not get from it.
-    pub out_of_reach: Option<MainlineId>,
-    pub gave_up_at: Option<Instant>,
+    pub steps: TheirSteps,
+    pub source: Source,
+    pub taker: Taker,
     /// The last thing that went wrong with the peer's work, for whoever waits on it.
     pub failure: Option<Failure>,
 }
@@ -265,7 +245,8 @@ impl PeerState {
             None => self.earlier_heads.clear(),
         }
         self.earlier_heads.drain(..self.earlier_heads.len().saturating_sub(MOST_EARLIER_HEADS));
-        (self.has_parcel, self.out_of_reach) = (has_parcel, None);
+        self.has_parcel = has_parcel;
+        self.source.try_again();
     }
 
     pub fn has_lately_told(&self, head: &Step) -> bool {
@@ -287,11 +268,6 @@ impl PeerState {
         self.head.map_or(0, |head| head.claim.commits)
     }
 
-    /// How many commits its mainline will hold once the steps that it has begun are done.
-    pub fn commits_soon(&self) -> u64 {
-        self.commits().max(self.intended)
-    }
-
     pub fn counts(&self) -> bool {
         self.news_heard > 0 && !self.conduct.is_passed_over(Instant::now())
     }
@@ -302,11 +278,6 @@ impl PeerState {
 
     pub fn offers_in_hand(&self) -> Offers {
         Offers(self.wanted.union(&self.pulling).copied().collect())
-    }
-
-    /// Whether the peer has said that it merged the commit, and so must have it.
-    pub fn has_planned(&self, id: CommitId) -> bool {
-        self.merged_apart.contains(&id) || self.plan.iter().any(|step| step.commits.contains(&id))
     }
 }
 

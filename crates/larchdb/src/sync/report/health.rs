@@ -1,12 +1,12 @@
 //! Whether a serving replica is doing its job.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tokio::time::Instant;
 
 use crate::sync::Node;
+use crate::sync::role::Acting;
 use crate::{Error, ErrorKind, Result};
 
 /// Tasks are retried within 20 seconds, so one that is still broken fails again well within this.
@@ -122,10 +122,14 @@ impl Node {
             return Ok(Health { failures, is_stalled: true, ..Health::default() });
         }
         self.replica.store().check_in_place()?;
-        let is_disk_full = self.lacks_room_for(0)? || self.is_short_of_room.load(Relaxed);
-        let has_stuck_work = self.has_stuck_work()?;
+        let (is_short_of_room, has_stuck_work, has_dispute) = match self.acting() {
+            Acting::Van(van) => (van.follower().is_short_of_room(), van.has_stuck_work()?, false),
+            Acting::Depot(depot) => {
+                (false, depot.has_stuck_work()?, self.view().roster.disputed().next().is_some())
+            }
+        };
+        let is_disk_full = self.lacks_room_for(0)? || is_short_of_room;
         let (shut_out, doubts_clock) = self.replica.own_standing(&self.replica.session()?)?;
-        let has_dispute = self.replica.is_depot() && self.view().roster.disputed().next().is_some();
         let is_unconfirmed = self.replica.is_held(&self.replica.session()?)?;
         let troubles = self.troubles.lock();
         Ok(Health {

@@ -12,6 +12,7 @@ use tokio::time::sleep;
 use crate::exchange::sightings::{Offered, Sighting, read_sightings, store_sightings};
 use crate::history::CommitId;
 use crate::sync::Node;
+use crate::sync::depot::Depot;
 use crate::sync::link::peer::Peer;
 use crate::sync::report::tonight::{HOUR, LONGEST_NIGHT};
 use crate::{Replica, Result};
@@ -83,31 +84,6 @@ impl Node {
         self.sightings.lock().save_soon.notify_one();
     }
 
-    /// On a depot, remembers what a peer has to deliver, in case its link drops.
-    pub(in crate::sync) fn sight_offers(&self, peer: &Peer, offers: &[CommitId]) {
-        // A link's first news offers all that is left, which may be nothing.
-        let is_first = peer.state().news_heard == 1;
-        if offers.is_empty() && !is_first || !self.replica.is_depot() {
-            return;
-        }
-        self.sight(peer);
-        let Sightings { by_name, have_offered, unsaved, save_soon, .. } = &mut *self.sightings.lock();
-        let Some(Sighting { offered, .. }) = by_name.get_mut(peer.name()) else { return };
-        have_offered.insert(peer.name().into());
-        if offers.is_empty() && offered.0.is_empty() {
-            return;
-        }
-        if is_first {
-            *offered = Offered::default();
-        }
-        offered.0.extend(offers);
-        while offered.0.len() > MOST_OFFERS_KEPT {
-            offered.0.pop_first();
-        }
-        unsaved.insert(peer.name().into());
-        save_soon.notify_one();
-    }
-
     /// The peer has answered that it no longer has a commit to give.
     pub(in crate::sync) fn sight_withdrawal(&self, peer: &Peer, id: CommitId) {
         let Sightings { by_name, unsaved, save_soon, .. } = &mut *self.sightings.lock();
@@ -177,5 +153,32 @@ impl Node {
             self.save_sightings()
         });
         _ = noted.inspect_err(|error| tracing::debug!(%error, "cannot note how the peer stood"));
+    }
+}
+
+impl Depot {
+    /// Remembers what a peer has to deliver, in case its link drops.
+    pub(in crate::sync) fn sight_offers(&self, peer: &Peer, offers: &[CommitId]) {
+        // A link's first news offers all that is left, which may be nothing.
+        let is_first = peer.state().news_heard == 1;
+        if offers.is_empty() && !is_first {
+            return;
+        }
+        self.sight(peer);
+        let Sightings { by_name, have_offered, unsaved, save_soon, .. } = &mut *self.sightings.lock();
+        let Some(Sighting { offered, .. }) = by_name.get_mut(peer.name()) else { return };
+        have_offered.insert(peer.name().into());
+        if offers.is_empty() && offered.0.is_empty() {
+            return;
+        }
+        if is_first {
+            *offered = Offered::default();
+        }
+        offered.0.extend(offers);
+        while offered.0.len() > MOST_OFFERS_KEPT {
+            offered.0.pop_first();
+        }
+        unsaved.insert(peer.name().into());
+        save_soon.notify_one();
     }
 }

@@ -15,6 +15,7 @@ use crate::exchange::step::Claim;
 use crate::history::MainlineId;
 use crate::replica::Lock;
 use crate::sync::Node;
+use crate::sync::van::follow::Follower;
 use crate::tables::SETBACKS;
 use crate::{Error, ErrorKind, Result};
 
@@ -34,9 +35,9 @@ pub enum Tried {
     Trees(MainlineId),
 }
 
-impl Node {
+impl Follower {
     pub(in crate::sync) fn setbacks(&self) -> Setbacks {
-        self.setbacks.lock().at(self.view().mainline, self.replica.now())
+        self.state.setbacks.lock().at(self.view().mainline, self.replica.now())
     }
 
     /// Stored too, if the disk lets it be, so that the next one-off sync carries on from here.
@@ -44,7 +45,7 @@ impl Node {
         let mut setbacks = self.setbacks();
         change(&mut setbacks);
         let setbacks = setbacks.renewed(self.view().mainline, self.replica.now());
-        *self.setbacks.lock() = setbacks.clone();
+        *self.state.setbacks.lock() = setbacks.clone();
         let store = || -> Result<()> {
             let mut batch = Batch::default();
             SETBACKS.set(&mut batch, &(), &setbacks);
@@ -64,7 +65,7 @@ impl Node {
     pub(in crate::sync) async fn admit(&self, step: Claim) -> Result<Option<Shortage>> {
         let bytes = |step: &Claim| step.parcel.map_or(0, |parcel| parcel.bytes);
         loop {
-            let queued = Vec::from_iter(self.unapplied.lock().iter().map(|step| step.claim));
+            let queued = Vec::from_iter(self.state.unapplied.lock().iter().map(|step| step.claim));
             let room = self.room().await?;
             let known = self.setbacks().shortage_in(room).filter(|it| it.rules_out(&step));
             let all = queued.iter().chain([&step]).map(bytes).fold(0, u64::saturating_add);
@@ -77,7 +78,7 @@ impl Node {
                     self.work(move |node| node.admit_large(step)).await
                 };
             }
-            self.until(None, |_| (self.unapplied.lock().len() < queued.len()).then_some(())).await;
+            self.until(None, |_| (self.state.unapplied.lock().len() < queued.len()).then_some(())).await;
         }
     }
 
@@ -138,7 +139,7 @@ impl Node {
         let delta =
             if let Tried::Step(Claim { parcel: Some(parcel), .. }) = tried { parcel.bytes } else { 0 };
         let taken = delta.saturating_add(self.room().await?.stored.saturating_sub(before.stored));
-        if taken >= before.free / 2 || self.resumptions.fetch_add(1, Relaxed) >= MOST_RESUMPTIONS {
+        if taken >= before.free / 2 || self.state.resumptions.fetch_add(1, Relaxed) >= MOST_RESUMPTIONS {
             return Ok(false);
         }
         for _ in 0..FULL_FOR_LOOKS {
@@ -150,63 +151,10 @@ impl Node {
         Ok(false)
     }
 
-    /// Gives up downloads once the disk has stayed full. While this runs, collections leave that to it.
-    pub(in crate::sync) async fn mind_downloads(&self) -> Infallible {
-        let (mut lock, mut full_for) = (None, 0);
-        loop {
-            if lock.is_none() {
-                // Without it, a collection may drop a download, which costs only time.
-                lock = self.work(|node| Lock::Downloads.try_take(node.replica.store())).await.unwrap_or(None);
-            }
-            sleep(LOOK_EVERY).await;
-            let is_full = self.work(|node| is_too_full_for_downloads(&node.replica)).await;
-            full_for = if is_full.unwrap_or(false) { full_for + 1 } else { 0 };
-            if full_for == FULL_FOR_LOOKS {
-                full_for = 0;
-                if let Err(error) = self.write(|node| give_way_if_full(&node.replica)).await {
-                    self.report_failure("making room", &error);
-                }
-            }
-        }
-    }
-
     /// Frees what a download has taken of a full disk. False if something else had filled it, and has gone.
     async fn take_room_back(&self, tried: Tried, before: Room) -> Result<bool> {
         let used_when_full = self.free_downloads().await?;
         self.write(move |node| node.note_shortage(tried, before, used_when_full)).await
-    }
-
-    /// Gives up every download, and collects. Returns the bytes that were in use before.
-    pub(in crate::sync) async fn free_downloads(&self) -> Result<u64> {
-        let giving_up = self.write(|node| {
-            let (replica, used_when_full) = (&node.replica, node.used_bytes()?);
-            // Old versions give way only while the disk is full, so they go first.
-            replica.despite_full_disk(|| replica.drop_old_history(false))?;
-            replica.despite_full_disk(|| give_up_downloads(replica))?;
-            let in_the_way = replica.store().open_sessions()?;
-            replica.gc().map(|_| (used_when_full, in_the_way))
-        });
-        let (used_when_full, in_the_way) = giving_up.await?;
-        // A job runs on after its try has failed, and its session keeps all that the try had brought. So does any reader's.
-        if let Some(sessions) = in_the_way {
-            let ending = async {
-                loop {
-                    let sessions = sessions.clone();
-                    if self.work(move |_| sessions.have_ended()).await? {
-                        return Ok::<_, Error>(());
-                    }
-                    sleep(LOOK_AT_SESSIONS_EVERY).await;
-                }
-            };
-            timeout(SESSIONS_END_WITHIN, ending).await.ok().transpose()?;
-            self.write(|node| node.replica.gc()).await?;
-        }
-        Ok(used_when_full)
-    }
-
-    fn used_bytes(&self) -> Result<u64> {
-        let parcels: u64 = self.shelf.list()?.iter().map(|(_, bytes)| bytes).sum();
-        Ok(Room::of(&self.replica)?.stored + parcels)
     }
 
     fn note_shortage(&self, tried: Tried, before: Room, used_when_full: u64) -> Result<bool> {
@@ -241,9 +189,64 @@ impl Node {
         if self.is_brief {
             return Err(error);
         }
-        if !self.is_short_of_room.swap(true, Relaxed) {
+        if !self.state.is_short_of_room.swap(true, Relaxed) {
             self.report_failure("following mainline", &error);
         }
         Ok(())
+    }
+}
+
+impl Node {
+    /// Gives up downloads once the disk has stayed full. While this runs, collections leave that to it.
+    pub(in crate::sync) async fn mind_downloads(&self) -> Infallible {
+        let (mut lock, mut full_for) = (None, 0);
+        loop {
+            if lock.is_none() {
+                // Without it, a collection may drop a download, which costs only time.
+                lock = self.work(|node| Lock::Downloads.try_take(node.replica.store())).await.unwrap_or(None);
+            }
+            sleep(LOOK_EVERY).await;
+            let is_full = self.work(|node| is_too_full_for_downloads(&node.replica)).await;
+            full_for = if is_full.unwrap_or(false) { full_for + 1 } else { 0 };
+            if full_for == FULL_FOR_LOOKS {
+                full_for = 0;
+                if let Err(error) = self.write(|node| give_way_if_full(&node.replica)).await {
+                    self.report_failure("making room", &error);
+                }
+            }
+        }
+    }
+
+    /// Gives up every download, and collects. Returns the bytes that were in use before.
+    pub(in crate::sync) async fn free_downloads(&self) -> Result<u64> {
+        let giving_up = self.write(|node| {
+            let (replica, used_when_full) = (&node.replica, node.used_bytes()?);
+            // Old versions give way only while the disk is full, so they go first.
+            replica.despite_full_disk(|| replica.drop_old_history(false))?;
+            replica.despite_full_disk(|| give_up_downloads(replica))?;
+            let in_the_way = replica.store().open_sessions()?;
+            replica.gc().map(|_| (used_when_full, in_the_way))
+        });
+        let (used_when_full, in_the_way) = giving_up.await?;
+        // A job runs on after its try has failed, and its session keeps all that the try had brought. So does any reader's.
+        if let Some(sessions) = in_the_way {
+            let ending = async {
+                loop {
+                    let sessions = sessions.clone();
+                    if self.work(move |_| sessions.have_ended()).await? {
+                        return Ok::<_, Error>(());
+                    }
+                    sleep(LOOK_AT_SESSIONS_EVERY).await;
+                }
+            };
+            timeout(SESSIONS_END_WITHIN, ending).await.ok().transpose()?;
+            self.write(|node| node.replica.gc()).await?;
+        }
+        Ok(used_when_full)
+    }
+
+    fn used_bytes(&self) -> Result<u64> {
+        let parcels: u64 = self.shelf.list()?.iter().map(|(_, bytes)| bytes).sum();
+        Ok(Room::of(&self.replica)?.stored + parcels)
     }
 }

@@ -7,12 +7,13 @@ use tokio::time::{Instant, timeout};
 
 use crate::exchange::apply::Outcome;
 use crate::exchange::step::Step;
-use crate::sync::{Event, Node};
+use crate::sync::Event;
+use crate::sync::van::follow::Follower;
 use crate::{Error, Result};
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 const REPORT_EVERY: Duration = Duration::from_millis(500);
-impl Node {
+impl Follower {
     pub(in crate::sync) async fn download_and_apply(
         &self,
         step: Step,

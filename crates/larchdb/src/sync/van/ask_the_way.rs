@@ -6,10 +6,10 @@ use crate::exchange::no_delta::NoDelta;
 use crate::exchange::route::{STEPS_IN_A_PAGE, edits_beyond, likeliest_starts, newest_first};
 use crate::exchange::step::Step;
 use crate::history::MainlineId;
-use crate::sync::Node;
-use crate::sync::depot::directions::Directions;
+use crate::sync::link::directions::Directions;
 use crate::sync::link::message::{Request, ask};
 use crate::sync::link::peer::Peer;
+use crate::sync::van::follow::Follower;
 use crate::{Error, Result};
 
 /// In bytes: about a second of a thin link, which is what the depot may take to encode a step for one van.
@@ -28,7 +28,7 @@ pub enum Way {
     NotYet,
 }
 
-impl Node {
+impl Follower {
     /// Checked steps, at least one, from `last` or from a mainline that is here. `last` is where the queued steps end.
     pub(in crate::sync) async fn route_from(&self, peer: &Peer, last: Option<MainlineId>) -> Result<Way> {
         let setbacks = self.setbacks();
@@ -39,7 +39,7 @@ impl Node {
         };
         let view = self.view();
         let start = last.unwrap_or(view.mainline);
-        let queued = self.unapplied.lock().iter().map(|step| step.claim.to).collect_vec();
+        let queued = self.state.unapplied.lock().iter().map(|step| step.claim.to).collect_vec();
         let are_open = |steps: &[Step]| {
             let ends = || steps.iter().map(|step| step.claim.to);
             let held = || view.reached.iter().chain(&queued).copied().chain(ends());
@@ -54,7 +54,7 @@ impl Node {
         {
             return Ok(Way::Steps(steps));
         }
-        self.until(None, |_| (self.unapplied.lock().len() < STEPS_IN_A_PAGE).then_some(())).await;
+        self.until(None, |_| (self.state.unapplied.lock().len() < STEPS_IN_A_PAGE).then_some(())).await;
         let listing = self.work(move |node| -> Result<_> {
             let session = node.replica.session()?;
             let arrived = if last.is_none() { node.unapplied_downloads(&session)? } else { Vec::new() };

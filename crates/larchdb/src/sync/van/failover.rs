@@ -10,9 +10,9 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::Error;
 use crate::history::{CommitId, MainlineId};
-use crate::sync::Node;
 use crate::sync::link::peer::Peer;
 use crate::sync::link::pulse::{Pulse, total};
+use crate::sync::van::Van;
 use crate::sync::view::View;
 use crate::sync::waiting::patience::{Awaited, Patience, Sign};
 
@@ -77,7 +77,7 @@ impl Milestones {
     }
 }
 
-impl Node {
+impl Van {
     /// Says why `depot` keeps this van waiting, and passes it over if that lasts.
     pub(in crate::sync) async fn mind_depot(&self, depot: &Peer) -> Infallible {
         let mut pulse = Pulse::of(&depot.caller);
@@ -92,7 +92,7 @@ impl Node {
                 let now = self.milestones(depot);
                 let has_advanced = now.has_advanced(std::mem::replace(&mut before, now), owed);
                 patience.note(Instant::now(), if has_advanced { Sign::Progress } else { sign });
-                depot.state().overdue =
+                depot.state().source.overdue =
                     (patience.is_wearing_thin() || reported == Some(owed)).then_some(owed);
                 if patience.has_run_out() && reported.replace(owed) != Some(owed) {
                     self.report_failure("waiting for a depot", &Error::Peer(owed.explain(depot)));
@@ -105,7 +105,7 @@ impl Node {
                     patience.note(Instant::now(), Sign::Progress);
                 }
             }
-            depot.state().overdue = None;
+            depot.state().source.overdue = None;
             if reported.is_some() {
                 self.update_peer(depot, |state| state.conduct.forgive());
             }
@@ -115,7 +115,7 @@ impl Node {
     /// Why depots are keeping this van waiting, in sentences for its crew.
     pub(in crate::sync) fn delays(&self) -> Vec<String> {
         let explain = |depot: &Peer| {
-            let owed = depot.state().overdue?;
+            let owed = depot.state().source.overdue?;
             Some(owed.explain(depot))
         };
         self.peers().iter().filter_map(|depot| explain(depot)).collect()
@@ -156,7 +156,7 @@ impl Node {
         Milestones {
             mainline: view.mainline,
             downloaded,
-            oldest_untaken: state.untaken.iter().copied().find(|id| view.inbox.contains_key(id)),
+            oldest_untaken: state.taker.untaken.iter().copied().find(|id| view.inbox.contains_key(id)),
             oldest_unmerged: view.inbox_of(self.replica.name()).next(),
         }
     }
@@ -177,8 +177,8 @@ impl Node {
     /// `None` only if the two have the same mainline and nothing to merge, or if the van waits for itself.
     fn owed_by(&self, depot: &Peer, view: &View) -> Option<Owed> {
         let (done, wanted) = self.swarm.progress();
-        let is_applying = !self.unapplied.lock().is_empty();
-        let is_short_of_room = self.is_short_of_room.load(std::sync::atomic::Ordering::Relaxed);
+        let (is_applying, is_short_of_room) =
+            (self.follower().has_steps(), self.follower().is_short_of_room());
         let is_apart = depot.lacks_some_of(view) && !is_short_of_room;
         let state = depot.state();
         let is_ahead = state.mainline() != view.mainline && !is_apart && !is_short_of_room;
@@ -188,7 +188,7 @@ impl Node {
             (done < wanted, Some(Owed::Download)),
             (is_applying, None),
             (is_ahead, Some(Owed::Route)),
-            (state.untaken.iter().any(|id| view.inbox.contains_key(id)), Some(Owed::Taking)),
+            (state.taker.untaken.iter().any(|id| view.inbox.contains_key(id)), Some(Owed::Taking)),
             (is_apart || state.conduct.is_behind, Some(Owed::CatchingUp)),
             (view.inbox_of(self.replica.name()).next().is_some(), Some(Owed::Merge)),
         ];

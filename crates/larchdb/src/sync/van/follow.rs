@@ -4,50 +4,96 @@
 //! different ways, it waits for them to meet, or applies a much longer chain on the side until that has caught up.
 
 use std::cmp::Reverse;
+use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use larch_transfer::{Fetch, Parcel};
+use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::exchange::no_delta::{NoDelta, TreeComparisons};
 use crate::exchange::room::Room;
-use crate::exchange::setbacks::Shortage;
+use crate::exchange::setbacks::{Setbacks, Shortage};
 use crate::exchange::step::{Claim, Step};
 use crate::history::{Ledger, Mainline};
 use crate::replica::current;
-use crate::sync::Node;
 use crate::sync::link::announce::DEPOT_GRACE;
 use crate::sync::link::peer::Peer;
 use crate::sync::link::pulse::BEAT;
+use crate::sync::role::NodeWith;
 use crate::sync::room::fitting::Tried;
 use crate::sync::van::ask_the_way::Way;
 use crate::sync::view::View;
 use crate::sync::waiting::answers::Calls;
 use crate::sync::waiting::patience::{Awaited, Patience};
-use crate::{Error, Result};
+use crate::tables::SETBACKS;
+use crate::{Error, Replica, Result};
 
 /// How many steps may be downloading or waiting to be applied.
 pub const STEPS_AHEAD: usize = 48;
 /// A peer that could not supply its mainline may have had a passing fault, or may have become the only source.
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(30);
 
+/// The part of a node that takes mainline ready merged: a van's always, and a depot's while it is cloned.
+pub type Follower = NodeWith<Following>;
+
+pub struct Following {
+    /// The steps that are being downloaded or applied, in order.
+    pub(in crate::sync) unapplied: Mutex<VecDeque<Step>>,
+    pub(in crate::sync) setbacks: Mutex<Setbacks>,
+    /// Whether it has said that the next mainline does not fit, and has not moved on since.
+    pub(in crate::sync) is_short_of_room: AtomicBool,
+    /// How often it has waited for a full disk to have room again, since mainline last moved.
+    pub(in crate::sync) resumptions: AtomicU32,
+}
+
+impl Following {
+    pub fn read(replica: &Replica) -> Result<Arc<Following>> {
+        Ok(Arc::new(Following {
+            unapplied: Mutex::default(),
+            setbacks: Mutex::new(SETBACKS.get(&replica.session()?, &())?.unwrap_or_default()),
+            is_short_of_room: AtomicBool::new(false),
+            resumptions: AtomicU32::new(0),
+        }))
+    }
+}
+
 type Queue = mpsc::Sender<(Step, Parcel, Fetch, String)>;
 /// A try that failed, with the room that it began with and the name of the peer that had offered it.
 type Failed = (Error, Tried, Room, String);
 
 /// The queue's downloads end with it, however that happens.
-struct Emptied<'a>(&'a Node);
+struct Emptied<'a>(&'a Follower);
 
 impl Drop for Emptied<'_> {
     fn drop(&mut self) {
-        self.0.unapplied.lock().clear();
+        self.0.state.unapplied.lock().clear();
         self.0.wake();
     }
 }
 
-impl Node {
+impl Follower {
+    pub(in crate::sync) fn unapplied(&self) -> VecDeque<Step> {
+        self.state.unapplied.lock().clone()
+    }
+
+    pub(in crate::sync) fn has_steps(&self) -> bool {
+        !self.state.unapplied.lock().is_empty()
+    }
+
+    pub(in crate::sync) fn is_short_of_room(&self) -> bool {
+        self.state.is_short_of_room.load(Relaxed)
+    }
+
+    /// Mainline has moved.
+    pub(in crate::sync) fn start_afresh(&self) {
+        self.state.is_short_of_room.store(false, Relaxed);
+        self.state.resumptions.store(0, Relaxed);
+    }
+
     /// Downloads steps while it applies earlier ones. Returns when it must start again from what is stored.
     pub(in crate::sync) async fn follow(&self) -> Result<()> {
         let (queue, queued): (Queue, _) = mpsc::channel(STEPS_AHEAD);
@@ -93,14 +139,14 @@ impl Node {
                 return Ok(Some((error, Tried::Step(step.claim), room, source)));
             }
             reached = Some(step.claim.to);
-            self.unapplied.lock().pop_front();
+            self.state.unapplied.lock().pop_front();
             self.wake();
         }
         Ok(None)
     }
 
     async fn queue_steps(&self, queue: Queue) -> Result<Option<Failed>> {
-        let unapplied = &self.unapplied;
+        let unapplied = &self.state.unapplied;
         loop {
             let source = self.until(None, |view| {
                 let head = self.best_source(view, self.peers());
@@ -113,7 +159,7 @@ impl Node {
                     "a step is taken from a van that is still downloading it"
                 );
                 if self.enqueue(&queue, &peer, head).await?.is_some() {
-                    self.update_peer(&peer, |state| state.coming.clear());
+                    self.update_peer(&peer, |state| state.source.coming.clear());
                 }
                 continue;
             }
@@ -197,7 +243,7 @@ impl Node {
             let Claim { from, to, .. } = step.claim;
             tracing::debug!(?from, ?to, parcel.bytes, holder = holder.name(), "a step is queued");
             place.send((step, parcel, self.swarm.fetch(parcel, holder.name()), holder.name().into()));
-            self.unapplied.lock().push_back(step);
+            self.state.unapplied.lock().push_back(step);
             self.wake();
         }
         Ok(None)
@@ -205,13 +251,12 @@ impl Node {
 
     /// The peer with the furthest mainline that this van has neither reached nor queued.
     fn best_source(&self, view: &View, among: Vec<Arc<Peer>>) -> Option<(Arc<Peer>, Step)> {
-        let queued = self.unapplied.lock().clone();
+        let queued = self.state.unapplied.lock().clone();
         let frontier = queued.back().map_or(0, |step| step.claim.commits).max(view.commits);
         let offer = |peer: Arc<Peer>| {
             let state = peer.state();
-            let is_worth_retrying = state.gave_up_at.is_some_and(|at| at.elapsed() >= ASK_AGAIN_AFTER);
-            let head =
-                state.head.filter(|head| state.out_of_reach != Some(head.claim.to) || is_worth_retrying)?;
+            let given_up = state.source.out_of_reach.filter(|(_, at)| at.elapsed() < ASK_AGAIN_AFTER);
+            let head = state.head.filter(|head| given_up.is_none_or(|(id, _)| id != head.claim.to))?;
             if peer.caller.is_closed() || !head.still_counts(&view.roster) {
                 return None;
             }
@@ -260,9 +305,7 @@ impl Node {
     }
 
     fn give_up_on(&self, peer: &Peer, head: Step) {
-        self.update_peer(peer, |state| {
-            (state.out_of_reach, state.gave_up_at) = (Some(head.claim.to), Some(Instant::now()))
-        });
+        self.update_peer(peer, |state| state.source.out_of_reach = Some((head.claim.to, Instant::now())));
     }
 
     async fn fetch_mainline(&self, peer: &Peer, announced: Step, reason: NoDelta) -> Result<()> {

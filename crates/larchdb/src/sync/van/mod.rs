@@ -1,10 +1,77 @@
-//! Following mainline.
+//! A van's part: getting commits to a depot, and following mainline.
 
-pub(super) mod apply;
-pub(super) mod ask_the_way;
-pub(super) mod failover;
+mod apply;
+mod ask_the_way;
+mod carriers;
+mod failover;
 pub(super) mod follow;
-pub(super) mod lend;
-pub(super) mod pass_on;
-pub(super) mod receipts;
-pub(super) mod trees;
+mod news;
+mod pass_on;
+mod receipts;
+mod search;
+mod settle;
+pub(super) mod source;
+mod tend;
+mod uploads;
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use futures::{FutureExt, future::BoxFuture};
+use parking_lot::Mutex;
+
+use self::carriers::Carriers;
+use self::follow::{Follower, Following};
+use crate::replica::Underway;
+use crate::sync::link::peer::Peer;
+use crate::sync::role::NodeWith;
+use crate::sync::waiting::vitals::{Probing, watch_disk};
+use crate::{Goal, Replica, Result};
+
+pub type Van = NodeWith<VanState>;
+
+pub struct VanState {
+    following: Arc<Following>,
+    carriers: Mutex<Carriers>,
+    /// What has been heard and not yet stored.
+    underway: Mutex<Underway>,
+}
+
+impl VanState {
+    pub fn read(replica: &Replica) -> Result<VanState> {
+        Ok(VanState {
+            following: Following::read(replica)?,
+            carriers: Mutex::default(),
+            underway: Mutex::default(),
+        })
+    }
+}
+
+impl Van {
+    pub(in crate::sync) fn tasks(&self) -> Vec<BoxFuture<'_, Infallible>> {
+        vec![
+            self.retrying("sharing saves", || self.tend_branch()).boxed(),
+            self.pack_ahead().boxed(),
+            self.retrying("seeking commits", || self.help_search()).boxed(),
+            self.retrying("seeking commits", || self.speak_up_if_stranded()).boxed(),
+            self.retrying("fetching a commit", || self.keep_depots_commits()).boxed(),
+            self.retrying("sharing saves", || self.seal_for_waiters()).boxed(),
+            self.retrying("asking a depot", || self.confirm_for_waiters(Goal::Delivered)).boxed(),
+            self.retrying("asking a depot", || self.confirm_for_waiters(Goal::Current)).boxed(),
+            self.retrying("following mainline", || async { self.follower().follow().await }).boxed(),
+            watch_disk(self, Probing::WhenWorkIsSlowOrFails).boxed(),
+        ]
+    }
+
+    /// The tasks of a link to a depot that this van stays with.
+    pub(in crate::sync) async fn attend(&self, depot: &Peer) -> Infallible {
+        tokio::select! { biased;
+            never = self.retrying("comparing mainlines", || self.make_up_for(depot)) => never,
+            never = self.mind_depot(depot) => never,
+        }
+    }
+
+    pub(in crate::sync) fn follower(&self) -> Follower {
+        self.with(self.state.following.clone())
+    }
+}

@@ -4,13 +4,13 @@
 
 use std::sync::Arc;
 
-use crate::sync::Node;
 use crate::sync::link::peer::{Peer, Told, UNREACHED};
 use crate::sync::step::Step;
-use crate::sync::van::follow::STEPS_AHEAD;
+use crate::sync::van::Van;
+use crate::sync::van::follow::{Follower, STEPS_AHEAD};
 use crate::sync::view::View;
 
-impl Node {
+impl Van {
     pub(in crate::sync) fn untold_coming(
         &self,
         van: &Peer,
@@ -20,7 +20,7 @@ impl Node {
         let is_further = van.state().distance.is_some_and(|theirs| theirs > own_distance);
         let mut coming = Vec::new();
         if is_further && own_distance < UNREACHED && !van.is_brief {
-            coming.extend(self.unapplied.lock().iter().take(STEPS_AHEAD));
+            coming.extend(self.follower().unapplied().iter().take(STEPS_AHEAD));
         }
         // Steps that have been applied drop off the front, which the head tells.
         let is_news = !told.coming.ends_with(&coming) || (coming.is_empty() && !told.coming.is_empty());
@@ -33,12 +33,14 @@ impl Node {
         let roster = self.view().roster.clone();
         let is_sound = |step: &Step| step.claim.parcel.is_some() && step.check(&roster).is_ok();
         let coming = coming.into_iter().take(STEPS_AHEAD).filter(is_sound).collect();
-        self.update_peer(van, |state| state.coming = coming);
+        self.update_peer(van, |state| state.source.coming = coming);
     }
+}
 
+impl Follower {
     /// With no depot in reach: a step that another van is downloading, and that follows on from what is queued here.
     pub(in crate::sync) fn next_coming(&self, view: &View) -> Option<(Arc<Peer>, Step)> {
-        let from = self.unapplied.lock().back().map_or(view.mainline, |step| step.claim.to);
+        let from = self.state.unapplied.lock().back().map_or(view.mainline, |step| step.claim.to);
         let setbacks = self.setbacks();
         let follows_on = |step: &&Step| {
             step.claim.is_open(from, view.reached.iter().copied())
@@ -47,7 +49,7 @@ impl Node {
                 && !setbacks.has_failed(&step.claim)
         };
         let offer = |van: Arc<Peer>| {
-            let step = *van.state().coming.iter().find(follows_on)?;
+            let step = *van.state().source.coming.iter().find(follows_on)?;
             Some((van, step))
         };
         self.peers().into_iter().filter(|_| self.depots().is_empty()).find_map(offer)

@@ -4,23 +4,21 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use itertools::Itertools;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{sleep, timeout};
 
 use crate::exchange::receipt::{Finding, Naming, Question, Receipt};
 use crate::history::MainlineId;
-use crate::sync::Node;
 use crate::sync::link::message::{Request, ask};
 use crate::sync::link::peer::{Peer, UNREACHED};
+use crate::sync::van::Van;
 use crate::sync::view::View;
 use crate::sync::waiting::patience::Awaited;
 use crate::{Goal, Result};
 
-/// How long a depot holds a question while its commits may still arrive, so that a long upload costs few questions.
-const HELD_FOR: Duration = Duration::from_secs(10);
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(3600);
 
-impl Node {
+impl Van {
     /// A ticket stays open after its waiter has given up. So while nothing changes, questions grow ever rarer.
     pub(in crate::sync) async fn confirm_for_waiters(&self, goal: Goal) -> Result<()> {
         let standing = |view: &View| {
@@ -76,7 +74,8 @@ impl Node {
                 Finding::HasAll { .. } if naming == Naming::InPart => {}
                 Finding::HasAll { mainline, commits } => {
                     // So `status` agrees with the wait.
-                    self.underway
+                    self.state
+                        .underway
                         .lock()
                         .holders
                         .extend(question.commits.iter().map(|id| (*id, depot.clone())));
@@ -113,53 +112,11 @@ impl Node {
         self.replica.despite_full_disk(|| self.replica.close_wait(goal, ticket, &question.commits, depots))
     }
 
-    /// A depot answers, and a van passes the question on. `None` if it has no way to a depot.
-    pub(in crate::sync) async fn receipt(
-        &self,
-        peer: &Peer,
-        question: Question,
-        hops: u8,
-    ) -> Result<Option<Receipt>> {
-        if !self.replica.is_depot() {
-            let next = self.way_to_depot(question.nonce[0]).zip(hops.min(UNREACHED).checked_sub(1));
-            let Some((next, hops)) = next else { return Ok(None) };
-            let request = Request::Receipt { question, hops };
-            let answer = timeout(Awaited::Receipt.limit(), ask(&next.caller, &request)).await;
-            return Ok(answer.ok().and_then(Result::ok).flatten());
-        }
-        let question = Arc::new(question);
-        let finding = self.look_into(peer, &question).await?;
-        self.work(move |node| node.sign_receipt(&question, finding)).await.map(Some)
-    }
-
-    async fn look_into(&self, peer: &Peer, question: &Arc<Question>) -> Result<Finding> {
-        let deadline = Instant::now() + HELD_FOR;
-        loop {
-            let (asked, before) = (question.clone(), self.view().mainline);
-            let Some(lacking) = self.work(move |node| node.lacking(&asked)).await? else {
-                return Ok(Finding::UnknownMainline);
-            };
-            if lacking.is_empty() {
-                break;
-            }
-            let may_have_all = |view: &View| {
-                (view.mainline != before || lacking.iter().all(|id| view.inbox.contains_key(id)))
-                    .then_some(())
-            };
-            if Instant::now() >= deadline
-                || timeout_at(deadline, self.until(None, may_have_all)).await.is_err()
-            {
-                return Ok(Finding::Lacks);
-            }
-        }
-        if question.wants_newest && !self.settle(peer).await?.1 {
-            // The van asks again. Mainline is not the newest while saves here are left out of it.
-            return Ok(Finding::Lacks);
-        }
-        let view = self.view();
-        let (mainline, commits) =
-            view.head.map_or((view.mainline, view.commits), |head| (head.claim.to, head.claim.commits));
-        Ok(Finding::HasAll { mainline, commits })
+    /// Passes another van's question on. `None` if there is no way to a depot.
+    pub(in crate::sync) async fn relay_question(&self, question: Question, hops: u8) -> Option<Receipt> {
+        let (next, hops) = (self.way_to_depot(question.nonce[0])?, hops.min(UNREACHED).checked_sub(1)?);
+        let request = Request::Receipt { question, hops };
+        timeout(Awaited::Receipt.limit(), ask(&next.caller, &request)).await.ok()?.ok()?
     }
 
     /// The best of the depots that are linked and the vans that are nearer to one. `lot` chooses among equals.
@@ -180,7 +137,7 @@ fn rank(peer: &Peer) -> (bool, bool) {
 /// enough to have more commits than were `first_heard` of.
 fn has_caught_up(peer: &Peer, view: &View, first_heard: &mut Option<u64>) -> bool {
     let state = peer.state();
-    let coming = state.coming.iter().map(|step| step.claim.commits).max().unwrap_or(0);
+    let coming = state.source.coming.iter().map(|step| step.claim.commits).max().unwrap_or(0);
     let has_all = has_passed_through(view, state.mainline()) && coming <= view.commits;
     let first_heard = *first_heard.get_or_insert(state.commits().max(coming));
     !state.conduct.is_behind && (has_all || view.commits > first_heard && !view.has_fork)

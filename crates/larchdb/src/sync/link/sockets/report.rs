@@ -12,6 +12,8 @@ use crate::history::CommitId;
 use crate::replica::{LinkReport, OwnWork, Reporter};
 use crate::sync::Node;
 use crate::sync::link::peer::Peer;
+use crate::sync::role::Acting;
+use crate::sync::van::Van;
 use crate::tables::PACKED;
 use crate::{Remaining, Result, Whereabouts};
 
@@ -30,9 +32,15 @@ struct Upload {
 
 impl Node {
     pub(super) async fn keep_reporting(&self, unreached: impl Fn() -> Vec<String>) -> Infallible {
-        if self.replica.is_depot() {
-            return std::future::pending().await;
+        match self.acting() {
+            Acting::Van(van) => van.keep_describing_links(unreached).await,
+            Acting::Depot(_) => std::future::pending().await,
         }
+    }
+}
+
+impl Van {
+    async fn keep_describing_links(&self, unreached: impl Fn() -> Vec<String>) -> Infallible {
         let (mut reporter, mut upload, mut last) = (None, Upload::default(), None);
         let links_heard = || self.peers().iter().filter(|peer| peer.state().news_heard > 0).count();
         loop {
@@ -62,7 +70,7 @@ impl Node {
             Remaining { edits: 0, bytes: upload.bytes_left(commits, takers), bytes_a_second: fastest };
 
         let (done, wanted) = self.swarm.progress();
-        let arriving = self.unapplied.lock().clone();
+        let arriving = self.follower().unapplied();
         let in_hand = arriving.back().map_or(view.commits, |step| step.claim.commits);
         let heard =
             peers.iter().filter(|peer| peer.state().news_heard > 0).map(|peer| peer.state().commits());

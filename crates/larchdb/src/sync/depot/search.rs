@@ -1,0 +1,87 @@
+//! A depot's part in [finding lost commits](crate::sync::commits::missing).
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use itertools::Itertools;
+use tokio::time::sleep;
+
+use crate::Result;
+use crate::history::{CommitId, tables};
+use crate::limits::limits;
+use crate::replica::inbox;
+use crate::replica::{Underway, current};
+use crate::sync::commits::missing::Search;
+use crate::sync::depot::Depot;
+
+/// Commits arrive out of order, so one is missing only if it is awaited at two looks in a row.
+const LOOK_EVERY: Duration = Duration::from_secs(5);
+
+impl Depot {
+    pub(in crate::sync) async fn list_missing(&self) -> Result<()> {
+        let mut before = BTreeSet::new();
+        loop {
+            self.until(None, |view| {
+                let may_wait = !view.inbox.is_empty() || !view.accepted.is_empty();
+                (!before.is_empty() || may_wait || *self.search.lock() != Search::default()).then_some(())
+            })
+            .await;
+            sleep(LOOK_EVERY).await;
+            let missing = self.missing().await?;
+            before.extend(&self.search.lock().sought);
+            self.seek(&before & &missing);
+            before = missing;
+        }
+    }
+
+    /// The commits that the inbox waits for and lacks, and those that were accepted and have not come.
+    pub(in crate::sync) async fn missing(&self) -> Result<BTreeSet<CommitId>> {
+        let (needed, view) = (self.needed().await?, self.view());
+        Ok(needed
+            .into_iter()
+            .chain(view.accepted.clone())
+            .filter(|id| !view.inbox.contains_key(id))
+            .collect())
+    }
+
+    pub(in crate::sync) fn seek(&self, missing: BTreeSet<CommitId>) {
+        self.set_search(Search {
+            sought: missing.into_iter().take(limits().sought).collect(),
+            ..Search::default()
+        });
+    }
+
+    /// The commits that others in the inbox wait for.
+    pub(in crate::sync) async fn needed(&self) -> Result<Vec<CommitId>> {
+        self.work(|node| {
+            let session = node.replica.session()?;
+            let waiting = inbox(&session)?.waiting;
+            Ok(waiting.into_iter().flat_map(|(_, needs)| needs).collect())
+        })
+        .await
+    }
+
+    /// Whether any commit waits for one that the depots are known to lack.
+    pub(in crate::sync) fn has_stuck_work(&self) -> Result<bool> {
+        let session = self.replica.session()?;
+        let sought = self.search.lock().sought.clone();
+        let ledger = current(&session)?.mainline.ledger;
+        let is_here = |id| Ok(ledger.lists(&session, id)? || tables::INBOX.has(&session, &id)?);
+        sought.into_iter().map(is_here).process_results(|mut found| found.contains(&false))
+    }
+
+    /// Who is sending the commits that others wait for.
+    pub(in crate::sync) async fn underway(&self) -> Underway {
+        let (mut heard, peers) = (Underway::default(), self.peers());
+        if peers.iter().any(|peer| !peer.state().has_nothing_to_pull()) {
+            for commit in self.needed().await.unwrap_or_default() {
+                let sender = peers.iter().find(|peer| {
+                    let state = peer.state();
+                    state.wanted.contains(&commit) || state.pulling.contains(&commit)
+                });
+                heard.senders.extend(sender.map(|peer| (commit, peer.name().into())));
+            }
+        }
+        heard
+    }
+}

@@ -1,0 +1,39 @@
+//! What only a van keeps of a peer.
+
+use std::collections::BTreeSet;
+
+use tokio::time::Instant;
+
+use crate::exchange::step::Step;
+use crate::history::{CommitId, MainlineId};
+use crate::sync::van::failover::Owed;
+
+/// The peer as a source of mainline.
+#[derive(Default)]
+pub struct Source {
+    /// Steps beyond its head that it is downloading, and will pass on as they arrive.
+    pub(super) coming: Vec<Step>,
+    /// A mainline that could not be got from it, and when that was last tried.
+    pub(super) out_of_reach: Option<(MainlineId, Instant)>,
+    /// What it has owed for long enough to tell the crew of.
+    pub(super) overdue: Option<Owed>,
+}
+
+/// The peer as a taker of commits.
+#[derive(Default)]
+pub struct Taker {
+    /// Commits that it was offered, and has not said that it holds.
+    pub(super) untaken: BTreeSet<CommitId>,
+    /// Commits whose upload may have begun: those from before the link opened, and those pushed on it.
+    pub(super) maybe_begun: BTreeSet<CommitId>,
+}
+
+impl Source {
+    pub fn try_again(&mut self) {
+        self.out_of_reach = None;
+    }
+
+    pub(super) fn is_out_of_reach(&self, mainline: MainlineId) -> bool {
+        self.out_of_reach.is_some_and(|(id, _)| id == mainline)
+    }
+}
