@@ -168,7 +168,8 @@ impl Van {
     }
 
     fn is_stranded(&self, view: &View) -> bool {
-        let upstream = self.upstream();
+        let mut upstream = self.upstream();
+        upstream.retain(|peer| peer.state().news_heard > 0);
         !upstream.is_empty() && upstream.iter().all(|peer| peer.lacks_some_of(view))
     }
 }

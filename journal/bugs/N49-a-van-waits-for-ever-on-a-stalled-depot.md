@@ -1,0 +1,12 @@
+# N49. A van waited for ever on a stalled depot
+
+**Fixed.**
+
+**How it showed.** A depot's disk hung, or the depot was cut off while a commit ahead. None of its 12 vans tried their second depot, and its `/health` gave 200.
+
+**Cause.** A link lived for as long as heartbeats came, and a process whose disk hangs still sends those. A van judged its depot only by uploads and downloads, so a request for a route had no deadline.
+
+**Fix.** Every wait on a peer has a deadline, and all are in one table: `Awaited::limits`, in `sync/waiting/patience.rs`. Only progress renews one.
+A fixed timeout on each call would also end long merges, so a replica says when it is busy for a peer. It also tests its own disk, and reports `stalled` to its peers and in `/health`.
+
+**Tests.** `crates/larchdb/src/tests/no_wait_lasts_for_ever.rs`.
