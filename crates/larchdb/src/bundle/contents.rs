@@ -55,7 +55,7 @@ pub fn choose(exchange: &Exchange, session: &Session, scope: &Scope) -> Result<C
     let legs = choose_legs(exchange, session, starts, request)?;
     let safekept = Safekept::choose(maker, session, &legs, request)?;
     let mut ids = BTreeSet::new();
-    if !maker.is_depot() && !matches!(scope, Scope::Whole) {
+    if !maker.duties().keeps_history && !matches!(scope, Scope::Whole) {
         ids = bound_for_depots(maker, session)?;
         ids.extend(request.iter().flat_map(|it| it.outlook.sought.keys()));
     } else if let Some(request) = request {
@@ -112,7 +112,7 @@ pub fn for_anyone(maker: &Replica, session: &Session) -> Result<Contents> {
     let mut ids = bound_for_depots(maker, session)?;
     let roster = maker.roster(session)?;
     let (mut bases, mut carries_since) = (Vec::new(), Vec::new());
-    for depot in roster.depots().filter(|it| maker.is_depot() && it.name() != maker.name()) {
+    for depot in roster.depots().filter(|it| maker.duties().keeps_history && it.name() != maker.name()) {
         let common = DEPOTS_AT.get(session, &depot.name().into())?.unwrap_or_default();
         ids.extend(merged_since(session, common.ledger)?);
         carries_since.push(common.ledger.hash());

@@ -139,7 +139,7 @@ impl Taken {
         roster: &Roster,
     ) -> Result<Taken> {
         let is_of_use =
-            !replica.is_depot() && header.mainline_commits >= current(session)?.mainline.ledger.len();
+            !replica.duties().merges && header.mainline_commits >= current(session)?.mainline.ledger.len();
         let mut taken = Taken::default();
         reader.item()?;
         for Leg { from, step } in &header.outlook.offered {
@@ -181,7 +181,7 @@ impl Taken {
 
 /// How many commits `replica` is behind the maker of `request`, if that bundle has no way for it.
 pub fn left_behind_by(replica: &Replica, session: &Session, request: &Bundle) -> Result<u64> {
-    if replica.is_depot() {
+    if replica.duties().merges {
         return Ok(0);
     }
     let starts = request.outlook.offered.iter().map(|leg| leg.from);

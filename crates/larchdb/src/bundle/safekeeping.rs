@@ -44,7 +44,7 @@ impl Safekept {
         legs: &[Leg],
         request: Option<&Bundle>,
     ) -> Result<Safekept> {
-        if !maker.is_depot() {
+        if !maker.duties().keeps_history {
             return Ok(Safekept::default());
         }
         let ends = only_leg(legs).map_or(Ok(None), |it| it.mainlines(session))?;
@@ -133,7 +133,7 @@ impl Safekept {
             |id| brought.filter(|it| it.id() == id).map_or_else(|| retained(session, id), |it| Ok(Some(it)));
         let names_ends = header.outlook.copies_refer_to.is_some();
         let ends = match header.outlook.copies_refer_to.or(only_leg(&header.legs)) {
-            Some(Around(from, to)) if !van.is_depot() => find(from)?.zip(find(to)?),
+            Some(Around(from, to)) if !van.duties().keeps_history => find(from)?.zip(find(to)?),
             _ => None,
         };
         let Some(ends) = ends else { return skip(reader).map(|()| Safekept::default()) };

@@ -16,7 +16,7 @@ impl Exchange {
         let _turn = self.replica.lock(Lock::Mainline)?;
         let (session, mut batch) = (self.replica.session()?, Batch::default());
         // A job of a depot's clone may outlive it, and from then on the depot merges for itself.
-        let merges = self.replica.is_depot() && IDENTITY.has(&session, &())?;
+        let merges = self.replica.duties().merges && IDENTITY.has(&session, &())?;
         if merges || tables::RETAINED.has(&session, &new.id())? {
             return Ok(());
         }

@@ -158,10 +158,10 @@ impl Cloning {
 pub fn finish_clone(replica: &Replica, invitation: &Invitation) -> Result<()> {
     let _turn = replica.lock(Lock::Mainline)?;
     let (session, mut batch) = (replica.session()?, Batch::default());
-    if replica.is_depot() && !lacking_changes(&session)?.is_empty() {
-        return Err(Error::Peer("mainline moved as the clone ended; run it again to finish".into()));
-    }
-    if replica.is_depot() {
+    if replica.duties().keeps_history {
+        if !lacking_changes(&session)?.is_empty() {
+            return Err(Error::Peer("mainline moved as the clone ended; run it again to finish".into()));
+        }
         Run::fill_in(&session, current(&session)?.mainline.ledger)?;
     }
     JOINING.remove(&mut batch, &());

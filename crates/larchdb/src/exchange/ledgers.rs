@@ -37,8 +37,11 @@ impl Exchange {
     pub fn nearest_ledger(&self, session: &Session, previous: Option<Hash>, length: u64) -> Result<Ledger> {
         let mut nearest = current(session)?.mainline.ledger;
         // A depot keeps too many to look through.
-        let roots =
-            if self.replica.is_depot() { Vec::from_iter(previous) } else { tables::LEDGERS.keys(session)? };
+        let roots = if self.replica.duties().keeps_history {
+            Vec::from_iter(previous)
+        } else {
+            tables::LEDGERS.keys(session)?
+        };
         for root in roots {
             if let Some(KeptLedger { ledger }) = tables::LEDGERS.get(session, &root)?
                 && ledger.len().abs_diff(length) < nearest.len().abs_diff(length)

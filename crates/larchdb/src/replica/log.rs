@@ -58,7 +58,7 @@ impl Replica {
         let summary =
             merged.or_else(|| Some(held.as_ref()?.commit.summary.clone())).ok_or(Error::MissingChange(id))?;
         let taken = Order::read(&session)?.arrival_of(&session, id)?.filter(|_| in_mainline);
-        let is_known = in_mainline && self.is_depot();
+        let is_known = in_mainline && self.duties().keeps_history;
         Ok(CommitView { entry: LogEntry { id, summary, in_mainline, taken }, held, is_known, session })
     }
 }

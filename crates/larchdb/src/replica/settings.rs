@@ -23,7 +23,7 @@ pub struct Settings {
 impl Replica {
     /// The settings in force.
     pub fn settings(&self) -> Result<Settings> {
-        let default = || Settings { version_days: if self.is_depot() { 45 } else { 2 }, change_days: 45 };
+        let default = || Settings { version_days: self.duties().version_days, change_days: 45 };
         Ok(SETTINGS.get(&self.session()?, &())?.unwrap_or_else(default))
     }
 

@@ -91,14 +91,14 @@ impl Replica {
         let session = branch.session.clone();
         let newest = current(&session)?;
         let sorted = inbox(&session)?;
-        let transfers = (!self.is_depot()).then(|| self.transfers_in(&session, &sorted)).transpose()?;
+        let transfers = (!self.duties().merges).then(|| self.transfers_in(&session, &sorted)).transpose()?;
         let Inbox { ready, waiting } = sorted;
         let mut inbox: Vec<_> =
             ready.iter().chain(waiting.iter().map(|(held, _)| held)).map(LogEntry::pending).collect();
         inbox.sort_by_key(|entry| entry.id);
         let Underway { holders, mut senders, ahead } = Underway::read(&session)?;
         senders.extend(inbox.iter().map(|entry| (entry.id, self.name().into())));
-        let waiting = waiting.into_iter().filter(|_| self.is_depot()).map(|(held, needs)| {
+        let waiting = waiting.into_iter().filter(|_| self.duties().merges).map(|(held, needs)| {
             let coming = needs.iter().filter_map(|id| Some((*id, senders.get(id)?.clone()))).collect();
             Waiting { id: held.id, needs, coming, unknown_rules: held.commit.rules.unknown() }
         });

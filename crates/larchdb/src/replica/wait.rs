@@ -111,7 +111,7 @@ impl Replica {
     /// Begins a [`wait`](Replica::wait) that can be continued in parts.
     pub fn start_wait(&self, goal: Goal) -> Result<Wait> {
         self.require_no_transaction("wait for a depot")?;
-        if self.is_depot() {
+        if self.duties().merges {
             return Err(Error::Invalid("only a van waits for a depot, and this is a depot".into()));
         }
         let take = |tickets: &mut Tickets| tickets.0[goal as usize].taken += 1;

@@ -80,7 +80,7 @@ impl Gate<'_> {
 
     /// Lets `commits` through at `depot`, since the depot whose key is `source` has them in its mainline.
     pub fn accept_on_word_of(depot: &Replica, source: PublicKey, commits: &[CommitId]) -> Result<()> {
-        if commits.is_empty() || !depot.is_depot() {
+        if commits.is_empty() || !depot.duties().merges {
             return Ok(());
         }
         let _turn = depot.lock(Lock::Members)?;

@@ -155,7 +155,8 @@ impl<'a> Gate<'a> {
             return Ok(());
         }
         // What a van's own work was built on still counts as that van's to deliver.
-        let home = BRANCHES.get(&session, &replica.default_branch().into())?.filter(|_| !replica.is_depot());
+        let home =
+            BRANCHES.get(&session, &replica.default_branch().into())?.filter(|_| !replica.duties().merges);
         let built_on = home.map(|head| head.pending(&session, &[])).transpose()?.unwrap_or_default();
         for id in INBOX.keys(&session)?.into_iter().filter(|id| !built_on.contains(id)) {
             gate.bar_if_due(&mut batch, &held(&session, id)?)?;

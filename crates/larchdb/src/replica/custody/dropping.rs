@@ -102,7 +102,7 @@ impl Replica {
         }
         note_missing_copies(&session, &mut batch, mirrored, &given_up)?;
         // A depot keeps every ledger, since a van that has been away may name any of them.
-        if !self.is_depot() {
+        if !self.duties().keeps_history {
             drop_ledgers(&session, &mut batch, ledgers)?;
         }
         commit_if_any(&session, batch)?;
@@ -128,7 +128,7 @@ impl Replica {
             let (id, held) = item?;
             let is_own = held.author() == self.name();
             let reason = if ledger.has_merged(session, id)? {
-                if self.is_depot() {
+                if self.duties().keeps_history {
                     continue;
                 }
                 if mirrored.has_merged(session, id)? { Reason::ThirdCopy } else { Reason::SecondCopy }

@@ -57,7 +57,7 @@ impl Replica {
         old: Ledger,
         new: Ledger,
     ) -> Result<()> {
-        if self.is_depot() || !IDENTITY.has(session, &())? {
+        if self.duties().keeps_history || !IDENTITY.has(session, &())? {
             return Ok(());
         }
         let asked = ASKED_UP_TO.get(session, &())?.map(|kept| kept.ledger);

@@ -30,12 +30,12 @@ impl Replica {
         // A clock that is behind shuts nobody out.
         let is_ahead = Calendar::of_depot(now, 0, own.issued()).is_doubted();
         let is_sure = !is_ahead || peers_clock.is_some_and(|theirs| theirs.abs_diff(now) < YEAR);
-        self.is_depot().then(|| if is_sure { now } else { own.issued() })
+        self.duties().judges_members.then(|| if is_sure { now } else { own.issued() })
     }
 
     /// A fresh certificate for a member whose own is getting old, if this is a depot.
     pub(crate) fn renew(&self, old: &Certificate) -> Result<Option<Certificate>> {
-        if !self.is_depot() {
+        if !self.duties().judges_members {
             return Ok(None);
         }
         let (identity, now) = (self.identity(&self.session()?)?, self.now());
@@ -61,8 +61,9 @@ impl Replica {
         let Some(Identity { key, certificate: old }) = IDENTITY.get(&session, &())? else { return Ok(()) };
         self.roster(&session)?.admit(&certificate, key.public(), None)?;
         // A depot renews itself, and a longer chain would pass to all that it admits.
-        let is_needless =
-            self.is_depot() && certificate.depth() > old.depth() && !self.calendar(&session)?.is_doubted();
+        let is_needless = self.duties().judges_members
+            && certificate.depth() > old.depth()
+            && !self.calendar(&session)?.is_doubted();
         if !is_needless
             && (certificate.name(), certificate.role(), certificate.restrictions())
                 == (old.name(), old.role(), old.restrictions())

@@ -35,7 +35,7 @@ pub struct Keepsake(Visited, Signature);
 impl Keepsake {
     /// `None` unless `replica` is a depot that was lately restored.
     pub fn of(replica: &Replica, session: &Session) -> Result<Option<Keepsake>> {
-        let went_back = WENT_BACK.get(session, &())?.filter(|_| replica.is_depot());
+        let went_back = WENT_BACK.get(session, &())?.filter(|_| replica.duties().judges_members);
         let (Some(went_back), true) = (went_back, replica.is_catching_up(session, went_back)?) else {
             return Ok(None);
         };

@@ -80,7 +80,7 @@ impl Replica {
         }
         // Every depot that merged a van's commit may yet be restored from before that.
         let ledger = current(session)?.mainline.ledger;
-        if !self.is_depot() {
+        if !self.duties().keeps_history {
             for id in tables::COMMITS.keys(session)? {
                 unsent.extend(ledger.has_merged(session, id)?.then_some(id));
             }

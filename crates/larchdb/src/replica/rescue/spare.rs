@@ -75,7 +75,7 @@ impl Replica {
         let pending = pending_on_others(&session, "")?;
         // A van keeps merged commits only in case a depot loses them, and could not give a damaged one back.
         let is_spare_commit =
-            |id: &CommitId| deleted.contains(id) || !self.is_depot() && !pending.contains(id);
+            |id: &CommitId| deleted.contains(id) || !self.duties().keeps_history && !pending.contains(id);
         let kept_commit = |name: &[u8]| tables::COMMITS.key_in(name).filter(is_spare_commit);
         let is_spare =
             |name: &[u8]| may_go(name) && (if_damaged(name).is_spare() || kept_commit(name).is_some());

@@ -73,7 +73,7 @@ pub fn drop_old_parcels(replica: &Replica, expired: Expired, usage: &Usage) -> R
     kept.extend(head.filter(|parcel| parcel.bytes < room).map(|parcel| parcel.id));
 
     // A depot keeps every step, for vans however long away, unless it is set to keep none.
-    let keeps_all = replica.is_depot() && expired != ALL_EXPIRED;
+    let keeps_all = replica.duties().keeps_history && expired != ALL_EXPIRED;
     let allowance = (usage.disk_bytes / 16).max(LEAST_ALLOWANCE);
     let mut used = 0;
     let steps: Vec<_> = STEPS.all(&session).try_collect()?;

@@ -14,6 +14,7 @@ use crate::history::{CommitId, MainlineId, tables};
 use crate::sync::Node;
 use crate::sync::link::message::{Request, ask};
 use crate::sync::link::peer::Peer;
+use crate::sync::role::Tie;
 
 const MOST_REMEMBERED: usize = 256;
 
@@ -53,7 +54,7 @@ impl Node {
             Vec::from_iter([made_on, self.view().mainline].into_iter().chain(restored).chain(begun_on)),
         );
         // Depots move in step, so one still has the mainline that it has just passed.
-        let has_passed = self.replica.is_depot() && peer.is_depot() && peer.state().commits() > length;
+        let has_passed = matches!(self.tie_to(peer), Tie::DepotToDepot(_)) && peer.state().commits() > length;
         // A clone does not report its mainline until it is finished.
         let is_there = reported == made_on && (peer.state().head.is_some() || self.view().commits == 0);
         let is_plain = restored.is_none() && begun_on.is_none();

@@ -4,18 +4,32 @@ use crate::Result;
 use crate::replica::custody::InCommon;
 use crate::sync::Node;
 use crate::sync::link::peer::Peer;
+use crate::sync::role::Tie;
 
 impl Node {
     /// Each peer's word is stored once, as soon as this replica has the mainline that it speaks of.
     pub(in crate::sync) async fn note_custody(&self, peer: &Peer) -> Result<()> {
-        if self.replica.is_depot() {
-            return if peer.is_depot() { self.note_mainline_of(peer).await } else { Ok(()) };
+        match self.tie_to(peer) {
+            Tie::DepotToDepot(_) => self.note_mainline_of(peer).await,
+            Tie::DepotToVan(_) => Ok(()),
+            Tie::VanToVan(_) => self.note_mirrored_by(peer).await,
+            Tie::VanToDepot(_) => {
+                self.note_mirrored_by(peer).await?;
+                self.note_sought_by(peer).await
+            }
         }
+    }
+
+    async fn note_mirrored_by(&self, peer: &Peer) -> Result<()> {
         let view = self.view();
         let word = peer.state().mirrored.take_if(|word| view.reached.contains(&word.mainline));
         if let Some(word) = word {
             self.work(move |node| node.replica.note_mirrored(word)).await?;
         }
+        Ok(())
+    }
+
+    async fn note_sought_by(&self, peer: &Peer) -> Result<()> {
         let (sought, mainline) = {
             let state = peer.state();
             (
@@ -24,7 +38,7 @@ impl Node {
                 state.mainline(),
             )
         };
-        if let Some(sought) = sought.filter(|_| peer.is_depot()) {
+        if let Some(sought) = sought {
             let (name, commits) = (peer.name().to_owned(), sought.iter().map(|id| (*id, 0)).collect());
             self.work(move |node| node.replica.note_sought(&name, commits, Some(mainline))).await?;
             peer.state().noted_sought = Some(sought);

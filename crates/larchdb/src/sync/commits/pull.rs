@@ -98,7 +98,7 @@ impl Node {
         tokio::select! { biased;
             fetched = self.fetch_in_any_form(peer, id, None) => fetched,
             // A depot keeps every commit, and has too many fetches to wake each at every change.
-            needless = self.until_needless(id, mainline), if !self.replica.is_depot() => needless,
+            needless = self.until_needless(id, mainline), if !self.replica.duties().merges => needless,
         }
     }
 

@@ -12,8 +12,9 @@ use larch_trust::PublicKey;
 use crate::Result;
 use crate::replica::{KnownDepots, is_address};
 use crate::sync::Node;
-use crate::sync::link::peer::{Peer, Told};
-use crate::sync::view::View;
+use crate::sync::depot::Depot;
+use crate::sync::link::announce::Telling;
+use crate::sync::link::peer::Peer;
 
 /// Of each family, a depot that listens on every interface names so many of its own addresses.
 const MOST_OWN: usize = 2;
@@ -63,24 +64,28 @@ fn completes(wildcard: SocketAddr, host: IpAddr) -> bool {
     }
 }
 
-impl Node {
-    pub(in crate::sync) fn untold_addresses(&self, peer: &Peer, view: &View, told: &mut Told) -> Addresses {
-        if !self.replica.is_depot() {
-            return Addresses::new();
-        }
+impl Depot {
+    /// Tells the peer where this depot is, and `others`.
+    pub(in crate::sync) fn tell_addresses(
+        &self,
+        Telling { peer, view, told, news }: &mut Telling,
+        others: Addresses,
+    ) {
         let own = match (self.listening.get(), &view.links.public_address) {
             (None, _) => Vec::new(),
             (Some(_), Some(public)) => vec![public.clone()],
             (Some(listening), None) => listening.addresses_for(peer.caller.peer_ip()),
         };
-        let mut all = if peer.is_depot() { Addresses::new() } else { self.depot_addresses.lock().clone() };
+        let mut all = others;
         all.extend((0..).map(|number| KnownDepots::label(self.replica.name(), number)).zip(own));
         all.retain(|name, address| {
             told.addresses.insert(name.clone(), address.clone()).as_ref() != Some(address)
         });
-        all
+        news.addresses = all;
     }
+}
 
+impl Node {
     pub(in crate::sync) async fn hear_addresses(&self, peer: &Peer, addresses: Addresses) {
         if addresses.is_empty() {
             return;

@@ -144,7 +144,7 @@ impl Node {
         let (mainline, night_began) = (current(&session)?.mainline, tonight_began(time));
         let (work, recent) =
             (newest_work(&session, mainline)?, recent_work(&session, mainline, night_began, time)?);
-        let unmerged = tables::INBOX.keys(&session)?.into_iter().filter(|_| self.replica.is_depot());
+        let unmerged = tables::INBOX.keys(&session)?.into_iter().filter(|_| self.replica.duties().merges);
         let unmerged = unmerged.map(|id| Ok(held(&session, id)?.author().to_owned()));
         let unmerged: BTreeSet<_> = unmerged.collect::<Result<_>>()?;
         let mut distances = BTreeMap::from([(mainline.id(), Some(0))]);
@@ -173,7 +173,7 @@ impl Node {
             let standing = match compared {
                 _ if member.revoked => Standing::Revoked,
                 // To a van, what matters of a depot is its mainline.
-                Standing::Ahead | Standing::Behind if !self.replica.is_depot() => compared,
+                Standing::Ahead | Standing::Behind if !self.replica.duties().merges => compared,
                 _ if commits_to_fetch > 0 => Standing::Sending,
                 _ if unmerged.contains(&member.name) => Standing::Waiting,
                 _ => compared,

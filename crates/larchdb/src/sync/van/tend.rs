@@ -32,7 +32,7 @@ impl Van {
         let name = self.replica.name();
         let edits = tended.edits_in(tended.inbox_of(name));
         let rest = REST_PER_EDIT.saturating_mul(edits.try_into().unwrap_or(u32::MAX)).min(LONGEST_REST);
-        if !self.replica.is_depot() && rest >= LULL {
+        if rest >= LULL {
             let has_news = |view: &View| view.has_saves() || !view.inbox_of(name).eq(tended.inbox_of(name));
             timeout(rest, self.until(None, |view| has_news(view).then_some(()))).await.ok();
         }

@@ -20,7 +20,7 @@ const MOST_LEDGERS_TRIED: usize = 1024;
 impl Replica {
     pub(super) fn take_back_mainline(&self) -> Result<()> {
         let Some(later) = MAINLINE_ASIDE.get(&self.session()?, &())? else { return Ok(()) };
-        if self.is_depot() { self.merge_again(later.mainline) } else { self.move_again(later.mainline) }
+        if self.duties().merges { self.merge_again(later.mainline) } else { self.move_again(later.mainline) }
     }
 
     /// If it cannot be read, the van takes it from a depot once more.

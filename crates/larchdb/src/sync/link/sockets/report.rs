@@ -8,6 +8,7 @@ use std::time::Duration;
 use itertools::Itertools;
 use tokio::time::timeout;
 
+use crate::Role;
 use crate::history::CommitId;
 use crate::replica::{LinkReport, OwnWork, Reporter};
 use crate::sync::Node;
@@ -58,13 +59,14 @@ impl Van {
 
     async fn describe_links(&self, upload: &mut Upload, unreached: Vec<String>) -> Result<LinkReport> {
         let (peers, view) = (self.peers(), self.view());
-        let has_depot = peers.iter().any(|peer| peer.is_depot());
-        let far_enough = if has_depot { Whereabouts::AtDepot } else { Whereabouts::WithVan };
+        let (takers, far_enough) = match self.linked(Role::Depot) {
+            depots if depots.is_empty() => (peers.clone(), Whereabouts::WithVan),
+            depots => (depots, Whereabouts::AtDepot),
+        };
         let commits = match view.inbox_of(self.replica.name()).count() {
             0 => BTreeMap::new(),
             _ => self.work(move |node| node.own_commits_short_of(far_enough)).await?,
         };
-        let takers = Vec::from_iter(peers.iter().filter(|peer| peer.is_depot() == has_depot).cloned());
         let fastest = takers.iter().map(|peer| peer.caller.flow().sent_rate).max().unwrap_or(0);
         let sending =
             Remaining { edits: 0, bytes: upload.bytes_left(commits, takers), bytes_a_second: fastest };
