@@ -134,6 +134,8 @@ impl Van {
             while let Some((owed, sign)) = self.look_at(depot, &mut pulse).await {
                 let sign = match sign {
                     Sign::Idle if depot.state().conduct.is_behind => Sign::Behind,
+                    // A trial has found no better depot, so every disk may be down.
+                    Sign::Stopped if patience.is_extended() => Sign::Idle,
                     // Another depot would only start the same work again.
                     Sign::Idle if owed == Owed::Route => depot.excusing(sign),
                     Sign::Traffic if !patience.is_extended() && self.may_be_on_a_thin_path(depot) => {
