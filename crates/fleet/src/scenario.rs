@@ -34,6 +34,9 @@ pub struct Scenario {
     /// How many nights those vans miss
     #[arg(long, default_value_t = 2, help_heading = "Fleet")]
     pub away_nights: usize,
+    /// The vans are switched on one by one, at even gaps over this time
+    #[arg(long, value_name = "SECONDS", help_heading = "Fleet")]
+    pub arrive_over: Option<f64>,
     /// A night ends after this long; on one host it ends sooner, once all replicas agree
     #[arg(long, value_name = "SECONDS", default_value_t = 600.0, help_heading = "Fleet")]
     pub night_limit: f64,

@@ -79,6 +79,12 @@ impl Scenario {
         }
     }
 
+    /// How many seconds after the links open `member` is switched on, unless it is on already.
+    pub fn arrival_of(&self, member: Member) -> Option<f64> {
+        let Van(van) = member else { return None };
+        Some(self.arrive_over? * van as f64 / (self.vans.max(2) - 1) as f64)
+    }
+
     /// The members that come to `night`.
     pub fn present(&self, night: usize) -> impl Iterator<Item = Member> {
         self.members().filter(move |&member| self.first_night(member) <= night)

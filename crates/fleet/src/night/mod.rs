@@ -104,7 +104,7 @@ impl Night {
 
     async fn open_and_wait(&self, at: Option<f64>, linger: Option<f64>) -> Result<()> {
         if at.is_none() {
-            self.servers_listen(|_| true).await?;
+            self.servers_listen(|member| self.scenario().arrival_of(member).is_none()).await?;
         }
         let opens =
             at.unwrap_or_else(|| unix_now() + if self.scenario().depots > 1 { DEPOTS_MEET } else { 0.2 });

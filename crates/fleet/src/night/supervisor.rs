@@ -46,6 +46,9 @@ impl Night {
             }
             None => self.servers_listen(|other| !other.is_van() && other < member).await?,
         }
+        if let Some(arrival) = scenario.arrival_of(member) {
+            self.sit_out(arrival - self.elapsed().await).await;
+        }
         // A phase that is run again after the fault's time does not strike a second time.
         let struck = at.is_some_and(|at| unix_now() > at + scenario.fault_at);
         let mut fault = if struck { Fault::None } else { scenario.fault_of(self.number, member) };
