@@ -9,7 +9,7 @@ Each earlier fix chose a fixed winner between the two, and each choice undid som
 
 - `sync` and `serve` first ask a depot for the nodes of all that is set aside. An edit that an original has brought is not saved again.
 - A salvage notes the keys that it has brought back, and never touches them again. The later head is forgotten at once.
-- The van withdraws one copy on each key: the one that nobody has reverted or replaced. It alone chooses, so no key loses both.
+- The van withdraws one copy on each key: the one that nobody has reverted or replaced. Where both are untouched that is the original, unless only the original is in mainline. It alone chooses, so no key loses both.
 - A depot carries the revert of an original over to the same writes of its stand-in, and the other way round. That needs no agreement with the van, since a
   reverted write is gone for good whatever the van withdraws.
 - By field, a write that holds a reverted edit and a later one cannot be withdrawn, so the depot makes that record a conflict.

@@ -1,12 +1,16 @@
 # D47. A correction became a conflict with a rescued edit, once
 
-**Open, and not reproduced.** Nothing was lost.
-
 **Found by** running the tests many times. `corrections_hold_although_the_van_has_saved_that_commit_again` failed once on a busy machine: two corrected keys also had the van's
-older value as a side. It then passed 568 runs of 568, 120 of them starved of processors.
+older value as a side. It then passed 568 runs of 568. Nothing was lost.
 
-**Likely cause, from reading.** The log shows that the van withdrew its original commit, and not its stand-in. It does that if its mainline has the original and not yet the correction.
-`sync` updates the branch once at its start, while mainline's steps are already arriving, so that update can fall between those two steps.
+**Cause.** `sync` updates the branch while mainline's steps are arriving. If that fell after the step with the van's original commit and before the correction's, both copies of the edit
+looked untouched, and the van withdrew the original. The correction had seen only the original, so the stand-in stayed beside it.
 
-**Not fixed.** Waiting for the download first would let a full disk stop the van's upload. Putting off the withdrawal changes which joins it takes to be shown. The result is the same conflict as when
-the correction is made while the van is out of touch, and with no way to repeat the fault, neither change could be shown to help.
+**Fix.** If mainline has the original and not the stand-in, others can be correcting only the original. So the stand-in gives way on the keys that still show its value,
+unless a local branch or tag is built on it. The result no longer depends on the step at which the branch follows.
+
+**Options not taken.** Waiting for the download first would let a full disk stop the van's upload. Putting off the withdrawal changes which joins it takes to be shown.
+
+**The limit.** The van chooses from what it has seen. A correction that saw only the withdrawn copy, and that the van hears of after choosing, is still a conflict.
+
+**Test.** `they_hold_too_if_the_van_stops_at_the_mainline_before_them` in `no_damage/saved_again.rs` brings the first step by bundle, and so meets that order every time.

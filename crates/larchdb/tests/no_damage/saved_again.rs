@@ -73,6 +73,30 @@ fn corrections_hold_although_the_van_has_saved_that_commit_again() {
     assert!(stand_ins > 0);
 }
 
+/// Over a link, the van's branch may follow mainline between any two steps.
+#[test]
+fn they_hold_too_if_the_van_stops_at_the_mainline_before_them() {
+    let ((sound, _, nodes), mut conflicts) = (after_a_wrong_commit(), 0);
+    home(&open(&sound.van)).put("later", "work").unwrap();
+    for first in 0..nodes.len() {
+        println!("from node {first}");
+        let disks = sound.copy();
+        let (depot, van) = (open(&disks.depot), open(&disks.van));
+        let first_step = support::members::bundle(&depot, Scope::Whole);
+        home(&depot).save([Edit::put(key(7), "corrected"), Edit::delete(key(150))]).unwrap();
+        home(&depot).commit("").unwrap();
+        depot.apply_bundle(&bundle_without(&disks.van, &van, &nodes[first..])[..]).unwrap();
+        conflicts += main_of(&depot).conflict_count();
+        van.apply_bundle(&first_step[..]).unwrap();
+        night(&van, &serve(&depot, &[]).address);
+        assert_eq!(
+            KEYS.map(|n| sides(&depot, &key(n))),
+            [settled("corrected"), vec![None], settled("wrong")]
+        );
+    }
+    assert!(conflicts > 0);
+}
+
 #[test]
 fn a_revert_holds_whatever_the_van_does_after_its_rescue() {
     let (sound, wrong, nodes) = after_a_wrong_commit();
