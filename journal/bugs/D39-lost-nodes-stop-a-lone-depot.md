@@ -14,9 +14,12 @@ as at a lost commit, and what came after is merged again. Otherwise the damaged 
 
 **Cost.** That salvage reads the whole replica, and the depot is then like a restored copy.
 
-**What is left.** A sector that lies wholly inside a node leaves a log that opens, so salvage finds nothing lost. That node needs a peer or a backup, as before.
-`checks/open_bugs/sector-inside-a-node-stops-a-lone-depot.sh` is expected to fail.
+**A sector inside a node** leaves a log that opens, so salvage found nothing lost. A depot now makes each retained mainline again from the one before and its commits,
+and each commit's change from the mainlines around it. A node is taken only if it has the damaged one's hash, so no record changes. `salvage` and a server's repair both do this.
+`no_damage/lone_depot.rs` ruins each node of three commits' steps in turn, and has a van sync after the salvage.
+
+**The limit.** A value that was on the disk only once, such as a large one that a commit and mainline share, cannot be made again. It needs a peer or a backup.
 
 **Tried and undone.** `d55c93c` had a lone depot's salvage make damaged commits and mainlines from each other, by hash, and cut the log at the first commit that reached what was left.
 That passed the script, but a tester showed that the cut brought back undone work and set sound saves against the values that they had replaced ([D48](D48-salvage-cut-a-sound-log.md)).
-It also showed that the script ruins a commit's own copy, which every van asks for, and not mainline's leaf. The half that remakes nodes and cuts nothing is left to try alone.
+It also showed that the script ruins a commit's own copy, which every van asks for, and not mainline's leaf. Only the half that remakes nodes and cuts nothing was kept.

@@ -7,4 +7,4 @@ and invitations were void. It cut even when a van had the node.
 
 **Cause.** Commits after a cut are treated as those after a lost one, which keeps their records and drops their removals.
 
-**Fix.** That fix was undone, so D39's last case is open again. The tester's two scripts pass on the build before it.
+**Fix.** That fix was undone. The one that replaced it cuts nothing. The tester's two scripts pass on the build before it.

@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used)]
 
 use crate::cli_support;
+use crate::support::damage::log_of;
 
 use std::io::{Read, Write};
 
@@ -24,7 +25,7 @@ fn a_replica_without_its_head_is_not_overwritten_and_can_be_salvaged() {
 fn a_log_with_a_zeroed_end_is_damage_and_salvaging_says_what_it_cost() {
     let scratch = Scratch::with_depot();
     (0..15).for_each(|n| _ = scratch.ok(&format!("put k{n} v")));
-    let log = scratch.path("depot/segments/0000000002");
+    let log = log_of(&scratch.path("depot"));
     let mut bytes = std::fs::read(&log).unwrap();
     let used = bytes.iter().rposition(|byte| *byte != 0).unwrap();
     bytes[used - 2000..].fill(0);
@@ -71,7 +72,7 @@ fn a_bus_error_is_called_a_full_disk() {
 fn a_commit_that_is_dropped_as_torn_is_not_dropped_in_silence() {
     let scratch = Scratch::with_depot();
     scratch.ok("put k v");
-    let log = scratch.path("depot/segments/0000000002");
+    let log = log_of(&scratch.path("depot"));
     let mut bytes = std::fs::read(&log).unwrap();
     let used = bytes.iter().rposition(|byte| *byte != 0).unwrap();
     bytes[used - 100..].fill(0);

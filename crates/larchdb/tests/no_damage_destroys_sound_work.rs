@@ -2,6 +2,10 @@
 //! the night ends, and every confirmed edit has arrived or has been named as lost.
 #![allow(clippy::unwrap_used)]
 
+#[path = "no_damage/failed_reads.rs"]
+mod failed_reads;
+#[path = "no_damage/lone_depot.rs"]
+mod lone_depot;
 #[path = "no_damage/lost_saves.rs"]
 mod lost_saves;
 #[path = "no_damage/saved_again.rs"]

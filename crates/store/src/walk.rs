@@ -108,6 +108,8 @@ pub(crate) struct Walk<'a> {
     set_aside: Vec<Tree>,
     pub nodes_read: u64,
     pub bytes_read: u64,
+    /// Whether any damage so far was more than a failed read.
+    pub has_wrong_bytes: bool,
 }
 
 impl<'a> Walk<'a> {
@@ -128,6 +130,7 @@ impl<'a> Walk<'a> {
             set_aside: Vec::new(),
             nodes_read,
             bytes_read,
+            has_wrong_bytes: false,
         }
     }
 
@@ -165,12 +168,14 @@ impl<'a> Walk<'a> {
 
     /// Walks what no earlier tree reached of this one, and returns the damaged nodes in the tree's order.
     pub fn find_damage(&mut self, tree: Tree) -> Result<Vec<Reached>> {
-        let mut damaged = Vec::new();
+        let (mut damaged, mut has_wrong_bytes) = (Vec::new(), false);
         self.start_from(tree);
         self.read_while(1, &mut |node, error| {
             damaged.push(node);
+            has_wrong_bytes |= error.is_damage();
             if error.is_unreadable() { Ok(()) } else { Err(error) }
         })?;
+        self.has_wrong_bytes |= has_wrong_bytes;
         damaged.sort_by_cached_key(Reached::path);
         Ok(damaged)
     }

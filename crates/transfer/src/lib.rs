@@ -5,5 +5,5 @@ pub mod parcels;
 pub mod trees;
 
 pub use error::{Error, Result};
-pub use parcels::{Fetch, PIECES, Parcel, Shelf, Swarm};
+pub use parcels::{Fetch, Flaw, PIECES, Parcel, Shelf, Swarm};
 pub use trees::{FindTree, TREES, TreeServer, expire_pins, fetch_tree, forget_fetches, repair};

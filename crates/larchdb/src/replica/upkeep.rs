@@ -3,8 +3,10 @@
 use std::path::{Path, absolute};
 
 use larch_store::{Batch, Damage, OnProgress, Salvaged, Store};
+use larch_transfer::Flaw;
 use larch_tree::Hash;
 
+use super::rescue::salvage::identity::replace_lost_identity;
 use super::{Replica, copies, rescue};
 use crate::tables::{HEADS_ASIDE, IDENTITY, INBOX_ASIDE, TAGS_ASIDE, UNFINISHED_BACKUP, if_damaged};
 use crate::{Environment, Error, Result};
@@ -22,6 +24,8 @@ pub struct Verified {
     pub only_in_deleted_work: bool,
     /// Stored deltas that were damaged. They have been set aside, and are made or fetched again when needed.
     pub damaged_deltas: Vec<Hash>,
+    /// Whether any of those nodes and deltas is wrong or missing. If not, reads failed, and they may all be sound.
+    pub has_wrong_bytes: bool,
 }
 
 impl Replica {
@@ -33,14 +37,16 @@ impl Replica {
     /// [`verify`](Replica::verify), telling how far it has come.
     pub fn verify_observed(&self, on_progress: OnProgress) -> Result<Verified> {
         self.take_back_readable_commits();
-        let larch_store::Verified { nodes, bytes, damaged, .. } =
+        let larch_store::Verified { nodes, bytes, damaged, has_wrong_bytes, .. } =
             self.store().verify_observed(on_progress)?;
         let only_in_deleted_work = !damaged.is_empty()
             && self.may_tidy()
             && self.gets_round(&damaged)
             && self.store().verify_observed(on_progress)?.damaged.is_empty();
-        let damaged_deltas = super::steps::parcels::set_aside_damaged_parcels(self)?;
-        Ok(Verified { nodes, bytes, damaged, only_in_deleted_work, damaged_deltas })
+        let (damaged_deltas, flaws): (_, Vec<_>) =
+            super::steps::parcels::set_aside_damaged_parcels(self)?.into_iter().unzip();
+        let has_wrong_bytes = has_wrong_bytes || flaws.contains(&Flaw::WrongBytes);
+        Ok(Verified { nodes, bytes, damaged, only_in_deleted_work, damaged_deltas, has_wrong_bytes })
     }
 
     /// Copies the store as of a moment that suits a backup.
@@ -94,13 +100,11 @@ impl Replica {
         let mut salvaged = Store::salvage(environment.disk.clone(), dir, on_loss)?;
         let open = || Store::open(environment.disk.clone(), dir);
         salvaged.mended_catalog = open()?.mend_catalog()?;
+        salvaged.lost_commits |= replace_lost_identity(&environment, &open()?.session()?)?;
         if !IDENTITY.has(&open()?.session()?, &())? {
             return Ok(salvaged);
         }
-        if salvaged.lost_nodes
-            && !salvaged.lost_commits
-            && Replica::open_in(environment.clone(), dir)?.still_needs_lost_nodes()?
-        {
+        if Replica::open_in(environment.clone(), dir)?.still_needs_lost_nodes(&mut salvaged)? {
             let again = Store::salvage_from_lost_nodes(environment.disk.clone(), dir, on_loss)?;
             salvaged.lost_commits = again.lost_commits;
         }
@@ -118,15 +122,30 @@ impl Replica {
         Ok(salvaged)
     }
 
-    /// A lone depot's newest nodes are nowhere else. It lets go of what it can do without, and says if that is not enough.
-    fn still_needs_lost_nodes(&self) -> Result<bool> {
-        if !self.is_depot() || self.roster(&self.session()?)?.depots().nth(1).is_some() {
+    /// A lone depot's newest nodes are nowhere else. It makes again those that it can, and lets go of what it can do
+    /// without. Says if that is not enough, and a part of its log is gone.
+    fn still_needs_lost_nodes(&self, salvaged: &mut Salvaged) -> Result<bool> {
+        if salvaged.lost_commits
+            || !self.is_depot()
+            || self.roster(&self.session()?)?.depots().nth(1).is_some()
+        {
             return Ok(false);
         }
-        let damaged = self.store().verify()?.damaged;
-        if damaged.iter().any(|damage| !if_damaged(&damage.record).is_spare()) {
-            return Ok(true);
+        let (mut damaged, mut tried) = (self.store().verify()?.damaged, Vec::new());
+        // A mended node may show others below it.
+        while !tried.contains(&damaged)
+            && let mended @ 1.. = self.mend_alone(&damaged)?
+        {
+            salvaged.mended_nodes += mended;
+            tried.push(std::mem::replace(&mut damaged, self.store().verify()?.damaged));
         }
+        if damaged.is_empty() {
+            return Ok(false);
+        }
+        if damaged.iter().any(|damage| !if_damaged(&damage.record).is_spare()) {
+            return Ok(salvaged.lost_nodes);
+        }
+        salvaged.set_aside_nodes = damaged.len();
         self.drop_damaged_spares(&damaged).map(|()| false)
     }
 }

@@ -52,6 +52,7 @@ pub async fn clone_over(
     exchanged?;
     finish_clone(&replica, invitation)?;
     replica.start_record();
+    replica.keep_key_twice();
     Ok(replica)
 }
 

@@ -56,3 +56,11 @@ pub fn ruin_every_copy(replica: &Path, bytes: &[u8]) -> usize {
     }
     copies
 }
+
+/// The log that the replica in `dir` is writing.
+pub fn log_of(dir: &Path) -> PathBuf {
+    let segments = dir.join("segments").read_dir().unwrap().map(|entry| entry.unwrap().path());
+    let is_written = |path: &PathBuf| std::fs::read(path).unwrap().iter().any(|byte| *byte != 0);
+    let logs = segments.filter(|path| path.to_str().unwrap().ends_with(['0', '2', '4', '6', '8']));
+    logs.filter(is_written).max().unwrap()
+}

@@ -20,6 +20,8 @@ pub struct Verified {
     pub bytes: u64,
     /// The damaged nodes. What lies below one is checked only once it is mended.
     pub damaged: Vec<Damage>,
+    /// Whether any of them is wrong or missing. If not, reads failed, and the nodes may be sound.
+    pub has_wrong_bytes: bool,
     /// Those that only records which are [set aside](crate::SET_ASIDE) reach. They are worth mending too.
     pub set_aside: Vec<Damage>,
 }
@@ -77,14 +79,17 @@ impl Store {
         let gauge = self.gauge(Stage::Verifying, on_progress);
         let mut walk = Walk::inspecting(&self.core, inspects);
         walk.gauge = &gauge;
-        let mut visit = |record: &Bytes, trees: &[Tree], damaged: &mut Vec<Damage>| -> Result<()> {
-            for &root in trees {
-                damaged.extend(walk.find_damage(root)?.iter().map(|it| Damage::at(it, root, record.clone())));
-            }
-            Ok(())
-        };
+        let visit =
+            |walk: &mut Walk, record: &Bytes, trees: &[Tree], damaged: &mut Vec<Damage>| -> Result<()> {
+                for &root in trees {
+                    damaged.extend(
+                        walk.find_damage(root)?.iter().map(|it| Damage::at(it, root, record.clone())),
+                    );
+                }
+                Ok(())
+            };
         let (mut damaged, mut set_aside, mut last) = (Vec::new(), Vec::new(), Vec::new());
-        visit(&Bytes::new(), &session.catalog().fold.trees(), &mut damaged)?;
+        visit(&mut walk, &Bytes::new(), &session.catalog().fold.trees(), &mut damaged)?;
         let is_catalog_sound = damaged.is_empty();
         let aside = unless_unreadable(SetAside::read(&session))?.unwrap_or_default();
         for found in session.scan(b"") {
@@ -92,12 +97,13 @@ impl Store {
                 Err(error) if error.is_unreadable() && !is_catalog_sound => break,
                 Err(error) => return Err(error),
                 Ok((name, record)) if aside.holds(&name, &record) => last.push((name, record)),
-                Ok((name, record)) => visit(&name, &record.trees, &mut damaged)?,
+                Ok((name, record)) => visit(&mut walk, &name, &record.trees, &mut damaged)?,
             }
         }
+        let has_wrong_bytes = walk.has_wrong_bytes;
         // Of two records with the same trees, the first is named, so that must be the one whose name says it.
         last.sort_by_key(|(name, _)| !name.starts_with(crate::SET_ASIDE.as_bytes()));
-        last.iter().try_for_each(|(name, record)| visit(name, &record.trees, &mut set_aside))?;
-        Ok(Verified { nodes: walk.nodes_read, bytes: walk.bytes_read, damaged, set_aside })
+        last.iter().try_for_each(|(name, record)| visit(&mut walk, name, &record.trees, &mut set_aside))?;
+        Ok(Verified { nodes: walk.nodes_read, bytes: walk.bytes_read, damaged, has_wrong_bytes, set_aside })
     }
 }

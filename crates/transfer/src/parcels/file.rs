@@ -4,6 +4,7 @@
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use larch_store::{Disk, DiskFile};
@@ -20,6 +21,7 @@ pub struct ParcelFile {
     pub layout: Layout,
     pub disk: Arc<dyn Disk>,
     pub path: PathBuf,
+    pub has_failed: AtomicBool,
 }
 
 impl ParcelFile {
@@ -28,6 +30,7 @@ impl ParcelFile {
         match self.file.read_at(buffer, offset) {
             Err(error) if larch_store::is_bad_sector(&error) => {
                 tracing::warn!(%error, "parcel {} cannot be read, and is dropped", self.parcel.id);
+                self.has_failed.store(true, Ordering::Relaxed);
                 // Another reader may have removed it first.
                 let _ = self.disk.remove(&self.path);
                 Ok(0)

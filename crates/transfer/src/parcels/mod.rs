@@ -17,7 +17,7 @@ mod swarm;
 pub use blocks::Blocks;
 use larch_tree::Hash;
 use serde::{Deserialize, Serialize};
-pub use shelf::Shelf;
+pub use shelf::{Flaw, Shelf};
 pub use swarm::{Fetch, Swarm};
 
 /// The channel on which swarms talk.

@@ -31,6 +31,15 @@ pub struct Shelf {
     pub(super) dir: Arc<Path>,
 }
 
+/// What [`Shelf::check`] can find.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Flaw {
+    /// A piece fails its hash.
+    WrongBytes,
+    /// The disk failed, and the parcel may have been sound.
+    FailedRead,
+}
+
 /// How much of a parcel is on the shelf.
 pub(super) enum Holding {
     Whole,
@@ -85,14 +94,18 @@ impl Shelf {
     }
 
     /// Reads a whole parcel through, if it is here. Damage is set aside, as it is by any reader.
-    pub fn is_damaged(&self, parcel: Parcel) -> Result<bool> {
-        let Some(file) = self.open_whole(parcel).map_err(Error::Shelf)? else { return Ok(false) };
+    pub fn check(&self, parcel: Parcel) -> Result<Option<Flaw>> {
+        let Some(file) = self.open_whole(parcel).map_err(Error::Shelf)? else { return Ok(None) };
         for piece in file.layout.pieces() {
             if self.read_held(&file, piece).map_err(Error::Shelf)?.is_none() {
-                return Ok(true);
+                return Ok(Some(if file.has_failed.into_inner() {
+                    Flaw::FailedRead
+                } else {
+                    Flaw::WrongBytes
+                }));
             }
         }
-        Ok(false)
+        Ok(None)
     }
 
     /// Every parcel's id and the length of its file, partial ones included.
@@ -296,6 +309,7 @@ impl Shelf {
             layout,
             disk: self.disk.clone(),
             path: path.into(),
+            has_failed: false.into(),
         })
     }
 

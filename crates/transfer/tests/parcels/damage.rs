@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use larch_transfer::parcels::PIECE;
-use larch_transfer::{Error, Parcel};
+use larch_transfer::{Error, Flaw, Parcel};
 
 use crate::rig::{MB, Replica};
 
@@ -62,10 +62,10 @@ async fn a_bad_sector_is_damage_too() {
     {
         let (depot, van) = (Replica::new("depot"), Replica::new("van"));
         let (parcel, _) = (depot.put(MB, 1), van.put(MB, 1));
-        assert!(!van.shelf.is_damaged(parcel).unwrap());
+        assert_eq!(van.shelf.check(parcel).unwrap(), None);
         van.disk.spoil(&Path::new("/parcels/whole").join(parcel.id.to_string()), offset).unwrap();
         if is_checked {
-            assert!(van.shelf.is_damaged(parcel).unwrap());
+            assert_eq!(van.shelf.check(parcel).unwrap(), Some(Flaw::FailedRead));
         } else {
             assert!(matches!(van.shelf.blocks(parcel).unwrap().last(), Some(Err(Error::DamagedParcel(_)))));
         }

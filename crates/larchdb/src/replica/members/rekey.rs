@@ -65,6 +65,7 @@ impl Replica {
             TURNED_AWAY.remove(batch, &());
             Ok(voucher.into_iter().chain([admission]).chain(adoption).chain(retirement).collect())
         })?;
+        self.keep_key_twice();
         Ok(Replica::assemble(self.environment().clone(), self.dir(), self.store().clone(), new))
     }
 

@@ -7,6 +7,7 @@
 mod asking;
 mod commits;
 mod ranges;
+mod remaking;
 pub(crate) mod salvage;
 pub(crate) mod set_aside;
 mod spare;

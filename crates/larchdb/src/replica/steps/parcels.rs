@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use itertools::Itertools;
 use larch_store::{Batch, Session, Usage};
-use larch_transfer::{Parcel, Shelf};
+use larch_transfer::{Flaw, Parcel, Shelf};
 use larch_tree::Hash;
 use serde::{Deserialize, Serialize};
 
@@ -46,7 +46,7 @@ fn named_parcels(session: &Session) -> Result<BTreeSet<Parcel>> {
 }
 
 /// Reads every parcel that a record names, and returns those that were damaged.
-pub fn set_aside_damaged_parcels(replica: &Replica) -> Result<Vec<Hash>> {
+pub fn set_aside_damaged_parcels(replica: &Replica) -> Result<Vec<(Hash, Flaw)>> {
     let parcels = named_parcels(&replica.session()?)?;
     if parcels.is_empty() || replica.store().is_read_only() {
         return Ok(Vec::new());
@@ -54,7 +54,7 @@ pub fn set_aside_damaged_parcels(replica: &Replica) -> Result<Vec<Hash>> {
     let shelf = open_shelf(replica)?;
     parcels
         .into_iter()
-        .map(|parcel| Ok(shelf.is_damaged(parcel)?.then_some(parcel.id)))
+        .map(|parcel| Ok(shelf.check(parcel)?.map(|flaw| (parcel.id, flaw))))
         .flatten_ok()
         .collect()
 }

@@ -109,7 +109,7 @@ impl Node {
         let mut rounds = Rounds::default();
         while rounds.is_worth_another(&damaged) {
             let batch = damaged.clone();
-            if self.work(move |node| node.replica.store().mend_from_within(&batch)).await? == 0 {
+            if self.work(move |node| node.replica.mend_alone(&batch)).await? == 0 {
                 break;
             }
             damaged = self.find_damage().await?;

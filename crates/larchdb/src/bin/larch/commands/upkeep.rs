@@ -142,7 +142,8 @@ pub fn verify(context: &mut Context, Verify { repair_from }: Verify) -> Result<(
     };
     let finding = match damaged.len() + verified.damaged_deltas.len() {
         0 => "all sound".into(),
-        count => format!("{count} damaged"),
+        count if verified.has_wrong_bytes => format!("{count} damaged"),
+        count => format!("{count} unreadable"),
     };
     context.out.emit(row, || {
         format!("Checked {}, {}: {finding}", show::count(nodes, "node"), DecimalBytes(bytes))
@@ -150,6 +151,12 @@ pub fn verify(context: &mut Context, Verify { repair_from }: Verify) -> Result<(
     replica.report_lost_edits()?;
     let advice = match (damaged.len(), verified.damaged_deltas.len()) {
         (0, 0) => return Ok(()),
+        _ if !verified.has_wrong_bytes => {
+            return Err(failure(
+                ErrorKind::Disk,
+                "reads failed, and the data may be sound. Check the disk and its cable, and verify again. If they still fail, `larch verify --repair-from ADDRESS` fetches that data from a peer that has it",
+            ));
+        }
         (0, _) => {
             "stored deltas were damaged. They have been set aside and no data is lost, but check the disk"
         }
@@ -159,20 +166,30 @@ pub fn verify(context: &mut Context, Verify { repair_from }: Verify) -> Result<(
         _ if repair_from.is_some() => {
             "stored data is damaged, and that peer does not have it, or this disk cannot read it back. Check the disk, try another peer, or restore this replica from a backup"
         }
-        _ => "stored data is damaged. `larch verify --repair-from ADDRESS` mends it from a peer that has it",
+        _ => {
+            "stored data is damaged. `larch verify --repair-from ADDRESS` mends it from a peer that has it. On a lone depot, run `larch salvage` first"
+        }
     };
     Err(failure(ErrorKind::Damaged, advice))
 }
 
 pub fn salvage(context: &mut Context) -> Result<()> {
-    let Salvaged { rebuilt_head, lost_commits, lost_nodes, mended_catalog, damaged_log } =
-        Replica::salvage(context.dir())?;
+    let Salvaged {
+        rebuilt_head,
+        lost_commits,
+        lost_nodes,
+        mended_catalog,
+        mended_nodes,
+        set_aside_nodes,
+        damaged_log,
+    } = Replica::salvage(context.dir())?;
     let copy = damaged_log.map(|path| path.display().to_string());
     let row = || {
         Row::new()
             .with("rebuilt_head", rebuilt_head)
             .with("lost_saves", lost_commits)
             .with("lost_nodes", lost_nodes)
+            .with("mended_nodes", mended_nodes)
             .with("damaged_log", copy.clone())
     };
     context.out.emit(row, || match (lost_commits, rebuilt_head) {
@@ -185,6 +202,7 @@ pub fn salvage(context: &mut Context) -> Result<()> {
             `larch verify`, and mend any damage from a peer"
         }
         (false, true) => "Made the file `head` again; no save is known to be lost",
+        (false, false) if mended_nodes + set_aside_nodes > 0 => "Made damaged data again, or set aside what is not needed; `larch verify` tells if any is left",
         (false, false) if mended_catalog || copy.is_some() => "Mended the replica's records; no save is lost",
         (false, false) => "Nothing needed salvaging",
     })?;

@@ -4,6 +4,7 @@
 //! and each comes back once all that it needs is here and can be read.
 
 mod heads;
+pub(in crate::replica) mod identity;
 mod mainline;
 
 use itertools::Itertools;
