@@ -16,6 +16,7 @@ from .errors import (
     InvalidError,
     LarchError,
     NotFoundError,
+    NotHeldError,
     PeerError,
     RefusedError,
 )
@@ -74,6 +75,7 @@ __all__ = [
     "Membership",
     "Moved",
     "NotFoundError",
+    "NotHeldError",
     "Overnight",
     "PeerError",
     "Provisional",

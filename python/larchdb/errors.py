@@ -17,6 +17,10 @@ class ExpiredError(NotFoundError):
     """A watch cannot resume, since its cursor's version is no longer kept. Read the branch afresh."""
 
 
+class NotHeldError(LarchError):
+    """The keys are outside the ranges that this replica holds. They may exist, so this is no `KeyError`."""
+
+
 class HeadMovedError(LarchError):
     """The branch is not at the stamp or root that the save expected."""
 

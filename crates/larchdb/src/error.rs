@@ -37,6 +37,8 @@ pub enum Error {
         "that cursor has expired, or is not one of this replica's; read the data afresh, and watch from that read's stamp"
     )]
     Expired,
+    #[error("this replica holds only some ranges of keys, and not {0}")]
+    NotHeld(String),
     #[error("no {kind} is called {name:?}")]
     NotFound { kind: &'static str, name: String },
     #[error("a {kind} called {name:?} already exists")]
@@ -98,6 +100,8 @@ pub enum ErrorKind {
     Conflict,
     /// A watch cannot resume, since its cursor's version is no longer kept.
     Expired,
+    /// The keys are outside the ranges that this replica holds. They may well exist, and nothing is damaged.
+    NotHeld,
     /// This replica or its peer is not allowed to do that.
     Refused,
     /// A peer could not be reached, or could not supply something.
@@ -138,6 +142,7 @@ impl Error {
             Error::InConflict { .. } | Error::RootHidesSides { .. } | Error::Provisional { .. } => {
                 ErrorKind::Conflict
             }
+            Error::NotHeld(_) => ErrorKind::NotHeld,
             Error::Expired => ErrorKind::Expired,
             Error::UnfinishedClone(_)
             | Error::NotFound { .. }

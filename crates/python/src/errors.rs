@@ -14,6 +14,7 @@ import_exception!(larchdb.errors, ForkError);
 import_exception!(larchdb.errors, HeadMovedError);
 import_exception!(larchdb.errors, InvalidError);
 import_exception!(larchdb.errors, NotFoundError);
+import_exception!(larchdb.errors, NotHeldError);
 import_exception!(larchdb.errors, PeerError);
 import_exception!(larchdb.errors, RefusedError);
 
@@ -39,6 +40,7 @@ impl From<larchdb::Error> for Failure {
             ErrorKind::HeadMoved => HeadMovedError::new_err,
             ErrorKind::Conflict => ConflictError::new_err,
             ErrorKind::Expired => ExpiredError::new_err,
+            ErrorKind::NotHeld => NotHeldError::new_err,
             ErrorKind::Refused => RefusedError::new_err,
             ErrorKind::Peer => PeerError::new_err,
             ErrorKind::Damaged => DamagedError::new_err,

@@ -1,13 +1,17 @@
-//! Proofs that a key has a value, or none, under a root hash.
+//! Proofs that a key has a value, or none, under a root hash, and that a tree is a slice of the one with that hash.
 //!
 //! A proof is the nodes that a lookup reads. Checking it is the same lookup, on those nodes alone.
+//! That of a slice is the nodes that a diff reads, to find that the two trees agree in the slice's ranges.
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-use crate::{Error, Hash, Link, MAX_NODE, MAX_VALUE, Node, Nodes, Place, Result, Tree, boundary::WINDOW};
+use crate::{
+    Coverage, Error, Hash, Kind, Link, MAX_NODE, MAX_VALUE, Node, Nodes, Place, Result, Tree,
+    boundary::WINDOW,
+};
 
 /// Enough for the pieces of the largest value, the nodes above them and any path.
 const MAX_NODES: usize = (MAX_VALUE / WINDOW) * 17 / 16;
@@ -20,9 +24,32 @@ impl Tree {
         self.get(&recorder, key)?;
         Ok(Proof { nodes: recorder.seen.into_inner() })
     }
+
+    /// Proves that `slice` is this tree's [slice](Tree::slice), to someone who has it and knows only this tree's hash.
+    /// The proof shows some of the keys and values beside each range.
+    pub fn prove_slice(self, nodes: &dyn Nodes, slice: Tree, coverage: &Coverage) -> Result<Proof> {
+        let recorder = Recorder { nodes, seen: Mutex::default() };
+        require_agreement(&recorder, self, slice, coverage)?;
+        let (mut seen, mut own) = (recorder.seen.into_inner(), BTreeMap::new());
+        let mut links = Vec::from_iter(self.root());
+        while let Some(link) = links.pop() {
+            if let Some(node) = seen.remove(&link.hash) {
+                links.extend(node.children());
+                own.insert(link.hash, node);
+            }
+        }
+        Ok(Proof { nodes: own })
+    }
 }
 
-/// Evidence of what one key holds in one tree.
+fn require_agreement(nodes: &dyn Nodes, whole: Tree, slice: Tree, coverage: &Coverage) -> Result<()> {
+    match coverage.ranges().flat_map(|range| whole.diff(nodes, slice, range)).next().transpose()? {
+        Some(_) => Err(Error::BadProof("the slice differs from the tree")),
+        None => Ok(()),
+    }
+}
+
+/// Evidence of what one key holds in one tree, or some ranges do.
 #[derive(Clone, Debug)]
 pub struct Proof {
     nodes: BTreeMap<Hash, Arc<Node>>,
@@ -36,6 +63,20 @@ impl Proof {
         }
         let top = self.nodes.get(&root).ok_or(Error::BadProof("it is for another root"))?;
         Tree::from_root(top.link(Place::default())).get(&Evidence(self), key)
+    }
+
+    /// Fails unless `slice`, which is in `nodes`, has just what the tree whose hash is `root` has in `coverage`.
+    pub fn check_slice(&self, root: Hash, nodes: &dyn Nodes, slice: Tree, coverage: &Coverage) -> Result<()> {
+        if slice.first_outside(nodes, coverage)?.is_some() {
+            return Err(Error::BadProof("the slice has a key outside its ranges"));
+        }
+        let whole = match self.nodes.get(&root) {
+            _ if root == slice.hash() || coverage.is_empty() => return Ok(()),
+            _ if root == Tree::EMPTY.hash() => Tree::EMPTY,
+            Some(top) if top.kind() != Kind::Value => Tree::from_root(top.link(IN_PROOF)),
+            _ => return Err(Error::BadProof("it is for another root")),
+        };
+        require_agreement(&Beside { evidence: Evidence(self), nodes }, whole, slice, coverage)
     }
 
     /// Its nodes in the order of their hashes, each after its length as two little-endian bytes.
@@ -96,5 +137,28 @@ impl Nodes for Evidence<'_> {
 
     fn write(&self, _: &[Arc<Node>]) -> Result<Vec<Place>> {
         Err(Error::BadProof("it cannot be added to"))
+    }
+}
+
+/// The place of every node that a proof has or names. So one that it lacks is never sought in a store, as if damaged.
+const IN_PROOF: Place = Place(u64::MAX);
+
+/// A proof's nodes together with a store's.
+struct Beside<'a> {
+    evidence: Evidence<'a>,
+    nodes: &'a dyn Nodes,
+}
+
+impl Nodes for Beside<'_> {
+    fn read(&self, link: &Link) -> Result<Arc<Node>> {
+        if link.place != IN_PROOF {
+            return self.nodes.read(link);
+        }
+        let node = self.evidence.read(link)?;
+        Node::clone(&node).with_places(vec![IN_PROOF; node.places().len()]).map(Arc::new)
+    }
+
+    fn write(&self, nodes: &[Arc<Node>]) -> Result<Vec<Place>> {
+        self.evidence.write(nodes)
     }
 }

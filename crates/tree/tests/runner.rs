@@ -13,4 +13,5 @@ mod long_scans;
 mod long_streams;
 mod proofs_cannot_lie;
 mod reads_match_a_map;
+mod slices_match_a_fresh_build;
 mod work_follows_the_change;

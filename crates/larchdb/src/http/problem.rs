@@ -72,6 +72,7 @@ impl From<Error> for Problem {
                 Problem::new(StatusCode::CONFLICT, "conflict", format!("{message}; {advice}"))
             }
             ErrorKind::Expired => Problem::new(StatusCode::GONE, "expired", message),
+            ErrorKind::NotHeld => Problem::new(StatusCode::MISDIRECTED_REQUEST, "not_held", message),
             ErrorKind::Refused => Problem::new(StatusCode::FORBIDDEN, "refused", message),
             ErrorKind::Peer => Problem::new(StatusCode::BAD_GATEWAY, "peer", message),
             ErrorKind::Damaged => own(StatusCode::INTERNAL_SERVER_ERROR, "damaged", error),

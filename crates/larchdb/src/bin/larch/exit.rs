@@ -57,6 +57,7 @@ pub fn report(error: &anyhow::Error, json: bool) -> ExitCode {
         Some(ErrorKind::Disk) => (9, "disk"),
         Some(ErrorKind::Conflict) => (10, "conflict"),
         Some(ErrorKind::Expired) => (12, "expired"),
+        Some(ErrorKind::NotHeld) => (13, "not_held"),
     };
     // Many errors quote their cause, which the chain would then repeat.
     let causes = error.chain().skip(1).map(ToString::to_string);
