@@ -53,3 +53,13 @@ fn a_merge_that_was_undone_before_the_upgrade_is_doubted_until_it_is_made_again(
         assert_eq!(sides(&depot, "undid"), ["new"]);
     }
 }
+
+#[test]
+#[should_panic(expected = "the undone merge is back")]
+fn an_undone_merge_is_doubted_though_its_van_is_never_upgraded() {
+    let ([_, depot], _dir) = thaw_with_depot("undid");
+    for bundle in ["undid-later.bundle", "undid-image.bundle"] {
+        apply(&depot, FLEET, bundle);
+    }
+    assert_eq!(sides(&depot, "undid"), ["new", "old"], "the undone merge is back");
+}

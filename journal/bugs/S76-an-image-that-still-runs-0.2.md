@@ -1,0 +1,12 @@
+# S76. A disk image that still runs 0.2 can bring back undone work
+
+**Open.** Upgrade a restored image before it commits or syncs.
+
+**Found by** playing the known histories of `checks/forks` with an upgraded depot and a van on 0.2.
+
+**How it shows.** As [S41](S41-image-sends-old-saves-by-bundle.md) did. A 0.2 depot caught the case in which the original was heard first, and an upgraded depot does not.
+The image still corrects a stale save if it syncs over a link after its original. If the van is upgraded before the image commits, none of those histories ends wrongly.
+
+**Cause.** [Rule 4](../disk-images.md) never doubts an earlier release's commit as a twin. Such commits must merge as they did, or depots would disagree about existing history.
+
+**Test.** `an_undone_merge_is_doubted_though_its_van_is_never_upgraded`, in `format_2_still_opens/copies.rs`, is expected to fail.
