@@ -32,6 +32,16 @@ The second and third miss a take-back in a later commit, which clause 2 covers. 
 A copy that knows what it is still seals its saves as joins, since its original may never be heard from. It keeps the stint's id, and names its unsent merges as doubted.
 With such copies the model had no wrong end in 60,000 random histories, nor in all 12,263 of up to five steps.
 
+## On real programs
+
+`python -m checks.forks` plays a history with true images, and then delivers what is unsent in every order, by link, by bundle and by carrier.
+
+| Programs | Histories | Endings | Histories that differ from the model |
+|---|--:|--:|--:|
+| Release 0.2, on the known histories: `--histories 0` | 17 | 105 | 11 |
+| Rule 4: `--histories 200 --seed 100000` | 217 | 2,487 | 0 |
+| The same, with the other crew and the carrier on 0.2: `--old OLD_LARCH --histories 60 --seed 1000` | 77 | 744 | 0 |
+
 ## What failed
 
 - **One record of all pairs of twins.** Every step read and wrote it whole.
