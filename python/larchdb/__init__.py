@@ -22,6 +22,8 @@ from .errors import (
 )
 from .records import (
     Change,
+    CheckedIn,
+    CheckedOut,
     Collected,
     Commit,
     Conflict,
@@ -55,6 +57,8 @@ __all__ = [
     "MAX_VALUE",
     "Branch",
     "Change",
+    "CheckedIn",
+    "CheckedOut",
     "Collected",
     "Commit",
     "Conflict",

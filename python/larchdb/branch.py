@@ -9,7 +9,7 @@ from . import _native
 from ._mapping import Entries, Writable, pairs, updates
 from ._native import to_bytes
 from .errors import InvalidError
-from .records import Data, Imported
+from .records import CheckedIn, CheckedOut, Data, Imported
 from .snapshot import Snapshot, Version
 from .transaction import Transaction
 from .watch import Watch
@@ -91,12 +91,13 @@ class Branch(Version, Writable):
         resolve: bool = False,
         keep: Literal["first", "last"] | None = None,
         skip_missing: bool = False,
-        format: Literal["jsonl", "csv", "geojson", "geojsonl", "geojsons"] | None = None,
+        format: Literal["jsonl", "csv", "geojson", "geojsonl", "geojsons", "gpkg"] | None = None,
         encoding: str | None = None,
         totals: Literal["skip", "keep"] | None = None,
         as_text: bool = False,
+        layer: str | None = None,
     ) -> Imported:
-        """Saves the edits in a JSON Lines, CSV or GeoJSON file, as `larch import` does.
+        """Saves the edits in a JSON Lines, CSV, GeoJSON or GeoPackage file, as `larch import` does.
 
         `key` names the field that identifies each record. Repeated ids are refused unless `keep` chooses
         among them, and missing ids unless `skip_missing`. A CSV's row of totals is refused unless `totals`
@@ -115,12 +116,39 @@ class Branch(Version, Writable):
         _check_bounds("replace every key", prefix, start, stop)
         choices = (overwrite, keep_newer, keep_mine)
         saving = (replace, (prefix, start, stop), force, dry_run, list_respelt, choices)
-        options = (key, saving, keep, skip_missing, format, encoding, totals, as_text)
+        options = (key, saving, keep, skip_missing, format, encoding, totals, as_text, layer)
         report = self._writer(resolve).import_file(os.fspath(path), *options)
         read, counts, (joined_keys, doubted_keys), cells = report
         added, changed, deleted, unchanged, stale, joined, doubted, respelt = counts
         edits = (added, changed, deleted, unchanged, stale, joined)
         return Imported(*read, *edits, joined_keys, doubted, doubted_keys, respelt, cells)
+
+    def checkout(
+        self,
+        path: str | os.PathLike[str],
+        *,
+        prefix: Data | None = None,
+        start: Data | None = None,
+        stop: Data | None = None,
+        bbox: tuple[float, float, float, float] | None = None,
+        key: str | None = None,
+    ) -> CheckedOut:
+        """Writes the features of a range as a new GeoPackage, to edit and give to `checkin`.
+
+        `bbox` is the west, south, east and north of a box that they must touch. `key` is the field or pattern
+        that names new features.
+        """
+        return CheckedOut(*self._branch.checkout(os.fspath(path), (prefix, start, stop), bbox, key))
+
+    def checkin(
+        self, path: str | os.PathLike[str], *, force: bool = False, dry_run: bool = False
+    ) -> CheckedIn:
+        """Saves a working copy's edits, merged with any later work, and brings the file up to date.
+
+        It needs `force` to delete most of the features. With `dry_run` nothing changes.
+        """
+        counts, joined_keys, notes = self._writer().checkin(os.fspath(path), force, dry_run)
+        return CheckedIn(*counts, joined_keys, notes)
 
     def expecting(self, stamp: str | None = None, *, root: str | None = None) -> "Branch":
         """The same branch, whose saves raise `HeadMovedError` unless it still has this `stamp`.

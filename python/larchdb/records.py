@@ -121,6 +121,30 @@ class History(NamedTuple):
     commits_not_here: int
 
 
+class CheckedOut(NamedTuple):
+    """How many features a working copy has, and how many entries of its range it cannot show."""
+
+    features: int
+    left_out: int
+
+
+class CheckedIn(NamedTuple):
+    """What a check-in saved.
+
+    `refreshed` counts the features that other work has now changed in the file, and `conflicts` the conflicts
+    that it shows. `joined_keys` are those on which an edit became one side of a conflict.
+    """
+
+    added: int
+    changed: int
+    deleted: int
+    resolved: int
+    refreshed: int
+    conflicts: int
+    joined_keys: list[bytes]
+    notes: list[str]
+
+
 class Imported(NamedTuple):
     """What an import read from its file, and what became of the records.
 

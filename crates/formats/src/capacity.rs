@@ -26,7 +26,7 @@ impl Capacity {
             Format::Csv if *self == Capacity::Text => Capacity::Text,
             Format::Csv => Capacity::Records,
             Format::GeoJsonLines | Format::GeoJsonSeq => Capacity::Features,
-            Format::GeoJson => {
+            Format::GeoJson | Format::GeoPackage => {
                 let example = example.and_then(|value| Object::parse(value).ok());
                 Capacity::FeaturesIn(crs::system(example.and_then(|feature| feature.get("crs"))))
             }

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use crate::json::{Object, Record, text_of};
 
 /// A name such as `EPSG:27700`, or `None` for longitude and latitude on WGS 84, which is GeoJSON's own.
-pub(crate) fn system(crs: Option<&str>) -> Option<String> {
+pub fn system(crs: Option<&str>) -> Option<String> {
     let crs = crs.filter(|&crs| crs != "null")?;
     let name = short_name(crs).unwrap_or_else(|| crs.into());
     (!matches!(&name[..], "OGC:CRS84" | "OGC:CRS84H" | "CRS:84" | "EPSG:4326" | "EPSG:4979")).then_some(name)

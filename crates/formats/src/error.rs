@@ -79,7 +79,7 @@ impl From<Error> for larch_tree::Error {
 }
 
 /// The start of `text`, short enough for a message.
-pub(crate) fn excerpt(text: &[u8]) -> String {
+pub fn excerpt(text: &[u8]) -> String {
     const LENGTH: usize = 60;
     let start = String::from_utf8_lossy(&text[..text.len().min(LENGTH)]);
     if text.len() > LENGTH { format!("{start}...") } else { start.into_owned() }

@@ -16,6 +16,8 @@ pub enum Format {
     GeoJsonLines,
     /// The same with the byte 0x1E before each feature, as RFC 8142 has it.
     GeoJsonSeq,
+    /// A layer of features in an SQLite file. It is no stream, so another crate reads and writes it.
+    GeoPackage,
 }
 
 impl Format {
@@ -61,7 +63,8 @@ impl FromStr for Format {
             "geojson" => Ok(Format::GeoJson),
             "geojsonl" => Ok(Format::GeoJsonLines),
             "geojsons" | "geojsonseq" => Ok(Format::GeoJsonSeq),
-            _ => Err("the formats are jsonl, csv, geojson, geojsonl and geojsons".into()),
+            "gpkg" | "geopackage" => Ok(Format::GeoPackage),
+            _ => Err("the formats are jsonl, csv, geojson, geojsonl, geojsons and gpkg".into()),
         }
     }
 }

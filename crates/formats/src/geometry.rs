@@ -17,7 +17,7 @@ pub(crate) const TYPES: [(&str, usize); 6] = [
 pub(crate) const MAX_DEPTH: usize = 8;
 
 /// Fails with what is wrong. `json` is valid JSON, and may be null.
-pub(crate) fn check(json: &str) -> Result<(), String> {
+pub fn check(json: &str) -> Result<(), String> {
     if json == "null" { Ok(()) } else { check_at(json, 0) }
 }
 

@@ -8,13 +8,14 @@ use crate::{Error, Result, Stamp};
 
 /// One field, as in `ML`, or text with fields in braces, as in `roads/{TOWN}/{ID}`.
 #[derive(Clone, Debug)]
-pub(crate) struct KeyPattern {
+pub struct KeyPattern {
     /// Each field, with the text before it.
     parts: Vec<(String, String)>,
     ending: String,
 }
 
 impl KeyPattern {
+    /// Reads a pattern as `--key` takes it.
     pub fn parse(pattern: &str) -> Result<KeyPattern> {
         if !pattern.contains('{') {
             return Ok(KeyPattern { parts: vec![(String::new(), pattern.into())], ending: String::new() });
@@ -37,10 +38,12 @@ impl KeyPattern {
         if rest.contains('}') { Err(malformed()) } else { Ok(KeyPattern { parts, ending: rest.into() }) }
     }
 
+    /// Its fields, in order.
     pub fn fields(&self) -> impl Iterator<Item = &str> + Clone {
         self.parts.iter().map(|(_, field)| &field[..])
     }
 
+    /// Whether that column is one of its fields.
     pub fn uses(&self, name: &str) -> bool {
         self.fields().any(|field| column_name(field) == name)
     }

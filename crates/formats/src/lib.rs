@@ -16,6 +16,7 @@
 mod capacity;
 mod crs;
 mod error;
+pub mod feature;
 pub mod fit;
 mod format;
 mod geometry;

@@ -5,9 +5,9 @@ use larch_tree::Edit;
 use crate::stamp::{STAMP, Stamp};
 
 /// The column or property in which an export says that a value is provisional.
-pub(crate) const PROVISIONAL: &str = "larch_conflict";
+pub const PROVISIONAL: &str = "larch_conflict";
 /// The property in which a GeoJSON export gives keys that no other property holds.
-pub(crate) const KEY: &str = "larch_key";
+pub const KEY: &str = "larch_key";
 /// A shapefile keeps so many letters of a name.
 pub(crate) const SHAPEFILE_NAME: usize = 10;
 /// As many as a table can have.

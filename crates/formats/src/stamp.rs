@@ -11,11 +11,12 @@ pub const STAMP: &str = "larch_base";
 
 /// Stamps are written in these for the digits 0 to 15, so that no program takes one for a number, a date or a word.
 const DIGITS: &[u8; 16] = b"bcdfghjkmnpqrstv";
-/// The two kinds of sequence hold the same, so they share a letter.
-const FORMATS: [(u8, Format); 5] = [
+/// Formats that hold the same entries share a letter.
+const FORMATS: [(u8, Format); 6] = [
     (b'j', Format::JsonLines),
     (b'c', Format::Csv),
     (b'g', Format::GeoJson),
+    (b'g', Format::GeoPackage),
     (b's', Format::GeoJsonLines),
     (b's', Format::GeoJsonSeq),
 ];
@@ -68,7 +69,8 @@ pub fn short_hash<const N: usize>(bytes: &[u8]) -> [u8; N] {
 }
 
 impl Stamp {
-    pub(crate) fn new(export: ExportId, key: &[u8], value: &[u8], sides: Option<SidesDigest>) -> Stamp {
+    /// The stamp of a row that shows this entry.
+    pub fn new(export: ExportId, key: &[u8], value: &[u8], sides: Option<SidesDigest>) -> Stamp {
         let (key, value) = Stamp::digest_of(key, value);
         Stamp { export, key, value, sides, is_whole: export.format == Format::JsonLines }
     }

@@ -221,6 +221,12 @@ impl From<larch_formats::Error> for Error {
     }
 }
 
+impl From<larch_geopackage::Error> for Error {
+    fn from(error: larch_geopackage::Error) -> Error {
+        error.0.into()
+    }
+}
+
 impl From<larch_delta::Error> for Error {
     fn from(error: larch_delta::Error) -> Error {
         match error {

@@ -5,7 +5,7 @@ use std::io::{self, Read};
 use std::path::PathBuf;
 
 use larch_formats::{Format, Keep, ReadOptions, Sorter};
-use larchdb::files::{Counts, IfStale, ImportOptions};
+use larchdb::files::{self, Bounds, CheckinOptions, Counts, Extent, IfStale, ImportOptions};
 use larchdb::{Choice, Edit};
 use pyo3::prelude::*;
 use pyo3::types::PyList;
@@ -27,6 +27,9 @@ type Saving = (bool, Keys, bool, bool, bool, [bool; 3]);
 /// and the respelt cells.
 type Report =
     ((u64, u64, u64, Vec<String>), [u64; 8], [Vec<Vec<u8>>; 2], Vec<(Vec<u8>, String, String, String)>);
+
+/// The fields of Python's `CheckedIn`: the counts, the keys that joined conflicts, and the notes.
+type CheckedIn = ((u64, u64, u64, u64, u64, u64), Vec<Vec<u8>>, Vec<String>);
 
 #[pyclass(frozen, module = "larchdb._native")]
 pub struct Branch {
@@ -136,6 +139,7 @@ impl Branch {
         encoding: Option<String>,
         totals: Option<&str>,
         as_text: bool,
+        layer: Option<String>,
     ) -> Result<Report> {
         let keep = match keep {
             None => None,
@@ -145,7 +149,7 @@ impl Branch {
         };
         let format = format.map(parse).transpose()?.or(Format::of_path(&path));
         let totals = totals.map(str::parse).transpose()?;
-        let options = ReadOptions { format, key, keep, skip_missing, encoding, totals, as_text };
+        let options = ReadOptions { format, key, keep, skip_missing, encoding, totals, as_text, layer };
         let (replace, range, force, dry_run, list_respelt, [overwrite, keep_newer, keep_mine]) = saving;
         let how = ImportOptions {
             replace: ImportOptions::range_to_replace(replace, range.0)?,
@@ -159,7 +163,8 @@ impl Branch {
         interruptibly(py, move |abandoned| {
             let named =
                 |error: io::Error| io::Error::new(error.kind(), format!("{}: {error}", path.display()));
-            let read = larch_formats::read(
+            let read = files::read_at(
+                Some(&path),
                 Abandonable(File::open(&path).map_err(named)?, abandoned),
                 &options,
                 &dir,
@@ -170,6 +175,33 @@ impl Branch {
             let cells = done.respelt.into_iter().map(|it| (it.key.into(), it.field, it.stored, it.found));
             let counts = [added, changed, deleted, unchanged, stale, joined, doubted, respelt];
             Ok(((done.rows, done.repeats, done.skipped, done.notes), counts, keys, cells.collect()))
+        })
+    }
+
+    fn checkout(
+        &self,
+        py: Python,
+        path: PathBuf,
+        keys: Keys,
+        bbox: Option<[f64; 4]>,
+        key: Option<String>,
+    ) -> Result<(u64, u64)> {
+        let extent = Extent { range: keys.0, bbox: bbox.map(Bounds::new).transpose().map_err(invalid)?, key };
+        let branch = self.branch.get()?.clone();
+        interruptibly(py, move |_| {
+            let done = files::checkout(&branch, &path, &extent, |_| ())?;
+            Ok((done.keys, done.left_out_count))
+        })
+    }
+
+    fn checkin(&self, py: Python, path: PathBuf, force: bool, dry_run: bool) -> Result<CheckedIn> {
+        let branch = self.branch.get()?.clone();
+        interruptibly(py, move |abandoned| {
+            let done =
+                files::checkin(&branch, &path, CheckinOptions { force, dry_run }, || abandoned.check())?;
+            let counts =
+                (done.added, done.changed, done.deleted, done.resolved, done.refreshed, done.conflicts);
+            Ok((counts, done.joined.into_iter().map(Vec::from).collect(), done.notes))
         })
     }
 

@@ -198,7 +198,11 @@ impl Laying<'_> {
                 }
                 has_moved |= name == "geometry";
                 let new = match &name[..] {
-                    "geometry" => geometry::with_stored_digits(json, had.unwrap_or_default()),
+                    "geometry" => {
+                        let had = had.unwrap_or_default();
+                        let unwrapped = self.marks.stamp.and_then(|_| geometry::unwrapped(json, had));
+                        geometry::with_stored_digits(unwrapped.as_deref().unwrap_or(json), had)
+                    }
                     "id" if row.guarded.contains("id") => json.to_string(),
                     _ if row.untyped => value::from_cell(name, json, had, self.shape.member(name))?,
                     _ => json.to_string(),

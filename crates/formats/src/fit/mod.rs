@@ -11,7 +11,7 @@ mod merge;
 mod receipt;
 mod restore;
 mod shape;
-mod value;
+pub(crate) mod value;
 mod whole;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -64,7 +64,8 @@ fn list(cell: &str, example: &str) -> Option<String> {
     (items.len() == count).then(|| format!("[{}]", items.join(",")))
 }
 
-pub(super) fn canonical(text: &str) -> Option<String> {
+/// Valid JSON in the one spelling in which Larch stores it.
+pub fn canonical(text: &str) -> Option<String> {
     let (value, mut json) = (serde_json::from_str::<&RawValue>(text).ok()?, Vec::new());
     write_value(&mut json, value.get(), 1).ok()?;
     String::from_utf8(json).ok()

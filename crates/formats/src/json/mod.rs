@@ -11,7 +11,7 @@ use serde::de::{Deserializer, Error as _, MapAccess, Visitor};
 use serde_json::value::RawValue;
 
 pub use changes::{FieldChange, changed_fields};
-pub(crate) use record::{Fields, Record};
+pub use record::{Fields, Record};
 
 const MAX_DEPTH: usize = 64;
 
@@ -110,14 +110,15 @@ pub(crate) fn write_string(out: &mut Vec<u8>, text: &str) {
     out.push(b'"');
 }
 
-pub(crate) fn quoted(text: &str) -> String {
+/// Text as a JSON string.
+pub fn quoted(text: &str) -> String {
     let mut json = Vec::new();
     write_string(&mut json, text);
     String::from_utf8(json).expect("escapes are ASCII")
 }
 
 /// What a cell would show for a JSON value: a string's contents, nothing for null, and otherwise the JSON.
-pub(crate) fn text_of(value: &str) -> serde_json::Result<Cow<'_, str>> {
+pub fn text_of(value: &str) -> serde_json::Result<Cow<'_, str>> {
     match value {
         "null" => Ok("".into()),
         string if string.starts_with('"') => serde_json::from_str(string).map(|Text(text)| text),

@@ -6,10 +6,11 @@ use std::collections::BTreeMap;
 use super::{Object, quoted};
 
 /// Names, each with the JSON text of its value.
-pub(crate) type Fields<'a> = BTreeMap<Cow<'a, str>, Cow<'a, str>>;
+pub type Fields<'a> = BTreeMap<Cow<'a, str>, Cow<'a, str>>;
 
+/// A JSON object, whose values keep their text.
 #[derive(Clone, Default)]
-pub(crate) struct Record<'a> {
+pub struct Record<'a> {
     /// The members of a plain object, or the properties of a feature.
     pub fields: Fields<'a>,
     /// A feature's geometry, `id` and the like. A plain object has none.
@@ -17,6 +18,7 @@ pub(crate) struct Record<'a> {
 }
 
 impl<'a> Record<'a> {
+    /// `None` unless the value is an object.
     pub fn parse(value: &'a [u8]) -> Option<Record<'a>> {
         let fields = |object: Object<'a>| -> Fields<'a> {
             object.0.into_iter().map(|(name, json)| (name, json.get().into())).collect()
@@ -37,6 +39,7 @@ impl<'a> Record<'a> {
         })
     }
 
+    /// The JSON of a feature's own member.
     pub fn member(&self, name: &str) -> Option<&str> {
         self.members.as_ref()?.get(name).map(|json| &json[..])
     }
@@ -49,6 +52,7 @@ impl<'a> Record<'a> {
         self.fields
     }
 
+    /// The record, with its members in order of name.
     pub fn into_json(self) -> String {
         let Some(mut members) = self.members else { return object(&self.fields) };
         members.entry("geometry".into()).or_insert("null".into());

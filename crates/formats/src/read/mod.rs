@@ -52,6 +52,8 @@ pub struct ReadOptions {
     pub totals: Option<Totals>,
     /// Store each record just as the file has it, whatever is stored. A table's cells are then all text.
     pub as_text: bool,
+    /// Which layer of a GeoPackage to read, if it has several.
+    pub layer: Option<String>,
 }
 
 /// What to do with a row that looks like a spreadsheet's totals.
@@ -141,7 +143,9 @@ pub fn read(input: impl Read, options: &ReadOptions, spill_dir: &Path) -> Result
         late_crs: None,
     };
     match format {
+        _ if options.layer.is_some() => return Err(Error::File("only a GeoPackage has layers".into())),
         Format::JsonLines => jsonl::read(&head, input, key, &mut intake)?,
+        Format::GeoPackage => return Err(Error::File("the file is not a GeoPackage".into())),
         Format::Csv => csv::read(&head, input, key, options.totals, &mut intake)?,
         Format::GeoJson | Format::GeoJsonLines | Format::GeoJsonSeq => {
             geojson::read(input, format, key, &mut intake)?

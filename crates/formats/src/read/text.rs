@@ -18,7 +18,7 @@ const NOT_TEXT: [(&[u8], &str); 6] = [
     (b"\xd0\xcf\x11\xe0", "an Excel workbook: save it as CSV"),
     (b"\x1f\x8b", "compressed with gzip: pipe it through zcat, and import -"),
     (b"\x28\xb5\x2f\xfd", "compressed with zstd: pipe it through zstdcat, and import -"),
-    (b"SQLite format 3\0", "a GeoPackage or SQLite database: export it as GeoJSON or CSV"),
+    (b"SQLite format 3\0", "a GeoPackage or SQLite database: read it with --format gpkg"),
     (b"\0\0\x27\x0a", "a shapefile: export it as GeoJSON"),
 ];
 

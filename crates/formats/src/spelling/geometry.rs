@@ -8,7 +8,7 @@ use crate::json::Object;
 
 /// Programs also wrap a geometry in a "multi" of one part, and wind its rings the other way. Shapely drops one
 /// that it cannot read, or closes its rings. A shapefile gives every position a height if one has any.
-pub(crate) fn is_same(new: &str, old: &str) -> bool {
+pub fn is_same(new: &str, old: &str) -> bool {
     new == old
         || (new == "null" && is_malformed(old))
         || compare(new, old, 0).unwrap_or_else(|| super::is_same(new, old, false))
@@ -31,7 +31,7 @@ fn dimensions(geometry: &str) -> usize {
 }
 
 /// GDAL drops the fourth number of each position, edited or not. Some formats drop the heights too.
-pub(crate) fn has_lost_a_dimension(new: &str, old: &str) -> bool {
+pub fn has_lost_a_dimension(new: &str, old: &str) -> bool {
     let [new, old] = [new, old].map(without_bounds);
     let flatten = |piece: &str| {
         let (position, rest) = piece.split_once(']')?;
@@ -59,7 +59,7 @@ pub(crate) fn is_malformed(geometry: &str) -> bool {
 }
 
 /// Whether a geometry that has been checked has a ring that is open or too short, or a line of one position.
-pub(crate) fn has_broken_outline(geometry: &str) -> bool {
+pub fn has_broken_outline(geometry: &str) -> bool {
     let Ok(geometry) = Object::parse(geometry.as_bytes()) else { return false };
     if geometry.get("type") == Some("\"GeometryCollection\"") {
         return geometry.get("geometries").and_then(items).into_iter().flatten().any(has_broken_outline);
@@ -118,6 +118,15 @@ fn parts<'a>(geometry: &Object<'a>) -> Option<(&'a str, Vec<&'a str>)> {
     })
 }
 
+/// `new` without the "multi" that a program has wrapped its only part in, if `old` had none.
+pub fn unwrapped(new: &str, old: &str) -> Option<String> {
+    let (new, old) = (Object::parse(new.as_bytes()).ok()?, Object::parse(old.as_bytes()).ok()?);
+    let (single, parts) = parts(&new).filter(|_| new.get("type") != old.get("type"))?;
+    let part = parts.into_iter().exactly_one().ok()?;
+    (old.get("type")?.trim_matches('"') == single)
+        .then(|| format!(r#"{{"coordinates":{part},"type":"{single}"}}"#))
+}
+
 fn all_pairs(new: Vec<&str>, old: Vec<&str>, is_same: impl Fn(&str, &str) -> bool) -> bool {
     new.len() == old.len() && new.into_iter().zip(old).all(|(new, old)| is_same(new, old))
 }
@@ -135,7 +144,7 @@ fn numbers(text: &str) -> impl Iterator<Item = &str> {
 }
 
 /// `new`, with the stored digits for each coordinate that has not moved, so that a diff shows only those that have.
-pub(crate) fn with_stored_digits(new: &str, old: &str) -> String {
+pub fn with_stored_digits(new: &str, old: &str) -> String {
     let mut stored: Vec<_> = numbers(old).filter_map(|text| Some((number::parse(text)?, text))).collect();
     stored.sort_by(|a, b| a.0.total_cmp(&b.0));
     let mut result = String::with_capacity(new.len());

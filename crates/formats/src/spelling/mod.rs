@@ -90,7 +90,8 @@ pub(crate) fn truth(text: &str) -> Option<&'static str> {
     }
 }
 
-pub(crate) fn items(array: &str) -> Option<Vec<&str>> {
+/// The JSON text of each item of an array.
+pub fn items(array: &str) -> Option<Vec<&str>> {
     Some(serde_json::from_str::<Vec<&RawValue>>(array).ok()?.into_iter().map(RawValue::get).collect())
 }
 

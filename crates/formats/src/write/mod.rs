@@ -52,6 +52,7 @@ pub fn write(
             },
             0,
         )?,
+        Format::GeoPackage => return Err(Error::File("a GeoPackage cannot be written as a stream".into())),
         Format::Csv => csv::write(writer)?,
         Format::GeoJson => geojson::write_collection(writer)?,
         Format::GeoJsonLines => geojson::write_lines(writer, b"")?,

@@ -4,6 +4,7 @@ use std::io::Write;
 
 use larch_formats::{ExportId, Format, LeftOut, WriteOptions, short_hash};
 
+use super::geopackage::Spool;
 use super::rows::NAMED_KEYS;
 use super::{ExportOptions, Exported, Selection, layouts, origins};
 use crate::encoding::encode;
@@ -41,14 +42,24 @@ impl Replica {
         let mut source = Selection::new(&from, range.clone());
         (source.has_conflicts, source.progress) = (has_conflicts, &progress);
         let (mut left_out, mut left_out_count) = (Vec::new(), 0);
-        let leave_out = |entry: LeftOut| {
+        let mut leave_out = |entry: LeftOut| {
             left_out_count += 1;
             left_out.extend((left_out.len() < NAMED_KEYS).then_some(entry));
-            Ok(())
         };
         let export = self.name_export(&from, options)?;
         let how = WriteOptions { export, layout: layouts::find(from.nodes(), range)? };
-        let keys = larch_formats::write(&how, &source, out, leave_out)?;
+        let keys = if options.format == Format::GeoPackage {
+            let spool = Spool::new(self.dir())?;
+            let keys =
+                larch_geopackage::export((&spool.path, options.name.as_deref()), &how, &source, leave_out)?;
+            spool.copy_to(out)?;
+            keys
+        } else {
+            larch_formats::write(&how, &source, out, |entry| {
+                leave_out(entry);
+                Ok(())
+            })?
+        };
         // A replica on a full or read-only disk must still give up its data.
         let failure = self.note_export(&from, revision, export, options).err();
         let mut notes = Vec::from_iter(failure.map(|error| {

@@ -1,8 +1,9 @@
-//! JSON Lines, CSV and GeoJSON. To import, [`read`] a file and give it to [`Branch::import_with`]. To export,
-//! call [`Replica::export`](crate::Replica::export).
+//! JSON Lines, CSV, GeoJSON and GeoPackage. To import, [`read`] a file and give it to [`Branch::import_with`]. To export,
+//! call [`Replica::export`](crate::Replica::export). A working copy is made by [`checkout`], and saved by [`checkin`].
 
 mod batch;
 mod export;
+pub(crate) mod geopackage;
 mod import;
 pub(crate) mod layouts;
 mod origins;
@@ -13,14 +14,18 @@ mod rows;
 mod selection;
 mod strays;
 mod tally;
+pub(crate) mod working_copy;
 
 use std::fmt;
 
 use bytes::Bytes;
+pub use geopackage::{read, read_at};
 pub use larch_formats::fit::Respelt;
-pub use larch_formats::{Error as FileError, Format, Import, Keep, LeftOut, ReadOptions, Totals, read};
+pub use larch_formats::{Error as FileError, Format, Import, Keep, LeftOut, ReadOptions, Totals};
+pub use larch_geopackage::{Bounds, Extent};
 use larch_tree::KeyRange;
 pub use selection::Selection;
+pub use working_copy::{CheckedIn, CheckinOptions, checkin, checkout};
 
 #[cfg(doc)]
 use crate::Branch;

@@ -131,8 +131,10 @@ async fn run(
     let mut call = Call { shared: shared.clone(), query, headers: head.headers, conditions, upload };
     // Streams and files need the connection to keep moving. And the allocator keeps what a large row
     // took for the thread that made it, which must not be one that a connection keeps alive.
-    let needs_thread =
-        is_stream || route.takes == Takes::File || (route.makes_rows() && !is_for_a_small_value(&call));
+    let needs_thread = is_stream
+        || route.takes == Takes::File
+        || route.gives == reply::GEOPACKAGE
+        || (route.makes_rows() && !is_for_a_small_value(&call));
     let (done, answered) = oneshot::channel();
     let lines_room = room.clone();
     let work = move || {

@@ -18,6 +18,7 @@ pub const STAMP: HeaderName = HeaderName::from_static("larch-stamp");
 
 pub const JSON: &str = "application/json";
 pub const JSON_LINES: &str = "application/x-ndjson";
+pub const GEOPACKAGE: &str = "application/geopackage+sqlite3";
 pub const OCTETS: &str = "application/octet-stream";
 
 pub fn of(media_type: &'static str, body: Body) -> Reply {

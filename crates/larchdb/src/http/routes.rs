@@ -1,11 +1,12 @@
 //! Every operation, with what it takes and gives.
 
-use super::api::{changes, history, links, names, read, value, watch, write};
+use super::api::{changes, history, links, names, read, value, watch, working_copy, write};
 use super::call::Call;
 use super::lines::Lines;
 use super::problem::Outcome;
 use super::query::Kind::{Bytes, Flag, Number, OneOf, RequiredText, Text};
 use super::query::{Kind, Parameter};
+use super::reply::GEOPACKAGE;
 use super::upload::Takes;
 use super::{metrics, openapi, page};
 
@@ -68,7 +69,7 @@ const IMPORT: &[Parameter] = &[
     BRANCH,
     parameter(
         "format",
-        OneOf(&["jsonl", "csv", "geojson", "geojsonl", "geojsons"]),
+        OneOf(&["jsonl", "csv", "geojson", "geojsonl", "geojsons", "gpkg"]),
         "The default is to judge by the contents",
     ),
     parameter(
@@ -110,6 +111,18 @@ const IMPORT: &[Parameter] = &[
     ),
     parameter("as_text", Flag, "Store each record just as the file has it, with CSV cells as text"),
     parameter("encoding", Text, "Such as windows-1252"),
+    parameter("layer", Text, "Which layer of a GeoPackage to read, if it has several"),
+];
+const CHECKOUT: &[Parameter] = &[
+    BRANCH,
+    parameter("bbox", Text, "Only the features that touch this box: west,south,east,north"),
+    parameter("key", Text, "The field or pattern that names new features"),
+    parameter("name", Text, "What the file will be called. Its layer is named after it"),
+];
+const CHECKIN: &[Parameter] = &[
+    BRANCH,
+    parameter("force", Flag, "Save even if that deletes most of its features"),
+    parameter("dry_run", Flag, "Count the edits, and change nothing"),
 ];
 const DIFF: &[Parameter] = &[
     parameter("old", Text, "The version to compare from. The default is mainline"),
@@ -184,7 +197,11 @@ pub const ROUTES: &[Route] = &[
     route("POST", "/v1/save", Whole(write::save), &[&[BRANCH, SETTLES]]).taking(Takes::File)
         .is("save", "Imported", "Save rows of JSON Lines, all or none"),
     route("POST", "/v1/import", Whole(write::import), &[IMPORT, RANGE]).taking(Takes::File)
-        .is("import", "Imported", "Save a JSON Lines, CSV or GeoJSON file of any size, all or none"),
+        .is("import", "Imported", "Save a JSON Lines, CSV, GeoJSON or GeoPackage file of any size, all or none"),
+    route("GET", "/v1/checkout", Whole(working_copy::checkout), &[CHECKOUT, RANGE])
+        .is("checkout", GEOPACKAGE, "Make a working copy of a range's features"),
+    route("POST", "/v1/checkin", Whole(working_copy::checkin), &[CHECKIN]).taking(Takes::File)
+        .is("checkin", GEOPACKAGE, "Save a working copy's edits, and give it back up to date"),
     route("GET", "/v1/diff", Stream(changes::diff), &[DIFF, RANGE])
         .is("diff", "Update", "List the keys that differ between two versions"),
     route("GET", "/v1/watch", Stream(watch::watch), &[WATCH, RANGE])
@@ -289,7 +306,7 @@ impl Route {
 
     /// Whether its answer depends on more than the version that its ETag names.
     pub fn outdates_its_tag(&self) -> bool {
-        matches!(self.name, "diff" | "watch" | "log" | "history")
+        matches!(self.name, "diff" | "watch" | "log" | "history" | "checkout")
     }
 
     /// Whether it heeds `If-Match`: it reads, is for one key, or moves a branch.

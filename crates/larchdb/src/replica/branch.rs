@@ -161,7 +161,7 @@ impl Branch {
         Ok(sealed)
     }
 
-    pub(super) fn begin(&self) -> Result<HeadEdit<'_>> {
+    pub(crate) fn begin(&self) -> Result<HeadEdit<'_>> {
         let mut edit = HeadEdit::begin(&self.replica, &self.name)?;
         self.check_expected(&mut edit)?;
         Ok(edit)

@@ -51,7 +51,7 @@ impl fmt::Display for Origin {
 }
 
 impl Snapshot {
-    pub(super) fn new(session: Session, head: BranchHead) -> Snapshot {
+    pub(crate) fn new(session: Session, head: BranchHead) -> Snapshot {
         Snapshot { session, head, unsure: None }
     }
 

@@ -2,6 +2,7 @@
 
 use super::{Table, schema};
 use crate::files::layouts;
+use crate::files::working_copy::receipts::Receipts;
 use crate::history::{exports, imports};
 
 schema! {
@@ -15,4 +16,6 @@ schema! {
     BASELINES = "baseline/", () => (), Wait;
     /// The layouts of imported files.
     LAYOUTS = "layout/", u64 => layouts::Kept;
+    /// The check-ins that each branch has saved lately.
+    CHECKINS = "checkins/", String => Receipts;
 }

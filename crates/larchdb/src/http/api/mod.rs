@@ -7,6 +7,7 @@ pub mod names;
 pub mod read;
 pub mod value;
 pub mod watch;
+pub mod working_copy;
 pub mod write;
 
 use super::reply::{self, Reply};

@@ -44,6 +44,7 @@ pub fn import(call: &mut Call) -> Outcome {
         encoding: query.parsed("encoding"),
         totals: query.parsed("totals"),
         as_text: query.flag("as_text"),
+        layer: query.parsed("layer"),
     };
     let mut bounds = ["prefix", "from", "after", "to"].into_iter().filter_map(|name| query.bytes(name));
     ImportOptions::check_bounds(bounds.any(|bound| bound.is_empty()))?;
@@ -62,5 +63,5 @@ pub fn import(call: &mut Call) -> Outcome {
 }
 
 fn read(call: &mut Call, options: &ReadOptions) -> larch_formats::Result<Import> {
-    larch_formats::read(&mut call.upload, options, call.shared.node.replica().dir())
+    crate::files::read(&mut call.upload, options, call.shared.node.replica().dir())
 }

@@ -59,7 +59,7 @@ fn origin_in(session: &Session, cursor: &str) -> Result<Option<(Mainline, Vec<Co
 
 impl Replica {
     /// The version that `since` names, for a watch of `branch`.
-    pub(super) fn resume_point(&self, branch: &str, since: &str) -> Result<Snapshot> {
+    pub(crate) fn resume_point(&self, branch: &str, since: &str) -> Result<Snapshot> {
         let now = self.snapshot(branch)?;
         let session = &now.session;
         if let Some(Ok(stamp)) = since.split(SEPARATOR).next().map(str::parse) {

@@ -16,6 +16,7 @@ mod status;
 mod sync;
 mod token;
 mod upkeep;
+mod working_copy;
 mod write;
 
 use anyhow::Result;
@@ -32,10 +33,14 @@ pub enum Command {
     Clone(sync::Join),
     /// Say how this replica stands, and what is waiting
     Status,
-    /// Save the rows of a JSON Lines, CSV or GeoJSON file, all or none
+    /// Save the rows of a JSON Lines, CSV, GeoJSON or GeoPackage file, all or none
     Import(files::Import),
-    /// Write a version as JSON Lines, CSV or GeoJSON, in key order
+    /// Write a version as JSON Lines, CSV, GeoJSON or GeoPackage, in key order
     Export(files::Export),
+    /// Make a GeoPackage to edit in a GIS program
+    Checkout(working_copy::Checkout),
+    /// Save the edits in such a GeoPackage, and bring it up to date
+    Checkin(working_copy::Checkin),
     /// Print a key's value
     Get(read::Get),
     /// Save one value
@@ -136,6 +141,8 @@ impl Command {
             Command::Status => status::status(context),
             Command::Import(it) => files::import(context, it),
             Command::Export(it) => files::export(context, it),
+            Command::Checkout(it) => working_copy::checkout(context, it),
+            Command::Checkin(it) => working_copy::checkin(context, it),
             Command::Get(it) => read::get(context, it),
             Command::Put(it) => write::put(context, it),
             Command::Delete(it) => write::delete(context, it),

@@ -1,0 +1,235 @@
+"""GeoPackages are edited with real GDAL and geopandas, and only the edits arrive.
+
+`$PARCELS` may name a GeoJSON file of real parcels, with their id in `ML` and the text fields `MAP` and `LOT`.
+"""
+
+import itertools
+import json
+import os
+import subprocess
+import urllib.request
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import geopandas
+import pytest
+import shapely
+
+DISTRICT = "106-"
+NEW = DISTRICT + "9999"
+TRIANGLE = "POLYGON ((-71.1 42.3, -71.09 42.3, -71.09 42.31, -71.1 42.3))"
+
+
+def run(*command: object) -> str:
+    done = subprocess.run(list(map(str, command)), capture_output=True, text=True, timeout=600)
+    assert done.returncode == 0 and "ERROR" not in done.stderr, f"{command}: {done.stdout} {done.stderr}"
+    return done.stdout
+
+
+def made_up_parcels() -> str:
+    def parcel(district: int, lot: int) -> object:
+        x, y = -71.1 + lot / 977, 42.3 + district / 991
+        ring = [[x, y], [x + 0.001, y], [x + 0.001, y + 0.001], [x, y + 0.001], [x, y]]
+        sparse = {"day": "2007-06-14", "year": lot, "listed": lot % 2 == 0, "tags": ["a", 1], "note": ""}
+        fields = {"ML": f"{district}-{lot}", "MAP": f"0{district}", "LOT": str(lot), "area": lot / 7}
+        geometry = {"type": "Polygon", "coordinates": [ring[:-1] if lot == 9 else ring]}
+        return {"type": "Feature", "properties": fields | (sparse if lot % 3 else {}), "geometry": geometry}
+
+    return "\n".join(json.dumps(parcel(district, lot)) for district in (105, 106) for lot in range(60))
+
+
+@dataclass
+class Fleet:
+    program: Path
+    folder: Path
+    address: str = ""
+    url: str = ""
+
+    @property
+    def file(self) -> Path:
+        return self.folder / "work.gpkg"
+
+    def larch(self, replica: str, *words: object) -> list[Any]:
+        lines = run(self.program, "--json", "-C", self.folder / replica, *words).splitlines()
+        return [json.loads(line) for line in lines]
+
+    def values(self, replica: str) -> dict[str, str]:
+        return {row["key"]: row["value"] for row in self.larch(replica, "scan")}
+
+    def sync(self, *vans: str) -> None:
+        for van in vans:
+            self.larch(van, "sync", self.address)
+
+    def checkin(self, replica: str = "van-1") -> list[int]:
+        done = self.larch(replica, "checkin", self.file)[0]
+        return [done[count] for count in ("added", "changed", "deleted", "joined", "refreshed")]
+
+
+@pytest.fixture
+def fleet(program: Path, tmp_path: Path) -> Iterator[Fleet]:
+    fleet, made_up = Fleet(program, tmp_path), tmp_path / "parcels.geojsonl"
+    made_up.write_text(made_up_parcels())
+    run(program, "init", tmp_path / "depot", "--name", "depot")
+    fleet.larch(
+        "depot", "import", os.environ.get("PARCELS", made_up), "--key=ML", "--keep=last", "--skip-missing"
+    )
+    serve = [str(program), "--json", "serve", "--listen=127.0.0.1:0", "--http=127.0.0.1:0"]
+    with subprocess.Popen(serve, cwd=tmp_path / "depot", stdout=subprocess.PIPE) as server:
+        try:
+            assert server.stdout
+            while not (fleet.address and fleet.url):
+                event = json.loads(server.stdout.readline())
+                fleet.address = event["address"] if event["event"] == "listening" else fleet.address
+                fleet.url = event.get("url", fleet.url).rstrip("/")
+            for van in ("van-1", "van-2"):
+                (tmp_path / "invitation").write_text(run(program, "-C", tmp_path / "depot", "invite", van))
+                run(program, "clone", fleet.address, tmp_path / van, "--invite", tmp_path / "invitation")
+            yield fleet
+        finally:
+            server.kill()
+
+
+def sql(file: Path, statement: str) -> None:
+    run("ogrinfo", file, "-sql", statement)
+
+
+def validate(file: Path) -> None:
+    run("/usr/bin/python3", "-m", "osgeo_utils.samples.validate_gpkg", "--extra", file)
+    assert "= 1" in run("ogrinfo", "-ro", file, "-sql", "SELECT HasSpatialIndex('work', 'geom')")
+    frame = geopandas.read_file(file, layer="work")
+    box = frame.geometry[len(frame) - 1].buffer(0.0005).bounds
+    found = geopandas.read_file(file, layer="work", bbox=box)
+    assert set(found.ML) == set(frame[frame.intersects(shapely.box(*box))].ML)
+
+
+def with_a_vertex_moved(polygon: shapely.Polygon) -> shapely.Polygon:
+    ring = list(polygon.exterior.coords)
+    ring[1] = (round(ring[1][0] + 0.00001, 6), ring[1][1])
+    return shapely.Polygon(ring, polygon.interiors)
+
+
+def edit_with_gdal(file: Path, changed: str, moved: str, deleted: str) -> None:
+    outline = with_a_vertex_moved(geopandas.read_file(file, where=f"ML = '{moved}'").geometry[0])
+    sql(file, f"UPDATE work SET MAP = 'edited' WHERE ML = '{changed}'")
+    sql(file, f"UPDATE work SET geom = AsGPB(GeomFromWKB(x'{outline.wkb_hex}', 4326)) WHERE ML = '{moved}'")
+    sql(file, f"DELETE FROM work WHERE ML = '{deleted}'")
+    file.with_name("new.csv").write_text(f'ML,WKT\n{NEW},"{TRIANGLE}"\n')
+    run("ogr2ogr", "-append", "-nln", "work", file, file.with_name("new.csv"))
+
+
+def edit_with_geopandas(file: Path, changed: str, moved: str, deleted: str) -> None:
+    frame = geopandas.read_file(file)
+    crs = frame.crs
+    frame.loc[frame.ML.eq(changed), "MAP"] = "edited"
+    frame.loc[frame.ML.eq(moved), "geometry"] = frame[frame.ML.eq(moved)].geometry.map(with_a_vertex_moved)
+    frame.loc[len(frame), ["ML", "geometry"]] = [NEW, shapely.from_wkt(TRIANGLE)]
+    frame[frame.ML.ne(deleted)].set_crs(crs).to_file(file)
+
+
+def edit_a_converted_copy(file: Path, changed: str, moved: str, deleted: str) -> None:
+    edit_with_gdal(file, changed, moved, deleted)
+    run("ogr2ogr", file.with_name("copy.geojson"), file)
+    run("ogr2ogr", "-overwrite", "-nlt", "PROMOTE_TO_MULTI", file, file.with_name("copy.geojson"))
+
+
+@pytest.mark.parametrize("edit", [edit_with_gdal, edit_with_geopandas, edit_a_converted_copy])
+@pytest.mark.parametrize("is_export", [False, True])
+def test_exactly_four_edits_arrive(fleet: Fleet, edit: Callable[..., None], is_export: bool) -> None:
+    before = fleet.values("van-1")
+    changed, moved, deleted, theirs = [key for key in before if key.startswith(DISTRICT)][:4]
+    fleet.larch("van-1", *(["export", "-o"] if is_export else ["checkout"]), fleet.file, "--prefix", DISTRICT)
+    validate(fleet.file)
+    edit(fleet.file, changed, moved, deleted)
+    for key in (changed, moved, theirs):
+        before[key] = before[key].replace('"LOT":"', '"LOT":"theirs ')
+        fleet.larch("van-2", "put", key, before[key])
+    fleet.sync("van-2", "van-1")
+    if is_export:
+        fleet.larch("van-1", "import", fleet.file, "--key=ML", "--replace", "--prefix", DISTRICT)
+    else:
+        assert fleet.checkin() == [1, 2, 1, 0, 3]
+        assert fleet.checkin() == [0, 0, 0, 0, 0]
+        validate(fleet.file)
+        assert geopandas.read_file(fleet.file).LOT.str.startswith("theirs").sum() == 3
+    fleet.sync("van-1", "van-2")
+
+    after = fleet.values("van-2")
+    added = json.loads(after.pop(NEW))
+    assert added["properties"]["ML"] == NEW
+    assert shapely.geometry.shape(added["geometry"]).equals(shapely.from_wkt(TRIANGLE))
+    expected = json.loads(before.pop(moved))
+    vertex = expected["geometry"]["coordinates"][0][1]
+    vertex[0] = round(vertex[0] + 0.00001, 6)
+    assert json.loads(after.pop(moved)) == expected
+    old = json.loads(before[changed])["properties"]["MAP"]
+    before[changed] = before[changed].replace(f'"MAP":"{old}"', '"MAP":"edited"')
+    del before[deleted]
+    assert after == before
+    assert fleet.larch("van-2", "conflicts") == []
+
+
+def test_another_programs_geopackage_is_imported(fleet: Fleet) -> None:
+    source = fleet.folder / "roads.csv"
+    source.write_text('id,WKT\nr1,"LINESTRING Z (530000.1 180000 5,530001 180002 6)"\n')
+    run("ogr2ogr", "-a_srs", "EPSG:27700", "-oo", "KEEP_GEOM_COLUMNS=NO", fleet.file, source)
+    run("ogr2ogr", "-update", "-nln", "other", fleet.file, source)
+    with pytest.raises(AssertionError, match="choose one with --layer"):
+        fleet.larch("depot", "import", fleet.file, "--key=id")
+    fleet.larch("depot", "import", fleet.file, "--key=id", "--layer=roads")
+    road = json.loads(fleet.values("depot")["r1"])
+    assert road["geometry"]["coordinates"] == [[530000.1, 180000, 5], [530001, 180002, 6]]
+    fleet.file.unlink()
+    fleet.larch("depot", "checkout", fleet.file, "--prefix=r1")
+    frame = geopandas.read_file(fleet.file)
+    assert frame.crs.to_epsg() == 27700
+    frame.to_file(fleet.file)
+    assert fleet.checkin("depot") == [0, 0, 0, 0, 0]
+    frame.to_crs(4326).to_file(fleet.file)
+    with pytest.raises(AssertionError, match="coordinate system"):
+        fleet.checkin("depot")
+
+
+def test_a_tablet_works_over_http(fleet: Fleet) -> None:
+    token = run(fleet.program, "-C", fleet.folder / "depot", "token").strip()
+
+    def fetch(path: str, body: bytes | None = None) -> dict[str, int]:
+        request = urllib.request.Request(f"{fleet.url}/v1/{path}", body, {"Authorization": f"Bearer {token}"})
+        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request) as reply:
+            fleet.file.write_bytes(reply.read())
+            return dict(json.loads(reply.headers["Larch-Counts"]))
+
+    assert fetch(f"checkout?prefix={DISTRICT}&name=work.gpkg")["checked_out"] > 4
+    for text in ("tpyo", "typo"):
+        sql(fleet.file, f"UPDATE work SET MAP = '{text}' WHERE fid = 1")
+        edited = fleet.file.read_bytes()
+        assert fetch("checkin", edited)["changed"] == 1
+        # As if the answer had been lost.
+        assert fetch("checkin", edited)["changed"] == 0
+    validate(fleet.file)
+    assert sum('"MAP":"typo"' in value for value in fleet.values("depot").values()) == 1
+    assert fleet.larch("depot", "conflicts") == []
+
+
+@pytest.mark.parametrize(("call", "step"), [("fsync", 1), ("fdatasync", 1), ("unlink", 1), ("pwrite64", 7)])
+def test_a_crew_carries_on_after_a_kill(fleet: Fleet, call: str, step: int) -> None:
+    fleet.larch("van-1", "checkout", fleet.file, "--prefix", DISTRICT)
+    before = fleet.values("van-1")
+    for number in itertools.count(1, step):
+        sql(
+            fleet.file,
+            "UPDATE work SET MAP = MAP || '?', ML = ML || iif(fid = 3, '?', '') WHERE fid IN (2, 3)",
+        )
+        kill = ["strace", "-fo", "/dev/null", "-e", f"inject={call}:signal=KILL:when={number}"]
+        checkin = [str(fleet.program), "checkin", str(fleet.file)]
+        status = subprocess.run([*kill, *checkin], cwd=fleet.folder / "van-1", timeout=600).returncode
+        assert status in (0, -9, 137)
+        # Whether or not they were saved, the crew takes its edits back.
+        sql(fleet.file, "UPDATE work SET MAP = rtrim(MAP, '?'), ML = rtrim(ML, '?') WHERE fid IN (2, 3)")
+        assert fleet.checkin() in ([0, 0, 0, 0, 0], [1, 1, 1, 0, 0])
+        assert fleet.values("van-1") == before
+        if status == 0:
+            break
+    assert number > 1
+    validate(fleet.file)

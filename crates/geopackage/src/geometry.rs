@@ -1,0 +1,328 @@
+//! Geometries as GeoJSON text, and as a GeoPackage holds them: a short header, and well-known binary.
+
+use std::fmt::Write;
+use std::str::FromStr;
+
+use geo::Intersects;
+use geo_traits::to_geo::ToGeoGeometry;
+use geo_traits::{
+    CoordTrait, Dimensions, GeometryCollectionTrait, GeometryTrait, GeometryType, LineStringTrait,
+    MultiLineStringTrait, MultiPointTrait, MultiPolygonTrait, PointTrait, PolygonTrait,
+};
+use larch_formats::feature::{check_geometry, items, text_of};
+use larch_formats::json::Object;
+use serde::{Deserialize, Serialize};
+
+/// By their numbers in well-known binary. The first stands for any.
+pub(crate) const TYPES: [&str; 8] = [
+    "Geometry",
+    "Point",
+    "LineString",
+    "Polygon",
+    "MultiPoint",
+    "MultiLineString",
+    "MultiPolygon",
+    "GeometryCollection",
+];
+const POINT: usize = 1;
+const LINE: usize = 2;
+const POLYGON: usize = 3;
+const COLLECTION: usize = 7;
+/// How far a "multi" type is from that of its parts.
+const MULTI: usize = 3;
+
+/// A box, in the coordinates of the data.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Bounds {
+    pub(crate) low: [f64; 2],
+    pub(crate) high: [f64; 2],
+}
+
+impl Bounds {
+    /// The box with these edges, unless they are out of order or not finite.
+    pub fn new([west, south, east, north]: [f64; 4]) -> Result<Bounds, String> {
+        let is_sound = west <= east && south <= north && (east - west + north - south).is_finite();
+        let bounds = Bounds { low: [west, south], high: [east, north] };
+        is_sound.then_some(bounds).ok_or_else(|| NO_BOX.into())
+    }
+
+    pub(crate) fn union(self, other: Bounds) -> Bounds {
+        Bounds {
+            low: [0, 1].map(|axis| self.low[axis].min(other.low[axis])),
+            high: [0, 1].map(|axis| self.high[axis].max(other.high[axis])),
+        }
+    }
+}
+
+const NO_BOX: &str = "a box is four numbers, in the order west,south,east,north";
+
+impl FromStr for Bounds {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Bounds, String> {
+        let numbers: Option<Vec<f64>> = text.split(',').map(|number| number.trim().parse().ok()).collect();
+        Bounds::new(numbers.and_then(|numbers| numbers.try_into().ok()).ok_or(NO_BOX)?)
+    }
+}
+
+pub(crate) fn type_of(json: &str) -> Option<usize> {
+    number_of(&Object::parse(json.as_bytes()).ok()?)
+}
+
+fn number_of(geometry: &Object) -> Option<usize> {
+    let name = text_of(geometry.get("type")?).ok()?;
+    TYPES.iter().position(|known| *known == name)
+}
+
+/// A geometry that is ready for a file.
+pub(crate) struct Blob {
+    pub bytes: Vec<u8>,
+    /// An empty geometry has none.
+    pub bounds: Option<Bounds>,
+    /// How many each position has.
+    pub numbers: usize,
+}
+
+impl Blob {
+    /// `None` for null, and for JSON that is no geometry. Rings are closed, since many programs read no others.
+    pub fn of(json: &str, srs: i32) -> Option<Blob> {
+        check_geometry(json).ok()?;
+        let mut writer =
+            Writer { out: Vec::with_capacity(json.len()), bounds: None, numbers: 2, most_numbers: 2 };
+        writer.geometry(json)?;
+        if writer.most_numbers > writer.numbers {
+            writer = Writer { out: Vec::new(), numbers: writer.most_numbers, ..writer };
+            writer.geometry(json)?;
+        }
+        let (little_endian, has_box, is_empty) = (1, 2, 16);
+        let mut bytes = Vec::with_capacity(writer.out.len() + 40);
+        bytes.extend([
+            b'G',
+            b'P',
+            0,
+            little_endian | if writer.bounds.is_some() { has_box } else { is_empty },
+        ]);
+        bytes.extend(srs.to_le_bytes());
+        if let Some(Bounds { low, high }) = writer.bounds {
+            bytes.extend([low[0], high[0], low[1], high[1]].map(f64::to_le_bytes).as_flattened());
+        }
+        bytes.extend(writer.out);
+        Some(Blob { bytes, bounds: writer.bounds, numbers: writer.numbers })
+    }
+
+    /// Whether the geometry itself touches the box.
+    pub fn touches(&self, area: Bounds) -> bool {
+        let Some(own) = self.bounds else { return false };
+        let exactly = || {
+            let geometry = parse(&self.bytes).ok()?.try_to_geometry()?;
+            Some(geometry.intersects(&geo::Rect::new(area.low, area.high)))
+        };
+        (0..2).all(|axis| own.low[axis] <= area.high[axis] && area.low[axis] <= own.high[axis])
+            && (area.union(own) == area || exactly().unwrap_or(true))
+    }
+}
+
+/// Goes from checked text straight to bytes, since coordinates are most of a checkout.
+struct Writer {
+    out: Vec<u8>,
+    bounds: Option<Bounds>,
+    /// How many each position is written with.
+    numbers: usize,
+    most_numbers: usize,
+}
+
+impl Writer {
+    fn geometry(&mut self, json: &str) -> Option<()> {
+        let geometry = Object::parse(json.as_bytes()).ok()?;
+        match number_of(&geometry)? {
+            COLLECTION => {
+                let members = items(geometry.get("geometries")?)?;
+                self.header(COLLECTION);
+                self.out.extend((members.len() as u32).to_le_bytes());
+                members.into_iter().try_for_each(|member| self.geometry(member))
+            }
+            kind => self.part(kind, &mut geometry.get("coordinates")?),
+        }
+    }
+
+    fn header(&mut self, kind: usize) {
+        self.out.push(1);
+        self.out.extend((kind as u32 + [0, 1000, 3000][self.numbers - 2]).to_le_bytes());
+    }
+
+    fn part(&mut self, kind: usize, text: &mut &str) -> Option<()> {
+        self.header(kind);
+        match kind {
+            POINT => self.position(text),
+            LINE => self.list(text, Self::position),
+            POLYGON => self.list(text, Self::ring),
+            multi => self.list(text, |writer, text| writer.part(multi - MULTI, text)),
+        }
+    }
+
+    fn list(&mut self, text: &mut &str, item: impl Fn(&mut Self, &mut &str) -> Option<()>) -> Option<()> {
+        let (start, mut count) = (self.out.len(), 0u32);
+        self.out.extend([0; 4]);
+        *text = text.strip_prefix('[')?;
+        loop {
+            *text = &text[text.find(['[', ']'])?..];
+            if let Some(rest) = text.strip_prefix(']') {
+                *text = rest;
+                self.out[start..][..4].copy_from_slice(&count.to_le_bytes());
+                return Some(());
+            }
+            item(self, text)?;
+            count += 1;
+        }
+    }
+
+    fn ring(&mut self, text: &mut &str) -> Option<()> {
+        let (start, size) = (self.out.len() + 4, 8 * self.numbers);
+        self.list(text, Self::position)?;
+        let count = |out: &[u8]| ((out.len() - start) / size) as u32;
+        while count(&self.out) > 0
+            && (count(&self.out) < 4 || !self.out.ends_with(&self.out[start..][..size]))
+        {
+            self.out.extend_from_within(start..start + size);
+            let count = count(&self.out);
+            self.out[start - 4..start].copy_from_slice(&count.to_le_bytes());
+        }
+        Some(())
+    }
+
+    fn position(&mut self, text: &mut &str) -> Option<()> {
+        let (inside, rest) = text.strip_prefix('[')?.split_once(']')?;
+        *text = rest;
+        // That is how an empty point is written.
+        let mut position = [f64::NAN; 4];
+        if !inside.trim_ascii().is_empty() {
+            position = [0.0; 4];
+            for (at, number) in inside.split(',').take(4).enumerate() {
+                position[at] = number.trim_ascii().parse().ok()?;
+                self.most_numbers = self.most_numbers.max(at + 1);
+            }
+            let point = Bounds { low: [position[0], position[1]], high: [position[0], position[1]] };
+            self.bounds = Some(self.bounds.map_or(point, |bounds| bounds.union(point)));
+        }
+        self.out.extend(position.map(f64::to_le_bytes)[..self.numbers].as_flattened());
+        Some(())
+    }
+}
+
+fn parse(blob: &[u8]) -> Result<wkb::reader::Wkb<'_>, &'static str> {
+    let unreadable = "it has curves, or is no geometry at all";
+    let [b'G', b'P', 0, flags, ..] = blob else { return Err(unreadable) };
+    let envelope = [0, 32, 48, 48, 64].get(usize::from(flags >> 1 & 7)).ok_or(unreadable)?;
+    wkb::reader::read_wkb(blob.get(8 + envelope..).ok_or(unreadable)?).map_err(|_| unreadable)
+}
+
+/// The GeoJSON for a file's geometry, or why there is none.
+pub(crate) fn to_json(blob: &[u8]) -> Result<String, &'static str> {
+    let mut json = String::with_capacity(2 * blob.len());
+    write_geometry(&mut json, &parse(blob)?).map(|()| json)
+}
+
+type Written = Result<(), &'static str>;
+
+fn write_geometry(out: &mut String, geometry: &impl GeometryTrait<T = f64>) -> Written {
+    let is_collection = matches!(geometry.as_type(), GeometryType::GeometryCollection(_));
+    out.push_str(if is_collection { r#"{"geometries":"# } else { r#"{"coordinates":"# });
+    let (kind, written) = match geometry.as_type() {
+        GeometryType::Point(it) => (POINT, write_point(out, it)),
+        GeometryType::LineString(it) => (LINE, write_line(out, it)),
+        GeometryType::Polygon(it) => (POLYGON, write_polygon(out, it)),
+        GeometryType::MultiPoint(it) => (POINT + MULTI, write_list(out, it.points(), write_point)),
+        GeometryType::MultiLineString(it) => (LINE + MULTI, write_list(out, it.line_strings(), write_line)),
+        GeometryType::MultiPolygon(it) => (POLYGON + MULTI, write_list(out, it.polygons(), write_polygon)),
+        GeometryType::GeometryCollection(it) => {
+            (COLLECTION, write_list(out, it.geometries(), write_geometry))
+        }
+        _ => return Err("GeoJSON has no such type"),
+    };
+    out.extend([r#","type":""#, TYPES[kind], "\"}"]);
+    written
+}
+
+fn write_polygon(out: &mut String, polygon: &impl PolygonTrait<T = f64>) -> Written {
+    write_list(out, polygon.exterior().into_iter().chain(polygon.interiors()), write_line)
+}
+
+fn write_line(out: &mut String, line: &impl LineStringTrait<T = f64>) -> Written {
+    write_list(out, line.coords(), write_position)
+}
+
+fn write_point(out: &mut String, point: &impl PointTrait<T = f64>) -> Written {
+    let Some(position) = point.coord() else {
+        out.push_str("[]");
+        return Ok(());
+    };
+    write_position(out, &position)
+}
+
+fn write_position(out: &mut String, position: &impl CoordTrait<T = f64>) -> Written {
+    if position.dim() == Dimensions::Xym {
+        return Err("it has measures and no heights, which GeoJSON cannot hold");
+    }
+    write_list(out, (0..position.dim().size()).filter_map(|at| position.nth(at)), |out, number| {
+        write!(out, "{number}")
+            .ok()
+            .filter(|()| number.is_finite())
+            .ok_or("a coordinate is not a finite number")
+    })
+}
+
+fn write_list<T>(
+    out: &mut String,
+    items: impl Iterator<Item = T>,
+    write: impl Fn(&mut String, &T) -> Written,
+) -> Written {
+    out.push('[');
+    for (index, item) in items.enumerate() {
+        out.extend((index > 0).then_some(','));
+        write(out, &item)?;
+    }
+    out.push(']');
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn blob(json: &str) -> Blob {
+        Blob::of(json, 4326).expect("it is a geometry")
+    }
+
+    #[test]
+    fn every_type_comes_back_and_no_cut_or_flipped_byte_panics() {
+        for json in [
+            r#"{"coordinates":[1.5,-2],"type":"Point"}"#,
+            r#"{"coordinates":[],"type":"Point"}"#,
+            r#"{"coordinates":[],"type":"Polygon"}"#,
+            r#"{"coordinates":[[1,2,3],[4,5,6]],"type":"MultiPoint"}"#,
+            r#"{"coordinates":[[1,2,3,4],[4,5,6,7]],"type":"LineString"}"#,
+            r#"{"coordinates":[[[1,2],[3,4]],[]],"type":"MultiLineString"}"#,
+            r#"{"coordinates":[[[[0,0],[9,0],[9,9],[0,0]],[[2,1],[3,1],[3,2],[2,1]]]],"type":"MultiPolygon"}"#,
+            r#"{"geometries":[{"coordinates":[-71.10447,42.363513],"type":"Point"}],"type":"GeometryCollection"}"#,
+        ] {
+            let bytes = blob(&json.replace(',', " ,\n").replace('[', "[ ")).bytes;
+            assert_eq!(to_json(&bytes).as_deref(), Ok(json));
+            for at in 0..bytes.len() {
+                assert!(to_json(&bytes[..at]).is_err());
+                let mut flipped = bytes.clone();
+                flipped[at] ^= 0xff;
+                assert!(to_json(&flipped).map_or(true, |json| check_geometry(&json).is_ok()));
+            }
+        }
+    }
+
+    #[test]
+    fn a_box_must_touch_the_outline_itself() {
+        let triangle = blob(r#"{"coordinates":[[[0,0],[9,0],[9,9]]],"type":"Polygon"}"#);
+        for (area, expected) in
+            [("0,7,1,8", false), ("7,1,8,2", true), ("9,9,10,10", true), ("-1,-1,10,10", true)]
+        {
+            assert_eq!(triangle.touches(area.parse().expect("it is a box")), expected, "{area}");
+        }
+    }
+}

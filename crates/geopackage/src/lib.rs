@@ -1,0 +1,19 @@
+//! GeoPackages of GeoJSON features: [working copies](WorkingCopy), [exports](export) and [imports](Features).
+//!
+//! This crate knows files and records. It knows nothing of replicas, and decides nothing about merging.
+
+mod columns;
+mod error;
+mod geometry;
+mod layer;
+mod read;
+mod rtree;
+mod schema;
+mod working_copy;
+mod write;
+
+pub use error::{Error, Result};
+pub use geometry::Bounds;
+pub use read::{Features, MAGIC};
+pub use working_copy::{Choice, Conflict, Edit, Edits, Extent, Origin, Token, WorkingCopy};
+pub use write::export;

@@ -1,0 +1,196 @@
+//! Reading a layer that any program has written.
+
+use std::collections::VecDeque;
+use std::io::{self, Read};
+use std::path::Path;
+
+use itertools::Itertools;
+use larch_formats::feature::{Fields, KeyPattern, Record, quoted};
+use rusqlite::types::ValueRef;
+use rusqlite::{Connection, OptionalExtension};
+
+use crate::columns::Kind;
+use crate::error::refusal;
+use crate::layer::{self, quote};
+use crate::schema::{UNDEFINED, WGS_84};
+use crate::write::field_of;
+use crate::{Result, geometry, working_copy};
+
+/// How every GeoPackage starts.
+pub const MAGIC: &[u8] = b"SQLite format 3\0";
+const WGS_84_WITH_HEIGHTS: i32 = 4979;
+const PIECE_BYTES: usize = 1 << 20;
+
+/// A layer as the file describes it.
+pub(crate) struct Table {
+    pub name: String,
+    pub fid: String,
+    geometry: Option<String>,
+    /// EPSG's number for its coordinate system, or [`UNDEFINED`].
+    pub srs: i32,
+    /// The well-known text of a system that has no such number.
+    definition: Option<String>,
+    pub columns: Vec<(String, Kind)>,
+}
+
+impl Table {
+    /// The position in [`select`](Table::select) of the first of `columns`.
+    pub const FIRST_CELL: usize = 2;
+
+    pub fn names(file: &Connection, kind: &str) -> Result<Vec<String>> {
+        let mut names =
+            file.prepare("SELECT table_name FROM gpkg_contents WHERE data_type = ? ORDER BY 1")?;
+        Ok(names.query_map([kind], |row| row.get(0))?.try_collect()?)
+    }
+
+    pub fn read(file: &Connection, name: &str) -> Result<Table> {
+        let about = "SELECT column_name, iif(upper(organization) = 'EPSG', organization_coordsys_id, NULL),
+                iif(srs_name LIKE 'undefined%', NULL, definition)
+            FROM gpkg_geometry_columns LEFT JOIN gpkg_spatial_ref_sys USING (srs_id) WHERE table_name = ?";
+        let about = file.query_row(about, [name], |row| row.try_into()).optional()?;
+        let (geometry, code, definition): (Option<String>, Option<i32>, Option<String>) =
+            about.unwrap_or_default();
+        let (mut fid, mut columns) = (None, Vec::new());
+        let mut all = file.prepare("SELECT name, type, pk FROM pragma_table_info(?)")?;
+        for column in all.query_map([name], |row| <(String, String, bool)>::try_from(row))? {
+            match column? {
+                (name, _, true) => fid = Some(name),
+                (name, ..) if geometry.as_ref().is_some_and(|it| it.eq_ignore_ascii_case(&name)) => {}
+                (name, declared, _) => columns.push((name, Kind::declared(&declared))),
+            }
+        }
+        Ok(Table {
+            name: name.into(),
+            fid: fid
+                .ok_or_else(|| refusal(format!("the layer {name:?} is not a table with a primary key")))?,
+            geometry,
+            srs: code.map_or(UNDEFINED, |code| if code == WGS_84_WITH_HEIGHTS { WGS_84 } else { code }),
+            definition: definition.filter(|_| code.is_none()),
+            columns,
+        })
+    }
+
+    /// Selects the number, the geometry and the cells of the rows whose numbers meet `condition`.
+    pub fn select(&self, condition: &str) -> String {
+        let (fid, geometry) = (quote(&self.fid), self.geometry.as_deref().map_or("NULL".into(), quote));
+        let cells = self.columns.iter().map(|(name, _)| format!(", {}", quote(name))).join("");
+        format!(
+            "SELECT {fid}, {geometry}{cells} FROM {} WHERE {fid} {condition} ORDER BY 1",
+            quote(&self.name)
+        )
+    }
+
+    /// Where [`select`](Table::select) has that column.
+    pub fn position(&self, name: &str) -> Option<usize> {
+        Some(self.columns.iter().position(|(own, _)| own.eq_ignore_ascii_case(name))? + Table::FIRST_CELL)
+    }
+}
+
+pub(crate) fn geometry_in(cell: ValueRef) -> Result<String, String> {
+    match cell {
+        ValueRef::Null => Ok("null".into()),
+        other => geometry::to_json(other.as_blob().unwrap_or_default())
+            .map_err(|problem| format!("its geometry is broken: {problem}")),
+    }
+}
+
+/// A layer, which reads as a GeoJSON feature collection. One with no geometry reads as an array of objects.
+pub struct Features {
+    file: Connection,
+    table: Table,
+    /// Each column's field, and whether its nulls are written. A null otherwise stands for a field that the record
+    /// lacks, but then a column that somebody has emptied would not be seen at all.
+    fields: Vec<(String, bool)>,
+    has_fid_in_key: bool,
+    next_fid: Option<i64>,
+    separator: &'static str,
+    ready: VecDeque<u8>,
+}
+
+impl Features {
+    /// Opens `layer`, or the file's only one. The rows' numbers are left out, unless `key` is made from them.
+    pub fn open(path: &Path, layer: Option<&str>, key: Option<&str>) -> Result<Features> {
+        let file = layer::open(path)?;
+        file.execute_batch("PRAGMA query_only = ON; BEGIN")?;
+        if layer.is_none() && layer::has_table(&file, working_copy::ABOUT)? {
+            return Err(refusal("this is a working copy, so save its edits with `larch checkin`"));
+        }
+        let mut names = Table::names(&file, "features")?;
+        if names.is_empty() || layer.is_some() {
+            names.extend(Table::names(&file, "attributes")?);
+        }
+        let Ok(name) = names.iter().filter(|name| layer.is_none_or(|layer| layer == *name)).exactly_one()
+        else {
+            return Err(refusal(format!("the file's layers are {names:?}: choose one with --layer")));
+        };
+        let mut table = Table::read(&file, name)?;
+        table.columns.retain(|(name, _)| !name.eq_ignore_ascii_case(working_copy::LABEL));
+        let mut fields = Vec::new();
+        for (column, _) in &table.columns {
+            let filled = format!("SELECT 1 FROM {} WHERE {} NOTNULL", quote(name), quote(column));
+            fields.push((field_of(&file, column)?, !file.prepare(&filled)?.exists([])?));
+        }
+        let system = match table.srs {
+            UNDEFINED => table.definition.clone(),
+            code => Some(format!("urn:ogc:def:crs:EPSG::{code}")),
+        };
+        let crs = system
+            .map(|name| format!(r#""crs":{{"type":"name","properties":{{"name":{}}}}},"#, quoted(&name)));
+        let start = match table.geometry {
+            Some(_) => format!(r#"{{"type":"FeatureCollection",{}"features":["#, crs.unwrap_or_default()),
+            None => "[".into(),
+        };
+        let has_fid_in_key = key.map(KeyPattern::parse).transpose()?.is_some_and(|key| key.uses(&table.fid));
+        let ready = start.into_bytes().into();
+        Ok(Features { file, table, fields, has_fid_in_key, next_fid: Some(i64::MIN), separator: "", ready })
+    }
+
+    fn read_piece(&mut self, first: i64) -> Result<()> {
+        let mut select = self.file.prepare_cached(&self.table.select(">= ?"))?;
+        let mut rows = select.query([first])?;
+        while let Some(row) = rows.next()? {
+            let fid = row.get(0)?;
+            if self.ready.len() > PIECE_BYTES {
+                self.next_fid = Some(fid);
+                return Ok(());
+            }
+            let record =
+                self.record(fid, row).map_err(|problem| refusal(format!("feature {fid}: {problem}")))?;
+            self.ready.extend(std::mem::replace(&mut self.separator, ",\n").as_bytes());
+            self.ready.extend(record.as_bytes());
+        }
+        self.next_fid = None;
+        self.ready.extend(if self.table.geometry.is_some() { &b"]}"[..] } else { b"]" });
+        Ok(())
+    }
+
+    fn record(&self, fid: i64, row: &rusqlite::Row) -> Result<String, String> {
+        let mut record = Record::default();
+        for (at, ((_, kind), (field, shows_null))) in self.table.columns.iter().zip(&self.fields).enumerate()
+        {
+            let cell = row.get_ref_unwrap(Table::FIRST_CELL + at);
+            if *shows_null || cell != ValueRef::Null {
+                let json = kind.json(cell, "null").map_err(|problem| format!("{field:?} {problem}"))?;
+                record.fields.insert(field.into(), json.into());
+            }
+        }
+        record
+            .fields
+            .extend(self.has_fid_in_key.then(|| (self.table.fid[..].into(), fid.to_string().into())));
+        if self.table.geometry.is_some() {
+            record.members =
+                Some(Fields::from([("geometry".into(), geometry_in(row.get_ref_unwrap(1))?.into())]));
+        }
+        Ok(record.into_json())
+    }
+}
+
+/// An error holds a [`larch_formats::Error`].
+impl Read for Features {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if let Some(first) = self.next_fid.filter(|_| self.ready.is_empty()) {
+            self.read_piece(first).map_err(|error| io::Error::other(error.0))?;
+        }
+        self.ready.read(buffer)
+    }
+}

@@ -1,0 +1,167 @@
+//! What a layer needs in order to show some features: its columns, its type of geometry and its coordinate system.
+
+use std::collections::BTreeMap;
+
+use larch_formats::feature::{Record, system, text_of};
+use larch_formats::{Source, fold_parts};
+use rusqlite::types::Value;
+use serde::{Deserialize, Serialize};
+
+use crate::columns::Kind;
+use crate::error::refusal;
+use crate::geometry::{self, Blob};
+use crate::{Bounds, Result};
+
+/// SQLite allows 2,000, and the layer has some of its own.
+const MOST_COLUMNS: usize = 1990;
+pub const WGS_84: i32 = 4326;
+pub const UNDEFINED: i32 = -1;
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Column {
+    pub name: String,
+    /// The property that it shows.
+    pub field: String,
+    pub kind: Kind,
+}
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Schema {
+    pub columns: Vec<Column>,
+    /// A position in [`geometry::TYPES`], once some feature has a geometry.
+    pub geometry: Option<usize>,
+    /// The features' member of that name.
+    pub crs: Option<String>,
+}
+
+impl Schema {
+    /// Makes room for the field, under a name that no other column has in any case.
+    pub fn add_field(&mut self, field: &str, kind: Kind) -> Result<()> {
+        if let Some(column) = self.columns.iter_mut().find(|column| column.field == field) {
+            column.kind = column.kind.with(kind);
+            return Ok(());
+        }
+        if self.columns.len() == MOST_COLUMNS {
+            return Err(refusal(format!(
+                "the features have over {MOST_COLUMNS} fields; choose a narrower range"
+            )));
+        }
+        let mut name = field.replace('\0', " ");
+        while is_reserved(&name) || self.columns.iter().any(|it| it.name.eq_ignore_ascii_case(&name)) {
+            name.insert(0, '_');
+        }
+        self.columns.push(Column { name, field: field.into(), kind });
+        Ok(())
+    }
+
+    pub fn add(&mut self, feature: &Record) -> Result<()> {
+        self.add_geometry(feature.member("geometry").and_then(geometry::type_of));
+        feature.fields.iter().try_for_each(|(field, json)| self.add_field(field, Kind::of(json)))
+    }
+
+    fn add_geometry(&mut self, kind: Option<usize>) {
+        self.geometry = self.geometry.into_iter().chain(kind).reduce(|a, b| if a == b { a } else { 0 });
+    }
+
+    /// The number of the coordinate system in the file, which is EPSG's.
+    pub fn srs(&self) -> i32 {
+        let code = |name: String| name.strip_prefix("EPSG:")?.parse().ok().filter(|code| *code > 0);
+        system(self.crs.as_deref()).map_or(WGS_84, |name| code(name).unwrap_or(UNDEFINED))
+    }
+
+    /// The entry as a feature of this layer, or why it cannot be one.
+    pub fn admit<'a>(&self, key: &[u8], value: &'a [u8]) -> Result<Record<'a>, &'static str> {
+        let feature = feature_in(key, value)?;
+        let (own, layers) = (feature.member("crs"), self.crs.as_deref());
+        match own == layers || system(own) == system(layers) {
+            true => Ok(feature),
+            false => Err("has another coordinate system than the other features"),
+        }
+    }
+
+    /// `own` are the cells that follow those of the fields.
+    pub fn row(&self, feature: &Record, own: impl IntoIterator<Item = Value>) -> Row {
+        let cell =
+            |it: &Column| feature.fields.get(&it.field[..]).map_or(Value::Null, |json| it.kind.cell(json));
+        Row {
+            geometry: feature.member("geometry").and_then(|json| Blob::of(json, self.srs())),
+            cells: self.columns.iter().map(cell).chain(own).collect(),
+        }
+    }
+}
+
+/// Whether a layer, or a program that reads it, has another use for the name.
+fn is_reserved(name: &str) -> bool {
+    let name = name.to_ascii_lowercase();
+    name.starts_with("larch_") || matches!(&name[..], "" | "fid" | "geom" | "geometry" | "rowid")
+}
+
+pub struct Row {
+    pub geometry: Option<Blob>,
+    pub cells: Vec<Value>,
+}
+
+fn feature_in<'a>(key: &[u8], value: &'a [u8]) -> Result<Record<'a>, &'static str> {
+    str::from_utf8(key).map_err(|_| "has a key that is not text")?;
+    Record::parse(value).filter(|record| record.members.is_some()).ok_or("is not a GeoJSON feature")
+}
+
+pub fn lies_in(feature: &Record, area: Option<Bounds>) -> bool {
+    let blob = || Blob::of(feature.member("geometry")?, UNDEFINED);
+    area.is_none_or(|area| blob().is_some_and(|blob| blob.touches(area)))
+}
+
+/// What a first pass learns of the features in one coordinate system.
+#[derive(Default)]
+pub struct Survey {
+    pub schema: Schema,
+    /// The fields that hold the key in every feature.
+    pub key_fields: Vec<String>,
+    features: u64,
+}
+
+impl Survey {
+    /// Of the system that most features in `area` have. Columns come in `order`, and then by name.
+    pub fn of(source: &impl Source, area: Option<Bounds>, order: &[String]) -> Result<Survey> {
+        type BySystem = BTreeMap<Option<String>, Survey>;
+        let add = |part: &mut BySystem, key: &[u8], value: &[u8]| {
+            let Ok(feature) = feature_in(key, value) else { return Ok(()) };
+            let survey = part.entry(system(feature.member("crs"))).or_default();
+            // An empty area still has the system of the features around it.
+            survey.schema.crs = survey.schema.crs.take().or_else(|| feature.member("crs").map(Into::into));
+            if lies_in(&feature, area) {
+                survey.add(key, &feature)?;
+            }
+            Ok(())
+        };
+        let mut all = BySystem::new();
+        fold_parts(source, add, |part| {
+            Ok(part.into_iter().try_for_each(|(system, later)| all.entry(system).or_default().join(later))?)
+        })?;
+        let mut survey = all.into_values().max_by_key(|survey| survey.features).unwrap_or_default();
+        let place = |field: &String| order.iter().position(|name| name == field).unwrap_or(order.len());
+        survey.schema.columns.sort_by_cached_key(|column| (place(&column.field), column.field.clone()));
+        Ok(survey)
+    }
+
+    fn add(&mut self, key: &[u8], feature: &Record) -> Result<()> {
+        if self.features == 0 {
+            self.key_fields = feature.fields.keys().map(|field| field.to_string()).collect();
+        }
+        let text = |field: &str| text_of(feature.fields.get(field)?).ok();
+        self.key_fields.retain(|field| text(field).is_some_and(|text| text.as_bytes() == key));
+        self.features += 1;
+        self.schema.add(feature)
+    }
+
+    fn join(&mut self, Survey { schema, key_fields, features }: Survey) -> Result<()> {
+        match self.features {
+            0 => self.key_fields = key_fields,
+            _ => self.key_fields.retain(|field| features == 0 || key_fields.contains(field)),
+        }
+        self.features += features;
+        self.schema.crs = self.schema.crs.take().or(schema.crs);
+        self.schema.add_geometry(schema.geometry);
+        schema.columns.iter().try_for_each(|column| self.schema.add_field(&column.field, column.kind))
+    }
+}

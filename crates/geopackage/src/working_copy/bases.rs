@@ -1,0 +1,129 @@
+//! The records that a working copy's rows were made from.
+//!
+//! A refresh keeps those that it replaces. A script may still hold the old rows, and write them back with more edits.
+
+use bytes::Bytes;
+use rusqlite::{Connection, Params, params};
+
+use crate::Result;
+
+#[derive(Clone)]
+pub struct Base {
+    pub id: i64,
+    pub key: String,
+    /// The number of its row, when that was last written.
+    pub fid: Option<i64>,
+    /// The first generation that no longer showed it.
+    pub until: Option<i64>,
+    /// There is none for a new row that is not saved yet, or once the row's deletion is.
+    pub value: Option<Bytes>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Bases<'a>(pub &'a Connection);
+
+impl Bases<'_> {
+    pub fn index(self) -> Result<()> {
+        Ok(self.0.execute_batch(
+            "CREATE INDEX gpkg_larch_bases_key ON gpkg_larch_bases (key);
+             CREATE INDEX gpkg_larch_bases_fid ON gpkg_larch_bases (fid)",
+        )?)
+    }
+
+    pub fn add(
+        self,
+        key: &str,
+        value: Option<&[u8]>,
+        fid: Option<i64>,
+        (since, until): (i64, Option<i64>),
+    ) -> Result<i64> {
+        let mut insert =
+            self.0.prepare_cached("INSERT INTO gpkg_larch_bases VALUES (NULL, ?, ?, ?, ?, ?)")?;
+        Ok(insert.insert(params![key, fid, since, until, value])?)
+    }
+
+    /// Lends the bases that meet `condition` to `read`.
+    fn select<T>(
+        self,
+        condition: &str,
+        values: impl Params,
+        read: impl FnOnce(&mut dyn Iterator<Item = Base>) -> T,
+    ) -> Result<T> {
+        let select = format!("SELECT id, key, fid, until, value FROM gpkg_larch_bases WHERE {condition}");
+        let mut select = self.0.prepare_cached(&select)?;
+        let bases = select.query_map(values, |row| {
+            let (id, key, fid, until, value): (_, _, _, _, Option<Vec<u8>>) = row.try_into()?;
+            Ok(Base { id, key, fid, until, value: value.map(Bytes::from) })
+        })?;
+        Ok(itertools::process_results(bases, |mut bases| read(&mut bases))?)
+    }
+
+    pub fn by_id(self, id: i64) -> Result<Option<Base>> {
+        self.select("id = ?", [id], |found| found.next())
+    }
+
+    pub fn current(self, key: &str) -> Result<Option<Base>> {
+        self.select("key = ? AND until ISNULL ORDER BY id DESC", [key], |found| found.next())
+    }
+
+    pub fn in_generation(self, key: &str, generation: i64) -> Result<Option<Base>> {
+        let condition = "key = ?1 AND since <= ?2 AND (until ISNULL OR until > ?2) ORDER BY id DESC";
+        self.select(condition, params![key, generation], |found| found.next())
+    }
+
+    /// Lends the current ones, in order of key.
+    pub fn all<T>(self, read: impl FnOnce(&mut dyn Iterator<Item = Base>) -> T) -> Result<T> {
+        self.select("until ISNULL ORDER BY key", [], read)
+    }
+
+    pub fn last(self) -> Result<Option<Base>> {
+        self.select("until ISNULL ORDER BY key DESC", [], |found| found.next())
+    }
+
+    /// The current keys at either end, for as long as they are `wanted`.
+    pub fn outermost(self, wanted: impl Fn(&String) -> bool) -> Result<Vec<String>> {
+        let mut keys = Vec::new();
+        for order in ["until ISNULL ORDER BY key", "until ISNULL ORDER BY key DESC"] {
+            self.select(order, [], |bases| keys.extend(bases.map(|base| base.key).take_while(&wanted)))?;
+        }
+        Ok(keys)
+    }
+
+    /// The keys whose rows the triggers have listed.
+    pub fn touched(self) -> Result<Vec<String>> {
+        self.select("until ISNULL AND fid IN gpkg_larch_touched", [], |found| {
+            found.map(|base| base.key).collect()
+        })
+    }
+
+    /// Whether there are that many current records.
+    pub fn number_at_least(self, count: usize) -> Result<bool> {
+        self.select("until ISNULL AND value NOTNULL", [], |found| found.take(count).count() == count)
+    }
+
+    pub fn highest_fid(self) -> Result<i64> {
+        Ok(self.0.query_row("SELECT ifnull(max(fid), 0) FROM gpkg_larch_bases", [], |row| row.get(0))?)
+    }
+
+    pub fn retire(self, id: i64, generation: i64) -> Result<()> {
+        self.0
+            .prepare_cached("UPDATE gpkg_larch_bases SET until = ? WHERE id = ?")?
+            .execute([generation, id])?;
+        Ok(())
+    }
+
+    pub fn intend(self, id: i64, value: Option<&[u8]>) -> Result<()> {
+        self.0.prepare_cached("INSERT INTO gpkg_larch_intents VALUES (?, ?)")?.execute(params![id, value])?;
+        Ok(())
+    }
+
+    pub fn settle_intent(self, was_saved: bool) -> Result<()> {
+        if was_saved {
+            self.0.execute_batch(
+                "UPDATE gpkg_larch_bases SET value = (SELECT value FROM gpkg_larch_intents WHERE base = id)
+                 WHERE id IN (SELECT base FROM gpkg_larch_intents)",
+            )?;
+        }
+        Ok(self.0.execute_batch("DELETE FROM gpkg_larch_intents")?)
+    }
+}

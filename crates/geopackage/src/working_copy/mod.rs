@@ -1,0 +1,243 @@
+//! A GeoPackage that records what each of its rows was made from, and which rows have been touched.
+//!
+//! A check-in [opens](WorkingCopy::open) it, finds its [edits](WorkingCopy::edits), [notes](WorkingCopy::intend) that
+//! it is about to save them, saves them elsewhere, and [refreshes](WorkingCopy::refresh) the file. It may stop anywhere.
+
+mod bases;
+mod conflicts;
+mod edits;
+mod refresh;
+mod rows;
+
+use std::ops::Bound;
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use bases::Bases;
+use bytes::Bytes;
+pub use conflicts::{Choice, Conflict};
+pub use edits::{Edit, Edits};
+use larch_formats::feature::{KEY, KeyPattern, Record};
+use larch_formats::{LeftOut, Source};
+use larch_tree::KeyRange;
+use rusqlite::Connection;
+use rusqlite::types::Value;
+use serde::{Deserialize, Serialize};
+
+use crate::columns::Kind;
+use crate::error::refusal;
+use crate::layer::{self, OwnColumns, Writer, quote};
+use crate::schema::{Row, Schema, Survey};
+use crate::write::each_feature;
+use crate::{Bounds, Result};
+
+/// Programs list no table as a layer if its name starts with `gpkg_`.
+pub(crate) const ABOUT: &str = "gpkg_larch_about";
+/// The column that names each row's base.
+pub(crate) const LABEL: &str = "larch_row";
+const OWN: &OwnColumns = &[(KEY, Kind::Text), (LABEL, Kind::Text)];
+const FORMAT: u32 = 1;
+
+/// A random name for one checkout, or for one check-in's save.
+pub type Token = [u8; 8];
+
+/// Which features a working copy shows, and how new ones are named.
+#[derive(Clone, Debug)]
+pub struct Extent {
+    /// Their keys.
+    pub range: KeyRange,
+    /// A box that they must touch.
+    pub bbox: Option<Bounds>,
+    /// The field that holds the key, or a pattern such as `roads/{TOWN}/{ID}`. The default is the field that holds
+    /// it in every feature, if there is just one.
+    pub key: Option<String>,
+}
+
+impl Default for Extent {
+    fn default() -> Extent {
+        Extent { range: KeyRange::ALL, bbox: None, key: None }
+    }
+}
+
+/// The version that a working copy last showed, in its owner's words.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Origin {
+    /// Whose data it is.
+    pub fleet: String,
+    /// What finds the version again.
+    pub cursor: String,
+}
+
+#[derive(Serialize, Deserialize)]
+struct About {
+    origin: Origin,
+    /// Starts each label, so that a row from another working copy is not taken for one of this.
+    tag: String,
+    layer: String,
+    schema: Schema,
+    range: (Bound<Bytes>, Bound<Bytes>),
+    bbox: Option<Bounds>,
+    key: Option<String>,
+    /// How many times the rows have been refreshed.
+    generation: i64,
+    /// SQLite's count of changes to tables and triggers. While it stands, the list of touched rows is whole.
+    schema_version: i64,
+    /// The save that the bases' intended values were to go into.
+    intent: Option<Token>,
+}
+
+impl About {
+    fn own_cells(&self, key: String, base: i64) -> [Value; 2] {
+        [key, self.label(base)].map(Value::Text)
+    }
+
+    fn label(&self, base: i64) -> String {
+        format!("{}{base}", self.tag)
+    }
+
+    fn store(&self, file: &Connection) -> Result<()> {
+        let json = serde_json::to_string(self).map_err(|error| refusal(error.to_string()))?;
+        file.execute(&format!("UPDATE {ABOUT} SET json = ?1 WHERE json != ?1"), [json])?;
+        Ok(())
+    }
+
+    /// Ends a transaction after which the layer equals its bases.
+    fn commit_clean(&mut self, file: &Connection) -> Result<()> {
+        (self.schema_version, self.intent) = (pragma(file, "schema_version")?, None);
+        self.store(file)?;
+        Ok(file.execute_batch("DELETE FROM gpkg_larch_touched WHERE true; COMMIT")?)
+    }
+}
+
+fn pragma(file: &Connection, name: &str) -> Result<i64> {
+    Ok(file.pragma_query_value(None, name, |row| row.get(0))?)
+}
+
+fn track_edits(file: &Connection, layer: &str) -> Result<()> {
+    for (event, rows) in
+        [("insert", "(NEW.fid)"), ("update", "(OLD.fid), (NEW.fid)"), ("delete", "(OLD.fid)")]
+    {
+        file.execute_batch(&format!(
+            "DROP TRIGGER IF EXISTS larch_{event};
+             CREATE TRIGGER larch_{event} AFTER {event} ON {} BEGIN INSERT INTO gpkg_larch_touched VALUES {rows}; END",
+            quote(layer)
+        ))?;
+    }
+    Ok(())
+}
+
+/// A working copy that no other program can write until this is dropped.
+pub struct WorkingCopy {
+    file: Connection,
+    about: About,
+}
+
+impl WorkingCopy {
+    /// Fills the empty file at `path` with the features of `source`, which holds the range of `extent`, and counts
+    /// them. The layer is named after `file_name`, and its columns come in `order`.
+    pub fn create(
+        (path, file_name): (&Path, Option<&str>),
+        (origin, token): (Origin, Token),
+        (extent, order): (&Extent, &[String]),
+        source: &impl Source,
+        conflicts: impl Iterator<Item = larch_tree::Result<Conflict>>,
+        left_out: impl FnMut(LeftOut) + Send,
+    ) -> Result<u64> {
+        let Extent { range: KeyRange { start, end }, bbox, key } = extent.clone();
+        let pattern = key.as_deref().map(KeyPattern::parse).transpose()?;
+        let Survey { schema, mut key_fields, .. } = Survey::of(source, bbox, order)?;
+        let mut about = About {
+            origin,
+            tag: format!("r{:x}_", u64::from_le_bytes(token) >> 24),
+            layer: layer::name_for(file_name),
+            schema,
+            range: (start, end),
+            bbox,
+            key: key.or(key_fields.pop().filter(|field| key_fields.is_empty() && !field.contains('{'))),
+            generation: 0,
+            schema_version: 0,
+            intent: None,
+        };
+        let mut file = layer::start_file(path)?;
+        file.execute_batch(include_str!("tables.sql"))?;
+        file.execute(&format!("INSERT INTO {ABOUT} VALUES (?, '')"), [FORMAT])?;
+        let mut writer = Writer::create(&file, &about.layer, &about.schema, OWN)?;
+
+        let pattern_fits = AtomicBool::new(pattern.is_none());
+        let make = |key: &[u8], value: &[u8], feature: &Record| {
+            let key = String::from_utf8_lossy(key).into_owned();
+            if !pattern_fits.load(Relaxed) && rows::key_of(pattern.as_ref(), feature).as_ref() == Some(&key) {
+                pattern_fits.store(true, Relaxed);
+            }
+            Ok((key, value.to_vec(), about.schema.row(feature, [])))
+        };
+        let (output, rows, labels) = (&mut file, &mut writer, &about);
+        let insert = move |fid, (key, value, mut row): (String, Vec<u8>, Row)| {
+            let base = Bases(output).add(&key, Some(&value), Some(fid), (0, None))?;
+            row.cells.extend(labels.own_cells(key, base));
+            rows.add(output, fid, row)
+        };
+        let count = each_feature(source, (&about.schema, bbox), make, insert, left_out)?;
+        if count > 0 && !pattern_fits.into_inner() {
+            return Err(refusal(
+                "--key makes the key of none of these features; give it as it was given to the import",
+            ));
+        }
+        writer.finish(&file)?;
+        Bases(&file).index()?;
+        track_edits(&file, &about.layer)?;
+        conflicts::show(&file, &about, conflicts, true)?;
+        about.commit_clean(&file)?;
+        Ok(count)
+    }
+
+    /// Opens and locks the working copy at `path`.
+    pub fn open(path: &Path) -> Result<WorkingCopy> {
+        let file = layer::open(path)?;
+        // A commit is the removal of a journal, which only this setting syncs.
+        file.execute_batch("PRAGMA synchronous = EXTRA; BEGIN IMMEDIATE")?;
+        if !layer::has_table(&file, ABOUT)? {
+            return Err(refusal(
+                "this is no working copy. If a program saved one under a new name, put its layer back with \
+                 `ogr2ogr -overwrite WORKING_COPY THIS_FILE`. Save any other GeoPackage with `larch import`",
+            ));
+        }
+        let (format, json): (u32, String) =
+            file.query_row(&format!("SELECT format, json FROM {ABOUT}"), [], |row| row.try_into())?;
+        if format != FORMAT {
+            return Err(refusal("a later release of Larch made this working copy"));
+        }
+        let about =
+            serde_json::from_str(&json).map_err(|error| refusal(format!("{ABOUT} is damaged: {error}")))?;
+        Ok(WorkingCopy { file, about })
+    }
+
+    /// The version that it last showed.
+    pub fn origin(&self) -> &Origin {
+        &self.about.origin
+    }
+
+    /// The keys that were checked out.
+    pub fn range(&self) -> KeyRange {
+        let (start, end) = self.about.range.clone();
+        KeyRange { start, end }
+    }
+
+    /// Takes account of an earlier check-in that stopped after [`intend`](WorkingCopy::intend).
+    pub fn recover(&mut self, was_saved: impl FnOnce(Token) -> bool) -> Result<()> {
+        self.about.intent.take().map_or(Ok(()), |token| Bases(&self.file).settle_intent(was_saved(token)))
+    }
+
+    /// Notes durably that `edits` are about to be saved under `token`. If that happens, they are edits no longer.
+    pub fn intend(&mut self, edits: &Edits, token: Token) -> Result<()> {
+        edits.note_intent(&self.file, &self.about)?;
+        self.about.intent = Some(token);
+        self.about.store(&self.file)?;
+        let others_commits = pragma(&self.file, "data_version")?;
+        self.file.execute_batch("COMMIT; BEGIN IMMEDIATE")?;
+        match pragma(&self.file, "data_version")? == others_commits {
+            true => Ok(()),
+            false => Err(refusal("another program has just written the GeoPackage; try again")),
+        }
+    }
+}

@@ -1,0 +1,182 @@
+//! Bringing a working copy up to date, once its edits are saved.
+
+use std::collections::BTreeSet;
+use std::ops::Bound;
+
+use bytes::Bytes;
+use itertools::{EitherOrBoth, Itertools};
+use larch_formats::Source;
+use larch_formats::feature::Record;
+use larch_tree::KeyRange;
+
+use super::bases::{Base, Bases};
+use super::{Conflict, Edits, OWN, Origin, WorkingCopy, conflicts, track_edits};
+use crate::Result;
+use crate::layer::{self, Writer, quote};
+use crate::schema::lies_in;
+
+/// A row to write afresh, or to remove.
+struct Renewal {
+    key: String,
+    old: Option<Base>,
+    value: Option<Bytes>,
+}
+
+impl Renewal {
+    fn is_news(&self) -> bool {
+        self.old.as_ref().and_then(|old| old.value.as_ref()) != self.value.as_ref()
+    }
+}
+
+impl WorkingCopy {
+    /// Makes the file show `source`, in which `edits` have been saved. `changed` are the keys of its range that differ
+    /// from its [`origin`](WorkingCopy::origin), if that is known. It returns how many features other work has changed,
+    /// and how many conflicts the file now shows.
+    pub fn refresh(
+        mut self,
+        edits: Edits,
+        (source, origin): (&impl Source, Origin),
+        changed: Option<impl Iterator<Item = larch_tree::Result<Bytes>>>,
+        conflicts: impl Iterator<Item = larch_tree::Result<Conflict>>,
+    ) -> Result<(u64, u64)> {
+        self.recover(|_| true)?;
+        let renewals = self.renewals(&edits, source, changed.filter(|_| edits.is_tracked))?;
+        let news = renewals.iter().filter(|it| it.is_news()).count();
+        let mut schema = edits.schema.clone();
+        for feature in renewals.iter().filter_map(|it| Record::parse(it.value.as_ref()?)) {
+            schema.add(&feature)?;
+        }
+        let keeps_table = edits.is_tracked && schema == self.about.schema;
+        self.about.generation += i64::from(!renewals.is_empty());
+        (self.about.schema, self.about.origin) = (schema, origin);
+        self.about.layer.clone_from(&edits.table.name);
+        let fresh = self.renew_bases(&edits, &renewals)?;
+        match keeps_table {
+            true => self.replace_rows(&edits, &renewals, fresh)?,
+            false => self.rebuild_layer()?,
+        }
+        let conflicts = conflicts::show(&self.file, &self.about, conflicts, !keeps_table)?;
+        self.about.commit_clean(&self.file)?;
+        Ok((news as u64, conflicts))
+    }
+
+    fn renewals(
+        &self,
+        edits: &Edits,
+        source: &impl Source,
+        changed: Option<impl Iterator<Item = larch_tree::Result<Bytes>>>,
+    ) -> Result<Vec<Renewal>> {
+        let (bases, range) = (Bases(&self.file), self.range());
+        let mut keys = match changed {
+            Some(changed) => changed.filter_map_ok(|key| String::from_utf8(key.into()).ok()).try_collect()?,
+            None => self.differing_keys(source)?,
+        };
+        // A feature that the crew has added outside its range stays in its file.
+        keys.extend(bases.outermost(|key| !range.contains(key.as_bytes()))?);
+        keys.extend(edits.dirty.keys().cloned());
+        let mut renewals = Vec::new();
+        for key in keys {
+            let (old, at) = (bases.current(&key)?, Bound::Included(Bytes::from(key.clone())));
+            let entry = source.entries(KeyRange { start: at.clone(), end: at }).next().transpose()?;
+            let value =
+                entry.filter(|(key, value)| self.shows(key, value, old.is_some())).map(|(_, value)| value);
+            let renewal = Renewal { key, old, value };
+            if renewal.is_news() || edits.dirty.contains_key(&renewal.key) {
+                renewals.push(renewal);
+            }
+        }
+        // Rows that were read before this refresh must be known as old, even if it only adds others.
+        if !renewals.is_empty() {
+            for old in [bases.all(|all| all.next())?, bases.last()?].into_iter().flatten() {
+                if renewals.iter().all(|it| it.key != old.key) {
+                    renewals.push(Renewal { key: old.key.clone(), value: old.value.clone(), old: Some(old) });
+                }
+            }
+        }
+        Ok(renewals)
+    }
+
+    /// A feature that `is_in_file` stays when it moves out of the box.
+    fn shows(&self, key: &[u8], value: &[u8], is_in_file: bool) -> bool {
+        self.about
+            .schema
+            .admit(key, value)
+            .is_ok_and(|feature| is_in_file || lies_in(&feature, self.about.bbox))
+    }
+
+    fn differing_keys(&self, source: &impl Source) -> Result<BTreeSet<String>> {
+        Ok(Bases(&self.file).all(|bases| {
+            source.entries(self.range()).process_results(|entries| {
+                let pairs = bases.merge_join_by(entries, |base, (key, _)| base.key.as_bytes().cmp(key));
+                let differing = pairs.filter_map(|pair| match pair {
+                    EitherOrBoth::Both(base, (_, value)) if base.value.as_ref() == Some(&value) => None,
+                    EitherOrBoth::Both(base, _) | EitherOrBoth::Left(base) => Some(base.key),
+                    EitherOrBoth::Right((key, value)) => {
+                        self.shows(&key, &value, false).then(|| String::from_utf8_lossy(&key).into())
+                    }
+                });
+                differing.collect()
+            })
+        })??)
+    }
+
+    /// Returns the new bases. A row keeps its number, since an open program knows it by that.
+    fn renew_bases(&self, edits: &Edits, renewals: &[Renewal]) -> Result<Vec<Base>> {
+        let (bases, generation) = (Bases(&self.file), self.about.generation);
+        let mut highest = edits.dirty.values().flatten().copied().fold(bases.highest_fid()?, i64::max);
+        let mut fresh = Vec::new();
+        for Renewal { key, old, value } in renewals {
+            old.iter().try_for_each(|old| bases.retire(old.id, generation))?;
+            if value.is_some() {
+                let fid = edits.fid_of(key, old.as_ref()).or_else(|| {
+                    highest = highest.saturating_add(1);
+                    Some(highest)
+                });
+                let id = bases.add(key, value.as_deref(), fid, (generation, None))?;
+                fresh.push(Base { id, key: key.clone(), fid, until: None, value: value.clone() });
+            }
+        }
+        Ok(fresh)
+    }
+
+    fn replace_rows(&self, edits: &Edits, renewals: &[Renewal], fresh: Vec<Base>) -> Result<()> {
+        let mut delete =
+            self.file.prepare(&format!("DELETE FROM {} WHERE fid = ?", quote(&self.about.layer)))?;
+        for fid in renewals.iter().filter_map(|it| edits.fid_of(&it.key, it.old.as_ref())) {
+            delete.execute([fid])?;
+        }
+        self.write_rows(
+            Writer::of_existing(&self.about.layer, &self.about.schema, OWN),
+            &mut fresh.into_iter(),
+        )
+    }
+
+    /// This gives a layer that a program has rewritten its types, its index and its triggers again.
+    fn rebuild_layer(&self) -> Result<()> {
+        let WorkingCopy { file, about } = self;
+        layer::remove(file, &about.layer)?;
+        let writer = Writer::create(file, &about.layer, &about.schema, OWN)?;
+        Bases(file).all(|bases| self.write_rows(writer, bases))??;
+        track_edits(file, &about.layer)
+    }
+
+    fn write_rows(&self, mut writer: Writer, bases: &mut dyn Iterator<Item = Base>) -> Result<()> {
+        for Base { id, key, fid, value, .. } in bases {
+            if let Some((fid, feature)) = fid.zip(value.as_deref().and_then(Record::parse)) {
+                writer.add(
+                    &self.file,
+                    fid,
+                    self.about.schema.row(&feature, self.about.own_cells(key, id)),
+                )?;
+            }
+        }
+        writer.finish(&self.file)
+    }
+}
+
+impl Edits {
+    /// A program that rewrites a layer numbers its rows afresh, and those numbers are not kept.
+    fn fid_of(&self, key: &str, base: Option<&Base>) -> Option<i64> {
+        self.dirty.get(key).filter(|_| self.is_tracked).map_or(base.and_then(|base| base.fid), |found| *found)
+    }
+}

@@ -1,0 +1,102 @@
+//! The record that one row of a working copy stands for.
+
+use std::borrow::Cow;
+
+use bytes::Bytes;
+use larch_formats::feature::{
+    Fields, KeyPattern, Record, check_geometry, has_broken_outline, has_lost_a_dimension, is_same_geometry,
+    text_of, unwrapped, with_stored_digits,
+};
+use rusqlite::types::ValueRef;
+
+use crate::columns::{Kind, means};
+use crate::geometry::Blob;
+use crate::read::{Table, geometry_in};
+use crate::schema::Schema;
+
+pub fn key_of(pattern: Option<&KeyPattern>, feature: &Record) -> Option<String> {
+    let json = |field| {
+        feature.fields.get(field).map(|json| &json[..]).or(feature.member(field).filter(|_| field == "id"))
+    };
+    let texts = pattern?.fields().map(|field| text_of(json(field)?).ok()).collect::<Option<_>>()?;
+    pattern?.key_of(texts, None).map(Cow::into_owned)
+}
+
+/// The text of a cell, unless it is blank or has no column.
+pub fn text_at(row: &rusqlite::Row, position: Option<usize>) -> Option<String> {
+    let json = Kind::Integer.json(row.get_ref_unwrap(position?), "\"\"").ok()?;
+    Some(text_of(&json).ok()?.into_owned()).filter(|text| !text.trim().is_empty())
+}
+
+/// Reads rows as the layer now has them.
+pub struct Reader<'a> {
+    schema: &'a Schema,
+    /// Where each of the schema's columns is. A field whose column has been dropped stays as it is.
+    positions: Vec<Option<usize>>,
+}
+
+impl<'a> Reader<'a> {
+    pub fn new(schema: &'a Schema, table: &Table) -> Reader<'a> {
+        Reader {
+            schema,
+            positions: schema.columns.iter().map(|column| table.position(&column.name)).collect(),
+        }
+    }
+
+    /// `base` with the row's edits, and its very bytes if there are none.
+    pub fn lay(&self, row: &rusqlite::Row, base: Option<&Bytes>) -> Result<Bytes, String> {
+        let crs = self.schema.crs.as_deref().map(|crs| ("crs".into(), crs.into()));
+        let blank = || Record { fields: Fields::new(), members: Some(Fields::from_iter(crs)) };
+        let mut record = base.and_then(|base| Record::parse(base)).unwrap_or_else(blank);
+        let mut is_edited = false;
+        for (column, position) in self.schema.columns.iter().zip(&self.positions) {
+            let Some(cell) = position.map(|at| row.get_ref_unwrap(at)) else { continue };
+            let had = record.fields.get(&column.field[..]).map_or("null", |json| json);
+            if !means(cell, had) {
+                let json =
+                    column.kind.json(cell, had).map_err(|problem| format!("{:?} {problem}", column.name))?;
+                record.fields.insert(column.field[..].into(), json.into());
+                is_edited = true;
+            }
+        }
+        if let Some(moved) = self.moved(row.get_ref_unwrap(1), record.member("geometry").unwrap_or("null"))? {
+            let members = record.members.get_or_insert_default();
+            members.insert("geometry".into(), moved.into());
+            members.remove("bbox");
+            is_edited = true;
+        }
+        Ok(base.filter(|_| !is_edited).cloned().unwrap_or_else(|| record.into_json().into()))
+    }
+
+    /// The geometry to store, unless the cell still means `had`.
+    fn moved(&self, cell: ValueRef, had: &str) -> Result<Option<String>, String> {
+        let shown = Blob::of(had, self.schema.srs());
+        let shown = shown.as_ref().map_or(ValueRef::Null, |blob| ValueRef::Blob(&blob.bytes));
+        if cell == shown {
+            return Ok(None);
+        }
+        let new = geometry_in(cell)?;
+        if is_same_geometry(&new, had) || is_same_geometry(&new, &geometry_in(shown)?) {
+            return Ok(None);
+        }
+        check_geometry(&new).map_err(|problem| format!("its geometry is broken: {problem}"))?;
+        if has_broken_outline(&new) {
+            return Err(
+                "its geometry is broken: a ring is open, or a ring or line has too few positions".into()
+            );
+        }
+        if has_lost_a_dimension(&new, had) {
+            return Err(
+                "its geometry has lost its heights or measures; edit it in a program that keeps them".into(),
+            );
+        }
+        Ok(Some(with_stored_digits(&unwrapped(&new, had).unwrap_or(new), had)))
+    }
+}
+
+/// A copy of a feature has everything but its own `id`.
+pub fn as_copy(value: Bytes) -> Bytes {
+    let Some(mut record) = Record::parse(&value) else { return value };
+    record.members.get_or_insert_default().remove("id");
+    record.into_json().into()
+}

@@ -1,0 +1,89 @@
+//! What a working copy's edits do to one version.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use larch_formats::fit::{Merged, merge};
+use larch_geopackage::{Choice, Edits};
+use larch_tree::Edit;
+
+use super::{CheckedIn, as_shown};
+use crate::replica::Effect;
+use crate::{Error, Result, Snapshot, State};
+
+pub struct Plan {
+    pub writes: BTreeMap<Bytes, (Edit, Effect)>,
+    pub report: CheckedIn,
+}
+
+impl Plan {
+    pub fn of(found: &Edits, version: Snapshot) -> Result<Plan> {
+        let report = CheckedIn {
+            added: 0,
+            changed: 0,
+            deleted: 0,
+            joined: Vec::new(),
+            resolved: 0,
+            refreshed: 0,
+            conflicts: 0,
+            notes: found.notes.clone(),
+            saved: version,
+        };
+        let mut plan = Plan { writes: BTreeMap::new(), report };
+        found.choices.iter().try_for_each(|choice| plan.choose(choice))?;
+        found.edits.iter().try_for_each(|edit| plan.merge(edit))?;
+        Ok(plan)
+    }
+
+    fn write(&mut self, key: Bytes, value: Option<Bytes>, effect: Effect) {
+        self.report.joined.extend(matches!(effect, Effect::Joins(_)).then(|| key.clone()));
+        self.writes.insert(key.clone(), (Edit { key, value }, effect));
+    }
+
+    fn choose(&mut self, choice: &Choice) -> Result<()> {
+        let key = Bytes::from(choice.key.clone());
+        let chosen = match self.report.saved.state(&key)? {
+            State::Conflict(sides) => choice.among(&as_shown(key.clone(), &sides)).cloned(),
+            State::Settled(_) => None,
+        };
+        self.report.resolved += u64::from(chosen.is_some());
+        match chosen {
+            Some(value) => self.write(key, value, Effect::Replaces),
+            None => self.report.notes.push(format!(
+                "the choice for {:?} is passed over, since its conflict has been settled or has other sides now",
+                choice.key
+            )),
+        }
+        Ok(())
+    }
+
+    fn merge(&mut self, edit: &larch_geopackage::Edit) -> Result<()> {
+        let (key, base, edited) = (Bytes::from(edit.key.clone()), edit.base.as_ref(), edit.edited.as_ref());
+        let chosen = self.writes.get(&key).map(|(chosen, _)| State::Settled(chosen.value.clone()));
+        let is_chosen = chosen.is_some();
+        let state = chosen.map_or_else(|| self.report.saved.state(&key), Ok)?;
+        if base.is_none() && state.value().is_some() && !state.holds(&edit.edited) {
+            return Err(Error::Invalid(format!(
+                "a new feature has the key {:?}, which is taken; give it another",
+                edit.key
+            )));
+        }
+        let Merged { value, clashes } = merge(base, edited, state.value(), true);
+        // A value that the branch shows may be only a guess, so it is saved even so.
+        if state.holds(&value) && !self.report.saved.is_provisional(&key)? {
+            return Ok(());
+        }
+        match (base, edited) {
+            (None, _) => self.report.added += 1,
+            (_, None) => self.report.deleted += 1,
+            _ => self.report.changed += 1,
+        }
+        let effect = match state.is_conflict() {
+            true => Effect::Joins(None),
+            false if clashes && !is_chosen => Effect::Joins(Some(edit.base.clone())),
+            false => Effect::Replaces,
+        };
+        self.write(key, value, effect);
+        Ok(())
+    }
+}

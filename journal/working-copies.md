@@ -1,0 +1,44 @@
+# Working copies
+
+**The problem.** Editing a district in a GIS program took five steps, two of them through ogr2ogr. A split was refused, since its children carried the parent's stamp.
+So was fixing one's own typo, since an import cannot tell a second edit from a second clerk's copy. Both come of a file that Larch cannot write to after the import.
+
+## Where the base lives
+
+| Option | Result |
+|---|---|
+| Stamps, and the replica's memory of exports | It is what import does. The base can expire, and another replica may not find it |
+| The replica keeps the checked-out version | A forgotten file holds disk for ever, and the file works on one replica only |
+| Triggers copy a row when it is first touched | No extra room, but geopandas drops the table with its triggers, and then nothing is left to compare with |
+| **The file holds each record's stored bytes** | Chosen. The file is about twice as large, and needs nothing from the replica |
+
+Triggers list the touched rows. SQLite's `schema_version` shows whether they can have missed any: after any change of a table or a trigger, every row is compared
+and the layer is built again. That one path also serves new fields, wider types and renamed layers.
+
+To bring the file up to date, Larch diffs the version that it last showed, which it finds as a watch does. If that has expired it compares every base, which costs only time.
+
+## Rows that are older than the file
+
+The first design had one base for each key. But a notebook reads the layer once, and writes it many times. After a check-in had brought in another crew's edit,
+the next write would have taken that edit back, and deleted any feature that had arrived, with no conflict.
+
+So each row names its base in `larch_row`, and a refresh keeps the bases that it replaces. The oldest base that any row names says which generation the writer saw,
+and only a feature of that generation can be deleted. A refresh that only adds features would leave no row looking old, so each one also renews the first and the last row.
+A saved edit is written into the row's old base too, so the same old row is no edit the second time.
+
+## A kill between the save and the refresh
+
+| Option | Result |
+|---|---|
+| Rely on the three-way merge | A plain repeat is harmless. But a crew that then takes its edit back has made no edit, and one that changes it conflicts with itself |
+| The replica remembers what each file saved | A copy of the file, which never had the edit, seems to take it back |
+| **The file notes its intent under a random token, which the save stores** | Chosen. It costs one more commit of the file |
+
+Over HTTP the client's file never hears of the intent, so a lost answer has only the first option's safety.
+
+## What real programs taught
+
+- geopandas names the layer after the file unless it is told otherwise, so the checkout does too.
+- Shapely refuses a whole file for one open ring, and real parcels have them. The file shows such rings closed, and the stored ones stay until somebody moves them.
+- pandas holds a column of whole numbers or truths as doubles once it has a null. So cells are compared by what they mean, and numbers past 2^53 are shown as text.
+- A script that filters the table and writes it back has deleted the rest. Nothing tells that from a wish, so deleting over half needs `--force`.
