@@ -1,6 +1,7 @@
 //! JSON that keeps the text of its numbers, and the one spelling in which Larch stores it.
 
 mod changes;
+mod meaning;
 mod record;
 
 use std::borrow::Cow;
@@ -11,6 +12,7 @@ use serde::de::{Deserializer, Error as _, MapAccess, Visitor};
 use serde_json::value::RawValue;
 
 pub use changes::{FieldChange, changed_fields};
+pub use meaning::meaning;
 pub use record::{Fields, Record};
 
 const MAX_DEPTH: usize = 64;

@@ -10,7 +10,7 @@ use larch_tree::{Hash, KeyRange, Tree};
 use serde::{Deserialize, Serialize};
 
 use super::branch::beyond;
-use super::settle::{guessed_fields, may_be_object};
+use super::settle::{Sameness, guessed_fields, may_be_object};
 use super::{
     BranchHead, Change, CommitId, Ledger, Mark, Sight, State, Update, Version, is_on_a_depot, plain_record,
 };
@@ -113,7 +113,8 @@ impl Guesses {
         let is_by_field = |it: &Update| is_record(&it.old) && is_record(&it.new) && !it.new.is_conflict();
         let mark = |save: Result<Update>| {
             let save = save?;
-            let mut paths = guessed_fields(&mainline.state(&self.session, &save.key)?, &save);
+            let mut paths =
+                guessed_fields(&mainline.state(&self.session, &save.key)?, &save, Sameness::ByValue);
             if encode(&paths).len() > MOST_PATH_BYTES {
                 paths = vec![Vec::new()];
             }

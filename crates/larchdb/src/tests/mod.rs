@@ -23,6 +23,7 @@ mod put_backs_cost_no_square;
 mod rogue;
 mod rogue_vans_hold_nobody_up;
 mod rule_1_meets_older_releases;
+mod rule_5_compares_values;
 mod steps_apply_as_they_arrive;
 #[path = "../../tests/support/mod.rs"]
 mod support;

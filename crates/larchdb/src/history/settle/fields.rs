@@ -5,7 +5,8 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use itertools::Itertools;
-use larch_formats::json::Object;
+use larch_formats::json::{Object, meaning};
+use larch_tree::Hash;
 
 use crate::history::{State, Update};
 
@@ -31,6 +32,14 @@ impl Part {
     }
 }
 
+/// When two texts in a field count as the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Sameness {
+    ByText,
+    /// Under [rule 5](crate::history::rules::EqualValues).
+    ByValue,
+}
+
 /// A value's part at each field.
 pub type Parts = Vec<Part>;
 
@@ -49,7 +58,14 @@ pub struct Fields {
     list: Vec<Field>,
     texts: HashMap<Bytes, usize>,
     /// Every crew that resolves a conflict was shown the same sides, so each is cut only once.
-    cut: HashMap<Option<Bytes>, Parts>,
+    cut: HashMap<(Option<Bytes>, Sameness), Parts>,
+    sameness: Sameness,
+}
+
+/// What some values have at each field.
+pub struct Shown {
+    texts: Vec<Vec<Part>>,
+    pub parts: Vec<Vec<Part>>,
 }
 
 /// Fields by name, each with its place in the order of first appearance.
@@ -62,9 +78,9 @@ pub fn may_be_object(text: &[u8]) -> bool {
 }
 
 /// The paths of the outermost fields that `save` leaves as its branch showed them, which is not as `mainline` has them.
-pub fn guessed_fields(mainline: &State, save: &Update) -> Vec<Vec<String>> {
+pub fn guessed_fields(mainline: &State, save: &Update, sameness: Sameness) -> Vec<Vec<String>> {
     let values = [mainline, &save.old, &save.new].map(|state| state.values().cloned().collect_vec());
-    let mut fields = Fields::of(values.iter().flatten());
+    let mut fields = Fields::of(values.iter().flatten(), sameness);
     let [merged, old, new] = values.map(|values| fields.distinct_parts(&values));
     let is_guessed = |field: usize| merged[field] != old[field] && old[field] == new[field];
     let outermost = (0..fields.len()).filter(|&it| fields.around(it).find(|&it| is_guessed(it)) == Some(it));
@@ -73,7 +89,7 @@ pub fn guessed_fields(mainline: &State, save: &Update) -> Vec<Vec<String>> {
 
 /// `record` with the edit that made `to` of `from`, in each field that it has as `from` had it.
 pub fn with_edit(record: &Option<Bytes>, from: &Option<Bytes>, to: &Option<Bytes>) -> Option<Bytes> {
-    let mut fields = Fields::of([record, from, to].into_iter());
+    let mut fields = Fields::of([record, from, to].into_iter(), Sameness::ByValue);
     let [own, old, new] = [record, from, to].map(|value| fields.split(value));
     let mut parts = own.clone();
     let outermost =
@@ -91,6 +107,12 @@ fn members(text: &Bytes) -> Option<Vec<(String, Bytes)>> {
     let Object(members) = may_be_object(text).then(|| Object::parse(text).ok())??;
     let in_order = members.into_iter().sorted_by_key(|(_, value)| value.get().as_ptr());
     Some(in_order.map(|(name, value)| (name.into_owned(), text.slice_ref(value.get().as_bytes()))).collect())
+}
+
+/// Bytes that only the spellings of this JSON value share. No JSON text starts with a NUL.
+fn name_of_value(text: Bytes) -> Bytes {
+    let value = str::from_utf8(&text).ok().and_then(meaning);
+    value.map_or(text, |value| [&[0][..], &Hash::of(&value).0].concat().into())
 }
 
 impl Shape {
@@ -116,14 +138,14 @@ impl Shape {
 impl Fields {
     /// Values are not cut at all.
     pub fn whole() -> Fields {
-        Fields::of([].iter())
+        Fields::of([].iter(), Sameness::ByText)
     }
 
-    pub fn of<'a>(values: impl Iterator<Item = &'a Option<Bytes>>) -> Fields {
+    pub fn of<'a>(values: impl Iterator<Item = &'a Option<Bytes>>, sameness: Sameness) -> Fields {
         let (mut shape, mut list) = (Shape::default(), Vec::new());
         values.flatten().unique().for_each(|text| shape.add(text, 0));
         shape.list(String::new(), None, &mut list);
-        Fields { list, texts: HashMap::new(), cut: HashMap::new() }
+        Fields { list, texts: HashMap::new(), cut: HashMap::new(), sameness }
     }
 
     pub fn len(&self) -> usize {
@@ -160,7 +182,11 @@ impl Fields {
 
     /// `value` must be one of those that the fields were taken from.
     pub fn split(&mut self, value: &Option<Bytes>) -> Parts {
-        if let Some(known) = self.cut.get(value) {
+        self.split_by(value, self.sameness)
+    }
+
+    fn split_by(&mut self, value: &Option<Bytes>, sameness: Sameness) -> Parts {
+        if let Some(known) = self.cut.get(&(value.clone(), sameness)) {
             return known.clone();
         }
         let mut parts = vec![Part::Outside; self.len()];
@@ -169,16 +195,37 @@ impl Fields {
             parts[field] = match text {
                 None => Part::Missing,
                 Some(_) if is_object => Part::Object,
+                // A whole value that is no object need not be JSON.
+                Some(text) if field > 0 && sameness == Sameness::ByValue => {
+                    Part::Text(*self.texts.entry(name_of_value(text)).or_insert(next))
+                }
                 Some(text) => Part::Text(*self.texts.entry(text).or_insert(next)),
             };
         }
-        self.cut.insert(value.clone(), parts.clone());
+        self.cut.insert((value.clone(), sameness), parts.clone());
         parts
     }
 
     /// For each field, the parts that `values` have there.
     pub fn distinct_parts(&mut self, values: &[Option<Bytes>]) -> Vec<Vec<Part>> {
-        let all = values.iter().map(|value| self.split(value)).collect_vec();
+        self.distinct_parts_by(values, self.sameness)
+    }
+
+    /// The values that a write replaces, ready to be compared with it.
+    pub fn shown(&mut self, values: &[Option<Bytes>]) -> Shown {
+        Shown { texts: self.distinct_parts_by(values, Sameness::ByText), parts: self.distinct_parts(values) }
+    }
+
+    /// Whether `new` changes each field. Choosing among several spellings is a change, or their conflict would stay.
+    pub fn changed(&mut self, old: &Shown, new: &Option<Bytes>, sameness: Sameness) -> Vec<bool> {
+        let compared = if sameness == Sameness::ByText { &old.texts } else { &old.parts };
+        itertools::izip!(&old.texts, compared, self.split_by(new, sameness))
+            .map(|(texts, old, new)| texts.len() > 1 || old.iter().any(|old| *old != new))
+            .collect()
+    }
+
+    fn distinct_parts_by(&mut self, values: &[Option<Bytes>], sameness: Sameness) -> Vec<Vec<Part>> {
+        let all = values.iter().map(|value| self.split_by(value, sameness)).collect_vec();
         let at = |field: usize| all.iter().map(|parts| parts[field]).sorted_unstable().dedup().collect();
         (0..self.len()).map(at).collect()
     }

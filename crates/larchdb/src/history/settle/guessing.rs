@@ -29,7 +29,8 @@ pub fn restate_wrong_guesses(sight: &Sight, start: Option<&State>, acts: &mut [A
         run = Some(Run { last: act.id, ledger: sight.commit(act.id)?.commit.ledger, unseen });
         let truth = Case::new(sight, start, &seen).settle(|_| false)?.state;
         let save = Update { key: Bytes::new(), old: act.old.clone(), new: act.new.clone() };
-        acts[at].restated.extend(guessed_fields(&truth, &save));
+        let guessed = guessed_fields(&truth, &save, act.sameness);
+        acts[at].restated.extend(guessed);
     }
     Ok(())
 }

@@ -13,7 +13,7 @@ use std::ops::Range;
 pub use act::{Act, Kind};
 use bytes::Bytes;
 use fields::{Fields, Part, Parts};
-pub use fields::{guessed_fields, may_be_object, with_edit};
+pub use fields::{Sameness, guessed_fields, may_be_object, with_edit};
 pub use guessing::restate_wrong_guesses;
 use itertools::Itertools;
 use replacing::Judge;
@@ -69,18 +69,18 @@ impl<'a> Case<'a> {
         }
         let mut fields = if acts.iter().any(|act| act.is_by_field || act.cuts_fields) {
             let sides = written.iter().flatten().chain(&start).map(|side| &side.value);
-            Fields::of(sides.chain(shown.iter().flatten()))
+            let sameness = acts.iter().map(|act| act.sameness).fold(Sameness::ByText, Sameness::max);
+            Fields::of(sides.chain(shown.iter().flatten()), sameness)
         } else {
             Fields::whole()
         };
         let count = fields.len();
-        let displays = shown.iter().map(|values| fields.distinct_parts(values)).collect_vec();
+        let shown = shown.iter().map(|values| fields.shown(values)).collect_vec();
         let mut claim = |act: Option<usize>, side: Side| {
             let parts = fields.split(&side.value);
             let covers = match act.filter(|&act| acts[act].is_by_field) {
                 Some(act) => {
-                    let shown = displays[display_of[act]].iter().zip(&parts);
-                    let mut covers = shown.map(|(old, new)| old.iter().any(|old| old != new)).collect_vec();
+                    let mut covers = fields.changed(&shown[display_of[act]], &side.value, acts[act].sameness);
                     // A new text speaks for the fields that it lacks, as the text before it did.
                     for field in (0..count).filter(|&field| !parts[field].is_object()) {
                         let is_changed = covers[field];
@@ -97,6 +97,7 @@ impl<'a> Case<'a> {
         for (act, sides) in written.into_iter().enumerate() {
             claims.extend(sides.into_iter().map(|side| claim(Some(act), side)));
         }
+        let displays = shown.into_iter().map(|it| it.parts).collect();
         let mut case = Case { sight, acts, fields, claims, displays, display_of, base };
         if acts.iter().any(|act| act.may_carry_lost_work) {
             case.claim_lost_work();
@@ -223,7 +224,7 @@ impl<'a> Case<'a> {
         let is_left = |claim: &usize| self.claims[*claim].act.is_none_or(|act| !is_buried(self.acts[act].id));
         let cells = (0..self.fields.len())
             .map(|field| Ok(judge.latest(field)?.into_iter().filter(is_left).collect_vec()));
-        // A write that changes only spacing or order has no field to its name, and yet its text should be kept.
+        // A write that changes only spelling or order has no field to its name, and yet its text should be kept.
         let respellings = (0..self.claims.len()).filter(|claim| {
             let Claim { act, covers, .. } = &self.claims[*claim];
             !covers.contains(&true) && is_left(claim) && act.is_some_and(|act| judge.stands(act))
