@@ -113,6 +113,9 @@ class Write(_Write):
     provisional: bool = False
     """Whether mainline may never have had `new`, as when it is a van's guess at a withdrawal."""
 
+    merged: bytes | None = None
+    """What mainline held once it had merged this write with others. It is `new` where that is not known."""
+
 
 class History(NamedTuple):
     """A key's writes, newest first, and how many commits this replica could not search."""

@@ -119,6 +119,7 @@ impl Record for KeyWrite {
         let Update { old, new, .. } = self.update;
         let write = record!(py, Write(self.entry.to_python(py)?, old.to_python(py)?, new.to_python(py)?))?;
         write.setattr("provisional", self.is_provisional)?;
+        write.setattr("merged", self.merged.map_or_else(|| write.getattr("new"), |it| it.to_python(py))?)?;
         Ok(write)
     }
 }

@@ -46,6 +46,13 @@ pub struct Order {
     undated: Ledger,
 }
 
+/// Where a commit stands in the [`Order`]. An undated one has neither part, and comes before all others.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Place {
+    pub arrival: Option<u64>,
+    sealed: Option<u64>,
+}
+
 const PLACE_BYTES: usize = 16;
 
 impl Stored for Order {
@@ -167,9 +174,14 @@ impl Order {
 
     /// The mainline that brought the commit.
     pub fn arrival_of(&self, session: &Session, id: CommitId) -> Result<Option<Arrival>> {
-        let place = self.places.get(session, &id.to_bytes())?;
-        let number = place.and_then(|place| place.first_chunk().copied().map(u64::from_be_bytes));
-        number.map_or(Ok(None), |number| ARRIVALS.get(session, &number))
+        self.place_of(session, id)?.arrival.map_or(Ok(None), |number| ARRIVALS.get(session, &number))
+    }
+
+    pub fn place_of(&self, session: &Session, id: CommitId) -> Result<Place> {
+        let place = self.places.get(session, &id.to_bytes())?.unwrap_or_default();
+        let [arrival, sealed] =
+            [place.first_chunk(), place.last_chunk()].map(|it| it.copied().map(u64::from_be_bytes));
+        Ok(Place { arrival, sealed })
     }
 
     /// Every commit, or those that follow `after`, which must be one of them.

@@ -7,7 +7,9 @@ use larch_formats::json::{FieldChange, changed_fields};
 pub use links::{link_settings_row, transfers_row};
 pub use row::Row;
 
-use crate::{Bytes, Conflict, LocalWork, LogEntry, Replica, Side, Snapshot, State, Status, Update, Waiting};
+use crate::{
+    Bytes, Conflict, KeyWrite, LocalWork, LogEntry, Replica, Side, Snapshot, State, Status, Update, Waiting,
+};
 
 /// Who a replica is.
 pub fn replica_row(replica: &Replica) -> Row {
@@ -135,6 +137,12 @@ pub fn update_row(row: Row, update: &Update) -> Row {
         fields if fields.is_empty() => row,
         fields => row.texts("fields", fields.iter().map(|field| &field.path)),
     }
+}
+
+/// One line of a key's history.
+pub fn write_row(KeyWrite { entry, update, is_provisional, merged }: &KeyWrite) -> Row {
+    let row = provisional(update_row(commit_row(entry), update), *is_provisional);
+    merged.iter().fold(row, |row, state| row.row("merged", state_row(Row::new(), state)))
 }
 
 /// How a replica stands.

@@ -1,18 +1,20 @@
 //! A key's history on a peer's mainline, which travels a page at a time.
 
+use std::collections::BTreeMap;
 use std::panic::resume_unwind;
 use std::thread::JoinHandle;
 
 use bytes::{Bytes, BytesMut};
 use larch_net::Link;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
-use crate::encoding::{decode, decode_start, encode};
+use crate::encoding::{decode_start, encode};
 use crate::sync::Node;
 use crate::sync::link::message::{Request, ask};
 use crate::sync::link::peer::Peer;
-use crate::{CommitId, Error, KeyHistory, KeyWrite, LogEntry, Result, Update, names};
+use crate::{CommitId, Error, KeyHistory, KeyWrite, LogEntry, Result, State, Update, names};
 
 /// A page ends once its writes weigh this much. A write that weighs more travels apart.
 const PAGE_BYTES: usize = 4 << 20;
@@ -21,7 +23,8 @@ const SEARCHES_PER_PAGE: usize = 5;
 const PART_BYTES: usize = 16 << 20;
 const LARGEST_WRITE: usize = 1 << 30;
 
-/// The commits whose writes are provisional follow it, if there are any.
+/// Two lists follow it: the commits whose writes are provisional, and what mainline made of writes.
+/// An earlier Larch leaves them out.
 #[derive(Default, Serialize, Deserialize)]
 struct Page {
     /// Each with its update, unless that is too large for a page.
@@ -36,14 +39,16 @@ impl Node {
     pub(crate) fn history_page(&self, key: &[u8], after: Option<CommitId>) -> Result<Bytes> {
         let main = self.replica.snapshot(names::MAIN)?;
         let (mut writes, mut page, mut weight) = (main.writes(key, after)?, Page::default(), 0);
-        let mut provisional = Vec::new();
+        let (mut provisional, mut merged) = (Vec::new(), BTreeMap::new());
         'page: for _ in 0..SEARCHES_PER_PAGE {
             page.next = writes.search()?;
             while let Some(write) = writes.next_found()? {
                 let (id, own_weight) = (write.entry.id, write.weight());
                 weight += own_weight;
                 provisional.extend(write.is_provisional.then_some(id));
-                page.writes.push((write.entry, (own_weight <= PAGE_BYTES).then_some(write.update)));
+                let fits = own_weight <= PAGE_BYTES;
+                merged.extend(write.merged.filter(|_| fits).map(|state| (id, state)));
+                page.writes.push((write.entry, fits.then_some(write.update)));
                 if weight >= PAGE_BYTES {
                     page.next = Some(id);
                     break 'page;
@@ -51,15 +56,15 @@ impl Node {
             }
         }
         page.commits_not_here = writes.commits_not_here();
-        let bytes = if provisional.is_empty() { encode(&page) } else { encode(&(page, provisional)) };
+        let bytes = encode(&(page, provisional, merged));
         Ok(zstd::bulk::compress(&bytes, zstd::DEFAULT_COMPRESSION_LEVEL)?.into())
     }
 
     /// A part of the bytes of what commit `id` did to `key`. Only the last part is short.
     pub(super) fn part_of_write(&self, id: CommitId, key: Bytes, part: usize) -> Result<Bytes> {
-        let commit = self.replica.show(&id.to_string())?;
-        let update = commit.updates((&key[..]..=&key[..]).into())?.next().transpose()?;
-        let whole = encode(&update.ok_or(Error::MissingChange(id))?);
+        let main = self.replica.snapshot(names::MAIN)?;
+        let write = main.writes(&key, None)?.by_commit(id)?.ok_or(Error::MissingChange(id))?;
+        let whole = encode(&(write.update, write.merged));
         Ok(Bytes::copy_from_slice(whole.chunks(PART_BYTES).nth(part).unwrap_or_default()))
     }
 
@@ -78,15 +83,16 @@ impl Node {
                 let page = zstd::bulk::decompress(&packed, 4 * PAGE_BYTES);
                 let bytes = page.map_err(|cause| Error::Malformed(format!("history: {cause}")))?;
                 let (page, rest): (Page, _) = decode_start(&bytes)?;
-                let provisional: Vec<CommitId> = if rest.is_empty() { Vec::new() } else { decode(rest)? };
+                let (provisional, rest): (Vec<CommitId>, _) = decode_appended(rest)?;
+                let (mut merged, _): (BTreeMap<CommitId, State>, _) = decode_appended(rest)?;
                 let mut history = KeyHistory { writes: Vec::new(), commits_not_here: page.commits_not_here };
                 for (entry, update) in page.writes {
-                    let update = match update {
-                        Some(update) => update,
+                    let (update, merged) = match update {
+                        Some(update) => (update, merged.remove(&entry.id)),
                         None => large_write(peer, entry.id, &key).await?,
                     };
                     let is_provisional = provisional.contains(&entry.id);
-                    history.writes.push(KeyWrite { entry, update, is_provisional });
+                    history.writes.push(KeyWrite { entry, update, is_provisional, merged });
                 }
                 (after, *has_given_pages) = (page.next, true);
                 if pages.send(history).await.is_err() || after.is_none() {
@@ -98,13 +104,18 @@ impl Node {
     }
 }
 
-async fn large_write(peer: &Peer, id: CommitId, key: &Bytes) -> Result<Update> {
+fn decode_appended<T: DeserializeOwned + Default>(rest: &[u8]) -> Result<(T, &[u8])> {
+    if rest.is_empty() { Ok((T::default(), rest)) } else { decode_start(rest) }
+}
+
+async fn large_write(peer: &Peer, id: CommitId, key: &Bytes) -> Result<(Update, Option<State>)> {
     let mut whole = BytesMut::new();
     for part in 0..LARGEST_WRITE / PART_BYTES {
         let bytes: Bytes = ask(&peer.caller, &Request::Write { id, key: key.clone(), part }).await?;
         whole.extend_from_slice(&bytes);
         if bytes.len() != PART_BYTES {
-            return decode(&whole);
+            let (update, rest) = decode_start(&whole)?;
+            return Ok((update, decode_appended(rest)?.0));
         }
     }
     Err(Error::Invalid(format!(

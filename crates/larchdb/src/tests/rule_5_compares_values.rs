@@ -17,7 +17,7 @@ use crate::{Replica, Role};
 fn fleet_with<const N: usize>(value: &str) -> (Fleet, [Replica; N]) {
     let fleet = Fleet::with_keys(1);
     fleet.depot.set_merges_fields(true).unwrap();
-    home(&fleet.depot).put("k", value.to_owned()).unwrap();
+    home(&fleet.depot).put("k", value).unwrap();
     let vans = std::array::from_fn(|n| fleet.van(&format!("van-{n}")));
     (fleet, vans)
 }
@@ -36,7 +36,7 @@ fn meet(van: &Replica, depot: &Replica) {
 }
 
 fn put(fleet: &Fleet, van: &Replica, value: &str, has_the_rule: bool) {
-    home(van).resolving().put("k", value.to_owned()).unwrap();
+    home(van).resolving().put("k", value).unwrap();
     if !has_the_rule {
         forge(van, |_, held| {
             held.commit.rules = Rules::default();

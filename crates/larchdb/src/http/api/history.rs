@@ -8,8 +8,8 @@ use crate::http::call::Call;
 use crate::http::lines::Lines;
 use crate::http::problem::Outcome;
 use crate::http::reply;
-use crate::rows::{Row, commit_row, provisional, source_row, update_row, version_row};
-use crate::{Branch, CommitId, KeyWrite, Snapshot};
+use crate::rows::{Row, commit_row, source_row, version_row, write_row};
+use crate::{Branch, CommitId, Snapshot};
 
 pub fn commit(call: &mut Call) -> Outcome {
     let id = call.branch()?.commit(call.query.text("message").unwrap_or_default())?;
@@ -62,9 +62,9 @@ pub fn of_key(call: &Call, lines: &mut Lines) -> Outcome<()> {
     lines.whole(|out| {
         let (mut writes, mut text) = (version.writes(&key, after)?, br#"{"writes":["#.to_vec());
         for write in writes.by_ref().take(call.query.limit()) {
-            let KeyWrite { entry, update, is_provisional } = write?;
+            let row = write_row(&write?);
             out.text(std::mem::replace(&mut text, b",".into()))?;
-            out.text(provisional(update_row(commit_row(&entry), &update), is_provisional).finish())?;
+            out.text(row.finish())?;
         }
         text.pop_if(|last| *last == b',');
         let rest =

@@ -3,7 +3,7 @@
 use anyhow::Result;
 use clap::Args;
 use itertools::Itertools;
-use larchdb::{CommitId, KeyWrite};
+use larchdb::{CommitId, KeyWrite, State};
 
 use crate::context::Context;
 use crate::options::{Key, Revision};
@@ -83,12 +83,22 @@ fn list(
     limit: Option<usize>,
 ) -> Result<()> {
     for write in writes.take(limit.unwrap_or(usize::MAX)) {
-        let KeyWrite { entry, update, is_provisional } = &write?;
-        let text = || format!("{}\n  {}", show::commit(entry), show::update_marked(update, *is_provisional));
-        context.out.emit(
-            || show::provisional(show::update_row(show::commit_row(entry), update), *is_provisional),
-            text,
-        )?;
+        let write = write?;
+        context.out.emit(|| show::write_row(&write), || text_of(&write))?;
     }
     Ok(())
+}
+
+fn text_of(KeyWrite { entry, update, is_provisional, merged }: &KeyWrite) -> String {
+    let text = format!("{}\n  {}", show::commit(entry), show::update_marked(update, *is_provisional));
+    match merged {
+        None => text,
+        Some(State::Settled(value)) => {
+            format!("{text}\n    merged with other writes, to {}", show::value(value.as_ref()))
+        }
+        Some(State::Conflict(sides)) => {
+            let values = sides.iter().map(|side| show::value(side.value.as_ref())).format("\n      ");
+            format!("{text}\n    merged with other writes, to a conflict of\n      {values}")
+        }
+    }
 }

@@ -1,5 +1,8 @@
 //! The commits that wrote one key, found and read a few at a time.
 
+mod merges;
+
+use std::cell::{Cell, OnceCell};
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
@@ -7,10 +10,10 @@ use itertools::Itertools;
 use larch_store::Session;
 use serde::{Deserialize, Serialize};
 
+use self::merges::{After, Merges};
 use super::log::Log;
 use super::{LogEntry, Snapshot};
-use crate::history::past::{self, Past};
-use crate::history::{CommitId, Ledger, Mark, Sight, Update, Writers, held, is_on_a_depot};
+use crate::history::{CommitId, Mainline, Mark, Sight, State, Update, Writers, held, is_on_a_depot, past};
 use crate::{Error, Result};
 
 /// The first search is small, so that the newest writes come at once. Each is four times the one before.
@@ -37,6 +40,9 @@ pub struct KeyWrite {
     pub update: Update,
     /// Whether mainline may never have had the new state. See [`CommitView::changes`](crate::CommitView::changes).
     pub is_provisional: bool,
+    /// What mainline held instead of the new state, once it had merged this write with others. Of writes that it
+    /// took together, only the newest has this. A van knows it only for the key's newest merged write.
+    pub merged: Option<State>,
 }
 
 impl KeyWrite {
@@ -75,9 +81,11 @@ pub struct Writes<'a> {
     /// What the last search found and has not been read, each with whether the commit is here.
     found: std::vec::IntoIter<(CommitId, bool)>,
     commits_not_here: u64,
-    ledger: Ledger,
-    /// On a depot, once a marked write has needed them: all the key's writers, and those that are still to come.
-    writers: Option<(BTreeSet<CommitId>, BTreeSet<CommitId>)>,
+    mainline: Mainline,
+    /// Whether no merged write has been passed yet.
+    is_at_top: Cell<bool>,
+    /// The newest write does without them, so that it comes at once.
+    merges: OnceCell<Merges>,
 }
 
 impl Snapshot {
@@ -114,8 +122,9 @@ impl Snapshot {
             search_size: FIRST_SEARCH,
             found: Vec::new().into_iter(),
             commits_not_here: 0,
-            ledger: self.head.mainline.ledger,
-            writers: None,
+            mainline: self.head.mainline,
+            is_at_top: Cell::new(after.is_none()),
+            merges: OnceCell::new(),
         })
     }
 }
@@ -152,30 +161,50 @@ impl Writes<'_> {
         Ok(None)
     }
 
-    fn write_by(&mut self, id: CommitId) -> Result<Option<KeyWrite>> {
+    /// One commit's write, as it would come in its turn, without reading all those before it.
+    pub(crate) fn by_commit(mut self, id: CommitId) -> Result<Option<KeyWrite>> {
+        match self.next_write()? {
+            Some(newest) if newest.entry.id == id => Ok(Some(newest)),
+            _ => self.write_by(id),
+        }
+    }
+
+    fn write_by(&self, id: CommitId) -> Result<Option<KeyWrite>> {
         let (session, [key]) = (self.session, &self.key);
         let (held, entry) = (held(session, id)?, self.log.entry(id)?);
         let made = held.change.updates_of(session, &self.key)?.next().transpose()?.flatten();
         let mark = Mark::of(session, held.marks, key)?.filter(Mark::depends_on_others);
-        if let Some((_, earlier)) = &mut self.writers {
-            earlier.remove(&id);
-        }
-        if mark.is_none() || !entry.in_mainline || !is_on_a_depot(session)? {
-            let is_provisional = mark.is_some_and(|mark| !mark.targets().is_empty());
-            return Ok(made.map(|update| KeyWrite { entry, update, is_provisional }));
-        }
-        let sight = Sight::new(session, &[]).within(self.ledger);
-        let (writers, earlier) = match &self.writers {
-            Some(known) => known,
-            None => {
-                let writers = Past::merged(&sight, self.ledger)?.writers(&sight, &self.key)?.remove(0);
-                let earlier =
-                    self.log.commits(Some(id))?.filter_ok(|it| writers.contains(it)).try_collect()?;
-                self.writers.insert((writers, earlier))
-            }
+        let sight = Sight::new(session, &[]).within(self.mainline.ledger);
+        let is_known = entry.in_mainline && is_on_a_depot(session)?;
+        let (update, is_provisional) = if is_known && mark.is_some() {
+            let merges = self.merges(&sight)?;
+            let (update, is_reordered) =
+                past::effect(&sight, key.clone(), (&merges.all(), &merges.before(id)), id)?;
+            ((made.is_some() || update.old != update.new).then_some(update), is_reordered)
+        } else {
+            (made, mark.is_some_and(|mark| !mark.targets().is_empty()))
         };
-        let (update, is_provisional) = past::effect(&sight, key.clone(), (writers, earlier), id)?;
-        Ok((made.is_some() || update.old != update.new).then_some(KeyWrite { entry, update, is_provisional }))
+        let Some(update) = update else { return Ok(None) };
+        let is_newest = entry.in_mainline && self.is_at_top.replace(false) && self.commits_not_here == 0;
+        let after = match (is_newest, is_known) {
+            (true, _) => After::Settled(self.mainline.version.state(session, key)?),
+            (_, true) => self.merges(&sight)?.after(&sight, key, id)?,
+            _ => After::AsWritten,
+        };
+        let (merged, is_provisional) = match after {
+            After::Settled(state) if !state.reads_like(&update.new) => (Some(state), is_provisional),
+            After::Unknown => (None, true),
+            _ => (None, is_provisional),
+        };
+        Ok(Some(KeyWrite { entry, update, is_provisional, merged }))
+    }
+
+    fn merges(&self, sight: &Sight) -> Result<&Merges> {
+        if let Some(known) = self.merges.get() {
+            return Ok(known);
+        }
+        let merges = Merges::of(sight, self.mainline.ledger, &self.key)?;
+        Ok(self.merges.get_or_init(|| merges))
     }
 
     fn next_write(&mut self) -> Result<Option<KeyWrite>> {

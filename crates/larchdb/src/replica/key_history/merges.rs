@@ -1,0 +1,74 @@
+//! What a depot's mainline made of the writes to one key, where those met others.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use itertools::Itertools;
+
+use crate::Result;
+use crate::history::past::{self, Past};
+use crate::history::{CommitId, Ledger, Sight, State};
+use crate::replica::arrivals::Order;
+
+/// Each state is worked out from all earlier writers, so a whole history would cost their square or more.
+const MOST_TO_SETTLE: usize = 128;
+
+/// What mainline held after one write.
+pub enum After {
+    /// What it wrote, or else mainline took a later write in the same step.
+    AsWritten,
+    Settled(State),
+    Unknown,
+}
+
+/// All the merged writers of a key, in the order that this depot took them.
+pub struct Merges {
+    writers: Vec<CommitId>,
+    /// The last writer of each step, unless it was made on a mainline that had all before it.
+    contested: BTreeSet<CommitId>,
+}
+
+impl Merges {
+    pub fn of(sight: &Sight, ledger: Ledger, key: &[Bytes; 1]) -> Result<Merges> {
+        let (session, order) = (sight.session, Order::read(sight.session)?);
+        let writers = Past::merged(sight, ledger)?.writers(sight, key)?.remove(0).into_iter();
+        let mut placed: Vec<_> =
+            writers.map(|id| order.place_of(session, id).map(|it| (it, id))).try_collect()?;
+        placed.sort();
+        // A ledger that lists a writer lists all that the writer's own did, so each is looked up about once.
+        let (mut unseen, mut contested) = (Vec::new(), BTreeSet::new());
+        for step in placed.chunk_by(|(one, _), (other, _)| one.arrival == other.arrival) {
+            for &(_, id) in step {
+                let seen = sight.commit(id)?.ledger;
+                while unseen.last().map_or(Ok(false), |&other| seen.has_merged(session, other))? {
+                    unseen.pop();
+                }
+                unseen.push(id);
+            }
+            let (_, last) = step[step.len() - 1];
+            if unseen.len() > 1 || sight.has_lost_ancestor(&*sight.commit(last)?)? {
+                contested.insert(last);
+            }
+        }
+        Ok(Merges { writers: placed.into_iter().map(|(_, id)| id).collect(), contested })
+    }
+
+    pub fn all(&self) -> BTreeSet<CommitId> {
+        self.writers.iter().copied().collect()
+    }
+
+    /// Those that follow `writer` in the log.
+    pub fn before(&self, writer: CommitId) -> BTreeSet<CommitId> {
+        self.writers.iter().copied().take_while(|id| *id != writer).collect()
+    }
+
+    pub fn after(&self, sight: &Sight, key: &Bytes, writer: CommitId) -> Result<After> {
+        if !self.contested.contains(&writer) {
+            return Ok(After::AsWritten);
+        }
+        let Some(place) = self.writers.iter().take(MOST_TO_SETTLE).position(|id| *id == writer) else {
+            return Ok(After::Unknown);
+        };
+        past::settled(sight, key, &self.writers[..=place].iter().copied().collect()).map(After::Settled)
+    }
+}
