@@ -7,7 +7,7 @@ reasonable, and each dropped a day's last copy on a disk that was nearly empty. 
 
 | Question | Choice | Why not the other |
 |---|---|---|
-| When does the disk need the room? | When collections have left less free than a quarter of the store for an hour | Before a collection, a night's garbage looks the same as a full disk. At one look, so does another program's passing file |
+| When does the disk need the room? | When collections have left less free than a quarter of the store for an hour. [One budget](one-budget-for-room.md) has since replaced this | Before a collection, a night's garbage looks the same as a full disk. At one look, so does another program's passing file |
 | How much goes? | What makes up the shortfall, but never the last 4 MiB or sixty-fourth of the store | A disk that another program filled for a minute would lose every copy and gain nothing |
 | What goes first? | Third copies, then large commits, then the oldest | Oldest first would give up years of days to keep one import |
 | Does a depot store a barred commit? | Yes, once, if it has room | With only its id, the operator cannot look at it, and it dies with its carrier |

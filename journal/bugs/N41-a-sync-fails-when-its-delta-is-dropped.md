@@ -1,11 +1,13 @@
-# N41. A `sync` fails when its depot drops the delta that it is downloading
+# N41. A `sync` failed when its depot dropped the delta that it was downloading
 
-**Open.** Found by the first version of N18's test, which failed so in 2 of 60 runs. It is in e7d3cb9 too.
+**Found by** the first version of N18's test, which failed so in 2 of 60 runs.
 
-**How it shows.** A depot whose disk is nearly full collects, and drops its deltas. A van's `sync` that was downloading one fails with "no connected peer has the rest of parcel".
-Nothing is lost, and the van has to sync again.
+**How it showed.** A depot whose disk was nearly full collected, and dropped its deltas. A van's `sync` that was downloading one failed with "no connected peer has the rest of parcel".
 
-**Cause,** by reading. `learn_from` (sync/fitting.rs) asks for another way when the van's own shelf has lost a delta, but not when every peer has.
-A closed link may give the same error, and must not mark the step as failed. No fix was tried, for want of time to test one.
+**Cause.** `learn_from` asked for another way when the van's own shelf had lost a delta, but not when every peer had. A server retried anyway, but a `sync` ended.
 
-**Test.** `checks/open_bugs/sync-fails-when-a-full-depot-drops-its-delta.sh` is expected to fail.
+**Fix.** While its link is open, a `sync` asks the way again, at most twice. The step is not marked as failed: a closed link gives the same error, and the mark would cost a comparison of trees.
+
+**Cost.** The van learns of the loss only after 20 s in which nobody offers the delta.
+
+**Test.** `a_sync_finds_another_way_when_the_depot_drops_its_delta` in `tests/one_budget_for_room.rs`.

@@ -1,7 +1,14 @@
-# N42. One commit that just fits takes most of a depot's room
+# N42. One commit that just fitted took most of a depot's room
 
-**Open.** Found by the author of N18's second fix, by reading. A single value of 20 MiB leaves 30 MiB of a disk of 100.
+**How it showed.** A single value of 20 MiB left 30 MiB of a disk of 100, and other crews' large days were then refused.
 
-**Cause.** A day's largest commit only has to fit, since junk cannot be told from a first import. No fix was tried.
+**Cause.** We had blamed the rule that lets a commit in. A listing showed otherwise: the value took 20 MiB and the store's reserve 10. The other 40 were two deltas, the van's
+upload and a step copied from it. Neither had been measured against the disk, and nothing brought on the collection that would have dropped them.
 
-**Test.** `checks/open_bugs/one-commit-takes-most-of-a-depots-room.sh` is expected to fail.
+**Fix.** No delta is made or kept that takes over a quarter of the free room, however it came about. The bound was a third, which is just where the next collection drops it.
+
+**Why not refuse such a commit.** Asking eight times a commit's size, in place of four, would also refuse honest days on a depot that has room for them.
+
+**Cost.** Vans get that one mainline by comparing trees.
+
+**Test.** `a_commit_that_just_fits_leaves_half_of_a_depots_room` in `tests/one_budget_for_room.rs`.

@@ -88,6 +88,7 @@ mod no_damage_destroys_sound_work;
 mod no_merge_makes_a_record_that_nobody_meant;
 mod no_sector_takes_a_key;
 mod no_stolen_key_gets_back_in;
+mod one_budget_for_room;
 mod only_a_write_that_says_so_settles_a_conflict;
 mod only_its_owner_opens_a_replica;
 mod repair;

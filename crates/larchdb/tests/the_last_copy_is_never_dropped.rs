@@ -412,113 +412,99 @@ fn a_sync_does_not_call_a_commit_stuck_that_the_other_side_of_a_split_has_merged
     }
 }
 
-/// A van that holds the second copy of a large commit, with a disk and clocks that the test sets.
+/// A van that holds a large commit, with a disk and a clock that the test sets.
 struct Keeper {
     van: Replica,
     day: larchdb::CommitId,
     disk: larch_store::MemoryDisk,
     now: Arc<AtomicU64>,
-    uptime: Arc<AtomicU64>,
 }
 
 impl Keeper {
-    fn new() -> Keeper {
-        Keeper::after(|_, _| ())
+    fn of_a_second_copy() -> Keeper {
+        Keeper::after(|fleet, van| drop(fleet.sync(van)))
     }
 
     fn after(delivery: impl Fn(&Fleet, &Replica)) -> Keeper {
         let (fleet, disk) = (Fleet::with_keys(3), larch_store::MemoryDisk::new());
         let van = fleet.van_on("van", &disk);
         let day = commit_edit(&home(&van), Edit::put("photo", noise(0, 6_000_000)));
-        fleet.sync(&van);
+        // From here on, only commits have the photo.
+        commit_edit(&home(&van), Edit::put("photo", "replaced"));
         delivery(&fleet, &van);
         let now = Arc::new(AtomicU64::new((larchdb::Environment::default().clock)()));
-        let uptime = Arc::new(AtomicU64::new(86_400));
-        let (clock, running) = (now.clone(), uptime.clone());
+        let clock = now.clone();
         let environment = larchdb::Environment {
             disk: Arc::new(disk.clone()),
             clock: Arc::new(move || clock.load(Relaxed)),
-            uptime: Arc::new(move || running.load(Relaxed)),
             ..Default::default()
         };
         drop(van);
-        Keeper { van: Replica::open_in(environment, "/van".as_ref()).unwrap(), day, disk, now, uptime }
+        Keeper { van: Replica::open_in(environment, "/van".as_ref()).unwrap(), day, disk, now }
     }
 
-    fn step_clock(&self, minutes: i64) {
+    /// Another program fills the disk, and takes whatever a collection frees.
+    fn keeps_it_on_a_full_disk_after(&self, minutes: i64) -> bool {
         self.now.store(self.now.load(Relaxed).saturating_add_signed(minutes * 60), Relaxed);
-    }
-
-    fn keeps_it_after(&self, minutes: u64, is_full: bool) -> bool {
-        for clock in [&self.now, &self.uptime] {
-            clock.fetch_add(minutes * 60, Relaxed);
-        }
         for _ in 0..3 {
-            self.disk.set_capacity(is_full.then(|| self.disk.used_bytes()));
+            self.disk.set_capacity(Some(self.disk.used_bytes()));
             self.van.gc().unwrap();
         }
+        self.disk.set_capacity(Some(self.disk.used_bytes()));
         holds(&self.van, self.day)
     }
-}
 
-#[test]
-fn second_copies_give_way_only_to_a_disk_that_stays_short_of_room() {
-    let keeper = Keeper::new();
-    assert!(keeper.keeps_it_after(0, true) && keeper.keeps_it_after(1, false));
-    assert!(keeper.keeps_it_after(120, true) && keeper.keeps_it_after(59, true));
-    assert!(!keeper.keeps_it_after(1, true));
-    assert_eq!(keeper.van.status().unwrap().missing_copies.given_up, 1);
-}
-
-#[test]
-fn a_copy_that_two_depots_have_gives_way_as_soon_as_the_disk_is_short() {
-    let keeper = Keeper::after(|fleet, van| {
-        let second = fleet.join("depot-2", Role::Depot);
-        for replica in [&second, van] {
-            round(replica, &fleet.depot);
-        }
-    });
-    assert!(keeper.keeps_it_after(0, false));
-    assert!(!keeper.keeps_it_after(0, true));
-}
-
-#[test]
-fn no_step_of_the_clock_shortens_that_hour_or_lengthens_it() {
-    for steps in [[-120, 0], [-55, 55], [600, 600]] {
-        let keeper = Keeper::new();
-        assert!(keeper.keeps_it_after(0, true));
-        for step in steps {
-            keeper.step_clock(step);
-            assert!(keeper.keeps_it_after(3, true));
-        }
-        assert!(keeper.keeps_it_after(53, true));
-        assert!(!keeper.keeps_it_after(1, true));
+    fn saves(&self, bytes: usize) -> bool {
+        home(&self.van).put("new", noise(1, bytes)).is_ok()
     }
 }
 
 #[test]
-fn that_hour_goes_on_when_the_machine_restarts() {
-    let keeper = Keeper::new();
-    assert!(keeper.keeps_it_after(0, true) && keeper.keeps_it_after(40, true));
-    keeper.uptime.store(0, Relaxed);
-    assert!(keeper.keeps_it_after(19, true));
-    assert!(!keeper.keeps_it_after(1, true));
+fn a_full_disk_costs_no_second_copy_however_long_it_lasts_and_whatever_the_clock_does() {
+    let keeper = Keeper::of_a_second_copy();
+    for minutes in [0, 59, 2, -120, 600, 100_000] {
+        assert!(keeper.keeps_it_on_a_full_disk_after(minutes));
+    }
 }
 
 #[test]
-fn brief_shortages_with_a_save_and_no_collection_between_cost_no_copy() {
-    let keeper = Keeper::new();
+fn brief_shortages_with_a_save_between_cost_no_copy() {
+    let keeper = Keeper::of_a_second_copy();
     for spell in 0..4 {
-        assert!(keeper.keeps_it_after(120, true));
+        assert!(keeper.keeps_it_on_a_full_disk_after(120));
         keeper.disk.set_capacity(None);
         home(&keeper.van).put(key(spell), "room again").unwrap();
     }
 }
 
 #[test]
-fn two_brief_shortages_cost_no_copy_though_nothing_saw_the_room_between() {
-    let keeper = Keeper::new();
-    assert!(keeper.keeps_it_after(0, true) && keeper.keeps_it_after(120, true));
+fn a_second_copy_gives_way_only_to_a_save_that_then_fits() {
+    let keeper = Keeper::of_a_second_copy();
+    assert!(keeper.keeps_it_on_a_full_disk_after(0));
+    assert!(!keeper.saves(30_000_000) && holds(&keeper.van, keeper.day));
+    assert!(keeper.saves(2_000_000) && !holds(&keeper.van, keeper.day));
+    assert_eq!(keeper.van.status().unwrap().missing_copies.given_up, 2);
+}
+
+#[test]
+fn a_last_copy_gives_way_to_no_save() {
+    let keeper = Keeper::after(|_, _| ());
+    assert!(keeper.keeps_it_on_a_full_disk_after(0));
+    assert!(!keeper.saves(2_000_000) && holds(&keeper.van, keeper.day));
+}
+
+#[test]
+fn a_copy_that_two_depots_have_gives_way_as_soon_as_the_disk_is_short() {
+    let keeper = Keeper::after(|fleet, van| {
+        fleet.sync(van);
+        let second = fleet.join("depot-2", Role::Depot);
+        for replica in [&second, van] {
+            round(replica, &fleet.depot);
+        }
+    });
+    keeper.van.gc().unwrap();
+    assert!(holds(&keeper.van, keeper.day));
+    assert!(!keeper.keeps_it_on_a_full_disk_after(0));
 }
 
 #[test]

@@ -49,8 +49,8 @@ pub async fn play(seed: u64) {
         small_depot: 0,
         van_mainlines: random.pick(&[0, 1, 3]),
         spare_commits: random.pick(&[0, 1, 3]),
-        negligible_copies: 0,
-        brief_shortage: if seed.is_multiple_of(2) { Limits::REAL.brief_shortage } else { 0 },
+        negligible_copies: if seed.is_multiple_of(2) { Limits::REAL.negligible_copies } else { 0 },
+        few_copies: 0,
         edits_in_a_seed: random.pick(&[0, 2]),
         unasked_bytes: random.pick(&[0, 600]),
         copies_in_a_round: random.pick(&[1, 2]),
@@ -65,7 +65,7 @@ pub async fn play(seed: u64) {
     let faults = faults.flat_map(|&(fault, weight)| std::iter::repeat_n(fault, weight)).collect();
     let plan = Plan {
         follows_copies: true,
-        drops_copies_at_once: limits.brief_shortage == 0,
+        drops_copies_at_once: limits.negligible_copies == 0,
         depots: random.pick(&[1, 1, 2, 3]),
         carries_bundles: random.below(3) > 0,
         tasks: [usual.tasks.clone(), vec![Task::Collect; 8]].concat(),
@@ -140,7 +140,7 @@ impl World {
     /// How many depots must have had a commit before this replica drops it. Whoever made it, no number is enough
     /// unless the operator has asked to keep no changes, or the disk needs the room.
     pub fn depots_needed(&self, index: usize, replica: &Replica) -> larchdb::Result<usize> {
-        // No simulated disk stays full for long enough to give any up under the real limits.
+        // Under the real limits, simulated copies are too small to be given up.
         if self.plan.drops_copies_at_once && self.machines[index].known.copies.has_lacked_room {
             return Ok(0);
         }

@@ -138,7 +138,7 @@ impl Safekept {
         };
         let Some(ends) = ends else { return skip(reader).map(|()| Safekept::default()) };
         let (mut kept, mut base) = (Safekept { ends, names_ends, ..Safekept::default() }, ends.1.ledger);
-        let ceiling = session.uncommitted_bytes().saturating_add(van.room_for_copies()?);
+        let ceiling = session.uncommitted_bytes().saturating_add(van.room().for_copies()?);
         for left in (0..count(reader)?).rev() {
             let (commit, signature): (Commit, _) = decode(&reader.item()?)?;
             commit.check(van.fleet(), &signature)?;
@@ -152,7 +152,7 @@ impl Safekept {
             };
             commit.check_ledger(session, ledger, base)?;
             base = if names_ends { ledger } else { base };
-            if commit.bulk && !van.has_room_for_copies()? {
+            if commit.bulk && !van.room().has_room_for_copies()? {
                 skip_blocks(reader)?;
                 continue;
             }
@@ -177,7 +177,8 @@ impl Safekept {
                 new.push(held.clone());
             }
         }
-        Gate::keep(van, &session, Batch::default(), &new)
+        Gate::keep(van, &session, Batch::default(), &new)?;
+        if new.is_empty() { Ok(()) } else { van.holdings().count_new_copies() }
     }
 }
 

@@ -127,7 +127,7 @@ impl Exchange {
             return Ok(Err(NoDelta::NotRebuilt));
         }
         let rewritten = ledger.edits_until(session, target.ledger)?.min(target.version.contents.len());
-        let room = self.replica.store().usage()?.free_bytes / 2;
+        let room = self.replica.room().space()?.spare();
         if difference.gained.len() > MOST_UNDONE_COMMITS || rewritten.saturating_mul(BYTES_PER_EDIT) > room {
             return Ok(Err(NoDelta::TooFarBack));
         }

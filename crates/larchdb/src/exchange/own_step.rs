@@ -39,7 +39,7 @@ impl Exchange {
             return Ok(false);
         }
         // Encoding gives the depot's own bytes, so the step can still be relayed.
-        let room = self.replica.room_for_a_parcel()?;
+        let room = self.replica.room().for_a_parcel()?;
         let parcel =
             head.claim.parcel.filter(|it| branch.mainline.id() == head.claim.from && it.bytes <= room);
         let encoded = parcel.map(|_| self.encode_step(&session, branch.mainline, new, head.claim.edits));

@@ -20,8 +20,8 @@ pub struct Room {
 
 impl Room {
     pub fn of(replica: &Replica) -> Result<Room> {
-        let usage = replica.store().usage()?;
-        Ok(Room { free: usage.free_bytes, stored: usage.disk_bytes })
+        let space = replica.room().space()?;
+        Ok(Room { free: space.free, stored: space.stored })
     }
 
     /// A step's delta, and the new data that it stands for, which is no smaller.
@@ -40,17 +40,10 @@ impl Room {
     }
 }
 
-impl Replica {
-    /// The largest parcel worth making. A collection would drop one that took more of the disk.
-    pub(crate) fn room_for_a_parcel(&self) -> Result<u64> {
-        Ok(self.free_bytes()? / 3)
-    }
-}
-
 impl Exchange {
     /// Puts blocks on the shelf, but gives up before they fill the disk for everything else.
     pub fn put_within_room(&self, blocks: impl Iterator<Item = Block>) -> Result<Parcel> {
-        let mut room = Some(self.replica.room_for_a_parcel()?);
+        let mut room = Some(self.replica.room().for_a_parcel()?);
         Ok(self.shelf.put(blocks.map(|block| {
             room = room.and_then(|room| room.checked_sub(block.as_ref().map_or(0, |it| it.len() as u64)));
             room.map_or(Err(larch_store::Error::Full.into()), |_| block)

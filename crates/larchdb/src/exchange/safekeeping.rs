@@ -58,7 +58,7 @@ pub type Wanted = (usize, CommitId, Option<Around>);
 /// whatever that has merged. The rest stay on the list, unless they are here already or on two depots.
 pub fn to_ask_for(van: &Replica, depots: &[(String, Option<MainlineId>)]) -> Result<Vec<Wanted>> {
     let session = &van.session()?;
-    let (unkept, roster) = (van.copies_with_room(session)?, &*van.roster(session)?);
+    let (unkept, roster) = (van.holdings().wanted(session)?, &*van.roster(session)?);
     if unkept.is_empty() {
         return Ok(Vec::new());
     }

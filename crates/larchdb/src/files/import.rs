@@ -15,6 +15,7 @@ use super::tally::Tally;
 use super::{IfStale, ImportOptions, Imported, layouts, origins, respelt_ids};
 use crate::history::exports::Shown;
 use crate::history::imports::Imports;
+use crate::replica::room::Need;
 use crate::replica::{Effect, HeadEdit};
 use crate::streams::join;
 use crate::{Branch, Error, Result};
@@ -63,9 +64,6 @@ impl Branch {
         options: &ImportOptions,
         each_row: impl FnMut() -> std::io::Result<()>,
     ) -> Result<Imported> {
-        if !options.dry_run {
-            self.replica.collect_if_filling();
-        }
         // An empty input is far more often a failed pipe than a wish to delete everything.
         if options.replace.is_some() && file.rows == 0 && !options.force {
             return Err(Error::Invalid(format!(
@@ -75,7 +73,10 @@ impl Branch {
         }
         let (read, skipped) = (file.rows, file.skipped.count);
         let mut tally = Tally::new(self.replica.dir(), options, file.notes.clone());
-        let saved = self.update(|edit| self.save_file(edit, file, options, &mut tally, each_row))?;
+        // Records compress well, so far less than their bytes may do.
+        let need = Need { least: file.bytes / 4, ..Need::to_save(file.rows, file.bytes) };
+        let save = || self.update(|edit| self.save_file(edit, file, options, &mut tally, each_row));
+        let saved = if options.dry_run { save() } else { self.replica.room().run_once(need, save) }?;
         let Tally { rows, counts, joined, doubted, respelt, notes, .. } = tally;
         let (joined, doubted) = (joined.first, doubted.first);
         Ok(Imported { rows, counts, repeats: read - rows, skipped, joined, doubted, respelt, notes, saved })

@@ -1,18 +1,19 @@
 //! What each export showed.
 //!
-//! That is a version, with overrides for some keys. It starts as the exported version and costs nothing. Each
-//! collection moves it on to the branch's present version, and puts the old values of the keys that differ among the
-//! overrides. So it never keeps a whole old version. Losing one costs refusals, and never a wrong edit.
+//! That is a version, with overrides for some keys. It starts as the exported version and costs nothing. Once
+//! nothing else keeps that version, a collection moves it on to the branch's present version, and puts the old values of
+//! the keys that differ among the overrides. So it never keeps a whole old version by itself.
+//! Losing one costs refusals, and never a wrong edit.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
 use bytes::Bytes;
 use itertools::Itertools;
 use larch_formats::{ExportId, short_hash};
 use larch_store::{Batch, Session};
-use larch_tree::{Edit, KeyRange, Tree};
+use larch_tree::{Edit, Hash, KeyRange, Tree};
 use serde::{Deserialize, Serialize};
 
 use super::imports::Imports;
@@ -20,7 +21,7 @@ use super::{BranchHead, CommitId, Ledger, Stored, Summary, Update, held, tables}
 use crate::Result;
 use crate::encoding::encode;
 use crate::streams::join;
-use crate::tables::{BASELINES, EXPORTS};
+use crate::tables::{BASELINES, BULK, EXPORTS};
 
 const MOST_EXPORTS: usize = 1000;
 /// A commit that is not noted counts as later than the export, which can only cost a refusal.
@@ -220,7 +221,44 @@ fn newest_first(session: &Session) -> Result<Vec<(String, Shown)>> {
     Ok(all)
 }
 
-/// What moves every export on to its branch's present version, so that a collection can free the older ones, and drops
+/// The whole versions that stay on the disk in any case. An export costs nothing while it rests on one.
+struct KeptVersions {
+    roots: BTreeSet<Hash>,
+    /// Mainlines' contents, by their ledgers.
+    mainlines: BTreeMap<Hash, Tree>,
+}
+
+impl KeptVersions {
+    fn read(session: &Session) -> Result<KeptVersions> {
+        let retained = tables::RETAINED.all(session).map_ok(|(_, it)| it.mainline);
+        let mainlines: BTreeMap<_, _> =
+            retained.map_ok(|it| (it.ledger.hash(), it.version.contents)).try_collect()?;
+        let mut roots = BTreeSet::from_iter(mainlines.values().map(|it| it.hash()));
+        for id in BULK.keys(session)? {
+            let change = tables::COMMITS.get(session, &id)?.map(|held| held.change);
+            roots.extend(change.iter().flat_map(|it| [it.before, it.after]).map(|it| it.contents.hash()));
+        }
+        Ok(KeptVersions { roots, mainlines })
+    }
+
+    /// Its own version if that is kept. Otherwise the nearer of its mainline and the branch's `present` version.
+    fn base_for(&self, session: &Session, shown: &Shown, present: Tree) -> Result<Tree> {
+        if self.roots.contains(&shown.version.hash()) {
+            return Ok(shown.version);
+        }
+        let Some(&mainline) = self.mainlines.get(&shown.ledger.hash()) else { return Ok(present) };
+        let [mut ahead, mut back] =
+            [present, mainline].map(|it| shown.version.diff(session, it, shown.range()));
+        while ahead.next().transpose()?.is_some() {
+            if back.next().transpose()?.is_none() {
+                return Ok(mainline);
+            }
+        }
+        Ok(present)
+    }
+}
+
+/// What moves every export on to a version that is kept anyway, so that a collection can free the others, and drops
 /// the imports of deleted branches. It fails to commit if an export comes between.
 pub fn trim(session: &Session, default_branch: &str) -> Result<Batch> {
     let (mut batch, mut kept) = (Batch::default(), 0);
@@ -228,13 +266,18 @@ pub fn trim(session: &Session, default_branch: &str) -> Result<Batch> {
     for record in session.scan(&BASELINES.name(&())) {
         batch.remove(record?.0);
     }
-    for (id, shown) in newest_first(session)? {
+    let exports = newest_first(session)?;
+    if exports.is_empty() {
+        return Ok(batch);
+    }
+    let versions = KeptVersions::read(session)?;
+    for (id, shown) in exports {
         let branch = shown.branch.clone().unwrap_or_else(|| default_branch.into());
         // Larch 0.2 also kept records here that are of no export.
         let head = tables::BRANCHES.get(session, &branch)?.filter(|_| ExportId::parse(&id).is_some());
         let moved = head.map(|head| head.working.contents).map(|version| {
             let allowance = (version.len() / KEYS_PER_OVERRIDE).max(LEAST_ALLOWANCE).saturating_sub(kept);
-            shown.clone().moved_to(session, version, allowance)
+            shown.clone().moved_to(session, versions.base_for(session, &shown, version)?, allowance)
         });
         let moved = match moved {
             Some(Err(error)) if error.is_failing_disk() => Some(shown.clone()),

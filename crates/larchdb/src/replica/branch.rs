@@ -106,22 +106,25 @@ impl Branch {
         edits.reverse();
         edits.sort_by(|left, right| left.key.cmp(&right.key));
         edits.dedup_by(|next, kept| next.key == kept.key);
-        self.replica.collect_if_filling();
-        self.replica.0.saves.save(Save { branch: self.clone(), sorted: edits })
+        self.replica
+            .room()
+            .save(edits, |sorted| self.replica.0.saves.save(Save { branch: self.clone(), sorted }))
     }
 
     /// Applies a stream of edits whose keys ascend strictly, in bounded memory. Any error saves nothing.
     pub fn import(&self, sorted: impl IntoIterator<Item = larch_tree::Result<Edit>>) -> Result<Snapshot> {
-        self.replica.collect_if_filling();
-        self.update(|edit| edit.write(sorted.into_iter()))
+        self.replica.room().save_stream(sorted.into_iter(), |sorted| self.update(|edit| edit.write(sorted)))
     }
 
     /// Makes the branch hold exactly the values in `sorted`. That writes every key in conflict.
     pub fn replace(&self, sorted: impl IntoIterator<Item = larch_tree::Result<Edit>>) -> Result<Snapshot> {
-        self.replica.collect_if_filling();
+        self.replica.room().save_stream(sorted.into_iter(), |sorted| self.replace_with(sorted))
+    }
+
+    fn replace_with(&self, sorted: impl Iterator<Item = larch_tree::Result<Edit>>) -> Result<Snapshot> {
         self.update(|edit| {
             let old = edit.head.working.contents;
-            let edits = edits_to_match(&edit.session, old, sorted.into_iter());
+            let edits = edits_to_match(&edit.session, old, sorted);
             let contents = old.apply(&edit.session, edits)?;
             let (version, mut restated) = (Version { contents, ..Version::default() }, edit.restated()?);
             for key in edit.guesses()?.keys(KeyRange::ALL) {

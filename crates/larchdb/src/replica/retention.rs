@@ -1,12 +1,12 @@
 //! Deciding what history to keep. The store then collects whatever no record reaches.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
 
 use itertools::Itertools;
-use larch_store::{Batch, Collected, OnProgress, Session, Usage};
+use larch_store::{Batch, Collected, OnProgress, Session};
 
 use super::members::calendar::{ALL_EXPIRED, Expired};
+use super::room::{Need, Space};
 use super::watch::passed;
 use super::{Lock, Replica, Settings, commit_if_any, current, undo};
 use crate::history::{Retained, exports, tables};
@@ -18,9 +18,6 @@ use crate::{Error, Result};
 pub const BYTES_PER_EDIT: u64 = 6000;
 /// A depot that has not published a step after this many seconds is not serving, and will publish many as one.
 const PUBLISHED_WITHIN: u64 = 3600;
-/// Below this much room, a save looks whether to collect first. It is ample for the largest value.
-const LITTLE_ROOM: u64 = 256 << 20;
-const LEAST_GARBAGE: u64 = 1 << 20;
 
 pub fn days(count: u32) -> u64 {
     u64::from(count) * 24 * 3600
@@ -47,63 +44,41 @@ impl Replica {
             }
             self.store().collect_observed(on_progress)?
         };
-        // Only now is it known whether the disk needs the room that second copies take.
-        if !self.give_up_copies(0)? {
-            return Ok(collected);
-        }
-        let last = self.store().collect_observed(on_progress)?;
-        Ok(Collected { freed_bytes: collected.freed_bytes + last.freed_bytes, ..last })
+        // Only now is it known whether the disk needs the room that copies take.
+        let freed = self.room().give_up_copies(Need::NOTHING, on_progress)?;
+        Ok(Collected { freed_bytes: collected.freed_bytes + freed, ..collected })
     }
 
-    /// Before a save. A server collects in good time, so this is for a replica that has none.
-    pub(crate) fn collect_if_filling(&self) {
-        let collect = || -> Result<()> {
-            self.notice_room()?;
-            if self.environment().disk.free_bytes(self.dir())? >= LITTLE_ROOM {
-                return Ok(());
-            }
-            let Usage { free_bytes, written_since_collection, .. } = self.store().usage()?;
-            // A collection copies what is new and still needed, so it must come while that fits with room to spare.
-            let is_due = written_since_collection >= (free_bytes / 3).max(LEAST_GARBAGE);
-            let is_due = is_due && Lock::Serve.try_take(self.store())?.is_some();
-            if is_due {
-                self.gc()?;
-            }
-            Ok(())
-        };
-        // The save may well fit.
-        _ = collect().inspect_err(|error| tracing::warn!(%error, "cannot collect before a save"));
+    /// Drops every earlier mainline that nothing rests on.
+    pub(super) fn drop_old_versions(&self) -> Result<()> {
+        self.drop_mainlines(ALL_EXPIRED, 0, false)
     }
 
     pub(crate) fn drop_old_history(&self, is_full: bool) -> Result<()> {
         passed::forget(self)?;
-        let (settings, usage) = (self.settings()?, self.store().usage()?);
+        let (settings, space) = (self.settings()?, self.room().space()?);
         let calendar = self.calendar(&self.session()?)?;
         let past = |count: u32| if count == 0 { ALL_EXPIRED } else { calendar.older_than(days(count)) };
         let Settings { version_days, change_days } = settings;
-        let has_spare_room = !is_full && usage.free_bytes >= usage.disk_bytes / 4;
+        let has_spare_room = !is_full && space.has_usual_room();
         self.forget_losses(if has_spare_room { past(change_days) } else { ALL_EXPIRED })?;
         let keeps_evening = has_spare_room && version_days > 0;
-        self.drop_mainlines(past(version_days), self.version_allowance(&usage), keeps_evening)?;
-        let is_tight = is_full || usage.free_bytes < usage.disk_bytes / 16;
+        self.drop_mainlines(past(version_days), self.version_allowance(space), keeps_evening)?;
+        let is_tight = is_full || space.is_nearly_full();
         undo::trim(self, change_days > 0 && !is_tight, past(version_days.min(change_days)))?;
         self.drop_old_set_aside(is_tight)?;
         trim_exports(&self.session()?, self.default_branch())?;
-        self.drop_commits(&BTreeSet::new())?;
-        super::steps::parcels::drop_old_parcels(self, past(change_days), &usage)
+        self.holdings().tidy()?;
+        super::steps::parcels::drop_old_parcels(self, past(change_days), space)
     }
 
-    fn version_allowance(&self, usage: &Usage) -> u64 {
+    fn version_allowance(&self, space: Space) -> u64 {
         let (share, small) = if self.is_depot() {
-            (usage.disk_bytes / 4 * 3, limits().small_depot)
+            (space.stored / 4 * 3, limits().small_depot)
         } else {
-            (usage.disk_bytes / 32, limits().small_van)
+            (space.stored / 32, limits().small_van)
         };
-        if usage.disk_bytes < small.min(usage.free_bytes) {
-            u64::MAX
-        } else {
-            share.min(usage.free_bytes / 2)
-        }
+        if space.stored < small.min(space.free) { u64::MAX } else { share.min(space.spare()) }
     }
 
     /// Mainlines from before losses that have `expired` become ordinary ones.

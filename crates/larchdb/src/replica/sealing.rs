@@ -46,7 +46,7 @@ impl Replica {
         let copy_bytes = self.room_for_a_copy(branch)?;
         let note = |error: crate::Error| tracing::debug!(%error, "no room could be made to seal saves");
         // A try that failed has left its copy behind.
-        if copy_bytes > self.free_bytes()? {
+        if !self.room().fits(copy_bytes)? {
             _ = self.gc().map_err(note);
         }
         if let Some(room) = Some(self.with_reserve(copy_bytes)?).filter(|room| room.may_copy) {
@@ -64,13 +64,13 @@ impl Replica {
     pub(crate) fn room_to_seal_joins(&self, branch: &str) -> Result<Option<RoomToSeal>> {
         // Each value goes into the commit, into a conflict, and perhaps back into the contents.
         let copy_bytes = self.room_for_a_copy(branch)?.saturating_mul(3);
-        let is_tight = self.free_bytes()? < copy_bytes.saturating_add(AMPLE_ROOM);
+        let is_tight = !self.room().fits(copy_bytes.saturating_add(AMPLE_ROOM))?;
         is_tight.then(|| self.with_reserve(copy_bytes)).transpose()
     }
 
     fn with_reserve(&self, copy_bytes: u64) -> Result<RoomToSeal> {
         let _reserve = self.store().borrow_reserve()?;
-        Ok(RoomToSeal { may_copy: copy_bytes <= self.free_bytes()?, _reserve })
+        Ok(RoomToSeal { may_copy: self.room().fits(copy_bytes)?, _reserve })
     }
 
     fn room_for_a_copy(&self, branch: &str) -> Result<u64> {

@@ -6,7 +6,8 @@ use bytes::Bytes;
 use larch_tree::Edit;
 
 use super::locks::InTransaction;
-use super::{Branch, Snapshot};
+use super::room::Need;
+use super::{Branch, HeadEdit, Snapshot};
 use crate::{Error, Result};
 
 /// The reads and writes of one call to [`Branch::transaction`].
@@ -36,16 +37,29 @@ impl Branch {
         &self,
         work: impl FnOnce(&mut Transaction) -> Result<(), E>,
     ) -> Result<Snapshot, E> {
-        self.replica.collect_if_filling();
-        let mut edit = self.begin()?;
+        let edit = self.begin()?;
         let start = Snapshot::of_branch(edit.session.clone(), edit.head.clone(), &edit.name)?;
         let mut transaction = Transaction { start, writes: BTreeMap::new() };
         let inside = InTransaction::enter(&self.replica, &self.name);
         work(&mut transaction)?;
         drop(inside);
-        let edits = transaction.writes.into_iter().map(|(key, value)| Ok(Edit { key, value }));
-        edit.write(edits)?;
-        Ok(edit.finish()?)
+        let Transaction { start, writes } = transaction;
+        let edits = Vec::from_iter(writes.into_iter().map(|(key, value)| Edit { key, value }));
+        let (room, need) = (self.replica.room(), Need::of(&edits));
+        let save =
+            |mut edit: HeadEdit| edit.write(edits.iter().cloned().map(Ok)).and_then(|()| edit.finish());
+        if room.is_ample_for(need) {
+            let _room = room.set_aside(need.least);
+            return Ok(save(edit)?);
+        }
+        // An open session would keep whatever gives way. The branch stays locked, so what was read still holds.
+        drop(start);
+        let turn = edit.into_turn();
+        Ok(room.run(need, || {
+            let mut edit = HeadEdit::adopting_under(&turn, &self.replica, &self.name)?;
+            self.check_expected(&mut edit)?;
+            save(edit)
+        })?)
     }
 }
 

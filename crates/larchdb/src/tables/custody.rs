@@ -1,8 +1,10 @@
-//! Second copies of commits, and what depots are known to hold.
+//! Second copies of commits, what depots are known to hold, and the room that both take.
+//!
+//! Larch 0.2 may have left a record named `short-for`, which nothing reads.
 
 use super::{Table, schema};
 use crate::history::{CommitId, KeptLedger};
-use crate::replica::custody;
+use crate::replica::{custody, room, undo};
 
 schema! {
     /// The newest ledger known to be on two depots.
@@ -23,6 +25,15 @@ schema! {
     NEIGHBOURS = "neighbour/", String => crate::bundle::Neighbour;
     /// The second copies that a van has had to drop.
     GIVEN_UP = "given-up", () => custody::GivenUp;
-    /// For how long the disk has been short of room at every look.
-    SHORT_FOR = "short-for", () => custody::ShortFor;
+    /// The commits here that have not yet been seen in mainline.
+    UNFILED = "unfiled/", CommitId => ();
+    /// How many the others are on a van, and what they take.
+    TALLY = "copies-tally", () => custody::Tally;
+    /// The free bytes that the disk should reach once the copies that were last dropped have been collected.
+    ROOM_DUE = "room-due", () => u64;
+    /// What each author's commits of the last day have taken of this disk.
+    AUTHORS_DAYS = "authors-day/", String => room::Day;
+    /// The last large commit of this van's that a depot could not store, and the last that went into a bundle.
+    REFUSED_TIP = "refused-tip", () => undo::Tip;
+    BUNDLED_TIP = "bundled-tip", () => undo::Tip;
 }

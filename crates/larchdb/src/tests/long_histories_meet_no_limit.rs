@@ -28,7 +28,7 @@ fn the_records_of_a_served_clone_are_collected_in_several_batches() {
     depot.session().unwrap().commit(batch).unwrap();
 
     let before = depot.store().sequence().unwrap();
-    drop_old_parcels(&depot, 0..0, &depot.store().usage().unwrap()).unwrap();
+    drop_old_parcels(&depot, 0..0, depot.room().space().unwrap()).unwrap();
     assert!(PACKED.keys(&depot.session().unwrap()).unwrap().is_empty());
     assert!(depot.store().sequence().unwrap() >= before + 5);
 }

@@ -41,7 +41,7 @@ impl<'a> Gate<'a> {
     /// Decides about a commit that has come by link or bundle. A depot remembers those that it refuses, for its operator.
     pub fn admit(&self, id: CommitId, commit: &Commit, is_sought: bool) -> Result<Admission> {
         let facts = self.facts(id, &commit.certificate)?;
-        let has_spare_room = facts.failed_check.is_some() && self.replica.has_room_for_copies()?;
+        let has_spare_room = facts.failed_check.is_some() && self.replica.room().has_room_for_copies()?;
         let needs = Needs { has_spare_room, ..self.needs(id, is_sought)? };
         let admission = admission::decide(facts, needs);
         if matches!((&admission, needs.role), (Admission::Refuse(_), Role::Depot))

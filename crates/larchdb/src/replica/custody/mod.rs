@@ -1,22 +1,23 @@
 //! Which commits a replica keeps for the fleet's sake.
 //!
 //! A commit may be the last copy of a day's work, and every depot that has it may be restored from before it came. So
-//! it is dropped only when an operator says so, or when the disk needs the room. No count and no date decides that.
+//! it is dropped only when an operator says so, or when a job needs its [room](super::room). No count and no date decides that.
 
 mod dropping;
+mod holdings;
 mod mirrors;
-mod room;
-mod shortage;
+mod sizes;
 mod sought;
+mod taking;
 
 use larch_store::{Batch, Session};
 use larch_trust::{Role, Roster};
 use serde::{Deserialize, Serialize};
 
+pub use self::holdings::{Holdings, Tally};
 pub use self::mirrors::{InCommon, Mirrored, on_two_depots};
-pub use self::room::is_too_large;
-pub use self::shortage::ShortFor;
 pub use self::sought::{Hops, Sought};
+pub use self::taking::is_too_large;
 use super::{Replica, commit_if_any};
 use crate::Result;
 use crate::history::{CommitId, Ledger, plain_record};

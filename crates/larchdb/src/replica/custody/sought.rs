@@ -1,7 +1,8 @@
 //! What a van has heard that depots lack, kept for the bundles and links that come later.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use itertools::Itertools;
 use larch_store::{Batch, Session};
 use serde::{Deserialize, Serialize};
 
@@ -27,6 +28,11 @@ pub struct Sought {
     /// The newest mainline that both have. Bulk commits are sent as differences from it.
     pub in_common: Option<MainlineId>,
     heard: u64,
+}
+
+/// The commits that a depot lacked when it was last heard of, however long ago. This van may have their last copy.
+pub(super) fn lacked_by_depots(session: &Session) -> Result<BTreeSet<CommitId>> {
+    SOUGHT.all(session).map_ok(|(_, sought)| sought.commits.into_keys()).flatten_ok().collect()
 }
 
 impl Replica {

@@ -41,7 +41,7 @@ impl Stored for UnreadRecord {
 impl Replica {
     /// It is for `damaged` nodes that no peer has. Those that any other record needs stay, with all that reaches them.
     pub(crate) fn drop_damaged_spares(&self, damaged: &[Damage]) -> Result<()> {
-        let deleted = unless_damaged(self.deleted_commits(&self.session()?))?.unwrap_or_default();
+        let deleted = unless_damaged(self.holdings().deleted())?.unwrap_or_default();
         self.drop_spares_among(damaged, &deleted, |_| true).map(drop)
     }
 
@@ -49,7 +49,7 @@ impl Replica {
     /// only a watch could ask for, which the next collection would drop. So no peer is asked first. Returns whether
     /// there was any.
     pub(in crate::replica) fn drop_damaged_remains(&self, damaged: &[Damage]) -> Result<bool> {
-        let deleted = self.deleted_commits(&self.session()?)?;
+        let deleted = self.holdings().deleted()?;
         let is_passed = |name: &[u8]| PASSED.key_in(name).is_some();
         let is_gone = |name: &[u8]| {
             is_passed(name) || tables::COMMITS.key_in(name).is_some_and(|id| deleted.contains(&id))

@@ -17,10 +17,6 @@ impl Error {
 }
 
 impl Replica {
-    pub(crate) fn free_bytes(&self) -> Result<u64> {
-        Ok(self.environment().disk.free_bytes(self.dir())?)
-    }
-
     /// Runs `job`, and if the disk is full runs it again with the room that is kept for collection.
     pub(crate) fn despite_full_disk<T>(&self, job: impl Fn() -> Result<T>) -> Result<T> {
         match job() {

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use itertools::Itertools;
-use larch_store::{Batch, Session, Usage};
+use larch_store::{Batch, Session};
 use larch_transfer::{Flaw, Parcel, Shelf};
 use larch_tree::Hash;
 use serde::{Deserialize, Serialize};
@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::forget_partial_step;
 use crate::history::{plain_record, tables};
 use crate::replica::members::calendar::{ALL_EXPIRED, Expired};
+use crate::replica::room::Space;
 use crate::replica::{Lock, commit_if_any, days};
 use crate::tables::{APPLYING, HEAD, PACKED, STEPS, STRAY_BYTES, STRAYS, UPLOADS};
 use crate::{Replica, Result};
@@ -23,9 +24,6 @@ const LEAST_LIFETIME: u64 = 6 * 3600;
 const STRAY_DAYS: u32 = 3;
 /// Beside a server or a sync, a download that has not grown for fewer seconds than this may only be waiting for room.
 const IDLE_AFTER: u64 = 60;
-/// A disk with less than this share of the replica free is full, and every download gives way.
-const FULL_SHARE: u64 = 64;
-const NEVER_FULL: u64 = 128 << 20;
 const LEAST_ALLOWANCE: u64 = 16 << 20;
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -60,7 +58,7 @@ pub fn set_aside_damaged_parcels(replica: &Replica) -> Result<Vec<(Hash, Flaw)>>
 }
 
 /// Drops a van's steps that have `expired` or are beyond the disk's allowance, and whatever transfers left behind.
-pub fn drop_old_parcels(replica: &Replica, expired: Expired, usage: &Usage) -> Result<()> {
+pub fn drop_old_parcels(replica: &Replica, expired: Expired, space: Space) -> Result<()> {
     let (shelf, now) = (open_shelf(replica)?, replica.now());
     let shelved = shelf.held_bytes()?;
     let (session, mut batch) = (replica.session()?, Batch::default());
@@ -68,13 +66,13 @@ pub fn drop_old_parcels(replica: &Replica, expired: Expired, usage: &Usage) -> R
     let is_recent = |time| !calendar.has_run_out(time, LEAST_LIFETIME);
     let (mut kept, mut dropped) = (BTreeSet::new(), BTreeSet::new());
     // Any parcel can be done without, so all give way to a disk that is filling up.
-    let room = usage.free_bytes / 2;
+    let room = space.spare();
     let head = HEAD.get(&session, &())?.and_then(|head| head.claim.parcel);
     kept.extend(head.filter(|parcel| parcel.bytes < room).map(|parcel| parcel.id));
 
     // A depot keeps every step, for vans however long away, unless it is set to keep none.
     let keeps_all = replica.duties().keeps_history && expired != ALL_EXPIRED;
-    let allowance = (usage.disk_bytes / 16).max(LEAST_ALLOWANCE);
+    let allowance = (space.stored / 16).max(LEAST_ALLOWANCE);
     let mut used = 0;
     let steps: Vec<_> = STEPS.all(&session).try_collect()?;
     for (ends, it) in steps.into_iter().sorted_by_key(|(_, it)| Reverse(it.step.claim.commits)) {
@@ -118,7 +116,7 @@ pub fn drop_old_parcels(replica: &Replica, expired: Expired, usage: &Usage) -> R
     let downloads =
         shelved.into_iter().filter(|(id, _)| !kept.contains(id)).sorted_by_key(|(_, bytes)| *bytes);
     let downloaded: u64 = downloads.as_slice().iter().map(|(_, bytes)| bytes).sum();
-    let is_full = is_full(usage, downloaded);
+    let is_full = space.is_full(downloaded);
     // One look cannot tell whether the disk will stay full, but a process that is downloading can.
     let is_minded = (is_full || downloaded > room) && Lock::Downloads.try_take(replica.store())?.is_none();
     let is_spared = is_full && is_minded;
@@ -150,15 +148,11 @@ pub fn drop_old_parcels(replica: &Replica, expired: Expired, usage: &Usage) -> R
         forget_partial_trees(replica)?;
     }
     // Loans and pins hold whole versions, so those that a doubted clock keeps give way to a disk that is filling up.
-    if calendar.is_doubted() && usage.free_bytes >= usage.disk_bytes / 4 {
+    if calendar.is_doubted() && space.has_usual_room() {
         return Ok(());
     }
     super::end_loans(replica)?;
     Ok(larch_transfer::expire_pins(replica.store(), now)?)
-}
-
-fn is_full(usage: &Usage, downloaded: u64) -> bool {
-    usage.free_bytes < ((usage.disk_bytes + downloaded) / FULL_SHARE).min(NEVER_FULL)
 }
 
 /// The parcels that no record names, with their lengths.
@@ -169,11 +163,11 @@ fn downloads(replica: &Replica, shelf: &Shelf) -> Result<Vec<(Hash, u64)>> {
 
 /// Whether the disk has so little room that every download should give way.
 pub fn is_too_full_for_downloads(replica: &Replica) -> Result<bool> {
-    if replica.free_bytes()? >= NEVER_FULL {
+    if !replica.room().is_tight_with(0)? {
         return Ok(false);
     }
     let downloaded = downloads(replica, &open_shelf(replica)?)?.iter().map(|(_, bytes)| bytes).sum();
-    Ok(is_full(&replica.store().usage()?, downloaded))
+    Ok(replica.room().space()?.is_full(downloaded))
 }
 
 /// Whether the disk is full, and a server or a sync is waiting to see if it stays so before its downloads give way.

@@ -21,6 +21,9 @@ impl Node {
     }
 
     async fn note_mirrored_by(&self, peer: &Peer) -> Result<()> {
+        if peer.is_depot() && std::mem::take(&mut peer.state().conduct.has_unnoted_refusal) {
+            self.work(|node| crate::replica::undo::Tip::note_refused(&node.replica)).await;
+        }
         let view = self.view();
         let word = peer.state().mirrored.take_if(|word| view.reached.contains(&word.mainline));
         if let Some(word) = word {

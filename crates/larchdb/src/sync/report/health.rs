@@ -11,8 +11,6 @@ use crate::{Error, ErrorKind, Result};
 
 /// Tasks are retried within 20 seconds, so one that is still broken fails again well within this.
 const FAILING_FOR: Duration = Duration::from_secs(45);
-/// With less room than this, a night's work or a collection may not fit.
-const LEAST_FREE_BYTES: u64 = 128 << 20;
 
 /// What has gone wrong since the node started.
 #[derive(Default)]
@@ -110,11 +108,6 @@ impl Troubles {
 const PEERS_WORK: [&str; 3] = ["admitting a peer", "fetching a commit", "comparing mainlines"];
 
 impl Node {
-    /// Whether the disk would be full, or nearly, with `bytes` more on it.
-    pub(in crate::sync) fn lacks_room_for(&self, bytes: u64) -> Result<bool> {
-        Ok(self.replica.free_bytes()? < LEAST_FREE_BYTES.saturating_add(bytes))
-    }
-
     /// How this node is faring. It is cheap enough to ask often.
     pub fn health(&self) -> Result<Health> {
         if self.vitals.is_disk_down() {
@@ -128,7 +121,7 @@ impl Node {
                 (false, depot.has_stuck_work()?, self.view().roster.disputed().next().is_some())
             }
         };
-        let is_disk_full = self.lacks_room_for(0)? || is_short_of_room;
+        let is_disk_full = self.replica.room().is_tight_with(0)? || is_short_of_room;
         let (shut_out, doubts_clock) = self.replica.own_standing(&self.replica.session()?)?;
         let is_unconfirmed = self.replica.is_held(&self.replica.session()?)?;
         let troubles = self.troubles.lock();

@@ -7,6 +7,7 @@ use tokio::sync::{Mutex, MutexGuard};
 use tokio::time::sleep;
 
 use crate::history::CommitId;
+use crate::replica::room::Reservation;
 use crate::sync::Node;
 use crate::sync::link::message::Cargo;
 use crate::sync::link::peer::Peer;
@@ -30,6 +31,7 @@ pub struct Leave<'a> {
     /// The most that its trees may take.
     pub bytes: u64,
     _turn: Option<MutexGuard<'a, ()>>,
+    _room: Option<Reservation>,
 }
 
 impl<'a> Allowance<'a> {
@@ -61,7 +63,9 @@ impl Node {
         cargo: &Cargo,
         allowance: Option<&Allowance<'a>>,
     ) -> Result<Leave<'a>> {
-        let Some(allowance) = allowance else { return Ok(Leave { bytes: u64::MAX, _turn: None }) };
+        let Some(allowance) = allowance else {
+            return Ok(Leave { bytes: u64::MAX, _turn: None, _room: None });
+        };
         let delta = match cargo {
             Cargo::Trees(_) => None,
             Cargo::Blocks { blocks, .. } => Some(blocks.iter().map(|block| block.len() as u64).sum()),
@@ -69,17 +73,15 @@ impl Node {
         };
         let is_small = delta.is_some_and(|bytes| bytes <= SMALL);
         let _turn = if is_small { None } else { Some(allowance.turns.lock().await) };
-        let measuring =
-            self.work(|node| Ok::<_, Error>((node.replica.room_for_copies()?, node.replica.free_bytes()?)));
-        let (room, free) = measuring.await?;
+        let room = self.work(|node| node.replica.room().for_copies()).await?;
         allowance.room.store(room, Relaxed);
-        // The crew must still be able to save. A delta lies beside its trees, which are seldom smaller.
-        let (most, delta) = (room.min(free / 4 * 3), delta.unwrap_or(0));
-        if delta > most / 2 {
-            return Err(too_large(most));
+        // A delta lies beside its trees, which are seldom smaller.
+        let delta = delta.unwrap_or(0);
+        if delta > room / 2 {
+            return Err(too_large(room));
         }
         allowance.has_begun.store(true, Relaxed);
-        Ok(Leave { bytes: most - delta, _turn })
+        Ok(Leave { bytes: room - delta, _turn, _room: Some(self.replica.room().set_aside(2 * delta)) })
     }
 
     /// Leaves the copies that were too large until there is more room, and frees what they have taken.
@@ -88,7 +90,7 @@ impl Node {
             return Ok(());
         }
         let rooms = Vec::from_iter(copies.iter().map(|(id, it)| (*id, it.room.load(Relaxed))));
-        self.write(move |node| node.replica.note_too_large(&rooms)).await?;
+        self.write(move |node| node.replica.holdings().note_too_large(&rooms)).await?;
         if copies.iter().any(|(_, it)| it.has_begun.load(Relaxed)) {
             self.free_downloads().await?;
         }

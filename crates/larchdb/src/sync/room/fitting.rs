@@ -14,6 +14,7 @@ use crate::exchange::setbacks::{Setbacks, Shortage};
 use crate::exchange::step::Claim;
 use crate::history::MainlineId;
 use crate::replica::Lock;
+use crate::replica::room::Need;
 use crate::sync::Node;
 use crate::sync::van::follow::Follower;
 use crate::tables::SETBACKS;
@@ -27,6 +28,8 @@ const SESSIONS_END_WITHIN: Duration = Duration::from_secs(10);
 const LOOK_AT_SESSIONS_EVERY: Duration = Duration::from_millis(20);
 /// How often a van carries on after that, at one mainline. Under a quota, writes fail although there seems to be room.
 const MOST_RESUMPTIONS: u32 = 8;
+/// A peer that goes on naming a delta which it does not send must not keep a sync for ever.
+const MOST_LOST_DELTAS: u32 = 2;
 
 /// A way to a later mainline that a van has tried.
 #[derive(Clone, Copy)]
@@ -85,7 +88,7 @@ impl Follower {
     fn admit_large(&self, step: Claim) -> Result<Option<Shortage>> {
         // One that has begun has some of its room already.
         let has_begun = self.shelf.list()?.iter().any(|(id, _)| step.parcel.is_some_and(|it| it.id == *id));
-        let may_fit = || Ok::<_, Error>(has_begun || Room::least_for(&step) <= self.replica.free_bytes()?);
+        let may_fit = || Ok::<_, Error>(has_begun || self.replica.room().fits(Room::least_for(&step))?);
         // A collection may drop any other mainline.
         if !may_fit()? && step.starts_at(self.view().mainline) {
             self.replica.despite_full_disk(|| give_up_downloads(&self.replica))?;
@@ -120,6 +123,14 @@ impl Follower {
         }
         // A collection has taken the delta to make room, so it is fetched again.
         if matches!(error, Error::Transfer(larch_transfer::Error::NoSuchParcel(_))) {
+            return Ok(());
+        }
+        // So may a peer's collection. A server asks the way again in any case, and a one-off sync must too.
+        if matches!(error, Error::Transfer(larch_transfer::Error::Unavailable(_)))
+            && self.is_brief
+            && self.peers().iter().any(|peer| !peer.caller.is_closed())
+            && self.state.resumptions.fetch_add(1, Relaxed) < MOST_LOST_DELTAS
+        {
             return Ok(());
         }
         let is_steps_fault = match error.kind() {
@@ -173,11 +184,11 @@ impl Follower {
 
     /// Gives up second copies when no way on fits without their room. False if that would not be enough.
     pub(in crate::sync) async fn make_room_from_copies(&self, shortage: Shortage) -> Result<bool> {
-        self.write(move |node| {
-            let has_dropped = node.replica.give_up_copies(shortage.needed())?;
-            has_dropped.then(|| node.replica.gc()).transpose().map(|_| has_dropped)
-        })
-        .await
+        // With less than a quarter more, the way that has failed would not be tried again.
+        let clearly_more = shortage.room.free.saturating_add(shortage.room.free / 4 + 1);
+        let least = shortage.step.as_ref().map_or(0, Room::least_for).max(clearly_more);
+        let need = Need { least, most: shortage.needed().max(least) };
+        self.write(move |node| node.replica.room().make_room(need)).await
     }
 
     /// Fails a one-off sync. A server says it once, and is unhealthy until it moves on.

@@ -18,6 +18,8 @@ pub struct Conduct {
     pub is_disk_down: bool,
     /// Whether it has failed to store one of our commits, and has taken none since. What it is sent is then wasted.
     pub cannot_store: bool,
+    /// Whether it has said so since that was last stored.
+    pub has_unnoted_refusal: bool,
     /// When either end was last working on what the other waits for.
     busy_at: Option<Instant>,
     passed_over_at: Option<Instant>,
@@ -31,6 +33,7 @@ impl Conduct {
         self.is_behind = news.is_behind.unwrap_or(self.is_behind);
         self.is_disk_down = news.is_disk_down.unwrap_or(self.is_disk_down);
         self.cannot_store = news.cannot_store || self.cannot_store && news.taken.is_empty();
+        self.has_unnoted_refusal |= news.cannot_store;
         self.busy_at = news.is_busy.then_some(now).or(self.busy_at);
     }
 

@@ -1,7 +1,6 @@
 #!/bin/bash
-# One van sends a single commit that just fits. Needs root, for a tmpfs.
-# Right: it is refused, or half of the depot's disk is still free.
-# race: a collection at the wrong moment frees some of it
+# A depot has no room for a van's commit. The crew commits more, undoes both, and saves one byte. Needs root, for a tmpfs.
+# Right: that byte reaches mainline.
 set -u
 LARCH=$(realpath "$LARCH"); work=$(mktemp -d); cd "$work" || exit 99
 trap 'kill $(jobs -p) 2>/dev/null; wait; cd /; umount "$work/disk" 2>/dev/null; rm -rf "$work"' EXIT
@@ -14,9 +13,9 @@ must "$LARCH" init disk/d --name d
 until depot=$(grep -om1 '"address":"[^*"]*' events); do sleep .1; done
 depot=${depot##*\"}
 "$LARCH" -C disk/d invite v >invite 2>/dev/null; must "$LARCH" clone "$depot" v --invite invite
-head -c 20M /dev/urandom >junk
+head -c 30M /dev/urandom >junk
 must "$LARCH" -C v put junk --file junk
-"$LARCH" -C v sync "$depot" >said 2>&1
-free=$(df -m --output=avail disk | tail -1 | xargs)
-echo "$free MiB of 100 are free"
-[ "$free" -ge 50 ]
+"$LARCH" -C v sync "$depot" >said 2>&1 && { echo "the commit was not refused"; exit 99; }
+must "$LARCH" -C v put later x; must "$LARCH" -C v commit
+must "$LARCH" -C v undo; must "$LARCH" -C v undo; must "$LARCH" -C v put tiny x
+"$LARCH" -C v sync "$depot" || exit 1

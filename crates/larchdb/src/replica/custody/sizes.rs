@@ -1,0 +1,47 @@
+//! What dropping a commit would free.
+
+use std::ops::Bound::Included;
+
+use larch_store::Session;
+use larch_tree::{KeyRange, Tree, Value};
+
+use crate::Result;
+use crate::history::CommitId;
+use crate::replica::current;
+use crate::replica::rescue::unless_damaged;
+use crate::tables::COMMITS;
+
+const SAMPLES: u64 = 16;
+/// Its record, which is stored twice, and the nodes that only its ledger has.
+const BYTES_PER_COMMIT: u64 = 1024;
+const KEYS_PER_LEAF: u64 = 32;
+
+/// An estimate, from a sample and before compression. What mainline shares is left out, and no large value is loaded.
+pub(super) fn bytes_of(session: &Session, id: CommitId) -> Result<u64> {
+    let Some(mut held) = COMMITS.get(session, &id)? else { return Ok(0) };
+    let (mainline, is_bulk) = (current(session)?.mainline.version.contents, held.commit.bulk);
+    let trees = held.change.trees_mut().map(|tree| unshared_bytes(session, *tree, mainline, is_bulk));
+    Ok(BYTES_PER_COMMIT + unless_damaged(trees.sum())?.unwrap_or(0))
+}
+
+/// A bulk commit's trees are whole versions, which share leaves. Any other shares only large values.
+fn unshared_bytes(session: &Session, tree: Tree, mainline: Tree, is_bulk: bool) -> Result<u64> {
+    let ranks = Vec::from_iter((0..tree.len()).step_by(tree.len().div_ceil(SAMPLES).max(1) as usize));
+    let mut sampled = 0;
+    for ((key, value), rank) in tree.select_entries(session, &ranks)?.into_iter().zip(&ranks) {
+        let is_shared = match &value {
+            Value::Large(link) => {
+                matches!(mainline.get_unloaded(session, &key)?, Some(Value::Large(other)) if other.hash == link.hash)
+            }
+            Value::Small(_) if is_bulk => {
+                let end = (rank + KEYS_PER_LEAF).min(tree.len() - 1);
+                let (last, _) = tree.select_entries(session, &[end])?.remove(0);
+                let leaf = KeyRange { start: Included(key.clone()), end: Included(last) };
+                tree.diff(session, mainline, leaf).next().transpose()?.is_none()
+            }
+            Value::Small(_) => false,
+        };
+        sampled += if is_shared { 0 } else { (key.len() + value.len()) as u64 };
+    }
+    Ok(sampled.saturating_mul(tree.len()) / ranks.len().max(1) as u64)
+}

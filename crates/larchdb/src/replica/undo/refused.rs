@@ -1,0 +1,128 @@
+//! Undoing a save whose commit a depot could not store.
+//!
+//! A put-back would rest on that commit, and so would all of the crew's later work. So the commit is made again without
+//! the save. The new one disowns it, as after an undone merge: if it reaches a depot after all, it replaces nothing.
+
+use itertools::Itertools;
+use larch_store::{Batch, Session};
+
+use crate::history::{BranchHead, Change, CommitId, HeldCommit, Measured, Stint, Update, Word, held};
+use crate::replica::commits::Commits;
+use crate::replica::underway::Underway;
+use crate::replica::{HeadEdit, commit_if_any};
+use crate::streams::batches;
+use crate::tables::{BRANCHES, BUNDLED_TIP, REFUSED_TIP, Table};
+use crate::{Replica, Result};
+
+/// A depot with no room for fewer bytes than this holds up every crew, so leaving such a commit out would not help.
+const LEAST_BYTES: usize = 256 << 10;
+
+crate::history::plain_record!(Tip);
+
+/// The newest commit of a van's default branch, at some moment.
+#[derive(Clone, Copy, PartialEq, serde::Serialize, serde::Deserialize)]
+pub struct Tip(CommitId);
+
+impl Tip {
+    /// Notes that a depot has failed to store this van's work.
+    pub fn note_refused(van: &Replica) {
+        Tip::note(van, REFUSED_TIP);
+    }
+
+    /// Notes that a bundle has taken this van's work, so that it may reach a depot at any time.
+    pub fn note_bundled(van: &Replica) {
+        Tip::note(van, BUNDLED_TIP);
+    }
+
+    /// Nothing is lost without the note, so it fails no sending.
+    fn note(van: &Replica, table: Table<(), Tip>) {
+        let note = || {
+            let (session, mut batch) = (van.session()?, Batch::default());
+            if let Some(head) = BRANCHES.get(&session, &van.default_branch().into())?
+                && let [tip] = head.tips[..]
+                && table.get(&session, &())? != Some(Tip(tip))
+                && is_large(&session, held(&session, tip)?.change)?
+            {
+                table.set(&mut batch, &(), &Tip(tip));
+            }
+            commit_if_any(&session, batch)
+        };
+        if !van.is_depot() {
+            _ = note().inspect_err(|error| tracing::debug!(%error, "cannot note what became of a commit"));
+        }
+    }
+}
+
+fn is_large(session: &Session, change: Change) -> Result<bool> {
+    let mut bytes = 0;
+    change.updates(session).process_results(|mut updates| {
+        updates.any(|update| {
+            bytes += update.weight();
+            bytes >= LEAST_BYTES
+        })
+    })
+}
+
+/// Replaces commit `id` by one without `save`, and returns that. `None` if the save must be put back as usual.
+pub(super) fn leave_out(edit: &mut HeadEdit, id: CommitId, save: Change) -> Result<Option<CommitId>> {
+    let session = edit.session.clone();
+    if !edit.is_home() || edit.head.tips != [id] || edit.head.has_saves() || !is_stranded(&session, id)? {
+        return Ok(None);
+    }
+    let (old, identity) = (held(&session, id)?, edit.replica.identity(&session)?);
+    let is_own =
+        old.commit.certificate.key() == identity.certificate.key() && old.commit.summary.branch == edit.name;
+    let Some(stint) = old.commit.rules.get::<Stint>()?.filter(|_| is_own) else { return Ok(None) };
+    let Some(Measured { change, counts, bulk }) = rest_of(&session, &old, save)? else { return Ok(None) };
+    // It keeps the stint, since an image of the disk may hold the same saves.
+    let (mut commit, mut stint) = (old.commit.clone(), stint.with_every_key());
+    stint.words.insert(id, Word::Unmerged);
+    if stint.words.len() > crate::history::MOST_WORDS {
+        return Ok(None);
+    }
+    (commit.change, commit.bulk, commit.rules) =
+        (Change::digest(&change.roots()), bulk, commit.rules.with(&stint));
+    (commit.summary.edits, commit.summary.tally) = (counts.edits.max(old.marks.len()), Some(counts.tally));
+    let new = HeldCommit { id: commit.id(), signature: commit.sign(&identity), commit, change, ..old };
+
+    let BranchHead { mainline, moves, .. } = edit.head;
+    let head = BranchHead::at(mainline).joined(&session, std::slice::from_ref(&new), mainline, &[new.id])?;
+    edit.head = BranchHead { moves, ..head };
+    Commits::unshare(&mut edit.batch, id);
+    // The save that did not fit may be an earlier one.
+    match is_large(&session, change)? {
+        true => REFUSED_TIP.set(&mut edit.batch, &(), &Tip(new.id)),
+        false => REFUSED_TIP.remove(&mut edit.batch, &()),
+    }
+    edit.keep_own(new).map(Some)
+}
+
+/// Whether a depot has refused the commit, and it has left in no other way that the van knows of.
+fn is_stranded(session: &Session, id: CommitId) -> Result<bool> {
+    Ok(REFUSED_TIP.get(session, &())? == Some(Tip(id))
+        && BUNDLED_TIP.get(session, &())? != Some(Tip(id))
+        && !Underway::read(session)?.holders.contains_key(&id))
+}
+
+/// The commit's change without its last save. `None` unless that save's writes are ordinary ones of the commit.
+fn rest_of(session: &Session, held: &HeldCommit, save: Change) -> Result<Option<Measured>> {
+    let mut rest = held.change;
+    for batch in batches(save.updates(session), Update::weight) {
+        let batch = batch?;
+        let keys = batch.iter().map(|update| update.key.clone()).collect_vec();
+        let marks = held.marks.get_many_unloaded(session, &keys)?;
+        for (saved, sealed, mark) in itertools::izip!(&batch, held.change.updates_of(session, &keys)?, marks)
+        {
+            if mark.is_some() || sealed?.is_none_or(|it| it.new != saved.new) {
+                return Ok(None);
+            }
+        }
+        rest.after = rest.after.apply(session, batch.into_iter().map(|it| Ok((it.key, it.old))))?;
+    }
+    if held.commit.bulk {
+        return Change::between(session, rest.before, rest.after).map(Some);
+    }
+    let change = batches(rest.updates(session), Update::weight)
+        .try_fold(Change::default(), |change, batch| change.with(session, &batch?))?;
+    Ok(Some(Measured { change, counts: change.counts(session)?, bulk: false }))
+}
