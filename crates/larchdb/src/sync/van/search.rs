@@ -97,15 +97,25 @@ impl Van {
     pub(in crate::sync) async fn speak_up_if_stranded(&self) -> Result<()> {
         let stranded_on = |view: &View| self.is_stranded(view).then_some(view.mainline);
         let mainline = self.until(None, stranded_on).await;
-        let freed = || self.until(None, |view| (stranded_on(view) != Some(mainline)).then_some(()));
+        // Links come and go while the van tries other depots, and a new one has yet to show what its peer lacks.
+        let is_freed = |view: &View| {
+            view.mainline != mainline
+                || self.upstream().iter().any(|peer| peer.state().mainline() == mainline)
+        };
+        let freed =
+            || self.until(None, |view| (is_freed(view) && stranded_on(view) != Some(mainline)).then_some(()));
         let mut tried_at = None;
         loop {
             // No depot catches up with one that is revoked, so there is then nothing to wait for.
             let is_disowned = self
                 .until(None, |view| (!view.is_published() && tried_at != Some(view.sequence)).then_some(()));
+            let is_due = async {
+                _ = timeout(STRANDED_AFTER, is_disowned).await;
+                self.until(None, stranded_on).await
+            };
             tokio::select! { biased;
                 () = freed() => return Ok(()),
-                _ = timeout(STRANDED_AFTER, is_disowned) => {}
+                _ = is_due => {}
             }
             tried_at = Some(self.view().sequence);
             if self.write_branch(|node, turn| node.commit_on_mainline(turn)).await? {
