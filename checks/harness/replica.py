@@ -30,6 +30,7 @@ ERRORS = {
     10: "conflict",
     11: "waiting",
     12: "expired",
+    13: "not_held",
 }
 ENVIRONMENT = {name: value for name, value in os.environ.items() if not name.startswith("LARCH_")}
 # Unbuffered, Python drops the rest of a long line when a pause interrupts the write.

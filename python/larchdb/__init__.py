@@ -46,6 +46,7 @@ from .records import (
 )
 from .replica import Replica, clone, init, salvage
 from .replica import open as open  # Not in __all__, where `import *` would hide the built-in.
+from .scope import Scope
 from .server import Server
 from .snapshot import Snapshot, Version, check_proof
 from .transaction import Transaction
@@ -87,6 +88,7 @@ __all__ = [
     "RefusedError",
     "Remaining",
     "Replica",
+    "Scope",
     "Server",
     "Side",
     "Snapshot",

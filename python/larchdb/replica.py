@@ -24,6 +24,7 @@ from .records import (
     Synced,
     Verified,
 )
+from .scope import Scope, Span, bounds
 from .server import Server
 from .snapshot import Snapshot
 from .watch import Watch
@@ -61,13 +62,22 @@ def salvage(path: StrPath) -> bool:
     return _native.Replica.salvage(str(Path(path).resolve()))
 
 
-def clone(address: str, path: StrPath, invitation: str, *, seed: StrPath | None = None) -> "Replica":
+def clone(
+    address: str,
+    path: StrPath,
+    invitation: str,
+    *,
+    seed: StrPath | None = None,
+    only: Sequence[Span] | None = None,
+) -> "Replica":
     """Joins the fleet through the depot that made `invitation`, and copies its mainline into `path`.
 
     `seed` is a local replica or bundle to take most of the data from. A failed clone resumes if run again.
+    With `only`, a list of prefixes and `(start, stop)` pairs, it is a device that holds just those keys.
     """
     path = Path(path).resolve()
-    return Replica(_native.Replica.clone(address, str(path), invitation, _text(seed)), path)
+    ranges = None if only is None else bounds(only)
+    return Replica(_native.Replica.clone(address, str(path), invitation, _text(seed), ranges), path)
 
 
 class Replica:
@@ -83,6 +93,11 @@ class Replica:
 
     def __repr__(self) -> str:
         return f"<Replica {self.name} in {self.path}>"
+
+    @property
+    def scope(self) -> Scope:
+        """The ranges of keys that it holds."""
+        return Scope(self._replica)
 
     def _writer(self) -> _native.Replica:
         self._replica.refuse_in_transaction()

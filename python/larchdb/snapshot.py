@@ -44,6 +44,14 @@ class Version(Ordered):
         return self._now().origin()
 
     @property
+    def coverage(self) -> list[tuple[bytes, bytes | None]] | None:
+        """On a device, the ranges that this version holds. Its length, root and items cover only those.
+
+        Reading or writing any other key raises `NotHeldError`. On a full replica this is None.
+        """
+        return self._now().coverage()
+
+    @property
     def conflict_count(self) -> int:
         """The number of open conflicts."""
         return self._now().conflict_count()

@@ -17,7 +17,8 @@ pub struct StoredConflict<'a> {
 impl Snapshot {
     /// [`conflicts`](Snapshot::conflicts), for those whose sides may not fit in memory together.
     pub fn stored_conflicts(&self, range: KeyRange) -> impl Iterator<Item = Result<StoredConflict<'_>>> {
-        self.version().conflicts.range(self.nodes(), range).map(|found| {
+        let entries = |range| self.version().conflicts.range(self.nodes(), range).map(|entry| Ok(entry?));
+        self.bounds.reading(range, entries).map(|found| {
             let (key, entry) = found?;
             let entry = Unloaded::read(self.nodes(), self.version().long_sides, &entry)?;
             Ok(StoredConflict { key, version: self, entry })
@@ -26,6 +27,7 @@ impl Snapshot {
 
     /// The key's conflict, if it has one.
     pub fn stored_conflict(&self, key: &[u8]) -> Result<Option<StoredConflict<'_>>> {
+        self.bounds.require_key(key)?;
         self.stored_conflicts(KeyRange::from(key..=key)).next().transpose()
     }
 }

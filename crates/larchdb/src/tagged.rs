@@ -63,6 +63,7 @@ macro_rules! tagged {
 
         impl $name {
             /// The number of the variant in `bytes`, if it is of a later release.
+            #[allow(dead_code, reason = "only a request is looked at before it is read")]
             pub fn unknown_in(bytes: &[u8]) -> Option<u16> {
                 $crate::encoding::decode(bytes).ok().filter(|tag| ![$($tag),*].contains(tag))
             }

@@ -4,6 +4,8 @@ mod a_bad_night_costs_one_delta;
 mod a_branch_has_all_its_own_work;
 mod a_bulk_load_always_finds_a_base;
 mod a_depot_that_went_back_notices;
+mod a_device_holds_only_its_ranges;
+mod a_device_says_what_it_lacks_in_every_interface;
 mod a_dying_process_is_waited_for;
 mod a_guard_covers_all_that_a_call_does;
 mod a_guess_is_never_taken_for_a_fact;

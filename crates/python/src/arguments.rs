@@ -3,7 +3,7 @@
 use std::fmt::Display;
 use std::str::FromStr;
 
-use larchdb::{Bytes, Edit, KeyRange};
+use larchdb::{Bytes, Coverage, Edit, KeyRange};
 use pyo3::buffer::PyBuffer;
 use pyo3::exceptions::PyTypeError;
 use pyo3::prelude::*;
@@ -60,4 +60,20 @@ pub fn to_edit(pair: &Bound<PyAny>, deletes: bool) -> PyResult<Edit> {
         pair.cast::<PyList>().map_or_else(|_| pair.extract(), |list| list.to_tuple().extract())?;
     let value = if deletes && value.is_none() { None } else { Some(value.extract::<Data>()?.0) };
     Ok(Edit { key, value })
+}
+
+/// The keys of a device's ranges. One that has none, or all, is far more often a slip than a wish.
+pub fn coverage(ranges: Vec<Keys>) -> Result<Coverage> {
+    ranges.into_iter().map(|keys| Coverage::from(keys.0)).try_fold(Coverage::default(), |all, one| {
+        if one.is_empty() || one == Coverage::all() {
+            return Err(invalid("each of a device's ranges must have some keys, but not all"));
+        }
+        Ok(all.union(&one))
+    })
+}
+
+pub type Spans = Vec<(Vec<u8>, Option<Vec<u8>>)>;
+
+pub fn spans(coverage: &Coverage) -> Spans {
+    coverage.spans().iter().map(|(start, stop)| (start.to_vec(), stop.as_deref().map(Vec::from))).collect()
 }

@@ -8,7 +8,7 @@ use larchdb::sync::{CloneOptions, PeerWrites, ServeOptions};
 use parking_lot::Mutex;
 use pyo3::prelude::*;
 
-use crate::arguments::{Data, Keys, parse};
+use crate::arguments::{Data, Keys, Spans, coverage, parse, spans};
 use crate::branch::Branch;
 use crate::calling::call_named;
 use crate::errors::{Result, invalid};
@@ -87,9 +87,14 @@ impl Replica {
         dir: PathBuf,
         invitation: &str,
         seed: Option<PathBuf>,
+        only: Option<Vec<Keys>>,
     ) -> Result<Replica> {
         let (invitation, options) = (parse(invitation)?, CloneOptions { seed, ..CloneOptions::default() });
-        Replica::make(py, move || larchdb::Replica::clone_from(&address, dir, &invitation, options))
+        let only = only.map(coverage).transpose()?;
+        Replica::make(py, move || match only {
+            Some(only) => larchdb::Replica::clone_only(&address, dir, &invitation, &only, options),
+            None => larchdb::Replica::clone_from(&address, dir, &invitation, options),
+        })
     }
 
     /// Its name, role, fleet and default branch.
@@ -101,6 +106,26 @@ impl Replica {
             replica.fleet().to_string(),
             replica.default_branch(),
         ))
+    }
+
+    /// What it holds, and what it has been told to.
+    fn scope(&self, py: Python) -> Result<(Spans, Spans)> {
+        self.read(py, |replica| Ok((spans(&replica.scope().held()?), spans(&replica.scope().wanted()?))))
+    }
+
+    fn add_to_scope(&self, py: Python, ranges: Vec<Keys>) -> Result<()> {
+        let keys = coverage(ranges)?;
+        self.run(py, move |replica| replica.scope().add(&keys))
+    }
+
+    fn drop_from_scope(&self, py: Python, ranges: Vec<Keys>) -> Result<()> {
+        let keys = coverage(ranges)?;
+        self.run(py, move |replica| replica.scope().remove(&keys))
+    }
+
+    fn set_scope(&self, py: Python, ranges: Vec<Keys>) -> Result<()> {
+        let keys = coverage(ranges)?;
+        self.run(py, move |replica| replica.scope().set(&keys))
     }
 
     fn is_same(&self, other: &Replica) -> Result<bool> {

@@ -3,7 +3,7 @@
 use larchdb::{KeyRange, Proof};
 use pyo3::prelude::*;
 
-use crate::arguments::{Data, Keys, parse};
+use crate::arguments::{Data, Keys, Spans, parse, spans};
 use crate::calling::call_named;
 use crate::errors::{Result, invalid};
 use crate::fork::Unforked;
@@ -77,6 +77,10 @@ impl Snapshot {
 
     fn origin(&self) -> Result<String> {
         Ok(self.0.get()?.origin().to_string())
+    }
+
+    fn coverage(&self) -> Result<Option<Spans>> {
+        Ok(self.0.get()?.coverage().map(spans))
     }
 
     fn len(&self) -> Result<u64> {

@@ -72,6 +72,9 @@ impl Replica {
                 key.escape_ascii()
             )
         }));
+        if let Some(held) = from.coverage().filter(|_| *range == crate::KeyRange::ALL) {
+            notes.push(format!("this file is partial: this device holds only {held}"));
+        }
         if from.may_lack_saves(range) {
             notes.push(
                 "this file is provisional: damage on this disk may have taken saves in its range".into(),

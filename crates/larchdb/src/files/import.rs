@@ -92,6 +92,8 @@ impl Branch {
     ) -> Result<()> {
         let (session, head) = (&edit.session.clone(), &edit.head.clone());
         let (version, overlay, replaced) = (head.working, file.overlay.as_ref(), options.replace.as_ref());
+        let bounds = &edit.bounds();
+        replaced.map_or(Ok(()), |range| bounds.require_all_of(range))?;
         let (contents, mut edits) = (version.contents, file.edits);
         if file.has_lookalike_ids && !contents.is_empty() {
             edits = self.go_over(edits, |row| {
@@ -128,7 +130,7 @@ impl Branch {
             with_deletions(with_deletions(with_lacking(session, contents, edits, replaced), gone), guessed)
                 .map(move |row| {
                     each_row()?;
-                    row
+                    row.and_then(|row| bounds.require_key(&row.edit.key).map(|()| row))
                 })
         };
         let has_past = head.moves > 0 || head.mainline.ledger.len() > 0 || !earlier_exports.is_empty();

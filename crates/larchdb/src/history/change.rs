@@ -59,6 +59,12 @@ impl Change {
         Ok(Measured { change: if bulk { self } else { sparse }, counts, bulk })
     }
 
+    /// The same change, holding only the keys that it changes.
+    pub fn sparse(self, nodes: &dyn Nodes) -> Result<Change> {
+        batches(self.updates(nodes), Update::weight)
+            .try_fold(Change::default(), |so_far, batch| so_far.with(nodes, &batch?))
+    }
+
     /// This sparse change with more updates, whose keys ascend.
     pub fn with(self, nodes: &dyn Nodes, updates: &[Update]) -> Result<Change> {
         Ok(Change {

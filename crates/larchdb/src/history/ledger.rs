@@ -5,7 +5,7 @@ use bytes::Bytes;
 use itertools::Itertools;
 use larch_tree::{Edit, Hash, KeyRange, Nodes, Tree};
 
-use super::{CommitId, HeldCommit, Purpose, Stored, Summary};
+use super::{CommitId, HeldCommit, Purpose, Slice, Stored, Summary};
 use crate::Result;
 
 /// Commit ids with their summaries. A commit that was written off has an empty entry.
@@ -65,7 +65,11 @@ impl Ledger {
         nodes: &dyn Nodes,
         height: u32,
     ) -> impl Iterator<Item = Result<(CommitId, Purpose)>> {
-        let merged = self.0.range(nodes, KeyRange::ALL).rev().filter_ok(|(_, entry)| !entry.is_empty());
+        let merged = self
+            .0
+            .range(nodes, KeyRange::ALL)
+            .rev()
+            .filter_ok(|(key, entry)| !entry.is_empty() && !is_slice(key));
         let purposes = merged.map(|item| {
             let (key, entry) = item?;
             let (summary, end) = Summary::from_entry(&entry)?;
@@ -111,6 +115,8 @@ impl Ledger {
             let id = CommitId::from_bytes(&difference.key)?;
             match (difference.old, difference.new) {
                 (_, None) => found.lost.push(id),
+                // An earlier slice lacks other members' commits that a later one has.
+                (old, new) if id == Slice::ENTRY => found.lost.extend((new < old).then_some(id)),
                 (_, Some(entry)) if !entry.is_empty() => found.gained.push(id),
                 (Some(_), Some(_)) => found.written_off.push(id),
                 (None, Some(_)) => {}
@@ -167,7 +173,14 @@ impl Ledger {
 
 fn read_merged(entry: larch_tree::Result<(Bytes, Bytes)>) -> Result<Option<(CommitId, Summary)>> {
     let (key, value) = entry?;
+    if is_slice(&key) {
+        return Ok(None);
+    }
     read_entry(&value)?.map(|summary| Ok((CommitId::from_bytes(&key)?, summary))).transpose()
+}
+
+fn is_slice(key: &[u8]) -> bool {
+    CommitId::from_bytes(key).is_ok_and(|id| id == Slice::ENTRY)
 }
 
 fn read_entry(entry: &[u8]) -> Result<Option<Summary>> {

@@ -35,7 +35,13 @@ impl Call {
 
     /// The version to read.
     pub fn snapshot(&self) -> Outcome<Snapshot> {
-        Ok(self.replica().snapshot(self.revision())?)
+        Ok(self.for_paging(self.replica().snapshot(self.revision())?))
+    }
+
+    /// With no other bound, `after` asks for the next page of all that a device holds.
+    pub fn for_paging(&self, version: Snapshot) -> Snapshot {
+        let is_bounded = ["prefix", "from", "to"].iter().any(|name| self.query.bytes(name).is_some());
+        if is_bounded || version.coverage().is_none() { version } else { version.skipping_gaps() }
     }
 
     /// The branch to write, whatever the request's conditions.

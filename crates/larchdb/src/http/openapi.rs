@@ -100,7 +100,7 @@ fn responses(route: &Route) -> Value {
         failures.extend(["401", "403", "404", "500", "503", "507"]);
     }
     if route.parameters().any(|it| matches!(it.name, "branch" | "at")) {
-        let names = ["ETag", "Larch-Root", "Larch-Stamp", "Larch-Origin"].into_iter();
+        let names = ["ETag", "Larch-Root", "Larch-Stamp", "Larch-Origin", "Larch-Partial"].into_iter();
         let reads_a_key = route.is_for_one_key() && route.method == "GET";
         let names = names.chain(["Larch-Conflict", "Larch-Provisional"].into_iter().filter(|_| reads_a_key));
         let names = names.chain(route.path.ends_with("/scan").then_some("Larch-Provisional"));
@@ -112,6 +112,8 @@ fn responses(route: &Route) -> Value {
     let may_clash = route.parameters().any(|it| it.name == "resolve")
         || (route.method == "POST" && route.gives == "Named");
     failures.extend(may_clash.then_some("409"));
+    failures
+        .extend(route.parameters().any(|it| matches!(it.name, "branch" | "at" | "prefix")).then_some("421"));
     failures.extend((route.name == "watch").then_some("410"));
     failures.extend(route.is_conditional().then_some("412"));
     failures.extend((route.takes == Takes::Value).then_some("413"));

@@ -73,6 +73,9 @@ pub fn name_version(headers: &mut HeaderMap, version: &Snapshot) {
     set(headers, HeaderName::from_static("larch-root"), version.root());
     set(headers, STAMP, version.stamp());
     set(headers, HeaderName::from_static("larch-origin"), version.origin());
+    if version.coverage().is_some() {
+        set(headers, HeaderName::from_static("larch-partial"), true);
+    }
     set_tag(headers, version_tag(version));
 }
 

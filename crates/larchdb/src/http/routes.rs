@@ -1,6 +1,6 @@
 //! Every operation, with what it takes and gives.
 
-use super::api::{changes, history, links, names, read, value, watch, working_copy, write};
+use super::api::{changes, history, links, names, read, scope, value, watch, working_copy, write};
 use super::call::Call;
 use super::lines::Lines;
 use super::problem::Outcome;
@@ -60,6 +60,7 @@ const RANGE: &[Parameter] = &[
     parameter("after", Bytes, "Only keys that come after this one in the answer, as for the next page"),
     parameter("to", Bytes, "Only keys before this one"),
 ];
+const SCOPE: &[Parameter] = &[RANGE[0], RANGE[1], RANGE[3]];
 const SCAN: &[Parameter] = &[
     LIMIT,
     parameter("reverse", Flag, "Start from the last key"),
@@ -252,6 +253,14 @@ pub const ROUTES: &[Route] = &[
         .is("settings", "LinkSettings", "Give the settings of the links"),
     route("POST", "/v1/settings", Whole(links::change_settings), &[LINKS])
         .is("change_settings", "LinkSettings", "Change the settings of the links"),
+    route("GET", "/v1/scope", Whole(scope::get), &[])
+        .is("scope", "Scope", "Give the ranges that the replica holds"),
+    route("POST", "/v1/scope", Whole(scope::add), &[SCOPE])
+        .is("add_to_scope", "Scope", "On a device: hold this range too, from the next sync"),
+    route("DELETE", "/v1/scope", Whole(scope::remove), &[SCOPE])
+        .is("drop_from_scope", "Scope", "On a device: stop holding this range. No key is deleted"),
+    route("PUT", "/v1/scope", Whole(scope::set), &[SCOPE])
+        .is("set_scope", "Scope", "On a device: hold just this range, from the next sync"),
     route("GET", "/v1/members", Stream(read::members), &[])
         .is("members", "Member", "List the other replicas, furthest behind first"),
     route("GET", "/", Whole(page::summary::serve), &[]).open_to(Audience::Browsers)

@@ -123,6 +123,7 @@ impl Branch {
 
     fn replace_with(&self, sorted: impl Iterator<Item = larch_tree::Result<Edit>>) -> Result<Snapshot> {
         self.update(|edit| {
+            edit.bounds().require_all_of(&KeyRange::ALL)?;
             let old = edit.head.working.contents;
             let edits = edits_to_match(&edit.session, old, sorted);
             let contents = old.apply(&edit.session, edits)?;

@@ -19,7 +19,9 @@ pub struct Comparison {
 impl Comparison {
     /// The keys in `range` that differ, ascending.
     pub fn updates(&self, range: KeyRange) -> impl Iterator<Item = Result<Update>> + Send {
-        self.old.head.working.diff(self, self.new.head.working, range)
+        self.old.bounds.comparing(&self.new.bounds, range, move |range| {
+            self.old.head.working.diff(self, self.new.head.working, range)
+        })
     }
 }
 

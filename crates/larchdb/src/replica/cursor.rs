@@ -24,18 +24,34 @@ pub struct Cursor<'a> {
     conflicts: Option<Range<'a>>,
     next_conflict: Option<Bytes>,
     reverse: bool,
+    refusal: Option<Box<crate::Error>>,
 }
 
 impl<'a> Cursor<'a> {
-    pub(super) fn new(nodes: &'a dyn Nodes, version: Version, range: KeyRange, reverse: bool) -> Cursor<'a> {
+    pub(super) fn new(
+        nodes: &'a dyn Nodes,
+        version: Version,
+        range: KeyRange,
+        reverse: bool,
+        refusal: Option<crate::Error>,
+    ) -> Cursor<'a> {
         let conflicts =
             (!version.conflicts.is_empty()).then(|| version.conflicts.range(nodes, range.clone()));
-        Cursor { entries: version.contents.range(nodes, range), conflicts, next_conflict: None, reverse }
+        Cursor {
+            entries: version.contents.range(nodes, range),
+            conflicts,
+            next_conflict: None,
+            reverse,
+            refusal: refusal.map(Box::new),
+        }
     }
 
     /// Moves to the next entry, if there is one. Stop at the first error.
     #[inline]
     pub fn advance(&mut self) -> Result<Option<Lent<'_>>> {
+        if let Some(refusal) = self.refusal.take() {
+            return Err(*refusal);
+        }
         if let (Some(conflicts), None) = (&mut self.conflicts, &self.next_conflict) {
             match if self.reverse { conflicts.next_back() } else { conflicts.next() }.transpose()? {
                 Some((key, _)) => self.next_conflict = Some(key),

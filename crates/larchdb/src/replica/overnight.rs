@@ -69,6 +69,11 @@ pub fn note_move(session: &Session, batch: &mut Batch, old: &Retained, new: &Ret
 
 /// Until a first night, that is the present mainline.
 pub fn evening(session: &Session) -> Result<Mainline> {
+    if crate::tables::SCOPE.has(session, &())? {
+        return Err(Error::Invalid(format!(
+            "a device keeps no {EVENING}; tag main to compare with it later"
+        )));
+    }
     let Some(night) = OVERNIGHT.get(session, &())? else { return Ok(super::current(session)?.mainline) };
     retained(session, night.evening)?.ok_or_else(|| Error::NotRetained("the evening's mainline".into()))
 }

@@ -5,6 +5,7 @@ use std::cmp::Reverse;
 use itertools::Itertools;
 use larch_store::{Batch, Collected, OnProgress, Session};
 
+use super::coverage::Pin;
 use super::members::calendar::{ALL_EXPIRED, Expired};
 use super::room::{Need, Space};
 use super::watch::passed;
@@ -18,6 +19,9 @@ use crate::{Error, Result};
 pub const BYTES_PER_EDIT: u64 = 6000;
 /// A depot that has not published a step after this many seconds is not serving, and will publish many as one.
 const PUBLISHED_WITHIN: u64 = 3600;
+
+/// For how long a device that stays away keeps its pin.
+const PINNED_DAYS: u32 = 90;
 
 pub fn days(count: u32) -> u64 {
     u64::from(count) * 24 * 3600
@@ -64,6 +68,8 @@ impl Replica {
         self.forget_losses(if has_spare_room { past(change_days) } else { ALL_EXPIRED })?;
         let keeps_evening = has_spare_room && version_days > 0;
         self.drop_mainlines(past(version_days), self.version_allowance(space), keeps_evening)?;
+        let pinned = if is_full { 0 } else { space.room_for_pins() };
+        Pin::trim(&self.session()?, &past(PINNED_DAYS), space.stored, pinned)?;
         let is_tight = is_full || space.is_nearly_full();
         undo::trim(self, change_days > 0 && !is_tight, past(version_days.min(change_days)))?;
         self.drop_old_set_aside(is_tight)?;

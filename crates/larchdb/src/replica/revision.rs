@@ -7,7 +7,7 @@ use larch_store::Session;
 
 use super::watch::passed;
 use super::{Replica, Snapshot, current, overnight};
-use crate::history::{BranchHead, CommitId, Mainline, MainlineId, Summary, held, tables};
+use crate::history::{BranchHead, CommitId, Mainline, MainlineId, Slice, Summary, held, tables};
 use crate::{Error, Result, names};
 
 const SHORTEST_PREFIX: usize = 4;
@@ -152,7 +152,20 @@ pub fn retained(session: &Session, id: MainlineId) -> Result<Option<Mainline>> {
     if id == Mainline::default().id() {
         return Ok(Some(Mainline::default()));
     }
-    Ok(tables::RETAINED.get(session, &id)?.map(|retained| retained.mainline))
+    let found = tables::RETAINED.get(session, &id)?.map(|retained| retained.mainline);
+    if found.is_some() { Ok(found) } else { slice_named(session, |it| it == id) }
+}
+
+/// On a device, its newest slice of a mainline whose id `matches`.
+fn slice_named(session: &Session, matches: impl Fn(MainlineId) -> bool) -> Result<Option<Mainline>> {
+    let mut found = Vec::new();
+    if tables::SCOPE.has(session, &())? {
+        for item in tables::RETAINED.all(session) {
+            let (_, retained) = item?;
+            found.extend(matches(Slice::fleets_name_for(session, retained.mainline)?.0).then_some(retained));
+        }
+    }
+    Ok(found.into_iter().max_by_key(|retained| retained.number).map(|retained| retained.mainline))
 }
 
 /// `None` if nothing of that branch has ever come here.
@@ -185,6 +198,9 @@ pub fn find_commit(session: &Session, text: &str) -> Result<Option<CommitId>> {
 pub fn find_mainline(session: &Session, digits: &str) -> Result<Option<Mainline>> {
     if digits.len() < SHORTEST_PREFIX {
         return Ok(None);
+    }
+    if let Some(slice) = slice_named(session, |id| id.to_string().starts_with(digits))? {
+        return Ok(Some(slice));
     }
     let kept = tables::RETAINED.all(session).chain(crate::tables::RETAINED_ASIDE.all(session));
     let mut all: Vec<_> = kept.map_ok(|(_, retained)| retained).try_collect()?;

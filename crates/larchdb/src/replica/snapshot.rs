@@ -7,9 +7,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use itertools::Itertools;
 use larch_store::Session;
-use larch_tree::{Hash, KeyRange, Tree};
+use larch_tree::{Coverage, Hash, KeyRange, Tree};
 
 use super::Cursor;
+use super::coverage::Bounds;
 use super::rescue::unsure::Unsure;
 use crate::history::{BranchHead, CommitId, Guesses, MainlineId, Sides, Sight, State, Update, Version};
 use crate::{Branch, Result, tables};
@@ -21,6 +22,7 @@ pub struct Snapshot {
     pub(super) session: Session,
     pub(super) head: BranchHead,
     unsure: Option<Arc<Unsure>>,
+    pub(crate) bounds: Bounds,
 }
 
 /// A key whose latest writes disagree.
@@ -52,17 +54,32 @@ impl fmt::Display for Origin {
 
 impl Snapshot {
     pub(crate) fn new(session: Session, head: BranchHead) -> Snapshot {
-        Snapshot { session, head, unsure: None }
+        Snapshot { bounds: Bounds::of(&session, &head), session, head, unsure: None }
     }
 
     /// For a reader of the branch `name`, if that is one.
     pub(super) fn of_branch(session: Session, head: BranchHead, name: &str) -> Result<Snapshot> {
-        Ok(Snapshot { unsure: Unsure::on(&session, name, head.sealed)?, session, head })
+        let version =
+            Snapshot { unsure: Unsure::on(&session, name, head.sealed)?, ..Snapshot::new(session, head) };
+        version.bounds.slice()?;
+        Ok(version)
+    }
+
+    /// On a device, the keys that this version holds. A read of any other key or range fails with
+    /// [`Error::NotHeld`](crate::Error::NotHeld). Its root, its length and a read of [`KeyRange::ALL`] cover just these.
+    pub fn coverage(&self) -> Option<&Coverage> {
+        self.bounds.slice().ok().flatten().map(|slice| &slice.coverage)
+    }
+
+    /// This version, where a read of any range gives the part of it that is [held](Snapshot::coverage).
+    pub fn skipping_gaps(&self) -> Snapshot {
+        Snapshot { bounds: self.bounds.skipping_gaps(), ..self.clone() }
     }
 
     /// Comes before every read of one key.
     #[inline]
     pub(crate) fn check_not_lost(&self, key: &[u8]) -> Result<()> {
+        self.bounds.require_key(key)?;
         self.unsure.as_ref().map_or(Ok(()), |unsure| unsure.check(&self.session, self.head.working, key))
     }
 
@@ -81,7 +98,7 @@ impl Snapshot {
 
     /// This version, where a key that [may lack a save](Snapshot::may_lack_save_of) gives its earlier value.
     pub fn despite_losses(&self) -> Snapshot {
-        Snapshot::new(self.session.clone(), self.head.clone())
+        Snapshot { unsure: None, ..self.clone() }
     }
 
     pub(crate) fn nodes(&self) -> &Session {
@@ -115,7 +132,9 @@ impl Snapshot {
     /// Where in history this version stands.
     pub fn origin(&self) -> Origin {
         let head = &self.head;
-        Origin { mainline: head.mainline.id(), commits: head.tips.clone(), has_saves: head.has_saves() }
+        let mainline =
+            self.bounds.slice().ok().flatten().map_or_else(|| head.mainline.id(), |slice| slice.of.id);
+        Origin { mainline, commits: head.tips.clone(), has_saves: head.has_saves() }
     }
 
     /// The number of keys.
@@ -187,6 +206,7 @@ impl Snapshot {
 
     /// Whether the key is among the [`guesses`](Snapshot::guesses), or [may lack a save](Snapshot::may_lack_save_of).
     pub fn is_provisional(&self, key: impl AsRef<[u8]>) -> Result<bool> {
+        self.bounds.require_key(key.as_ref())?;
         Ok(self.may_lack_save_of(&key)? || !self.head.tips.is_empty() && self.guesses()?.contains(key)?)
     }
 
@@ -202,7 +222,12 @@ impl Snapshot {
     /// # Ok::<(), Box<dyn std::error::Error>>(())
     /// ```
     pub fn at_once(&self) -> Snapshot {
-        Snapshot { session: self.session.at_once(), head: self.head.clone(), unsure: self.unsure.clone() }
+        Snapshot {
+            session: self.session.at_once(),
+            head: self.head.clone(),
+            unsure: self.unsure.clone(),
+            bounds: self.bounds.clone(),
+        }
     }
 
     /// The entries in `range`, ascending. Reverse the iterator to descend.
@@ -221,7 +246,8 @@ impl Snapshot {
     /// # Ok::<(), Box<dyn std::error::Error>>(())
     /// ```
     pub fn range(&self, range: KeyRange) -> impl DoubleEndedIterator<Item = Result<(Bytes, Bytes)>> + Send {
-        self.contents().range(&self.session, range).map(|entry| Ok(entry?))
+        self.bounds
+            .reading(range, |range| self.contents().range(&self.session, range).map(|entry| Ok(entry?)))
     }
 
     /// Lends the entries in `range` one at a time, either way, each with whether its key is in conflict.
@@ -239,11 +265,14 @@ impl Snapshot {
     /// # Ok::<(), Box<dyn std::error::Error>>(())
     /// ```
     pub fn cursor(&self, range: KeyRange, reverse: bool) -> Cursor<'_> {
-        Cursor::new(&self.session, self.head.working, range, reverse)
+        let refusal = self.bounds.require_range(&range).err();
+        let version = if refusal.is_none() { self.head.working } else { Version::default() };
+        Cursor::new(&self.session, version, range, reverse, refusal)
     }
 
     /// Lends each entry in `range` to `visit`, ascending. This is quicker than [`range`](Snapshot::range).
     pub fn for_each(&self, range: KeyRange, visit: impl FnMut(&[u8], &[u8])) -> Result<()> {
+        self.bounds.require_range(&range)?;
         Ok(self.contents().range(&self.session, range).lend_each(visit)?)
     }
 
@@ -261,24 +290,34 @@ impl Snapshot {
     /// # Ok::<(), Box<dyn std::error::Error>>(())
     /// ```
     pub fn count(&self, range: KeyRange) -> Result<u64> {
+        self.bounds.require_range(&range)?;
         Ok(self.contents().count(&self.session, range)?)
     }
 
     /// Cuts `range` into ascending parts of `keys` keys, the last perhaps fewer, for threads to read.
     pub fn split(&self, range: KeyRange, keys: u64) -> Result<impl Iterator<Item = Result<KeyRange>>> {
         let total = self.count(range.clone())?;
-        let below = self.count(KeyRange { start: Bound::Unbounded, end: range.end.clone() })? - total;
+        let below = self
+            .contents()
+            .count(&self.session, KeyRange { start: Bound::Unbounded, end: range.end.clone() })?
+            - total;
         let ranks = (below..below + total).step_by(keys.max(1) as usize).skip(1);
         let cuts = ranks.map(|rank| {
             let (key, _) = self.contents().select_entries(&self.session, &[rank])?.remove(0);
             Ok(Bound::Excluded(key))
         });
         let mut start = range.start;
-        Ok(cuts.chain([Ok(range.end)]).map_ok(move |end| {
-            let next =
-                if let Bound::Excluded(key) = &end { Bound::Included(key.clone()) } else { Bound::Unbounded };
-            KeyRange { start: std::mem::replace(&mut start, next), end }
-        }))
+        Ok(cuts
+            .chain([Ok(range.end)])
+            .map_ok(move |end| {
+                let next = if let Bound::Excluded(key) = &end {
+                    Bound::Included(key.clone())
+                } else {
+                    Bound::Unbounded
+                };
+                self.bounds.parts_of(KeyRange { start: std::mem::replace(&mut start, next), end })
+            })
+            .flatten_ok())
     }
 
     /// The number of open conflicts.
@@ -289,7 +328,8 @@ impl Snapshot {
     /// The open conflicts in `range`, ascending.
     pub fn conflicts(&self, range: KeyRange) -> impl DoubleEndedIterator<Item = Result<Conflict>> + Send {
         let version = self.head.working;
-        version.conflicts.range(&self.session, range).map(move |entry| {
+        let entries = |range| version.conflicts.range(&self.session, range).map(|entry| Ok(entry?));
+        self.bounds.reading(range, entries).map(move |entry| {
             let (key, entry) = entry?;
             match version.conflict(&self.session, &entry)? {
                 State::Conflict(sides) => Ok(Conflict { key, sides }),
@@ -318,7 +358,9 @@ impl Snapshot {
         range: KeyRange,
     ) -> impl Iterator<Item = Result<Update>> + Send {
         let newer = if new.session.sequence() >= self.session.sequence() { new } else { self };
-        self.head.working.diff(&newer.session, new.head.working, range)
+        self.bounds.comparing(&new.bounds, range, move |range| {
+            self.head.working.diff(&newer.session, new.head.working, range)
+        })
     }
 }
 

@@ -11,7 +11,7 @@ use super::{
     current, inbox,
 };
 use crate::Result;
-use crate::history::{BranchHead, Change, CommitId, Inbox};
+use crate::history::{BranchHead, Change, CommitId, Inbox, Slice};
 use crate::replica::steps::no_delta::TreeComparisons;
 
 /// A summary of a replica.
@@ -106,7 +106,7 @@ impl Replica {
             name: self.name().into(),
             role: self.role(),
             fleet: self.fleet(),
-            mainline_commits: newest.mainline.ledger.len(),
+            mainline_commits: Slice::fleets_name_for(&session, newest.mainline)?.1,
             mainline_arrived: newest.arrived,
             overnight: crate::tables::OVERNIGHT.get(&session, &())?,
             unsealed_edits: Change { before: branch.head.sealed, after: branch.head.working }

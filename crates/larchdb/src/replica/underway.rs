@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::current;
 use crate::Result;
-use crate::history::{CommitId, plain_record, tables};
+use crate::history::{CommitId, Slice, plain_record, tables};
 use crate::tables::UNDERWAY;
 
 plain_record!(Underway);
@@ -76,11 +76,10 @@ impl Underway {
     }
 
     fn pruned(self, session: &Session) -> Result<Underway> {
-        let ledger = current(session)?.mainline.ledger;
-        let mut kept = Underway {
-            ahead: self.ahead.filter(|ahead| ahead.commits > ledger.len()),
-            ..Underway::default()
-        };
+        let mainline = current(session)?.mainline;
+        let (ledger, (_, commits)) = (mainline.ledger, Slice::fleets_name_for(session, mainline)?);
+        let mut kept =
+            Underway { ahead: self.ahead.filter(|ahead| ahead.commits > commits), ..Underway::default() };
         for (commit, holder) in self.holders {
             if tables::INBOX.has(session, &commit)? {
                 kept.holders.insert(commit, holder);

@@ -19,12 +19,30 @@ pub fn replica_row(replica: &Replica) -> Row {
 /// Adds a version's root, stamp, size and place in history.
 pub fn version_row(row: Row, version: &Snapshot) -> Row {
     let row = row.text("root", version.root()).text("stamp", version.stamp()).with("keys", version.len());
-    row.with("conflicts", version.conflict_count()).text("origin", version.origin())
+    partial(row.with("conflicts", version.conflict_count()).text("origin", version.origin()), version)
+}
+
+/// Adds the mark of a version that holds only a device's ranges, where it applies.
+fn partial(row: Row, version: &Snapshot) -> Row {
+    if version.coverage().is_some() { row.with("partial", true) } else { row }
+}
+
+/// The ranges that a replica holds, and those that it has been told to.
+pub fn scope_row(scope: &crate::Scope) -> crate::Result<Row> {
+    let range = |(from, to): &(Bytes, Option<Bytes>)| {
+        to.iter().fold(Row::new().bytes("from", from), |row, to| row.bytes("to", to))
+    };
+    let row =
+        Row::new().with("partial", scope.is_partial()?).rows("held", scope.held()?.spans().iter().map(range));
+    Ok(row.rows("wanted", scope.wanted()?.spans().iter().map(range)))
 }
 
 /// Adds which version a read came from.
 pub fn source_row(row: Row, version: &Snapshot) -> Row {
-    row.text("root", version.root()).text("stamp", version.stamp()).text("origin", version.origin())
+    partial(
+        row.text("root", version.root()).text("stamp", version.stamp()).text("origin", version.origin()),
+        version,
+    )
 }
 
 /// A version that a watch has reached, and can resume from.

@@ -8,10 +8,11 @@ use larch_trust::{Invitation, Refusal, SecretKey};
 
 pub(super) use crate::exchange::joining::likeness;
 use crate::exchange::joining::{Begun, Cloning, finish_clone};
+use crate::replica::coverage::Wanted;
 use crate::sync::link::message::{Request, Welcome, ask};
 use crate::sync::waiting::answers::unless_unanswered;
 use crate::sync::{Node, Observer};
-use crate::{Environment, Replica, Result};
+use crate::{Coverage, Environment, Error, Replica, Result};
 
 /// How to clone.
 #[derive(Clone, Default)]
@@ -32,6 +33,36 @@ pub async fn clone_over(
     options: CloneOptions,
     connect: impl AsyncFnOnce(SecretKey) -> Result<Link>,
 ) -> Result<Replica> {
+    clone_holding(None, environment, dir, invitation, options, connect).await
+}
+
+/// The same for [`Replica::clone_only`].
+pub async fn clone_only_over(
+    environment: Environment,
+    dir: &Path,
+    invitation: &Invitation,
+    only: &Coverage,
+    options: CloneOptions,
+    connect: impl AsyncFnOnce(SecretKey) -> Result<Link>,
+) -> Result<Replica> {
+    Wanted::check(only)?;
+    if invitation.role == crate::Role::Depot {
+        return Err(Error::Invalid("this invitation is for a depot, and a depot holds every key".into()));
+    }
+    if options.seed.is_some() {
+        return Err(Error::Invalid("a device takes its ranges from a depot, and not from a seed".into()));
+    }
+    clone_holding(Some(only.clone()), environment, dir, invitation, options, connect).await
+}
+
+async fn clone_holding(
+    only: Option<Coverage>,
+    environment: Environment,
+    dir: &Path,
+    invitation: &Invitation,
+    options: CloneOptions,
+    connect: impl AsyncFnOnce(SecretKey) -> Result<Link>,
+) -> Result<Replica> {
     let mut cloning = match Cloning::begin(environment, dir, invitation, options.seed.as_deref())? {
         Begun::Finished(replica) => return Ok(replica),
         Begun::Unfinished(cloning) => cloning,
@@ -46,6 +77,7 @@ pub async fn clone_over(
         }
     };
     let replica = cloning.replica(invitation, certificate, facts)?;
+    replica.scope().begin(only)?;
     let node = Node::brief(&replica, options.observer.unwrap_or_else(|| Arc::new(drop)))?;
     let exchanged = node.exchange(link).await;
     node.note_visit();

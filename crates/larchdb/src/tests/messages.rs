@@ -76,6 +76,7 @@ pub fn samples(Thawed { depot, van, .. }: &Thawed, blocks: Vec<Bytes>) -> Vec<(&
         is_disk_down: None,
         is_busy: false,
         cannot_store: false,
+        has_slice_news: false,
         intents: vec![Intent { from, commits: vec![id], commits_after: 9 }],
         coming: Some(vec![head]),
         your_head: None,

@@ -28,7 +28,11 @@ pub struct TreeServer(Arc<Shared>);
 struct Shared {
     store: Store,
     find: FindTree,
-    cores: Semaphore,
+    /// Whether it also serves trees that any peer has begun to fetch.
+    serves_pinned: bool,
+    /// Whether it searches the whole store for the nodes that a repair needs.
+    searches: bool,
+    cores: Arc<Semaphore>,
     /// The links that have requests open.
     turns: Mutex<Vec<(Caller, Weak<Semaphore>)>>,
 }
@@ -36,7 +40,28 @@ struct Shared {
 impl TreeServer {
     /// Serves the trees that `find` offers, and goes on serving those whose transfer has begun.
     pub fn new(store: Store, find: FindTree) -> TreeServer {
-        TreeServer(Arc::new(Shared { store, find, cores: cores(), turns: Mutex::default() }))
+        TreeServer(Arc::new(Shared {
+            store,
+            find,
+            serves_pinned: true,
+            searches: true,
+            cores: cores().into(),
+            turns: Mutex::default(),
+        }))
+    }
+
+    /// A server on the same cores, for just the trees that `find` offers. Unless it `searches` for the nodes that a
+    /// repair needs, it gives nothing of any other.
+    pub fn only(&self, find: FindTree, searches: bool) -> TreeServer {
+        let (store, cores) = (self.0.store.clone(), self.0.cores.clone());
+        TreeServer(Arc::new(Shared {
+            store,
+            find,
+            serves_pinned: false,
+            searches,
+            cores,
+            turns: Mutex::default(),
+        }))
     }
 
     /// Answers one request of `peer` on the [`TREES`] channel; `now` is in Unix seconds. Spawn a task for each: it waits
@@ -82,10 +107,12 @@ impl Shared {
     fn respond(&self, peer: &str, request: &[u8], now: u64) -> Result<Bytes> {
         let Request { root, keep, ask } = wire::decode(request)?;
         let session = self.store.session()?;
-        let tree = pins::served(&session, root)?.or_else(|| (self.find)(&session, root));
+        let tree = pins::served(&session, root)?
+            .filter(|_| self.serves_pinned)
+            .or_else(|| (self.find)(&session, root));
         let pinned = || {
             let tree = tree.ok_or(Error::NoSuchTree(root))?;
-            if keep || tree.len() > TINY {
+            if self.serves_pinned && (keep || tree.len() > TINY) {
                 pin(&session, peer, tree, now);
             }
             Ok::<_, Error>(tree)
@@ -94,6 +121,7 @@ impl Shared {
             Ask::Compare(ask) => wire::encode(&answer::compare(&session, pinned()?, ask)?),
             Ask::Part { rank, bytes } => wire::encode(&answer::part(&session, pinned()?, rank, bytes)?),
             Ask::Nodes(paths) => wire::encode(&repair::look_up(&session, tree, &paths)?),
+            Ask::Search { .. } if !self.searches => Err(Error::NoSuchTree(root)),
             Ask::Search { paths, from } => wire::encode(&repair::search(&session, &from, &paths)?),
         }
     }

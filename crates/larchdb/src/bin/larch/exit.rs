@@ -86,6 +86,9 @@ fn advice(error: &larchdb::Error) -> Option<&'static str> {
         InConflict { .. } => {
             "`larch conflicts` shows its sides. Keep one with `larch resolve`, or add --resolve to replace them all"
         }
+        larchdb::Error::NotHeld(_) => {
+            "`larch scope` lists its ranges, and `larch scope add` adds one at the next sync"
+        }
         Paused => "run `larch resume`",
         Refused(Refusal::NotOwner { .. }) => "save on this replica's own branch, and a depot will merge it",
         NotFound { kind: "member", .. } => "`larch members` lists them",

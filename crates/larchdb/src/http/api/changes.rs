@@ -18,6 +18,7 @@ pub fn diff(call: &Call, lines: &mut Lines) -> Outcome<()> {
     let old = query.text("old").map(|old| replica.snapshot(old)).transpose()?;
     let new = replica.snapshot(query.text("new").unwrap_or(call.branch_name()))?;
     let old = old.map_or_else(|| new.without_unmerged_work(), Ok)?;
+    let (old, new) = (call.for_paging(old), call.for_paging(new));
     lines.come_from(&new);
     reply::set(&mut lines.headers, HeaderName::from_static("larch-old-root"), old.root());
     lines.whole(|out| {

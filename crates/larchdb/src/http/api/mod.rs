@@ -5,6 +5,7 @@ pub mod history;
 pub mod links;
 pub mod names;
 pub mod read;
+pub mod scope;
 pub mod value;
 pub mod watch;
 pub mod working_copy;

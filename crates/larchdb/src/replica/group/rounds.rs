@@ -64,6 +64,8 @@ impl Rewriters {
         round[0].1.branch.check_expected(edit)?;
         let mut edits = Vec::from_iter(round.iter().flat_map(|(_, save)| &save.sorted));
         edits.sort_unstable_by_key(|edit| &edit.key);
+        let bounds = edit.bounds();
+        edits.iter().try_for_each(|it| bounds.require_key(&it.key))?;
         let (nodes, before) = (&edit.session, edit.head.working);
         let has_conflicts = !before.conflicts.is_empty();
         let states =

@@ -13,7 +13,9 @@ use serde::{Deserialize, Serialize};
 use self::merges::{After, Merges};
 use super::log::Log;
 use super::{LogEntry, Snapshot};
-use crate::history::{CommitId, Mainline, Mark, Sight, State, Update, Writers, held, is_on_a_depot, past};
+use crate::history::{
+    CommitId, Mainline, Mark, Sight, Slice, State, Update, Writers, held, is_on_a_depot, past,
+};
 use crate::{Error, Result};
 
 /// The first search is small, so that the newest writes come at once. Each is four times the one before.
@@ -113,6 +115,9 @@ impl Snapshot {
     /// The commits in this version that wrote `key`, in the order of the [log](Snapshot::log), read as they are
     /// asked for. With `after`, it goes on from that commit.
     pub fn writes(&self, key: impl AsRef<[u8]>, after: Option<CommitId>) -> Result<Writes<'_>> {
+        self.bounds.require_key(key.as_ref())?;
+        // Besides its slice, a device's ledger lists only its own commits.
+        let unlisted = |slice: &Slice| (slice.of.commits + 1).saturating_sub(self.head.mainline.ledger.len());
         let log = Log::of(self)?;
         Ok(Writes {
             session: &self.session,
@@ -121,7 +126,7 @@ impl Snapshot {
             log,
             search_size: FIRST_SEARCH,
             found: Vec::new().into_iter(),
-            commits_not_here: 0,
+            commits_not_here: self.bounds.slice()?.map_or(0, unlisted),
             mainline: self.head.mainline,
             is_at_top: Cell::new(after.is_none()),
             merges: OnceCell::new(),

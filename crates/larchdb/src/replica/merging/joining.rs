@@ -30,8 +30,9 @@ impl Branch {
 impl HeadEdit<'_> {
     pub(in crate::replica) fn pick(&mut self, updates: impl Iterator<Item = Result<Update>>) -> Result<()> {
         let (ours, nodes) = (self.head.working, &self.session);
-        let mut restated = self.restated()?;
+        let (mut restated, bounds) = (self.restated()?, self.bounds());
         let mut pick = |(Update { key, old, new }, state): (Update, Result<State>)| {
+            bounds.require_key(&key)?;
             let state = state?;
             let written = || new.values().filter(|value| !new.is_conflict() || !old.holds(value));
             written().try_for_each(|value| restated.note(&key, value))?;
@@ -53,9 +54,10 @@ impl HeadEdit<'_> {
     pub fn write_or_join(&mut self, sorted: impl Iterator<Item = Result<(Edit, Effect)>>) -> Result<()> {
         let (before, nodes) = (self.head.working, &self.session);
         let is_open = |key: &Bytes| before.conflicts.get_unloaded(nodes, key).map(|entry| entry.is_some());
-        let mut restated = self.restated()?;
+        let (mut restated, bounds) = (self.restated()?, self.bounds());
         let states = sorted.map(|edit| {
             let (Edit { key, value }, effect) = edit?;
+            bounds.require_key(&key)?;
             restated.note(&key, &value)?;
             if let Effect::Joins(made_from) = effect {
                 let found = before.state(nodes, &key)?;

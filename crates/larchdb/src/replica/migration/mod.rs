@@ -25,6 +25,14 @@ const STEPS: &[Step] = &[
     doubts::put_doubts_into_words,
 ];
 
+/// Added to the count of steps on a device. A release that would take it for a full van then refuses to open it.
+const ON_A_DEVICE: u64 = 1 << 32;
+
+pub fn shut_out_earlier_releases(session: &Session, batch: &mut Batch) -> Result<()> {
+    STEPS_DONE.set(batch, &(), &(STEPS_DONE.get(session, &())?.unwrap_or(0) | ON_A_DEVICE));
+    Ok(())
+}
+
 /// For a step that only adds dates. No repair could run on a replica that did not open for want of them.
 fn if_readable(dated: Result<()>) -> Result<()> {
     unless_damaged(dated).map(drop)
@@ -57,7 +65,7 @@ pub fn migrated(store: Store) -> Result<Store> {
 }
 
 fn steps_left(session: &Session) -> Result<&'static [Step]> {
-    let done = STEPS_DONE.get(session, &())?.unwrap_or(0);
+    let done = STEPS_DONE.get(session, &())?.unwrap_or(0) & !ON_A_DEVICE;
     let newer = || Error::Invalid("the replica's records are newer than this program: upgrade Larch".into());
     usize::try_from(done).ok().and_then(|done| STEPS.get(done..)).ok_or_else(newer)
 }
@@ -69,7 +77,8 @@ fn run_steps(store: &Store) -> Result<()> {
         step(&session, &mut batch)?;
         // A step that found nothing to do can safely run again, so it costs no sync.
         if !batch.is_empty() || left.is_empty() {
-            STEPS_DONE.set(&mut batch, &(), &((STEPS.len() - left.len()) as u64));
+            let kind = STEPS_DONE.get(&session, &())?.unwrap_or(0) & ON_A_DEVICE;
+            STEPS_DONE.set(&mut batch, &(), &(kind | (STEPS.len() - left.len()) as u64));
             session.commit(batch)?;
         }
     }

@@ -59,6 +59,11 @@ impl Space {
         self.free / 2
     }
 
+    /// What the old slices that are pinned for devices may take.
+    pub fn room_for_pins(self) -> u64 {
+        self.free / 8
+    }
+
     /// Giving up fewer bytes of copies than this is not worth a collection.
     pub(super) fn negligible(self) -> u64 {
         limits().negligible_copies.max(self.stored / 64)

@@ -134,6 +134,10 @@ impl Watch {
             return Ok(None);
         }
         let changed = Changed { old: self.last.clone(), new: self.replica.snapshot(&self.branch)? };
+        // The keys of a range that a device has added are no change, and yet its watcher has never seen them.
+        if changed.old.coverage().zip(changed.new.coverage()).is_some_and(|(old, new)| !old.covers(new)) {
+            return Err(crate::Error::Expired);
+        }
         let is_empty = changed.is_empty()?;
         (self.last, self.read_at) = (changed.new.clone(), Some(sequence));
         Ok((!is_empty).then_some(changed))

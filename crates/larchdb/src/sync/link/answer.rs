@@ -18,6 +18,9 @@ use crate::{Error, Result};
 
 impl Node {
     pub(in crate::sync) async fn answer(&self, peer: &Peer, request: Request) -> Result<Bytes> {
+        if self.slicing.is_device() {
+            return Err(Error::Invalid("this is a device; ask a depot or a full van".into()));
+        }
         Ok(match request {
             Request::Commit { id, whole, again, as_trees, was_cut } => {
                 let form = match (as_trees, whole, again) {

@@ -135,7 +135,9 @@ impl Node {
             (number, peer.clone(), Box::pin(async move { self.talk(&peer, link).await }))
         };
         let (mut number, mut peer, mut talk) = start(opened);
-        let Acting::Van(van) = self.acting() else { return (number, talk.await) };
+        let (Acting::Van(van), false) = (self.acting(), self.slicing.is_device()) else {
+            return (number, talk.await);
+        };
         let fresh = || Patience::new(Awaited::Service, Instant::now());
         let (mut patience, mut tried) = (fresh(), number);
         loop {

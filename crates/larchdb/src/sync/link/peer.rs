@@ -70,6 +70,10 @@ pub struct PeerState {
     pub too_large: BTreeSet<CommitId>,
     /// Commits that it seeks for the depots.
     pub sought: BTreeSet<CommitId>,
+    /// On a device's link, where no head is told: the mainline that it is level with, and how many commits that has.
+    pub sliced_at: Option<(MainlineId, u64)>,
+    /// Whether it has something new for this device.
+    pub has_slice_news: bool,
     pub conduct: Conduct,
     pub steps: TheirSteps,
     pub source: Source,
@@ -195,6 +199,10 @@ impl Peer {
         self.abilities.contains(ability)
     }
 
+    pub fn is_device(&self) -> bool {
+        self.can(crate::sync::link::message::IS_DEVICE)
+    }
+
     pub fn is_depot(&self) -> bool {
         self.certificate.role() == Role::Depot
     }
@@ -261,11 +269,12 @@ impl PeerState {
     }
 
     pub fn mainline(&self) -> MainlineId {
-        self.head.map_or_else(|| Mainline::default().id(), |head| head.claim.to)
+        let told = self.head.map(|head| head.claim.to).or(self.sliced_at.map(|(id, _)| id));
+        told.unwrap_or_else(|| Mainline::default().id())
     }
 
     pub fn commits(&self) -> u64 {
-        self.head.map_or(0, |head| head.claim.commits)
+        self.head.map(|head| head.claim.commits).or(self.sliced_at.map(|(_, commits)| commits)).unwrap_or(0)
     }
 
     pub fn counts(&self) -> bool {

@@ -132,7 +132,7 @@ impl Standing {
 impl Node {
     /// The fleet as this replica sees it. It reads the disk, so call it outside async code.
     pub fn overview(&self) -> Result<Overview> {
-        let (peers, time) = (self.peers(), self.replica.now());
+        let (peers, time) = ([self.peers(), self.slicing.linked_devices()].concat(), self.replica.now());
         self.refresh_sightings()?;
         peers.iter().for_each(|peer| self.sight(peer));
         let linked: BTreeMap<_, _> = peers.iter().map(|peer| (peer.name(), peer.status().pulling)).collect();

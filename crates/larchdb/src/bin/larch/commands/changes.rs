@@ -104,6 +104,7 @@ pub fn diff(context: &mut Context, Diff { old, new, listing }: Diff) -> Result<(
     let replica = context.replica()?;
     let old = old.map(|old| replica.snapshot(&old)).transpose()?;
     let new = context.snapshot(&Revision { revision: new })?;
+    context.out.note_if_partial(&new, &listing.range.keys()?);
     let old = old.map_or_else(|| new.without_unmerged_work(), Ok)?;
     let (updates, guesses) = (old.diff(&new, listing.range.keys()?), new.guesses()?);
     listing.print(&mut context.out, |_| Row::new(), guesses.marking(updates)).map(drop)

@@ -27,6 +27,7 @@ pub struct List {
 
 pub fn list(context: &mut Context, List { revision, range, origins }: List) -> Result<()> {
     let snapshot = context.snapshot(&revision)?;
+    context.out.note_if_partial(&snapshot, &range.keys()?);
     for conflict in snapshot.stored_conflicts(range.keys()?) {
         let (conflict, is_json, out) = (conflict?, context.out.json, context.out.raw());
         if is_json {

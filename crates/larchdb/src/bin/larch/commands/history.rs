@@ -26,6 +26,9 @@ pub struct Log {
 
 pub fn log(context: &mut Context, Log { revision, limit, author, after }: Log) -> Result<()> {
     let snapshot = context.snapshot(&revision)?;
+    if snapshot.coverage().is_some() {
+        context.out.note("this is partial: a device lists only its own commits");
+    }
     if snapshot.origin().has_saves && !context.out.json {
         context.out.note("the newest saves are not in a commit yet; `larch commit` makes one");
     }

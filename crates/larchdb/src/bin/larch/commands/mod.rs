@@ -11,6 +11,7 @@ mod links;
 mod proofs;
 mod read;
 mod recovery;
+mod scope;
 mod serve;
 mod status;
 mod sync;
@@ -83,6 +84,8 @@ pub enum Command {
     Resolve(conflicts::Resolve),
     /// Exchange work with a peer, both ways, then merge main into the crew branch
     Sync(sync::Exchange),
+    /// Print or change the ranges that a device holds
+    Scope(scope::Scope),
     /// Carry work in a file, where there is no link
     #[command(subcommand)]
     Bundle(bundle::Command),
@@ -164,6 +167,7 @@ impl Command {
             Command::Conflicts(it) => conflicts::list(context, it),
             Command::Resolve(it) => conflicts::resolve(context, it),
             Command::Sync(it) => sync::sync(context, it),
+            Command::Scope(it) => scope::scope(context, it),
             Command::Bundle(it) => bundle::run(context, it),
             Command::Serve(it) => serve::serve(context, it),
             Command::Wait(it) => links::wait(context, it),

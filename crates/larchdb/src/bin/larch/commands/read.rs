@@ -75,6 +75,7 @@ pub struct Scan {
 pub fn scan(context: &mut Context, scan: Scan) -> Result<()> {
     let (snapshot, range) = (context.snapshot(&scan.revision)?, scan.range.keys()?);
     context.out.name_source(&snapshot);
+    context.out.note_if_partial(&snapshot, &range);
     let may_lack_saves = note_lost_saves(context, &snapshot, &range);
     let (json, out) = (context.out.json, context.out.raw());
     let guesses = snapshot.guesses()?;
@@ -143,6 +144,7 @@ pub struct Count {
 pub fn count(context: &mut Context, Count { revision, range }: Count) -> Result<()> {
     let snapshot = context.snapshot(&revision)?;
     let count = snapshot.count(range.keys()?)?;
+    context.out.note_if_partial(&snapshot, &range.keys()?);
     let may_lack_saves = note_lost_saves(context, &snapshot, &range.keys()?);
     let row =
         || show::source_row(show::provisional(Row::new().with("count", count), may_lack_saves), &snapshot);
@@ -151,5 +153,6 @@ pub fn count(context: &mut Context, Count { revision, range }: Count) -> Result<
 
 pub fn root(context: &mut Context, revision: Revision) -> Result<()> {
     let snapshot = context.snapshot(&revision)?;
+    context.out.note_if_partial(&snapshot, &KeyRange::ALL);
     context.out.emit(|| show::version_row(Row::new(), &snapshot), || snapshot.root())
 }

@@ -30,6 +30,7 @@ fn lines(status: &Status, branch: &str) -> Vec<String> {
     let next_step =
         if status.role == Role::Depot { "`larch integrate` merges" } else { "`larch sync ADDRESS` sends" };
     let mut lines = vec![format!("{}, a {} of fleet {}", status.name, status.role, status.fleet)];
+    lines.extend(status.mainline.coverage().map(|held| format!("It is a device, and holds only {held}")));
     lines.push(format!("Branch {branch}: {}", show::version(&status.branch)));
     if status.unsealed_edits > 0 {
         let edits = show::count(status.unsealed_edits, "edit");

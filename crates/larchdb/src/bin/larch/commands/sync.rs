@@ -27,12 +27,17 @@ pub struct Join {
     /// Take the data from this bundle, or this replica on a local disk, and fetch only what is newer
     #[arg(long, value_name = "PATH")]
     seed: Option<PathBuf>,
+    #[command(flatten, next_help_heading = "For a device, which holds only some keys")]
+    only: super::scope::Only,
 }
 
-pub fn clone(context: &mut Context, Join { address, dir, invite, seed }: Join) -> Result<()> {
+pub fn clone(context: &mut Context, Join { address, dir, invite, seed, only }: Join) -> Result<()> {
     let invitation = super::fleet::read_secret(&invite, "invitation")?;
     let options = CloneOptions { seed, observer: Some(showing_progress("Cloning")) };
-    let replica = Replica::clone_from(&address, context.new_dir(dir), &invitation, options)?;
+    let replica = match only.keys()? {
+        Some(only) => Replica::clone_only(&address, context.new_dir(dir), &invitation, &only, options)?,
+        None => Replica::clone_from(&address, context.new_dir(dir), &invitation, options)?,
+    };
     let done = format!("Joined as {}, in {}", replica.name(), replica.dir().display());
     let branch = replica.default_branch();
     print_save(context, &done, show::replica_row(&replica), branch, &replica.snapshot(branch)?)

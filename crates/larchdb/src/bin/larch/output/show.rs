@@ -28,7 +28,8 @@ pub fn version(version: &Snapshot) -> String {
         0 => String::new(),
         some => format!(", {}", count(some, "conflict")),
     };
-    format!("{}{conflicts}, root {}", count(version.len(), "key"), version.root())
+    let partial = if version.coverage().is_some() { " (partial)" } else { "" };
+    format!("{}{partial}{conflicts}, root {}", count(version.len(), "key"), version.root())
 }
 
 pub fn commit(entry: &LogEntry) -> String {

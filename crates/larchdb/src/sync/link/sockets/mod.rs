@@ -26,7 +26,7 @@ use self::visits::Visits;
 use crate::replica::{Lock, Locked};
 use crate::sync::PeerWrites;
 use crate::sync::link::addresses::Listening;
-use crate::sync::{CloneOptions, Event, Node, Observer, Synced, clone_over, rekey_over};
+use crate::sync::{CloneOptions, Event, Node, Observer, Synced, clone_only_over, clone_over, rekey_over};
 use crate::{Environment, Error, KeyHistory, Replica, Result, Verified, descriptors, ports, threads};
 
 const SHORT_PAUSE: Duration = Duration::from_millis(100);
@@ -251,6 +251,22 @@ impl Replica {
         block_on(Visits::make(address, async |visits| {
             let connect = async |key: SecretKey| visits.link_patiently(&key).await;
             clone_over(Environment::default(), &dir, invitation, options.clone(), connect).await
+        }))
+    }
+
+    /// [`clone_from`](Replica::clone_from), for a device: a replica that holds `only` some keys.
+    /// [`scope`](Replica::scope) changes them later.
+    pub fn clone_only(
+        address: &str,
+        dir: impl AsRef<Path>,
+        invitation: &Invitation,
+        only: &crate::Coverage,
+        options: CloneOptions,
+    ) -> Result<Replica> {
+        let dir = absolute(dir)?;
+        block_on(Visits::make(address, async |visits| {
+            let connect = async |key: SecretKey| visits.link_patiently(&key).await;
+            clone_only_over(Environment::default(), &dir, invitation, only, options.clone(), connect).await
         }))
     }
 

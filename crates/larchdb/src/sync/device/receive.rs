@@ -1,0 +1,77 @@
+//! Getting and checking the slice that a server has offered.
+
+use std::sync::Arc;
+
+use larch_store::Session;
+
+use super::Device;
+use super::evidence::unproven;
+use super::message::{Ask, Load, Offer};
+use crate::history::{Slice, Version};
+use crate::replica::coverage::{DeviceStanding, SliceArrival};
+use crate::sync::link::peer::Peer;
+use crate::{Error, Result};
+
+impl Device {
+    /// Gives the slice, with the sessions that keep its trees.
+    pub(super) async fn receive(
+        &self,
+        server: &Peer,
+        standing: &Arc<DeviceStanding>,
+        ask: Ask,
+        mut offer: Offer,
+    ) -> Result<(SliceArrival, Vec<Session>)> {
+        let (from, keys) = (standing.clone(), ask.keys());
+        let base = self.work(move |_| from.mainline.version.slice(&from.session, &keys)).await?;
+        let mut sessions = vec![standing.session.clone()];
+        let patched = match offer.delta.take() {
+            Some(delta) => self.apply(server, standing.session.clone(), base, delta).await?,
+            None => None,
+        };
+        let version = match patched.filter(|version| version.roots() == offer.roots) {
+            Some(version) => version,
+            None => self.fetch_version(server, offer.roots, base, &mut sessions).await?,
+        };
+        let (is_from_depot, after) = (server.is_depot(), standing.mainline.ledger);
+        self.work(move |device| {
+            if !is_from_depot {
+                let evidence = offer.evidence.as_ref().ok_or_else(unproven)?;
+                evidence.check(&device.replica.session()?, &device.view().roster, version, &ask, &offer)?;
+            }
+            let slice = Slice { of: offer.of, coverage: ask.keys() };
+            Ok((SliceArrival { after, slice, version, entries: offer.entries }, sessions))
+        })
+        .await
+    }
+
+    /// `None` if the delta cannot be had or decoded.
+    async fn apply(
+        &self,
+        server: &Peer,
+        session: Session,
+        mut version: Version,
+        delta: Load,
+    ) -> Result<Option<Version>> {
+        let applying = async {
+            if let Some(parcel) = delta.parcel() {
+                self.swarm.fetch(parcel, server.name()).await?;
+            }
+            self.work(move |device| {
+                delta.unpack(device, |mut reader| {
+                    for tree in version.trees_mut() {
+                        *tree = reader.apply(&session, *tree)?;
+                    }
+                    Ok(version)
+                })
+            })
+            .await
+        };
+        match applying.await {
+            Err(error @ (Error::Malformed(_) | Error::Delta(_) | Error::Transfer(_))) => {
+                tracing::warn!(%error, "a slice's delta cannot be used, so trees are compared");
+                Ok(None)
+            }
+            applied => applied.map(Some),
+        }
+    }
+}

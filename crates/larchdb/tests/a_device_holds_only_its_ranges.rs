@@ -1,0 +1,317 @@
+//! A device equals its ranges of the mainline that it names, works there as a van does, and answers for no other key.
+#![allow(clippy::unwrap_used)]
+
+use larchdb::sync::CloneOptions;
+use larchdb::{Choice, Coverage, Edit, ErrorKind, Goal, KeyRange, Replica, Role};
+
+use crate::support::*;
+
+pub fn keys(numbers: std::ops::Range<usize>) -> Coverage {
+    KeyRange::from(key(numbers.start)..key(numbers.end)).into()
+}
+
+pub fn device(fleet: &Fleet, name: &str, only: &Coverage) -> Replica {
+    let (invitation, dir) = (fleet.depot.invite(name, Role::Van).unwrap(), fleet.dir.path().join(name));
+    Replica::clone_only(&fleet.served.address, dir, &invitation, only, CloneOptions::default()).unwrap()
+}
+
+/// Promise 9, for a `full` replica that has the mainline which the device names.
+#[track_caller]
+pub fn assert_is_a_slice(device: &Replica, full: &Replica) {
+    let slice = main_of(device);
+    let mut whole = states(&full.snapshot(&slice.origin().mainline.to_string()).unwrap());
+    whole.retain(|key, _| slice.coverage().unwrap().contains(key));
+    assert!(states(&slice) == whole);
+}
+
+#[track_caller]
+fn assert_not_held<T>(outcome: larchdb::Result<T>) {
+    assert_eq!(outcome.err().map(|error| error.kind()), Some(ErrorKind::NotHeld));
+}
+
+fn has(replica: &Replica, number: usize, value: &str) -> bool {
+    states(&main_of(replica)).get(key(number).as_bytes()) == Some(&vec![Some(value.to_owned().into())])
+}
+
+#[test]
+fn its_commits_are_ordinary_and_its_conflicts_resolve() {
+    let fleet = Fleet::with_keys(20_000);
+    let (tablet, van) =
+        (device(&fleet, "tablet", &keys(100..6000).union(&keys(9000..9010))), fleet.van("van"));
+    assert_eq!(main_of(&tablet).len(), 5910);
+    let long = noise(1, 9000);
+    home(&tablet)
+        .save([Edit::put(key(100), long.clone()), Edit::delete(key(101)), Edit::put(key(9001), "t")])
+        .unwrap();
+    home(&van).save([100, 102, 15_000].map(|it| Edit::put(key(it), noise(it, 9000)))).unwrap();
+    home(&fleet.depot).put(key(15_000), noise(2, 9000)).unwrap();
+    fleet.sync(&van);
+    let synced = fleet.sync(&tablet);
+    assert!(
+        synced.is_same_mainline && synced.commits_waiting == 0 && synced.commits_gained == 3,
+        "{synced:?}"
+    );
+    assert_eq!(synced.mainline, main_of(&fleet.depot).origin().mainline);
+    assert_is_a_slice(&tablet, &fleet.depot);
+    assert_eq!([&tablet, &fleet.depot].map(|it| main_of(it).conflict_count()), [1, 2]);
+
+    home(&tablet).resolve(KeyRange::ALL, &Choice::Author("tablet".into())).unwrap();
+    let mistake = {
+        home(&tablet).commit("Resolve").unwrap();
+        commit_edit(&home(&tablet), Edit::put(key(9001), "wrong"))
+    };
+    fleet.sync(&tablet);
+    home(&tablet).revert(&mistake.short()).unwrap();
+    home(&tablet).put(key(9002), "undone").unwrap();
+    home(&tablet).undo().unwrap();
+    fleet.sync(&tablet);
+    fleet.sync(&van);
+    let main = main_of(&van);
+    assert_eq!((main.get(key(100)).unwrap().unwrap(), main.conflict_count()), (long.into(), 1));
+    assert!(text(&main, &key(101)).is_none() && has(&van, 9001, "t") && has(&van, 9002, "value 9002"));
+    assert_is_a_slice(&tablet, &van);
+    assert!(main_of(&tablet).log().unwrap().all(|it| it.unwrap().summary.author == "tablet"));
+    assert_eq!(main_of(&tablet).history(key(9001)).unwrap().commits_not_here, 3);
+    assert_eq!(tablet.history_from(&fleet.served.address, key(9001)).unwrap().writes.len(), 4);
+    assert!(tablet.verify().unwrap().damaged.is_empty());
+}
+
+#[test]
+fn no_key_that_it_lacks_is_called_absent_or_written() {
+    let fleet = Fleet::with_keys(100);
+    let tablet = device(&fleet, "tablet", &keys(10..20).union(&keys(30..40)));
+    let (branch, version) = (home(&tablet), main_of(&tablet));
+    let across = || KeyRange::from(key(15)..key(35));
+    assert_not_held(version.get(key(20)));
+    assert_not_held(version.contains("no such key anywhere"));
+    assert_not_held(version.state(key(9)));
+    assert_not_held(version.prove(key(9)));
+    assert_not_held(version.history(key(9)));
+    assert_not_held(version.count(across()));
+    assert_not_held(version.range(across()).next().unwrap());
+    assert_not_held(version.cursor(across(), true).advance());
+    assert_not_held(version.for_each(across(), |_, _| ()));
+    assert_not_held(version.conflicts(across()).next().unwrap());
+    assert_not_held(version.diff(&version, across()).next().unwrap());
+    assert_not_held(branch.save([Edit::put(key(10), "with it"), Edit::put(key(20), "new")]));
+    assert_not_held(branch.delete(key(20)));
+    assert_not_held(branch.replace([Ok(Edit::put(key(10), "alone"))]));
+    assert_not_held(branch.transaction(|it| it.get(key(20)).map(drop)));
+    assert_eq!(branch.snapshot().unwrap().root(), version.root());
+    let parts = version.split(KeyRange::ALL, 7).unwrap().map(|part| version.count(part.unwrap()).unwrap());
+    assert_eq!((version.range(KeyRange::ALL).count(), parts.sum()), (20, 20u64));
+}
+
+#[test]
+fn no_full_replica_takes_a_slice_for_mainline() {
+    let fleet = Fleet::with_keys(100);
+    let (van, other) = (fleet.van("van"), device(&fleet, "other", &keys(0..5)));
+    home(&fleet.depot).put(key(11), "newer than the van's").unwrap();
+    let tablet = device(&fleet, "tablet", &keys(10..20));
+    let (served, before) = (serve(&tablet, &[]), main_of(&van).root());
+    assert_eq!(van.sync(&served.address).unwrap_err().kind(), ErrorKind::Invalid);
+    assert_eq!(other.sync(&served.address).unwrap_err().kind(), ErrorKind::Peer);
+    assert_eq!(main_of(&van).root(), before);
+    assert_eq!(tablet.apply_bundle(&b""[..]).unwrap_err().kind(), ErrorKind::Invalid);
+
+    let (invitation, dir) =
+        (fleet.depot.invite("seeded", Role::Van).unwrap(), fleet.dir.path().join("seeded"));
+    let options = CloneOptions { seed: Some(tablet.dir().into()), ..CloneOptions::default() };
+    let seeded = Replica::clone_from(&fleet.served.address, dir, &invitation, options).unwrap();
+    assert_eq!((main_of(&seeded).root(), main_of(&seeded).coverage()), (main_of(&fleet.depot).root(), None));
+}
+
+#[test]
+fn a_rewrite_of_all_that_it_holds_touches_nothing_else() {
+    let fleet = Fleet::with_keys(100);
+    let tablet = device(&fleet, "tablet", &keys(50..200_000));
+    home(&tablet).import((50..100_100).map(|number| Ok(Edit::put(key(number), "new")))).unwrap();
+    let commit = home(&tablet).commit("").unwrap().unwrap();
+    fleet.sync(&tablet);
+    assert!(!fleet.depot.show(&commit.short()).unwrap().is_bulk());
+    assert!(main_of(&fleet.depot).len() == 100_100 && has(&fleet.depot, 49, "value 49"));
+}
+
+#[test]
+fn a_dropped_range_loses_no_work_and_frees_its_room() {
+    let fleet = Fleet::with_keys(100);
+    home(&fleet.depot).save((1000..9000).map(|it| Edit::put(key(it), noise(it, 1000)))).unwrap();
+    let tablet = device(&fleet, "tablet", &keys(0..10).union(&keys(1000..9000)));
+    let (disk, mut watch) = (|| tablet.status().unwrap().usage.disk_bytes, tablet.watch("main").unwrap());
+    let before = disk();
+    tablet.create_branch("draft", "main").unwrap().put(key(1001), "drafted").unwrap();
+    home(&tablet).put(key(1000), "saved").unwrap();
+    tablet.scope().remove(&keys(1000..9000)).unwrap();
+    fleet.sync(&tablet);
+    assert!(has(&fleet.depot, 1000, "saved") && has(&tablet, 1000, "saved"));
+    assert_eq!(watch.poll().unwrap().unwrap().updates(KeyRange::ALL).unwrap().count(), 1);
+    drop(watch);
+
+    home(&tablet).merge("draft").unwrap();
+    tablet.delete_branch("draft").unwrap();
+    fleet.sync(&tablet);
+    assert!(has(&fleet.depot, 1001, "drafted") && main_of(&fleet.depot).len() == 8100);
+    assert_eq!(tablet.scope().held().unwrap(), keys(0..10));
+    assert_not_held(home(&tablet).snapshot().unwrap().get(key(1000)));
+    assert!(disk() + 7_000_000 < before, "{} of {before}", disk());
+
+    let (narrow, mut watch) = (main_of(&tablet), tablet.watch("main").unwrap());
+    tablet.scope().set(&keys(5..50)).unwrap();
+    fleet.sync(&tablet);
+    assert_eq!(home(&tablet).snapshot().unwrap().len(), 45);
+    assert_eq!(narrow.diff(&main_of(&tablet), KeyRange::ALL).count(), 0);
+    assert_eq!(watch.poll().unwrap_err().kind(), ErrorKind::Expired);
+    assert_is_a_slice(&tablet, &fleet.depot);
+}
+
+#[test]
+fn a_local_branch_can_merge_a_later_slice() {
+    let fleet = Fleet::with_keys(100);
+    let tablet = device(&fleet, "tablet", &keys(0..10));
+    let draft = tablet.create_branch("draft", "main").unwrap();
+    draft.put(key(1), "drafted").unwrap();
+    home(&fleet.depot).put(key(2), "later").unwrap();
+    fleet.sync(&tablet);
+    let merged = draft.merge("main").unwrap();
+    assert_eq!([1, 2].map(|it| text(&merged, &key(it)).unwrap()), ["drafted", "later"]);
+}
+
+#[test]
+fn its_pin_gives_it_a_delta_and_any_depot_gives_it_one_without() {
+    let fleet = Fleet::with_keys(30_000);
+    let (tablet, second) = (device(&fleet, "tablet", &keys(0..20_000)), fleet.join("depot-2", Role::Depot));
+    let other = serve(&second, &[]);
+    let edit = |day: usize| {
+        home(&fleet.depot)
+            .save((day..30_000).step_by(40).map(|it| Edit::put(key(it), format!("day {day}"))))
+            .unwrap();
+        fleet.sync(&second);
+    };
+    edit(1);
+    let unpinned = tablet.sync(&other.address).unwrap().traffic.received;
+    edit(2);
+    second.integrate().unwrap();
+    let named = main_of(&tablet).origin().mainline.to_string();
+    second.set_settings(&larchdb::Settings { version_days: 0, change_days: 30 }).unwrap();
+    eventually("the depot drops that mainline", || second.gc().is_ok() && second.snapshot(&named).is_err());
+    let pinned = tablet.sync(&other.address).unwrap().traffic.received;
+    assert!(unpinned < 4000 && pinned < 4000, "{unpinned} {pinned}");
+    assert_is_a_slice(&tablet, &fleet.depot);
+    assert!(has(&tablet, 2, "day 2"));
+}
+
+#[test]
+fn a_served_device_keeps_up_and_fails_over() {
+    let fleet = Fleet::with_keys(100);
+    let (tablet, second) = (device(&fleet, "tablet", &keys(0..10)), fleet.join("depot-2", Role::Depot));
+    let other = serve(&second, &[&fleet.served.address]);
+    let _served = serve(&tablet, &[&format!("{},{}", fleet.served.address, other.address)]);
+    let shows =
+        |number, value: &str| text(&home(&tablet).snapshot().unwrap(), &key(number)).unwrap() == value;
+    let wait = |goal| assert!(tablet.wait(goal, Some(std::time::Duration::from_secs(90))).unwrap());
+    home(&fleet.depot).put(key(1), "from the depot").unwrap();
+    eventually("the device has it", || shows(1, "from the depot"));
+    home(&tablet).put(key(2), "from the device").unwrap();
+    wait(Goal::Current);
+    assert!(has(&tablet, 2, "from the device"));
+    tablet.scope().add(&keys(50..60)).unwrap();
+    eventually("the range comes", || home(&tablet).snapshot().unwrap().len() == 20);
+
+    drop(fleet.served);
+    home(&tablet).put(key(55), "after the loss").unwrap();
+    wait(Goal::Delivered);
+    eventually("the other depot merges it", || {
+        has(&second, 55, "after the loss") && has(&tablet, 55, "after the loss")
+    });
+    assert_is_a_slice(&tablet, &second);
+    assert!(has(&second, 2, "from the device"));
+}
+
+#[test]
+fn work_on_a_mainline_that_was_lost_is_saved_again() {
+    let fleet = Fleet::with_keys(100);
+    let (tablet, second) = (device(&fleet, "tablet", &keys(0..10)), fleet.join("depot-2", Role::Depot));
+    home(&tablet).put(key(1), "on a mainline that both had").unwrap();
+    home(&fleet.depot).put(key(2), "lost with the depot").unwrap();
+    fleet.sync(&tablet);
+    home(&tablet).put(key(3), "merged only there").unwrap();
+    fleet.sync(&tablet);
+    commit_edit(&home(&tablet), Edit::put(key(4), "never sent"));
+    let draft = tablet.create_branch("draft", "crew/tablet").unwrap();
+    draft.put(key(6), "drafted").unwrap();
+    home(&tablet).put(key(5), "the device's").unwrap();
+    home(&second).put(key(5), "the depot's").unwrap();
+
+    let other = serve(&second, &[]);
+    let synced = tablet.sync(&other.address).unwrap();
+    assert!(synced.is_same_mainline && synced.commits_waiting == 0, "{synced:?}");
+    home(&tablet).merge("draft").unwrap();
+    assert_eq!(tablet.sync(&other.address).unwrap().commits_waiting, 0);
+    let is_whole = |replica: &Replica| {
+        let expected =
+            [(1, "on a mainline that both had"), (3, "merged only there"), (4, "never sent"), (6, "drafted")];
+        expected.iter().all(|(number, value)| has(replica, *number, value))
+            && states(&main_of(replica))[key(5).as_bytes()].len() == 2
+    };
+    assert!(is_whole(&second));
+    assert_is_a_slice(&tablet, &second);
+
+    // The first depot was only cut off.
+    fleet.sync(&second);
+    assert!(fleet.sync(&tablet).is_same_mainline);
+    assert!(is_whole(&tablet) && has(&tablet, 2, "lost with the depot"));
+    assert_is_a_slice(&tablet, &fleet.depot);
+}
+
+#[test]
+fn a_van_proves_its_slices_and_carries_its_commits() {
+    let fleet = Fleet::with_keys(20_000);
+    let (tablet, van, stale) =
+        (device(&fleet, "tablet", &keys(100..6000)), fleet.van("van"), fleet.van("stale"));
+    for (seed, replica) in [&van, &fleet.depot].into_iter().enumerate() {
+        home(replica).save([200, 7000].map(|it| Edit::put(key(it), noise(seed, 9000)))).unwrap();
+    }
+    fleet.sync(&van);
+    let (in_the_van, behind) = (serve(&van, &[]), serve(&stale, &[]));
+    for value in ["first", "second"] {
+        home(&tablet).put(key(100), value).unwrap();
+        assert!(tablet.sync(&in_the_van.address).unwrap().is_same_mainline);
+    }
+    assert_eq!(main_of(&tablet).conflict_count(), 1);
+    assert_eq!(tablet.transfers().unwrap().unwrap().work, larchdb::Whereabouts::WithVan);
+    fleet.sync(&van);
+    assert_eq!(tablet.sync(&in_the_van.address).unwrap().commits_waiting, 0);
+    assert!(has(&fleet.depot, 100, "second") && has(&tablet, 100, "second"));
+
+    assert!(!tablet.sync(&behind.address).unwrap().is_same_mainline);
+    home(&tablet).put(key(101), "on a mainline that it lacks").unwrap();
+    assert_eq!(tablet.sync(&behind.address).unwrap_err().kind(), ErrorKind::Peer);
+    assert!(has(&tablet, 100, "second"));
+    assert_is_a_slice(&tablet, &fleet.depot);
+}
+
+#[test]
+fn a_backup_takes_its_place_and_its_key_can_be_replaced() {
+    let fleet = Fleet::with_keys(100);
+    let tablet = device(&fleet, "tablet", &keys(0..10));
+    home(&tablet).put(key(1), "before the backup").unwrap();
+    let copy = tablet.back_up_anywhere(fleet.dir.path().join("backup")).unwrap();
+    home(&tablet).put(key(1), "after it").unwrap();
+    fleet.sync(&tablet);
+    home(&copy).put(key(2), "on the copy").unwrap();
+    let invitation = fleet.depot.invite_keeping_old_key("tablet", Role::Van).unwrap();
+    let copy = copy.rekey_from(&fleet.served.address, &invitation).unwrap();
+    assert!(has(&copy, 1, "after it") && has(&copy, 2, "on the copy"));
+    assert_is_a_slice(&copy, &fleet.depot);
+}
+
+#[test]
+fn a_device_can_join_a_fleet_that_has_no_data() {
+    let fleet = Fleet::with_keys(0);
+    let tablet = device(&fleet, "tablet", &keys(0..10));
+    assert_not_held(main_of(&tablet).get(key(10)));
+    home(&tablet).put(key(1), noise(1, 300_000)).unwrap();
+    fleet.sync(&tablet);
+    assert_eq!(main_of(&tablet).len(), 1);
+    assert_is_a_slice(&tablet, &fleet.depot);
+}

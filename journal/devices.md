@@ -1,0 +1,45 @@
+# Devices: replicas of some ranges
+
+## Problem
+
+Every replica held everything, so a tablet could not join. About sixty places compare ledgers, and branches, undo, collection,
+repair and backup all assume that each tree is whole.
+
+## A slice is an ordinary mainline
+
+A sparse copy of mainline's tree would have made "missing" an ordinary state of every walk. Instead a device holds the canonical
+tree of just its keys. Cutting one from mainline reads and writes a few nodes at each edge, at any width.
+
+Its ledger is an ordinary tree too. It lists the device's own commits, after one entry at height 0 that names the fleet's mainline
+and the ranges held. The whole ledger would cost 34 bytes for each commit of the fleet, which is more than a small device's edits.
+
+Keeping that entry in the tree, and not in a field of `Mainline`, changed no stored record. Every branch, tag and commit carries its
+own ranges with no more code, so an old tag still answers rightly after the ranges change. Only three things know of it: sealing
+names the fleet's mainline, comparing two ledgers orders their slices, and reads and writes check the ranges.
+
+A device never seals a bulk commit, whose versions could be taken for mainline's. Its count of migrations has a high bit set,
+so Larch 0.2 refuses to open it.
+
+## A conversation of its own
+
+Vans announce heads and pull commits. On a device's link that would cost 390 bytes for each step, put thousands of devices in the
+list that paces a depot's steps, and rely on every caller never to pass a slice on. So the device asks, with three calls, and neither
+end announces a mainline. The server looks twice a second whether mainline has changed in the device's ranges.
+
+A depot's word over the authenticated link needs no further signature. A van adds a depot's signed step, and range proofs for
+the contents, the conflicts and the ledger's entries.
+
+## A ledger that nobody has
+
+A commit names its ledger by hash, and a device cannot supply the tree. The server looks in its own records, in the device's
+pin, and then asks its peers. If a depot finds it nowhere, the device cherry-picks those commits onto that depot's mainline and
+writes the originals off for itself, in one batch. Sealing them as joins would have been as safe, but would have made a conflict
+of every edit. If an original merges after all, the two agree, or at worst conflict with a later write.
+
+A van that lacks the ledger does not carry the commit. Storing a commit with no ledger would have touched every reader of the inbox.
+
+## Ranges that change
+
+A range that is dropped stays while any branch has unmerged work in it, so no commit is ever laid over keys that are not held.
+A partly held range is an error and not a shorter answer, since a program would take the missing keys for absent. For the same
+reason a diff covers only what both versions hold, and a watch expires when a range is added.
