@@ -62,6 +62,14 @@ class Fleet:
         for van in vans:
             self.larch(van, "sync", self.address)
 
+    def fetch(self, path: str, body: bytes | None = None) -> dict[str, int]:
+        """Puts the depot's answer in the file, and returns its counts."""
+        token = run(self.program, "-C", self.folder / "depot", "token").strip()
+        request = urllib.request.Request(f"{self.url}/v1/{path}", body, {"Authorization": f"Bearer {token}"})
+        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request) as reply:
+            self.file.write_bytes(reply.read())
+            return dict(json.loads(reply.headers.get("Larch-Counts", "{}")))
+
     def checkin(self, replica: str = "van-1") -> list[int]:
         done = self.larch(replica, "checkin", self.file)[0]
         return [done[count] for count in ("added", "changed", "deleted", "joined", "refreshed")]
@@ -192,21 +200,13 @@ def test_another_programs_geopackage_is_imported(fleet: Fleet) -> None:
 
 
 def test_a_tablet_works_over_http(fleet: Fleet) -> None:
-    token = run(fleet.program, "-C", fleet.folder / "depot", "token").strip()
-
-    def fetch(path: str, body: bytes | None = None) -> dict[str, int]:
-        request = urllib.request.Request(f"{fleet.url}/v1/{path}", body, {"Authorization": f"Bearer {token}"})
-        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request) as reply:
-            fleet.file.write_bytes(reply.read())
-            return dict(json.loads(reply.headers["Larch-Counts"]))
-
-    assert fetch(f"checkout?prefix={DISTRICT}&name=work.gpkg")["checked_out"] > 4
+    assert fleet.fetch(f"checkout?prefix={DISTRICT}&name=work.gpkg")["checked_out"] > 4
     for text in ("tpyo", "typo"):
         sql(fleet.file, f"UPDATE work SET MAP = '{text}' WHERE fid = 1")
         edited = fleet.file.read_bytes()
-        assert fetch("checkin", edited)["changed"] == 1
+        assert fleet.fetch("checkin", edited)["changed"] == 1
         # As if the answer had been lost.
-        assert fetch("checkin", edited)["changed"] == 0
+        assert fleet.fetch("checkin", edited)["changed"] == 0
     validate(fleet.file)
     assert sum('"MAP":"typo"' in value for value in fleet.values("depot").values()) == 1
     assert fleet.larch("depot", "conflicts") == []
@@ -233,3 +233,28 @@ def test_a_crew_carries_on_after_a_kill(fleet: Fleet, call: str, step: int) -> N
             break
     assert number > 1
     validate(fleet.file)
+
+
+def test_two_splits_of_a_parcel_conflict_and_one_is_left(fleet: Fleet) -> None:
+    before = fleet.values("depot")
+    parent = next(key for key in before if key.startswith(DISTRICT))
+    outline = shapely.from_geojson(before[parent])
+    (west, south, east, north), middle = outline.bounds, outline.centroid
+    for name, cut in (("WE", (middle.x, north)), ("SN", (east, middle.y))):
+        half = shapely.box(west, south, *cut)
+        children = {"ML": [parent + side for side in name], "geometry": [outline & half, outline - half]}
+        geopandas.GeoDataFrame(children, crs=4326).to_file(fleet.folder / f"{name}.gpkg")
+    fleet.larch("van-1", "supersede", parent, "--with", fleet.folder / "WE.gpkg", "--key=ML")
+    fleet.fetch(f"supersede?old=%5B%22{parent}%22%5D&key=ML", (fleet.folder / "SN.gpkg").read_bytes())
+    fleet.sync("van-1", "van-2")
+    assert [conflict["key"] for conflict in fleet.larch("van-2", "conflicts")] == [parent + "\x01lineage"]
+    fleet.larch("van-2", "resolve", parent, "--author=van-1")
+    fleet.sync("van-2", "van-1")
+    after = fleet.values("van-1")
+    assert sorted(after.keys() ^ before.keys()) == [parent + end for end in ("", "\x01lineage", "E", "W")]
+    assert sum(
+        shapely.from_geojson(after[parent + side]).area for side in "WE"
+    ) / outline.area == pytest.approx(1)
+    assert fleet.larch("van-1", "conflicts") == fleet.larch("van-1", "verify")[0]["leftovers"] == []
+    fleet.larch("van-1", "put", parent, before[parent])
+    assert fleet.larch("van-1", "verify")[0]["leftovers"] == [parent]

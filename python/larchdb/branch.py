@@ -1,6 +1,7 @@
 """Saving to a branch."""
 
 import os
+from collections.abc import Iterable
 from contextlib import AbstractContextManager
 from pathlib import Path
 from typing import Literal
@@ -149,6 +150,18 @@ class Branch(Version, Writable):
         """
         counts, joined_keys, notes = self._writer().checkin(os.fspath(path), force, dry_run)
         return CheckedIn(*counts, joined_keys, notes)
+
+    def supersede(self, old: Data | Iterable[Data], new: Entries[Data]) -> Snapshot:
+        """Splits or joins: replaces one `old` key or several with the `new` entries, and notes their lineage.
+
+        A different split or join of any of them then conflicts with this one.
+        """
+        keys: list[Data] = [old] if isinstance(old, str | bytes | bytearray | memoryview) else list(old)
+        return Snapshot(self._replica, self._writer().supersede(keys, list(pairs(new))))
+
+    def leftovers(self) -> list[bytes]:
+        """The keys that splits and joins have left over, which may cover the same land as others."""
+        return self._branch.leftovers()
 
     def expecting(self, stamp: str | None = None, *, root: str | None = None) -> "Branch":
         """The same branch, whose saves raise `HeadMovedError` unless it still has this `stamp`.

@@ -6,6 +6,9 @@ use unicode_normalization::{UnicodeNormalization, is_nfc};
 
 use crate::{Error, Result, Stamp};
 
+/// A key with this ending records the splits and joins of the key before it, and sorts next to that.
+pub const LINEAGE_SUFFIX: &str = "\x01lineage";
+
 /// One field, as in `ML`, or text with fields in braces, as in `roads/{TOWN}/{ID}`.
 #[derive(Clone, Debug)]
 pub struct KeyPattern {

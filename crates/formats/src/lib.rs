@@ -34,6 +34,7 @@ mod write;
 pub use capacity::Capacity;
 pub use error::{BadIds, Error, Lines, Result};
 pub use format::Format;
+pub use key::LINEAGE_SUFFIX;
 pub use layout::Layout;
 pub use marks::{Marks, Row};
 pub use read::{Import, Keep, MAX_STRAYS, ReadOptions, Totals, read};

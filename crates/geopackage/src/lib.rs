@@ -15,5 +15,5 @@ mod write;
 pub use error::{Error, Result};
 pub use geometry::Bounds;
 pub use read::{Features, MAGIC};
-pub use working_copy::{Choice, Conflict, Edit, Edits, Extent, Origin, Token, WorkingCopy};
+pub use working_copy::{Choice, Conflict, Edit, Edits, Extent, Origin, Side, Token, WorkingCopy};
 pub use write::export;

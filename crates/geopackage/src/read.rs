@@ -124,7 +124,7 @@ impl Features {
             return Err(refusal(format!("the file's layers are {names:?}: choose one with --layer")));
         };
         let mut table = Table::read(&file, name)?;
-        table.columns.retain(|(name, _)| !name.eq_ignore_ascii_case(working_copy::LABEL));
+        table.columns.retain(|(name, _)| ![working_copy::LABEL, working_copy::PARENTS].contains(&&name[..]));
         let mut fields = Vec::new();
         for (column, _) in &table.columns {
             let filled = format!("SELECT 1 FROM {} WHERE {} NOTNULL", quote(name), quote(column));

@@ -97,6 +97,7 @@ mod repair;
 mod restores;
 mod revoked_keys_stay_out;
 mod show_names_what_a_commit_withdrew;
+mod splits_and_joins_lose_no_land;
 mod status_says_where_work_is;
 mod story;
 mod support;

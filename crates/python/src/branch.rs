@@ -205,6 +205,18 @@ impl Branch {
         })
     }
 
+    fn supersede(&self, py: Python, old: Vec<Data>, new: Vec<(Data, Data)>) -> Result<Snapshot> {
+        let branch = self.branch.get()?.clone();
+        let (old, new) =
+            (old.into_iter().map(|key| key.0), new.into_iter().map(|(key, value)| (key.0, value.0)));
+        interruptibly(py, move |_| Ok(branch.supersede(old, new)?.into()))
+    }
+
+    fn leftovers(&self, py: Python) -> Result<Vec<Vec<u8>>> {
+        let branch = self.branch.get()?.clone();
+        interruptibly(py, move |_| Ok(branch.snapshot()?.leftovers()?.into_iter().map(Vec::from).collect()))
+    }
+
     fn transaction(&self, wrap: Py<PyAny>) -> Result<Transaction> {
         Ok(Transaction::new(self.branch.get()?.clone(), self.folder.clone(), wrap))
     }

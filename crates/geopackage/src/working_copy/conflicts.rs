@@ -32,14 +32,26 @@ const OWN: &OwnColumns = &[
 pub struct Conflict {
     /// The key.
     pub key: Bytes,
-    /// Each value or deletion, with who wrote it.
-    pub sides: Vec<(Option<Bytes>, Vec<String>)>,
+    /// Its sides.
+    pub sides: Vec<Side>,
+    /// Other keys that it is about. A file that has any of them shows it.
+    pub concerns: Vec<String>,
+}
+
+/// One side of a [`Conflict`].
+pub struct Side {
+    /// There is none for a deletion.
+    pub value: Option<Bytes>,
+    /// Who wrote it.
+    pub authors: Vec<String>,
+    /// What to show for a value that is no feature.
+    pub note: Option<String>,
 }
 
 impl Conflict {
     /// A name for each side. They all change when any side does.
     fn side_names(&self) -> impl Iterator<Item = String> {
-        let digests = self.sides.iter().map(|(value, _)| value.as_deref().map_or([0; 16], short_hash));
+        let digests = self.sides.iter().map(|side| side.value.as_deref().map_or([0; 16], short_hash));
         let digests = digests.chain([short_hash(&self.key)]).collect_vec();
         let all = u64::from_le_bytes(short_hash(digests.as_flattened()));
         (1..=self.sides.len()).map(move |side| format!("{side} of {all:x}"))
@@ -56,7 +68,7 @@ pub struct Choice {
 impl Choice {
     /// The chosen value, unless the conflict has other sides than the crew saw.
     pub fn among<'a>(&self, conflict: &'a Conflict) -> Option<&'a Option<Bytes>> {
-        Some(&conflict.sides[conflict.side_names().position(|name| name == self.side)?].0)
+        Some(&conflict.sides[conflict.side_names().position(|name| name == self.side)?].value)
     }
 }
 
@@ -109,10 +121,11 @@ pub(super) fn show(
     for conflict in conflicts {
         let conflict = conflict?;
         let Ok(key) = str::from_utf8(&conflict.key) else { continue };
-        let values = conflict.sides.iter().filter_map(|(value, _)| value.as_ref());
+        let values = conflict.sides.iter().filter_map(|side| side.value.as_ref());
         let features = values.filter_map(|value| about.schema.admit(&conflict.key, value).ok()).collect_vec();
-        if features.iter().any(|feature| lies_in(feature, about.bbox)) || Bases(file).current(key)?.is_some()
-        {
+        let keys = conflict.concerns.iter().map(|key| &key[..]).chain([key]);
+        let is_in_file = keys.map(|key| Bases(file).current(key)).flatten_ok().next().transpose()?.is_some();
+        if features.iter().any(|feature| lies_in(feature, about.bbox)) || is_in_file {
             features.iter().try_for_each(|feature| schema.add(feature))?;
             own.push(conflict);
         }
@@ -126,15 +139,20 @@ pub(super) fn show(
         let mut writer = Writer::create(file, LAYER, &schema, OWN)?;
         let sides =
             own.iter().flat_map(|it| it.sides.iter().zip(it.side_names()).map(|side| (&it.key, side)));
-        for (fid, (key, ((value, authors), name))) in (1..).zip(sides) {
+        for (fid, (key, (Side { value, authors, note: given }, name))) in (1..).zip(sides) {
             let (feature, note) = match value.as_ref().map(|value| (schema.admit(key, value), value)) {
                 Some((Ok(feature), _)) => (feature, None),
                 Some((Err(_), value)) => (Record::default(), Some(excerpt(value))),
                 None => (Record::default(), Some("deleted".to_owned())),
             };
             let key = String::from_utf8_lossy(key).into_owned();
-            let cells: [Value; 5] =
-                [key.into(), authors.join(", ").into(), note.into(), false.into(), name.into()];
+            let cells: [Value; 5] = [
+                key.into(),
+                authors.join(", ").into(),
+                given.clone().or(note).into(),
+                false.into(),
+                name.into(),
+            ];
             writer.add(file, fid, schema.row(&feature, cells))?;
         }
         writer.finish(file)?;

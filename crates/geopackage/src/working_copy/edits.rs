@@ -9,7 +9,7 @@ use rusqlite::{Connection, params};
 
 use super::bases::{Base, Bases};
 use super::rows::{Reader, as_copy, key_of, text_at};
-use super::{About, Choice, LABEL, WorkingCopy, conflicts, pragma};
+use super::{About, Choice, LABEL, PARENTS, WorkingCopy, conflicts, pragma};
 use crate::error::refusal;
 use crate::layer::quote;
 use crate::read::Table;
@@ -24,6 +24,8 @@ pub struct Edit {
     pub base: Option<Bytes>,
     /// What it made of that, or none for a deletion.
     pub edited: Option<Bytes>,
+    /// The keys that its row names as those that it was split or joined from.
+    pub parents: Vec<String>,
     base_id: Option<i64>,
     /// The number of its row, if that does not name this base yet.
     unlabelled: Option<i64>,
@@ -73,8 +75,8 @@ impl WorkingCopy {
         let (schema, pattern) =
             (found.schema.clone(), about.key.as_deref().map(KeyPattern::parse).transpose()?);
         let reader = Reader::new(&schema, &found.table);
-        let [label_at, key_at] = [LABEL, KEY].map(|name| found.table.position(name));
-        let (mut keys, mut strangers) = (HashMap::new(), Vec::new());
+        let [label_at, key_at, parents_at] = [LABEL, KEY, PARENTS].map(|name| found.table.position(name));
+        let (mut keys, mut strangers, mut parents) = (HashMap::new(), Vec::new(), BTreeMap::new());
 
         let mut select = file.prepare(&found.table.select(if found.is_tracked {
             "IN gpkg_larch_touched"
@@ -107,6 +109,7 @@ impl WorkingCopy {
             if let Some(other) = keys.insert(key.clone(), fid).or(untouched) {
                 return Err(shared_key(&key, other, fid));
             }
+            parents.extend(text_at(row, parents_at).map(|cell| (key.clone(), cell)));
             match base.filter(|base| base.key == key) {
                 // After a check-in that was cut short, even a row that equals its base may be out of date.
                 Some(base)
@@ -140,6 +143,13 @@ impl WorkingCopy {
         };
         found.add_deletions(bases, missing)?;
         found.edits.sort_unstable_by(|a, b| a.key.cmp(&b.key));
+        for edit in &mut found.edits {
+            edit.parents = parents.remove(&edit.key).as_deref().map(keys_in).unwrap_or_default();
+        }
+        let unused = parents
+            .keys()
+            .map(|key| format!("{key:?} is not new or changed, so its {PARENTS} is passed over"));
+        found.notes.extend(unused.take(10));
         Ok(found)
     }
 
@@ -194,6 +204,12 @@ impl WorkingCopy {
     }
 }
 
+/// Keys with commas between them, or a JSON list of keys.
+fn keys_in(cell: &str) -> Vec<String> {
+    let split = || cell.split(',').map(str::trim).filter(|key| !key.is_empty()).map(String::from).collect();
+    serde_json::from_str(cell).unwrap_or_else(|_| split())
+}
+
 fn shared_key(key: &str, first: i64, second: i64) -> Error {
     refusal(format!(
         "features {first} and {second} both have the key {:?}; give one of them another",
@@ -221,7 +237,7 @@ impl Edits {
     fn add(&mut self, key: String, base: Option<Base>, edited: Option<Bytes>, unlabelled: Option<i64>) {
         let (base_id, base) = base.map_or((None, None), |base| (Some(base.id), base.value));
         if base != edited {
-            self.edits.push(Edit { key, base, edited, base_id, unlabelled });
+            self.edits.push(Edit { key, base, edited, parents: Vec::new(), base_id, unlabelled });
         }
     }
 

@@ -15,7 +15,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bases::Bases;
 use bytes::Bytes;
-pub use conflicts::{Choice, Conflict};
+pub use conflicts::{Choice, Conflict, Side};
 pub use edits::{Edit, Edits};
 use larch_formats::feature::{KEY, KeyPattern, Record};
 use larch_formats::{LeftOut, Source};
@@ -35,7 +35,9 @@ use crate::{Bounds, Result};
 pub(crate) const ABOUT: &str = "gpkg_larch_about";
 /// The column that names each row's base.
 pub(crate) const LABEL: &str = "larch_row";
-const OWN: &OwnColumns = &[(KEY, Kind::Text), (LABEL, Kind::Text)];
+/// The column in which a crew names the features that a row was split or joined from.
+pub(crate) const PARENTS: &str = "larch_parents";
+const OWN: &OwnColumns = &[(KEY, Kind::Text), (PARENTS, Kind::Text), (LABEL, Kind::Text)];
 const FORMAT: u32 = 1;
 
 /// A random name for one checkout, or for one check-in's save.
@@ -87,8 +89,8 @@ struct About {
 }
 
 impl About {
-    fn own_cells(&self, key: String, base: i64) -> [Value; 2] {
-        [key, self.label(base)].map(Value::Text)
+    fn own_cells(&self, key: String, base: i64) -> [Value; 3] {
+        [Value::Text(key), Value::Null, Value::Text(self.label(base))]
     }
 
     fn label(&self, base: i64) -> String {

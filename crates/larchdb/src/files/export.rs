@@ -41,6 +41,7 @@ impl Replica {
         let guess = from.guesses()?.keys(range.clone()).next().transpose()?;
         let mut source = Selection::new(&from, range.clone());
         (source.has_conflicts, source.progress) = (has_conflicts, &progress);
+        source.omits_lineage = options.format != Format::JsonLines;
         let (mut left_out, mut left_out_count) = (Vec::new(), 0);
         let mut leave_out = |entry: LeftOut| {
             left_out_count += 1;

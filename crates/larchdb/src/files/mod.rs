@@ -13,6 +13,7 @@ mod respelt_ids;
 mod rows;
 mod selection;
 mod strays;
+mod successors;
 mod tally;
 pub(crate) mod working_copy;
 
@@ -25,6 +26,7 @@ pub use larch_formats::{Error as FileError, Format, Import, Keep, LeftOut, ReadO
 pub use larch_geopackage::{Bounds, Extent};
 use larch_tree::KeyRange;
 pub use selection::Selection;
+pub use successors::supersede;
 pub use working_copy::{CheckedIn, CheckinOptions, checkin, checkout};
 
 #[cfg(doc)]

@@ -20,6 +20,7 @@ use super::selection::digest_of_sides;
 use super::strays::Strays;
 use crate::history::Version;
 use crate::history::exports::Shown;
+use crate::history::superseded::parent_of;
 use crate::replica::Guessed;
 use crate::{Result, State};
 
@@ -115,7 +116,10 @@ impl Judge<'_> {
         let (key, current) = (&row.edit.key, state.value());
         let mut outcome = Outcome { was_present: current.is_some(), ..Outcome::default() };
         match self.base(row, current, history)? {
-            Base::Spared => (outcome.is_spared, outcome.was_present) = (current.is_some(), false),
+            Base::Spared => {
+                (outcome.is_spared, outcome.was_present) =
+                    (current.is_some() && parent_of(key).is_none(), false)
+            }
             Base::Stored => {
                 self.overwrite(row, state, &mut outcome)?;
                 self.restate(key, state, &mut outcome)?;
@@ -259,6 +263,9 @@ impl Judge<'_> {
 
     /// A file may delete a key only if each of its exports that covers the key showed the same for it.
     fn base_of_lacking(&self, key: &[u8], current: Option<&Bytes>) -> Result<Base<'_>> {
+        if parent_of(key).is_some() {
+            return Ok(Base::Spared);
+        }
         let fits = |capacity: &Capacity| current.is_none_or(|value| capacity.holds(key, value));
         if self.origins.is_empty() {
             return Ok(if fits(self.capacity) { Base::Unproven(Doubt::NoStamp) } else { Base::Spared });

@@ -7,12 +7,14 @@ use larch_tree::{Hash, KeyRange};
 
 use crate::Snapshot;
 use crate::encoding::encode;
+use crate::history::superseded::parent_of;
 
 /// A range of one version, which all cores can read at once through [`larch_formats::fold_parts`].
 pub struct Selection<'a> {
     snapshot: &'a Snapshot,
     range: KeyRange,
     pub(super) has_conflicts: bool,
+    pub(super) omits_lineage: bool,
     /// It is told how many more keys have been read.
     pub(super) progress: &'a (dyn Fn(u64) + Sync),
 }
@@ -20,7 +22,7 @@ pub struct Selection<'a> {
 impl<'a> Selection<'a> {
     /// The entries in `range`, with none marked as provisional.
     pub fn new(snapshot: &'a Snapshot, range: KeyRange) -> Selection<'a> {
-        Selection { snapshot, range, has_conflicts: false, progress: &|_| () }
+        Selection { snapshot, range, has_conflicts: false, omits_lineage: false, progress: &|_| () }
     }
 }
 
@@ -31,7 +33,8 @@ impl Source for Selection<'_> {
     }
 
     fn entries(&self, range: KeyRange) -> impl Iterator<Item = Entry> {
-        self.snapshot.range(range).map(|entry| Ok(entry?))
+        let entries = self.snapshot.range(range).map(|entry| Ok(entry?));
+        entries.filter_ok(|(key, _)| !self.omits_lineage || parent_of(key).is_none())
     }
 
     fn has_conflicts(&self) -> bool {

@@ -66,13 +66,24 @@ const SCAN: &[Parameter] = &[
     parameter("reverse", Flag, "Start from the last key"),
     parameter("keys", Flag, "Leave out the values"),
 ];
+const FORMAT: Parameter = parameter(
+    "format",
+    OneOf(&["jsonl", "csv", "geojson", "geojsonl", "geojsons", "gpkg"]),
+    "The default is to judge by the contents",
+);
+const ENCODING: Parameter = parameter("encoding", Text, "Such as windows-1252");
+const LAYER: Parameter = parameter("layer", Text, "Which layer of a GeoPackage to read, if it has several");
+const SUPERSEDE: &[Parameter] = &[
+    BRANCH,
+    parameter("old", RequiredText, "The keys that are split or joined, as a JSON list"),
+    parameter("key", Text, "The field or pattern that identifies each record"),
+    FORMAT,
+    ENCODING,
+    LAYER,
+];
 const IMPORT: &[Parameter] = &[
     BRANCH,
-    parameter(
-        "format",
-        OneOf(&["jsonl", "csv", "geojson", "geojsonl", "geojsons", "gpkg"]),
-        "The default is to judge by the contents",
-    ),
+    FORMAT,
     parameter(
         "key",
         Text,
@@ -111,8 +122,8 @@ const IMPORT: &[Parameter] = &[
         "What to do with a CSV row whose id is a word such as Total",
     ),
     parameter("as_text", Flag, "Store each record just as the file has it, with CSV cells as text"),
-    parameter("encoding", Text, "Such as windows-1252"),
-    parameter("layer", Text, "Which layer of a GeoPackage to read, if it has several"),
+    ENCODING,
+    LAYER,
 ];
 const CHECKOUT: &[Parameter] = &[
     BRANCH,
@@ -199,6 +210,8 @@ pub const ROUTES: &[Route] = &[
         .is("save", "Imported", "Save rows of JSON Lines, all or none"),
     route("POST", "/v1/import", Whole(write::import), &[IMPORT, RANGE]).taking(Takes::File)
         .is("import", "Imported", "Save a JSON Lines, CSV, GeoJSON or GeoPackage file of any size, all or none"),
+    route("POST", "/v1/supersede", Whole(write::supersede), &[SUPERSEDE]).taking(Takes::File)
+        .is("supersede", "Saved", "Replace old keys with a file's records, and note their lineage"),
     route("GET", "/v1/checkout", Whole(working_copy::checkout), &[CHECKOUT, RANGE])
         .is("checkout", GEOPACKAGE, "Make a working copy of a range's features"),
     route("POST", "/v1/checkin", Whole(working_copy::checkin), &[CHECKIN]).taking(Takes::File)

@@ -9,6 +9,7 @@ use larch_tree::{Edit, KeyRange, Tree};
 
 use super::group::Save;
 use super::guard::Terms;
+use super::superseding::{Settled, range_to_resolve, with_rulings};
 use super::{Conflict, HeadEdit, Replica, Snapshot};
 use crate::history::{CommitId, Side, State, Version, tables};
 use crate::streams::join;
@@ -143,6 +144,7 @@ impl Branch {
         let mut resolved = 0;
         let snapshot = self.update(|edit| {
             let before = Snapshot::new(edit.session.clone(), edit.head.clone());
+            let range = range_to_resolve(&before, range)?;
             let choose = |Conflict { key, sides }| Some((key, choice.pick(&sides)?.value.clone()));
             let mut restated = edit.restated()?;
             let chosen = before.conflicts(range).filter_map(|conflict| conflict.map(choose).transpose());
@@ -152,8 +154,9 @@ impl Branch {
                 restated.note(&key, &value).map(|()| (key, State::Settled(value)))
             });
             let version = edit.head.working.apply(&edit.session, states)?;
+            let version = with_rulings(edit, version, Settled::ByRule)?;
             edit.check_sides(edit.head.working, version, true)?;
-            edit.save_restating(version, restated)
+            edit.save_with_joins(version, restated)
         })?;
         Ok((resolved, snapshot))
     }

@@ -7,6 +7,7 @@ use larch_formats::fit::{Merged, merge};
 use larch_geopackage::{Choice, Edits};
 use larch_tree::Edit;
 
+use super::families::families;
 use super::{CheckedIn, as_shown};
 use crate::replica::Effect;
 use crate::{Error, Result, Snapshot, State};
@@ -32,10 +33,11 @@ impl Plan {
         let mut plan = Plan { writes: BTreeMap::new(), report };
         found.choices.iter().try_for_each(|choice| plan.choose(choice))?;
         found.edits.iter().try_for_each(|edit| plan.merge(edit))?;
+        families(&found.edits)?.iter().try_for_each(|family| plan.record(family))?;
         Ok(plan)
     }
 
-    fn write(&mut self, key: Bytes, value: Option<Bytes>, effect: Effect) {
+    pub(super) fn write(&mut self, key: Bytes, value: Option<Bytes>, effect: Effect) {
         self.report.joined.extend(matches!(effect, Effect::Joins(_)).then(|| key.clone()));
         self.writes.insert(key.clone(), (Edit { key, value }, effect));
     }

@@ -62,6 +62,18 @@ pub fn import(call: &mut Call) -> Outcome {
     Ok(saved(done.row().with("dry_run", how.dry_run), &branch, &done.saved))
 }
 
+pub fn supersede(call: &mut Call) -> Outcome {
+    let (query, branch) = (&call.query, call.branch()?);
+    let old: Vec<String> = serde_json::from_str(query.required("old")?)
+        .map_err(|_| Error::Invalid(r#"old is a JSON list of keys, such as ["7","8"]"#.into()))?;
+    let (key, encoding, layer) = (query.parsed("key"), query.parsed("encoding"), query.parsed("layer"));
+    let options =
+        ReadOptions { format: query.parsed("format"), key, encoding, layer, ..ReadOptions::default() };
+    let (_, version) =
+        crate::files::supersede(&branch, &old.into_iter().map_into().collect_vec(), read(call, &options)?)?;
+    Ok(saved(Row::new(), &branch, &version))
+}
+
 fn read(call: &mut Call, options: &ReadOptions) -> larch_formats::Result<Import> {
     crate::files::read(&mut call.upload, options, call.shared.node.replica().dir())
 }

@@ -7,6 +7,7 @@ use larch_tree::{Difference, Edit, KeyRange};
 use super::restating::Restated;
 use crate::Result;
 use crate::history::{Change, CommitId, State, Update, Version};
+use crate::replica::superseding::{Settled, with_rulings};
 use crate::replica::{Branch, HeadEdit, Snapshot};
 use crate::streams::batches;
 
@@ -69,12 +70,12 @@ impl HeadEdit<'_> {
             }
             Ok((key, State::Settled(value)))
         });
-        let after = before.apply(nodes, states)?;
+        let after = with_rulings(self, before.apply(nodes, states)?, Settled::ByValue)?;
         self.save_with_joins(after, restated)
     }
 
     /// A join is a write of its own, so an earlier save to its key is sealed first.
-    fn save_with_joins(&mut self, after: Version, restated: Restated) -> Result<()> {
+    pub(in crate::replica) fn save_with_joins(&mut self, after: Version, restated: Restated) -> Result<()> {
         let saves = Change { before: self.head.sealed, after: self.head.working };
         self.check_sides(saves.after, after, true)?;
         let mut follows_a_save = false;

@@ -14,6 +14,7 @@ mod recovery;
 mod scope;
 mod serve;
 mod status;
+mod supersede;
 mod sync;
 mod token;
 mod upkeep;
@@ -42,6 +43,8 @@ pub enum Command {
     Checkout(working_copy::Checkout),
     /// Save the edits in such a GeoPackage, and bring it up to date
     Checkin(working_copy::Checkin),
+    /// Split or join records: replace old keys with a file's records, and note their lineage
+    Supersede(supersede::Supersede),
     /// Print a key's value
     Get(read::Get),
     /// Save one value
@@ -146,6 +149,7 @@ impl Command {
             Command::Export(it) => files::export(context, it),
             Command::Checkout(it) => working_copy::checkout(context, it),
             Command::Checkin(it) => working_copy::checkin(context, it),
+            Command::Supersede(it) => supersede::supersede(context, it),
             Command::Get(it) => read::get(context, it),
             Command::Put(it) => write::put(context, it),
             Command::Delete(it) => write::delete(context, it),

@@ -133,12 +133,15 @@ pub fn verify(context: &mut Context, Verify { repair_from }: Verify) -> Result<(
         None => replica.verify_observed(on_progress),
     })?;
     let (nodes, bytes, damaged) = (verified.nodes, verified.bytes, &verified.damaged);
+    let leftovers = damaged.is_empty().then(|| replica.snapshot(replica.default_branch())?.leftovers());
+    let leftovers = leftovers.transpose()?.unwrap_or_default();
     let row = || {
         Row::new()
             .with("nodes", nodes)
             .with("bytes", bytes)
             .texts("damaged", damaged.iter().map(|it| it.link.hash))
             .texts("damaged_deltas", verified.damaged_deltas.iter().copied())
+            .texts("leftovers", &leftovers)
     };
     let finding = match damaged.len() + verified.damaged_deltas.len() {
         0 => "all sound".into(),
@@ -148,6 +151,11 @@ pub fn verify(context: &mut Context, Verify { repair_from }: Verify) -> Result<(
     context.out.emit(row, || {
         format!("Checked {}, {}: {finding}", show::count(nodes, "node"), DecimalBytes(bytes))
     })?;
+    for key in &leftovers {
+        context.out.note(format_args!(
+            "{key:?} is left over from a split or join, and may cover the same land as another record"
+        ));
+    }
     replica.report_lost_edits()?;
     let advice = match (damaged.len(), verified.damaged_deltas.len()) {
         (0, 0) => return Ok(()),

@@ -1,0 +1,169 @@
+//! Splits and joins. Each leaves a record under a key of its own for every parent, so two that share a parent conflict
+//! by the ordinary rules. Only resolving that conflict is special: see [`Ruling`].
+
+mod family;
+mod ruling;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use itertools::Itertools;
+pub use larch_formats::LINEAGE_SUFFIX;
+pub use ruling::Ruling;
+use serde::{Deserialize, Serialize};
+
+use crate::encoding::digest;
+use crate::{Error, Result};
+
+/// Every parent's record holds the whole change.
+pub const MOST_BYTES: usize = 32 << 20;
+
+pub fn lineage_key(parent: &str) -> Bytes {
+    [parent, LINEAGE_SUFFIX].concat().into()
+}
+
+pub fn parent_of(key: &[u8]) -> Option<&str> {
+    str::from_utf8(key.strip_suffix(LINEAGE_SUFFIX.as_bytes())?).ok()
+}
+
+pub fn too_large() -> Error {
+    Error::Invalid(format!(
+        "a split or join may have {} MiB of records, counted once for each old key; make it in several steps",
+        MOST_BYTES >> 20
+    ))
+}
+
+/// Keys with their values.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(from = "BTreeMap<String, Written>", into = "BTreeMap<String, Written>")]
+pub struct Entries(pub BTreeMap<String, Bytes>);
+
+#[derive(Serialize, Deserialize)]
+#[serde(untagged)]
+enum Written {
+    Text(String),
+    Bytes(Vec<u8>),
+}
+
+impl From<Entries> for BTreeMap<String, Written> {
+    fn from(entries: Entries) -> Self {
+        let written = |value: Bytes| {
+            String::from_utf8(value.into())
+                .map_or_else(|error| Written::Bytes(error.into_bytes()), Written::Text)
+        };
+        entries.0.into_iter().map(|(key, value)| (key, written(value))).collect()
+    }
+}
+
+impl From<BTreeMap<String, Written>> for Entries {
+    fn from(entries: BTreeMap<String, Written>) -> Entries {
+        let read = |value| match value {
+            Written::Text(text) => Bytes::from(text),
+            Written::Bytes(bytes) => bytes.into(),
+        };
+        Entries(entries.into_iter().map(|(key, value)| (key, read(value))).collect())
+    }
+}
+
+/// One split or join. It has the values, so that any replica can take it back or make it again.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Succession {
+    id: String,
+    pub into: Entries,
+    pub from: Entries,
+    /// For each of its keys that had a lineage, the last change in that.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    follows: BTreeMap<String, String>,
+}
+
+impl Succession {
+    /// Crews that make the very same change give it the same id, and so agree.
+    pub fn new(
+        from: Entries,
+        into: Entries,
+        lineage_of: impl Fn(&str) -> Result<Lineage>,
+    ) -> Result<Succession> {
+        let bytes: usize = from.0.iter().chain(&into.0).map(|(key, value)| key.len() + value.len()).sum();
+        if bytes.saturating_mul(from.0.len()) > MOST_BYTES {
+            return Err(too_large());
+        }
+        // A change that is made again must not pass for the one that was overruled.
+        let (mut follows, mut overruled) = (BTreeMap::new(), 0);
+        for key in from.0.keys().chain(into.0.keys()) {
+            let lineage = lineage_of(key)?;
+            follows.extend(lineage.last_id().map(|id| (key.clone(), id.clone())));
+            overruled += lineage.overruled.len();
+        }
+        let id = hex::encode(&digest("larch succession", &(&from.0, &into.0, &follows, overruled)).0[..8]);
+        Ok(Succession { id, into, from, follows })
+    }
+
+    pub fn parents(&self) -> impl Iterator<Item = &String> {
+        self.from.0.keys()
+    }
+
+    /// The children that are no parents, each with what tells this use of its key from earlier and later ones.
+    pub fn new_keys(&self) -> impl Iterator<Item = (String, Option<String>)> {
+        let new = self.into.0.keys().filter(|key| !self.from.0.contains_key(*key));
+        new.map(|key| (key.clone(), self.follows(key).cloned()))
+    }
+
+    fn keys(&self) -> impl Iterator<Item = &String> {
+        self.parents().merge(self.into.0.keys()).dedup()
+    }
+
+    fn before(&self, key: &str) -> Option<Bytes> {
+        self.from.0.get(key).cloned()
+    }
+
+    fn after(&self, key: &str) -> Option<Bytes> {
+        self.into.0.get(key).cloned()
+    }
+
+    fn follows(&self, key: &str) -> Option<&String> {
+        self.follows.get(key)
+    }
+
+    /// The last change in the key's lineage, once this one is made.
+    fn last_afterwards(&self, key: &str) -> Option<&String> {
+        if self.from.0.contains_key(key) { Some(&self.id) } else { self.follows(key) }
+    }
+}
+
+/// What has become of one key.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Lineage {
+    /// Oldest first. There are several if a child kept the key, and was superseded in its turn.
+    pub changes: Vec<Succession>,
+    /// The changes that resolving has taken back.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub overruled: Vec<Succession>,
+    /// The parents of overruled changes that had made this key.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    related: BTreeSet<String>,
+}
+
+impl Lineage {
+    /// Any other value counts as an empty one.
+    pub fn read(value: Option<&Bytes>) -> Lineage {
+        value
+            .and_then(|value| serde_json::from_slice(value).ok())
+            .map(|[only]: [Lineage; 1]| only)
+            .unwrap_or_default()
+    }
+
+    /// It is inside a list, so that merging by field never mixes two.
+    pub fn value(&self) -> Option<Bytes> {
+        let is_empty = self.changes.is_empty() && self.overruled.is_empty();
+        (!is_empty).then(|| serde_json::to_vec(&[self]).expect("its keys are text").into())
+    }
+
+    pub fn then(mut self, change: &Succession) -> Lineage {
+        self.changes.push(change.clone());
+        self
+    }
+
+    fn last_id(&self) -> Option<&String> {
+        self.changes.last().map(|change| &change.id)
+    }
+}

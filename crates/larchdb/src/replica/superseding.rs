@@ -1,0 +1,192 @@
+//! Saving splits and joins, resolving their conflicts, and finding what those leave over.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
+
+use bytes::Bytes;
+use itertools::Itertools;
+use larch_tree::{Difference, KeyRange};
+use rayon::prelude::*;
+
+use super::{Branch, HeadEdit, Snapshot};
+use crate::history::superseded::{Entries, Lineage, Ruling, Succession, lineage_key, parent_of};
+use crate::history::{State, Version};
+use crate::{Error, Result};
+
+const KEYS_PER_PART: u64 = 1 << 16;
+
+impl Branch {
+    /// Replaces the `old` keys with the `new` entries, as one save that records their lineage. A new key may be one of
+    /// the old. A different split or join of any old key then conflicts with this one, on that key with
+    /// [`LINEAGE_SUFFIX`](crate::LINEAGE_SUFFIX), and resolving that takes the other change back.
+    ///
+    /// ```
+    /// # let dir = tempfile::tempdir()?;
+    /// # let main = larchdb::Replica::init(dir.path().join("depot"), "depot-1")?.branch("main")?;
+    /// main.put("7", "orchard")?;
+    /// let split = main.supersede(["7"], [("7A", "orchard"), ("7B", "house")])?;
+    /// assert_eq!((split.get("7")?, split.get("7B")?), (None, Some("house".into())));
+    /// # Ok::<(), Box<dyn std::error::Error>>(())
+    /// ```
+    pub fn supersede(
+        &self,
+        old: impl IntoIterator<Item = impl AsRef<[u8]>>,
+        new: impl IntoIterator<Item = (impl AsRef<[u8]>, impl AsRef<[u8]>)>,
+    ) -> Result<Snapshot> {
+        let old: BTreeSet<_> = old.into_iter().map(|key| as_text(key.as_ref())).try_collect()?;
+        let new =
+            new.into_iter().map(|(key, value)| Ok((as_text(key.as_ref())?, value.as_ref().to_vec().into())));
+        let new = new.collect::<Result<BTreeMap<String, Bytes>>>()?;
+        if old.is_empty() || new.is_empty() {
+            return Err(Error::Invalid(
+                "a split or join needs at least one old key and one new record".into(),
+            ));
+        }
+        self.transaction(|save| {
+            let start = save.start().clone();
+            let settled = |key: Bytes| match start.state(&key)? {
+                State::Settled(value) => Ok(value),
+                State::Conflict(_) => Err(Error::InConflict { key }),
+            };
+            let lineage_of = |key: &str| Ok(Lineage::read(settled(lineage_key(key))?.as_ref()));
+            let mut from = Entries::default();
+            for key in &old {
+                let absent = || Error::NotFound { kind: "key", name: key.clone() };
+                from.0.insert(key.clone(), settled(key.clone().into())?.ok_or_else(absent)?);
+            }
+            for key in new.keys().filter(|key| !old.contains(*key)) {
+                if start.contains(key)? {
+                    return Err(Error::Exists { kind: "key", name: key.clone() });
+                }
+            }
+            let change = Succession::new(from, Entries(new), lineage_of)?;
+            for key in &old {
+                save.delete(key);
+                save.put(lineage_key(key), lineage_of(key)?.then(&change).value().unwrap_or_default());
+            }
+            change.into.0.iter().for_each(|(key, value)| save.put(key, value));
+            Ok(())
+        })
+    }
+}
+
+fn as_text(key: &[u8]) -> Result<String> {
+    let text = str::from_utf8(key).ok().filter(|_| parent_of(key).is_none());
+    text.map(Into::into).ok_or_else(|| {
+        Error::Invalid(format!(
+            "\"{}\" cannot be in a split or join: it is not text, or is a key of lineage",
+            key.escape_ascii()
+        ))
+    })
+}
+
+/// A key of lineage is hard to type, so its parent stands for it, unless that is in conflict itself.
+pub(super) fn range_to_resolve(version: &Snapshot, range: KeyRange) -> Result<KeyRange> {
+    if let Bound::Included(key) = &range.start
+        && range.start == range.end
+        && let Ok(lineage) = str::from_utf8(key).map(lineage_key)
+        && version.stored_conflicts(range.clone()).next().is_none()
+    {
+        return Ok(KeyRange::from(&lineage..=&lineage));
+    }
+    Ok(range)
+}
+
+/// How a save has settled conflicts.
+#[derive(PartialEq)]
+pub enum Settled {
+    /// By one rule for many keys. What follows from a lineage overrules it.
+    ByRule,
+    /// With values of the caller's, which must stand.
+    ByValue,
+}
+
+/// `after`, with all that follows from the lineages that it has resolved since `before`.
+pub(super) fn with_rulings(edit: &HeadEdit, after: Version, how: Settled) -> Result<Version> {
+    let (session, before) = (&edit.session, edit.head.working);
+    if before.conflicts == after.conflicts {
+        return Ok(after);
+    }
+    let is_given = |key: &[u8]| how == Settled::ByValue && parent_of(key).is_none();
+    let mut ruling = Ruling::new(|key: &[u8]| if is_given(key) { after } else { before }.state(session, key));
+    for difference in before.conflicts.diff(session, after.conflicts, KeyRange::ALL) {
+        let Difference { key, new: None, .. } = difference? else { continue };
+        if let Some(parent) = parent_of(&key).filter(|_| !ruling.writes.contains_key(&key)) {
+            ruling.resolve(parent, &Lineage::read(after.contents.get(session, &key)?.as_ref()))?;
+        }
+    }
+    for (key, value) in ruling.writes.iter().filter(|_| how == Settled::ByValue) {
+        let given = after.state(session, key)?;
+        let agrees = match parent_of(key) {
+            Some(_) => Lineage::read(given.value()).changes == Lineage::read(value.as_ref()).changes,
+            None => given.value() == value.as_ref(),
+        };
+        if !agrees && given != before.state(session, key)? {
+            return Err(Error::Invalid(format!(
+                "this save resolves a split or join, and gives \"{}\" another value than that does; make two saves of it",
+                key.escape_ascii()
+            )));
+        }
+    }
+    let mut states = BTreeMap::new();
+    for (key, side) in &ruling.joins {
+        states.insert(key.clone(), before.state(session, key)?.joined(side, edit.replica.name()));
+    }
+    // A child's key may be too long to have a lineage.
+    states.extend(
+        ruling
+            .writes
+            .into_iter()
+            .filter(|(key, _)| key.len() <= crate::MAX_KEY)
+            .map(|(key, value)| (key, State::Settled(value))),
+    );
+    after.apply(session, states.into_iter().map(Ok))
+}
+
+impl Snapshot {
+    /// The records that may cover the same land as others: superseded keys that are there again, and children of
+    /// overruled changes that were spared because they had been worked on. It reads every key.
+    pub fn leftovers(&self) -> Result<BTreeSet<String>> {
+        let parts: Vec<_> = self.split(KeyRange::ALL, KEYS_PER_PART)?.try_collect()?;
+        let in_part = |part| {
+            let mut parents = Vec::new();
+            self.for_each(part, |key, _| parents.extend(parent_of(key).map(String::from)))?;
+            Ok(parents)
+        };
+        let (mut made, mut orphans, mut suspects) = (BTreeSet::new(), BTreeMap::new(), BTreeSet::new());
+        for parent in parts.into_par_iter().map(in_part).collect::<Result<Vec<_>>>()?.into_iter().flatten() {
+            let state = self.state(lineage_key(&parent))?;
+            for Lineage { changes, overruled, .. } in state.values().map(|side| Lineage::read(side.as_ref()))
+            {
+                made.extend(changes.iter().flat_map(Succession::new_keys));
+                let own = overruled.iter().flat_map(Succession::new_keys).filter(|_| !state.is_conflict());
+                orphans.extend(own.map(|child| (child, parent.clone())));
+                if let Some(last) = changes.last().filter(|_| !state.is_conflict())
+                    && self.contains(&parent)?
+                    && !self.with_heirs(last.into.0.keys().cloned().collect())?.contains(&parent)
+                {
+                    suspects.insert(parent.clone());
+                }
+            }
+        }
+        for ((child, _), parent) in orphans.into_iter().filter(|(child, _)| !made.contains(child)) {
+            // One that has been joined with a winner's child has been dealt with.
+            suspects.extend(&self.with_heirs(vec![child])? - &self.with_heirs(vec![parent])?);
+        }
+        suspects
+            .into_iter()
+            .filter_map(|key| self.contains(&key).map(|is_there| is_there.then_some(key)).transpose())
+            .collect()
+    }
+
+    fn with_heirs(&self, mut waiting: Vec<String>) -> Result<BTreeSet<String>> {
+        let mut found = BTreeSet::new();
+        while let Some(key) = waiting.pop() {
+            if found.insert(key.clone()) {
+                let last = Lineage::read(self.get(lineage_key(&key))?.as_ref()).changes.pop();
+                waiting.extend(last.into_iter().flat_map(|change| change.into.0.into_keys()));
+            }
+        }
+        Ok(found)
+    }
+}

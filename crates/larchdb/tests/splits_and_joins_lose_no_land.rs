@@ -1,0 +1,276 @@
+//! Each parcel's value lists its plots of land. Whatever crews split and join, and however the conflicts are resolved,
+//! each plot ends in exactly one parcel.
+#![allow(clippy::unwrap_used)]
+
+use itertools::Itertools;
+use larchdb::files::{self, ExportOptions, Extent, Format, IfStale, ImportOptions, ReadOptions};
+use larchdb::{Branch, Choice, Edit, ErrorKind, KeyRange, LINEAGE_SUFFIX, Replica};
+use rand::prelude::*;
+use rand_chacha::ChaCha8Rng;
+
+use crate::a_working_copy_saves_just_its_edits::{Work, copy, lot};
+use crate::support::*;
+
+fn lineage(key: &str) -> String {
+    format!("{key}{LINEAGE_SUFFIX}")
+}
+
+fn parcels(branch: &Branch) -> Vec<(String, String)> {
+    let text = |bytes: larchdb::Bytes| String::from_utf8(bytes.into()).unwrap();
+    let all: Vec<_> = branch.snapshot().unwrap().range(KeyRange::ALL).try_collect().unwrap();
+    all.into_iter()
+        .map(|(key, value)| (text(key), text(value)))
+        .filter(|it| !it.0.ends_with(LINEAGE_SUFFIX))
+        .collect()
+}
+
+/// With nothing in conflict.
+fn map(branch: &Branch) -> String {
+    assert_eq!(branch.snapshot().unwrap().conflict_count(), 0);
+    parcels(branch).iter().map(|(key, plots)| format!("{key}={plots}")).join(" ")
+}
+
+/// Makes changes such as `A B > AB=1234; AB > X=1 Y=234`. One with no old key is an ordinary write.
+fn change(branch: &Branch, steps: &str) {
+    for (old, new) in steps.split(';').map(|step| step.split_once('>').unwrap()) {
+        let new = new.split_whitespace().map(|entry| entry.split_once('=').unwrap());
+        match old.trim() {
+            "" => branch.save(new.map(|(key, value)| Edit::put(key.to_owned(), value.to_owned()))),
+            old => branch.supersede(old.split(' '), new),
+        }
+        .unwrap();
+    }
+}
+
+/// A depot that has merged each crew's changes to four parcels.
+fn after(crews: &[&str]) -> (tempfile::TempDir, Replica, Branch) {
+    let dir = tempfile::tempdir().unwrap();
+    let depot = Replica::init(dir.path().join("depot"), "depot-1").unwrap();
+    let main = home(&depot);
+    change(&main, "> A=12 B=34 C=56 D=78");
+    apart(&depot, crews.len(), |crew, branch| change(branch, crews[crew]));
+    (dir, depot, main)
+}
+
+/// Does work on several branches that do not see each other, and merges them.
+fn apart(depot: &Replica, count: usize, mut work: impl FnMut(usize, &Branch)) {
+    let first = depot.branches().unwrap().len();
+    let branches =
+        (0..count).map(|n| depot.create_branch(&format!("b{}", first + n), "main").unwrap()).collect_vec();
+    for (number, branch) in branches.iter().enumerate() {
+        work(number, branch);
+        home(depot).merge(branch.name()).unwrap();
+    }
+}
+
+fn side_with(branch: &Branch, parent: &str, child: &str) -> (usize, larchdb::Bytes) {
+    let sides = states(&branch.snapshot().unwrap()).remove(lineage(parent).as_bytes()).unwrap();
+    let names_it = |side: &larchdb::Bytes| {
+        str::from_utf8(side).unwrap().split("overruled").next().unwrap().contains(&format!("\"{child}\":"))
+    };
+    sides.into_iter().map(Option::unwrap_or_default).find_position(names_it).unwrap()
+}
+
+fn choose(branch: &Branch, parent: &str, child: &str) -> larchdb::Result<larchdb::Snapshot> {
+    branch.resolving().put(lineage(parent), side_with(branch, parent, child).1)
+}
+
+#[test]
+fn every_way_of_resolving_takes_the_other_changes_back() {
+    let joins = ["A B > AB=1234", "B C > BC=3456", "C D > CD=5678"];
+    for (crews, child, expected) in [
+        (&["B > W=3 E=4", "B > N=4 S=3"][..], "N", "A=12 C=56 D=78 N=4 S=3"),
+        (&["B > B=3 X=4 Y=", "B > B=4 X=3"], "Y", "A=12 B=3 C=56 D=78 X=4 Y="),
+        (&["B > B=3 X=4; B > B= Y=3", "B > N=4 S=3"], "N", "A=12 C=56 D=78 N=4 S=3"),
+        (&["B > B=3 X=4; B > B= Y=3", "B > N=4 S=3"], "Y", "A=12 B= C=56 D=78 X=4 Y=3"),
+        (&["A B > X=1234", "A B > A=1234"], "X", "C=56 D=78 X=1234"),
+        (&["A B > A=1234", "B > N=4 S=3"], "N", "A=12 C=56 D=78 N=4 S=3"),
+        (&joins[..2], "AB", "AB=1234 C=56 D=78"),
+        (&joins[..2], "BC", "A=12 BC=3456 D=78"),
+        (&joins, "AB", "AB=1234 CD=5678"),
+    ] {
+        for way in 0..4 {
+            let (dir, depot, main) = after(crews);
+            let ((side, value), key) = (side_with(&main, "B", child), lineage("B"));
+            match way {
+                0 => drop(choose(&main, "B", child).unwrap()),
+                1 => drop(main.resolve((&key[..]..=&key[..]).into(), &Choice::Side(side)).unwrap()),
+                2 => drop(main.resolving().import([Ok(Edit::put(key, value))]).unwrap()),
+                _ => {
+                    let row =
+                        serde_json::json!({"key": key, "value": str::from_utf8(&value).unwrap()}).to_string();
+                    let file = files::read(row.as_bytes(), &ReadOptions::default(), dir.path()).unwrap();
+                    main.resolving().import_file(file, false, || Ok(())).unwrap();
+                }
+            }
+            depot.integrate().unwrap();
+            assert_eq!(map(&main), expected, "{crews:?} {way}");
+            assert_eq!(main_of(&depot).leftovers().unwrap().len(), 0);
+        }
+    }
+}
+
+#[test]
+fn a_child_that_has_been_worked_on_is_spared_and_reported() {
+    let (_dir, _depot, main) = after(&["B > W=3 E=4; > W=3x E=4x; E > E1=4 E2=", "B > N=4 S=3"]);
+    let leftovers =
+        |version: larchdb::Result<larchdb::Snapshot>| version.unwrap().leftovers().unwrap().iter().join(" ");
+    assert_eq!(leftovers(choose(&main, "B", "N")), "E1 E2 W");
+    assert_eq!(map(&main), "A=12 C=56 D=78 E1=4 E2= N=4 S=3 W=3x");
+    assert_eq!(leftovers(main.save(["E1", "E2", "W"].map(Edit::delete))), "");
+    assert_eq!(leftovers(main.put("B", "34")), "B");
+}
+
+#[test]
+fn opposite_resolutions_conflict_and_either_can_still_win() {
+    for (child, expected) in [("AB", "AB=1234 C=56 D=78"), ("BC", "A=12 BC=3456 D=78")] {
+        let (_dir, depot, main) = after(&["A B > AB=1234", "B C > BC=3456"]);
+        apart(&depot, 2, |office, branch| drop(choose(branch, "B", ["AB", "BC"][office]).unwrap()));
+        choose(&main, "B", child).unwrap();
+        assert_eq!(map(&main), expected);
+    }
+}
+
+#[test]
+fn equal_changes_agree_and_bad_ones_are_refused() {
+    let (_dir, _depot, main) = after(&["B > W=3 E=4", "B > W=3 E=4"]);
+    for (old, new, kind) in [
+        ("B", "X", ErrorKind::NotFound),
+        ("A", "C", ErrorKind::Invalid),
+        ("A", &lineage("A"), ErrorKind::Invalid),
+    ] {
+        assert_eq!(main.supersede([old], [(new, "")]).unwrap_err().kind(), kind);
+    }
+    assert_eq!(map(&main), "A=12 C=56 D=78 E=4 W=3");
+
+    let (_dir, _depot, main) = after(&["A B > X=1234", "A B > Y=1234"]);
+    let both =
+        [("A", "X"), ("B", "Y")].map(|(key, child)| Edit::put(lineage(key), side_with(&main, key, child).1));
+    assert_eq!(main.resolving().save(both).unwrap_err().kind(), ErrorKind::Invalid);
+    main.resolving().delete(lineage("A")).unwrap();
+    assert_eq!(map(&main), "A=12 B=34 C=56 D=78");
+}
+
+fn open(branch: &Branch) -> impl Iterator<Item = (larchdb::Bytes, usize)> {
+    states(&branch.snapshot().unwrap())
+        .into_iter()
+        .map(|(key, sides)| (key, sides.len()))
+        .filter(|it| it.1 > 1)
+}
+
+/// Says what it did, unless no lineage is in conflict.
+fn resolve_any(branch: &Branch, random: &mut ChaCha8Rng) -> Option<String> {
+    let (key, sides) =
+        open(branch).filter(|(key, _)| key.ends_with(LINEAGE_SUFFIX.as_bytes())).choose(random)?;
+    let (range, choice) = match random.random_ratio(1, 4) {
+        true => (KeyRange::ALL, Choice::Provisional),
+        false => ((&key..=&key).into(), Choice::Side(random.random_range(0..sides))),
+    };
+    let refusal = branch.resolve(range, &choice).err().map(|error| error.to_string());
+    assert!(refusal.as_ref().is_none_or(|it| it.contains("choose another side")), "{refusal:?}");
+    Some(refusal.unwrap_or_else(|| format!("{key:?} {choice:?} gave {:?}", parcels(branch))))
+}
+
+#[test]
+fn random_splits_and_joins_end_with_each_plot_in_one_parcel() {
+    let setting = |name, usual| std::env::var(name).map_or(usual, |number| number.parse().unwrap());
+    for seed in setting("FIRST_SEED", 0)..setting("END_SEED", 40) {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let depot = in_memory(&larch_store::MemoryDisk::new());
+        depot.set_merges_fields(seed % 2 == 0).unwrap();
+        let (main, mut story) = (home(&depot), Vec::new());
+        change(&main, "> A=abc B=def C=ghi D=jkl E=mno");
+        for day in 0..2 {
+            apart(&depot, random.random_range(2..5), |crew, branch| {
+                for step in 0..random.random_range(1..3) {
+                    let count = random.random_range(1..3);
+                    let old = parcels(branch).into_iter().choose_multiple(&mut random, count);
+                    let mut plots = old.iter().flat_map(|(_, plots)| plots.chars()).collect_vec();
+                    plots.shuffle(&mut random);
+                    let (keeps_key, size) =
+                        (random.random_ratio(1, 3), plots.len().div_ceil(random.random_range(1..3)));
+                    let name = |part| {
+                        if part == 0 && keeps_key {
+                            old[0].0.clone()
+                        } else {
+                            format!("{}-{day}{}{step}{part}", old[0].0, crew % 2)
+                        }
+                    };
+                    let mut new = plots
+                        .chunks(size)
+                        .enumerate()
+                        .map(|(part, it)| format!("{}={}", name(part), String::from_iter(it)));
+                    let step = format!("{} > {}", old.iter().map(|(key, _)| key).join(" "), new.join(" "));
+                    change(branch, &step);
+                    story.push(format!("{crew}: {step}"));
+                }
+            });
+            depot.integrate().unwrap();
+            if seed % 3 == 0 {
+                apart(&depot, 2, |_, office| story.extend(resolve_any(office, &mut random)));
+                story.push(format!("merged as {:?}", parcels(&main)));
+            }
+            story.extend((0..100).map_while(|_| resolve_any(&main, &mut random)));
+            assert_eq!(open(&main).map(|(key, _)| key).collect_vec(), [""; 0], "seed {seed}: {story:#?}");
+            depot.integrate().unwrap();
+            let plots = parcels(&main).into_iter().map(|(_, plots)| plots).join("");
+            assert_eq!(
+                String::from_iter(plots.chars().sorted()),
+                "abcdefghijklmno",
+                "seed {seed}: {story:#?}"
+            );
+            assert_eq!(main_of(&depot).leftovers().unwrap().len(), 0, "seed {seed}: {story:#?}");
+        }
+    }
+}
+
+#[test]
+fn two_crews_splits_meet_in_a_working_copy() {
+    for syncs_first in [false, true] {
+        let fleet = Fleet::with_keys(0);
+        home(&fleet.depot).save(["7", "8"].map(|key| Edit::put(key, lot(key, "Ines", "wood")))).unwrap();
+        let vans = ["van-1", "van-2"].map(|name| fleet.van(name));
+        let [first, second] = vans.each_ref().map(|van| Work::of(van, &Extent::default()));
+        for (van, work, children) in [(&vans[0], &first, ["7E", "7W"]), (&vans[1], &second, ["7N", "7S"])] {
+            work.sql(&children.map(|child| copy("7", child)).concat());
+            work.sql("UPDATE work SET larch_parents = '7' WHERE lot LIKE '7_'")
+                .is_refused("neither deletes nor changes");
+            syncs_first.then(|| fleet.sync(van));
+            work.sql("DELETE FROM work WHERE lot = '7'").checkin();
+            fleet.sync(van);
+        }
+        assert_eq!(second.checkin().conflicts, 1);
+        assert_eq!(
+            second.texts("SELECT larch_note FROM larch_conflicts ORDER BY 1"),
+            ["7 became 7E, 7W", "7 became 7N, 7S"]
+        );
+        second.sql("UPDATE larch_conflicts SET larch_keep = larch_note LIKE '%7W'").checkin();
+        assert_eq!(second.texts("SELECT lot FROM work ORDER BY 1"), ["7E", "7W", "8"]);
+        fleet.sync(&vans[1]);
+        assert_eq!(states(&main_of(&fleet.depot)).keys().collect_vec(), [&lineage("7")[..], "7E", "7W", "8"]);
+        assert_eq!(main_of(&fleet.depot).conflict_count(), 0);
+    }
+}
+
+#[test]
+fn tables_leave_lineage_out_and_no_replace_deletes_it() {
+    let (dir, depot, main) = after(&[]);
+    main.replace([Ok(Edit::put("7", lot("7", "Ines", "wood")))]).unwrap();
+    let root = main.supersede(["7"], [("8", lot("8", "Ines", "wood"))]).unwrap().root();
+    for format in [Format::Csv, Format::GeoJson, Format::GeoPackage, Format::JsonLines] {
+        let (mut file, is_list) = (Vec::new(), format == Format::JsonLines);
+        let range = if is_list { KeyRange::prefix(b"8") } else { KeyRange::ALL };
+        let exported =
+            depot.export("main", &ExportOptions { format, range, name: None }, &mut file, |_| ()).unwrap();
+        assert_eq!((exported.keys, exported.left_out_count), (1, 0));
+        let options = ReadOptions { key: (!is_list).then(|| "lot".into()), ..ReadOptions::default() };
+        let how = ImportOptions {
+            replace: Some(KeyRange::ALL),
+            if_stale: IfStale::Overwrite,
+            ..ImportOptions::default()
+        };
+        let done =
+            main.import_with(files::read(&file[..], &options, dir.path()).unwrap(), &how, || Ok(())).unwrap();
+        assert_eq!(done.saved.root(), root);
+    }
+}

@@ -1,0 +1,37 @@
+# Splits and joins
+
+**The problem.** Two crews split one parcel differently, each in one save. Their deletions agreed, so four children stood on the same land with no conflict.
+
+| Option | Result |
+|---|---|
+| Make equal deletions conflict | A new rule of merging, and a conflict for every record that two crews delete |
+| Look for overlapping outlines when merging | Depots would have to parse geometry and agree on it to the last bit |
+| **An ordinary key of lineage for each parent** | Chosen. Merging is unchanged, and only resolving knows of it |
+
+The key is the parent's with a suffix that starts with the byte 1, so that a range which has the parent has it too. A zero byte would sort closer still, but no command line can hold one.
+The value is inside a JSON list, since merging by field would mix the members of two objects.
+
+## What a record holds
+
+Digests of the children are enough to take a change back. They fail when two offices resolve in opposite ways: each deletes the other's children, and the next
+resolution has nothing to restore. So a record holds the old and new values. That stores a split parcel about three times, which is the cost of needing no history, as a van has none.
+
+One change for each key is not enough either. A crew that cuts two lots off a parcel that keeps its key would hide the first cut. So the record is a list.
+
+## Resolving
+
+A random test gives each parcel some plots. Up to four crews split and join, offices resolve in any order, sometimes two at once, and each plot must end in exactly one parcel.
+
+The first design undid each loser step by step. It failed in three ways, and each patch showed the next:
+
+- Sparing a loser's child that had been joined again left a parcel with both doubled land and land of its own. So later splits and joins are taken back too, and only an edit spares a child.
+- A kept key with three sides lost none of them, since each loser alone left two.
+- After two offices had resolved at once, the keys were a mix of two half-undone states. Undoing and redoing from there lost land within about a hundred histories.
+
+The second design undoes nothing. It gathers the changes that are linked by their keys, decides which of them stand, and works out from that set what each key should hold.
+A value that none of the changes explains is an edit, and stays. For this a lineage keeps its overruled changes whole. It passed 4,000 histories of two days each.
+
+A commit cannot remove just some sides of a conflict, so a change that has lost can stay as a side at another parent. The ruling joins a side there that says so.
+Otherwise a second office could choose the lost change, and the two resolutions would merge with no conflict and no children.
+
+Crews that give one new key to parts of unrelated parcels make an ordinary conflict on that key. Lineage does not help there, and the test names children after a parent.
