@@ -247,11 +247,14 @@ class Replica:
     def restore(self, copy: tuple[Path, float] | None, how: str = "raw") -> None:
         """Kills the server and puts back an old disk, or an empty one. No client may be running.
 
-        `how` is "backup", "raw" or "image". An image keeps the directory itself, so the replica cannot tell.
+        `how` is "backup", "raw" or "image". An image keeps every directory, so the replica cannot tell.
         """
         self.stop()
-        for path in self.directory.iterdir() if how == "image" else [self.directory]:
-            shutil.rmtree(path) if path.is_dir() else path.unlink()
+        if how == "image":
+            for path in [each for each in self.directory.rglob("*") if not each.is_dir()]:
+                path.unlink()
+        else:
+            shutil.rmtree(self.directory)
         if copy:
             shutil.copytree(copy[0], self.directory, dirs_exist_ok=True)
         self.record.note("restore", self.name, self.life, copied_at=copy[1] if copy else 0.0, how=how)
