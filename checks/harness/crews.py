@@ -58,8 +58,8 @@ class Crews:
             case ["refuses", *command]:
                 outcome, _ = replica.execute([*on_branch, *command])
                 self.stage.record.claim(f"{place} refuses {command}", outcome, among=["conflict", "invalid"])
-            case ["commit"]:
-                made = replica.must(*on_branch, "commit")
+            case ["commit", *options]:
+                made = replica.must(*on_branch, "commit", *options)
                 self.commit = next((row["commit"] for row in made if row.get("commit")), "")
             case _:
                 replica.must(*on_branch, verb, *arguments)

@@ -39,7 +39,8 @@ HISTORIES = [
     ("B", "v1 put K B; v1 image; v1 restore"),
     ("B", "v1 put K B; v1 image; v1 sync; v1 restore"),
     ("A|B", "v1 put K B; v1 image; v1 put K A; v1 sync; v1 restore; v1 send d"),
-    ("A|B", "v1 put K B; v1 image; v1 commit; v1 sync; d revert LAST; v1 restore"),
+    # With no message, both would make the very same commit within a second.
+    ("A|B", "v1 put K B; v1 image; v1 commit -m first; v1 sync; d revert LAST; v1 restore"),
     ("A|B", "v1 put K B; v1 commit; v1 put K A; v1 image; v1 put K B; v1 sync; v1 restore"),
     ("A|B", f"{MERGED}; v1 image; v1 undo; v1 sync; v1 restore; v1 branch -d t"),
     ("B", f"{MERGED}; v1 image; v1 undo; v1 sync; v1 merge t; v1 sync; v1 restore; v1 branch -d t"),
