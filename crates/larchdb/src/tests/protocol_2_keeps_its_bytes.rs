@@ -23,7 +23,13 @@ fn messages() -> BTreeMap<&'static str, Bytes> {
         "answer history" => (name, zstd::decode_all(&decode::<Bytes>(&bytes).unwrap()[..]).unwrap().into()),
         _ => (name, bytes),
     };
-    samples(&thaw(), vec![Bytes::from_static(b"a block")]).into_iter().map(plain).collect()
+    let mut found =
+        BTreeMap::from_iter(samples(&thaw(), vec![Bytes::from_static(b"a block")]).into_iter().map(plain));
+    // 0.2 reads the start of this answer, and passes over what follows.
+    let released = as_released("answer history").unwrap().len();
+    let appended = found.get_mut("answer history").unwrap().split_off(released);
+    found.insert("appended to answer history", appended);
+    found
 }
 
 /// The message that was released as `name`, less the fields that have been retired since.
