@@ -45,6 +45,8 @@ pub struct Copies {
 pub async fn play(seed: u64) {
     let mut random = Random::new(seed);
     let limits = Limits {
+        // Parts are cut on a thread of their own, which would not replay.
+        fewest_streamed_edits: u64::MAX,
         small_van: 0,
         small_depot: 0,
         van_mainlines: random.pick(&[0, 1, 3]),

@@ -12,14 +12,15 @@ use super::Exchange;
 use super::sections::{Reader, checked};
 use super::step::blend::Bases;
 use super::step::{Claim, Step};
+use super::stream::taking::Streamed;
 use crate::history::{Mainline, Retained, Stored};
 use crate::replica::retained;
 use crate::replica::steps::forget_partial_step;
-use crate::tables::{APPLYING, BLEND};
+use crate::tables::{APPLYING, BLEND, STREAMED};
 use crate::{Error, Result};
 
 /// A run of blocks ends once it is this long, which is some seconds of work.
-const LONGEST_RUN: u64 = 8 << 20;
+pub const LONGEST_RUN: u64 = 8 << 20;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Applying {
@@ -54,7 +55,15 @@ impl Exchange {
         let saved = APPLYING.get(&session, &())?.filter(|saved| saved.claim == claim);
         let blend = BLEND.get(&session, &())?.filter(|_| saved.is_some() && bases.second.is_some());
         let blend = blend.map_or(bases.start, |kept| kept.mainline);
-        let (start, so_far) = saved.map_or((0, blend), |saved| (saved.position, saved.so_far));
+        let (start, so_far) = match (saved, Streamed::towards(&session, &claim)?) {
+            (Some(saved), _) => (saved.position, saved.so_far),
+            (None, None) => (0, blend),
+            (None, Some(streamed)) => match streamed.is_start_of(&self.shelf, parcel, arrived)? {
+                None => return Ok(Outcome::NeedsBytes),
+                Some(true) => (streamed.position, streamed.so_far),
+                Some(false) => (0, blend),
+            },
+        };
 
         let mut blocks = self.shelf.blocks_within(parcel, start..arrived)?;
         let run = std::iter::from_fn(|| (blocks.position() - start < LONGEST_RUN).then(|| blocks.next())?);
@@ -74,6 +83,7 @@ impl Exchange {
         }
         tracing::debug!(to = ?claim.to, position, "part of a step is applied");
         let mut batch = Batch::default();
+        STREAMED.remove(&mut batch, &());
         APPLYING.set(&mut batch, &(), &Applying { claim, position, so_far });
         if bases.second.is_some() {
             BLEND.set(&mut batch, &(), &Retained { mainline: blend, ..Retained::default() });

@@ -3,7 +3,7 @@
 use larch_tree::Hash;
 
 use super::{Table, schema};
-use crate::exchange::{apply, no_delta, parcels, setbacks, step, uploads};
+use crate::exchange::{apply, no_delta, parcels, setbacks, step, stream, uploads};
 use crate::history::{CommitId, MainlineId, Retained};
 
 schema! {
@@ -15,6 +15,8 @@ schema! {
     APPLYING = "applying", () => apply::Applying, Drop;
     /// The blend that the partly applied step has made of its two versions, if it has two.
     BLEND = "blend", () => Retained, Drop;
+    /// The same as `APPLYING`, for a step that is not published yet.
+    STREAMED = "streamed", () => stream::taking::Streamed, Drop;
     /// What has failed to take a van on from its mainline.
     SETBACKS = "setbacks", () => setbacks::Setbacks;
     /// By a digest of the commit and the peer's name.

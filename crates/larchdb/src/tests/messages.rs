@@ -13,6 +13,7 @@ use crate::exchange::packing::Base;
 use crate::exchange::packing::sections_of;
 use crate::exchange::receipt::Finding;
 use crate::exchange::safekeeping::Around;
+use crate::exchange::stream::{Stream, Voucher};
 use crate::exchange::{Exchange, sections};
 use crate::history::{HeldCommit, tables};
 use crate::replica::{Policy, current, held};
@@ -79,6 +80,7 @@ pub fn samples(Thawed { depot, van, .. }: &Thawed, blocks: Vec<Bytes>) -> Vec<(&
         has_slice_news: false,
         intents: vec![Intent { from, commits: vec![id], commits_after: 9 }],
         coming: Some(vec![head]),
+        vouchers: Vec::new(),
         your_head: None,
     };
     let package =
@@ -96,8 +98,11 @@ pub fn samples(Thawed { depot, van, .. }: &Thawed, blocks: Vec<Bytes>) -> Vec<(&
         Fact::Ruled(ruling.clone()),
         own.adopt(&[id.hash.0]).remove(0),
     ];
+    let stream = Stream { from, ledger: mainline.ledger.hash(), commits: 9, edits: 10 };
+    let vouchers = vec![Voucher::sign(stream, 0, parcel, &own)];
     let around = Some(Around(from, to));
     vec![
+        ("notice of a part", encode(&Notice::News(Box::new(News { vouchers, ..News::default() })))),
         ("notice ruling", encode(&Notice::Ruling(ruling))),
         ("notice outline", encode(&Notice::Outline(vec![(1, [1; 16]), (300, [2; 16])]))),
         ("notice facts", encode(&Notice::Facts { page: Vec::new(), has_more: true })),

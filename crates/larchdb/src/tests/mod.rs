@@ -6,6 +6,7 @@ mod a_later_release_is_understood;
 mod a_lone_commit_is_encoded_once;
 mod a_lost_stamp_costs_no_square;
 mod a_step_is_encoded_as_it_merges;
+mod a_stream_is_only_a_head_start;
 mod a_sync_ends_whatever_else_goes_on;
 mod a_van_seals_only_what_peers_accept;
 mod any_number_of_facts_travel;

@@ -55,21 +55,21 @@ fn link_to_hung(from: &Replica, to: &Replica, hangs: Hangs) -> Link {
     Link::over(near, to.key())
 }
 
-fn link_to(from: &Replica, to: &Node) -> Link {
+pub fn link_to(from: &Replica, to: &Node) -> Link {
     let (near, far) = tokio::io::duplex(1 << 16);
     let (node, far) = (to.clone(), Link::over(far, from.key()));
     tokio::spawn(async move { node.converse(far).await });
     Link::over(near, to.replica().key())
 }
 
-fn running(replica: &Replica) -> Node {
+pub fn running(replica: &Replica) -> Node {
     let node = Node::new(replica, Arc::new(drop)).unwrap();
     let running = node.clone();
     tokio::spawn(async move { running.run().await });
     node
 }
 
-fn simulate<T>(test: impl Future<Output = T>) -> T {
+pub fn simulate<T>(test: impl Future<Output = T>) -> T {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
     runtime.unwrap().block_on(test)
 }

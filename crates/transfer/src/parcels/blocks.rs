@@ -8,13 +8,17 @@ use super::file::{ParcelFile, Writer};
 use super::{MAX_BLOCK, PIECE, Shelf};
 use crate::{Error, Result};
 
-const LENGTH: usize = size_of::<u32>();
+pub const LENGTH: usize = size_of::<u32>();
 
-pub fn write_block(writer: &mut Writer, block: &[u8]) -> Result<()> {
+pub fn length_of(block: &[u8]) -> Result<[u8; LENGTH]> {
     if block.len() > MAX_BLOCK {
         return Err(Error::TooLarge { what: "block", limit: MAX_BLOCK as u64 });
     }
-    writer.append(&(block.len() as u32).to_le_bytes())?;
+    Ok((block.len() as u32).to_le_bytes())
+}
+
+pub fn write_block(writer: &mut Writer, block: &[u8]) -> Result<()> {
+    writer.append(&length_of(block)?)?;
     writer.append(block)
 }
 

@@ -8,6 +8,7 @@ mod file;
 mod layout;
 mod message;
 mod pace;
+mod parts;
 mod plan;
 mod push;
 mod relaying;
@@ -16,6 +17,7 @@ mod swarm;
 
 pub use blocks::Blocks;
 use larch_tree::Hash;
+pub use parts::{PART, PartCutter};
 use serde::{Deserialize, Serialize};
 pub use shelf::{Flaw, Shelf};
 pub use swarm::{Fetch, Swarm};

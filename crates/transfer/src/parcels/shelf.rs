@@ -43,8 +43,13 @@ pub enum Flaw {
 /// How much of a parcel is on the shelf.
 pub(super) enum Holding {
     Whole,
-    /// These pieces, and perhaps the start of another.
-    Partial(RoaringBitmap, Option<(u32, Bytes)>),
+    Partial {
+        held: RoaringBitmap,
+        /// The start of another piece.
+        begun: Option<(u32, Bytes)>,
+        /// Whether the file has data that cannot be checked until its manifest has come.
+        is_seeded: bool,
+    },
 }
 
 /// What became of a piece from a peer.
@@ -65,9 +70,13 @@ impl Shelf {
     }
 
     /// Stores blocks durably. The same blocks always give the same parcel.
-    pub fn put(&self, blocks: impl Iterator<Item = Result<Bytes>>) -> Result<Parcel> {
+    pub fn put(&self, mut blocks: impl Iterator<Item = Result<Bytes>>) -> Result<Parcel> {
+        self.put_with(|writer| blocks.try_for_each(|block| write_block(writer, &block?)))
+    }
+
+    pub(super) fn put_with(&self, write: impl FnOnce(&mut Writer) -> Result<()>) -> Result<Parcel> {
         let (draft, _claim) = self.claim_any_draft().map_err(Error::Shelf)?;
-        self.write_draft(&draft, blocks).inspect_err(|_| _ = self.disk.remove(&draft))
+        self.write_draft(&draft, write).inspect_err(|_| _ = self.disk.remove(&draft))
     }
 
     /// Whether the parcel is here, whole.
@@ -85,12 +94,15 @@ impl Shelf {
     /// Reads the blocks that lie wholly within `bytes`, of a parcel that may still be on its way.
     /// They start at a block, and end no later than [`Fetch::arrived`](super::Fetch::arrived).
     pub fn blocks_within(&self, parcel: Parcel, bytes: Range<u64>) -> Result<Blocks> {
+        Ok(Blocks::new(self.clone(), self.open_arriving(parcel)?, bytes))
+    }
+
+    pub(super) fn open_arriving(&self, parcel: Parcel) -> Result<ParcelFile> {
         // The partial file may be renamed to the whole one at any moment.
         let file = (self.open_whole(parcel).transpose())
             .or_else(|| if_found(self.open_partial(parcel, Access::Read)).transpose())
             .or_else(|| self.open_whole(parcel).transpose());
-        let file = file.ok_or(Error::NoSuchParcel(parcel.id))?.map_err(Error::Shelf)?;
-        Ok(Blocks::new(self.clone(), file, bytes))
+        file.ok_or(Error::NoSuchParcel(parcel.id))?.map_err(Error::Shelf)
     }
 
     /// Reads a whole parcel through, if it is here. Damage is set aside, as it is by any reader.
@@ -222,17 +234,17 @@ impl Shelf {
             }
         }
         if !self.has(parcel) {
-            return Ok(Holding::Partial(held, self.begun(parcel)));
+            let is_seeded =
+                held.is_empty() && self.disk.file_len(&self.partial_path(parcel)).is_ok_and(|len| len > 0);
+            return Ok(Holding::Partial { held, begun: self.begun(parcel), is_seeded });
         }
         self.finish(parcel).map(|()| Holding::Whole)
     }
 
-    fn write_draft(&self, draft: &Path, blocks: impl Iterator<Item = Result<Bytes>>) -> Result<Parcel> {
+    fn write_draft(&self, draft: &Path, write: impl FnOnce(&mut Writer) -> Result<()>) -> Result<Parcel> {
         let file = self.disk.open(draft, Access::CreateNew).map_err(Error::Shelf)?;
         let mut writer = Writer::new(&*file);
-        for block in blocks {
-            write_block(&mut writer, &block?)?;
-        }
+        write(&mut writer)?;
         let parcel = writer.finish()?;
         let renamed = file.sync().and_then(|()| self.disk.put_in_place(draft, &self.whole_path(parcel.id)));
         renamed.and_then(|()| self.finish(parcel)).map_err(Error::Shelf)?;
@@ -297,7 +309,7 @@ impl Shelf {
         if_found(self.open_file(&self.whole_path(parcel.id), parcel, Access::Read))
     }
 
-    fn open_partial(&self, parcel: Parcel, access: Access) -> io::Result<ParcelFile> {
+    pub(super) fn open_partial(&self, parcel: Parcel, access: Access) -> io::Result<ParcelFile> {
         self.open_file(&self.partial_path(parcel), parcel, access)
     }
 

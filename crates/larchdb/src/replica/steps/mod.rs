@@ -7,7 +7,7 @@ pub mod step;
 use larch_store::Batch;
 
 use super::commit_if_any;
-use crate::tables::{APPLYING, BLEND, LENT};
+use crate::tables::{APPLYING, BLEND, LENT, STREAMED};
 use crate::{Replica, Result};
 
 /// How long a mainline is lent to a peer, in seconds. It need only last until the largest tree's transfer starts, which
@@ -17,6 +17,7 @@ pub const LENT_FOR: u64 = 600;
 pub fn forget_partial_step(batch: &mut Batch) {
     APPLYING.remove(batch, &());
     BLEND.remove(batch, &());
+    STREAMED.remove(batch, &());
 }
 
 fn end_loans(replica: &Replica) -> Result<()> {

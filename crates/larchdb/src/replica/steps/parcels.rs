@@ -14,7 +14,7 @@ use crate::history::{plain_record, tables};
 use crate::replica::members::calendar::{ALL_EXPIRED, Expired};
 use crate::replica::room::Space;
 use crate::replica::{Lock, commit_if_any, days};
-use crate::tables::{APPLYING, HEAD, PACKED, STEPS, STRAY_BYTES, STRAYS, UPLOADS};
+use crate::tables::{APPLYING, HEAD, PACKED, STEPS, STRAY_BYTES, STRAYS, STREAMED, UPLOADS};
 use crate::{Replica, Result};
 
 plain_record!(Packed);
@@ -196,7 +196,7 @@ pub fn give_up_downloads(replica: &Replica) -> Result<bool> {
 
 fn forget_partial_trees(replica: &Replica) -> Result<bool> {
     let (session, mut batch) = (replica.session()?, Batch::default());
-    let was_applying = APPLYING.has(&session, &())?;
+    let was_applying = APPLYING.has(&session, &())? || STREAMED.has(&session, &())?;
     if was_applying {
         forget_partial_step(&mut batch);
     }

@@ -9,6 +9,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
+use crate::exchange::stream::Voucher;
 use crate::history::{CommitId, Mainline, MainlineId};
 use crate::replica::custody::Mirrored;
 use crate::sync::commits::bases::HeldByPeer;
@@ -94,6 +95,7 @@ pub struct Told {
     pub offers: BTreeSet<CommitId>,
     pub intended: u64,
     pub coming: Vec<Step>,
+    pub last_voucher: Option<Voucher>,
     pub distance: Option<u8>,
     pub mirrored: Option<(Mirrored, Instant)>,
     pub policy: crate::replica::Policy,

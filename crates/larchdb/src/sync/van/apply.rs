@@ -11,7 +11,7 @@ use crate::sync::Event;
 use crate::sync::van::follow::Follower;
 use crate::{Error, Result};
 
-const LOOK_EVERY: Duration = Duration::from_millis(100);
+pub const LOOK_EVERY: Duration = Duration::from_millis(100);
 const REPORT_EVERY: Duration = Duration::from_millis(500);
 impl Follower {
     pub(in crate::sync) async fn download_and_apply(

@@ -18,6 +18,7 @@ use crate::exchange::no_delta::{NoDelta, TreeComparisons};
 use crate::exchange::room::Room;
 use crate::exchange::setbacks::{Setbacks, Shortage};
 use crate::exchange::step::{Claim, Step};
+use crate::exchange::stream::Voucher;
 use crate::history::{Ledger, Mainline};
 use crate::replica::current;
 use crate::sync::link::announce::DEPOT_GRACE;
@@ -25,7 +26,9 @@ use crate::sync::link::peer::Peer;
 use crate::sync::link::pulse::BEAT;
 use crate::sync::role::NodeWith;
 use crate::sync::room::fitting::Tried;
+use crate::sync::van::apply::LOOK_EVERY;
 use crate::sync::van::ask_the_way::Way;
+use crate::sync::van::stream::Taking;
 use crate::sync::view::View;
 use crate::sync::waiting::answers::Calls;
 use crate::sync::waiting::patience::{Awaited, Patience};
@@ -43,6 +46,7 @@ pub type Follower = NodeWith<Following>;
 pub struct Following {
     /// The steps that are being downloaded or applied, in order.
     pub(in crate::sync) unapplied: Mutex<VecDeque<Step>>,
+    pub(super) taking: Mutex<Option<Taking>>,
     pub(in crate::sync) setbacks: Mutex<Setbacks>,
     /// Whether it has said that the next mainline does not fit, and has not moved on since.
     pub(in crate::sync) is_short_of_room: AtomicBool,
@@ -54,6 +58,7 @@ impl Following {
     pub fn read(replica: &Replica) -> Result<Arc<Following>> {
         Ok(Arc::new(Following {
             unapplied: Mutex::default(),
+            taking: Mutex::default(),
             setbacks: Mutex::new(SETBACKS.get(&replica.session()?, &())?.unwrap_or_default()),
             is_short_of_room: AtomicBool::new(false),
             resumptions: AtomicU32::new(0),
@@ -61,7 +66,24 @@ impl Following {
     }
 }
 
-type Queue = mpsc::Sender<(Step, Parcel, Fetch, String)>;
+struct Queued {
+    step: Step,
+    parcel: Parcel,
+    fetch: Fetch,
+    source: String,
+    /// Of the stream that came before it.
+    parts: Vec<Parcel>,
+}
+
+/// What a peer has for this van, from the best to the least.
+enum Offer {
+    Head(Step),
+    /// A step that a van is still downloading.
+    Coming(Step),
+    Part(Voucher),
+}
+
+type Queue = mpsc::Sender<Queued>;
 /// A try that failed, with the room that it began with and the name of the peer that had offered it.
 type Failed = (Error, Tried, Room, String);
 
@@ -71,6 +93,7 @@ struct Emptied<'a>(&'a Follower);
 impl Drop for Emptied<'_> {
     fn drop(&mut self) {
         self.0.state.unapplied.lock().clear();
+        self.0.state.taking.lock().take();
         self.0.wake();
     }
 }
@@ -113,12 +136,21 @@ impl Follower {
         Err(error)
     }
 
-    async fn apply_steps(
-        &self,
-        mut queued: mpsc::Receiver<(Step, Parcel, Fetch, String)>,
-    ) -> Result<Option<Failed>> {
+    /// Applies a stream meanwhile.
+    async fn next_queued(&self, queued: &mut mpsc::Receiver<Queued>) -> Option<Queued> {
+        loop {
+            while queued.is_empty() && self.apply_parts().await {}
+            let more_parts = async {
+                self.until(None, |_| self.is_streaming().then_some(())).await;
+                sleep(LOOK_EVERY).await;
+            };
+            tokio::select! { biased; next = queued.recv() => return next, () = more_parts => {} }
+        }
+    }
+
+    async fn apply_steps(&self, mut queued: mpsc::Receiver<Queued>) -> Result<Option<Failed>> {
         let mut reached = None;
-        while let Some((step, parcel, fetch, source)) = queued.recv().await {
+        while let Some(Queued { step, parcel, fetch, source, parts }) = self.next_queued(&mut queued).await {
             let mut room = self.room().await?;
             // The crew's branch keeps the mainline that it rests on, and a one-off sync moves it only at the end.
             let view = self.view();
@@ -141,6 +173,7 @@ impl Follower {
             reached = Some(step.claim.to);
             self.state.unapplied.lock().pop_front();
             self.wake();
+            self.drop_parts(parts, parcel).await;
         }
         Ok(None)
     }
@@ -149,20 +182,28 @@ impl Follower {
         let unapplied = &self.state.unapplied;
         loop {
             let source = self.until(None, |view| {
-                let head = self.best_source(view, self.peers());
-                head.map(|head| (head, false)).or_else(|| Some((self.next_coming(view)?, true)))
+                (self.best_source(view, self.peers()).map(|(peer, head)| (peer, Offer::Head(head))))
+                    .or_else(|| self.next_coming(view).map(|(peer, step)| (peer, Offer::Coming(step))))
+                    .or_else(|| self.next_part(view).map(|(peer, part)| (peer, Offer::Part(part))))
             });
-            let Ok(((peer, head), is_coming)) = timeout(ASK_AGAIN_AFTER, source).await else { continue };
-            if is_coming {
-                tracing::debug!(
-                    peer = peer.name(),
-                    "a step is taken from a van that is still downloading it"
-                );
-                if self.enqueue(&queue, &peer, head).await?.is_some() {
-                    self.update_peer(&peer, |state| state.source.coming.clear());
+            let Ok((peer, offer)) = timeout(ASK_AGAIN_AFTER, source).await else { continue };
+            let head = match offer {
+                Offer::Head(head) => head,
+                Offer::Part(voucher) => {
+                    self.take_part(peer, voucher).await?;
+                    continue;
                 }
-                continue;
-            }
+                Offer::Coming(step) => {
+                    tracing::debug!(
+                        peer = peer.name(),
+                        "a step is taken from a van that is still downloading it"
+                    );
+                    if self.enqueue(&queue, &peer, step).await?.is_some() {
+                        self.update_peer(&peer, |state| state.source.coming.clear());
+                    }
+                    continue;
+                }
+            };
             let view = self.view();
             if head.claim.to == view.mainline {
                 self.write(move |node| node.adopt_head(&head)).await?;
@@ -242,7 +283,9 @@ impl Follower {
         if let Some((parcel, place)) = step.claim.parcel.zip(queue.reserve().await.ok()) {
             let Claim { from, to, .. } = step.claim;
             tracing::debug!(?from, ?to, parcel.bytes, holder = holder.name(), "a step is queued");
-            place.send((step, parcel, self.swarm.fetch(parcel, holder.name()), holder.name().into()));
+            let parts = self.hand_over_to(step.claim, parcel).await;
+            let (fetch, source) = (self.swarm.fetch(parcel, holder.name()), holder.name().into());
+            place.send(Queued { step, parcel, fetch, source, parts });
             self.state.unapplied.lock().push_back(step);
             self.wake();
         }

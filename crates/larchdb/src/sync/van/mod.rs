@@ -11,6 +11,7 @@ mod receipts;
 mod search;
 mod settle;
 pub(super) mod source;
+mod stream;
 mod tend;
 mod uploads;
 

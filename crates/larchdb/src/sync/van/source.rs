@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use tokio::time::Instant;
 
 use crate::exchange::step::Step;
+use crate::exchange::stream::Voucher;
 use crate::history::{CommitId, MainlineId};
 use crate::sync::van::failover::Owed;
 
@@ -13,6 +14,8 @@ use crate::sync::van::failover::Owed;
 pub struct Source {
     /// Steps beyond its head that it is downloading, and will pass on as they arrive.
     pub(super) coming: Vec<Step>,
+    /// The parts that it has or is getting of steps that are not published yet.
+    pub(super) vouchers: Vec<Voucher>,
     /// A mainline that could not be got from it, and when that was last tried.
     pub(super) out_of_reach: Option<(MainlineId, Instant)>,
     /// What it has owed for long enough to tell the crew of.

@@ -103,10 +103,11 @@ impl Plan {
                 self.end(turn, || Ok(()));
                 self.spread_whole(parcel, pieces);
             }
-            Ok(Holding::Partial(..)) if want.round >= MAX_ROUNDS => {
+            Ok(Holding::Partial { .. }) if want.round >= MAX_ROUNDS => {
                 self.fail(turn, &io::Error::other("pieces keep vanishing after they are written"));
             }
-            Ok(Holding::Partial(held, begun)) => {
+            Ok(Holding::Partial { held, begun, is_seeded }) => {
+                want.is_seeded = is_seeded;
                 want.begun = begun.into_iter().collect();
                 want.settling = false;
                 want.last_offered = Instant::now();

@@ -179,7 +179,8 @@ impl Plan {
         let parent_coming = |(parent, _)| {
             peer.asks.get(&(turn, parent)).is_some_and(|ask| !ask.is_pushed) || want.checking.contains(parent)
         };
-        let checkable = want.can_check(piece) || want.layout.parent(piece).is_some_and(parent_coming);
+        let checkable =
+            want.can_check(piece) || !want.is_seeded && want.layout.parent(piece).is_some_and(parent_coming);
         // A backlog may be waiting for exactly this piece of the manifest.
         let unblocks = want.early.iter().any(|early| want.layout.children(piece).contains(&early.piece));
         if want.is_abandoned() || !checkable || peer.is_backlogged() && !unblocks {

@@ -42,6 +42,8 @@ pub struct Want {
     pub unflushed_since: Option<Instant>,
     /// Since the latest look at the shelf, after which the file may be a new one.
     pub has_flushed: bool,
+    /// Whether pieces may turn out to be here already, once their hashes have come.
+    pub is_seeded: bool,
 }
 
 /// A piece on its way from the link to the disk.
@@ -76,6 +78,7 @@ impl Want {
             last_offered: Instant::now(),
             unflushed_since: None,
             has_flushed: false,
+            is_seeded: false,
         }
     }
 
