@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
+use crate::limits::limits;
 use crate::replica::LARGEST_STEP;
 use crate::sync::budget::Budget;
 
@@ -22,6 +23,9 @@ const GATHERING_SHARE: u32 = 4;
 const LONGEST_GATHERING: Duration = Duration::from_secs(4);
 /// Speeds that were measured on small steps say little of far larger ones.
 const MOST_GROWTH: u64 = 3;
+/// While commits queue for a depot's cores, its vans are left with nothing to take for at most this long. It is less
+/// than they wait before they try another depot.
+const LONGEST_DROUGHT: Duration = Duration::from_secs(8);
 /// The share of the time in hand that a step may use. What is left over goes to the next.
 const CAUTION: f64 = 0.8;
 /// A depot that cannot get ahead of its vans still grows its steps to this much work, as small ones slow it further.
@@ -91,6 +95,34 @@ impl Pacing {
         (backlog / 2).min(self.steady_step()).max(self.affordable())
     }
 
+    /// The same for vans that take streams. They wait only for a step's first blocks, so once those can be afforded the
+    /// step takes all that is waiting.
+    pub fn next_stream(&self, backlog: u64) -> u64 {
+        let (plain, fewest) = (self.next_step(backlog), limits().fewest_streamed_edits);
+        let most = backlog.min(self.taken_in_time(self.van_rate));
+        if most >= fewest && plain >= fewest / 2 { most } else { plain }
+    }
+
+    /// What a step should have while commits queue for the depot's cores. Small steps would take the cores from them,
+    /// and so keep the steps after it small too.
+    pub fn step_while_swamped(&self) -> u64 {
+        self.largest_step(self.van_rate).min(LARGEST_STEP)
+    }
+
+    /// Until when `backlog` waits meanwhile. A stream need not begin until its first blocks are due.
+    pub fn due_while_swamped(&self, backlog: u64, can_stream: bool) -> Instant {
+        let (now, dry_at) = (Instant::now(), self.done_at(self.fastest_rate()));
+        let fewest = limits().fewest_streamed_edits;
+        if backlog < self.step_while_swamped() {
+            dry_at + LONGEST_DROUGHT
+        } else if can_stream && (fewest..LARGEST_STEP).contains(&backlog) {
+            now + (dry_at - now)
+                .saturating_sub(seconds((self.merging_seconds + self.encoding_seconds) * fewest as f64))
+        } else {
+            now
+        }
+    }
+
     /// Whether `backlog` is enough for the next step and a larger one after it.
     pub fn can_grow_from(&self, backlog: u64) -> bool {
         backlog / 3 >= self.steady_step()
@@ -104,11 +136,14 @@ impl Pacing {
             .min(self.largest_step(self.van_rate))
     }
 
+    fn taken_in_time(&self, rate: Option<f64>) -> u64 {
+        rate.map_or(u64::MAX, |rate| (LONGEST_STEP.as_secs_f64() * rate / self.bytes) as u64)
+    }
+
     fn largest_step(&self, rate: Option<f64>) -> u64 {
-        let in_time = rate.map_or(f64::MAX, |rate| LONGEST_STEP.as_secs_f64() * rate / self.bytes);
         let grown =
             if self.is_idle(Instant::now()) { 0 } else { self.largest_tonight.saturating_mul(MOST_GROWTH) };
-        grown.min(in_time as u64)
+        grown.min(self.taken_in_time(rate))
     }
 
     /// The most edits that can be merged and encoded before the vans run out, or else the smallest step.

@@ -143,3 +143,37 @@ async fn late_commits_wait_for_each_other_only_while_the_vans_have_plenty() {
     assert_eq!(take(2, 30_000).await, LONGEST_GATHERING);
     assert!(take(3, 1_000_000).await < Duration::from_millis(100));
 }
+
+/// A depot that has just published a step of `edits`, for vans that have shown the speed of three links.
+async fn having_published(edits: u64, each: Duration) -> Pacing {
+    let mut pacing = Pacing::new();
+    for (commits, edits) in [(1, COMMIT), (2, COMMIT), (3, edits)] {
+        pacing.merged(commits, edits, each * edits as u32);
+        pacing.published(commits, BYTES * edits, each * edits as u32);
+    }
+    for commits in [1, 2] {
+        tokio::time::advance(seconds((BYTES * COMMIT) as f64 / THREE_LINKS)).await;
+        pacing.vans_reached(Some(commits));
+    }
+    pacing
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_swamped_depot_lets_its_vans_run_dry_for_a_larger_step_but_not_for_long() {
+    let pacing = having_published(30_000, Duration::from_micros(40)).await;
+    let wait = |backlog| pacing.due_while_swamped(backlog, true) - Instant::now();
+    assert!((LONGEST_DROUGHT..LONGEST_DROUGHT + Duration::from_secs(1)).contains(&wait(80_000)));
+    assert_eq!((wait(90_000), pacing.step_while_swamped()), (Duration::ZERO, 90_000));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_begins_just_in_time_and_takes_all_that_vans_can_in_the_longest_step() {
+    // The vans need 14 s for this step, and the depot 10 s for each million edits.
+    let pacing = having_published(600_000, Duration::from_micros(5)).await;
+    assert_eq!((pacing.due_while_swamped(2_000_000, true) - Instant::now()).as_secs(), 4);
+    assert_eq!(pacing.due_while_swamped(2_000_000, false), Instant::now());
+    assert!(pacing.next_step(3_000_000) < 1_200_000);
+    assert_eq!(pacing.next_stream(3_000_000), 3_000_000);
+    assert!((3_700_000..3_900_000).contains(&pacing.next_stream(DAY)));
+    assert_eq!(Pacing::new().next_stream(DAY), SMALLEST_STEP, "a night starts with a small step");
+}
