@@ -32,3 +32,20 @@ about one block bounds the loss at a block, and a larger step had little to gain
 
 Since [routes are chosen by their bytes](one-route-to-mainline.md), a joined step replaces nothing, and a van says what it has already downloaded.
 Large steps are still not joined, because they have little to gain.
+
+## Sparse steps
+
+That was judged by bytes alone. At 2 billion keys, 800 vans that arrive one by one leave 800 steps, and joining stopped at 200 steps of 40,000 edits. Each of those rewrites
+nearly a parent and most of a grandparent for each edit. So steps are now also joined while they have fewer edits than the store has parents.
+
+| The last van's day | Steps | Inner nodes for each edit |
+|---|--:|--:|
+| Joined up to a block | 200 | 1.60 |
+| **And while they are sparse** | 5 | 0.50 |
+| One direct step, which no neighbour shares | 1 | 0.18 |
+
+The steps are counted by the test in `sync/depot/shortcuts.rs`. The nodes are worked out for 1.4 million parents and 35,000 grandparents, and not measured.
+The depot encodes such a day three more times, while its links are quiet, and stores it as often.
+
+A van that is linked all evening still takes each small step as it comes. We looked again at letting a van apply several steps in one pass, and did not build it:
+a small step is one block over all keys, coded by ranks in the step before, so the van would have to build each of those trees anyway.

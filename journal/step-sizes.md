@@ -128,3 +128,7 @@ Doubling the steps of a depot that is not ahead was tried too, and left quick li
 **A wrong guess:** we blamed the vans' extra processor time on the number of steps. Small steps cost little, and a profile put most of it on the decoder, which was learning from random values.
 
 Commits that come late, while the vans have plenty, now wait up to four seconds for each other. That can put off the last edit's arrival in mainline by as long, and the median van's night not at all.
+
+## At real size
+
+[Streams](streaming-a-step.md) changed the rule for a depot whose cores are full, and for the largest steps.
