@@ -17,6 +17,8 @@ Keeping that entry in the tree, and not in a field of `Mainline`, changed no sto
 own ranges with no more code, so an old tag still answers rightly after the ranges change. Only three things know of it: sealing
 names the fleet's mainline, comparing two ledgers orders their slices, and reads and writes check the ranges.
 
+No peer has that ledger, so none could mend it. The device keeps a twin of it, with nodes of its own.
+
 A device never seals a bulk commit, whose versions could be taken for mainline's. Its count of migrations has a high bit set,
 so Larch 0.2 refuses to open it.
 
@@ -43,3 +45,12 @@ A van that lacks the ledger does not carry the commit. Storing a commit with no 
 A range that is dropped stays while any branch has unmerged work in it, so no commit is ever laid over keys that are not held.
 A partly held range is an error and not a shorter answer, since a program would take the missing keys for absent. For the same
 reason a diff covers only what both versions hold, and a watch expires when a range is added.
+
+## Limited members
+
+A certificate's ranges make its holder a device, whatever its greeting says. So the requests of vans are never answered for it, and
+a new one is closed to it by default. What is left is short: its slice, the history of its keys, and the trees in its own pin. Its link has its
+own tree server and swarm, since the node's serve any tree in transfer by its hash, and tell neighbours which parcels they want.
+
+Writes are checked in one place, where any commit from elsewhere is stored. A reader is a member that may write no key, and not one
+that may make no commit: a full van reports a lost mainline with an empty commit.

@@ -160,6 +160,12 @@ class Replica:
         """On a depot, a secret, single-use invitation for `clone`, or for a member's `rekey`."""
         return self._writer().invite(name, role, rekey)
 
+    def invite_limited(
+        self, name: str, *, only: Sequence[Span] | None = None, read_only: bool = False
+    ) -> str:
+        """The same for a member that may have `only` some keys, or may write none."""
+        return self._writer().invite_limited(name, None if only is None else bounds(only), read_only)
+
     def revoke(self, name: str) -> None:
         """On a depot, shuts out every replica with this name or key. The word spreads with sync."""
         self._writer().revoke(name)

@@ -2,7 +2,7 @@ from pathlib import Path
 
 import larchdb
 import pytest
-from larchdb import InvalidError, NotHeldError, Replica
+from larchdb import InvalidError, NotHeldError, RefusedError, Replica
 
 
 def test_a_key_that_is_not_held_is_never_absent(depot: Replica, tmp_path: Path) -> None:
@@ -23,3 +23,15 @@ def test_a_key_that_is_not_held_is_never_absent(depot: Replica, tmp_path: Path) 
         tablet.sync(server.address)
     assert dict(crew) == {b"b/1": b"2"} and tablet.scope.held == tablet.scope.wanted
     assert depot.snapshot("main")["a/2"] == b"new"
+
+
+def test_an_invitation_limits_a_member(depot: Replica, tmp_path: Path) -> None:
+    depot.branch().update({"a/1": "1", "b/1": "2"})
+    with depot.serve("127.0.0.1:0") as server:
+        invitation = depot.invite_limited("acme", only=["a/"], read_only=True)
+        acme = larchdb.clone(server.address, tmp_path / "acme", invitation)
+    assert dict(acme.branch()) == {b"a/1": b"1"}
+    with pytest.raises(RefusedError):
+        acme.scope.add("b/")
+    with pytest.raises(RefusedError):
+        acme.branch()["a/1"] = "new"

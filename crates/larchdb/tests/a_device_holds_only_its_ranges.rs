@@ -315,3 +315,27 @@ fn a_device_can_join_a_fleet_that_has_no_data() {
     assert_eq!(main_of(&tablet).len(), 1);
     assert_is_a_slice(&tablet, &fleet.depot);
 }
+
+#[test]
+fn a_depot_mends_its_keys_and_it_mends_its_own_ledger() {
+    let fleet = Fleet::with_keys(100);
+    home(&fleet.depot).save((1000..3000).map(|it| Edit::put(key(it), noise(it, 500)))).unwrap();
+    let dir = device(&fleet, "tablet", &keys(1100..2900)).dir().to_owned();
+    let (log, named) = (damage::log_of(&dir), main_of(&fleet.depot).origin().mainline.0.0);
+    let mut bytes = std::fs::read(&log).unwrap();
+    let first = bytes.windows(32).position(|it| it == named).unwrap();
+    bytes[first..][..32].fill(0);
+    std::fs::write(log, bytes).unwrap();
+    let tablet = Replica::open(&dir).unwrap();
+    assert_eq!(tablet.snapshot("main").unwrap_err().kind(), ErrorKind::Damaged);
+    fleet.sync(&tablet);
+    assert_is_a_slice(&tablet, &fleet.depot);
+
+    tablet.gc().unwrap();
+    drop(tablet);
+    damage::damage_nodes(&dir);
+    let tablet = Replica::open(&dir).unwrap();
+    assert!(!tablet.verify().unwrap().damaged.is_empty());
+    assert!(tablet.repair(&fleet.served.address).unwrap().damaged.is_empty());
+    assert_is_a_slice(&tablet, &fleet.depot);
+}

@@ -53,3 +53,19 @@ fn not_held_is_never_absent() {
     assert_eq!(served.client.ok("GET /v1/scope").json()["held"], json!([{"from": "107-", "to": "107."}]));
     assert_eq!([scratch.ok("-C tablet scan"), scratch.ok("get 250")], ["107-1\told", "edited"]);
 }
+
+#[test]
+fn an_invitation_limits_a_member() {
+    let scratch = Scratch::with_depot();
+    scratch.ok("put 106-1 ours");
+    scratch.ok("put 107-1 secret");
+    let (_server, address) = scratch.serve("depot");
+    scratch.fails(4, "invite depot-2 --role depot --read-only", "cannot be limited");
+    scratch.write("invitation", scratch.ok("invite acme --only 106- --read-only"));
+    let clone = format!("clone {address} acme --invite invitation");
+    scratch.fails(6, &format!("{clone} --only 10"), "only some ranges");
+    scratch.ok(&clone);
+    assert_eq!(scratch.ok("-C acme scan"), "106-1\tours");
+    scratch.fails(6, "-C acme scope add 107-", "only some ranges");
+    scratch.fails(6, "-C acme put 106-1 new", "only to read");
+}

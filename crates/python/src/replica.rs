@@ -196,6 +196,17 @@ impl Replica {
         self.run(py, move |replica| Ok(invite(&replica, &name, role)?.to_string()))
     }
 
+    fn invite_limited(
+        &self,
+        py: Python,
+        name: String,
+        only: Option<Vec<Keys>>,
+        read_only: bool,
+    ) -> Result<String> {
+        let access = larchdb::Access { only: only.map(coverage).transpose()?, is_read_only: read_only };
+        self.run(py, move |replica| Ok(replica.invite_limited(&name, &access)?.to_string()))
+    }
+
     fn revoke(&self, py: Python, name: String) -> Result<()> {
         self.run(py, move |replica| replica.revoke(&name))
     }

@@ -79,4 +79,8 @@ pub enum Refusal {
          (`larch invite {name}`) and run `larch rekey ADDRESS --invite FILE` on it"
     )]
     KeyReplaced { name: String },
+    #[error("{name} was invited for only some ranges of keys, and this lies outside them")]
+    OutsideRanges { name: String },
+    #[error("{name} was invited only to read")]
+    ReadOnly { name: String },
 }

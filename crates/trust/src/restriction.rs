@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Refusal, Role};
 
 /// The kinds of restriction that this build enforces. Add a kind only with the code that enforces it.
-const ENFORCED: [u32; 0] = [];
+const ENFORCED: [u32; 2] = [Restriction::READ_ONLY, Restriction::RANGES];
 
 /// One limit on a van, as it is signed. Its body is opaque, so that any build can check and pass on a
 /// certificate with kinds that it has never heard of. None may be skipped: see [`Restriction::require_enforced`].
@@ -22,7 +22,7 @@ impl Restriction {
     const READ_ONLY: u32 = 1;
     const RANGES: u32 = 2;
 
-    /// The member may make no commits.
+    /// The member may write no key.
     pub fn read_only() -> Restriction {
         Restriction { kind: Restriction::READ_ONLY, body: Vec::new() }
     }
@@ -31,6 +31,16 @@ impl Restriction {
     pub fn to_ranges(spans: &[KeySpan]) -> Restriction {
         let body = postcard::to_stdvec(spans).expect("postcard encodes any sized value into a vector");
         Restriction { kind: Restriction::RANGES, body }
+    }
+
+    /// Whether it is [`read_only`](Restriction::read_only).
+    pub fn is_read_only(&self) -> bool {
+        self.kind == Restriction::READ_ONLY
+    }
+
+    /// Its spans, if it is one [`to_ranges`](Restriction::to_ranges). One that cannot be read allows no key.
+    pub fn ranges(&self) -> Option<Vec<KeySpan>> {
+        (self.kind == Restriction::RANGES).then(|| postcard::from_bytes(&self.body).unwrap_or_default())
     }
 
     /// Refuses a restriction that this build would not hold the member `name` to.
@@ -98,8 +108,9 @@ mod tests {
 
     #[test]
     fn one_that_is_not_enforced_is_never_issued_or_ignored() {
-        let unknown = Restriction { kind: 99, body: vec![7] };
-        for restriction in [Restriction::read_only(), Restriction::to_ranges(&[]), unknown] {
+        for restriction in
+            [Restriction { kind: 3, body: Vec::new() }, Restriction { kind: 99, body: vec![7] }]
+        {
             let (depot, van) = restricted(vec![restriction.clone()]);
             let unenforced = Refusal::Unenforced { name: "van".into() };
             assert_eq!(

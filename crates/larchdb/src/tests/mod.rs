@@ -14,6 +14,7 @@ mod commits_are_decoded_as_they_arrive;
 mod false_commits_never_block_mainline;
 mod joins_cost_no_square;
 mod lies_about_history_merge_the_same_everywhere;
+mod limits_bind_a_device_that_ignores_them;
 mod long_histories_meet_no_limit;
 mod messages;
 mod mutated_input_gives_errors;

@@ -18,7 +18,9 @@ pub fn forge(van: &Replica, alter: impl FnOnce(&Session, &mut HeldCommit) -> Res
     let mut held = held(&session, honest).unwrap();
     alter(&session, &mut held).unwrap();
     held.commit.change = Change::digest(&held.change.roots());
-    held.commit.ledger = held.ledger.hash();
+    if !van.scope().is_partial().unwrap() {
+        held.commit.ledger = held.ledger.hash();
+    }
     held.commit.marks = Commit::root_of_marks(held.marks);
     held.id = held.commit.id();
     held.signature = held.commit.sign(&van.identity(&session).unwrap());

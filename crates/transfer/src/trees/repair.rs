@@ -98,9 +98,8 @@ fn path_to(nodes: &dyn Nodes, damage: &Damage) -> Option<NodePath> {
 
 /// The server's half: the canonical bytes at each path, from `asked` or else from any likely tree.
 pub fn look_up(session: &Session, asked: Option<Tree>, paths: &[NodePath]) -> Result<Vec<Option<Bytes>>> {
-    require_bounded(paths)?;
     let find = |tree: &Tree, path| follow(session, tree.root()?, path);
-    let mut found = paths.iter().map(|path| find(asked.as_ref()?, path)).collect_vec();
+    let mut found = look_in(session, asked, paths)?;
     if found.contains(&None) {
         let trees = likely_trees(session)?;
         for (path, found) in paths.iter().zip(&mut found).filter(|(_, found)| found.is_none()) {
@@ -108,6 +107,12 @@ pub fn look_up(session: &Session, asked: Option<Tree>, paths: &[NodePath]) -> Re
         }
     }
     Ok(found)
+}
+
+/// The same, from `asked` alone.
+pub fn look_in(session: &Session, asked: Option<Tree>, paths: &[NodePath]) -> Result<Vec<Option<Bytes>>> {
+    require_bounded(paths)?;
+    Ok(paths.iter().map(|path| follow(session, asked?.root()?, path)).collect())
 }
 
 fn require_bounded(paths: &[NodePath]) -> Result<()> {

@@ -120,8 +120,11 @@ impl Shared {
         match ask {
             Ask::Compare(ask) => wire::encode(&answer::compare(&session, pinned()?, ask)?),
             Ask::Part { rank, bytes } => wire::encode(&answer::part(&session, pinned()?, rank, bytes)?),
+            Ask::Nodes(paths) if !self.searches => wire::encode(&repair::look_in(&session, tree, &paths)?),
+            Ask::Search { paths, .. } if !self.searches => {
+                wire::encode(&(repair::look_in(&session, tree, &paths)?, None::<Bytes>))
+            }
             Ask::Nodes(paths) => wire::encode(&repair::look_up(&session, tree, &paths)?),
-            Ask::Search { .. } if !self.searches => Err(Error::NoSuchTree(root)),
             Ask::Search { paths, from } => wire::encode(&repair::search(&session, &from, &paths)?),
         }
     }

@@ -11,7 +11,7 @@ use crate::history::{Commit, CommitId, HeldCommit, Inbox, held};
 use crate::replica::commit_if_any;
 use crate::replica::mainline::Move;
 use crate::tables::{ACCEPTED, BARRED, BRANCHES, COMMITS, INBOX, UNKEPT};
-use crate::{Error, Replica, Result};
+use crate::{Access, Error, Replica, Result};
 
 /// The store limits the bytes of a batch.
 const MOST_IN_A_BATCH: usize = 1024;
@@ -128,6 +128,7 @@ impl<'a> Gate<'a> {
             if UNKEPT.has(&session, &held.id)? {
                 UNKEPT.remove(&mut batch, &held.id);
             }
+            Access::require_allowed(holding, held)?;
             Commits::store(&mut batch, held);
             match gate.place(held.id, &held.commit.certificate)? {
                 Place::Barred(_) => {

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::history::{Mainline, Slice, plain_record};
 use crate::replica::{Lock, current, migration};
 use crate::tables::SCOPE;
-use crate::{Error, Replica, Result};
+use crate::{Access, Error, Replica, Result};
 
 /// Each costs its server a few nodes at every sync.
 const MOST_RANGES: usize = 1000;
@@ -90,7 +90,9 @@ impl Scope {
             let (session, mut batch) = (self.0.session()?, Batch::default());
             let is_full =
                 || Error::Invalid("a full replica holds every key; clone a device with --only".into());
-            let wanted = change(SCOPE.get(&session, &())?.ok_or_else(is_full)?.0);
+            let Wanted(before) = SCOPE.get(&session, &())?.ok_or_else(is_full)?;
+            let wanted = change(before.clone());
+            Access::require_readable(&self.0.identity(&session)?.certificate, &wanted.without(&before))?;
             Wanted::check(&wanted)?;
             SCOPE.set(&mut batch, &(), &Wanted(wanted));
             Ok(session.commit(batch)?)
@@ -103,11 +105,13 @@ impl Scope {
         let begun = |how| {
             Error::Invalid(format!("this clone was begun {how} --only; resume it so, or use a new directory"))
         };
-        match (only, SCOPE.has(&session, &())?) {
+        let member = self.0.identity(&session)?.certificate;
+        match (only.or(Access::of(&member).only), SCOPE.has(&session, &())?) {
             (None, false) => Ok(()),
             (None, true) => Err(begun("with")),
             (Some(_), false) if current(&session)?.mainline != Mainline::default() => Err(begun("without")),
             (Some(only), _) => {
+                Access::require_readable(&member, &only)?;
                 SCOPE.set(&mut batch, &(), &Wanted(only));
                 migration::shut_out_earlier_releases(&session, &mut batch)?;
                 Ok(session.commit(batch)?)

@@ -6,10 +6,11 @@ use larch_trust::{Certificate, Fact, Invitation, PublicKey, Refusal, Role, Roste
 use serde::{Deserialize, Serialize};
 
 use super::keys_called;
+use crate::Access;
 use crate::encoding::digest;
 use crate::history::plain_record;
 use crate::replica::{Lock, days};
-use crate::tables::INVITATIONS;
+use crate::tables::{INVITATIONS, INVITED_LIMITS};
 use crate::{Replica, Result};
 
 plain_record!(Invited);
@@ -42,16 +43,37 @@ impl Replica {
     /// An invitation to clone from this depot, once, within 30 days. To replace a lost replica,
     /// [revoke](Replica::revoke) it first.
     pub fn invite(&self, name: &str, role: Role) -> Result<Invitation> {
+        self.require_free_name(name)?;
+        self.make_invitation(name, role, &Access::default())
+    }
+
+    /// [`invite`](Replica::invite), for a van or device whose peers will hold it to the limits of `access`. A new key
+    /// keeps them. To change them, revoke the member and invite it again.
+    pub fn invite_limited(&self, name: &str, access: &Access) -> Result<Invitation> {
+        access.check_size()?;
+        self.require_free_name(name)?;
+        self.make_invitation(name, Role::Van, access)
+    }
+
+    fn require_free_name(&self, name: &str) -> Result<()> {
         self.require_depot()?;
         if self.members()?.iter().any(|member| member.name == name && !member.revoked) {
             return Err(Refusal::NameTaken { name: name.into() }.into());
         }
-        self.invite_keeping_old_key(name, role)
+        Ok(())
     }
 
     /// The same for a member that is to [replace its key](Replica::rekey_from), or whose disk was wiped or destroyed.
     /// This leaves its old key good, so that those of its commits which other vans still carry can reach mainline.
     pub fn invite_keeping_old_key(&self, name: &str, role: Role) -> Result<Invitation> {
+        let roster = self.roster(&self.session()?)?;
+        let namesakes =
+            roster.members().map(|it| it.certificate).filter(|it| it.name() == name && it.role() == role);
+        let latest = namesakes.max_by_key(|it| (!roster.is_revoked(&it.key()), it.issued()));
+        self.make_invitation(name, role, &latest.map(Access::of).unwrap_or_default())
+    }
+
+    fn make_invitation(&self, name: &str, role: Role, access: &Access) -> Result<Invitation> {
         self.notice_copy_once()?;
         self.recall_revocations()?;
         // A revocation of the name comes wholly before this invitation, or voids it.
@@ -65,6 +87,9 @@ impl Replica {
         let replaces = keys_called(&*self.roster(&session)?, name).collect();
         let invited = Invited { name: name.into(), role, made: self.now(), replaces, redeemed: None };
         INVITATIONS.set(&mut batch, &invitation_name(&invitation.secret), &invited);
+        if *access != Access::default() {
+            INVITED_LIMITS.set(&mut batch, &invitation_name(&invitation.secret), access);
+        }
         session.commit(batch)?;
         Ok(invitation)
     }
@@ -87,7 +112,12 @@ impl Replica {
                     // By a clock that has fallen back to 1970, the certificate would have expired already.
                     let depot = self.identity(session)?;
                     let now = self.now().max(depot.certificate.issued());
-                    let certificate = depot.issue(&invited.name, invited.role, key, now)?;
+                    let certificate = match INVITED_LIMITS.get(session, &id)? {
+                        Some(access) => {
+                            depot.issue_restricted(&invited.name, access.restrictions(), key, now)?
+                        }
+                        None => depot.issue(&invited.name, invited.role, key, now)?,
+                    };
                     voucher = depot.vouch(&certificate, roster);
                     certificate
                 }

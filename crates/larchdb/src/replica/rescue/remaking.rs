@@ -140,7 +140,10 @@ impl Replica {
     /// Mends those of the `damaged` nodes that need no peer, the least costly way first, and says how many they were.
     pub(crate) fn mend_alone(&self, damaged: &[Damage]) -> Result<usize> {
         match self.store().mend_from_within(damaged)? {
-            0 if !damaged.is_empty() => self.remake(damaged),
+            0 if !damaged.is_empty() => match crate::replica::coverage::twin::mend(self, damaged)? {
+                0 => self.remake(damaged),
+                mended => Ok(mended),
+            },
             mended => Ok(mended),
         }
     }

@@ -96,3 +96,61 @@ impl Evidence {
 pub fn unproven() -> Error {
     Error::Peer("the peer sent keys that it cannot prove to be mainline's; sync with a depot".into())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::exchange::Exchange;
+    use crate::replica::current;
+    use crate::{Replica, State};
+
+    #[test]
+    fn no_lie_about_a_slice_passes() {
+        let dir = tempfile::tempdir().unwrap();
+        let depot = Replica::init(dir.path().join("depot"), "depot-1").unwrap();
+        let (main, rival) = (depot.branch("main").unwrap(), depot.create_branch("rival", "main").unwrap());
+        rival.put("150", [1; 9000]).unwrap();
+        main.save((100..900).map(|number| Edit::put(number.to_string(), vec![0; 100]))).unwrap();
+        let first = main.commit("").unwrap().unwrap();
+        main.put("900", "later").unwrap();
+        main.merge("rival").unwrap();
+        Exchange::open(&depot).unwrap().publish_all().unwrap();
+
+        let session = &depot.session().unwrap();
+        let (whole, roster) = (current(session).unwrap().mainline, depot.roster(session).unwrap());
+        let (head, keys) =
+            (crate::tables::HEAD.get(session, &()).unwrap().unwrap(), KeyRange::prefix(b"1").into());
+        let slice = whole.version.slice(session, &keys).unwrap();
+        let ask = Ask { other_keys: Some(keys), commits: [first].into(), ..Ask::default() };
+        let entry = whole.ledger.0.get(session, &first.to_bytes()).unwrap().unwrap();
+        let passes = |lie: &dyn Fn(&mut Version, &mut Offer, &mut Evidence)| {
+            let (of, entries) = (Whole::describing(session, whole).unwrap(), [(first, entry.clone())].into());
+            let (mut offer, mut slice) =
+                (Offer { of, roots: slice.roots(), entries, delta: None, evidence: None }, slice);
+            let mut evidence = Evidence::gather(session, head, whole, slice, &ask, &offer).unwrap();
+            lie(&mut slice, &mut offer, &mut evidence);
+            evidence.check(session, &roster, slice, &ask, &offer).is_ok()
+        };
+        assert!(passes(&|_, _, _| ()));
+        for (key, value) in
+            [("101", None), ("101", Some("changed")), ("1011", Some("new")), ("2", Some("outside"))]
+        {
+            let edit = [Ok((key.into(), State::Settled(value.map(Bytes::from))))];
+            let forged = slice.apply(session, edit.into_iter()).unwrap();
+            assert!(!passes(&|slice, _, _| *slice = forged));
+            assert!(!passes(
+                &|slice, _, evidence| (*slice, evidence.roots[1]) = (forged, forged.contents.hash())
+            ));
+        }
+        assert!(!passes(&|slice, _, _| (slice.conflicts, slice.long_sides) = Default::default()));
+        assert!(!passes(&|slice, _, _| slice.long_sides = Tree::EMPTY));
+        assert!(!passes(&|_, offer, _| offer.entries.clear()));
+        assert!(!passes(
+            &|_, offer, _| _ = offer.entries.insert(CommitId { hash: Hash([7; 32]), ..first }, entry.clone())
+        ));
+        assert!(!passes(&|_, offer, _| offer.of.commits += 1));
+        assert!(!passes(
+            &|_, offer, evidence| (offer.of.next_height, evidence.last) = (2, Some((first, entry.clone())))
+        ));
+    }
+}

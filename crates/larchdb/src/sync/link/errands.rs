@@ -34,6 +34,12 @@ impl Node {
         let caller = link.caller.clone();
         let visit = async move {
             let peer = self.greet(&mut link).await?;
+            if peer.is_device() {
+                return Err(crate::Error::Invalid(format!(
+                    "{} is a device; repair from a depot or a full van",
+                    peer.name()
+                )));
+            }
             let ignoring = async { while link.incoming.recv().await.is_some() {} };
             tokio::select! { biased;
                 done = unless_unanswered(&peer.caller, mending(&peer)) => done,

@@ -202,7 +202,12 @@ impl Peer {
     }
 
     pub fn is_device(&self) -> bool {
-        self.can(crate::sync::link::message::IS_DEVICE)
+        self.can(crate::sync::link::message::IS_DEVICE) || self.is_limited()
+    }
+
+    /// Whether it may be given only some keys. Then it is a device, whatever it says.
+    pub fn is_limited(&self) -> bool {
+        self.certificate.restrictions().iter().any(|restriction| restriction.ranges().is_some())
     }
 
     pub fn is_depot(&self) -> bool {

@@ -73,13 +73,21 @@ pub struct Invite {
     /// Let a member replace its key in place, with `larch rekey`
     #[arg(long)]
     rekey: bool,
+    /// Let it write no key
+    #[arg(long)]
+    read_only: bool,
+    #[command(flatten, next_help_heading = "To limit it to some keys, which makes it a device")]
+    only: super::scope::Only,
 }
 
 fn role(name: &str) -> Role {
     if name == "depot" { Role::Depot } else { Role::Van }
 }
 
-pub fn invite(context: &mut Context, Invite { name, role, keep_old_key, rekey }: Invite) -> Result<()> {
+pub fn invite(
+    context: &mut Context,
+    Invite { name, role, keep_old_key, rekey, read_only, only }: Invite,
+) -> Result<()> {
     let members = if rekey { context.replica()?.members()? } else { Vec::new() };
     let present = members.iter().filter(|it| it.name == name).min_by_key(|it| it.revoked).map(|it| it.role);
     let role = role.or(present).unwrap_or(Role::Van);
@@ -88,7 +96,18 @@ pub fn invite(context: &mut Context, Invite { name, role, keep_old_key, rekey }:
         context.out.note(format_args!("this depot knows no member of that name, and invites it as a {role}"));
     }
     let invite = if keep_old_key || rekey { Replica::invite_keeping_old_key } else { Replica::invite };
-    let invitation = invite(&context.replica()?, &name, role)?;
+    let access = larchdb::Access { only: only.keys()?, is_read_only: read_only };
+    let invitation = if access == Default::default() {
+        invite(&context.replica()?, &name, role)?
+    } else if role == Role::Depot {
+        return Err(invalid("a depot cannot be limited"));
+    } else if keep_old_key || rekey {
+        return Err(invalid(
+            "a member keeps its limits with its old key; to change them, revoke it and invite it again",
+        ));
+    } else {
+        context.replica()?.invite_limited(&name, &access)?
+    };
     let row = || Row::new().with("name", &name).text("role", role).text("invitation", &invitation);
     context.out.emit(row, || &invitation)?;
     if context.out.is_terminal && !context.out.json {
