@@ -52,6 +52,12 @@ impl Snapshot {
     pub fn prove(&self, key: impl AsRef<[u8]>) -> Result<Proof> {
         let (version, key) = (self.version(), key.as_ref());
         self.check_not_lost(key)?;
+        // Under a slice's stamp, the same nodes would pass for proof that the keys beyond it are absent.
+        if self.coverage().is_some() {
+            return Err(Error::Invalid(
+                "a partial version gives no proofs; ask a depot or a full van for one".into(),
+            ));
+        }
         let conflicts = Some((version.roots(), version.conflicts.prove(self.nodes(), key)?));
         Ok(Proof { value: version.contents.prove(self.nodes(), key)?, conflicts })
     }

@@ -321,11 +321,19 @@ fn a_depot_mends_its_keys_and_it_mends_its_own_ledger() {
     let fleet = Fleet::with_keys(100);
     home(&fleet.depot).save((1000..3000).map(|it| Edit::put(key(it), noise(it, 500)))).unwrap();
     let dir = device(&fleet, "tablet", &keys(1100..2900)).dir().to_owned();
-    let (log, named) = (damage::log_of(&dir), main_of(&fleet.depot).origin().mainline.0.0);
-    let mut bytes = std::fs::read(&log).unwrap();
-    let first = bytes.windows(32).position(|it| it == named).unwrap();
-    bytes[first..][..32].fill(0);
-    std::fs::write(log, bytes).unwrap();
+    Replica::open(&dir).unwrap().gc().unwrap();
+    let named = main_of(&fleet.depot).origin().mainline.0.0;
+    let segments = std::collections::BTreeSet::from_iter(
+        dir.join("segments").read_dir().unwrap().map(|it| it.unwrap().path()),
+    );
+    for path in segments {
+        let mut bytes = std::fs::read(&path).unwrap();
+        if let Some(first) = bytes.windows(32).position(|it| it == named) {
+            bytes[first..][..32].fill(0);
+            std::fs::write(path, bytes).unwrap();
+            break;
+        }
+    }
     let tablet = Replica::open(&dir).unwrap();
     assert_eq!(tablet.snapshot("main").unwrap_err().kind(), ErrorKind::Damaged);
     fleet.sync(&tablet);

@@ -12,6 +12,9 @@ fn not_held_is_never_absent() {
     for key in ["106-1", "107-1", "250"] {
         scratch.ok(&format!("put {key} old"));
     }
+    for line in ["put 106-9 old", "commit", "delete 106-9"] {
+        scratch.ok(line);
+    }
     let (_server, address) = scratch.serve("depot");
     scratch.write("invitation", scratch.ok("invite tablet"));
     let clone = format!("clone {address} tablet --invite invitation");
@@ -32,6 +35,10 @@ fn not_held_is_never_absent() {
     }
     let count = &scratch.json("-C tablet count")[0];
     assert_eq!((&count["count"], &count["partial"]), (&json!(2), &json!(true)));
+    scratch.write("stale.csv", "id,use\n106-9,orchard\n");
+    scratch.fails(4, "-C tablet import stale.csv --key id", "lacks the history");
+    scratch.ok("-C tablet import stale.csv --key id --keep-mine --dry-run");
+    scratch.fails(4, "-C tablet prove 106-1", "gives no proofs");
     scratch.fails(4, "scope drop 106-", "a full replica");
 
     scratch.write("edited", scratch.ok("-C tablet export --format csv").replace("old", "edited"));

@@ -12,7 +12,8 @@ use larch_tree::KeyRange;
 use super::origins::Origins;
 use crate::history::exports::Shown;
 use crate::history::{
-    BranchHead, Change, CommitId, Mainline, Mark, Sight, Summary, Update, Version, Writers, held, tables,
+    BranchHead, Change, CommitId, Mainline, Mark, Sight, Slice, Summary, Update, Version, Writers, held,
+    tables,
 };
 use crate::{Result, State};
 
@@ -49,8 +50,14 @@ impl Past {
         let (commits, missing) = Writers::among_held(&Sight::new(session, &[]), commits)?;
         let saves = Change { before: head.sealed, after: head.working };
         let mut steps = Vec::from_iter((own.is_none() && head.has_saves()).then_some(saves));
-        let mainlines =
-            if missing.is_empty() { Vec::new() } else { mainlines_up_to(session, head.mainline)? };
+        // A device's ledger does not list other members' commits. Only a first commit is sure to have deleted nothing.
+        let has_unlisted =
+            Slice::under(session, head.mainline.ledger)?.is_some_and(|it| it.of.next_height > 2);
+        let mainlines = if missing.is_empty() && !has_unlisted {
+            Vec::new()
+        } else {
+            mainlines_up_to(session, head.mainline)?
+        };
         for (new, old) in mainlines.iter().tuple_windows() {
             let covered = own.iter().flatten().map(|shown| shown.covers(session, new.ledger));
             if own.is_some() && covered.process_results(|mut all| all.all(|is_covered| is_covered))? {
@@ -64,7 +71,7 @@ impl Past {
             moves: if has_stamps { Vec::new() } else { crate::replica::undo::changes(session, branch)? },
             mainline: head.mainline.version,
             may_be_older: own.is_none(),
-            hides_deletions: !has_stamps && !shows_deletions(session, &mainlines, missing)?,
+            hides_deletions: !has_stamps && (has_unlisted || !shows_deletions(session, &mainlines, missing)?),
         })
     }
 
