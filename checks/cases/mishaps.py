@@ -7,13 +7,14 @@ from collections.abc import Sequence
 
 from checks.cases.scene import Case, Scene, address, one, outcome, put, save, sync, table
 from checks.harness.clients import Python
-from checks.harness.disks import cached_disk, cut_power, read_only, small_disk
+from checks.harness.disks import cached_disk, cut_power, filled, read_only, small_disk
 from checks.harness.faults import failing_read
 from checks.harness.replica import ERRORS, PATIENCE, Replica
 from checks.harness.stage import eventually
 
 POWER_CUTS = 12
 FAILED_READS = 40
+PHOTO = 5 * 10**6
 
 
 def _under(prefix: Sequence[str], replica: Replica, *arguments: str) -> tuple[str, str]:
@@ -113,6 +114,49 @@ def full_van(scene: Scene) -> None:
         scene.claim("work that is larger than the free room reaches mainline", arrived, equals=True)
 
 
+def copies_give_way(scene: Scene) -> None:
+    """A crew replaces one photo until the van's copies of the earlier ones would have filled it twice."""
+    with small_disk(scene.stage, "copies-disk", 60) as disk:
+        if not disk:
+            return
+        depot, van = scene.depot, scene.join("van", disk)
+        van.must("branch", "draft")
+        van.must("-b", "draft", "put", "sketch", "--file=-", data=(sketch := scene.chance.randbytes(PHOTO)))
+        van.must("-b", "draft", "commit")
+        for _ in range(24):
+            van.must("put", "photo", "--file=-", data=(photo := scene.chance.randbytes(PHOTO)))
+            sync(depot, van)
+        van.must("merge", "draft")
+        sync(depot, van)
+        van.must("verify")
+        for key, value in (("photo", photo), ("sketch", sketch)):
+            scene.claim(
+                f"the {key} is in mainline", scene.stage.output(depot, "get", key) == value, equals=True
+            )
+
+
+def copies_outlast_a_full_disk(scene: Scene) -> None:
+    """Another program fills the van, which has the only copy of the depot's day once that is restored."""
+    with small_disk(scene.stage, "ballast-disk", 300) as disk:
+        if not disk:
+            return
+        depot, van = scene.depot, scene.join("van", disk)
+        depot.must("backup", str(backup := scene.folder / "backup"))
+        depot.must("put", "photo", "--file=-", data=scene.chance.randbytes(2 * PHOTO))
+        sync(depot, van)
+        put(depot, photo="replaced")
+        sync(depot, van)
+        for _ in range(3):
+            with filled(disk):
+                van.must("gc")
+        depot.restore((backup, 0.0), "backup")
+        depot.serve()
+        van.peers = [address(depot)]
+        van.serve()
+        is_back = eventually(lambda: depot.execute(["get", "photo"])[1][0].get("value") == "replaced")
+        scene.claim("the van brings the lost day back", is_back, equals=True)
+
+
 def failed_reads(scene: Scene) -> None:
     """Each read of a command fails in turn, once. No stored byte is harmed."""
     if not shutil.which("strace"):
@@ -201,7 +245,9 @@ def restarts(scene: Scene) -> None:
 CASES: list[Case] = [
     failed_reads,
     idle_at_a_cut,
+    copies_give_way,
     full_van,
+    copies_outlast_a_full_disk,
     empty_fleet,
     held_lock,
     bundles_after_restore,

@@ -79,6 +79,25 @@ def filled(disk: Path) -> Iterator[None]:
         _run("sync", disk)
 
 
+@contextmanager
+def hung(disk: Path) -> Iterator[None]:
+    """Every write to the disk waits for a while. A shell thaws it, even if this process is killed."""
+    if not disk.is_mount():
+        raise RuntimeError(f"{disk} is not a file system of its own")
+    script = 'fsfreeze --freeze "$0" || exit; echo frozen; read -r _; fsfreeze --unfreeze "$0"'
+    pipe, path = subprocess.PIPE, {"PATH": f"{os.defpath}:/sbin"}
+    with subprocess.Popen(
+        ["sh", "-c", f"trap '' PIPE TERM; {script}", disk],
+        stdin=pipe,
+        stdout=pipe,
+        env=path,
+        start_new_session=True,
+    ) as shell:
+        if not (shell.stdout and shell.stdout.readline()):
+            raise RuntimeError(f"{disk} cannot be frozen")
+        yield
+
+
 def flush(path: Path) -> None:
     """Writes out all that is cached for the file system that holds `path`."""
     _run("sync", "--file-system", path)
