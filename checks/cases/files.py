@@ -132,4 +132,26 @@ def many_files(scene: Scene) -> None:
     scene.claim("the rest reaches mainline", table(depot), equals=right | {"n9": clash[1]})
 
 
-CASES: list[Case] = [tables, rows, features, cut_export, many_files]
+def no_stamps(scene: Scene) -> None:
+    depot, van = scene.depot, scene.join("van")
+    van.must(*AS_TABLE, data=b"id,owner\n1,A\n2,B\n3,C\n4,D\n")
+    sync(depot, van)
+    depot.must("delete", "r/4")
+    sync(depot, van)
+    refused = {
+        "a change": (b"id,owner\n1,Z\n", []),
+        "a deletion": (b"id,owner\n1,A\n2,B\n", ["--replace"]),
+        "a deleted record": (b"id,owner\n4,D\n", []),
+    }
+    for replica in (depot, van, scene.join("van-late")):
+        before = table(replica)
+        for what, (file, options) in refused.items():
+            result = outcome(replica, *AS_TABLE, *options, data=file)
+            scene.claim(f"{replica.name} refuses {what}", result, equals="invalid")
+        scene.claim(f"{replica.name} has saved nothing", table(replica), equals=before)
+    for file, options in refused.values():
+        van.must(*AS_TABLE, *options, "--overwrite", data=file)
+    scene.claim("`--overwrite` saves them", list(table(van)), equals=["r/1", "r/2", "r/4"])
+
+
+CASES: list[Case] = [tables, no_stamps, rows, features, cut_export, many_files]

@@ -73,6 +73,23 @@ def fields(scene: Scene) -> None:
     scene.claim("a deletion conflicts with an edit", sides(depot, "s"), equals=[None, '{"a":0,"c":1}'])
 
 
+def spellings(scene: Scene) -> None:
+    depot = scene.depot
+    depot.must("settings", "--merge-fields", "true")
+    put(depot, r='{"a":1.10,"b":"é"}', s='{"a":9007199254740993,"b":0}')
+    program, crew = scene.vans(2)
+    sync(depot, program, crew)
+    put(program, r='{"b": "\\u00e9", "a": 11e-1}', s='{"a":9007199254740992,"b":0}')
+    put(crew, r='{"a":2,"b":"e"}', s='{"a":9007199254740993,"b":1}')
+    sync(depot, program, crew)
+    records = [json.loads(side or "null") for side in sides(depot, "r")]
+    scene.claim("respelling edits nothing", records, equals=[{"a": 2, "b": "e"}])
+    merged = '{"a":9007199254740992,"b":1}'
+    scene.claim("rounding is an edit", sides(depot, "s"), equals=[merged])
+    newest = depot.must("history", "s")[0]
+    scene.claim("`history` gives what mainline held", newest["merged"]["value"], equals=merged)
+
+
 def reverts(scene: Scene) -> None:
     depot = scene.depot
     put(depot, k="A")
@@ -145,4 +162,4 @@ def retention(scene: Scene) -> None:
     scene.claim("but for the evening's", sides(depot, "k", "main@evening"), equals=["4"])
 
 
-CASES: list[Case] = [conflicts, put_back, fields, reverts, pages, cursors, retention]
+CASES: list[Case] = [conflicts, put_back, fields, spellings, reverts, pages, cursors, retention]
