@@ -1,4 +1,4 @@
-"""Devices whose ranges change, beside a van and two depots, while servers and syncs are killed.
+"""Devices whose ranges change, a new van that is filling, a van and two depots. Any may be killed.
 
 Two things must hold. A device's `main` is its ranges of the mainline that it names, as a full replica
 reads that. And each saved value ends in mainline, unless a later write was shown it.
@@ -39,26 +39,27 @@ class Devices:
         self.servers = [*self.depots, stage.join(first, "van")]
         self.addresses = {server: stage.link_from("anyone", server).address for server in self.servers}
         self.devices = [self.join(f"tablet-{number}", AREAS[number : number + 2]) for number in range(3)]
-        self.served = [*self.servers, self.devices[0]]
+        self.new_van = self.join("new-van", AREAS[-1:], "--first")
+        self.served = [*self.servers, self.devices[0], self.new_van]
         self.depots[1].peers = [self.addresses[first]]
         for replica in self.served[2:]:
             replica.peers = [",".join(self.addresses[depot] for depot in self.depots)]
-        for replica in self.served:
+        for replica in self.served[:-1]:
             replica.serve()
         self.standing: dict[str, set[str]] = {}
         """By key, the saved values that no later write has been shown."""
         self.saves = self.refusals = self.slices = 0
 
-    def join(self, name: str, areas: list[str]) -> Replica:
+    def join(self, name: str, areas: list[str], option: str = "--only") -> Replica:
         device, depot = self.stage.replica(name), self.depots[0]
-        only = [word for area in areas for word in ("--only", area)]
+        only = [word for area in areas for word in (option, area)]
         device.must(
             "clone", self.addresses[depot], "--invite", "-", *only, data=self.stage.invite(depot, device)
         )
         return device
 
     def save(self) -> None:
-        replica = self.random.choice([*self.devices, *self.devices, *self.servers])
+        replica = self.random.choice([*self.devices, *self.devices, *self.servers, self.new_van])
         number = self.random.randrange(self.random.choice([HOT_KEYS, KEYS_IN_AN_AREA]))
         key, value = f"{self.random.choice(AREAS)}{number:06}", f"{replica.name}:{self.saves}"
         outcome, read = replica.execute(["get", key])
@@ -123,13 +124,15 @@ class Devices:
     def settle(self) -> None:
         for replica in self.served:
             replica.serve()
-        first, others = self.depots[0], [*self.servers[1:], *self.devices]
+        first, others = self.depots[0], [*self.servers[1:], *self.devices, self.new_van]
+        assert eventually(lambda: not self.new_van.must("scope")[0]["partial"]), "the new van never fills"
 
         def agree() -> bool:
             outcomes = {replica.execute(["sync", self.addresses[first]])[0] for replica in others}
             return outcomes == {"ok"} and self.stage.agreed([first, *others])
 
         assert eventually(agree), "the fleet never settles"
+        assert view(self.new_van, "main") == view(first, "main")
         for device in self.devices:
             self.compare(device)
             scope = device.must("scope")[0]

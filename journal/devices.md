@@ -54,3 +54,10 @@ own tree server and swarm, since the node's serve any tree in transfer by its ha
 
 Writes are checked in one place, where any commit from elsewhere is stored. A reader is a member that may write no key, and not one
 that may make no commit: a full van reports a lost mainline with an empty commit.
+
+## Widening
+
+A van that is cloned with `--first` is a device that adds a part after each round, so cuts, failing over and the crew's work need
+nothing new. A part doubles the keys held, up to a million. At the end its version is mainline's own, and only its ledgers are
+wrong. It fetches mainline's, and the one that each of its commits names, so that it stays a second copy of its own work. One batch then
+makes it a full van. Local branches and tags hold that back: filling them in would need old mainlines that a depot may have dropped.

@@ -69,15 +69,22 @@ def clone(
     *,
     seed: StrPath | None = None,
     only: Sequence[Span] | None = None,
+    first: Sequence[Span] | None = None,
 ) -> "Replica":
     """Joins the fleet through the depot that made `invitation`, and copies its mainline into `path`.
 
     `seed` is a local replica or bundle to take most of the data from. A failed clone resumes if run again.
     With `only`, a list of prefixes and `(start, stop)` pairs, it is a device that holds just those keys.
+    With `first`, it starts as such a device, and becomes a full van while it is served.
     """
     path = Path(path).resolve()
-    ranges = None if only is None else bounds(only)
-    return Replica(_native.Replica.clone(address, str(path), invitation, _text(seed), ranges), path)
+    if only is not None and first is not None:
+        raise InvalidError("give `only` or `first`, not both")
+    spans = only if first is None else first
+    ranges = None if spans is None else bounds(spans)
+    return Replica(
+        _native.Replica.clone(address, str(path), invitation, _text(seed), ranges, first is not None), path
+    )
 
 
 class Replica:

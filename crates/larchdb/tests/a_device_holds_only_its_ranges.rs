@@ -347,3 +347,46 @@ fn a_depot_mends_its_keys_and_it_mends_its_own_ledger() {
     assert!(tablet.repair(&fleet.served.address).unwrap().damaged.is_empty());
     assert_is_a_slice(&tablet, &fleet.depot);
 }
+
+#[test]
+fn a_new_van_works_at_once_and_becomes_full() {
+    let fleet = Fleet::with_keys(45_000);
+    let (invitation, dir) = (fleet.depot.invite("van", Role::Van).unwrap(), fleet.dir.path().join("van"));
+    let (neighbour, second) = (fleet.van("neighbour"), fleet.join("depot-2", Role::Depot));
+    let van = Replica::clone_first(
+        &fleet.served.address,
+        dir,
+        &invitation,
+        &keys(30_000..30_100),
+        Default::default(),
+    )
+    .unwrap();
+    assert_eq!(van.scope().remove(&keys(30_000..30_001)).unwrap_err().kind(), ErrorKind::Invalid);
+    for value in ["early", "later"] {
+        home(&van).put(key(30_000), value).unwrap();
+        fleet.sync(&van);
+    }
+    assert_eq!(main_of(&van).len(), 100);
+    van.create_branch("draft", "main").unwrap().put(key(30_001), "drafted").unwrap();
+    let served = serve(&van, &[&fleet.served.address]);
+    eventually("it holds every key", || van.scope().held().unwrap() == Coverage::all());
+    assert_not_held(van.snapshot("draft").unwrap().get(key(1)));
+    home(&van).merge("draft").unwrap();
+    van.delete_branch("draft").unwrap();
+    eventually("it is a full van", || !van.scope().is_partial().unwrap());
+
+    home(&van).put(key(1), "as a full van").unwrap();
+    assert!(van.wait(Goal::Current, Some(std::time::Duration::from_secs(90))).unwrap());
+    assert!(has(&van, 1, "as a full van") && has(&van, 30_000, "later") && has(&van, 30_001, "drafted"));
+    let log = |replica: &Replica| Vec::from_iter(main_of(replica).log().unwrap().map(|it| it.unwrap().id));
+    assert_eq!(log(&van), log(&fleet.depot));
+    assert!(van.gc().is_ok() && van.verify().unwrap().damaged.is_empty());
+
+    // It serves mainline now, and is the second copy of the commits that it made as a device.
+    drop(fleet.served);
+    neighbour.sync(&served.address).unwrap();
+    drop(served);
+    let other = serve(&second, &[]);
+    van.sync(&other.address).unwrap();
+    assert_eq!([&neighbour, &second].map(|it| main_of(it).root()), [main_of(&van).root(); 2]);
+}

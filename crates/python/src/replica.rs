@@ -88,10 +88,14 @@ impl Replica {
         invitation: &str,
         seed: Option<PathBuf>,
         only: Option<Vec<Keys>>,
+        widens: bool,
     ) -> Result<Replica> {
         let (invitation, options) = (parse(invitation)?, CloneOptions { seed, ..CloneOptions::default() });
         let only = only.map(coverage).transpose()?;
         Replica::make(py, move || match only {
+            Some(first) if widens => {
+                larchdb::Replica::clone_first(&address, dir, &invitation, &first, options)
+            }
             Some(only) => larchdb::Replica::clone_only(&address, dir, &invitation, &only, options),
             None => larchdb::Replica::clone_from(&address, dir, &invitation, options),
         })

@@ -33,7 +33,7 @@ pub async fn clone_over(
     options: CloneOptions,
     connect: impl AsyncFnOnce(SecretKey) -> Result<Link>,
 ) -> Result<Replica> {
-    clone_holding(None, environment, dir, invitation, options, connect).await
+    clone_holding((None, false), environment, dir, invitation, options, connect).await
 }
 
 /// The same for [`Replica::clone_only`].
@@ -45,24 +45,26 @@ pub async fn clone_only_over(
     options: CloneOptions,
     connect: impl AsyncFnOnce(SecretKey) -> Result<Link>,
 ) -> Result<Replica> {
-    Wanted::check(only)?;
-    if invitation.role == crate::Role::Depot {
-        return Err(Error::Invalid("this invitation is for a depot, and a depot holds every key".into()));
-    }
-    if options.seed.is_some() {
-        return Err(Error::Invalid("a device takes its ranges from a depot, and not from a seed".into()));
-    }
-    clone_holding(Some(only.clone()), environment, dir, invitation, options, connect).await
+    clone_holding((Some(only.clone()), false), environment, dir, invitation, options, connect).await
 }
 
-async fn clone_holding(
-    only: Option<Coverage>,
+pub(super) async fn clone_holding(
+    (only, widens): (Option<Coverage>, bool),
     environment: Environment,
     dir: &Path,
     invitation: &Invitation,
     options: CloneOptions,
     connect: impl AsyncFnOnce(SecretKey) -> Result<Link>,
 ) -> Result<Replica> {
+    if let Some(only) = &only {
+        Wanted::check(only)?;
+        if invitation.role == crate::Role::Depot {
+            return Err(Error::Invalid("this invitation is for a depot, and a depot holds every key".into()));
+        }
+        if options.seed.is_some() {
+            return Err(Error::Invalid("a device takes its ranges from a depot, and not from a seed".into()));
+        }
+    }
     let mut cloning = match Cloning::begin(environment, dir, invitation, options.seed.as_deref())? {
         Begun::Finished(replica) => return Ok(replica),
         Begun::Unfinished(cloning) => cloning,
@@ -77,7 +79,7 @@ async fn clone_holding(
         }
     };
     let replica = cloning.replica(invitation, certificate, facts)?;
-    replica.scope().begin(only)?;
+    replica.scope().begin(only, widens)?;
     let node = Node::brief(&replica, options.observer.unwrap_or_else(|| Arc::new(drop)))?;
     let exchanged = node.exchange(link).await;
     node.note_visit();

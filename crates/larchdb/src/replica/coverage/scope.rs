@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::history::{Mainline, Slice, plain_record};
 use crate::replica::{Lock, current, migration};
-use crate::tables::SCOPE;
+use crate::tables::{SCOPE, WIDENING};
 use crate::{Access, Error, Replica, Result};
 
 /// Each costs its server a few nodes at every sync.
@@ -56,6 +56,11 @@ impl Scope {
         SCOPE.has(&self.0.session()?, &())
     }
 
+    /// Whether it was made by [`clone_first`](Replica::clone_first), and has yet to become a full van.
+    pub fn is_widening(&self) -> Result<bool> {
+        WIDENING.has(&self.0.session()?, &())
+    }
+
     /// The keys that it has been told to hold.
     pub fn wanted(&self) -> Result<Coverage> {
         Ok(SCOPE.get(&self.0.session()?, &())?.map_or_else(Coverage::all, |wanted| wanted.0))
@@ -94,16 +99,24 @@ impl Scope {
             let wanted = change(before.clone());
             Access::require_readable(&self.0.identity(&session)?.certificate, &wanted.without(&before))?;
             Wanted::check(&wanted)?;
+            if !wanted.covers(&before) && WIDENING.has(&session, &())? {
+                return Err(Error::Invalid(
+                    "this van is on its way to holding every key, and so drops none".into(),
+                ));
+            }
+            SCOPE.expect_unchanged(&mut batch, &session, &())?;
             SCOPE.set(&mut batch, &(), &Wanted(wanted));
             Ok(session.commit(batch)?)
         })
     }
 
     /// Makes an unfinished clone a device, if it is to hold `only` some keys. One that resumes must be of the same kind.
-    pub(crate) fn begin(&self, only: Option<Coverage>) -> Result<()> {
+    pub(crate) fn begin(&self, only: Option<Coverage>, widens: bool) -> Result<()> {
         let (session, mut batch) = (self.0.session()?, Batch::default());
         let begun = |how| {
-            Error::Invalid(format!("this clone was begun {how} --only; resume it so, or use a new directory"))
+            Error::Invalid(format!(
+                "this clone was begun {how} --only or --first; resume it so, or use a new directory"
+            ))
         };
         let member = self.0.identity(&session)?.certificate;
         match (only.or(Access::of(&member).only), SCOPE.has(&session, &())?) {
@@ -111,9 +124,13 @@ impl Scope {
             (None, true) => Err(begun("with")),
             (Some(_), false) if current(&session)?.mainline != Mainline::default() => Err(begun("without")),
             (Some(only), _) => {
-                Access::require_readable(&member, &only)?;
+                Access::require_readable(&member, &if widens { Coverage::all() } else { only.clone() })?;
                 SCOPE.set(&mut batch, &(), &Wanted(only));
-                migration::shut_out_earlier_releases(&session, &mut batch)?;
+                migration::mark_as_device(&session, &mut batch, true)?;
+                match widens {
+                    true => WIDENING.set(&mut batch, &(), &()),
+                    false => WIDENING.remove(&mut batch, &()),
+                }
                 Ok(session.commit(batch)?)
             }
         }

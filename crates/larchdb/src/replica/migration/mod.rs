@@ -28,8 +28,9 @@ const STEPS: &[Step] = &[
 /// Added to the count of steps on a device. A release that would take it for a full van then refuses to open it.
 const ON_A_DEVICE: u64 = 1 << 32;
 
-pub fn shut_out_earlier_releases(session: &Session, batch: &mut Batch) -> Result<()> {
-    STEPS_DONE.set(batch, &(), &(STEPS_DONE.get(session, &())?.unwrap_or(0) | ON_A_DEVICE));
+pub fn mark_as_device(session: &Session, batch: &mut Batch, is_device: bool) -> Result<()> {
+    let done = STEPS_DONE.get(session, &())?.unwrap_or(0) & !ON_A_DEVICE;
+    STEPS_DONE.set(batch, &(), &if is_device { done | ON_A_DEVICE } else { done });
     Ok(())
 }
 

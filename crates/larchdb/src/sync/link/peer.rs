@@ -87,6 +87,7 @@ pub struct PeerState {
 #[derive(Default)]
 pub struct Told {
     pub news_sent: u64,
+    pub is_device: bool,
     /// Whether an exchange has done its work, and is about to hang up.
     pub is_parting: bool,
     pub facts: ToldFacts,

@@ -24,6 +24,11 @@ pub struct Only {
 }
 
 impl Only {
+    pub fn with_prefixes(mut self, prefixes: Vec<OsString>) -> Only {
+        self.only.extend(prefixes);
+        self
+    }
+
     /// `None` if no range was given.
     pub fn keys(&self) -> Result<Option<Coverage>> {
         let mut ranges = Vec::new();
@@ -72,9 +77,11 @@ struct Ranges {
 }
 
 impl Ranges {
-    fn keys(mut self) -> Result<Coverage> {
-        self.only.only.extend(self.prefix);
-        self.only.keys()?.ok_or_else(|| invalid("name a range, by a prefix or with --only-range FROM TO"))
+    fn keys(self) -> Result<Coverage> {
+        self.only
+            .with_prefixes(self.prefix)
+            .keys()?
+            .ok_or_else(|| invalid("name a range, by a prefix or with --only-range FROM TO"))
     }
 }
 
@@ -95,5 +102,11 @@ pub fn scope(context: &mut Context, Scope { change }: Scope) -> Result<()> {
     lines.extend(
         changes.iter().filter(|(_, keys)| !keys.is_empty()).map(|(when, keys)| format!("{when} {keys}")),
     );
+    if scope.is_widening()? {
+        lines.push(
+            "`larch serve` fills in the rest. It then becomes a full van, once it has no local branch or tag"
+                .into(),
+        );
+    }
     context.out.emit(|| row, || lines.join("\n"))
 }

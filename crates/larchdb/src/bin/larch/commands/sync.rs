@@ -27,14 +27,21 @@ pub struct Join {
     /// Take the data from this bundle, or this replica on a local disk, and fetch only what is newer
     #[arg(long, value_name = "PATH")]
     seed: Option<PathBuf>,
+    /// Return once the keys with this prefix are here, and take the rest during `serve`. It may be given many times
+    #[arg(long, value_name = "PREFIX", conflicts_with_all = ["only", "only_range", "seed"])]
+    first: Vec<std::ffi::OsString>,
     #[command(flatten, next_help_heading = "For a device, which holds only some keys")]
     only: super::scope::Only,
 }
 
-pub fn clone(context: &mut Context, Join { address, dir, invite, seed, only }: Join) -> Result<()> {
+pub fn clone(context: &mut Context, Join { address, dir, invite, seed, first, only }: Join) -> Result<()> {
     let invitation = super::fleet::read_secret(&invite, "invitation")?;
     let options = CloneOptions { seed, observer: Some(showing_progress("Cloning")) };
-    let replica = match only.keys()? {
+    let widens = !first.is_empty();
+    let replica = match only.with_prefixes(first).keys()? {
+        Some(first) if widens => {
+            Replica::clone_first(&address, context.new_dir(dir), &invitation, &first, options)?
+        }
         Some(only) => Replica::clone_only(&address, context.new_dir(dir), &invitation, &only, options)?,
         None => Replica::clone_from(&address, context.new_dir(dir), &invitation, options)?,
     };

@@ -270,6 +270,31 @@ impl Replica {
         }))
     }
 
+    /// [`clone_from`](Replica::clone_from), for a van that must start work at once. It returns as a device that holds
+    /// the `first` keys. While it is [served](Replica::serve) it takes the rest, and then becomes a full van.
+    pub fn clone_first(
+        address: &str,
+        dir: impl AsRef<Path>,
+        invitation: &Invitation,
+        first: &crate::Coverage,
+        options: CloneOptions,
+    ) -> Result<Replica> {
+        let dir = absolute(dir)?;
+        block_on(Visits::make(address, async |visits| {
+            let (holding, connect) =
+                ((Some(first.clone()), true), async |key: SecretKey| visits.link_patiently(&key).await);
+            crate::sync::clone::clone_holding(
+                holding,
+                Environment::default(),
+                &dir,
+                invitation,
+                options.clone(),
+                connect,
+            )
+            .await
+        }))
+    }
+
     /// Gives this replica a new key, through the depot that made `invitation` for its name, retires the old key, and
     /// syncs. Everything else stays, and unsent work still merges, even if the old key has expired or been revoked.
     /// It must not be served meanwhile. If it fails, it can be run again.
