@@ -36,7 +36,13 @@ the contents, the conflicts and the ledger's entries.
 A commit names its ledger by hash, and a device cannot supply the tree. The server looks in its own records, in the device's
 pin, and then asks its peers. If a depot finds it nowhere, the device cherry-picks those commits onto that depot's mainline and
 writes the originals off for itself, in one batch. Sealing them as joins would have been as safe, but would have made a conflict
-of every edit. If an original merges after all, the two agree, or at worst conflict with a later write.
+of every edit.
+
+At first the originals were then forgotten. That failed when a device reached a restored depot before a van did: the van's work waited for
+an original for ever, and the stand-in brought back values that the van had corrected. So the device gives its originals to a depot that
+seeks one. Once an original has merged, the device withdraws the stand-in, or the original on keys where a write has replaced only the
+stand-in. Offering them unasked would make depots search their peers for a lost ledger at every sync, for ever. The restored depot
+may never have had an original's ledger. It tries the lower part of each waiting commit's ledger, and asks each van that links.
 
 A van that lacks the ledger does not carry the commit. Storing a commit with no ledger would have touched every reader of the inbox.
 

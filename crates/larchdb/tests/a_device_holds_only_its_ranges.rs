@@ -390,3 +390,63 @@ fn a_new_van_works_at_once_and_becomes_full() {
     van.sync(&other.address).unwrap();
     assert_eq!([&neighbour, &second].map(|it| main_of(it).root()), [main_of(&van).root(); 2]);
 }
+
+#[test]
+fn an_original_comes_back_for_the_van_that_built_on_it() {
+    for device_saw_the_fix in [false, true] {
+        let fleet = Fleet::with_keys(100);
+        let (van, tablet) = (fleet.van("van"), device(&fleet, "tablet", &keys(0..200)));
+        let restored = fleet.depot.back_up_anywhere(fleet.dir.path().join("backup")).unwrap();
+        van.create_branch("old", "main").unwrap().put(key(9), "late").unwrap();
+        home(&van).put(key(1), "the van's").unwrap();
+        fleet.sync(&van);
+        fleet.sync(&tablet);
+        // With a lower commit that the device had not seen, only the van can supply the ledger that it names.
+        if device_saw_the_fix {
+            home(&van).merge("old").unwrap();
+            fleet.sync(&van);
+        }
+        home(&tablet).save([2, 3, 4, 150].map(|it| Edit::put(key(it), "the device's"))).unwrap();
+        fleet.sync(&tablet);
+        fleet.sync(&van);
+        home(&van).save([Edit::put(key(2), "fixed"), Edit::delete(key(150))]).unwrap();
+        fleet.sync(&van);
+        if device_saw_the_fix {
+            fleet.sync(&tablet);
+        }
+
+        drop(fleet.served);
+        let served = serve(&restored, &[]);
+        tablet.sync(&served.address).unwrap();
+        assert!(has(&restored, 150, "the device's") && tablet.tags().unwrap().is_empty());
+        home(&tablet).put(key(4), "saved since").unwrap();
+        tablet.scope().set(&keys(50..60)).unwrap();
+        tablet.sync(&served.address).unwrap();
+        assert!(van.sync(&served.address).unwrap().commits_stuck > 0);
+        eventually("the van's work merges", || {
+            tablet.sync(&served.address).unwrap();
+            van.sync(&served.address).unwrap().commits_waiting == 0
+        });
+        assert!(
+            has(&restored, 2, "fixed")
+                && has(&restored, 3, "the device's")
+                && has(&restored, 4, "saved since")
+        );
+        assert_eq!((text(&main_of(&restored), &key(150)), main_of(&restored).conflict_count()), (None, 0));
+        assert_eq!(tablet.scope().held().unwrap(), keys(50..60));
+    }
+}
+
+#[test]
+fn it_resolves_no_split_whose_children_it_lacks() {
+    let fleet = Fleet::with_keys(100);
+    for (van, child) in [(fleet.van("a"), key(5) + "/east"), (fleet.van("b"), "elsewhere".into())] {
+        home(&van).supersede([key(5)], [(child, "part")]).unwrap();
+        fleet.sync(&van);
+    }
+    let tablet = device(&fleet, "tablet", &keys(0..10));
+    assert_not_held(home(&tablet).resolve(KeyRange::ALL, &Choice::Author("a".into())));
+    home(&fleet.depot).resolve(KeyRange::ALL, &Choice::Author("a".into())).unwrap();
+    fleet.sync(&tablet);
+    assert!(main_of(&tablet).leftovers().unwrap().is_empty());
+}

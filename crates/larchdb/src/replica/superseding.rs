@@ -108,7 +108,11 @@ pub(super) fn with_rulings(edit: &HeadEdit, after: Version, how: Settled) -> Res
         return Ok(after);
     }
     let is_given = |key: &[u8]| how == Settled::ByValue && parent_of(key).is_none();
-    let mut ruling = Ruling::new(|key: &[u8]| if is_given(key) { after } else { before }.state(session, key));
+    let bounds = edit.bounds();
+    let mut ruling = Ruling::new(|key: &[u8]| {
+        bounds.require_key(key)?;
+        if is_given(key) { after } else { before }.state(session, key)
+    });
     for difference in before.conflicts.diff(session, after.conflicts, KeyRange::ALL) {
         let Difference { key, new: None, .. } = difference? else { continue };
         if let Some(parent) = parent_of(&key).filter(|_| !ruling.writes.contains_key(&key)) {
@@ -145,7 +149,8 @@ pub(super) fn with_rulings(edit: &HeadEdit, after: Version, how: Settled) -> Res
 
 impl Snapshot {
     /// The records that may cover the same land as others: superseded keys that are there again, and children of
-    /// overruled changes that were spared because they had been worked on. It reads every key.
+    /// overruled changes that were spared because they had been worked on. It reads every key. A device
+    /// judges only the splits and joins whose keys it holds.
     pub fn leftovers(&self) -> Result<BTreeSet<String>> {
         let parts: Vec<_> = self.split(KeyRange::ALL, KEYS_PER_PART)?.try_collect()?;
         let in_part = |part| {
@@ -163,7 +168,8 @@ impl Snapshot {
                 orphans.extend(own.map(|child| (child, parent.clone())));
                 if let Some(last) = changes.last().filter(|_| !state.is_conflict())
                     && self.contains(&parent)?
-                    && !self.with_heirs(last.into.0.keys().cloned().collect())?.contains(&parent)
+                    && let Some(heirs) = self.with_heirs(last.into.0.keys().cloned().collect())?
+                    && !heirs.contains(&parent)
                 {
                     suspects.insert(parent.clone());
                 }
@@ -171,7 +177,10 @@ impl Snapshot {
         }
         for ((child, _), parent) in orphans.into_iter().filter(|(child, _)| !made.contains(child)) {
             // One that has been joined with a winner's child has been dealt with.
-            suspects.extend(&self.with_heirs(vec![child])? - &self.with_heirs(vec![parent])?);
+            if let Some((heirs, winners)) = self.with_heirs(vec![child])?.zip(self.with_heirs(vec![parent])?)
+            {
+                suspects.extend(&heirs - &winners);
+            }
         }
         suspects
             .into_iter()
@@ -179,14 +188,21 @@ impl Snapshot {
             .collect()
     }
 
-    fn with_heirs(&self, mut waiting: Vec<String>) -> Result<BTreeSet<String>> {
+    /// `None` if some are not held.
+    fn with_heirs(&self, mut waiting: Vec<String>) -> Result<Option<BTreeSet<String>>> {
         let mut found = BTreeSet::new();
         while let Some(key) = waiting.pop() {
+            if self
+                .coverage()
+                .is_some_and(|held| !held.contains(key.as_bytes()) || !held.contains(&lineage_key(&key)))
+            {
+                return Ok(None);
+            }
             if found.insert(key.clone()) {
                 let last = Lineage::read(self.get(lineage_key(&key))?.as_ref()).changes.pop();
                 waiting.extend(last.into_iter().flat_map(|change| change.into.0.into_keys()));
             }
         }
-        Ok(found)
+        Ok(Some(found))
     }
 }
