@@ -34,7 +34,8 @@ A saved edit is written into the row's old base too, so the same old row is no e
 | The replica remembers what each file saved | A copy of the file, which never had the edit, seems to take it back |
 | **The file notes its intent under a random token, which the save stores** | Chosen. It costs one more commit of the file |
 
-Over HTTP the client's file never hears of the intent, so a lost answer has only the first option's safety.
+A copy of the file never hears of the intent, and nor does an HTTP client whose answer is lost. At first such a file saved its edits again, over any correction.
+So the replica also keeps a digest of each cell that it has saved, and a repeat that the branch lacks joins a conflict. The digests do not travel.
 
 ## What real programs taught
 

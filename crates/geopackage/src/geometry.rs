@@ -12,6 +12,7 @@ use geo_traits::{
 use larch_formats::feature::{check_geometry, items, text_of};
 use larch_formats::json::Object;
 use serde::{Deserialize, Serialize};
+use wkb::reader::Wkb;
 
 /// By their numbers in well-known binary. The first stands for any.
 pub(crate) const TYPES: [&str; 8] = [
@@ -209,11 +210,30 @@ impl Writer {
     }
 }
 
-fn parse(blob: &[u8]) -> Result<wkb::reader::Wkb<'_>, &'static str> {
+fn parse(blob: &[u8]) -> Result<Wkb<'_>, &'static str> {
     let unreadable = "it has curves, or is no geometry at all";
     let [b'G', b'P', 0, flags, ..] = blob else { return Err(unreadable) };
     let envelope = [0, 32, 48, 48, 64].get(usize::from(flags >> 1 & 7)).ok_or(unreadable)?;
-    wkb::reader::read_wkb(blob.get(8 + envelope..).ok_or(unreadable)?).map_err(|_| unreadable)
+    Wkb::try_new(blob.get(8 + envelope..).ok_or(unreadable)?)
+        .ok()
+        .filter(has_matching_points)
+        .ok_or(unreadable)
+}
+
+/// The reader assumes that a multipoint's points have its own byte order and dimensions, and panics on some that do not.
+fn has_matching_points(geometry: &Wkb) -> bool {
+    let header = |bytes: &[u8]| {
+        let [order, kind @ ..] = *bytes.first_chunk::<5>()?;
+        Some((order, if order == 0 { u32::from_be_bytes(kind) } else { u32::from_le_bytes(kind) }))
+    };
+    match geometry.as_type() {
+        GeometryType::MultiPoint(it) => {
+            let due = header(it.buf()).map(|(order, kind)| (order, kind - MULTI as u32));
+            (0..it.num_points() as u64).all(|at| header(&it.buf()[it.point_offset(at) as usize..]) == due)
+        }
+        GeometryType::GeometryCollection(it) => it.geometries().all(has_matching_points),
+        _ => true,
+    }
 }
 
 /// The GeoJSON for a file's geometry, or why there is none.

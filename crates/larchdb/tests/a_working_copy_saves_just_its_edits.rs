@@ -192,6 +192,21 @@ fn old_rows_that_a_script_writes_back_undo_nobodys_work() {
 }
 
 #[test]
+fn a_copy_of_the_file_undoes_no_correction() {
+    let (_dir, work) = six_lots();
+    work.sql("UPDATE work SET owner = 'typo' WHERE lot < 'c'; DELETE FROM work WHERE lot = 'c'")
+        .sql(&copy("d", "x"));
+    let other = Work { branch: work.branch.clone(), path: work.path.with_extension("copy") };
+    std::fs::copy(&work.path, &other.path).unwrap();
+    work.sql("UPDATE work SET owner = 'Omar' WHERE lot = 'e'").checkin();
+    let put_back = |key| Edit::put(key, lot(key, "Ines", "wood"));
+    work.branch.save([put_back("a"), put_back("c"), Edit::delete("x")]).unwrap();
+    let done = other.sql("UPDATE work SET use = 'farm' WHERE lot = 'e'").checkin();
+    assert_eq!((done.joined, done.saved.conflict_count()), (vec!["a".into(), "c".into(), "x".into()], 3));
+    assert_eq!(text(&done.saved, "e"), Some(lot("e", "Omar", "farm")));
+}
+
+#[test]
 fn a_conflict_is_settled_only_as_the_file_showed_it() {
     let (_dir, work) = six_lots();
     work.branch.put("a", lot("a", "Wen", "wood")).unwrap();

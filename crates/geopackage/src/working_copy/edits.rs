@@ -9,7 +9,7 @@ use rusqlite::{Connection, params};
 
 use super::bases::{Base, Bases};
 use super::rows::{Reader, as_copy, key_of, text_at};
-use super::{About, Choice, LABEL, PARENTS, WorkingCopy, conflicts, pragma};
+use super::{About, Choice, LABEL, PARENTS, Token, WorkingCopy, conflicts, pragma};
 use crate::error::refusal;
 use crate::layer::quote;
 use crate::read::Table;
@@ -33,6 +33,8 @@ pub struct Edit {
 
 /// All that has been done to a working copy.
 pub struct Edits {
+    /// It names the file as it was last refreshed. Copies that were made since then share it.
+    pub file: Token,
     /// In order of key.
     pub edits: Vec<Edit>,
     /// The sides that are marked in the layer of conflicts.
@@ -191,6 +193,7 @@ impl WorkingCopy {
         let is_tracked = pragma(file, "schema_version")? == about.schema_version;
         let touched = if is_tracked { Bases(file).touched()? } else { Vec::new() };
         Ok(Edits {
+            file: larch_formats::short_hash(about.label(about.generation).as_bytes()),
             edits: Vec::new(),
             choices: conflicts::choices(file)?,
             deletes_most: false,

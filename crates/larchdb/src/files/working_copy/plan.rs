@@ -8,6 +8,7 @@ use larch_geopackage::{Choice, Edits};
 use larch_tree::Edit;
 
 use super::families::families;
+use super::receipts::Receipts;
 use super::{CheckedIn, as_shown};
 use crate::replica::Effect;
 use crate::{Error, Result, Snapshot, State};
@@ -18,7 +19,7 @@ pub struct Plan {
 }
 
 impl Plan {
-    pub fn of(found: &Edits, version: Snapshot) -> Result<Plan> {
+    pub fn of(found: &Edits, receipts: &Receipts, version: Snapshot) -> Result<Plan> {
         let report = CheckedIn {
             added: 0,
             changed: 0,
@@ -32,7 +33,8 @@ impl Plan {
         };
         let mut plan = Plan { writes: BTreeMap::new(), report };
         found.choices.iter().try_for_each(|choice| plan.choose(choice))?;
-        found.edits.iter().try_for_each(|edit| plan.merge(edit))?;
+        let is_repeat = receipts.repeats_in(found);
+        found.edits.iter().try_for_each(|edit| plan.merge(edit, is_repeat(edit)))?;
         families(&found.edits)?.iter().try_for_each(|family| plan.record(family))?;
         Ok(plan)
     }
@@ -59,7 +61,8 @@ impl Plan {
         Ok(())
     }
 
-    fn merge(&mut self, edit: &larch_geopackage::Edit) -> Result<()> {
+    /// If an edit `is_repeat` and the branch lacks it, somebody may have corrected it. So it replaces nothing.
+    fn merge(&mut self, edit: &larch_geopackage::Edit, is_repeat: bool) -> Result<()> {
         let (key, base, edited) = (Bytes::from(edit.key.clone()), edit.base.as_ref(), edit.edited.as_ref());
         let chosen = self.writes.get(&key).map(|(chosen, _)| State::Settled(chosen.value.clone()));
         let is_chosen = chosen.is_some();
@@ -82,7 +85,7 @@ impl Plan {
         }
         let effect = match state.is_conflict() {
             true => Effect::Joins(None),
-            false if clashes && !is_chosen => Effect::Joins(Some(edit.base.clone())),
+            false if (clashes || is_repeat) && !is_chosen => Effect::Joins(Some(edit.base.clone())),
             false => Effect::Replaces,
         };
         self.write(key, value, effect);
