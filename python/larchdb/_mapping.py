@@ -1,12 +1,14 @@
 """Mappings of bytes that also take text, typed once for snapshots, branches and transactions."""
 
+import json
 from abc import abstractmethod
 from collections.abc import ItemsView, Iterable, Iterator, KeysView, Mapping, MutableMapping, ValuesView
 from contextlib import AbstractContextManager
 from itertools import chain
 from typing import TYPE_CHECKING, Any, Protocol, TypeAlias, TypeVar, overload, runtime_checkable
 
-from .records import Data
+from .errors import ConflictError
+from .records import Conflicted, Data
 
 if TYPE_CHECKING:
     from .transaction import Transaction
@@ -36,6 +38,11 @@ def pairs(entries: Entries[T]) -> Iterable[tuple[Data, T]]:
 
 def updates(entries: Entries[Data], named: dict[str, Data]) -> Iterable[tuple[Data, Data]]:
     return chain(pairs(entries), named.items())
+
+
+def to_json(record: object) -> str:
+    """In the spelling that an import stores."""
+    return json.dumps(record, ensure_ascii=False, allow_nan=False, sort_keys=True, separators=(",", ":"))
 
 
 # Keys come out as bytes, but saying so here would make type checkers reject `"key" in branch`.
@@ -78,6 +85,13 @@ class Ordered(Mapping[Any, bytes]):
         """The key's value, or `default` if it is absent."""
         value = self._get(key)
         return default if value is None else value
+
+    def get_json(self, key: Data, default: object = None) -> Any:  # noqa: ANN401 (as `json.loads`)
+        """The key's value read as JSON, or `default` if it is absent. A conflict raises `ConflictError`."""
+        value = self._get(key)
+        if isinstance(value, Conflicted):
+            raise ConflictError(f"the key {key!r} is in conflict; `get` gives its sides")
+        return default if value is None else json.loads(value)
 
     def __iter__(self) -> Iterator[bytes]:
         return self._keys(False)
@@ -141,6 +155,10 @@ class Writable(Ordered, MutableMapping[Any, bytes]):
 
     @abstractmethod
     def __setitem__(self, key: Data, value: Data) -> None: ...
+
+    def put_json(self, key: Data, record: object) -> None:
+        """Sets the key to `record` as JSON."""
+        self[key] = to_json(record)
 
     def __delitem__(self, key: Data) -> None:
         self.pop(key)

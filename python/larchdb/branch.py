@@ -1,13 +1,13 @@
 """Saving to a branch."""
 
 import os
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from contextlib import AbstractContextManager
 from pathlib import Path
 from typing import Literal
 
 from . import _native
-from ._mapping import Entries, Writable, pairs, updates
+from ._mapping import Entries, Writable, pairs, to_json, updates
 from ._native import to_bytes
 from .errors import InvalidError
 from .records import CheckedIn, CheckedOut, Data, Imported
@@ -52,6 +52,10 @@ class Branch(Version, Writable):
     def put(self, key: Data, value: Data, *, resolve: bool = False) -> Snapshot:
         """Sets the key, as assigning does, and returns the version that it made."""
         return Snapshot(self._replica, self._writer(resolve).put(key, value))
+
+    def patch(self, key: Data, fields: Mapping[str, object], *, resolve: bool = False) -> Snapshot:
+        """Changes some fields of a JSON record. Nested dicts are merged, and None removes a field."""
+        return Snapshot(self._replica, self._writer(resolve).patch(key, to_json(dict(fields))))
 
     def discard(self, key: Data, *, resolve: bool = False) -> None:
         """Deletes the key, if it is there."""
@@ -222,9 +226,16 @@ class Branch(Version, Writable):
         """Takes back the newest save or merge that has not been taken back, unless mainline has it."""
         return Snapshot(self._replica, self._writer().undo())
 
-    def watch(self, since: str | None = None) -> Watch:
+    def watch(
+        self,
+        since: str | None = None,
+        *,
+        prefix: Data | None = None,
+        start: Data | None = None,
+        stop: Data | None = None,
+    ) -> Watch:
         """Follows the branch from where it stands, or from a cursor or stamp, which may have expired."""
-        return Watch(self._replica, self.name, since)
+        return Watch(self._replica, self.name, since, (prefix, start, stop))
 
 
 def revision_name(replica: _native.Replica, revision: str | Branch) -> str:

@@ -148,6 +148,14 @@ class CheckedIn(NamedTuple):
     notes: list[str]
 
 
+class Exported(NamedTuple):
+    """How many entries an export wrote, and how many have no form in its format."""
+
+    keys: int
+    left_out: int
+    notes: list[str]
+
+
 class Imported(NamedTuple):
     """What an import read from its file, and what became of the records.
 

@@ -2,6 +2,8 @@
 
 import math
 import os
+import shutil
+import tempfile
 import time
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -14,6 +16,7 @@ from .records import (
     Change,
     Collected,
     Data,
+    Exported,
     History,
     Mark,
     Member,
@@ -159,9 +162,45 @@ class Replica:
         """The keys whose writes a commit withdrew, or whose conflicts it joined, ascending."""
         return self._replica.marks(commit, (prefix, start, stop))
 
-    def watch(self, branch: str | Branch | None = None, since: str | None = None) -> Watch:
+    def export(
+        self,
+        path: StrPath,
+        revision: str | Branch | None = None,
+        *,
+        prefix: Data | None = None,
+        start: Data | None = None,
+        stop: Data | None = None,
+        format: Literal["jsonl", "csv", "geojson", "geojsonl", "geojsons", "gpkg"] | None = None,
+    ) -> Exported:
+        """Writes a range as a file, whole or not at all. Without `format`, the file's extension decides."""
+        target = Path(path).resolve()
+        if target.exists() and not target.is_file():
+            raise InvalidError(f"{path} is not an ordinary file")
+        with tempfile.TemporaryDirectory(prefix="larch-export-", dir=target.parent) as folder:
+            partial, keys = Path(folder, target.name), (prefix, start, stop)
+            report = self._replica.export(self._name(revision), str(partial), Path(path).name, format, keys)
+            with partial.open("rb") as file:
+                os.fsync(file)
+            if target.exists():
+                shutil.copymode(target, partial)
+            partial.replace(target)
+        return Exported(*report)
+
+    def backup(self, path: StrPath) -> None:
+        """Makes a verified copy in an empty folder. It has this replica's key, to take its place."""
+        self._writer().backup(os.fspath(path))
+
+    def watch(
+        self,
+        branch: str | Branch | None = None,
+        since: str | None = None,
+        *,
+        prefix: Data | None = None,
+        start: Data | None = None,
+        stop: Data | None = None,
+    ) -> Watch:
         """Follows a branch from where it stands, or from a cursor or stamp. A van may watch `main`."""
-        return Watch(self._replica, self._name(branch), since)
+        return Watch(self._replica, self._name(branch), since, (prefix, start, stop))
 
     def invite(self, name: str, role: Role = "van", *, rekey: bool = False) -> str:
         """On a depot, a secret, single-use invitation for `clone`, or for a member's `rekey`."""

@@ -4,11 +4,14 @@ import math
 import time
 from collections.abc import Iterator
 from functools import cached_property
-from typing import NamedTuple
+from typing import NamedTuple, TypeAlias
 
 from . import _native
-from .records import Change
+from .records import Change, Data
 from .snapshot import Snapshot
+
+_Keys: TypeAlias = tuple[Data | None, Data | None, Data | None]
+_ALL: _Keys = (None, None, None)
 
 
 class Moved(NamedTuple):
@@ -23,15 +26,18 @@ class Moved(NamedTuple):
         return self.new._now().watch_cursor()
 
     def changes(self) -> Iterator[Change]:
-        """The keys that differ, or that have become or ceased to be provisional, ascending."""
-        return self.old._now().changes_to(self.new._now())
+        """The watched keys that differ, or that have become or ceased to be provisional, ascending."""
+        watched = self.new.watched if isinstance(self.new, _Traced) else _ALL
+        return self.old._now().changes_to(self.new._now(), watched)
 
 
 class _Traced(Snapshot):
     """One end of a move. It tells the watch whether the move has been looked at."""
 
-    def __init__(self, replica: _native.Replica, snapshot: _native.Snapshot, tracer: _native.Tracer) -> None:
-        self._replica, self._unread, self._tracer = replica, snapshot, tracer
+    def __init__(
+        self, replica: _native.Replica, snapshot: _native.Snapshot, tracer: _native.Tracer, watched: _Keys
+    ) -> None:
+        self._replica, self._unread, self._tracer, self.watched = replica, snapshot, tracer, watched
 
     @cached_property
     def _snapshot(self) -> _native.Snapshot:  # type: ignore[override]
@@ -49,15 +55,18 @@ class _Step(NamedTuple):
     def position(self) -> _native.Snapshot:
         return self.old if self.handover.is_lost() else self.new
 
-    def moved(self, replica: _native.Replica) -> Moved:
+    def moved(self, replica: _native.Replica, watched: _Keys) -> Moved:
         tracer = self.handover.tracer()
-        return Moved(_Traced(replica, self.old, tracer), _Traced(replica, self.new, tracer))
+        return Moved(_Traced(replica, self.old, tracer, watched), _Traced(replica, self.new, tracer, watched))
 
 
 class Watch(Iterator[Moved]):
     """The moves of a branch since the watch was made, by any process. Iterating waits for each."""
 
-    def __init__(self, replica: _native.Replica, branch: str, since: str | None = None) -> None:
+    def __init__(
+        self, replica: _native.Replica, branch: str, since: str | None = None, watched: _Keys = _ALL
+    ) -> None:
+        self._watched = watched
         # The native watch runs ahead. Only `_last` says what the caller has been handed.
         self._replica, self._watch = replica, replica.watch(branch, since)
         start = self._watch.position()
@@ -78,8 +87,10 @@ class Watch(Iterator[Moved]):
             self._watch.wait_briefly(0 if is_behind else deadline - time.monotonic())
             new = self._watch.position()
             is_move, is_late = old.has_moved_to(new), time.monotonic() >= deadline
+            if is_move and self._watched != _ALL:
+                is_move = next(old.changes_to(new, self._watched), None) is not None
             step = _Step(old, new, _native.Handover())
-            moved = step.moved(self._replica) if is_move else None
+            moved = step.moved(self._replica, self._watched) if is_move else None
             # Python runs signal handlers and switches threads only at calls and loops, so none may follow.
             if self._last is last:
                 self._last = step

@@ -78,3 +78,42 @@ fn a_conflict_shows_in_every_read_and_changes_the_tag() {
     assert_eq!(client.ok("GET /v1/value?key=k").header("larch-conflict"), "");
     client.send("PUT /v1/value?key=k", &[("If-Match", read.header("etag"))], "three").is(412);
 }
+
+#[test]
+fn patches_of_different_fields_all_stay() {
+    let Served { client, .. } = &Served::new();
+    let patch = |headers: &[(&str, &str)], body: &str| client.send("PATCH /v1/value?key=7", headers, body);
+    patch(&[], "{}").is(404);
+    let first = client.send("PUT /v1/value?key=7", &[], r#"{"area":1.50,"old":1}"#).is(200);
+    std::thread::scope(|scope| {
+        for field in ["x", "y", "z"] {
+            scope.spawn(move || patch(&[], &format!(r#"{{"old":null,"new":{{"{field}":0}}}}"#)).is(200));
+        }
+    });
+    patch(&[("If-Match", first.header("etag"))], r#"{"area":2}"#).is(412);
+    for bad in ["", "[]", r#"{"a":1,"a":2}"#, &format!("{}1{}", r#"{"a":"#.repeat(999), "}".repeat(999))] {
+        patch(&[], bad).is(400);
+    }
+    assert_eq!(client.ok("GET /v1/value?key=7").text(), r#"{"area":1.50,"new":{"x":0,"y":0,"z":0}}"#);
+}
+
+#[test]
+fn a_batch_is_saved_only_if_each_rows_condition_holds() {
+    let Served { client, .. } = &Served::new();
+    let tag = client.send("PUT /v1/value?key=a", &[], "1").is(200).header("etag").to_owned();
+    client.send("PUT /v1/value?key=other", &[], "1").is(200);
+    let save = |second: &str| {
+        let first = serde_json::json!({"key": "a", "value": "2", "if_match": tag});
+        client.send("POST /v1/save", &[], format!("{first}\r\n{{{second},\"value\":\"2\"}}"))
+    };
+    save(r#""key":"other","if_none_match":"*""#).is(412);
+    save(r#""key":"b","if_match":"*""#).is(412);
+    for malformed in
+        [r#""key":"b","if_match":null"#, r#""key":"b","if_match":"bare""#, r#""key":"b","if_mach":"*""#]
+    {
+        save(malformed).is(400);
+    }
+    save(r#""key_base64":"Yg==","if_none_match":"*""#).is(200);
+    save(r#""key":"c""#).is(412);
+    assert_eq!(client.ok("GET /v1/scan").column("value"), ["2", "2", "1"]);
+}

@@ -212,6 +212,11 @@ impl Branch {
         interruptibly(py, move |_| Ok(branch.supersede(old, new)?.into()))
     }
 
+    fn patch(&self, py: Python, key: Data, patch: String) -> Result<Snapshot> {
+        let branch = self.branch.get()?.clone();
+        interruptibly(py, move |_| Ok(branch.patch(key.0, patch)?.into()))
+    }
+
     fn leftovers(&self, py: Python) -> Result<Vec<Vec<u8>>> {
         let branch = self.branch.get()?.clone();
         interruptibly(py, move |_| Ok(branch.snapshot()?.leftovers()?.into_iter().map(Vec::from).collect()))

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use larchdb::Role;
+use larchdb::files::{ExportOptions, Format};
 use larchdb::sync::{CloneOptions, PeerWrites, ServeOptions};
 use parking_lot::Mutex;
 use pyo3::prelude::*;
@@ -183,6 +184,31 @@ impl Replica {
 
     fn marks(&self, py: Python, commit: &str, keys: Keys) -> Result<Stream> {
         Stream::new(self.read(py, |replica| replica.show(commit))?, |view| Ok(Box::new(view.marks(keys.0)?)))
+    }
+
+    /// Writes the file at `path`, which will be called `name`.
+    fn export(
+        &self,
+        py: Python,
+        revision: String,
+        path: PathBuf,
+        name: String,
+        format: Option<&str>,
+        keys: Keys,
+    ) -> Result<(u64, u64, Vec<String>)> {
+        let by_name = Format::of_path(name.as_ref()).filter(|_| !name.to_ascii_lowercase().ends_with(".tsv"));
+        let format = format.map(parse).transpose()?.or(by_name);
+        let format = format
+            .ok_or_else(|| invalid("name the file .jsonl, .csv, .geojson or .gpkg, or give a format"))?;
+        let options = ExportOptions { format, range: keys.0, name: Some(name) };
+        self.run(py, move |replica| {
+            let done = replica.export(&revision, &options, std::fs::File::create(path)?, |_| ())?;
+            Ok((done.keys, done.left_out_count, done.notes))
+        })
+    }
+
+    fn backup(&self, py: Python, path: PathBuf) -> Result<()> {
+        self.run(py, move |replica| replica.back_up(path).and_then(|_| replica.name_lost_edits()))
     }
 
     fn watch(&self, py: Python, branch: String, since: Option<String>) -> Result<Watch> {

@@ -71,8 +71,8 @@ impl Snapshot {
         Ok(!py.detach(|| changed.is_empty())?)
     }
 
-    fn changes_to(&self, new: &Snapshot) -> Result<Stream> {
-        Stream::new(self.move_to(new)?, |changed| Ok(Box::new(changed.updates(larchdb::KeyRange::ALL)?)))
+    fn changes_to(&self, new: &Snapshot, keys: Keys) -> Result<Stream> {
+        Stream::new(self.move_to(new)?, |changed| Ok(Box::new(changed.updates(keys.0)?)))
     }
 
     fn origin(&self) -> Result<String> {

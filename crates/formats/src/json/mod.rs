@@ -2,6 +2,7 @@
 
 mod changes;
 mod meaning;
+mod patch;
 mod record;
 
 use std::borrow::Cow;
@@ -13,6 +14,7 @@ use serde_json::value::RawValue;
 
 pub use changes::{FieldChange, changed_fields};
 pub use meaning::meaning;
+pub use patch::patch;
 pub use record::{Fields, Record};
 
 const MAX_DEPTH: usize = 64;

@@ -62,7 +62,7 @@ impl<'a> Record<'a> {
     }
 }
 
-fn object(fields: &Fields) -> String {
+pub(super) fn object(fields: &Fields) -> String {
     let mut json = String::from("{");
     for (name, value) in fields {
         json.extend([if json.len() > 1 { "," } else { "" }, &quoted(name), ":", value]);

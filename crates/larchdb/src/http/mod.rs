@@ -32,6 +32,7 @@ mod query;
 mod reply;
 mod room;
 mod routes;
+mod row_conditions;
 mod server;
 mod stored;
 mod tls;

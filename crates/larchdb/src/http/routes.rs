@@ -194,6 +194,8 @@ pub const ROUTES: &[Route] = &[
         .is("get", "application/octet-stream", "Read a key's value, byte for byte"),
     route("PUT", "/v1/value", Whole(value::put), &[&[KEY, BRANCH, SETTLES]]).taking(Takes::Value)
         .is("put", "Saved", "Save the body as a key's value"),
+    route("PATCH", "/v1/value", Whole(value::patch), &[&[KEY, BRANCH, SETTLES]]).taking(Takes::Value)
+        .is("patch", "Saved", "Change some fields of a JSON record, by the merge patch in the body"),
     route("DELETE", "/v1/value", Whole(value::delete), &[&[KEY, BRANCH, SETTLES]])
         .is("delete", "Saved", "Delete a key, if it is there"),
     route("GET", "/v1/entry", Whole(value::entry), &[&[KEY], VERSION])

@@ -61,6 +61,27 @@ impl Branch {
             save(edit)
         })?)
     }
+
+    /// Changes some fields of a JSON record by a merge patch (RFC 7386): objects are merged, and null removes a field.
+    /// Other fields keep their text. The key must be there.
+    ///
+    /// ```
+    /// # let dir = tempfile::tempdir()?;
+    /// # let main = larchdb::Replica::init(dir.path().join("depot"), "depot-1")?.branch("main")?;
+    /// main.put("7", r#"{"area":1.50,"owner":"Ines"}"#)?;
+    /// let after = main.patch("7", r#"{"owner":"Omar"}"#)?;
+    /// assert_eq!(after.get("7")?.unwrap(), r#"{"area":1.50,"owner":"Omar"}"#);
+    /// # Ok::<(), Box<dyn std::error::Error>>(())
+    /// ```
+    pub fn patch(&self, key: impl AsRef<[u8]>, patch: impl AsRef<[u8]>) -> Result<Snapshot> {
+        let key = key.as_ref();
+        self.transaction(|save| {
+            let absent = || Error::NotFound { kind: "key", name: String::from_utf8_lossy(key).into() };
+            let patched = larch_formats::json::patch(&save.get(key)?.ok_or_else(absent)?, patch.as_ref());
+            save.put(key, patched.map_err(Error::Invalid)?);
+            Ok(())
+        })
+    }
 }
 
 impl Transaction {

@@ -81,7 +81,7 @@ impl Client {
             request = request.header(*name, *value);
         }
         match method {
-            "PUT" | "POST" => self.agent.run(request.body(body).unwrap()).unwrap(),
+            "PUT" | "PATCH" | "POST" => self.agent.run(request.body(body).unwrap()).unwrap(),
             _ => self.agent.run(request.body(()).unwrap()).unwrap(),
         }
     }

@@ -75,6 +75,13 @@ pub fn put(call: &mut Call) -> Outcome {
     write(call, Some(call.upload.bytes.clone()))
 }
 
+pub fn patch(call: &mut Call) -> Outcome {
+    let key = call.query.key()?;
+    let branch = call.branch_for(&key)?;
+    let version = branch.patch(&key, &call.upload.bytes)?;
+    Ok(tagged(saved(Row::new(), &branch, &version), tag_of(&version, &key)?))
+}
+
 pub fn delete(call: &mut Call) -> Outcome {
     write(call, None)
 }

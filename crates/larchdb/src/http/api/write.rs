@@ -8,6 +8,7 @@ use crate::Error;
 use crate::files::{IfStale, ImportOptions};
 use crate::http::call::Call;
 use crate::http::problem::Outcome;
+use crate::http::row_conditions;
 use crate::rows::Row;
 
 /// A body up to this size is saved from memory, and so shares a write to the disk with other requests.
@@ -16,6 +17,7 @@ const LARGEST_GROUPED: usize = 256 << 10;
 /// Unlike an import, every row is meant, so one for a key in conflict is treated as a put is.
 pub fn save(call: &mut Call) -> Outcome {
     let branch = call.branch()?;
+    let branch = row_conditions::take(&mut call.upload.bytes, branch)?;
     let is_small = (1..=LARGEST_GROUPED).contains(&call.upload.bytes.len());
     let file = read(call, &ReadOptions { format: Some(Format::JsonLines), ..ReadOptions::default() })?;
     if !file.exports.is_empty() {
