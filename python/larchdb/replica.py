@@ -125,6 +125,17 @@ class Replica:
         """The version at a revision."""
         return Snapshot(self._replica, self._replica.snapshot(self._name(revision)))
 
+    def snapshot_of(
+        self,
+        revision: str,
+        prefix: Data | None = None,
+        *,
+        start: Data | None = None,
+        stop: Data | None = None,
+    ) -> Snapshot:
+        """The same, to read only that range. For an old date a depot then works out just those keys."""
+        return Snapshot(self._replica, self._replica.snapshot_of(revision, (prefix, start, stop)))
+
     def create_branch(self, name: str, revision: str | Branch | None = None) -> Branch:
         """Makes a local branch. Its commits stay here until it is merged into the default branch."""
         self._writer().create_branch(name, self._name(revision))

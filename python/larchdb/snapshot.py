@@ -2,6 +2,7 @@
 
 from abc import abstractmethod
 from collections.abc import Iterator
+from datetime import date
 
 from . import _native
 from ._mapping import Ordered
@@ -128,9 +129,15 @@ class Version(Ordered):
             raise InvalidError("both versions must come from one replica; sync, then compare them there")
         return self._now().diff(new._now(), (prefix, start, stop))
 
-    def log(self, *, after: str | None = None) -> Iterator[Commit]:
-        """The commits in this version, newest first by when mainline took them, or those `after` one."""
-        return self._now().log(after)
+    def log(
+        self, *, after: str | None = None, since: date | str | None = None, until: date | str | None = None
+    ) -> Iterator[Commit]:
+        """The commits in this version, newest first by when mainline took them, or those `after` one.
+
+        A date means its start in UTC, and a `datetime` needs a time zone. `until` is not included.
+        """
+        first, end = (it.isoformat() if isinstance(it, date) else it for it in (since, until))
+        return self._now().log(after, first, end)
 
     def writes(self, key: Data, *, after: str | None = None) -> Writes:
         """The same as `history`, but read as it is needed, so that it may have any length."""

@@ -107,7 +107,12 @@ impl Fleet {
         let outcome = (step.action.run)(&mut scene)
             .or_else(|refusal| if scene.cannot_restate(&refusal) { Ok(false) } else { Err(refusal) })
             .and_then(|has_acted| scene.observe().map(|()| has_acted));
-        let (name, branch) = (scene.name, scene.branch);
+        let (name, peer, branch) = (scene.name, scene.peer, scene.branch);
+        for name in [name, peer].into_iter().filter(|_| outcome.is_ok()) {
+            if let Some(depot) = self.machines.get_mut(name).filter(|it| it.is_depot()) {
+                depot.diary.note(&depot.replica, self.clock.now())?;
+            }
+        }
         if self.is_verbose {
             let shown = self.machines[name].notebooks.get(&branch).map(|it| show(&it.contents()));
             let remark = if outcome == Ok(false) { "(idle)" } else { "" };
@@ -151,6 +156,7 @@ impl Fleet {
                 Fault::Stuck.unless(!self.machines.values().any(is_open), || {
                     "no commit tells of work that was taken back".into()
                 })?;
+                self.machines.values().try_for_each(|it| it.diary.check(&it.replica))?;
                 let (_, contents) = self.witness.mainline(&self.machines[DEPOTS[0]])?;
                 return Ok(contents.iter().map(|(key, sides)| (key.to_string(), sides.clone())).collect());
             }

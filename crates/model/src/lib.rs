@@ -5,6 +5,7 @@
 //! `docs/model.md` explains the steps and the checks.
 
 mod actions;
+mod dates;
 mod fleet;
 mod history;
 mod invent;

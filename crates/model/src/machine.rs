@@ -13,6 +13,7 @@ use larchdb::sync::{CloneOptions, Link, Node, clone_over, rekey_over};
 use larchdb::{CommitId, Environment, Error, Hash, Member, Replica, Result, Role};
 use tokio::io::duplex;
 
+use crate::dates::Diary;
 use crate::notebook::Notebooks;
 use crate::oracle::Commits;
 
@@ -28,6 +29,10 @@ pub struct Clock(Arc<[AtomicU64; 2]>);
 impl Clock {
     pub fn tick(&self, seconds: u64) {
         self.0[0].fetch_add(seconds, Relaxed);
+    }
+
+    pub fn now(&self) -> u64 {
+        EPOCH + self.0[0].load(Relaxed)
     }
 
     fn environment(&self, disk: &MemoryDisk) -> Environment {
@@ -57,6 +62,7 @@ pub struct Machine {
     pub notebooks: Notebooks,
     pub spare: Option<(Image, Notebooks)>,
     pub has_collected: bool,
+    pub diary: Diary,
     /// On a van: depots' own commits, which it learned from their authors.
     pub entrusted: Commits,
     /// Its own commits that were unsent when it took a new key.
@@ -81,6 +87,7 @@ impl Machine {
             notebooks,
             spare: None,
             has_collected: false,
+            diary: Diary::default(),
             entrusted,
             carried_over,
             has_revoked,

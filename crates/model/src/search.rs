@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
+use larchdb::Limits;
+
 use crate::fleet::Fleet;
 use crate::history::Start;
 use crate::{Fault, History, Sides, Violation};
@@ -23,16 +25,24 @@ pub fn play(history: &History, is_verbose: bool) -> Played {
     let mut played = Played::default();
     let outcome = catch_unwind(AssertUnwindSafe(|| {
         let mut fleet = Fleet::new(history.start, is_verbose);
+        limits_for(history).simulate();
         for step in &history.steps {
             played.steps.push((step.action.verb, fleet.take(step)?));
         }
         fleet.finish()
     }));
+    Limits::REAL.simulate();
     match outcome.unwrap_or_else(|_| Err(Fault::Failed.with("a panic"))) {
         Ok(end) => played.end = end,
         Err(violation) => played.violation = Some(violation),
     }
     played
+}
+
+/// No history is long enough for a depot's index to have tiers, so two in three get them after a few commits.
+fn limits_for(history: &History) -> Limits {
+    let commits_in_a_tier = [1, 40, Limits::REAL.commits_in_a_tier][history.steps.len() % 3];
+    Limits { commits_in_a_tier, indexed_in_a_round: 8, ..Limits::REAL }
 }
 
 /// A history that goes wrong in the same way, and from which no step and no two neighbours can be left out.

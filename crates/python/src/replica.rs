@@ -145,6 +145,10 @@ impl Replica {
         Ok(self.read(py, |replica| replica.snapshot(revision))?.into())
     }
 
+    fn snapshot_of(&self, py: Python, revision: &str, keys: Keys) -> Result<Snapshot> {
+        Ok(self.read(py, |replica| replica.snapshot_of(revision, keys.0))?.into())
+    }
+
     fn branch(&self, py: Python, name: &str) -> Result<Branch> {
         self.read(py, |replica| {
             let (dir, folder) = (replica.dir().into(), replica.folder_id().clone());

@@ -141,9 +141,11 @@ impl Snapshot {
         })
     }
 
-    fn log(&self, after: Option<&str>) -> Result<Stream> {
+    fn log(&self, after: Option<&str>, since: Option<&str>, until: Option<&str>) -> Result<Stream> {
+        let times =
+            since.map_or(Ok(0), larchdb::parse_time)?..until.map_or(Ok(u64::MAX), larchdb::parse_time)?;
         let after = after.map(str::parse).transpose()?;
-        Stream::new(self.0.get()?.clone(), |snapshot| Ok(Box::new(snapshot.log_after(after)?)))
+        Stream::new(self.0.get()?.clone(), |snapshot| Ok(Box::new(snapshot.log_within(times, after)?)))
     }
 
     fn writes(&self, key: Data, after: Option<&str>) -> Result<(Stream, Unsearched)> {

@@ -59,6 +59,8 @@ pub async fn play(seed: u64) {
         offered_again: random.pick(&[1, 3]),
         sought: random.pick(&[2, 4]),
         fewest_bulk_edits: random.pick(&[1, 2, Limits::REAL.fewest_bulk_edits]),
+        commits_in_a_tier: 2,
+        indexed_in_a_round: 256,
     };
     trace::note("phase: the limits are scaled down", format_args!("{limits:?}"));
     limits.simulate();

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::step::Step;
 use crate::encoding::digest;
-use crate::history::{CommitId, Mainline, Run, Stored, Version, plain_record, tables};
+use crate::history::{CommitId, Mainline, Stored, Version, index, plain_record, tables};
 use crate::replica::commits::Commits;
 use crate::replica::{Lock, Locked, Recovery, current, inherit_recovery, migrated};
 use crate::tables::{
@@ -162,7 +162,7 @@ pub fn finish_clone(replica: &Replica, invitation: &Invitation) -> Result<()> {
         if !lacking_changes(&session)?.is_empty() {
             return Err(Error::Peer("mainline moved as the clone ended; run it again to finish".into()));
         }
-        Run::fill_in(&session, current(&session)?.mainline.ledger)?;
+        while index::tend(&replica.session()?, index::Urgency::Now)? {}
     }
     JOINING.remove(&mut batch, &());
     LIKENESS.remove(&mut batch, &());

@@ -36,7 +36,7 @@ impl Replica {
         out: impl Write + Send,
         progress: impl Fn(u64) + Sync,
     ) -> Result<Exported> {
-        let (from, range) = (self.snapshot(revision)?, &options.range);
+        let (from, range) = (self.snapshot_of(revision, options.range.clone())?, &options.range);
         let has_conflicts = from.stored_conflicts(range.clone()).next().transpose()?.is_some();
         let guess = from.guesses()?.keys(range.clone()).next().transpose()?;
         let mut source = Selection::new(&from, range.clone());

@@ -1,10 +1,14 @@
 //! The ledger: the set of commits in a mainline, as a tree, so that equal sets have equal roots
 //! and two sets are compared in time proportional to their difference.
 
+use std::ops::Bound;
+
 use bytes::Bytes;
 use itertools::Itertools;
+use larch_store::Session;
 use larch_tree::{Edit, Hash, KeyRange, Nodes, Tree};
 
+use super::index::Tiers;
 use super::{CommitId, HeldCommit, Purpose, Slice, Stored, Summary};
 use crate::Result;
 
@@ -65,24 +69,32 @@ impl Ledger {
         nodes: &dyn Nodes,
         height: u32,
     ) -> impl Iterator<Item = Result<(CommitId, Purpose)>> {
+        self.purposes(nodes, &[]).take_while(move |item| !matches!(item, Ok((id, _)) if id.height < height))
+    }
+
+    /// The merged commits whose ids start with `prefix`, highest first.
+    pub(super) fn purposes<'a>(
+        self,
+        nodes: &'a dyn Nodes,
+        prefix: &[u8],
+    ) -> impl Iterator<Item = Result<(CommitId, Purpose)>> + use<'a> {
         let merged = self
             .0
-            .range(nodes, KeyRange::ALL)
+            .range(nodes, KeyRange::prefix(prefix))
             .rev()
             .filter_ok(|(key, entry)| !entry.is_empty() && !is_slice(key));
-        let purposes = merged.map(|item| {
+        merged.map(|item| {
             let (key, entry) = item?;
             let (summary, end) = Summary::from_entry(&entry)?;
             Ok((CommitId::from_bytes(&key)?, Purpose::in_entry(&summary, end)?))
-        });
-        purposes.take_while(move |item| !matches!(item, Ok((id, _)) if id.height < height))
+        })
     }
 
     /// The stand-ins and the reverts that may concern an original of that `height`, or a higher one.
-    pub fn concerning(self, nodes: &dyn Nodes, height: u32) -> Result<Vec<(CommitId, Purpose)>> {
+    pub fn concerning(self, session: &Session, height: u32) -> Result<Vec<(CommitId, Purpose)>> {
         // A stand-in is lower than those of its originals that were built on others.
         let lowest = height.saturating_sub(Purpose::MOST_NAMED as u32);
-        self.purposes_down_to(nodes, lowest).filter_ok(|(_, it)| *it != Purpose::Ordinary).collect()
+        Tiers::read(session)?.with_purposes(session, self, lowest)
     }
 
     /// The commit that has `rank` entries below it, if that one is merged.
@@ -96,21 +108,31 @@ impl Ledger {
         nodes: &dyn Nodes,
         old: Ledger,
     ) -> impl Iterator<Item = Result<(CommitId, Summary)>> {
-        let entries =
-            old.0.diff(nodes, self.0, KeyRange::ALL).map_ok(|it| (it.key, it.new.unwrap_or_default()));
-        entries.filter_map(|entry| read_merged(entry).transpose())
+        let gained = old.changes_within(nodes, self).filter_ok(|(id, _)| *id != Slice::ENTRY).map(|change| {
+            let (id, entry) = change?;
+            Ok(read_entry(&entry.unwrap_or_default())?.map(|summary| (id, summary)))
+        });
+        gained.filter_map(Result::transpose)
     }
 
     /// The height of a commit that has seen this ledger and `parents`.
     pub fn next_height(&self, nodes: &dyn Nodes, parents: &[CommitId]) -> Result<u32> {
-        let last = self.0.range(nodes, KeyRange::ALL).next_back().transpose()?;
-        let last = last.map(|(key, _)| CommitId::from_bytes(&key)).transpose()?;
+        let last = self.highest(nodes)?;
         Ok(parents.iter().chain(&last).map(|id| id.height).max().unwrap_or(0).saturating_add(1))
     }
 
+    pub(super) fn highest(&self, nodes: &dyn Nodes) -> Result<Option<CommitId>> {
+        let last = self.0.range(nodes, KeyRange::ALL).next_back().transpose()?;
+        last.map(|(key, _)| CommitId::from_bytes(&key)).transpose()
+    }
+
     pub fn difference(self, nodes: &dyn Nodes, other: Ledger) -> Result<LedgerDifference> {
+        self.difference_in(nodes, other, KeyRange::ALL)
+    }
+
+    fn difference_in(self, nodes: &dyn Nodes, other: Ledger, ids: KeyRange) -> Result<LedgerDifference> {
         let mut found = LedgerDifference::default();
-        for difference in self.0.diff(nodes, other.0, KeyRange::ALL) {
+        for difference in self.0.diff(nodes, other.0, ids) {
             let difference = difference?;
             let id = CommitId::from_bytes(&difference.key)?;
             match (difference.old, difference.new) {
@@ -131,7 +153,28 @@ impl Ledger {
         nodes: &dyn Nodes,
         other: Ledger,
     ) -> impl Iterator<Item = Result<(CommitId, Option<Bytes>)>> {
-        self.0.diff(nodes, other.0, KeyRange::ALL).map(|it| {
+        self.changes_up_to(nodes, other, Bound::Unbounded)
+    }
+
+    /// The same, as far as the highest commit of `other`. So an old ledger costs no more than a recent one.
+    pub(super) fn changes_within(
+        self,
+        nodes: &dyn Nodes,
+        other: Ledger,
+    ) -> impl Iterator<Item = Result<(CommitId, Option<Bytes>)>> {
+        let highest = if self == other { None } else { other.highest(nodes).transpose() };
+        let up_to =
+            move |id: CommitId| self.changes_up_to(nodes, other, Bound::Included(id.to_bytes().into()));
+        highest.into_iter().map_ok(up_to).flatten_ok().map(Result::flatten)
+    }
+
+    fn changes_up_to(
+        self,
+        nodes: &dyn Nodes,
+        other: Ledger,
+        end: Bound<Bytes>,
+    ) -> impl Iterator<Item = Result<(CommitId, Option<Bytes>)>> {
+        self.0.diff(nodes, other.0, KeyRange { start: Bound::Unbounded, end }).map(|it| {
             let it = it?;
             Ok((CommitId::from_bytes(&it.key)?, it.new))
         })
@@ -146,7 +189,12 @@ impl Ledger {
 
     /// Whether every commit of `other` is listed here too.
     pub fn covers(self, nodes: &dyn Nodes, other: Ledger) -> Result<bool> {
-        Ok(other.len() <= self.len() && other.difference(nodes, self)?.lost.is_empty())
+        if other.len() > self.len() || other == self {
+            return Ok(other == self);
+        }
+        let Some(highest) = other.highest(nodes)? else { return Ok(true) };
+        let within = KeyRange { start: Bound::Unbounded, end: Bound::Included(highest.to_bytes().into()) };
+        Ok(other.difference_in(nodes, self, within)?.lost.is_empty())
     }
 
     /// Whether a van may move from `old` to this ledger. It gives up a commit that has been written off

@@ -3,34 +3,69 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use itertools::Itertools;
+use itertools::{Either, Itertools};
+use larch_tree::{KeyRange, Tree};
 
 use super::contest::Contest;
+use super::index::CommitSet;
 use super::reader::KeyReader;
 use super::replay::Replay;
 use super::window::Window;
 use super::writes::Write;
-use super::{CommitId, Ledger, Sight, State, Update, Writers};
-use crate::Result;
+use super::{CommitId, Ledger, Purpose, Sight, State, Update, Writers, is_on_a_depot};
+use crate::{Error, Result};
+
+const KEYS_PER_SEARCH: usize = 1 << 14;
 
 /// Some commits, ready to be searched.
-pub struct Past {
-    commits: BTreeSet<CommitId>,
-    writers: Writers,
-}
+pub struct Past(Writers);
 
 impl Past {
     /// All that `ledger` has merged.
     pub fn merged(sight: &Sight, ledger: Ledger) -> Result<Past> {
-        let commits: BTreeSet<_> = ledger.commits(sight.session, &[]).map_ok(|(id, _)| id).try_collect()?;
-        Ok(Past { writers: Writers::indexed(sight, commits.clone())?, commits })
+        Writers::indexed(sight, CommitSet::between(sight, Ledger::default(), ledger)?).map(Past)
     }
 
     /// Those that wrote each of `sorted_keys`.
     pub fn writers(&self, sight: &Sight, sorted_keys: &[Bytes]) -> Result<Vec<BTreeSet<CommitId>>> {
-        let among = |found: Vec<CommitId>| found.into_iter().filter(|id| self.commits.contains(id)).collect();
-        Ok(self.writers.of(sight, sorted_keys)?.into_iter().map(among).collect())
+        Ok(self.0.of(sight, sorted_keys)?.into_iter().map(BTreeSet::from_iter).collect())
     }
+
+    /// What these commits make of each of `sorted_keys`.
+    pub fn states<'a>(
+        &self,
+        sight: &'a Sight<'a>,
+        sorted_keys: Vec<Bytes>,
+    ) -> Result<impl Iterator<Item = Result<(Bytes, State)>> + use<'a>> {
+        let writers = self.writers(sight, &sorted_keys)?;
+        let state = |(key, writers)| settled(sight, &key, &writers).map(|state| (key, state));
+        Ok(sorted_keys.into_iter().zip(writers).map(state))
+    }
+}
+
+/// The commits of `ledger` above `height` that may write any of the `keys`, highest first. A van cannot narrow them down.
+pub fn may_write<'a>(
+    sight: &Sight<'a>,
+    ledger: Ledger,
+    keys: Tree,
+    height: u32,
+) -> Result<impl Iterator<Item = Result<(CommitId, Purpose)>> + use<'a>> {
+    let (session, lowest) = (sight.session, height.saturating_add(1));
+    let all = Either::Left(ledger.purposes_down_to(session, lowest));
+    if !is_on_a_depot(session)? || ledger.0.count(session, (&lowest.to_be_bytes()[..]..).into())? < keys.len()
+    {
+        return Ok(all);
+    }
+    let past = match Past::merged(sight, ledger) {
+        Err(Error::MissingChange(_)) => return Ok(all),
+        past => past?,
+    };
+    let mut found = BTreeSet::new();
+    for keys in &keys.range(session, KeyRange::ALL).map_ok(|(key, _)| key).chunks(KEYS_PER_SEARCH) {
+        let writers = past.writers(sight, &keys.collect::<Result<Vec<_>, _>>()?)?;
+        found.extend(writers.into_iter().flatten().filter(|id| id.height >= lowest));
+    }
+    Ok(Either::Right(found.into_iter().rev().flat_map(move |id| ledger.purposes(session, &id.to_bytes()))))
 }
 
 /// The state of `key` on a mainline where these are all of its `writers`.

@@ -33,9 +33,9 @@ impl Call {
         self.query.text("at").unwrap_or(self.branch_name())
     }
 
-    /// The version to read.
+    /// The version to read. It has at least the request's range.
     pub fn snapshot(&self) -> Outcome<Snapshot> {
-        Ok(self.for_paging(self.replica().snapshot(self.revision())?))
+        Ok(self.for_paging(self.replica().snapshot_of(self.revision(), self.query.range())?))
     }
 
     /// With no other bound, `after` asks for the next page of all that a device holds.

@@ -159,6 +159,10 @@ const VANS: &[Parameter] = &[
     parameter("standing", Text, "Only vans that stand so"),
     parameter("skip", Number, "Leave out this many"),
 ];
+const TAKEN_WITHIN: &[Parameter] = &[
+    parameter("since", Text, "Only commits that mainline took from this date on"),
+    parameter("until", Text, "Only commits that it took before this date"),
+];
 const AFTER_COMMIT: Parameter = parameter("after", Text, "The last commit of the page before, in full");
 const MARKS: Parameter = parameter(
     "marks",
@@ -238,7 +242,7 @@ pub const ROUTES: &[Route] = &[
         .is("cherry_pick", "Saved", "Save a commit's change on the branch"),
     route("POST", "/v1/integrate", Whole(history::integrate), &[])
         .is("integrate", "Integrated", "On a depot: merge the crews' commits into main now"),
-    route("GET", "/v1/log", Stream(history::log), &[VERSION, &[AUTHOR, AFTER_COMMIT, LIMIT]])
+    route("GET", "/v1/log", Stream(history::log), &[VERSION, TAKEN_WITHIN, &[AUTHOR, AFTER_COMMIT, LIMIT]])
         .is("log", "Commit", "List commits, newest first"),
     route("GET", "/v1/show", Stream(changes::show), &[&[COMMIT, MARKS, LIMIT], RANGE])
         .is("show", "ShowLine", "Give a commit, and then what it changed"),

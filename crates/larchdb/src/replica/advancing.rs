@@ -49,6 +49,7 @@ impl Replica {
         loop {
             while let merged @ 1.. = self.advance_mainline(&mut choose)? {
                 commits += merged;
+                super::indexing::index_unless_served(self);
             }
             let (replaced, main) = (REPLACED.keys(&self.session()?)?, self.follow_mainline()?);
             // Each that has gone has left a withdrawal to merge.

@@ -3,7 +3,7 @@
 //! A ledger cannot say this, because it must be the same whatever the order of merging.
 
 use std::collections::BTreeMap;
-use std::ops::Bound;
+use std::ops::{Bound, RangeInclusive};
 
 use bytes::Bytes;
 use itertools::Itertools;
@@ -106,6 +106,7 @@ impl Order {
         mut old: Ledger,
         mainlines: &[Retained],
     ) -> Result<()> {
+        super::dates::note(session, batch, self.arrivals + 1, mainlines)?;
         let mut placed = BTreeMap::new();
         for Retained { mainline, arrived, .. } in mainlines {
             self.arrivals += 1;
@@ -170,6 +171,26 @@ impl Order {
         }
         let first = Bytes::copy_from_slice(&(earlier + 1).to_be_bytes());
         Ok(self.by_place.count(session, KeyRange { start: Bound::Included(first), end: Bound::Unbounded })?)
+    }
+
+    /// How many mainlines have been current here.
+    pub fn arrivals(&self) -> u64 {
+        self.arrivals
+    }
+
+    pub fn undated(&self) -> Ledger {
+        self.undated
+    }
+
+    /// The commits that the arrivals of those `numbers` brought, oldest first.
+    pub fn taken_by<'a>(
+        &self,
+        session: &'a Session,
+        numbers: RangeInclusive<u64>,
+    ) -> impl DoubleEndedIterator<Item = Result<CommitId>> + use<'a> {
+        let [start, end] = [*numbers.start(), numbers.end() + 1].map(u64::to_be_bytes);
+        let entries = self.by_place.range(session, (&start[..]..&end[..]).into());
+        entries.map(|entry| CommitId::from_bytes(entry?.0.get(PLACE_BYTES..).unwrap_or_default()))
     }
 
     /// The mainline that brought the commit.

@@ -1,21 +1,22 @@
 //! Reading history.
 
 use std::collections::BTreeSet;
-use std::ops::Bound;
+use std::ops::{Bound, Range};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use itertools::{EitherOrBoth, Itertools};
+use itertools::{Either, EitherOrBoth, Itertools};
 use larch_store::Session;
 use larch_tree::KeyRange;
 use serde::{Deserialize, Serialize};
 
 use super::arrivals::{Arrival, Order};
+use super::dates::arrival_at;
 use super::revision::find_commit;
 use super::{Replica, Snapshot, current};
 use crate::history::past::{self, Past};
 use crate::history::{
-    BranchHead, Change, CommitId, HeldCommit, Ledger, MainlineId, Mark, Sight, Summary, Update, held, tables,
+    Change, CommitId, HeldCommit, Ledger, MainlineId, Mark, Sight, Summary, Update, held, tables,
 };
 use crate::streams::{batches, join};
 use crate::{Error, Result};
@@ -129,32 +130,33 @@ impl CommitView {
         let (mut known, searching) = (None, sight.clone());
         let searched = batches(keys, |key| key.len() + SEARCH_WEIGHT).map(move |keys| {
             let keys = keys?;
-            let (past, earlier) = match &known {
+            let past = match &known {
                 Some(known) => known,
-                None => known.insert((Past::merged(&searching, ledger)?, Arc::new(self.earlier()?))),
+                None => known.insert(Past::merged(&searching, ledger)?),
             };
-            let earlier = earlier.clone();
-            let writers = past.writers(&searching, &keys)?.into_iter();
-            Result::Ok(keys.into_iter().zip(writers.map(move |writers| (writers, earlier.clone()))))
+            let writers = past.writers(&searching, &keys)?;
+            Result::Ok(keys.into_iter().zip(writers))
         });
         let made = before.diff(session, after, range);
         let paired = join(made, searched.flatten_ok(), |update, (key, _)| update.key.cmp(key));
         let updates = paired.map(move |pair| {
-            let (is_made, (key, (writers, earlier))) = match pair? {
+            let (is_made, (key, writers)) = match pair? {
                 EitherOrBoth::Left(update) => return Ok(Some((update, false))),
                 EitherOrBoth::Both(_, marked) => (true, marked),
                 EitherOrBoth::Right(marked) => (false, marked),
             };
-            let effect = past::effect(&sight, key, (&writers, &earlier), self.entry.id)?;
+            let effect = past::effect(&sight, key, (&writers, &self.earlier(&writers)?), self.entry.id)?;
             Ok(Some(effect).filter(|(update, _)| is_made || update.old != update.new))
         });
         Ok(updates.flatten_ok())
     }
 
-    /// The commits that this replica's mainline took before it.
-    fn earlier(&self) -> Result<BTreeSet<CommitId>> {
-        let mainline = Snapshot::new(self.session.clone(), BranchHead::at(current(&self.session)?.mainline));
-        Log::of(&mainline)?.commits(Some(self.entry.id))?.collect()
+    /// Those of `commits` that this replica's mainline took before it.
+    fn earlier(&self, commits: &BTreeSet<CommitId>) -> Result<BTreeSet<CommitId>> {
+        let order = Order::read(&self.session)?;
+        let place = |id| order.place_of(&self.session, id).map(|place| (place, id));
+        let own = place(self.entry.id)?;
+        commits.iter().map(|&id| place(id)).filter_map_ok(|it| (it < own).then_some(it.1)).collect()
     }
 
     /// The keys in `range` that it did not simply write, ascending: it joined their conflicts, or withdrew other
@@ -182,8 +184,36 @@ impl Snapshot {
         &self,
         after: Option<CommitId>,
     ) -> Result<impl Iterator<Item = Result<LogEntry>> + Send> {
+        self.log_within(0..u64::MAX, after)
+    }
+
+    /// The part of [that](Snapshot::log_after) which this replica's mainline took within `times`, in Unix seconds.
+    /// Commits that it has not taken, or that it was cloned with, count as of their last saves.
+    ///
+    /// ```
+    /// # let dir = tempfile::tempdir()?;
+    /// # let replica = larchdb::Replica::init(dir.path().join("depot"), "depot-1")?;
+    /// replica.branch("main")?.put("parcel/1", "orchard")?;
+    /// let (main, time) = (replica.integrate()?.main, larchdb::parse_time("2020-01-01")?);
+    /// assert_eq!(main.log_within(time..u64::MAX, None)?.count(), 1);
+    /// assert_eq!(main.log_within(0..time, None)?.count(), 0);
+    /// # Ok::<(), Box<dyn std::error::Error>>(())
+    /// ```
+    pub fn log_within(
+        &self,
+        times: Range<u64>,
+        after: Option<CommitId>,
+    ) -> Result<impl Iterator<Item = Result<LogEntry>> + Send> {
         let log = Log::of(self)?;
-        Ok(log.commits(after)?.map(move |id| log.entry(id?)))
+        let commits = match times == (0..u64::MAX) {
+            true => Either::Left(log.commits(after)?.map_ok(|id| (id, true))),
+            false => Either::Right(log.commits_within(&times, after)?),
+        };
+        let entries = commits.map(move |commit| {
+            let (id, is_within) = commit?;
+            Ok(Some(log.entry(id)?).filter(|entry| is_within || times.contains(&entry.summary.time)))
+        });
+        Ok(entries.flatten_ok())
     }
 }
 
@@ -226,6 +256,50 @@ impl<'a> Log<'a> {
             Ok(ledger.has_merged(session, id)?.then_some(id))
         });
         Ok(Vec::from(untaken).into_iter().map(Ok).chain(taken.flatten_ok()))
+    }
+
+    /// The [`commits`](Log::commits) that may lie within `times`, each with whether its arrival shows that it does.
+    fn commits_within(
+        &self,
+        times: &Range<u64>,
+        after: Option<CommitId>,
+    ) -> Result<impl Iterator<Item = Result<(CommitId, bool)>> + use<'a>> {
+        let (session, ledger, order) = (self.session, self.ledger, self.order.clone());
+        let last_before = |time: u64| -> Result<u64> {
+            let found = time.checked_sub(1).map(|time| arrival_at(session, time)).transpose()?;
+            Ok(found.flatten().map_or(0, |(number, _)| number))
+        };
+        let cloned = u64::from(tables::JOINED_WITH.has(session, &())?);
+        let last = if times.end == u64::MAX { order.arrivals() } else { last_before(times.end)? };
+        let first = last_before(times.start)?.max(cloned) + 1;
+
+        let rest = self.commits(after)?.take_while(|id| id.as_ref().map_or(true, |id| self.is_untaken(*id)));
+        let untaken: Vec<_> = rest.try_collect()?;
+        let place = |id| order.place_of(session, id).map(|place| (place, id));
+        let after = after.filter(|id| !self.is_untaken(*id)).map(place).transpose()?;
+        // The log from the arrival of that number down, unless the page before ended further on.
+        let from = |number: u64| {
+            let next = order.taken_by(session, number + 1..=order.arrivals().max(number)).next();
+            let next = next.map(|id| place(id?)).transpose()?;
+            order.newest_first(session, next.into_iter().chain(after).min().map(|(_, id)| id))
+        };
+        let (dated, undated) = (from(last)?, from(cloned)?.map_ok(|id| (id, false)));
+        let dated = dated.map(move |id| {
+            let id = id?;
+            Ok((id, order.place_of(session, id)?.arrival >= Some(first)))
+        });
+        // A clone's first mainline has no commit that was made after it came.
+        let began = tables::ARRIVALS.get(session, &1)?.filter(|_| self.order.undated().len() == 0);
+        let undated = began.is_none_or(|it| times.start <= it.time).then_some(undated).into_iter().flatten();
+        let taken = dated.take_while(|it| !matches!(it, Ok((_, false)))).chain(undated).map(move |commit| {
+            let (id, is_within) = commit?;
+            Ok(ledger.has_merged(session, id)?.then_some((id, is_within)))
+        });
+        Ok(untaken.into_iter().map(|id| Ok((id, false))).chain(taken.flatten_ok()))
+    }
+
+    pub fn is_untaken(&self, id: CommitId) -> bool {
+        self.untaken.binary_search_by(|it| id.cmp(it)).is_ok()
     }
 
     pub fn entry(&self, id: CommitId) -> Result<LogEntry> {

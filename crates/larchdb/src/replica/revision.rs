@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 use larch_store::Session;
+use larch_tree::KeyRange;
 
+use super::dates::Dated;
 use super::watch::passed;
 use super::{Replica, Snapshot, current, overnight};
 use crate::history::{BranchHead, CommitId, Mainline, MainlineId, Slice, Summary, held, tables};
@@ -27,6 +29,9 @@ pub enum Revision {
 impl Replica {
     /// The version that `revision` names: a branch, a tag, a commit such as `17-9f3a`, the id or
     /// root of a retained mainline, or `main@evening`, which is mainline before the last night. Hashes may be cut short.
+    ///
+    /// `main@2027-03-01T18:00:00Z` is mainline as this replica had it then. A van has only recent ones. A depot makes
+    /// any other again, which takes time for each key that has been written since.
     pub fn snapshot(&self, revision: &str) -> Result<Snapshot> {
         let session = self.store().session_for_reading()?;
         let named = Revision::parse(&session, revision)?;
@@ -38,6 +43,20 @@ impl Replica {
         }
         Ok(version)
     }
+
+    /// [`snapshot`](Replica::snapshot), for a caller that will read only `range`. If that is a date whose mainline a
+    /// depot must make again, it makes just those keys, and the version [holds](Snapshot::coverage) no others.
+    pub fn snapshot_of(&self, revision: &str, range: KeyRange) -> Result<Snapshot> {
+        if range != KeyRange::ALL && revision.contains('@') {
+            let session = self.store().session_for_reading()?;
+            if let Some(dated) = Dated::named(&session, revision)?
+                && retained(&session, dated.id)?.is_none()
+            {
+                return dated.part(session, range);
+            }
+        }
+        self.snapshot(revision)
+    }
 }
 
 impl Revision {
@@ -47,6 +66,9 @@ impl Revision {
             || Error::NotFound { kind: "branch, tag, commit or retained mainline", name: text.into() };
         if text == overnight::EVENING {
             return Ok(Revision::Head(BranchHead::at(overnight::evening(session)?)));
+        }
+        if let Some(dated) = Dated::named(session, text)? {
+            return Ok(Revision::Head(BranchHead::at(dated.whole(session)?)));
         }
         if names::check(text).is_err() {
             return Err(unknown());

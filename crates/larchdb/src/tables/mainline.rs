@@ -3,6 +3,7 @@
 use larch_tree::Hash;
 
 use super::{Table, schema};
+use crate::history::index::{Tier, TierMerge};
 use crate::history::{CommitId, ForksIndexed, KeptLedger, MainlineId, Pair, Retained, Run, SlimJoins};
 use crate::replica::{arrivals, overnight};
 
@@ -21,6 +22,12 @@ schema! {
     OVERNIGHT = "overnight", () => overnight::Overnight;
     /// Counted from 1, in the order that the mainlines became current here.
     ARRIVALS = "arrival/", u64 => arrivals::Arrival;
+    /// The last arrival of each second, under the complement of that time so that the latest comes first.
+    DATES = "date/", u64 => u64;
+    /// The number of the first arrival that was filed there.
+    FIRST_DATED = "first-dated", () => u64;
+    /// The root of each arrival's ledger, under the complement of its number.
+    ARRIVAL_LEDGERS = "arrival-ledger/", u64 => Hash;
     /// The order in which mainline took its commits here.
     ORDER = "commit-order", () => arrivals::Order, SetAside;
     /// Ledgers by root. They outlive their mainlines, because late commits name them.
@@ -28,8 +35,12 @@ schema! {
     /// A depot's index of who wrote each key, under the complement of the mainline's number so
     /// that the newest comes first.
     RUNS = "run/", u64 => Run, Drop;
-    /// The same for the commits that a depot was cloned with, under the first of each run.
+    /// The same for the commits that Larch 0.2 cloned a depot with, under the first of each run.
     CLONED_RUNS = "cloned-run/", CommitId => Run, Drop;
+    /// The index of older commits, under the root of the ledger that each tier starts from.
+    TIERS = "tier/", Hash => Tier, Drop;
+    /// Tiers that are being made from several.
+    TIER_MERGES = "tier-merge/", Hash => TierMerge, Drop;
     /// What each write added to a wide conflict. A record that is missing costs only time.
     SLIM_JOINS = "slim-joins", () => SlimJoins, Drop;
     /// On a depot: each commit that another gives a word on, with that other.

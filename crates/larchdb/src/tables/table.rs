@@ -122,8 +122,24 @@ impl<K: Key, V: Stored, Owner> Table<K, V, Owner> {
         session: &'a Session,
         start: &[u8],
     ) -> impl Iterator<Item = Result<(K, V)>> + use<'a, K, V, Owner> {
+        self.decoding(session.scan(&[self.0.as_bytes(), start].concat()))
+    }
+
+    /// The record of `first`, and all after it.
+    pub fn from<'a>(
+        &self,
+        session: &'a Session,
+        first: &K,
+    ) -> impl Iterator<Item = Result<(K, V)>> + use<'a, K, V, Owner> {
+        self.decoding(session.scan_from(self.0.as_bytes(), &self.name(first)))
+    }
+
+    fn decoding<Records: Iterator<Item = larch_store::Result<(Bytes, Record)>>>(
+        &self,
+        records: Records,
+    ) -> impl Iterator<Item = Result<(K, V)>> + use<Records, K, V, Owner> {
         let prefix = self.0;
-        session.scan(&[prefix.as_bytes(), start].concat()).map(move |item| {
+        records.map(move |item| {
             let (name, record): (Bytes, Record) = item?;
             let key = K::from_name(&name[prefix.len()..]);
             Ok((

@@ -9,7 +9,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::support::{home, in_memory};
 use crate::history::{
-    BranchHead, Change, Commit, HeldCommit, Inbox, Ledger, Mainline, Mark, Rules, Stint, Word,
+    BranchHead, Change, Commit, HeldCommit, Inbox, Ledger, Mainline, Mark, Rules, Stint, Word, index,
 };
 use crate::replica::commits::Commits;
 use crate::replica::{current, held};
@@ -91,10 +91,12 @@ fn also_if_they_claim_to_be_twins() {
 }
 
 fn assert_depots_agree(has_twins: bool) {
-    for seed in 0..1000 {
+    for seed in 0..1000u64 {
         let (disk, mut random) = (MemoryDisk::new(), ChaCha8Rng::seed_from_u64(seed));
         invent_history(&in_memory(&disk), &mut random, has_twins);
-        let mainlines = [1, 1, 3, 20].map(|most| {
+        let with_tiers = seed.is_multiple_of(2).then_some((1, true));
+        let ways = [1, 1, 3, 20].map(|most| (most, false)).into_iter().chain(with_tiers);
+        let mainlines = ways.map(|(most, has_tiers)| {
             let depot = in_memory(&disk.copy());
             let mut step = || {
                 depot.advance_mainline(|session, mainline| {
@@ -106,9 +108,11 @@ fn assert_depots_agree(has_twins: bool) {
             let mut merged = 0;
             while merged < 11 {
                 merged += step().unwrap();
+                while has_tiers && index::tend(&depot.session().unwrap(), index::Urgency::Now).unwrap() {}
             }
             current(&depot.session().unwrap()).unwrap().mainline.id()
         });
+        let mainlines = mainlines.collect_vec();
         assert!(mainlines.iter().all_equal(), "seed {seed}: {mainlines:?}");
     }
 }

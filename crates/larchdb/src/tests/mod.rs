@@ -9,6 +9,7 @@ mod a_step_is_encoded_as_it_merges;
 mod a_stream_is_only_a_head_start;
 mod a_sync_ends_whatever_else_goes_on;
 mod a_van_seals_only_what_peers_accept;
+mod ageing;
 mod any_number_of_facts_travel;
 mod commits_are_decoded_as_they_arrive;
 mod false_commits_never_block_mainline;

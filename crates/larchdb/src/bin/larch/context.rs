@@ -67,4 +67,9 @@ impl Context {
     pub fn snapshot(&mut self, revision: &Revision) -> Result<Snapshot> {
         Ok(self.replica()?.snapshot(&self.revision_name(revision)?)?)
     }
+
+    /// The same, where only `range` will be read.
+    pub fn snapshot_of(&mut self, revision: &Revision, range: larchdb::KeyRange) -> Result<Snapshot> {
+        Ok(self.replica()?.snapshot_of(&self.revision_name(revision)?, range)?)
+    }
 }

@@ -3,13 +3,12 @@
 //! The sender names each key by its first few bytes. The receiver looks for it in its own mainline, and undoes any later
 //! write whose commit it holds. That is only a guess, which comparing trees then mends.
 
-use std::collections::BTreeSet;
-
 use itertools::{Itertools, izip};
 use larch_store::Session;
 use larch_tree::{Difference, Edit, KeyRange, Tree};
 
 use crate::exchange::sections::{Reader, Section};
+use crate::history::index::CommitSet;
 use crate::history::{CommitId, HeldCommit, Sight, Update, Version, Writers};
 use crate::replica::{current, retained};
 use crate::streams::batches;
@@ -65,8 +64,7 @@ pub fn guess_replaced(mut reader: Reader, session: &Session, held: &HeldCommit) 
         return Ok(own.version);
     }
     let (sight, contents) = (Sight::new(session, &[]), own.version.contents);
-    let unseen = BTreeSet::from_iter(held.ledger.difference(session, own.ledger)?.gained);
-    let (writers, _) = Writers::among_held(&sight, unseen.clone())?;
+    let (writers, _) = Writers::among_held(&sight, CommitSet::between(&sight, held.ledger, own.ledger)?)?;
     let mut guess = Tree::EMPTY;
     let starts = reader.changes(session, Tree::EMPTY).map_ok(|it| it.key);
     for starts in batches(starts.take(held.commit.summary.edits as usize), weight) {
@@ -82,7 +80,7 @@ pub fn guess_replaced(mut reader: Reader, session: &Session, held: &HeldCommit) 
         let found = izip!(starts, ranks).map(find).sorted_by(|left, right| left.0.cmp(&right.0));
         let (keys, values): (Vec<_>, Vec<_>) = found.dedup_by(|left, right| left.0 == right.0).unzip();
         let old_value = |(key, value, writers): (&Bytes, Option<&larch_tree::Value>, Vec<CommitId>)| {
-            let value = match writers.into_iter().filter(|id| unseen.contains(id)).min() {
+            let value = match writers.into_iter().min() {
                 Some(first) => sight.commit(first)?.change.before.contents.get(session, key)?,
                 None => value.map(|value| value.clone().load(session)).transpose()?,
             };

@@ -15,8 +15,8 @@ use crate::{Choice, KeyRange, Update};
 
 pub fn diff(call: &Call, lines: &mut Lines) -> Outcome<()> {
     let (replica, query) = (call.replica(), &call.query);
-    let old = query.text("old").map(|old| replica.snapshot(old)).transpose()?;
-    let new = replica.snapshot(query.text("new").unwrap_or(call.branch_name()))?;
+    let old = query.text("old").map(|old| replica.snapshot_of(old, query.range())).transpose()?;
+    let new = replica.snapshot_of(query.text("new").unwrap_or(call.branch_name()), query.range())?;
     let old = old.map_or_else(|| new.without_unmerged_work(), Ok)?;
     let (old, new) = (call.for_paging(old), call.for_paging(new));
     lines.come_from(&new);

@@ -45,10 +45,12 @@ pub fn integrate(call: &mut Call) -> Outcome {
 
 pub fn log(call: &Call, lines: &mut Lines) -> Outcome<()> {
     let (version, author) = (call.snapshot()?, call.query.text("author"));
+    let time = |name, default| call.query.text(name).map_or(Ok(default), crate::parse_time);
+    let times = time("since", 0)?..time("until", u64::MAX)?;
     lines.come_from(&version);
     lines.whole(|out| {
         let entries = version
-            .log_after(after(call)?)?
+            .log_within(times.clone(), after(call)?)?
             .filter_ok(|entry| author.is_none_or(|name| name == entry.summary.author));
         out.rows(entries.take(call.query.limit()).map_ok(|entry| commit_row(&entry)))
     })

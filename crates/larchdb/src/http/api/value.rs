@@ -50,7 +50,8 @@ pub fn is_for_a_small_value(call: &Call) -> bool {
 
 /// Absence is an answer too, so it names its version.
 fn read(call: &Call, show: impl FnOnce(&Snapshot, &[u8], StoredKey) -> Outcome) -> Outcome {
-    let (key, version) = (call.query.key()?, call.snapshot()?);
+    let key = call.query.key()?;
+    let version = call.replica().snapshot_of(call.revision(), (&key[..]..=&key[..]).into())?;
     let stored = version.stored(&key)?;
     let (tag, in_conflict) = stored.as_ref().map_or((None, false), |it| (Some(it.tag()), it.in_conflict()));
     let mut reply = match stored {

@@ -23,6 +23,11 @@ impl Bounds {
         Bounds { slice: slice.map(|it| it.map(Arc::new)).map_err(Arc::new), skips_gaps: false }
     }
 
+    /// For a part of a mainline that a depot has made again.
+    pub fn of_slice(slice: Slice) -> Bounds {
+        Bounds { slice: Ok(Some(Arc::new(slice))), skips_gaps: false }
+    }
+
     /// The same, where any range stands for its part that is held, as [`KeyRange::ALL`] always does.
     pub fn skipping_gaps(&self) -> Bounds {
         Bounds { skips_gaps: true, ..self.clone() }

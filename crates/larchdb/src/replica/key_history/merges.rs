@@ -4,11 +4,12 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use itertools::Itertools;
+use larch_store::Session;
 
 use crate::Result;
 use crate::history::past::{self, Past};
 use crate::history::{CommitId, Ledger, Sight, State};
-use crate::replica::arrivals::Order;
+use crate::replica::arrivals::{Order, Place};
 
 /// Each state is worked out from all earlier writers, so a whole history would cost their square or more.
 const MOST_TO_SETTLE: usize = 128;
@@ -24,6 +25,7 @@ pub enum After {
 /// All the merged writers of a key, in the order that this depot took them.
 pub struct Merges {
     writers: Vec<CommitId>,
+    placed: Vec<(Place, CommitId)>,
     /// The last writer of each step, unless it was made on a mainline that had all before it.
     contested: BTreeSet<CommitId>,
 }
@@ -50,16 +52,17 @@ impl Merges {
                 contested.insert(last);
             }
         }
-        Ok(Merges { writers: placed.into_iter().map(|(_, id)| id).collect(), contested })
+        Ok(Merges { writers: placed.iter().map(|(_, id)| *id).collect(), placed, contested })
     }
 
     pub fn all(&self) -> BTreeSet<CommitId> {
         self.writers.iter().copied().collect()
     }
 
-    /// Those that follow `writer` in the log.
-    pub fn before(&self, writer: CommitId) -> BTreeSet<CommitId> {
-        self.writers.iter().copied().take_while(|id| *id != writer).collect()
+    /// Those that follow `commit` in the log.
+    pub fn before(&self, session: &Session, commit: CommitId) -> Result<&[CommitId]> {
+        let place = (Order::read(session)?.place_of(session, commit)?, commit);
+        Ok(&self.writers[..self.placed.partition_point(|it| *it < place)])
     }
 
     pub fn after(&self, sight: &Sight, key: &Bytes, writer: CommitId) -> Result<After> {

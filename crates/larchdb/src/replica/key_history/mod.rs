@@ -80,6 +80,7 @@ pub struct Writes<'a> {
     log: Log<'a>,
     unsearched: Box<dyn Iterator<Item = Result<CommitId>> + Send + 'a>,
     search_size: usize,
+    last_searched: Option<CommitId>,
     /// What the last search found and has not been read, each with whether the commit is here.
     found: std::vec::IntoIter<(CommitId, bool)>,
     commits_not_here: u64,
@@ -125,6 +126,7 @@ impl Snapshot {
             unsearched: Box::new(log.commits(after)?),
             log,
             search_size: FIRST_SEARCH,
+            last_searched: None,
             found: Vec::new().into_iter(),
             commits_not_here: self.bounds.slice()?.map_or(0, unlisted),
             mainline: self.head.mainline,
@@ -140,18 +142,36 @@ impl Writes<'_> {
         self.commits_not_here
     }
 
-    /// Searches the next commits, and says which was the last of them. `None` at the end of the log.
+    /// Searches the next commits, and says which was the last of them. `None` once it has reached the end of the log.
     pub(crate) fn search(&mut self) -> Result<Option<CommitId>> {
+        let sight = Sight::new(self.session, &[]).within(self.mainline.ledger);
+        if let Some(rest) = self.all_the_rest(&sight)? {
+            self.found = rest.into_iter().map(|id| (id, true)).collect_vec().into_iter();
+            (self.unsearched, self.last_searched) = (Box::new(std::iter::empty()), None);
+            return Ok(None);
+        }
         let commits: Vec<_> = self.unsearched.by_ref().take(self.search_size).try_collect()?;
         self.search_size = LARGEST_SEARCH.min(self.search_size * 4);
-        let last = commits.last().copied();
-        let sight = Sight::new(self.session, &[]);
-        let (writers, missing) = Writers::among_held(&sight, commits.iter().copied().collect())?;
+        self.last_searched = commits.last().copied();
+        let (writers, missing) = Writers::among_held(&sight, BTreeSet::from_iter(commits.iter().copied()))?;
         let (writers, missing) =
             (BTreeSet::from_iter(writers.of(&sight, &self.key)?.concat()), BTreeSet::from_iter(missing));
         let found = commits.into_iter().filter(|id| writers.contains(id) || missing.contains(id));
         self.found = found.map(|id| (id, !missing.contains(&id))).collect_vec().into_iter();
-        Ok(last)
+        Ok(self.last_searched)
+    }
+
+    /// The writers that are still to be found, newest first, if this is a depot whose index can say.
+    fn all_the_rest(&self, sight: &Sight) -> Result<Option<Vec<CommitId>>> {
+        let Some(last) = self.last_searched else { return Ok(None) };
+        if self.log.is_untaken(last) || !is_on_a_depot(self.session)? {
+            return Ok(None);
+        }
+        match self.merges(sight) {
+            // Going through the log counts the commits that damage has taken.
+            Err(Error::MissingChange(_)) => Ok(None),
+            merges => Ok(Some(merges?.before(self.session, last)?.iter().rev().copied().collect())),
+        }
     }
 
     /// The next write among the commits that have been searched.
@@ -183,8 +203,12 @@ impl Writes<'_> {
         let is_known = entry.in_mainline && is_on_a_depot(session)?;
         let (update, is_provisional) = if is_known && mark.is_some() {
             let merges = self.merges(&sight)?;
-            let (update, is_reordered) =
-                past::effect(&sight, key.clone(), (&merges.all(), &merges.before(id)), id)?;
+            let (update, is_reordered) = past::effect(
+                &sight,
+                key.clone(),
+                (&merges.all(), &merges.before(session, id)?.iter().copied().collect()),
+                id,
+            )?;
             ((made.is_some() || update.old != update.new).then_some(update), is_reordered)
         } else {
             (made, mark.is_some_and(|mark| !mark.targets().is_empty()))
@@ -215,7 +239,7 @@ impl Writes<'_> {
     fn next_write(&mut self) -> Result<Option<KeyWrite>> {
         loop {
             let write = self.next_found()?;
-            if write.is_some() || self.search()?.is_none() {
+            if write.is_some() || self.search()?.is_none() && self.found.len() == 0 {
                 return Ok(write);
             }
         }

@@ -1,7 +1,6 @@
 //! The fleet as one replica sees it: who is behind, and what has moved lately.
 
 use std::cmp::Reverse;
-use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
@@ -11,16 +10,12 @@ use larch_trust::Role;
 
 use crate::Result;
 use crate::exchange::sightings::Sighting;
-use crate::history::{CommitId, Mainline, MainlineId, held, tables};
-use crate::replica::arrivals::Order;
+use crate::history::{MainlineId, held, tables};
 use crate::replica::current;
 use crate::sync::Node;
-use crate::sync::report::tonight::{HOUR, tonight_began};
+use crate::sync::report::recent_work::Work;
+use crate::sync::report::tonight::tonight_began;
 use crate::sync::step::steps_from;
-use crate::tables::{ARRIVALS, JOINED_WITH};
-
-/// Bounds the work of one look. That is ten commits each for the largest fleet.
-const MOST_COMMITS_READ: usize = 20_000;
 
 /// The fleet as one replica sees it. "Recent" is since [`night_began`](Overview::night_began).
 #[derive(Clone, Debug)]
@@ -94,19 +89,6 @@ pub struct MemberStatus {
     pub recent_traffic: Traffic,
 }
 
-struct Work {
-    newest: CommitId,
-    made: u64,
-    /// When this replica's mainline took it, if that is known.
-    taken: Option<u64>,
-}
-
-#[derive(Clone, Copy, Default)]
-struct Tally {
-    commits: u64,
-    edits: u64,
-}
-
 impl Overview {
     /// The commits that members have offered and not delivered. One that two of them have counts twice.
     pub fn undelivered_commits(&self) -> u64 {
@@ -142,8 +124,7 @@ impl Node {
         };
         let session = self.replica.session()?;
         let (mainline, night_began) = (current(&session)?.mainline, tonight_began(time));
-        let (work, recent) =
-            (newest_work(&session, mainline)?, recent_work(&session, mainline, night_began, time)?);
+        let work = self.recent_work.lock().look(&session, mainline.ledger, night_began, time)?;
         let unmerged = tables::INBOX.keys(&session)?.into_iter().filter(|_| self.replica.duties().merges);
         let unmerged = unmerged.map(|id| Ok(held(&session, id)?.author().to_owned()));
         let unmerged: BTreeSet<_> = unmerged.collect::<Result<_>>()?;
@@ -179,7 +160,6 @@ impl Node {
                 _ => compared,
             };
             let behind = sighting.filter(|_| compared == Standing::Behind && !member.revoked);
-            let tally = recent.get(&member.name).copied().unwrap_or_default();
             members.push(MemberStatus {
                 standing,
                 is_connected: link.is_some(),
@@ -191,16 +171,16 @@ impl Node {
                     .map_or(Ok(Some(0)), |seen| bytes_from(&session, seen.mainline, &mut distances))?,
                 commits_to_fetch,
                 last_work: work.map(|work| work.made.min(work.taken.unwrap_or(u64::MAX))),
-                recent_commits: tally.commits,
-                recent_edits: tally.edits,
+                recent_commits: work.map_or(0, |work| work.recent_commits),
+                recent_edits: work.map_or(0, |work| work.recent_edits),
                 recent_traffic: sighting.map(|seen| seen.traffic_since(night_began)).unwrap_or_default(),
                 name: member.name,
                 role: member.role,
             });
         }
         members.sort_by_key(|member| (member.standing, Reverse(member.commits_behind)));
-        let recent_commits = recent.values().map(|tally| tally.commits).sum();
-        let recent_edits = recent.values().map(|tally| tally.edits).fold(0, u64::saturating_add);
+        let recent_commits = work.values().map(|work| work.recent_commits).sum();
+        let recent_edits = work.values().map(|work| work.recent_edits).fold(0, u64::saturating_add);
         Ok(Overview { time, night_began, members, recent_commits, recent_edits, traffic })
     }
 }
@@ -213,47 +193,6 @@ impl Work {
         let held = tables::COMMITS.get(session, &self.newest)?;
         Ok(came_another_way || held.is_some_and(|held| held.ledger.len() > seen.commits))
     }
-}
-
-fn newest_work(session: &Session, mainline: Mainline) -> Result<BTreeMap<String, Work>> {
-    let (order, mut all) = (Order::read(session)?, BTreeMap::new());
-    for commit in mainline.ledger.commits(session, &[]).rev().take(MOST_COMMITS_READ) {
-        let (newest, summary) = commit?;
-        if let Entry::Vacant(entry) = all.entry(summary.author) {
-            let taken = order.arrival_of(session, newest)?.map(|arrival| arrival.time);
-            entry.insert(Work { newest, made: summary.time, taken });
-        }
-    }
-    Ok(all)
-}
-
-/// What mainline took in the recent hours, by author. Vans' clocks have no say in it.
-fn recent_work(
-    session: &Session,
-    mainline: Mainline,
-    since: u64,
-    now: u64,
-) -> Result<BTreeMap<String, Tally>> {
-    let (order, mut all) = (Order::read(session)?, BTreeMap::<_, Tally>::new());
-    let is_clone = JOINED_WITH.has(session, &())?;
-    let first_copy = ARRIVALS.get(session, &1)?.filter(|_| is_clone);
-    for id in order.newest_first(session, None)? {
-        let id = id?;
-        let Some(arrival) = order.arrival_of(session, id)? else { break };
-        let Some(summary) = mainline.ledger.summary(session, id)? else { continue };
-        // A clone takes all of history at once, and only the commits can say when they were made.
-        let time =
-            if Some(arrival) == first_copy { summary.sealed().min(arrival.time) } else { arrival.time };
-        if time < since {
-            break;
-        }
-        // This replica's own clock may have been set back since.
-        if time <= now.saturating_add(HOUR) {
-            let tally = all.entry(summary.author).or_default();
-            *tally = Tally { commits: tally.commits + 1, edits: tally.edits.saturating_add(summary.edits) };
-        }
-    }
-    Ok(all)
 }
 
 /// The bytes of the stored steps from `start` on. `known` lets all members share one walk of the chain.

@@ -101,9 +101,9 @@ pub struct Diff {
 }
 
 pub fn diff(context: &mut Context, Diff { old, new, listing }: Diff) -> Result<()> {
-    let replica = context.replica()?;
-    let old = old.map(|old| replica.snapshot(&old)).transpose()?;
-    let new = context.snapshot(&Revision { revision: new })?;
+    let (replica, range) = (context.replica()?, listing.range.keys()?);
+    let old = old.map(|old| replica.snapshot_of(&old, range.clone())).transpose()?;
+    let new = context.snapshot_of(&Revision { revision: new }, range)?;
     context.out.note_if_partial(&new, &listing.range.keys()?);
     let old = old.map_or_else(|| new.without_unmerged_work(), Ok)?;
     let (updates, guesses) = (old.diff(&new, listing.range.keys()?), new.guesses()?);

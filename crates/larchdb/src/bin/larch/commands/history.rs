@@ -19,12 +19,18 @@ pub struct Log {
     /// Only the commits of this replica
     #[arg(long, value_name = "NAME")]
     author: Option<String>,
+    /// Only those that mainline took from this date on, such as 2027-03-01 (in UTC) or 2027-03-01T18:00+01:00
+    #[arg(long, value_name = "DATE", value_parser = larchdb::parse_time)]
+    since: Option<u64>,
+    /// Only those that it took before this date
+    #[arg(long, value_name = "DATE", value_parser = larchdb::parse_time)]
+    until: Option<u64>,
     /// Go on from this commit, which an earlier `log` ended with
     #[arg(long, value_name = "COMMIT")]
     after: Option<String>,
 }
 
-pub fn log(context: &mut Context, Log { revision, limit, author, after }: Log) -> Result<()> {
+pub fn log(context: &mut Context, Log { revision, limit, author, since, until, after }: Log) -> Result<()> {
     let snapshot = context.snapshot(&revision)?;
     if snapshot.coverage().is_some() {
         context.out.note("this is partial: a device lists only its own commits");
@@ -35,7 +41,7 @@ pub fn log(context: &mut Context, Log { revision, limit, author, after }: Log) -
     let after: Option<CommitId> =
         after.map(|name| anyhow::Ok(context.replica()?.show(&name)?.entry.id)).transpose()?;
     let entries = snapshot
-        .log_after(after)?
+        .log_within(since.unwrap_or(0)..until.unwrap_or(u64::MAX), after)?
         .filter_ok(|entry| author.as_ref().is_none_or(|name| *name == entry.summary.author));
     for entry in entries.take(limit.unwrap_or(usize::MAX)) {
         let entry = entry?;

@@ -22,7 +22,8 @@ pub struct Get {
 }
 
 pub fn get(context: &mut Context, Get { key, revision }: Get) -> Result<()> {
-    let (key, snapshot) = (key.bytes()?, context.snapshot(&revision)?);
+    let key = key.bytes()?;
+    let snapshot = context.snapshot_of(&revision, (&key[..]..=&key[..]).into())?;
     let (conflict, is_provisional) = (snapshot.stored_conflict(&key)?, snapshot.is_provisional(&key)?);
     let Some(value) = snapshot.get(&key)? else {
         let message = format!("{} has no key \"{}\"", context.revision_name(&revision)?, OneLine(&key));
@@ -73,7 +74,7 @@ pub struct Scan {
 }
 
 pub fn scan(context: &mut Context, scan: Scan) -> Result<()> {
-    let (snapshot, range) = (context.snapshot(&scan.revision)?, scan.range.keys()?);
+    let (snapshot, range) = (context.snapshot_of(&scan.revision, scan.range.keys()?)?, scan.range.keys()?);
     context.out.name_source(&snapshot);
     context.out.note_if_partial(&snapshot, &range);
     let may_lack_saves = note_lost_saves(context, &snapshot, &range);
@@ -142,7 +143,7 @@ pub struct Count {
 }
 
 pub fn count(context: &mut Context, Count { revision, range }: Count) -> Result<()> {
-    let snapshot = context.snapshot(&revision)?;
+    let snapshot = context.snapshot_of(&revision, range.keys()?)?;
     let count = snapshot.count(range.keys()?)?;
     context.out.note_if_partial(&snapshot, &range.keys()?);
     let may_lack_saves = note_lost_saves(context, &snapshot, &range.keys()?);

@@ -1,0 +1,22 @@
+//! Times as users write them.
+
+use jiff::Timestamp;
+
+use crate::{Error, Result};
+
+/// The Unix seconds of a time such as `2027-03-01T18:00:00+01:00`, or of the start of a date such as `2027-03-01` in UTC.
+///
+/// ```
+/// assert_eq!(larchdb::parse_time("1970-01-02")?, 86_400);
+/// assert_eq!(larchdb::parse_time("1970-01-02T00:00+01:00")?, 82_800);
+/// assert!(larchdb::parse_time("1970-01-02T00:00").is_err());
+/// # Ok::<(), larchdb::Error>(())
+/// ```
+pub fn parse_time(text: &str) -> Result<u64> {
+    match text.parse::<Timestamp>().or_else(|_| format!("{text}T00:00Z").parse()) {
+        Ok(time) => Ok(time.as_second().max(0) as u64),
+        Err(_) => Err(Error::Invalid(format!(
+            "{text:.40?} is not a date such as 2027-03-01, or a time with its offset such as 2027-03-01T18:00:00Z"
+        ))),
+    }
+}

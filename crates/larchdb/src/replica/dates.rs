@@ -1,0 +1,136 @@
+//! Mainline as it stood at a date. A date means when this replica's mainline took the work, by this replica's clock.
+
+use itertools::Itertools;
+use larch_store::{Batch, Session};
+use larch_tree::KeyRange;
+
+use super::arrivals::{Arrival, Order};
+use super::coverage::Bounds;
+use super::{Snapshot, current, retained};
+use crate::history::{
+    BranchHead, Ledger, Mainline, MainlineId, Retained, Slice, Whole, earlier_version, held, is_on_a_depot,
+};
+use crate::tables::{ARRIVAL_LEDGERS, ARRIVALS, DATES, FIRST_DATED, IDENTITY, LEDGERS, RETAINED};
+use crate::{Error, Result, parse_time};
+
+const COMMITS_PER_WRITE: usize = 1 << 14;
+
+/// Files the arrivals of `mainlines` under their dates. They are numbered from `first`.
+pub(super) fn note(session: &Session, batch: &mut Batch, first: u64, mainlines: &[Retained]) -> Result<()> {
+    if !FIRST_DATED.has(session, &())? {
+        FIRST_DATED.set(batch, &(), &first);
+    }
+    // A clone has no identity yet, and may be a depot's.
+    let is_van = IDENTITY.has(session, &())? && !is_on_a_depot(session)?;
+    for (number, Retained { mainline, arrived, .. }) in (first..).zip(mainlines) {
+        DATES.set(batch, &!arrived, &number);
+        if !is_van {
+            ARRIVAL_LEDGERS.set(batch, &!number, &mainline.ledger.hash());
+        }
+    }
+    Ok(())
+}
+
+/// The arrival with the latest date up to `time`, and its number. So one that a wrong clock dated affects no other date.
+pub(super) fn arrival_at(session: &Session, time: u64) -> Result<Option<(u64, Arrival)>> {
+    let numbered = |number| ARRIVALS.get(session, &number).map(|it| it.map(|arrival| (number, arrival)));
+    let mut found = DATES.from(session, &!time).next().map_or(Ok(None), |dated| numbered(dated?.1))?;
+    // Larch 0.2 filed none by date, so its arrivals are read through.
+    let first_dated = FIRST_DATED.get(session, &())?.unwrap_or(Order::read(session)?.arrivals() + 1);
+    if let Some((_, last)) = numbered(first_dated - 1)?
+        && found.is_none_or(|(_, it)| it.time < last.time)
+    {
+        for item in ARRIVALS.all(session).take(first_dated as usize - 1) {
+            let (number, arrival) = item?;
+            if arrival.time <= time && found.is_none_or(|(best, it)| (it.time, best) < (arrival.time, number))
+            {
+                found = Some((number, arrival));
+            }
+        }
+    }
+    Ok(found)
+}
+
+/// The mainline that was current at some date.
+pub struct Dated {
+    number: u64,
+    pub id: MainlineId,
+}
+
+impl Dated {
+    /// `None` unless `revision` is meant as one, such as `main@2027-03-01T18:00:00Z`.
+    pub fn named(session: &Session, revision: &str) -> Result<Option<Dated>> {
+        let Some(date) = revision.strip_prefix("main@").filter(|_| revision != super::overnight::EVENING)
+        else {
+            return Ok(None);
+        };
+        let too_early =
+            || Error::NotFound { kind: "mainline since this replica's first", name: revision.into() };
+        let (number, arrival) = arrival_at(session, parse_time(date)?)?.ok_or_else(too_early)?;
+        Ok(Some(Dated { number, id: arrival.mainline }))
+    }
+
+    /// If it has been dropped, a depot makes it again and checks it against its id.
+    pub fn whole(&self, session: &Session) -> Result<Mainline> {
+        if let Some(kept) = retained(session, self.id)? {
+            return Ok(kept);
+        }
+        let ledger = self.ledger(session)?;
+        let version = earlier_version(session, nearest_after(session, ledger)?, ledger, KeyRange::ALL)?;
+        Some(Mainline { version, ledger })
+            .filter(|it| it.id() == self.id)
+            .ok_or_else(|| self.cannot_be_made())
+    }
+
+    /// Makes just the keys in `range` again.
+    pub fn part(&self, session: Session, range: KeyRange) -> Result<Snapshot> {
+        let (ledger, newest, coverage) =
+            (self.ledger(&session)?, current(&session)?.mainline, range.clone().into());
+        let later = Mainline { version: newest.version.slice(&session, &coverage)?, ..newest };
+        let mainline = Mainline { version: earlier_version(&session, later, ledger, range)?, ledger };
+        let of = Whole { id: self.id, ..Whole::describing(&session, mainline)? };
+        let mut part = Snapshot::new(session, BranchHead::at(mainline));
+        part.bounds = Bounds::of_slice(Slice { of, coverage });
+        Ok(part)
+    }
+
+    /// It starts from the last one before it that some commit has named, since a depot keeps those.
+    fn ledger(&self, session: &Session) -> Result<Ledger> {
+        if !is_on_a_depot(session)? {
+            return Err(Error::NotRetained("the mainline of that date".into()));
+        }
+        let order = Order::read(session)?;
+        let (mut start, mut ledger) = (0, order.undated());
+        for item in ARRIVAL_LEDGERS.from(session, &!self.number) {
+            let (key, root) = item?;
+            if let Some(kept) = LEDGERS.get(session, &root)? {
+                (start, ledger) = (!key, kept.ledger);
+                break;
+            }
+        }
+        if start < self.number && order.taken_by(session, self.number..=self.number).next().is_none() {
+            return Err(self.cannot_be_made());
+        }
+        for ids in &order.taken_by(session, start + 1..=self.number).chunks(COMMITS_PER_WRITE) {
+            ledger = ledger.with(session, &ids.map(|id| held(session, id?)).collect::<Result<Vec<_>>>()?)?;
+        }
+        let is_right = ARRIVAL_LEDGERS.get(session, &!self.number)?.is_none_or(|root| root == ledger.hash());
+        if is_right { Ok(ledger) } else { Err(self.cannot_be_made()) }
+    }
+
+    fn cannot_be_made(&self) -> Error {
+        Error::NotRetained(format!("mainline {:?}, which this depot cannot make again,", self.id))
+    }
+}
+
+/// The earliest retained mainline that has all of `ledger`.
+fn nearest_after(session: &Session, ledger: Ledger) -> Result<Mainline> {
+    let later =
+        RETAINED.all(session).map_ok(|(_, it)| it).filter_ok(|it| it.mainline.ledger.len() > ledger.len());
+    match later.process_results(|later| later.min_by_key(|it| it.number))?.map(|it| it.mainline) {
+        Some(nearest) if ledger.gained_since(session, nearest.ledger).next().transpose()?.is_none() => {
+            Ok(nearest)
+        }
+        _ => Ok(current(session)?.mainline),
+    }
+}

@@ -1,0 +1,33 @@
+//! When a depot works on its index of writers.
+
+use super::{Lock, Replica};
+use crate::Result;
+use crate::history::index::{self, Urgency};
+
+/// About the most that a round writes.
+const BYTES_PER_ROUND: u64 = 32 << 20;
+/// Enough to keep up with a step of any size, and to gain a little on a backlog.
+const ROUNDS_PER_STEP: usize = 32;
+
+/// One round, if any is due and there is room. Says whether there was one.
+pub fn index_some(depot: &Replica) -> Result<bool> {
+    // The index only saves time, so it leaves the last of the disk to merging.
+    Ok(!depot.room().is_tight_with(BYTES_PER_ROUND)? && index::tend(&depot.session()?, Urgency::WhenDue)?)
+}
+
+/// After a step on a depot that has no server to do it in the background.
+pub(super) fn index_unless_served(depot: &Replica) {
+    let rounds = || -> Result<()> {
+        if Lock::Serve.try_take(depot.store())?.is_none() {
+            return Ok(());
+        }
+        for _ in 0..ROUNDS_PER_STEP {
+            if !index_some(depot)? {
+                break;
+            }
+        }
+        Ok(())
+    };
+    // The step is durable, and the next one tries again.
+    _ = rounds().inspect_err(|error| tracing::warn!(%error, "cannot index older commits"));
+}

@@ -1,0 +1,178 @@
+//! Makes a depot old quickly, with the real code for sealing, merging, publishing and indexing.
+
+mod daily_work_ignores_age;
+mod measure;
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use larch_store::{Batch, Session};
+use larch_tree::Tree;
+use larch_trust::{Fact, Identity, Role, SecretKey};
+
+use super::support::{home, main_of, text};
+use crate::exchange::Exchange;
+use crate::history::{BranchHead, Change, Counts, Mainline, Measured, Rules};
+use crate::replica::commits::Commits;
+use crate::replica::indexing::index_some;
+use crate::replica::{current, next_step, retained};
+use crate::{CommitId, Edit, Replica, Settings, State, Summary, Update};
+
+const EDITS_PER_COMMIT: u64 = 4;
+/// A working van's commit rests on the mainline of so many steps before.
+const STEPS_BEHIND: usize = 5;
+/// No van writes these, so a step that does finds their writers at the very start.
+const FLAG: &str = "quiet/flag";
+const MISTAKE: &str = "quiet/mistake";
+const DISPUTED: &str = "quiet/disputed";
+
+#[derive(Clone, Copy)]
+struct Shape {
+    vans: u64,
+    keys_per_van: u64,
+    commits_per_step: u64,
+}
+
+struct Ager {
+    shape: Shape,
+    vans: Vec<Identity>,
+    /// Commits from the first day, each of which can be reverted once.
+    mistakes: Vec<CommitId>,
+    /// The revision that has them all.
+    first_day: String,
+}
+
+type Job = fn(&Ager, &Replica, usize);
+
+/// What a depot does every day, each with a check of its answer. The number says how often they have been done before.
+const DAILY_WORK: &[(&str, Job)] = &[
+    ("A plain step", |_, depot, turn| {
+        home(depot).put("plain", turn.to_string()).unwrap();
+        assert_eq!(depot.integrate().unwrap().commits, 1);
+    }),
+    ("A step with a put-back", |_, depot, _| {
+        for value in ["busy", "idle"] {
+            home(depot).put(FLAG, value).unwrap();
+            home(depot).commit("").unwrap();
+        }
+        assert_eq!(text(&depot.integrate().unwrap().main, FLAG).unwrap(), "idle");
+    }),
+    ("`revert` of one of the first commits", |ager, depot, turn| {
+        let main = home(depot).revert(&ager.mistakes[turn].to_string()).unwrap();
+        assert_eq!(text(&main, &format!("{MISTAKE}/{turn}")), None);
+    }),
+    ("A commit that was made on the first mainline", |ager, depot, turn| {
+        let (first, mut batch) = (depot.snapshot("first").unwrap(), Batch::default());
+        let write = [(format!("{DISPUTED}/{turn}").into(), "late".into())];
+        ager.commit((depot, first.nodes(), &mut batch), 0, first.head().mainline, write.into());
+        first.nodes().commit(batch).unwrap();
+        assert!(depot.integrate().unwrap().main.state(format!("{DISPUTED}/{turn}")).unwrap().is_conflict());
+    }),
+    ("`history KEY`", |_, depot, turn| {
+        assert_eq!(main_of(depot).history(format!("{MISTAKE}/{turn}")).unwrap().writes.len(), 2);
+    }),
+    ("A key as it stood on the first day", |ager, depot, turn| {
+        let key = format!("{MISTAKE}/{turn}");
+        let then = depot.snapshot_of(&ager.first_day, (&*key..=&*key).into()).unwrap();
+        assert!(then.coverage().is_some(), "that mainline has been dropped");
+        assert_eq!(text(&then, &key).unwrap(), "wrong");
+    }),
+    ("`status`", |_, depot, _| assert!(depot.status().unwrap().inbox.is_empty())),
+];
+
+fn parcel(number: u64) -> Bytes {
+    format!("parcel/{number:09}").into()
+}
+
+/// About 200 bytes, of which an edit changes the owner.
+fn record(number: u64, edition: u64) -> Bytes {
+    let noise = |seed: u64| blake3::hash(&seed.to_le_bytes()).to_hex();
+    let (owner, ring) = (noise(number ^ edition << 32), noise(!number));
+    format!(r#"{{"owner":"{}","use":"residential","ring":"{ring}{ring}"}}"#, &owner[..12]).into()
+}
+
+impl Ager {
+    /// Loads a new depot, for `turns` of the daily work.
+    fn new(depot: &Replica, shape: Shape, turns: usize) -> Ager {
+        let own = depot.identity(&depot.session().unwrap()).unwrap();
+        let van = |number: u64| {
+            let key = SecretKey::from_seed(*blake3::hash(&number.to_le_bytes()).as_bytes());
+            let issued =
+                own.issue(&format!("van-{number}"), Role::Van, key.public(), own.certificate.issued());
+            Identity { key, certificate: issued.unwrap() }
+        };
+        let vans = Vec::from_iter((0..shape.vans).map(van));
+        depot.learn(vans.iter().map(|it| Fact::Admitted(it.certificate.clone())).collect()).unwrap();
+        let parcels = (0..shape.vans * shape.keys_per_van).map(|it| Edit::put(parcel(it), record(it, 0)));
+        home(depot).save(parcels.chain([Edit::put(FLAG, "idle")])).unwrap();
+        depot.integrate().unwrap();
+        depot.tag("first", "main").unwrap();
+        let mistake = |turn| {
+            home(depot).put(format!("{DISPUTED}/{turn}"), "early").unwrap();
+            home(depot).commit("").unwrap();
+            home(depot).put(format!("{MISTAKE}/{turn}"), "wrong").unwrap();
+            home(depot).commit("").unwrap().unwrap()
+        };
+        let mistakes = (0..turns).map(mistake).collect();
+        depot.integrate().unwrap();
+        depot.set_settings(&Settings { version_days: 0, ..depot.settings().unwrap() }).unwrap();
+        let first_day = format!("main@{}", jiff::Timestamp::from_second(depot.now() as i64).unwrap());
+        Ager { shape, vans, mistakes, first_day }
+    }
+
+    /// Goes on until mainline has so many `commits`. It calls `before_step` before each step.
+    fn age(&self, depot: &Replica, commits: u64, mut before_step: impl FnMut()) {
+        let Shape { vans, keys_per_van, commits_per_step } = self.shape;
+        let (exchange, mut recent) = (Exchange::open(depot).unwrap(), VecDeque::new());
+        exchange.publish_all().unwrap();
+        loop {
+            before_step();
+            let (session, mut batch) = (depot.session().unwrap(), Batch::default());
+            let newest = current(&session).unwrap().mainline;
+            if newest.ledger.len() >= commits {
+                break;
+            }
+            recent.push_front(newest.id());
+            recent.truncate(STEPS_BEHIND + 1);
+            let base = retained(&session, recent[recent.len() - 1]).unwrap().unwrap();
+            for number in newest.ledger.len()..newest.ledger.len() + commits_per_step {
+                let (van, edits_so_far) = (number % vans, number / vans * EDITS_PER_COMMIT);
+                let places = (0..EDITS_PER_COMMIT)
+                    .map(|it| van * keys_per_van + (edits_so_far + it) * 7 % keys_per_van);
+                let writes = places.map(|it| (parcel(it), record(it, number))).collect();
+                self.commit((depot, &session, &mut batch), van as usize, base, writes);
+            }
+            session.commit(batch).unwrap();
+            drop(session);
+            depot.advance_mainline(|session, old| next_step(session, old, u64::MAX)).unwrap();
+            exchange.publish_all().unwrap();
+            while index_some(depot).unwrap() {}
+        }
+        depot.integrate().unwrap();
+    }
+
+    fn commit(
+        &self,
+        (depot, session, batch): (&Replica, &Session, &mut Batch),
+        van: usize,
+        base: Mainline,
+        writes: BTreeMap<Bytes, Bytes>,
+    ) {
+        let update = |(key, value): (Bytes, _)| Update {
+            old: base.version.state(session, &key).unwrap(),
+            new: State::Settled(Some(value)),
+            key,
+        };
+        let (updates, mut counts) = (Vec::from_iter(writes.into_iter().map(update)), Counts::default());
+        updates.iter().for_each(|update| counts.add(update));
+        let saves =
+            Measured { change: Change::default().with(session, &updates).unwrap(), counts, bulk: false };
+        let (author, branch) = (format!("van-{van}"), format!("crew/van-{van}"));
+        let summary = Summary { author, branch, time: depot.now(), ..Summary::default() };
+        let (rules, change) = (Rules::default(), (saves, Tree::EMPTY));
+        let held =
+            BranchHead::at(base).seal(session, &self.vans[van], summary, Vec::new(), rules, change).unwrap();
+        Commits::store(batch, &held);
+        Commits::share(batch, held.id);
+    }
+}

@@ -1,0 +1,154 @@
+//! `main@TIME` is mainline as it was then, long after it has been dropped. The crew model tries every kind of history.
+#![allow(clippy::unwrap_used)]
+
+use std::path::Path;
+use std::sync::Arc;
+
+use itertools::Itertools;
+use larchdb::{Edit, Environment, ErrorKind, Replica, Role, Settings, parse_time};
+
+use crate::cli_support::Scratch;
+use crate::http_support;
+use crate::support::*;
+
+fn at(date: &str) -> Environment {
+    let time = parse_time(date).unwrap();
+    Environment { clock: Arc::new(move || time), ..Environment::default() }
+}
+
+fn write_on(dir: &Path, date: &str) {
+    let depot = Replica::open_in(at(date), dir).unwrap();
+    home(&depot)
+        .save([Edit::put("last", date.to_owned()), Edit::put(format!("day/{date}"), "seen")])
+        .unwrap();
+    home(&depot).commit(date).unwrap();
+    depot.integrate().unwrap();
+}
+
+fn drop_old_mainlines(replica: &Replica) {
+    replica.set_settings(&Settings { version_days: 0, change_days: 0 }).unwrap();
+    replica.gc().unwrap();
+}
+
+fn depot_written_on(dir: &Path, dates: &[&str]) -> Replica {
+    drop(Replica::init_in(at(dates[0]), dir, "depot-1").unwrap());
+    dates.iter().for_each(|date| write_on(dir, date));
+    let depot = Replica::open(dir).unwrap();
+    drop_old_mainlines(&depot);
+    depot
+}
+
+const MARCH: [&str; 4] = ["2025-03-01", "2025-03-03", "2025-03-05", "2025-03-07"];
+
+fn last_at(replica: &Replica, date: &str) -> Result<String, ErrorKind> {
+    replica
+        .snapshot(&format!("main@{date}"))
+        .map(|it| text(&it, "last").unwrap())
+        .map_err(|error| error.kind())
+}
+
+#[test]
+fn to_the_second_and_in_any_zone() {
+    let dir = tempfile::tempdir().unwrap();
+    let depot = depot_written_on(&dir.path().join("depot"), &MARCH);
+    for (date, expected) in [
+        ("2025-02-28", Err(ErrorKind::NotFound)),
+        ("2025-03-02T23:59:59Z", Ok(MARCH[0])),
+        ("2025-03-03", Ok(MARCH[1])),
+        ("2025-03-05T00:30+01:00", Ok(MARCH[1])),
+        ("2125-01-01", Ok(MARCH[3])),
+        ("2025-03-05T00:30", Err(ErrorKind::Invalid)),
+        ("", Err(ErrorKind::Invalid)),
+    ] {
+        assert_eq!(last_at(&depot, date), expected.map(String::from), "{date}");
+    }
+    depot.tag("audit", "main@2025-03-04").unwrap();
+    drop_old_mainlines(&depot);
+    let audit = depot.snapshot("audit").unwrap();
+    assert_eq!((audit.len(), audit.history("last").unwrap().writes.len()), (3, 2));
+    assert!(depot.verify().unwrap().damaged.is_empty());
+}
+
+#[test]
+fn a_wrong_clock_misdates_only_its_own_steps() {
+    let dir = tempfile::tempdir().unwrap();
+    let dates = [MARCH[0], "2026-06-01", MARCH[1], "2025-01-01", MARCH[2], MARCH[3]];
+    let depot = depot_written_on(&dir.path().join("depot"), &dates);
+    for date in MARCH {
+        assert_eq!(last_at(&depot, &format!("{date}T12:00Z")).unwrap(), date);
+    }
+}
+
+#[test]
+fn a_log_between_any_two_dates_in_pages() {
+    let dir = tempfile::tempdir().unwrap();
+    let main = main_of(&depot_written_on(&dir.path().join("depot"), &MARCH));
+    let times = (0..9).map(|day| parse_time("2025-02-28").unwrap() + day * 86_400);
+    for (since, until) in times.clone().cartesian_product(times) {
+        let page = |after| main.log_within(since..until, after).unwrap().next().map(Result::unwrap);
+        let listed =
+            std::iter::successors(page(None), |last| page(Some(last.id))).map(|it| it.summary.message);
+        let expected = MARCH.into_iter().rev().filter(|it| (since..until).contains(&parse_time(it).unwrap()));
+        assert_eq!(listed.collect_vec(), expected.collect_vec());
+    }
+}
+
+#[test]
+fn a_van_and_a_clone_refuse_what_they_cannot_know() {
+    let dir = tempfile::tempdir().unwrap();
+    let depot = depot_written_on(&dir.path().join("depot"), &MARCH);
+    let fleet = Fleet { served: serve(&depot, &[]), depot, dir };
+    for clone in [fleet.van("van-1"), fleet.join("depot-2", Role::Depot)] {
+        assert_eq!(last_at(&clone, MARCH[2]), Err(ErrorKind::NotFound));
+        let (main, [since, until]) =
+            (main_of(&clone), [MARCH[1], MARCH[3]].map(|it| parse_time(it).unwrap()));
+        assert_eq!(main.log_within(since..until, None).unwrap().count(), 2, "those go by their own dates");
+    }
+    let van = Replica::open(fleet.dir.path().join("van-1")).unwrap();
+    let cloned = van.status().unwrap().mainline_arrived;
+    let later =
+        Replica::open_in(Environment { clock: Arc::new(move || cloned + 60), ..at(MARCH[0]) }, van.dir());
+    home(&van).put("last", "today").unwrap();
+    fleet.sync(&later.unwrap());
+    let then = jiff::Timestamp::from_second(cloned as i64).unwrap().to_string();
+    assert_eq!(last_at(&van, &then).unwrap(), MARCH[3]);
+    drop_old_mainlines(&van);
+    assert_eq!(last_at(&van, &then), Err(ErrorKind::NotFound));
+}
+
+#[test]
+fn on_the_command_line() {
+    let (larch, dir) = (Scratch::with_depot(), tempfile::tempdir().unwrap());
+    let depot = depot_written_on(&dir.path().join("old"), &MARCH);
+    let run = |command: &str| larch.ok(&format!("-C {} {command}", depot.dir().display()));
+    assert_eq!(run("get last main@2025-03-04T18:00:00Z"), MARCH[1]);
+    assert_eq!(run("scan main@2025-03-04 --prefix day/ --keys").trim(), "day/2025-03-01\nday/2025-03-03");
+    assert_eq!(run("count main@2025-03-06").trim(), "4");
+    assert_eq!(run("diff main@2025-03-02 main@2025-03-06 --prefix day/ --json").lines().count(), 2);
+    assert_eq!(run("log --since 2025-03-02 --until 2025-03-07 --json").lines().count(), 2);
+    let file = dir.path().join("then.jsonl");
+    run(&format!("export -o {} main@2025-03-02", file.display()));
+    let exported = std::fs::read_to_string(file).unwrap();
+    assert!(exported.lines().count() == 2 && !exported.contains(MARCH[3]), "{exported}");
+}
+
+#[test]
+fn over_http() {
+    let dir = tempfile::tempdir().unwrap();
+    let served = http_support::Served::of(depot_written_on(&dir.path().join("depot"), &MARCH), dir);
+    let ok = |path: &str| served.client.ok(&format!("GET /v1/{path}"));
+    assert_eq!(ok("value?key=last&at=main@2025-03-04T18:00:00Z").text(), MARCH[1]);
+    assert_eq!(ok("diff?old=main@2025-03-02&new=main@2025-03-06&prefix=day/").column("key").len(), 2);
+    assert_eq!(ok("log?since=2025-03-02&until=2025-03-07").column("commit").len(), 2);
+    served.client.call("GET /v1/value?key=day/2025-03-05&at=main@2025-03-04").is(404);
+    served.client.call("GET /v1/log?since=yesterday").is(400);
+}
+
+#[test]
+fn a_part_names_its_mainline_and_calls_no_other_key_absent() {
+    let dir = tempfile::tempdir().unwrap();
+    let depot = depot_written_on(&dir.path().join("depot"), &MARCH);
+    let part = depot.snapshot_of("main@2025-03-04", larchdb::KeyRange::prefix(b"day/")).unwrap();
+    assert_eq!((part.len(), part.origin()), (2, depot.snapshot("main@2025-03-04").unwrap().origin()));
+    assert_eq!(part.get("last").unwrap_err().kind(), ErrorKind::NotHeld);
+}

@@ -1,0 +1,42 @@
+//! Reads by date. Every mainline that a depot has had must come back whole once it has been dropped.
+
+use jiff::Timestamp;
+use larchdb::{Hash, KeyRange, Replica, Settings};
+
+use crate::Fault;
+use crate::violation::Checked;
+
+/// The stamp of each of a depot's mainlines, with a time at which it was current.
+#[derive(Default)]
+pub struct Diary(Vec<(u64, Hash)>);
+
+impl Diary {
+    pub fn note(&mut self, depot: &Replica, now: u64) -> Checked {
+        let stamp = depot.status()?.mainline.stamp();
+        if self.0.last().is_none_or(|(_, last)| *last != stamp) {
+            self.0.push((now, stamp));
+        }
+        Ok(())
+    }
+
+    pub fn check(&self, depot: &Replica) -> Checked {
+        if self.0.len() < 2 {
+            return Ok(());
+        }
+        depot.set_settings(&Settings { version_days: 0, change_days: 0 })?;
+        depot.gc()?;
+        for &(time, stamp) in &self.0 {
+            let revision = format!("main@{}", Timestamp::from_second(time as i64).expect("it is a date"));
+            let found = depot.snapshot(&revision).map_err(|error| Fault::FalseHistory.with(error))?;
+            Fault::FalseHistory
+                .unless(found.stamp() == stamp, || format!("{} misreads {revision}", depot.name()))?;
+            for range in [KeyRange::prefix(b"j"), KeyRange::prefix(b"k"), ("k"..="k").into()] {
+                let part = depot.snapshot_of(&revision, range.clone())?;
+                let agrees = part.origin() == found.origin() && part.diff(&found, range).next().is_none();
+                Fault::FalseHistory
+                    .unless(agrees, || format!("{} misreads a part of {revision}", depot.name()))?;
+            }
+        }
+        Ok(())
+    }
+}
