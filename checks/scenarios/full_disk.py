@@ -2,6 +2,7 @@
 
 import os
 import shutil
+from contextlib import suppress
 
 from checks.harness.clients import Client, CommandLine
 from checks.harness.disks import cached_disk, cut_power, enlarge, filled, small_disk
@@ -9,17 +10,25 @@ from checks.harness.replica import Replica
 from checks.harness.stage import Stage, eventually
 
 SMALL_MB = 24
-LARGE_MB = 200
+LARGE_MB = 600
 READERS = 8
+OVERWRITES = 300
 
 
 def _fill(stage: Stage, client: Client, round_: int) -> None:
-    """Overwrites one large value, beside a new small key each time, until even small saves are refused."""
+    """Overwrites one large value, beside a new small key each time, until even small saves are refused.
+
+    Larch may make room as fast as that takes it. Another program then takes the room too.
+    """
     replica = client.replica
+    ballast = replica.directory.parent / "ballast"
     number = 0
     for size in (300_000, 5000):
         while True:
             number += 1
+            if number > OVERWRITES:
+                with suppress(OSError), ballast.open("ab", buffering=0) as file:
+                    file.write(bytes(100_000))
             stamp = f"{replica.writer}/{round_}-{number}"
             save = client.save({f"group/{replica.writer}/0": stamp}, size)
             if save.ok:
@@ -28,6 +37,9 @@ def _fill(stage: Stage, client: Client, round_: int) -> None:
                 break
         stage.record.claim(f"the error on a full disk, by {client.face}", save.outcome, equals="disk")
         stage.record.claim(f"it says so: {save.got}", "full" in save.got.get("message", ""), equals=True)
+    if number > OVERWRITES:
+        stage.record.note("figure", text=f"overwrites alone did not fill {replica.name} in round {round_}")
+        ballast.unlink()
 
 
 def _fill_and_free(stage: Stage, replica: Replica, depot: Replica) -> None:
@@ -101,7 +113,8 @@ def run(stage: Stage) -> None:
             _fill_and_free(stage, replica, depot)
 
         enlarge(depot_disk, LARGE_MB)
-        stage.load(depot, "once/large/", 150, 24_000)
+        # More than the van's whole disk, so that it does not fit whatever gives way.
+        stage.load(depot, "once/large/", 1100, 24_000)
         depot.must("integrate")
         van.stop()
         (van_disk / "ballast").write_bytes(bytes(max(0, shutil.disk_usage(van_disk).free - 1_500_000)))
