@@ -34,4 +34,6 @@ A value that none of the changes explains is an edit, and stays. For this a line
 A commit cannot remove just some sides of a conflict, so a change that has lost can stay as a side at another parent. The ruling joins a side there that says so.
 Otherwise a second office could choose the lost change, and the two resolutions would merge with no conflict and no children.
 
+Reverting the winner after a resolution left no parcel at all: the loser's deletion of the parent stood, and its children were gone. That revert is now refused until the resolution is reverted.
+
 Crews that give one new key to parts of unrelated parcels make an ordinary conflict on that key. Lineage does not help there, and the test names children after a parent.

@@ -132,6 +132,24 @@ fn opposite_resolutions_conflict_and_either_can_still_win() {
 }
 
 #[test]
+fn a_chosen_split_is_reverted_only_after_its_resolution() {
+    let (_dir, depot, main) = after(&[]);
+    let mut splits = Vec::new();
+    apart(&depot, 2, |crew, branch| {
+        change(branch, ["B > W=3 E=4", "B > N=4 S=3"][crew]);
+        splits.push(branch.commit("").unwrap().unwrap().short());
+    });
+    choose(&main, "B", "W").unwrap();
+    let resolution = main.commit("").unwrap().unwrap().short();
+    depot.integrate().unwrap();
+    assert!(main.revert(&splits[0]).unwrap_err().to_string().contains("revert the resolution first"));
+    for commit in [&resolution, &splits[0]] {
+        main.revert(commit).unwrap();
+    }
+    assert_eq!(map(&main), "A=12 C=56 D=78 N=4 S=3");
+}
+
+#[test]
 fn equal_changes_agree_and_bad_ones_are_refused() {
     let (_dir, _depot, main) = after(&["B > W=3 E=4", "B > W=3 E=4"]);
     for (old, new, kind) in [

@@ -5,12 +5,12 @@ use std::ops::Bound;
 
 use bytes::Bytes;
 use itertools::Itertools;
-use larch_tree::{Difference, KeyRange};
+use larch_tree::{Difference, KeyRange, Tree};
 use rayon::prelude::*;
 
 use super::{Branch, HeadEdit, Snapshot};
 use crate::history::superseded::{Entries, Lineage, Ruling, Succession, lineage_key, parent_of};
-use crate::history::{State, Version};
+use crate::history::{Change, State, Version};
 use crate::{Error, Result};
 
 const KEYS_PER_PART: u64 = 1 << 16;
@@ -145,6 +145,28 @@ pub(super) fn with_rulings(edit: &HeadEdit, after: Version, how: Settled) -> Res
             .map(|(key, value)| (key, State::Settled(value))),
     );
     after.apply(session, states.into_iter().map(Ok))
+}
+
+/// Refuses to withdraw a split or join that a resolution has chosen. The other side's deletion of the parent would
+/// stand, and so would the removal of its children.
+pub(super) fn check_withdrawal(edit: &HeadEdit, change: Change, marks: Tree) -> Result<()> {
+    for entry in marks.range(&edit.session, KeyRange::ALL) {
+        let (key, _) = entry?;
+        let Some(parent) = parent_of(&key) else { continue };
+        let [old, new, now] =
+            [change.before, change.after, edit.head.working].map(|it| it.state(&edit.session, &key));
+        let [old, new] = [old?, new?].map(|state| Lineage::read(state.value()));
+        let has_chosen_it = |now: Lineage| {
+            now.overruled.len() > new.overruled.len()
+                && new.changes.iter().any(|it| now.changes.contains(it) && !old.changes.contains(it))
+        };
+        if now?.values().map(|side| Lineage::read(side.as_ref())).any(has_chosen_it) {
+            return Err(Error::Invalid(format!(
+                "a conflict was resolved for that commit's split or join of {parent:?}; revert the resolution first"
+            )));
+        }
+    }
+    Ok(())
 }
 
 impl Snapshot {
