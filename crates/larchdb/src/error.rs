@@ -56,6 +56,10 @@ pub enum Error {
     WrittenOff(CommitId),
     #[error("this replica's links are paused until it is told to resume")]
     Paused,
+    #[error(
+        "{0}. It is safe at a depot, and this crew's work from there on waits until an operator accepts or rejects it"
+    )]
+    Held(Box<crate::Hold>),
     #[error("{0}")]
     Invalid(String),
     #[error(
@@ -158,7 +162,9 @@ impl Error {
                 | Refusal::NameTaken { .. }
                 | Refusal::InvitationDamaged,
             ) => ErrorKind::Invalid,
-            Error::Refused(_) | Error::Paused | Error::OtherOwner { .. } => ErrorKind::Refused,
+            Error::Refused(_) | Error::Held(_) | Error::Paused | Error::OtherOwner { .. } => {
+                ErrorKind::Refused
+            }
             Error::Peer(_) | Error::PeerPaused | Error::Net(_) | Error::Transfer(_) => ErrorKind::Peer,
             Error::EditsLost(_)
             | Error::Malformed(_)

@@ -48,6 +48,7 @@ impl Replica {
             commit.check(self.fleet(), &signature)?;
             let (id, base) = (commit.id(), ledger);
             carried.named.insert(id);
+            carried.merged_by_maker.extend(is_merged.then_some(id));
             ledger = Ledger(sections::Reader::new(reader.blocks()).apply(session, base.0)?);
             commit.check_ledger(session, ledger, base)?;
             if base.len() == 0 && ledger.len() > ours.ledger.len() / 2 {
@@ -68,7 +69,6 @@ impl Replica {
                     continue;
                 }
             };
-            carried.merged_by_maker.extend(is_merged.then_some(id));
             carried.commits.push(HeldCommit {
                 id,
                 commit,

@@ -115,6 +115,22 @@ impl Ledger {
         gained.filter_map(Result::transpose)
     }
 
+    /// The same, with what each is for.
+    pub fn purposes_since(
+        self,
+        nodes: &dyn Nodes,
+        old: Ledger,
+    ) -> impl Iterator<Item = Result<(CommitId, Summary, Purpose)>> {
+        let merged =
+            old.changes(nodes, self).filter_map_ok(|(id, it)| Some((id, it.filter(|it| !it.is_empty())?)));
+        merged.map(|item| {
+            let (id, entry) = item?;
+            let (summary, end) = Summary::from_entry(&entry)?;
+            let purpose = Purpose::in_entry(&summary, end)?;
+            Ok((id, summary, purpose))
+        })
+    }
+
     /// The height of a commit that has seen this ledger and `parents`.
     pub fn next_height(&self, nodes: &dyn Nodes, parents: &[CommitId]) -> Result<u32> {
         let last = self.highest(nodes)?;

@@ -28,6 +28,29 @@ pub enum Purpose {
     StandsInFor(Vec<ShortId>),
     /// It withdraws an original or its stand-in, since mainline has both.
     WithdrawsDuplicate(ShortId),
+    /// It withdraws held writes, for a depot's operator. Nothing else can withdraw a withdrawal.
+    Rejects(Work),
+    /// It reverts several commits, or part of one.
+    RevertsSome(Work),
+}
+
+/// Some of one member's commits.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Work {
+    pub author: String,
+    pub first: ShortId,
+    pub commits: u64,
+}
+
+impl fmt::Display for Work {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Work { author, first, commits: 1 } => write!(out, "edits by {author} in {first}"),
+            Work { author, first, commits } => {
+                write!(out, "edits by {author} in {commits} commits from {first}")
+            }
+        }
+    }
 }
 
 impl Rule for Purpose {
@@ -86,6 +109,10 @@ impl Purpose {
         self.originals().contains(&id.into())
     }
 
+    pub fn rejected(&self) -> Option<&Work> {
+        if let Purpose::Rejects(work) = self { Some(work) } else { None }
+    }
+
     pub fn reverts(&self, id: CommitId) -> bool {
         *self == Purpose::Reverts(id.into())
     }
@@ -116,6 +143,8 @@ impl From<Purpose> for Reason {
             Purpose::Reverts(target) => format!("{REVERT}{target}"),
             Purpose::StandsInFor(originals) => format!("{STAND_IN}{}", originals.iter().join(" ")),
             Purpose::WithdrawsDuplicate(id) => format!("{}{id}{}", SAVED_TWICE.0, SAVED_TWICE.1),
+            Purpose::Rejects(work) => format!("Reject {work}"),
+            Purpose::RevertsSome(work) => format!("Withdraw {work}"),
         };
         Reason { message, purpose }
     }

@@ -59,8 +59,11 @@ impl Replica {
         }
     }
 
-    /// On a depot, lets barred commits merge after all, as soon as they are here. One that has merged meanwhile is no
-    /// error. To let only their descendants through, [write them off](Replica::write_off) instead.
+    /// On a depot, lets [held](crate::Review::held) commits merge, with their authors' commits that wait behind them.
+    /// One that has merged meanwhile is no error.
+    ///
+    /// It lets barred commits merge too, as soon as they are here. To let only their descendants through,
+    /// [write them off](Replica::write_off) instead.
     pub fn accept(&self, commits: &[CommitId]) -> Result<Integrated> {
         self.require_depot()?;
         Gate::accept(self, commits)?;
@@ -109,9 +112,10 @@ impl Replica {
     ) -> Result<usize> {
         let _turn = self.lock(Lock::Mainline)?;
         Gate::sift(self)?;
-        let (session, mut batch) = (self.session()?, Batch::default());
-        let old = current(&session)?;
-        let commits = Gate::open(self, &session)?.without_barred(choose(&session, old.mainline)?)?;
+        let ((session, verdict), mut batch) = (Gate::review(self)?, Batch::default());
+        let (old, gate) = (current(&session)?, Gate::open(self, &session)?);
+        let commits = gate.with_withdrawals(choose(&session, old.mainline)?, &verdict)?;
+        let commits = gate.without_barred(commits)?;
         if commits.is_empty() {
             return Ok(0);
         }
@@ -133,6 +137,7 @@ impl Replica {
     pub(crate) fn install(&self, session: &Session, batch: &mut Batch, new: &Retained) -> Result<()> {
         let moved = mainline::move_to(session, batch, new)?;
         Gate::open(self, session)?.follow(batch, &moved)?;
+        self.review().follow(session, batch, &moved)?;
         self.note_unkept(session, batch, moved.old.ledger, moved.new.ledger)
     }
 }

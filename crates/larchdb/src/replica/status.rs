@@ -39,6 +39,10 @@ pub struct Status {
     pub inbox: Vec<LogEntry>,
     /// On a depot, those of them that cannot merge yet.
     pub waiting: Vec<Waiting>,
+    /// On a depot, the commits that it holds for review. On a van, those that its work waits for, when a depot last said.
+    pub held: Vec<super::Hold>,
+    /// On a van, the times in the last week that another member rejected or reverted its work.
+    pub taken_back: Vec<super::TakenBack>,
     /// On a van, those of them that another replica has taken.
     pub holders: BTreeMap<CommitId, Holder>,
     /// On a van, a peer whose mainline it has yet to catch up with.
@@ -92,9 +96,13 @@ impl Replica {
         let newest = current(&session)?;
         let sorted = inbox(&session)?;
         let transfers = (!self.duties().merges).then(|| self.transfers_in(&session, &sorted)).transpose()?;
-        let Inbox { ready, waiting } = sorted;
-        let mut inbox: Vec<_> =
-            ready.iter().chain(waiting.iter().map(|(held, _)| held)).map(LogEntry::pending).collect();
+        let Inbox { ready, waiting, held } = sorted;
+        let mut inbox: Vec<_> = ready
+            .iter()
+            .chain(&held)
+            .chain(waiting.iter().map(|(held, _)| held))
+            .map(LogEntry::pending)
+            .collect();
         inbox.sort_by_key(|entry| entry.id);
         let Underway { holders, mut senders, ahead } = Underway::read(&session)?;
         senders.extend(inbox.iter().map(|entry| (entry.id, self.name().into())));
@@ -113,6 +121,8 @@ impl Replica {
                 .count(&session)?,
             tree_comparisons: TreeComparisons::read(&session)?,
             missing_copies: MissingCopies::read(&session)?,
+            held: self.review().holds(&session)?,
+            taken_back: super::review::Notices::read(&session, self.now())?,
             holders,
             transfers,
             links: LinkSettings::read(&session)?,

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use larch_store::Session;
 use serde::{Deserialize, Serialize};
 
+use super::review::HeardHolds;
 use super::transfers::OwnWork;
 use super::{Replica, current, retained};
 use crate::history::{CommitId, Mainline, MainlineId, plain_record, tables};
@@ -51,7 +52,8 @@ pub enum Goal {
     /// At some moment during the wait, a depot held all the work of the default branch.
     Delivered,
     /// That work is in mainline too, and the default branch has all the mainline that a depot had at some
-    /// moment during the wait.
+    /// moment during the wait. If the depot holds some of the work for review, the wait ends with [`Error::Held`]
+    /// once all the rest is so.
     Current,
 }
 
@@ -95,6 +97,10 @@ impl Wait {
         if is_closed {
             // The receipt is for what a rescue left on the branch.
             self.replica.report_lost_edits()?;
+            let hold = HeardHolds::read(&self.replica.session()?)?.into_iter().next();
+            if let Some(hold) = hold.filter(|_| self.goal == Goal::Current) {
+                return Err(Error::Held(hold.into()));
+            }
         }
         Ok(is_closed)
     }
@@ -131,14 +137,15 @@ impl Replica {
         self.take_back_edits_if_able()?;
         let session = self.session()?;
         let OwnWork { saves, commits, .. } = OwnWork::read(self, &session)?;
+        let is_delivered = commits.keys().all(|id| delivered.contains(id));
         let is_reached = match goal {
-            Goal::Delivered => commits.keys().all(|id| delivered.contains(id)),
+            Goal::Delivered => is_delivered,
             Goal::Current => {
                 let head = tables::BRANCHES.get(&session, &self.default_branch().into())?;
                 let ours = current(&session)?.mainline;
                 let first_lacked =
                     |it: Mainline| it.ledger.gained_since(&session, ours.ledger).next().transpose();
-                commits.is_empty()
+                (commits.is_empty() || is_delivered && !HeardHolds::read(&session)?.is_empty())
                     && head.map(|it| it.mainline.id()) == Some(ours.id())
                     && matches!(retained(&session, depots)?.map(first_lacked).transpose()?, Some(None))
             }

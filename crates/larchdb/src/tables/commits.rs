@@ -1,10 +1,12 @@
 //! The commits that are here, and where each stands.
 
+use bytes::Bytes;
 use larch_trust::PublicKey;
 
 use super::{Table, schema};
 use crate::history::{CommitId, HeldCommit};
 use crate::replica::commits::{Author, Owner};
+use crate::replica::review::Hold;
 
 schema! {
     written by Owner;
@@ -14,6 +16,10 @@ schema! {
     BULK = "bulk/", CommitId => ();
     /// Held commits that are bound for mainline and not yet in this replica's.
     INBOX = "inbox/", CommitId => ();
+    /// On a depot: the commits of the inbox that wait for an operator, each with its own hold or the one that it is behind.
+    HOLDS = "hold/", CommitId => Hold;
+    /// The rejections that have been here, by the member whose work each rejects and then by its id.
+    REJECTIONS = "rejection/", Bytes => CommitId;
     /// Commits of revoked keys, which stay out of the inbox, with their authors' names. Not all are held.
     BARRED = "barred/", CommitId => Author;
     /// Commits that mainline lacks, with the depot that merged or accepted each.

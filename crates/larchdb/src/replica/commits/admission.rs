@@ -79,7 +79,7 @@ pub fn keeps_history(needs: Needs) -> bool {
 pub fn decide(facts: Facts, needs: Needs) -> Admission {
     let state = facts.state;
     match place(facts) {
-        Place::Inbox if state == CommitState::Inbox => Admission::Skip,
+        Place::Inbox if state.is_in_inbox() => Admission::Skip,
         Place::History if state.is_here() || !keeps_history(needs) => Admission::Skip,
         Place::Barred(bar) if !keeps_barred(state, needs) => Admission::Refuse(bar),
         place => Admission::Take(place),
@@ -93,6 +93,6 @@ fn keeps_barred(state: CommitState, needs: Needs) -> bool {
     match state {
         CommitState::Absent | CommitState::Local => needs.has_spare_room || is_carried,
         CommitState::Barred { .. } | CommitState::WrittenOff { .. } => is_carried,
-        CommitState::Inbox | CommitState::Merged { .. } => false,
+        CommitState::Inbox | CommitState::Held | CommitState::Merged { .. } => false,
     }
 }

@@ -1,10 +1,14 @@
 //! The barred commits as an operator sees them, and accepting one.
 
+use std::collections::BTreeSet;
+
+use itertools::Itertools;
 use larch_store::Batch;
 use larch_trust::PublicKey;
 
 use super::{Author, CommitState, Commits, Gate};
 use crate::history::CommitId;
+use crate::replica::review::{Vouched, approve};
 use crate::replica::{Lock, commit_if_any};
 use crate::tables::{ACCEPTED, BARRED};
 use crate::{Error, Replica, Result};
@@ -62,7 +66,7 @@ impl Gate<'_> {
     /// Lets `commits` through on the word of this depot's operator. Another depot may have let one through since the
     /// operator looked, and that is no error.
     pub(in crate::replica) fn accept(depot: &Replica, commits: &[CommitId]) -> Result<()> {
-        let session = depot.session()?;
+        let (session, _) = Gate::review(depot)?;
         let gate = Gate::open(depot, &session)?;
         for &id in commits {
             if !gate.commits.state(id)?.is_admitted()
@@ -70,12 +74,15 @@ impl Gate<'_> {
                 && !ACCEPTED.has(&session, &id)?
             {
                 return Err(Error::Invalid(format!(
-                    "commit {} is not one that this depot has barred",
+                    "commit {} is not one that this depot holds or has barred",
                     id.short()
                 )));
             }
         }
-        Gate::accept_on_word_of(depot, gate.own_key, commits)
+        approve(&session, commits)?;
+        let is_kept_out = |&id: &CommitId| Ok((!gate.commits.state(id)?.is_admitted()).then_some(id));
+        let barred = commits.iter().map(is_kept_out).flatten_ok().collect::<Result<Vec<_>>>()?;
+        Gate::accept_on_word_of(depot, gate.own_key, &barred)
     }
 
     /// Lets `commits` through at `depot`, since the depot whose key is `source` has them in its mainline.
@@ -93,12 +100,14 @@ impl Gate<'_> {
                 batch.take_if_long().map_or(Ok(()), |part| session.commit(part))?;
             }
         }
+        let mut unmerged = BTreeSet::new();
         for &id in commits {
-            if !has_merged(id)? && !gate.is_accepted(id)? {
+            if !has_merged(id)? && unmerged.insert(id) && !gate.is_accepted(id)? {
                 gate.commits.accept(&mut batch, id, source)?;
                 batch.take_if_long().map_or(Ok(()), |part| session.commit(part))?;
             }
         }
+        Vouched::note(&session, &mut batch, (gate.commits.ledger, source), unmerged)?;
         commit_if_any(&session, batch)
     }
 }

@@ -10,7 +10,8 @@ use super::{CommitState, Commits};
 use crate::history::{Commit, CommitId, HeldCommit, Inbox, held};
 use crate::replica::commit_if_any;
 use crate::replica::mainline::Move;
-use crate::tables::{ACCEPTED, BARRED, BRANCHES, COMMITS, INBOX, UNKEPT};
+use crate::replica::review::{Reviewer, Verdict};
+use crate::tables::{ACCEPTED, APPROVED, BARRED, BRANCHES, COMMITS, INBOX, UNKEPT};
 use crate::{Access, Error, Replica, Result};
 
 /// The store limits the bytes of a batch.
@@ -96,7 +97,7 @@ impl<'a> Gate<'a> {
     fn facts(&self, id: CommitId, author: &Certificate) -> Result<Facts> {
         let state = self.commits.state(id)?;
         // One that came in time does not expire while it waits.
-        let now = self.now.filter(|_| state != CommitState::Inbox);
+        let now = self.now.filter(|_| !state.is_in_inbox());
         let failed_check = self.roster.check_author(author, &id.hash.0, now).err().map(Bar::Author);
         Ok(Facts {
             state,
@@ -174,6 +175,35 @@ impl<'a> Gate<'a> {
             Err(Error::Store(larch_store::Error::Changed { .. })) => Gate::sift(replica),
             result => result,
         }
+    }
+
+    /// Holds the commits of a depot's inbox that the fleet's policy stops, and frees the others. Gives a session in
+    /// which just those are held.
+    pub fn review(depot: &Replica) -> Result<(Session, Verdict)> {
+        loop {
+            let (session, mut batch) = (depot.session()?, Batch::default());
+            let verdict = Reviewer::new(depot, &session)?.verdict()?;
+            Commits::read(&session)?.hold(&mut batch, &verdict.holds)?;
+            verdict.approved.iter().for_each(|id| APPROVED.set(&mut batch, id, &()));
+            if batch.is_empty() {
+                return Ok((session, verdict));
+            }
+            session.commit(batch)?;
+        }
+    }
+
+    /// `step`, grown if need be so that no mainline has a commit without the withdrawals that let it through.
+    pub fn with_withdrawals(&self, step: Vec<HeldCommit>, verdict: &Verdict) -> Result<Vec<HeldCommit>> {
+        if step.iter().all(|held| !verdict.bound.contains_key(&held.id)) {
+            return Ok(step);
+        }
+        let mut last = step.iter().map(|held| held.id).max();
+        let ready = Inbox::read(self.commits.session, self.commits.ledger)?.ready.into_iter();
+        Ok(Vec::from_iter(ready.take_while(|held| {
+            let is_needed = Some(held.id) <= last;
+            last = last.max(verdict.bound.get(&held.id).copied());
+            is_needed
+        })))
     }
 
     fn bar_if_due(&self, batch: &mut Batch, held: &HeldCommit) -> Result<()> {

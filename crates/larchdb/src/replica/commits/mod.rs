@@ -18,7 +18,7 @@ pub(crate) use self::transitions::{Author, Owner};
 use super::current;
 use crate::Result;
 use crate::history::{CommitId, Ledger};
-use crate::tables::{BARRED, COMMITS, INBOX};
+use crate::tables::{BARRED, COMMITS, HOLDS, INBOX};
 
 /// Where a commit stands at one replica. `is_here` says whether the replica holds its change.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -29,6 +29,8 @@ pub enum CommitState {
     Local,
     /// Here, offered to peers, and on its way into mainline.
     Inbox,
+    /// In the inbox of a depot, where it waits for an operator's review or behind a commit that does.
+    Held,
     /// Kept out of mainline until someone decides. Its descendants wait for it.
     Barred { is_here: bool },
     /// Mainline has gone on without it. If it turns up and is not barred, it is in the inbox again.
@@ -42,14 +44,18 @@ impl CommitState {
         use CommitState::*;
         match self {
             Absent => false,
-            Local | Inbox => true,
+            Local | Inbox | Held => true,
             Barred { is_here } | WrittenOff { is_here } | Merged { is_here } => is_here,
         }
     }
 
-    /// Whether it is in mainline, or will be with no decision by anyone.
+    /// Whether it is in the inbox or in mainline.
     pub fn is_admitted(self) -> bool {
-        matches!(self, CommitState::Inbox | CommitState::Merged { .. })
+        self.is_in_inbox() || matches!(self, CommitState::Merged { .. })
+    }
+
+    fn is_in_inbox(self) -> bool {
+        matches!(self, CommitState::Inbox | CommitState::Held)
     }
 }
 
@@ -71,7 +77,7 @@ impl<'a> Commits<'a> {
         Ok(if ledger.has_merged(session, id)? {
             CommitState::Merged { is_here }
         } else if INBOX.has(session, &id)? {
-            CommitState::Inbox
+            if HOLDS.has(session, &id)? { CommitState::Held } else { CommitState::Inbox }
         } else if ledger.has_written_off(session, id)? {
             CommitState::WrittenOff { is_here }
         } else if self.has_bar(id)? {

@@ -45,6 +45,8 @@ fn keep(name: &[u8], record: Record, batch: &mut Batch) {
         // These rest on no other record.
         kept(name, SETTINGS),
         kept(name, POLICY),
+        kept(name, crate::tables::REVIEW_POLICY),
+        kept(name, crate::tables::APPROVED),
         kept(name, LINKS),
         kept(name, RECOVERY),
         kept(name, BARRED),

@@ -1,0 +1,126 @@
+//! How the fleet's policy is chosen and passed on. The highest edition wins.
+
+use larch_store::{Batch, Session};
+use larch_trust::{PublicKey, Role, Signature};
+use serde::{Deserialize, Serialize};
+
+use super::ReviewPolicy;
+use crate::encoding::encode;
+use crate::history::plain_record;
+use crate::replica::Lock;
+use crate::replica::steps::step::check_depots_word;
+use crate::tables::REVIEW_POLICY;
+use crate::{Error, Replica, Result, names};
+
+plain_record!(Edition);
+
+const SIGNED_AS: &str = "larch review policy";
+/// The policy travels in the first message of a link.
+const MOST_MEMBERS: usize = 1000;
+
+/// A change to the fleet's [`ReviewPolicy`]. What it does not mention stays as it is.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct PolicyChange {
+    /// Start from this policy, and not from the present one.
+    pub start: Option<ReviewPolicy>,
+    /// Hold more deletions than this, whatever share of the keys they are unless `deletes_percent` is given too.
+    pub deletes: Option<u64>,
+    /// A new [`ReviewPolicy::deletes_percent`].
+    pub deletes_percent: Option<u64>,
+    /// A new [`ReviewPolicy::edits`].
+    pub edits: Option<u64>,
+    /// Members to add to those whose work is all held.
+    pub hold: Vec<String>,
+    /// Members to take off that list.
+    pub release: Vec<String>,
+}
+
+impl From<ReviewPolicy> for PolicyChange {
+    fn from(policy: ReviewPolicy) -> PolicyChange {
+        PolicyChange { start: Some(policy), ..PolicyChange::default() }
+    }
+}
+
+impl PolicyChange {
+    fn applied_to(self, present: ReviewPolicy) -> Result<ReviewPolicy> {
+        let mut policy = self.start.unwrap_or(present);
+        let percent = self.deletes_percent.or(self.deletes.map(|_| 0));
+        policy.deletes = self.deletes.or(policy.deletes);
+        policy.deletes_percent = match percent.unwrap_or(policy.deletes_percent.into()) {
+            100.. => return Err(Error::Invalid("the percentage of deletions must be under 100".into())),
+            1.. if policy.deletes.is_none() => {
+                return Err(Error::Invalid(
+                    "a percentage of deletions needs a number of deletions too".into(),
+                ));
+            }
+            percent => percent as u8,
+        };
+        policy.edits = self.edits.or(policy.edits);
+        policy.members.extend(self.hold);
+        if let Some(name) = self.release.into_iter().find(|name| !policy.members.remove(name)) {
+            return Err(Error::Invalid(format!("the policy does not name {name:?}")));
+        }
+        if policy.members.len() > MOST_MEMBERS {
+            return Err(Error::Invalid(format!("a policy may name at most {MOST_MEMBERS} members")));
+        }
+        policy.members.iter().try_for_each(|name| names::check_received(name))?;
+        Ok(policy)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Edition {
+    number: u64,
+    policy: ReviewPolicy,
+    /// By which a van can bring it back to a restored depot. Every backup has the founding one, so that needs none.
+    signed: Option<(PublicKey, Signature)>,
+}
+
+impl Edition {
+    pub fn read(session: &Session) -> Result<Option<Edition>> {
+        REVIEW_POLICY.get(session, &())
+    }
+
+    pub fn policy_in(session: &Session) -> Result<ReviewPolicy> {
+        Ok(Edition::read(session)?.map_or(ReviewPolicy::OFF, |it| it.policy))
+    }
+
+    pub fn found(batch: &mut Batch) {
+        REVIEW_POLICY.set(batch, &(), &Edition { number: 0, policy: ReviewPolicy::default(), signed: None });
+    }
+
+    /// Whether a replica would take it from one with that role.
+    pub fn counts_from(&self, sender: Role) -> bool {
+        sender == Role::Depot || self.signed.is_some()
+    }
+
+    pub(super) fn choose(depot: &Replica, change: PolicyChange) -> Result<ReviewPolicy> {
+        let _turn = depot.lock(Lock::Policy)?;
+        let (session, mut batch) = (depot.session()?, Batch::default());
+        let policy = change.applied_to(Edition::policy_in(&session)?)?;
+        // A depot that is cut off or restored may not know the last edition, so the clock says which is later.
+        let number = Edition::read(&session)?.map_or(0, |it| it.number).saturating_add(1).max(depot.now());
+        let own = depot.identity(&session)?;
+        let signed = Some((own.certificate.key(), own.sign(SIGNED_AS, &encode(&(number, &policy)))));
+        REVIEW_POLICY.set(&mut batch, &(), &Edition { number, policy: policy.clone(), signed });
+        session.commit(batch)?;
+        Ok(policy)
+    }
+
+    /// Takes it, if no later one is known and a depot in good standing has sent or signed it.
+    pub fn hear(&self, replica: &Replica, sender: Role) -> Result<()> {
+        let _turn = replica.lock(Lock::Policy)?;
+        let (session, mut batch) = (replica.session()?, Batch::default());
+        let (roster, chosen) = (replica.roster(&session)?, (self.number, &self.policy));
+        let is_sound = |(signer, signature)| {
+            check_depots_word(&roster, signer, SIGNED_AS, &encode(&chosen), &signature).is_ok()
+        };
+        if Edition::read(&session)?.is_none_or(|known| chosen > (known.number, &known.policy))
+            && (sender == Role::Depot || self.signed.is_some_and(is_sound))
+        {
+            REVIEW_POLICY.set(&mut batch, &(), self);
+            session.commit(batch)?;
+        }
+        Ok(())
+    }
+}

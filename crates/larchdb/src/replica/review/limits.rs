@@ -1,0 +1,197 @@
+//! Which work a policy holds. Nothing here reads a disk or a clock.
+
+use std::collections::BTreeSet;
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::history::Summary;
+
+/// Which work of crews the depots hold for an operator. Limits apply to one crew's saves of one date, in UTC.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ReviewPolicy {
+    /// Hold work that deletes more keys than this,
+    pub deletes: Option<u64>,
+    /// if that is also more than this percentage of the keys that the crew had.
+    pub deletes_percent: u8,
+    /// Hold work that deletes, overwrites or withdraws more keys than this.
+    pub edits: Option<u64>,
+    /// Hold all the work of these members.
+    pub members: BTreeSet<String>,
+}
+
+/// What a new fleet starts with.
+impl Default for ReviewPolicy {
+    fn default() -> ReviewPolicy {
+        ReviewPolicy { deletes: Some(1000), deletes_percent: 25, edits: Some(75_000), ..ReviewPolicy::OFF }
+    }
+}
+
+/// Why a commit is held.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[non_exhaustive]
+pub enum HoldReason {
+    /// The policy names its author.
+    Member,
+    /// It brings its author's deletions of that day to so many.
+    Deletes(u64),
+    /// It brings the keys that its author has deleted, overwritten or withdrawn that day to so many.
+    Edits(u64),
+    /// It writes keys again whose earlier writes were rejected, and its author had not heard of that.
+    FollowsRejected,
+}
+
+impl HoldReason {
+    /// `member`, `deletes`, `edits` or `follows_rejected`.
+    pub fn name(self) -> &'static str {
+        match self {
+            HoldReason::Member => "member",
+            HoldReason::Deletes(_) => "deletes",
+            HoldReason::Edits(_) => "edits",
+            HoldReason::FollowsRejected => "follows_rejected",
+        }
+    }
+
+    /// Whether a write with that effect is part of what is held against the commit.
+    pub(super) fn covers(self, effect: Effect) -> bool {
+        match self {
+            HoldReason::Member => effect != Effect::TakesBackOwn,
+            HoldReason::Deletes(_) => effect == Effect::Deletes,
+            HoldReason::Edits(_) => matches!(effect, Effect::Deletes | Effect::Overwrites),
+            HoldReason::FollowsRejected => false,
+        }
+    }
+}
+
+impl fmt::Display for HoldReason {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            HoldReason::Member => write!(out, "the fleet's policy holds all of that member's work"),
+            HoldReason::Deletes(total) => {
+                write!(out, "it brings the day's deletions to {total}, which is over the fleet's limit")
+            }
+            HoldReason::Edits(total) => write!(
+                out,
+                "it brings the keys deleted or changed that day to {total}, which is over the fleet's limit"
+            ),
+            HoldReason::FollowsRejected => write!(out, "it builds on edits that have been rejected"),
+        }
+    }
+}
+
+/// What a commit does to one key.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Effect {
+    Adds,
+    Deletes,
+    Overwrites,
+    /// It takes back its author's own writes, which had not come back in mainline. That is never held.
+    TakesBackOwn,
+}
+
+/// A commit's writes, counted by their effects.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Load {
+    pub added: u64,
+    pub deleted: u64,
+    pub overwritten: u64,
+}
+
+impl Load {
+    /// By its summary. That is exact for a commit with no marks, unless Larch 0.1 made it.
+    pub fn at_most(Summary { edits, tally, .. }: &Summary) -> Load {
+        let (added, deleted) = tally.map_or((0, *edits), |it| (it.added, it.deleted));
+        Load { added, deleted, overwritten: edits.saturating_sub(added).saturating_sub(deleted) }
+    }
+
+    pub fn count(&mut self, effect: Effect) {
+        match effect {
+            Effect::Adds => self.added += 1,
+            Effect::Deletes => self.deleted += 1,
+            Effect::Overwrites => self.overwritten += 1,
+            Effect::TakesBackOwn => {}
+        }
+    }
+
+    pub fn plus(self, other: Load) -> Load {
+        Load {
+            added: self.added.saturating_add(other.added),
+            deleted: self.deleted.saturating_add(other.deleted),
+            overwritten: self.overwritten.saturating_add(other.overwritten),
+        }
+    }
+
+    /// How many values it does away with.
+    pub fn replaced(self) -> u64 {
+        self.deleted.saturating_add(self.overwritten)
+    }
+}
+
+/// What one author has done on one date.
+#[derive(Clone, Copy, Default)]
+pub struct Totals {
+    deleted: u64,
+    /// Deletions that passed a limit by themselves are left out, or the day's good edits would be held with them.
+    edits: u64,
+}
+
+impl ReviewPolicy {
+    /// Holds nothing. A fleet that was founded by Larch 0.2 or earlier has this until it chooses another.
+    pub const OFF: ReviewPolicy =
+        ReviewPolicy { deletes: None, deletes_percent: 0, edits: None, members: BTreeSet::new() };
+
+    /// Whether it holds nothing.
+    pub fn is_off(&self) -> bool {
+        self.deletes.is_none() && self.edits.is_none() && self.members.is_empty()
+    }
+
+    /// The totals after a commit with that `load`, and the limit that it passes. Its author had `keys` just before it.
+    pub(super) fn weigh(&self, before: Totals, load: Load, keys: u64) -> (Totals, Option<HoldReason>) {
+        let deleted = before.deleted + load.deleted;
+        let is_wipe = load.deleted > 0
+            && (self.is_wipe(deleted, keys.saturating_add(before.deleted)) || self.is_too_much(deleted));
+        let counted = if is_wipe { load.overwritten } else { load.replaced() };
+        let edits = before.edits + counted;
+        let reason = if counted > 0 && self.is_too_much(edits) {
+            Some(HoldReason::Edits(before.edits + load.replaced()))
+        } else {
+            is_wipe.then_some(HoldReason::Deletes(deleted))
+        };
+        (Totals { deleted, edits }, reason)
+    }
+
+    /// Whether any commit could pass a limit, on a day with that `load` in all.
+    pub(super) fn may_hold(&self, load: Load, fewest_keys: u64) -> bool {
+        self.is_wipe(load.deleted, fewest_keys) || self.is_too_much(load.replaced())
+    }
+
+    fn is_wipe(&self, deleted: u64, keys: u64) -> bool {
+        self.deletes.is_some_and(|most| deleted > most)
+            && u128::from(deleted) * 100 > u128::from(keys) * u128::from(self.deletes_percent)
+    }
+
+    fn is_too_much(&self, edits: u64) -> bool {
+        self.edits.is_some_and(|most| edits > most)
+    }
+}
+
+#[test]
+fn the_default_policy_holds_a_wipe_and_no_ordinary_day() {
+    let day = |mut keys: u64, commits: &[(u64, u64)]| {
+        let mut totals = Totals::default();
+        Vec::from_iter(commits.iter().map(|&(deleted, overwritten)| {
+            let (load, reason);
+            load = Load { added: 0, deleted, overwritten };
+            (totals, reason) = ReviewPolicy::default().weigh(totals, load, keys);
+            keys -= deleted;
+            reason
+        }))
+    };
+    let (deletes, edits) = (|n| Some(HoldReason::Deletes(n)), |n| Some(HoldReason::Edits(n)));
+    assert_eq!(day(2_000_000_000, &[(5000, 45_000)]), [None]);
+    assert_eq!(day(1001, &[(1000, 0), (1, 0)]), [None, deletes(1001)]);
+    assert_eq!(day(8000, &[(1500, 0), (500, 0), (1, 0), (0, 9)]), [None, None, deletes(2001), None]);
+    assert_eq!(day(2_000_000, &[(100_000, 500), (0, 10)]), [deletes(100_000), None]);
+    assert_eq!(day(2_000_000, &[(70_000, 0), (0, 5000), (0, 1)]), [None, None, edits(75_001)]);
+    assert_eq!(day(2_000_000, &[(100_000, 100_000)]), [edits(200_000)]);
+}

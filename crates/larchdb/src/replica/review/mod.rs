@@ -1,0 +1,216 @@
+//! Review before mainline: depots hold a crew's work that looks like a slip, until an operator accepts or rejects it.
+//!
+//! A held commit stays in the inbox, so it is kept and passed between depots like any other. The
+//! [`Gate`](super::commits::Gate) asks the [`Reviewer`] before every merge. `docs/review.md` gives the rules.
+
+mod days;
+mod deciding;
+mod edition;
+mod evidence;
+mod fields;
+mod holding;
+mod limits;
+mod telling;
+mod vouching;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+
+use itertools::Itertools;
+use larch_store::{Batch, Session};
+use larch_tree::KeyRange;
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::days::Days;
+pub use self::deciding::Rejected;
+pub(crate) use self::deciding::approve;
+pub(crate) use self::edition::Edition;
+pub use self::edition::PolicyChange;
+pub(crate) use self::evidence::Findings;
+pub use self::fields::FieldCounts;
+pub(crate) use self::holding::{Reviewer, Verdict};
+use self::limits::Load;
+pub use self::limits::{HoldReason, ReviewPolicy};
+pub use self::telling::TakenBack;
+pub(crate) use self::telling::{HeardHolds, Notices};
+pub(crate) use self::vouching::Vouched;
+use super::mainline::Move;
+use crate::history::{CommitId, Summary, held, plain_record};
+use crate::tables::{HOLDS, INBOX};
+use crate::{Error, Replica, Result};
+
+plain_record!(Hold);
+
+/// A commit that a depot keeps out of mainline until an operator decides.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hold {
+    /// The commit.
+    pub commit: CommitId,
+    /// Who made it.
+    pub author: String,
+    /// Why it is held.
+    pub reason: HoldReason,
+}
+
+impl fmt::Display for Hold {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let Hold { commit, author, reason } = self;
+        write!(out, "commit {} by {author} is held for review, because {reason}", commit.short())
+    }
+}
+
+/// A held commit, with what an operator needs to judge it.
+#[derive(Clone, Debug)]
+pub struct HeldWork {
+    /// Which it is, and why it is held.
+    pub hold: Hold,
+    /// Its time and message.
+    pub summary: Summary,
+    /// How many keys it adds, deletes and changes.
+    pub keys: FieldCounts,
+    /// What it does to each field of the records that it changes. There are at most 200.
+    pub fields: BTreeMap<String, FieldCounts>,
+    /// How many commits wait behind it, and are not held themselves.
+    pub waiting: u64,
+}
+
+/// A replica's part in review. Any replica knows the policy, and only a depot does the rest.
+///
+/// ```
+/// use larchdb::{PolicyChange, ReviewPolicy};
+///
+/// # let dir = tempfile::tempdir()?;
+/// # let depot = larchdb::Replica::init(dir.path().join("depot"), "depot-1")?;
+/// let review = depot.review();
+/// review.set_policy(PolicyChange { deletes: Some(500), ..PolicyChange::default() })?;
+/// for work in review.held()? {
+///     review.reject(work.hold.commit, larchdb::KeyRange::ALL, "The district is still there")?;
+/// }
+/// assert!(review.set_policy(ReviewPolicy::OFF)?.is_off());
+/// # Ok::<(), Box<dyn std::error::Error>>(())
+/// ```
+#[derive(Clone, Copy)]
+pub struct Review<'a>(pub(super) &'a Replica);
+
+impl Review<'_> {
+    /// The fleet's policy, as this replica last heard.
+    pub fn policy(self) -> Result<ReviewPolicy> {
+        Edition::policy_in(&self.0.session()?)
+    }
+
+    /// Changes the fleet's policy, and merges any held work that the new one lets through. Other depots learn of it as
+    /// they sync.
+    pub fn set_policy(self, change: impl Into<PolicyChange>) -> Result<ReviewPolicy> {
+        self.0.require_depot()?;
+        let policy = Edition::choose(self.0, change.into())?;
+        if HOLDS.all(&self.0.session()?).next().is_some() {
+            self.0.integrate()?;
+        }
+        Ok(policy)
+    }
+
+    /// The commits that this depot holds, oldest first. [`Replica::accept`] lets one through.
+    pub fn held(self) -> Result<Vec<HeldWork>> {
+        self.0.require_depot()?;
+        let session = self.0.session()?;
+        let verdict = Reviewer::new(self.0, &session)?.verdict()?;
+        let under = verdict.holds.values().counts_by(|hold| hold.commit);
+        let describe = |hold: &Hold| {
+            let held = held(&session, hold.commit)?;
+            let counts = held
+                .commit
+                .summary
+                .tally
+                .map_or_else(|| held.change.counts(&session).map(|it| it.tally), Ok)?;
+            let Load { added, deleted, overwritten } =
+                Load::at_most(&Summary { tally: Some(counts), ..held.commit.summary.clone() });
+            Ok(HeldWork {
+                hold: hold.clone(),
+                keys: FieldCounts { added, deleted, changed: overwritten },
+                fields: if overwritten > 0 { fields::count(&session, held.change)? } else { BTreeMap::new() },
+                summary: held.commit.summary,
+                waiting: under[&hold.commit] as u64 - 1,
+            })
+        };
+        verdict.causes().map(describe).collect()
+    }
+
+    /// Withdraws the writes in `range` for which `commit` is held, and those of its author's commits that wait behind
+    /// it. Their other writes merge under the author's name, unless they still pass a limit. The crew is told `why`.
+    pub fn reject(self, commit: CommitId, range: KeyRange, why: &str) -> Result<Rejected> {
+        self.0.integrate()?;
+        let session = self.0.session()?;
+        let summary = crate::tables::COMMITS.get(&session, &commit)?.map(|held| held.commit.summary);
+        let (author, date) = summary.map(|it| (it.author.clone(), days::date_of(&it))).unwrap_or_default();
+        let earlier = Days::find(&session, &author, date)?.map(|day| day.at_most).unwrap_or_default();
+        let has_earlier = match HOLDS.get(&session, &commit)?.map(|hold| hold.reason) {
+            Some(HoldReason::Deletes(_)) => earlier.deleted > 0,
+            Some(HoldReason::Edits(_)) => earlier.replaced() > 0,
+            _ => false,
+        };
+        let rejected = deciding::reject(self.0, commit, range, why)?;
+        self.0.integrate()?;
+        let still_held =
+            self.holds(&self.0.session()?)?.iter().filter(|it| it.author == author).count() as u64;
+        Ok(Rejected { still_held, merged_since: has_earlier.then(|| date * super::days(1)), ..rejected })
+    }
+
+    /// On a depot, all that it holds. On a van, the holds that its work waits for.
+    pub(crate) fn holds(self, session: &Session) -> Result<Vec<Hold>> {
+        let mut holds = HeardHolds::read(session)?;
+        for item in HOLDS.all(session).filter_ok(|(id, hold)| *id == hold.commit) {
+            let (id, hold) = item?;
+            holds.extend(INBOX.has(session, &id)?.then_some(hold));
+        }
+        Ok(holds)
+    }
+
+    /// What a depot tells the van called `name`.
+    pub(crate) fn holds_for(session: &Session, name: &str) -> Result<HeardHolds> {
+        let mut holds = Vec::new();
+        for item in HOLDS.all(session) {
+            let (id, hold) = item?;
+            holds.extend((INBOX.has(session, &id)? && held(session, id)?.author() == name).then_some(hold));
+        }
+        Ok(HeardHolds::of(holds.iter()))
+    }
+
+    /// Refuses a merge that gives the default branch another crew's work which would be held. All later work here would
+    /// wait with it. The branch would have those `pending` commits, of which it has just `gained` some.
+    pub(super) fn check_merge(
+        self,
+        session: &Session,
+        pending: &BTreeSet<CommitId>,
+        gained: &BTreeSet<CommitId>,
+    ) -> Result<()> {
+        let stored = |id| crate::tables::COMMITS.get(session, id).transpose();
+        let others = |ids| Iterator::filter_map(ids, stored).filter_ok(|it| it.author() != self.0.name());
+        if others(gained.iter()).next().is_none() {
+            return Ok(());
+        }
+        let reviewer = Reviewer::new(self.0, session)?;
+        let mut unmerged = Vec::new();
+        for held in others(pending.iter()) {
+            let held = held?;
+            unmerged
+                .extend((!reviewer.evidence.mainline.ledger.has_merged(session, held.id)?).then_some(held));
+        }
+        match reviewer.judge(&unmerged)?.causes().find(|hold| gained.contains(&hold.commit)) {
+            None => Ok(()),
+            Some(Hold { commit, author, reason }) => Err(Error::Invalid(format!(
+                "commit {} by {author} is one that depots hold for review, because {reason}. All later work on this \
+                 branch would wait with it, so it is not merged; to look at it, merge it into a local branch",
+                commit.short()
+            ))),
+        }
+    }
+
+    /// Adds to `batch`, which moves mainline, what review needs to know of the commits that it gains.
+    pub(super) fn follow(self, session: &Session, batch: &mut Batch, moved: &Move) -> Result<()> {
+        let (old, new) = (moved.old.ledger, moved.new.ledger);
+        match self.0.is_depot() {
+            true => Days::follow(session, batch, old, new),
+            false => Notices::follow(self.0, session, batch, (old, new)),
+        }
+    }
+}

@@ -1,0 +1,114 @@
+//! What a van knows of the fate of its own work. Nothing is decided by it, but when a wait ends.
+
+use itertools::Itertools;
+use larch_store::{Batch, Session};
+use serde::{Deserialize, Serialize};
+
+use super::Hold;
+use crate::history::{CommitId, Ledger, Purpose, plain_record};
+use crate::replica::days;
+use crate::tables::{HEARD_HOLDS, INBOX, TAKEN_BACK};
+use crate::{Replica, Result};
+
+plain_record!(HeardHolds, Notices);
+
+/// A wipe can be thousands of commits, and the first few say enough.
+const MOST_TOLD: usize = 16;
+const NOTICE_DAYS: u32 = 7;
+
+/// The holds that a van's work waits for.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct HeardHolds(pub Vec<Hold>);
+
+impl HeardHolds {
+    /// What to tell a van whose commits have those holds.
+    pub fn of<'a>(holds: impl Iterator<Item = &'a Hold>) -> HeardHolds {
+        HeardHolds(holds.unique_by(|hold| hold.commit).take(MOST_TOLD).cloned().collect())
+    }
+
+    /// Those that a depot last told of, less any that have merged since.
+    pub fn read(session: &Session) -> Result<Vec<Hold>> {
+        let heard = HEARD_HOLDS.get(session, &())?.unwrap_or_default().0.into_iter();
+        heard.map(|hold| Ok(INBOX.has(session, &hold.commit)?.then_some(hold))).flatten_ok().collect()
+    }
+
+    pub fn store(mut self, van: &Replica) -> Result<()> {
+        let (session, mut batch) = (van.session()?, Batch::default());
+        self.0.truncate(MOST_TOLD);
+        if HEARD_HOLDS.get(&session, &())?.unwrap_or_default() != self {
+            HEARD_HOLDS.set(&mut batch, &(), &self);
+            session.commit(batch)?;
+        }
+        Ok(())
+    }
+}
+
+/// A commit by which another member rejected or reverted some of this van's work.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TakenBack {
+    /// That commit.
+    pub commit: CommitId,
+    /// Who made it.
+    pub by: String,
+    /// Whether the work was rejected before it reached mainline. If not, it was reverted.
+    pub is_rejection: bool,
+    /// At how many keys.
+    pub keys: u64,
+    /// The commit's message, which names the work and gives any reason.
+    pub message: String,
+    /// When this van heard, in Unix seconds.
+    pub heard: u64,
+}
+
+impl std::fmt::Display for TakenBack {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        let TakenBack { commit, by, keys, message, .. } = self;
+        let verb = if self.is_rejection { "rejected" } else { "reverted" };
+        write!(out, "{by} {verb} {keys} of this crew's edits, in commit {}: {message:?}", commit.short())
+    }
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Notices(Vec<TakenBack>);
+
+impl Notices {
+    /// Those of the last week, oldest first.
+    pub fn read(session: &Session, now: u64) -> Result<Vec<TakenBack>> {
+        let Notices(mut all) = TAKEN_BACK.get(session, &())?.unwrap_or_default();
+        all.retain(|it| now.saturating_sub(it.heard) < days(NOTICE_DAYS));
+        Ok(all)
+    }
+
+    /// The ledger says what each commit is for, so a van hears however mainline reaches it.
+    pub(super) fn follow(
+        van: &Replica,
+        session: &Session,
+        batch: &mut Batch,
+        (old, new): (Ledger, Ledger),
+    ) -> Result<()> {
+        let mut fresh = Vec::new();
+        // A clone has done no work yet.
+        for gained in new.purposes_since(session, if old.len() == 0 { new } else { old }) {
+            let (commit, summary, purpose) = gained?;
+            let author = match &purpose {
+                Purpose::Rejects(work) | Purpose::RevertsSome(work) => Some(work.author.clone()),
+                Purpose::Reverts(target) => {
+                    let level = new.commits(session, &target.height.to_be_bytes());
+                    let found = level.filter_ok(|(id, _)| purpose.reverts(*id)).next().transpose()?;
+                    found.map(|(_, summary)| summary.author)
+                }
+                _ => None,
+            };
+            if author.as_deref() == Some(van.name()) && summary.author != van.name() {
+                let (is_rejection, keys, heard) = (purpose.rejected().is_some(), summary.edits, van.now());
+                let (by, message) = (summary.author, summary.message);
+                fresh.push(TakenBack { commit, by, is_rejection, keys, message, heard });
+            }
+        }
+        if !fresh.is_empty() {
+            let all = Notices::read(session, van.now())?.into_iter().chain(fresh);
+            TAKEN_BACK.set(batch, &(), &Notices(all.unique_by(|it| it.commit).tail(MOST_TOLD).collect()));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,22 @@
+//! Review before mainline. Which commits are held is part of their state, in [`commits`](super::commits).
+
+use bytes::Bytes;
+
+use super::{Table, schema};
+use crate::history::CommitId;
+use crate::replica::review::{Days, Edition, HeardHolds, Notices, Vouched};
+
+schema! {
+    /// What the fleet's depots hold for an operator. With none, they hold nothing.
+    REVIEW_POLICY = "review/policy", () => Edition;
+    /// On a depot, by author: how much of its work on its last few dates has merged.
+    DAYS = "review/days/", String => Days;
+    /// Commits that passed a limit and were let through. Their authors' totals start afresh after them.
+    APPROVED = "review/approved/", CommitId => ();
+    /// What another depot had merged and this one had not, by that depot's key and a slot.
+    VOUCHED = "review/vouched/", Bytes => Vouched, Drop;
+    /// On a van: the holds that its work waits for, when a depot last said.
+    HEARD_HOLDS = "review/heard", () => HeardHolds;
+    /// On a van: the last times that others took its work back.
+    TAKEN_BACK = "review/notices", () => Notices;
+}
