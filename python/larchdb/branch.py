@@ -3,6 +3,7 @@
 import os
 from collections.abc import Iterable, Mapping
 from contextlib import AbstractContextManager
+from datetime import date
 from pathlib import Path
 from typing import Literal
 
@@ -10,7 +11,7 @@ from . import _native
 from ._mapping import Entries, Writable, pairs, to_json, updates
 from ._native import to_bytes
 from .errors import InvalidError
-from .records import CheckedIn, CheckedOut, Data, Imported
+from .records import CheckedIn, CheckedOut, Data, Imported, Reverted
 from .snapshot import Snapshot, Version
 from .transaction import Transaction
 from .watch import Watch
@@ -221,6 +222,26 @@ class Branch(Version, Writable):
     def revert(self, commit: str) -> Snapshot:
         """Withdraws a commit's writes for good. Later writes stay, and `cherry_pick` brings the work back."""
         return Snapshot(self._replica, self._writer().revert(commit))
+
+    def revert_some(
+        self,
+        commit: str | None = None,
+        *,
+        author: str | None = None,
+        since: date | str | None = None,
+        until: date | str | None = None,
+        prefix: Data | None = None,
+        start: Data | None = None,
+        stop: Data | None = None,
+        dry_run: bool = False,
+    ) -> Reverted:
+        """Withdraws the writes in a range of one commit, or of one member's commits, in one commit.
+
+        A date means its start in UTC, and a `datetime` needs a time zone. `until` is not included.
+        """
+        _check_bounds("revert every edit", prefix, start, stop)
+        times = [it.isoformat() if isinstance(it, date) else it for it in (since, until)]
+        return self._writer().revert_some([commit, author, *times], (prefix, start, stop), dry_run)
 
     def undo(self) -> Snapshot:
         """Takes back the newest save or merge that has not been taken back, unless mainline has it."""

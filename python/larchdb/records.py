@@ -216,6 +216,81 @@ class Member(NamedTuple):
     revoked: bool
 
 
+class Policy(NamedTuple):
+    """Which work the depots hold for review. Limits apply to one crew's saves of one date, in UTC."""
+
+    hold_deletes: int | None
+    hold_percent: int
+    hold_edits: int | None
+    hold_members: tuple[str, ...]
+
+
+HoldReason: TypeAlias = Literal["member", "deletes", "edits", "follows_rejected"]
+
+
+class Hold(NamedTuple):
+    """A commit that a depot keeps out of mainline until an operator decides."""
+
+    commit: str
+    author: str
+    reason: HoldReason
+    why: str
+
+
+class Counts(NamedTuple):
+    """How many keys a commit adds, deletes and changes, or the same for one field's values."""
+
+    added: int
+    deleted: int
+    changed: int
+
+
+class Held(NamedTuple):
+    """A held commit, what it does to keys and to the fields of records, and how many wait behind it."""
+
+    commit: str
+    author: str
+    reason: HoldReason
+    why: str
+    time: int
+    message: str
+    keys: Counts
+    fields: dict[str, Counts]
+    waiting: int
+
+
+class Rejected(NamedTuple):
+    """What a rejection withdrew. `rejection` is its commit, or None if the work was rejected already.
+
+    `merged_since` is when the author's day began, if some of its work had merged before a limit was passed.
+    """
+
+    rejection: str | None
+    author: str
+    commits: int
+    withdrawn: int
+    still_held: int
+    merged_since: int | None
+
+
+class Reverted(NamedTuple):
+    """The commits whose writes a revert withdrew, and at how many keys."""
+
+    commits: tuple[str, ...]
+    withdrawn: int
+
+
+class TakenBack(NamedTuple):
+    """A commit by which another member rejected or reverted some of this van's work."""
+
+    commit: str
+    by: str
+    how: Literal["rejected", "reverted"]
+    keys: int
+    message: str
+    heard: int
+
+
 class Synced(NamedTuple):
     """What one sync did. `commits_waiting` are here but not yet in mainline.
 
@@ -277,7 +352,8 @@ class Status(NamedTuple):
     mainline, and `waiting` the ids of those that a depot cannot merge yet. On a van, `held_by` names a
     replica that has taken each of them, and `commits_behind` is how much longer a peer's mainline was.
     `local_work` counts the edits that only a local branch or tag holds. `tree_comparisons` counts, for each
-    reason, the times that a van had no delta and got mainline by comparing trees.
+    reason, the times that a van had no delta and got mainline by comparing trees. `held` has the commits
+    that a depot holds for review, or that a van's work waits for.
     """
 
     mainline_root: str
@@ -295,6 +371,8 @@ class Status(NamedTuple):
     tree_comparisons: dict[str, int]
     links: Links
     overnight: Overnight | None
+    held: tuple[Hold, ...]
+    taken_back: tuple[TakenBack, ...]
 
 
 class Collected(NamedTuple):

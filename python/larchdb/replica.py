@@ -10,18 +10,21 @@ from pathlib import Path
 from typing import Literal, TypeAlias
 
 from . import _native
-from .branch import Branch, revision_name
+from .branch import Branch, _check_bounds, revision_name
 from .errors import InvalidError
 from .records import (
     Change,
     Collected,
     Data,
     Exported,
+    Held,
     History,
     Mark,
     Member,
     Membership,
+    Policy,
     Recovered,
+    Rejected,
     Role,
     Status,
     Synced,
@@ -259,8 +262,48 @@ class Replica:
         return self._writer().recover(secret, list(reinstate))
 
     def accept(self, *commits: str) -> int:
-        """On a depot, lets revoked members' commits merge after all. Returns how many commits merged."""
+        """On a depot, lets held commits merge, or those of revoked members. Returns how many merged."""
         return self._writer().accept(list(commits))
+
+    def reject(
+        self,
+        commit: str,
+        why: str = "",
+        *,
+        prefix: Data | None = None,
+        start: Data | None = None,
+        stop: Data | None = None,
+    ) -> Rejected:
+        """On a depot, withdraws the edits in a range for which a commit is held, and tells the crew `why`.
+
+        It also covers the author's commits that wait behind it. Their other edits merge.
+        """
+        _check_bounds("reject every edit", prefix, start, stop)
+        return self._writer().reject(commit, (prefix, start, stop), why)
+
+    def held(self) -> tuple[Held, ...]:
+        """On a depot, the commits that are held for review, oldest first."""
+        return self._replica.held()
+
+    def policy(self) -> Policy:
+        """Which work the depots hold for review, as this replica last heard."""
+        return self._replica.policy()
+
+    def set_policy(
+        self,
+        start: Literal["off", "default"] | None = None,
+        *,
+        hold_deletes: int | None = None,
+        hold_percent: int | None = None,
+        hold_edits: int | None = None,
+        hold_members: Sequence[str] = (),
+        release_members: Sequence[str] = (),
+    ) -> Policy:
+        """On a depot, changes the fleet's policy. What is not mentioned stays as it is, or as in `start`."""
+        limits = (hold_deletes, hold_percent, hold_edits)
+        if any(limit is not None and not 0 <= limit < 2**64 for limit in limits):
+            raise InvalidError("a limit is a whole number from 0 up")
+        return self._writer().set_policy(start, limits, hold_members, release_members)
 
     def write_off(self, *commits: str) -> int:
         """On a depot, stops waiting for lost or barred commits. Returns how many commits merged."""

@@ -253,6 +253,20 @@ impl Branch {
         self.change(py, move |branch| branch.revert(&commit))
     }
 
+    fn revert_some<'py>(
+        &self,
+        py: Python<'py>,
+        commits: [Option<String>; 4],
+        keys: Keys,
+        dry_run: bool,
+    ) -> Result<Bound<'py, PyAny>> {
+        let ([commit, author, since, until], branch) = (commits, self.branch.get()?.clone());
+        let [since, until] = [since, until].map(|it| it.as_deref().map(larchdb::parse_time).transpose());
+        let which =
+            larchdb::Reverting { commit, author, since: since?, until: until?, range: keys.0, dry_run };
+        Ok(interruptibly(py, move |_| Ok(branch.revert_some(&which)?))?.to_python(py)?)
+    }
+
     fn undo(&self, py: Python) -> Result<Snapshot> {
         self.change(py, |branch| branch.undo())
     }

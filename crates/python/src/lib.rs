@@ -11,6 +11,7 @@ mod marks;
 mod owners;
 mod records;
 mod replica;
+mod review;
 mod scan;
 mod server;
 mod snapshot;

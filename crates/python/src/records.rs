@@ -23,6 +23,8 @@ macro_rules! record {
     }};
 }
 
+pub(crate) use record;
+
 impl Record for Bytes {
     fn to_python(self, py: Python<'_>) -> Made<'_> {
         Ok(PyBytes::new(py, &self).into_any())
@@ -205,6 +207,8 @@ impl Record for Status {
                 tree_comparisons,
                 Links(self.links, self.transfers).to_python(py)?,
                 self.overnight.to_python(py)?,
+                self.held.to_python(py)?,
+                self.taken_back.to_python(py)?,
             )
         )
     }

@@ -3,9 +3,9 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use larchdb::Role;
 use larchdb::files::{ExportOptions, Format};
 use larchdb::sync::{CloneOptions, PeerWrites, ServeOptions};
+use larchdb::{PolicyChange, ReviewPolicy, Role};
 use parking_lot::Mutex;
 use pyo3::prelude::*;
 
@@ -279,8 +279,49 @@ impl Replica {
     }
 
     fn accept(&self, py: Python, commits: Vec<String>) -> Result<usize> {
-        let commits = commits.iter().map(|id| parse(id)).collect::<Result<Vec<_>>>()?;
-        self.run(py, move |replica| Ok(replica.accept(&commits)?.commits))
+        self.run(py, move |replica| {
+            let commits = commits.iter().map(|name| replica.review().commit(name));
+            Ok(replica.accept(&commits.collect::<larchdb::Result<Vec<_>>>()?)?.commits)
+        })
+    }
+
+    fn reject<'py>(
+        &self,
+        py: Python<'py>,
+        commit: String,
+        keys: Keys,
+        why: String,
+    ) -> Result<Bound<'py, PyAny>> {
+        self.report(py, move |replica| {
+            replica.review().reject(replica.review().commit(&commit)?, keys.0, &why)
+        })
+    }
+
+    fn held<'py>(&self, py: Python<'py>) -> Result<Bound<'py, PyAny>> {
+        self.report(py, |replica| replica.review().held())
+    }
+
+    fn policy<'py>(&self, py: Python<'py>) -> Result<Bound<'py, PyAny>> {
+        self.report(py, |replica| replica.review().policy())
+    }
+
+    fn set_policy<'py>(
+        &self,
+        py: Python<'py>,
+        start: Option<&str>,
+        limits: (Option<u64>, Option<u64>, Option<u64>),
+        hold: Vec<String>,
+        release: Vec<String>,
+    ) -> Result<Bound<'py, PyAny>> {
+        let start = match start {
+            None => None,
+            Some("off") => Some(ReviewPolicy::OFF),
+            Some("default") => Some(ReviewPolicy::default()),
+            Some(_) => return Err(invalid("a policy starts from \"off\" or \"default\"")),
+        };
+        let (deletes, deletes_percent, edits) = limits;
+        let change = PolicyChange { start, deletes, deletes_percent, edits, hold, release };
+        self.report(py, |replica| replica.review().set_policy(change))
     }
 
     fn write_off(&self, py: Python, commits: Vec<String>) -> Result<usize> {

@@ -74,6 +74,11 @@ pub fn serve(call: &mut Call) -> Outcome {
         ("mainline_commits", "Commits in mainline", status.mainline_commits),
         ("mainline_timestamp_seconds", "When mainline last moved here", status.mainline_arrived),
         ("inbox_commits", "Commits here that are not yet in mainline", status.inbox.len() as u64),
+        (
+            "held_commits",
+            "Commits that are held until an operator accepts or rejects them",
+            status.held.len() as u64,
+        ),
         ("waiting_commits", "Commits that cannot merge until others arrive", status.waiting.len() as u64),
         (
             "undelivered_commits",

@@ -1,6 +1,6 @@
 //! Every operation, with what it takes and gives.
 
-use super::api::{changes, history, links, names, read, scope, value, watch, working_copy, write};
+use super::api::{changes, history, links, names, read, review, scope, value, watch, working_copy, write};
 use super::call::Call;
 use super::lines::Lines;
 use super::problem::Outcome;
@@ -177,6 +177,31 @@ const ORIGINS: Parameter = parameter(
 const AUTHOR: Parameter = parameter("author", Text, "Only the commits of this replica");
 const MESSAGE: Parameter = parameter("message", Text, "What the work was");
 const SOURCE: Parameter = parameter("revision", RequiredText, "The branch, tag, commit or mainline to merge");
+const WHY: Parameter = parameter("message", Text, "What to tell the crew");
+const REVERT: &[Parameter] = &[
+    parameter("commit", Text, "A commit, such as 17-9f3a. Either this or author is required"),
+    AUTHOR,
+    parameter(
+        "since",
+        Text,
+        "Only commits from this date on, such as 2027-03-01 (in UTC) or 2027-03-01T18:00Z",
+    ),
+    parameter("until", Text, "Only commits before this date"),
+    parameter("dry_run", Flag, "Say what would be withdrawn, and change nothing"),
+    BRANCH,
+];
+const POLICY: &[Parameter] = &[
+    parameter(
+        "start",
+        OneOf(&["off", "default"]),
+        "Start from holding nothing, or from a new fleet's policy",
+    ),
+    parameter("hold_deletes", Number, "Hold a crew's work once it has deleted more keys than this in a day"),
+    parameter("hold_percent", Number, "But only if that is also more than this percentage of the keys"),
+    parameter("hold_edits", Number, "Hold it once it has deleted, overwritten or withdrawn more than this"),
+    parameter("hold_members", Text, "Hold all the work of these members, with commas between"),
+    parameter("release_members", Text, "Stop doing so for these"),
+];
 const WAIT: &[Parameter] = &[
     parameter(
         "until",
@@ -236,12 +261,22 @@ pub const ROUTES: &[Route] = &[
         .is("merge", "Saved", "Merge a version into the branch"),
     route("POST", "/v1/undo", Whole(history::undo), &[&[BRANCH]])
         .is("undo", "Saved", "Take back the newest save or merge"),
-    route("POST", "/v1/revert", Whole(history::revert), &[&[COMMIT, BRANCH]])
-        .is("revert", "Saved", "Withdraw a commit's writes for good, in a commit of its own"),
+    route("POST", "/v1/revert", Whole(review::revert), &[REVERT, RANGE])
+        .is("revert", "Reverted", "Withdraw the writes of a commit or an author for good, in a commit of its own"),
     route("POST", "/v1/cherry-pick", Whole(history::cherry_pick), &[&[COMMIT, BRANCH]])
         .is("cherry_pick", "Saved", "Save a commit's change on the branch"),
     route("POST", "/v1/integrate", Whole(history::integrate), &[])
         .is("integrate", "Integrated", "On a depot: merge the crews' commits into main now"),
+    route("GET", "/v1/policy", Whole(review::policy), &[])
+        .is("policy", "Policy", "Say which work the depots hold for review"),
+    route("POST", "/v1/policy", Whole(review::change_policy), &[POLICY])
+        .is("change_policy", "Policy", "On a depot: change which work is held. What is not mentioned stays"),
+    route("GET", "/v1/held", Stream(review::held), &[])
+        .is("held", "Held", "On a depot: list the commits that are held for review, with what each does"),
+    route("POST", "/v1/accept", Whole(review::accept), &[&[COMMIT]])
+        .is("accept", "Integrated", "On a depot: let a held or barred commit merge"),
+    route("POST", "/v1/reject", Whole(review::reject), &[&[COMMIT, WHY], RANGE])
+        .is("reject", "Rejected", "On a depot: withdraw the edits for which a commit is held, and merge its others"),
     route("GET", "/v1/log", Stream(history::log), &[VERSION, TAKEN_WITHIN, &[AUTHOR, AFTER_COMMIT, LIMIT]])
         .is("log", "Commit", "List commits, newest first"),
     route("GET", "/v1/show", Stream(changes::show), &[&[COMMIT, MARKS, LIMIT], RANGE])

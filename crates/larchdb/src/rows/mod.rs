@@ -1,10 +1,12 @@
 //! The JSON that `larch --json` and the HTTP API both give, so that the two cannot drift apart.
 
 mod links;
+mod review;
 mod row;
 
 use larch_formats::json::{FieldChange, changed_fields};
 pub use links::{link_settings_row, transfers_row};
+pub use review::{fate_row, held_row, policy_row, rejected_row, reverted_row};
 pub use row::Row;
 
 use crate::{
@@ -188,7 +190,8 @@ pub fn status_row(status: &Status, membership: &crate::Membership, replica: &Rep
         let last = Row::new().with("time", it.time).with("peer", &it.peer).with("reason", it.reason.name());
         mainline.row("compared_trees", last.with("count", it.counts.values().sum::<u64>()))
     });
-    transfers_row(link_settings_row(replica_row(replica), &status.links), status.transfers.as_ref())
+    let row = fate_row(replica_row(replica), &status.held, &status.taken_back);
+    transfers_row(link_settings_row(row, &status.links), status.transfers.as_ref())
         .row("mainline", mainline)
         .row("branch", branch.with("uncommitted_edits", status.unsealed_edits))
         .rows("inbox", status.inbox.iter().map(unmerged))

@@ -46,6 +46,7 @@ pub fn report(error: &anyhow::Error, json: bool) -> ExitCode {
     let named = crate::named::failure();
     let error = named.as_ref().unwrap_or(error);
     let (code, name) = match error.chain().find_map(kind) {
+        _ if matches!(error.downcast_ref(), Some(larchdb::Error::Held(_))) => (11, "waiting"),
         None if error.is::<Waiting>() => (11, "waiting"),
         None => (1, "file"),
         Some(ErrorKind::NotFound) => (3, "not_found"),

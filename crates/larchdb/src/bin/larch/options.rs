@@ -97,6 +97,14 @@ impl Range {
         [&self.prefix, &self.from, &self.to].into_iter().flatten().any(|bound| bound.is_empty())
     }
 
+    /// An empty bound is far more often an unset variable than a wish to take everything back, and that is final.
+    pub fn keys_to_take_back(&self) -> Result<KeyRange> {
+        if self.has_empty_bound() {
+            return Err(invalid("a bound of the range is empty; to mean every key, leave it out"));
+        }
+        self.keys()
+    }
+
     pub fn keys(&self) -> Result<KeyRange> {
         let bytes =
             |argument: &Option<OsString>| argument.as_ref().map(|text| self.spelling.bytes(text)).transpose();

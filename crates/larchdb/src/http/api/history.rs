@@ -20,10 +20,6 @@ pub fn merge(call: &mut Call) -> Outcome {
     bring_in(call, "revision", Branch::merge)
 }
 
-pub fn revert(call: &mut Call) -> Outcome {
-    bring_in(call, "commit", Branch::revert)
-}
-
 pub fn cherry_pick(call: &mut Call) -> Outcome {
     bring_in(call, "commit", Branch::cherry_pick)
 }

@@ -6,6 +6,7 @@ pub mod links;
 pub mod names;
 pub mod read;
 pub mod scope;
+pub mod review;
 pub mod value;
 pub mod watch;
 pub mod working_copy;

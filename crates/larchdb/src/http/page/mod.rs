@@ -54,6 +54,10 @@ impl Facts {
         let all = [
             counted(status.unsealed_edits, format!("and {}", count(status.unsealed_edits, "saved edit"))),
             counted(waiting, format!("{} waiting for others", number(waiting))),
+            counted(
+                status.held.len() as u64,
+                format!("{} held for review", number(status.held.len() as u64)),
+            ),
             counted(barred, format!("{} barred", count(barred, "commit"))),
             counted(undelivered, format!("{} offered and not delivered", number(undelivered))),
             counted(ahead, format!("{} ahead of this mainline", count(ahead, "member"))),

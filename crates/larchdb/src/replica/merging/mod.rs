@@ -2,12 +2,14 @@
 
 mod joining;
 mod restating;
+mod reverting;
 mod taking_back;
 
 use itertools::Itertools;
 pub use joining::Effect;
 use larch_store::Session;
 pub use restating::Guessed;
+pub use reverting::{Reverted, Reverting};
 
 use super::revision::{Revision, base_for};
 use super::{BYTES_PER_EDIT, Branch, HeadEdit, Snapshot, current};

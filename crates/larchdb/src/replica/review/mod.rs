@@ -109,6 +109,11 @@ impl Review<'_> {
         Ok(policy)
     }
 
+    /// The commit that `name` stands for: a full id, or the start of one that is here.
+    pub fn commit(self, name: &str) -> Result<CommitId> {
+        name.parse().or_else(|invalid| super::revision::find_commit(&self.0.session()?, name)?.ok_or(invalid))
+    }
+
     /// The commits that this depot holds, oldest first. [`Replica::accept`] lets one through.
     pub fn held(self) -> Result<Vec<HeldWork>> {
         self.0.require_depot()?;
@@ -150,13 +155,18 @@ impl Review<'_> {
         };
         let rejected = deciding::reject(self.0, commit, range, why)?;
         self.0.integrate()?;
-        let still_held =
-            self.holds(&self.0.session()?)?.iter().filter(|it| it.author == author).count() as u64;
+        let still_held = self.holds()?.iter().filter(|it| it.author == author).count() as u64;
         Ok(Rejected { still_held, merged_since: has_earlier.then(|| date * super::days(1)), ..rejected })
     }
 
-    /// On a depot, all that it holds. On a van, the holds that its work waits for.
-    pub(crate) fn holds(self, session: &Session) -> Result<Vec<Hold>> {
+    /// On a van, the times in the last week that another member rejected or reverted its work, oldest first.
+    pub fn taken_back(self) -> Result<Vec<TakenBack>> {
+        Notices::read(&self.0.session()?, self.0.now())
+    }
+
+    /// On a van, the holds that its work waits for, when a depot last said. On a depot, all that it has found.
+    pub fn holds(self) -> Result<Vec<Hold>> {
+        let session = &self.0.session()?;
         let mut holds = HeardHolds::read(session)?;
         for item in HOLDS.all(session).filter_ok(|(id, hold)| *id == hold.commit) {
             let (id, hold) = item?;

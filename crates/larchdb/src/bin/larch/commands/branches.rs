@@ -3,11 +3,11 @@
 use anyhow::Result;
 use clap::Args;
 use itertools::Itertools;
-use larchdb::{KeyRange, Snapshot};
+use larchdb::{Branch, KeyRange, Reverting, Snapshot};
 
 use super::write::print_save;
 use crate::context::Context;
-use crate::options::{Expect, Revision};
+use crate::options::{Expect, Range, Revision};
 use crate::output::{Row, progress, show};
 
 #[derive(Args)]
@@ -97,16 +97,61 @@ pub struct Pick {
     expect: Expect,
 }
 
-pub fn revert(context: &mut Context, Pick { commit, expect }: Pick) -> Result<()> {
+#[derive(Args)]
+pub struct Revert {
+    /// The commit, as `larch log` names it
+    #[arg(required_unless_present = "author")]
+    commit: Option<String>,
+    /// All the commits of this member
+    #[arg(long, value_name = "NAME")]
+    author: Option<String>,
+    /// Only commits from this date on, such as 2027-03-01 (in UTC) or 2027-03-01T18:00+01:00
+    #[arg(long, value_name = "DATE", value_parser = larchdb::parse_time)]
+    since: Option<u64>,
+    /// Only commits before this date
+    #[arg(long, value_name = "DATE", value_parser = larchdb::parse_time)]
+    until: Option<u64>,
+    #[command(flatten)]
+    range: Range,
+    /// Say what would be withdrawn, and change nothing
+    #[arg(long)]
+    dry_run: bool,
+    #[command(flatten)]
+    expect: Expect,
+}
+
+fn revert_some(context: &mut Context, branch: &Branch, which: &Reverting) -> Result<()> {
+    let done = progress::busy("Reverting", || branch.revert_some(which))?;
+    let (keys, commits) = (show::count(done.keys, "key"), show::count(done.commits.len() as u64, "commit"));
+    let text = || match which.dry_run {
+        true => {
+            let ids = done.commits.iter().map(|id| format!("\n  {}", id.short())).join("");
+            format!("Would revert the writes of {commits} to {keys}:{ids}")
+        }
+        false => {
+            format!(
+                "Reverted the writes of {commits} to {keys}. {} has {}",
+                branch.name(),
+                show::version(&done.branch)
+            )
+        }
+    };
+    context.out.emit(|| show::reverted_row(&done, branch.name()), text)
+}
+
+pub fn revert(context: &mut Context, it: Revert) -> Result<()> {
+    let Revert { commit, author, since, until, range, dry_run, expect } = it;
+    let which = Reverting { commit, author, since, until, range: range.keys_to_take_back()?, dry_run };
     let branch = context.branch(&expect)?;
-    let saved = progress::busy("Reverting", || branch.revert(&commit))?;
+    let Some(commit) = which.whole_commit() else { return revert_some(context, &branch, &which) };
+    let saved = progress::busy("Reverting", || branch.revert(commit))?;
     print_save(context, &format!("Reverted {commit}"), Row::new(), branch.name(), &saved)?;
     if !saved.guesses()?.is_empty() {
         context
             .out
             .note(format_args!("what its keys show is {}; `larch sync` settles it", show::PROVISIONAL));
     }
-    let reverted = context.replica()?.show(&commit)?;
+    let reverted = context.replica()?.show(commit)?;
     let marks = reverted.marks(KeyRange::ALL)?;
     let kept = marks.process_results(|marks| marks.filter(|(_, mark)| !mark.targets().is_empty()).count())?;
     if kept > 0 {

@@ -205,19 +205,3 @@ pub fn rekey(context: &mut Context, Rekey { address, invite }: Rekey) -> Result<
     let text = || format!("{} has a new key, and its old one is retired. Make a new backup", replica.name());
     context.out.emit(|| show::replica_row(&replica), text)
 }
-
-#[derive(Args)]
-pub struct Accept {
-    /// Their full ids, as `larch status` prints them
-    #[arg(required = true)]
-    commits: Vec<CommitId>,
-}
-
-pub fn accept(context: &mut Context, Accept { commits }: Accept) -> Result<()> {
-    let merged = context.replica()?.accept(&commits)?.commits;
-    let [accepted, merged_now] = [commits.len(), merged].map(|count| show::count(count as u64, "commit"));
-    let text = || {
-        format!("Accepted {accepted}, and merged {merged_now}. Any that is not here merges when it arrives")
-    };
-    context.out.emit(|| Row::new().with("accepted", commits.len()).with("commits", merged), text)
-}

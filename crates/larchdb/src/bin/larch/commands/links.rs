@@ -56,7 +56,9 @@ pub fn wait(context: &mut Context, Wait { current, timeout, .. }: Wait) -> Resul
         bar.set_message(standing);
     }
     drop(bar);
-    for work in replica.status()?.local_work {
+    let status = replica.status()?;
+    status.taken_back.iter().for_each(|it| context.out.note(it));
+    for work in status.local_work {
         let (edits, branch) = (show::count(work.edits, "edit"), replica.default_branch());
         context
             .out

@@ -12,6 +12,7 @@ mod proofs;
 mod read;
 mod recovery;
 mod scope;
+mod review;
 mod serve;
 mod status;
 mod supersede;
@@ -77,8 +78,8 @@ pub enum Command {
     Tag(branches::Name),
     /// Merge a version into the branch. Keys that both changed differently become conflicts
     Merge(branches::Merge),
-    /// Withdraw a commit's writes, for good
-    Revert(branches::Pick),
+    /// Withdraw the writes of a commit, or of one member over some days, for good
+    Revert(branches::Revert),
     /// Save a commit's change on this branch
     CherryPick(branches::Pick),
     /// List open conflicts, with their sides and authors
@@ -110,8 +111,14 @@ pub enum Command {
     Members(fleet::Members),
     /// On a depot: shut a replica out of the fleet
     Revoke(fleet::Revoke),
-    /// On a depot: let a revoked member's commit merge after all
-    Accept(fleet::Accept),
+    /// Print which work the depots hold for review. On a depot, also change that
+    Policy(review::Policy),
+    /// On a depot: list the commits that are held for review, with what each does
+    Held,
+    /// On a depot: let a held commit merge, or one by a revoked member
+    Accept(review::Accept),
+    /// On a depot: withdraw the edits for which a commit is held, and merge its others
+    Reject(review::Reject),
     /// Replace this replica's key, keeping all its data and unsent work
     Rekey(fleet::Rekey),
     /// Print, make or trust the fleet's recovery key
@@ -182,7 +189,10 @@ impl Command {
             Command::Invite(it) => fleet::invite(context, it),
             Command::Members(it) => fleet::members(context, it),
             Command::Revoke(it) => fleet::revoke(context, it),
-            Command::Accept(it) => fleet::accept(context, it),
+            Command::Policy(it) => review::policy(context, it),
+            Command::Held => review::held(context),
+            Command::Accept(it) => review::accept(context, it),
+            Command::Reject(it) => review::reject(context, it),
             Command::Rekey(it) => fleet::rekey(context, it),
             Command::Recovery(it) => recovery::recovery(context, it),
             Command::Recover(it) => recovery::recover(context, it),

@@ -68,6 +68,7 @@ fn lines(status: &Status, branch: &str) -> Vec<String> {
         lines.push(format!("Each link is limited to {}", status.links.rate));
     }
     lines.extend(unmerged_lines(status, next_step));
+    lines.extend(super::review::status_lines(status));
     lines.extend(status.waiting.iter().take(MOST_LISTED).map(|waiting| waiting_line(waiting, status)));
     if status.waiting.iter().any(|waiting| waiting.missing().next().is_some()) {
         lines.push("  If one is lost for good, `larch integrate --write-off COMMIT` ends the wait".into());

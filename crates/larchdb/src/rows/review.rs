@@ -1,0 +1,48 @@
+//! Rows about review, and about taking work back.
+
+use super::{Row, version_row};
+use crate::{FieldCounts, HeldWork, Hold, Rejected, Reverted, ReviewPolicy, TakenBack};
+
+/// The fleet's policy.
+pub fn policy_row(policy: &ReviewPolicy) -> Row {
+    let row = Row::new().with("hold_deletes", policy.deletes).with("hold_percent", policy.deletes_percent);
+    row.with("hold_edits", policy.edits).with("hold_members", &policy.members)
+}
+
+fn hold_row(hold: &Hold) -> Row {
+    let row = Row::new().text("commit", hold.commit).with("author", &hold.author);
+    row.with("reason", hold.reason.name()).text("why", hold.reason)
+}
+
+/// A held commit, with what it does.
+pub fn held_row(work: &HeldWork) -> Row {
+    let counted = |row: Row, it: &FieldCounts| {
+        row.with("added", it.added).with("deleted", it.deleted).with("changed", it.changed)
+    };
+    let row = hold_row(&work.hold).with("time", work.summary.time).with("message", &work.summary.message);
+    let fields = work.fields.iter().map(|(name, counts)| counted(Row::new().with("field", name), counts));
+    counted(row, &work.keys).rows("fields", fields).with("waiting", work.waiting)
+}
+
+/// Adds what has been held of a replica's work, and what has been taken back.
+pub fn fate_row(row: Row, held: &[Hold], taken_back: &[TakenBack]) -> Row {
+    let taken = |it: &TakenBack| {
+        let row = Row::new().text("commit", it.commit).with("by", &it.by);
+        let row = row.with("how", if it.is_rejection { "rejected" } else { "reverted" });
+        row.with("keys", it.keys).with("message", &it.message).with("heard", it.heard)
+    };
+    row.rows("held", held.iter().map(hold_row)).rows("taken_back", taken_back.iter().map(taken))
+}
+
+/// What a rejection did.
+pub fn rejected_row(it: &Rejected) -> Row {
+    let row = Row::new().with("rejection", it.rejection.map(|id| id.to_string())).with("author", &it.author);
+    let row = row.with("commits", it.commits).with("withdrawn", it.keys);
+    row.with("still_held", it.still_held).with("merged_since", it.merged_since)
+}
+
+/// What a revert of chosen writes did to `branch`, or would do.
+pub fn reverted_row(it: &Reverted, branch: &str) -> Row {
+    let row = Row::new().texts("reverted", &it.commits).with("withdrawn", it.keys);
+    version_row(row.with("branch", branch), &it.branch)
+}

@@ -1,0 +1,64 @@
+//! The results of review, as the classes of `larchdb.records`.
+
+use std::collections::BTreeMap;
+
+use larchdb::{FieldCounts, HeldWork, Hold, Rejected, Reverted, ReviewPolicy, TakenBack};
+use pyo3::prelude::*;
+use pyo3::sync::PyOnceLock;
+use pyo3::types::{PyTuple, PyType};
+
+use crate::records::{Made, Record, record};
+
+impl Record for ReviewPolicy {
+    fn to_python(self, py: Python<'_>) -> Made<'_> {
+        record!(py, Policy(self.deletes, self.deletes_percent, self.edits, PyTuple::new(py, self.members)?))
+    }
+}
+
+impl Record for Hold {
+    fn to_python(self, py: Python<'_>) -> Made<'_> {
+        record!(py, Hold(self.commit.to_string(), self.author, self.reason.name(), self.reason.to_string()))
+    }
+}
+
+impl Record for FieldCounts {
+    fn to_python(self, py: Python<'_>) -> Made<'_> {
+        record!(py, Counts(self.added, self.deleted, self.changed))
+    }
+}
+
+impl Record for HeldWork {
+    fn to_python(self, py: Python<'_>) -> Made<'_> {
+        let HeldWork { hold: Hold { commit, author, reason }, summary, keys, fields, waiting } = self;
+        let fields = fields.into_iter().map(|(name, counts)| Ok((name, counts.to_python(py)?)));
+        let (fields, keys) = (fields.collect::<PyResult<BTreeMap<_, _>>>()?, keys.to_python(py)?);
+        let (commit, why) = (commit.to_string(), reason.to_string());
+        record!(
+            py,
+            Held(commit, author, reason.name(), why, summary.time, summary.message, keys, fields, waiting)
+        )
+    }
+}
+
+impl Record for TakenBack {
+    fn to_python(self, py: Python<'_>) -> Made<'_> {
+        let how = if self.is_rejection { "rejected" } else { "reverted" };
+        record!(py, TakenBack(self.commit.to_string(), self.by, how, self.keys, self.message, self.heard))
+    }
+}
+
+impl Record for Rejected {
+    fn to_python(self, py: Python<'_>) -> Made<'_> {
+        let Rejected { rejection, author, commits, keys, still_held, merged_since } = self;
+        record!(
+            py,
+            Rejected(rejection.map(|id| id.to_string()), author, commits, keys, still_held, merged_since)
+        )
+    }
+}
+
+impl Record for Reverted {
+    fn to_python(self, py: Python<'_>) -> Made<'_> {
+        record!(py, Reverted(PyTuple::new(py, self.commits.iter().map(ToString::to_string))?, self.keys))
+    }
+}
