@@ -8,6 +8,7 @@ use std::time::Instant;
 
 use clap::Parser;
 use larch_model::{Fault, History, Theme, errands, invent, play, play_errands, shrink, shrink_errands};
+use larch_model::{invent_review, play_review, shrink_review};
 use parking_lot::Mutex;
 
 #[global_allocator]
@@ -24,6 +25,9 @@ struct Arguments {
     /// Plays histories of exports and imports, with an oracle of their own.
     #[arg(long, conflicts_with_all = ["history", "replay"])]
     files: bool,
+    /// Plays histories of slips, holds and operators' decisions, with an oracle of their own.
+    #[arg(long, conflicts_with_all = ["history", "replay", "files"])]
+    review: bool,
     /// How many seeds to play.
     #[arg(long, default_value_t = 10_000)]
     seeds: u64,
@@ -74,7 +78,7 @@ fn replay(history: &History) -> bool {
 
 fn search(arguments: &Arguments, themes: &[Theme]) -> bool {
     let ([next, failed, shown], started) = ([0; 3].map(AtomicU64::new), Instant::now());
-    let counts = Mutex::new(BTreeMap::<&str, [u64; 2]>::new());
+    let counts = Mutex::new(BTreeMap::<String, [u64; 2]>::new());
     let work = || {
         let numbers = std::iter::repeat_with(|| next.fetch_add(1, Relaxed));
         for seed in numbers.take_while(|&it| it < arguments.seeds).map(|it| arguments.from.wrapping_add(it)) {
@@ -83,12 +87,25 @@ fn search(arguments: &Arguments, themes: &[Theme]) -> bool {
                 let is_wanted = arguments.faults.is_empty() || arguments.faults.contains(&fault);
                 is_wanted && shown.fetch_add(1, Relaxed) < arguments.shown
             };
+            if arguments.review {
+                match play_review(&invent_review(seed)) {
+                    Ok(happened) => {
+                        happened.into_iter().for_each(|it| counts.lock().entry(it).or_default()[0] += 1)
+                    }
+                    Err(violation) if is_shown(violation.fault) => {
+                        let (short, violation) = shrink_review(&invent_review(seed), violation);
+                        println!("seed {seed}: {short}  => {violation}");
+                    }
+                    Err(_) => {}
+                }
+                continue;
+            }
             if arguments.files {
                 match play_errands(&errands(seed)) {
                     Ok(imports) => {
                         let mut counts = counts.lock();
                         counts
-                            .entry("import")
+                            .entry("import".into())
                             .or_default()
                             .iter_mut()
                             .zip(imports)
@@ -105,7 +122,7 @@ fn search(arguments: &Arguments, themes: &[Theme]) -> bool {
             let history = invent(seed, themes, &arguments.with);
             let played = play(&history, false);
             for (verb, has_acted) in played.steps {
-                counts.lock().entry(verb).or_default()[usize::from(!has_acted)] += 1;
+                counts.lock().entry(verb.into()).or_default()[usize::from(!has_acted)] += 1;
             }
             if let Some(violation) = played.violation.filter(|violation| is_shown(violation.fault)) {
                 let (short, violation) = shrink(history, violation);

@@ -23,6 +23,8 @@ pub enum Fault {
     Stuck,
     /// A depot talked to a key that it had revoked, though no ruling had been made.
     LetIn,
+    /// Work that the fleet's policy holds reached a mainline, though no operator accepted it.
+    Unreviewed,
     /// A command failed, or panicked, with no cause.
     Failed,
 }

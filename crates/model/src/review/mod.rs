@@ -1,0 +1,258 @@
+//! Histories of slips and of operators' decisions, at depots that meet only when a step says so.
+//!
+//! There are ten keys. In a day a crew may delete two, and delete or overwrite four. All the work of `v3` is held.
+
+mod record;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use itertools::Itertools;
+use larch_workload::Random;
+use larchdb::bundle::Scope;
+use larchdb::{CommitId, Edit, ErrorKind, KeyRange, Replica, Reverting, ReviewPolicy, Role};
+
+use self::record::Record;
+use crate::machine::{Clock, Machine};
+use crate::violation::Checked;
+use crate::{Fault, Violation};
+
+const KEYS: [&str; 10] = ["a", "b", "c", "d", "e", "f", "g", "h", "i", "j"];
+const MOST_DELETES: usize = 2;
+const MOST_EDITS: usize = 4;
+const NAMED: &str = "v3";
+
+/// A history for that seed, such as `v1 wipe; v1 sync d1; d1 reject`.
+pub fn invent_review(seed: u64) -> String {
+    let mut random = Random::new(seed);
+    let mut below = |count: usize| random.below(count as u64) as usize;
+    let (vans, depots) = (&["v1", "v2", NAMED][..=below(3)], &["d1", "d2", "d3"][..=below(3)]);
+    let (anyone, keys) = ([vans, vans, depots].concat(), &KEYS[..[1, 4, 6][below(3)]]);
+    let mut forms =
+        vec!["V wipe", "V wipe", "V slip K", "V sync D", "V sync D", "V send D", "V get D", "D send D"];
+    for group in [
+        &["D reject", "D reject"][..],
+        &["D accept"],
+        &["D reject K"],
+        &["D sync D"],
+        &["D night"],
+        &["W put K", "W put K", "V blank K"],
+        &["W revert N", "W revert N K", "V revert-all W"],
+        &["V undo"],
+        &["V sync V", "V send V", "V merge V"],
+    ] {
+        forms.extend(if below(5) < 3 { group } else { &[] });
+    }
+    let steps = (0..[12, 20, 30][below(3)]).map(|_| {
+        let words = forms[below(forms.len())].split(' ').map(|word| {
+            let choices: &[&str] = match word {
+                "V" => vans,
+                "D" => depots,
+                "W" => &anyone,
+                "K" => keys,
+                "N" => &["0", "0", "1", "2"],
+                _ => &[word],
+            };
+            choices[below(choices.len())]
+        });
+        words.collect_vec().join(" ")
+    });
+    steps.collect_vec().join("; ")
+}
+
+/// Plays a history, and then has all work reach every depot and be decided. Gives the kinds of thing that happened.
+pub fn play_review(history: &str) -> Checked<BTreeSet<String>> {
+    let mut yard = Yard::new(history)?;
+    for step in history.split(';').filter(|step| !step.trim().is_empty()) {
+        yard.take(step)?;
+    }
+    yard.finish()?;
+    Ok(yard.record.happened)
+}
+
+/// A history that goes wrong in the same way, and from which no step can be left out.
+pub fn shrink_review(history: &str, mut violation: Violation) -> (String, Violation) {
+    let mut steps = history.split("; ").collect_vec();
+    for at in (0..steps.len()).rev().cycle().take(2 * steps.len()) {
+        let trial = steps.iter().enumerate().filter(|it| it.0 != at).map(|it| *it.1).collect_vec();
+        if trial.len() < steps.len()
+            && let Some(again) = play_review(&trial.join("; ")).err().filter(|it| it.fault == violation.fault)
+        {
+            (steps, violation) = (trial, again);
+        }
+    }
+    (steps.join("; "), violation)
+}
+
+struct Yard {
+    machines: BTreeMap<String, Machine>,
+    clock: Clock,
+    record: Record,
+    /// Every value is written only once.
+    values: std::ops::RangeFrom<u32>,
+}
+
+/// False if the command was refused as one that makes no sense just now.
+fn is_done<T>(outcome: larchdb::Result<T>) -> Checked<bool> {
+    match outcome {
+        Err(error) if matches!(error.kind(), ErrorKind::Invalid | ErrorKind::NotFound) => Ok(false),
+        outcome => Ok(outcome.map(|_| true)?),
+    }
+}
+
+fn carry(from: &Replica, scope: &Scope, to: &Replica) -> Checked<bool> {
+    let mut bytes = Vec::new();
+    from.write_bundle(scope, &mut bytes)?;
+    is_done(to.apply_bundle(&bytes[..]))
+}
+
+impl Yard {
+    fn new(history: &str) -> Checked<Yard> {
+        let clock = Clock::default();
+        let first = Machine::found("d1", &clock)?;
+        first.replica.branch("main")?.save(KEYS.map(|key| Edit::put(key, "first")))?;
+        first.replica.review().set_policy(ReviewPolicy {
+            deletes: Some(MOST_DELETES as u64),
+            deletes_percent: 0,
+            edits: Some(MOST_EDITS as u64),
+            members: [NAMED.into()].into(),
+        })?;
+        first.replica.integrate()?;
+        let (mut machines, mut record) = (BTreeMap::new(), Record::default());
+        for name in ["d2", "d3", "v1", "v2", NAMED].into_iter().filter(|name| history.contains(name)) {
+            let role = if name.starts_with('d') { Role::Depot } else { Role::Van };
+            machines.insert(name.into(), first.enlist(name, role, &clock)?);
+        }
+        record.learn_from(&first.replica)?;
+        machines.insert("d1".into(), first);
+        Ok(Yard { machines, clock, record, values: 1.. })
+    }
+
+    fn take(&mut self, step: &str) -> Checked {
+        let words = step.split_whitespace().collect_vec();
+        let [name, verb, ref rest @ ..] = words[..] else {
+            return Err(Fault::Failed.with("a step is too short"));
+        };
+        self.clock.tick(1);
+        if self.act(name, verb, rest)? {
+            self.record.happened.insert(verb.into());
+        }
+        let touched =
+            Vec::from_iter(words.iter().filter_map(|word| Some(&self.machines.get(*word)?.replica)));
+        for replica in &touched {
+            if replica.role() == Role::Depot {
+                replica.integrate()?;
+            }
+            self.record.learn_from(replica)?;
+        }
+        let mut depots_first = touched.iter().sorted_by_key(|it| it.role() == Role::Van);
+        depots_first.try_for_each(|replica| self.record.judge(replica))?;
+        match touched[..] {
+            [van, depot] if verb == "sync" && van.role() != depot.role() => {
+                self.record.judge_telling(van, depot)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn act(&mut self, name: &str, verb: &str, rest: &[&str]) -> Checked<bool> {
+        let unknown = || Fault::Failed.with(format!("`{name} {verb} {}` is no step", rest.join(" ")));
+        let machine = self.machines.get(name).ok_or_else(unknown)?;
+        let (replica, peer) = (&machine.replica, rest.first().and_then(|it| self.machines.get(*it)));
+        let home = replica.branch(replica.default_branch())?.resolving();
+        let shown = home.snapshot()?;
+        let present = KEYS.into_iter().filter(|key| shown.get(key).is_ok_and(|it| it.is_some()));
+        let mut put = |key: &str| Edit::put(key, self.values.next().unwrap_or_default().to_string());
+        let save = |edits: Vec<Edit>| Ok(home.save(edits).and_then(|_| home.commit(""))?.is_some());
+        let first_held = || Ok::<_, Violation>(replica.review().held()?.first().map(|it| it.hold.commit));
+        match (verb, rest, peer) {
+            ("night", [], _) => {
+                self.clock.tick(86_400);
+                Ok(true)
+            }
+            ("put", [key], _) => save(vec![put(key)]),
+            ("wipe", [], _) => save(present.take(1).map(Edit::delete).collect()),
+            ("slip", [good], _) => {
+                save(present.filter(|it| it != good).take(3).map(Edit::delete).chain([put(good)]).collect())
+            }
+            ("blank", [first], _) => {
+                save(KEYS.into_iter().filter(|it| it >= first).take(5).map(put).collect())
+            }
+            ("undo", [], _) => is_done(home.undo().and_then(|_| home.commit(""))),
+            ("revert", [nth, keys @ ..], _) => {
+                let log: Vec<_> = shown.log()?.try_collect()?;
+                let nth = nth.parse().map_err(|_| unknown())?;
+                let Some(entry) = log.iter().sorted_by_key(|it| it.id).skip(1).nth_back(nth) else {
+                    return Ok(false);
+                };
+                let commit = Some(entry.id.to_string());
+                match keys.first().map(|key| KeyRange::prefix(key.as_bytes())) {
+                    Some(range) => {
+                        is_done(home.revert_some(&Reverting { commit, range, ..Reverting::default() }))
+                    }
+                    None => is_done(home.revert(&entry.id.to_string())),
+                }
+            }
+            ("revert-all", [author], _) => is_done(
+                home.revert_some(&Reverting { author: Some(author.to_string()), ..Reverting::default() }),
+            ),
+            ("accept", [], _) => {
+                let Some(id) = first_held()? else { return Ok(false) };
+                self.record.accept(id, replica)?;
+                Ok(replica.accept(&[id]).map(|_| true)?)
+            }
+            ("reject", until, _) => {
+                let Some(id) = first_held()? else { return Ok(false) };
+                let range = KeyRange::within(None, None, until.first().map(|key| format!("{key}~").into()));
+                is_done(replica.review().reject(id, range, "a slip"))
+            }
+            (_, [other], Some(_)) if *other == name => Ok(false),
+            ("merge", _, Some(peer)) => is_done(home.merge(peer.replica.default_branch())),
+            ("sync", _, Some(peer)) => Ok(machine.sync(peer).map(|()| true)?),
+            ("send", _, Some(peer)) => carry(replica, &Scope::Commits, &peer.replica),
+            ("get", _, Some(peer)) => {
+                let request = replica.write_bundle(&Scope::Commits, std::io::sink())?;
+                carry(&peer.replica, &Scope::Reply(Box::new(request)), replica)
+            }
+            _ => Err(unknown()),
+        }
+    }
+
+    fn names(&self, role: Role) -> Vec<String> {
+        self.machines
+            .iter()
+            .filter(|(_, it)| it.replica.role() == role)
+            .map(|(name, _)| name.clone())
+            .collect()
+    }
+
+    /// Has the depots meet. They must then agree on mainline, with no decision by anyone.
+    fn gather(&mut self) -> Checked {
+        let depots = self.names(Role::Depot);
+        for name in [self.names(Role::Van), depots.clone(), depots.clone()].concat() {
+            self.take(&format!("{name} sync d1"))?;
+        }
+        let mainlines =
+            depots.iter().map(|it| Ok(self.machines[it].replica.status()?.mainline.origin().mainline));
+        let is_one = mainlines.collect::<Checked<Vec<_>>>()?.iter().all_equal();
+        Fault::Order.unless(is_one, || "depots that have met have different mainlines".into())
+    }
+
+    /// Each decision must bring the end nearer, whichever it is.
+    fn finish(&mut self) -> Checked {
+        self.gather()?;
+        let depot = self.machines["d1"].replica.clone();
+        let unmerged = |it: &Replica| -> Checked<Vec<CommitId>> {
+            Ok(it.status()?.inbox.iter().map(|it| it.id).collect())
+        };
+        for _ in 0..3 * unmerged(&depot)?.len() {
+            let Some(work) = depot.review().held()?.into_iter().next() else { break };
+            self.take(if work.hold.commit.hash.0[0] % 4 == 0 { "d1 accept" } else { "d1 reject" })?;
+        }
+        self.gather()?;
+        for (name, machine) in &self.machines {
+            let left = unmerged(&machine.replica)?;
+            Fault::Stuck.unless(left.is_empty(), || format!("{name} still has {left:?}"))?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,278 @@
+//! What each commit did and had seen, and what review must make of that. It knows nothing of how depots decide.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use itertools::Itertools;
+use larchdb::{Bytes, CommitId, Hash, KeyRange, LogEntry, Mark, Replica, Role, Snapshot, State, Status};
+
+use super::{KEYS, MOST_DELETES, MOST_EDITS, NAMED};
+use crate::Fault;
+use crate::violation::Checked;
+
+type Commits = BTreeSet<CommitId>;
+type Values = BTreeSet<Option<Bytes>>;
+
+#[derive(Default)]
+struct Write {
+    shown: Values,
+    /// What it gives the key. A withdrawal gives nothing.
+    gives: Values,
+    targets: Commits,
+    adds: bool,
+    deletes: bool,
+}
+
+struct Deed {
+    author: String,
+    date: u64,
+    merged: Commits,
+    pending: Commits,
+    is_rejection: bool,
+    writes: BTreeMap<Bytes, Write>,
+}
+
+impl Deed {
+    fn saw(&self, id: &CommitId) -> bool {
+        self.merged.contains(id) || self.pending.contains(id)
+    }
+}
+
+#[derive(Default)]
+pub struct Record {
+    deeds: BTreeMap<CommitId, Deed>,
+    accepted: Commits,
+    /// Writes that have stood in some depot's mainline.
+    released: BTreeSet<(CommitId, Bytes)>,
+    stamps: BTreeMap<Commits, Hash>,
+    pub happened: BTreeSet<String>,
+}
+
+fn values(state: &State) -> Values {
+    match state {
+        State::Settled(value) => [value.clone()].into(),
+        State::Conflict(sides) => sides.iter().map(|side| side.value.clone()).collect(),
+    }
+}
+
+fn log(version: &Snapshot) -> Checked<Vec<LogEntry>> {
+    Ok(version.log()?.try_collect::<_, Vec<_>, _>()?.into_iter().sorted_by_key(|it| it.id).collect())
+}
+
+impl Record {
+    /// Notes the commits that the replica has just made.
+    pub fn learn_from(&mut self, replica: &Replica) -> Checked {
+        let status = replica.status()?;
+        let all = log(&status.mainline)?.into_iter().chain(status.inbox).sorted_by_key(|it| it.id);
+        for LogEntry { id, summary, .. } in all {
+            if self.deeds.contains_key(&id) || summary.author != replica.name() {
+                continue;
+            }
+            let commit = replica.show(&id.to_string())?;
+            let (mainline, parents) =
+                commit.base().ok_or_else(|| Fault::Failed.with("a new commit is not kept"))?;
+            let merged =
+                Commits::from_iter(log(&replica.snapshot(&mainline.to_string())?)?.iter().map(|it| it.id));
+            let ancestors = parents.iter().flat_map(|it| self.deeds[it].pending.iter().chain([it]));
+            let pending = ancestors.filter(|it| !merged.contains(it)).copied().collect();
+            let mut writes = BTreeMap::<Bytes, Write>::new();
+            for update in commit.updates_as_made(KeyRange::ALL)? {
+                let larchdb::Update { key, old, new } = update?;
+                let (was_there, is_there) = (old.value().is_some(), new.value().is_some());
+                let (adds, deletes) = (is_there && !was_there, was_there && !is_there);
+                writes.insert(
+                    key,
+                    Write { shown: values(&old), gives: values(&new), adds, deletes, ..Write::default() },
+                );
+            }
+            for marked in commit.marks(KeyRange::ALL)? {
+                let (key, mark) = marked?;
+                let write = writes.entry(key).or_default();
+                write.targets.extend(mark.targets());
+                write.gives.retain(|_| !matches!(mark, Mark::Withdraw(_)));
+            }
+            let (date, is_rejection) = (summary.time / 86_400, summary.message.ends_with("a slip"));
+            self.deeds
+                .insert(id, Deed { author: summary.author, date, merged, pending, is_rejection, writes });
+        }
+        Ok(())
+    }
+
+    /// An operator's word covers the commit, and its author's that are behind it at that depot.
+    pub fn accept(&mut self, id: CommitId, depot: &Replica) -> Checked {
+        for entry in depot.status()?.inbox.iter().filter(|it| it.summary.author == self.deeds[&id].author) {
+            self.accepted
+                .extend((entry.id == id || self.deeds[&entry.id].pending.contains(&id)).then_some(entry.id));
+        }
+        Ok(())
+    }
+
+    pub fn judge(&mut self, replica: &Replica) -> Checked {
+        let status = replica.status()?;
+        let entries = log(&status.mainline)?;
+        let merged = Commits::from_iter(entries.iter().map(|it| it.id));
+        let stamp = *self.stamps.entry(merged.clone()).or_insert(status.mainline.stamp());
+        Fault::Order.unless(stamp == status.mainline.stamp(), || format!("{merged:?} made two mainlines"))?;
+        for key in KEYS {
+            self.judge_key(&merged, key, values(&status.mainline.state(key)?))?;
+        }
+        if replica.role() == Role::Depot {
+            for entry in &entries {
+                let step = entries.iter().filter(|it| it.taken == entry.taken).map(|it| it.id).collect();
+                self.judge_release(entry.id, &step)?;
+            }
+            self.judge_holds(&status, &merged)?;
+        }
+        Ok(())
+    }
+
+    fn writes<'a>(
+        &'a self,
+        among: &'a Commits,
+        key: &'a [u8],
+    ) -> impl Iterator<Item = (CommitId, &'a Write)> + Clone {
+        among.iter().filter_map(move |id| Some((*id, self.deeds[id].writes.get(key)?)))
+    }
+
+    fn is_rejected(&self, id: CommitId, key: &[u8], among: &Commits) -> bool {
+        self.writes(among, key).any(|(by, it)| self.deeds[&by].is_rejection && it.targets.contains(&id))
+    }
+
+    fn is_withdrawn(&self, id: CommitId, key: &[u8], among: &Commits) -> bool {
+        self.writes(among, key).any(|(by, it)| it.targets.contains(&id) && !self.is_rejected(by, key, among))
+    }
+
+    /// A write shows unless it is withdrawn, or a standing write was shown it or something that had replaced it.
+    fn judge_key(&self, merged: &Commits, name: &str, found: Values) -> Checked {
+        let key = name.as_bytes();
+        let all = self.writes(merged, key);
+        let standing = all.clone().filter(|(id, _)| !self.is_withdrawn(*id, key, merged)).collect_vec();
+        let shown_to = |(id, write): (CommitId, &Write)| {
+            let is_shown = |(other, it): &(CommitId, &Write)| {
+                self.deeds[&id].saw(other) && !it.gives.is_disjoint(&write.shown)
+            };
+            all.clone().filter(is_shown).collect_vec()
+        };
+        let plain = standing.iter().copied().filter(|(_, it)| it.targets.is_empty());
+        let mut frontier = plain.clone().flat_map(shown_to).collect_vec();
+        let (surely, mut perhaps) = (Commits::from_iter(frontier.iter().map(|it| it.0)), Commits::new());
+        while let Some(write) = frontier.pop() {
+            frontier.extend(if perhaps.insert(write.0) { shown_to(write) } else { Vec::new() });
+        }
+        for (id, write) in plain.filter(|(id, _)| !perhaps.contains(id)) {
+            Fault::Lost
+                .unless(write.gives.is_subset(&found), || format!("{name} is {found:?}, without {id:?}"))?;
+        }
+        let allowed =
+            standing.iter().filter(|(id, _)| !surely.contains(id)).flat_map(|(_, it)| it.gives.clone());
+        let mut allowed = Values::from_iter(allowed);
+        // Before the first commit, every key was absent.
+        allowed.extend(standing.first().is_none_or(|(id, _)| id.height > 1).then_some(None));
+        Fault::CameBack
+            .unless(found.is_subset(&allowed), || format!("{name} is {found:?}, and not within {allowed:?}"))
+    }
+
+    /// The writes of a commit that review looks at: all but those which take back its author's pending ones.
+    fn reviewed(&self, id: CommitId) -> impl Iterator<Item = (&Bytes, &Write)> {
+        let deed = &self.deeds[&id];
+        let is_own = move |it: &CommitId| deed.pending.contains(it) && self.deeds[it].author == deed.author;
+        let writes = deed.writes.iter().filter(|_| deed.author.starts_with('v'));
+        writes.filter(move |(_, it)| it.targets.is_empty() || !it.targets.iter().all(is_own))
+    }
+
+    /// `id`, and its author's commits of that date which it had seen.
+    fn day_until(&self, id: CommitId) -> Vec<CommitId> {
+        let last = &self.deeds[&id];
+        let is_of_day = |it: &Deed| (&it.author, it.date) == (&last.author, last.date);
+        self.deeds
+            .iter()
+            .filter(|(it, deed)| is_of_day(deed) && (**it == id || last.saw(it)))
+            .map(|it| *it.0)
+            .collect()
+    }
+
+    /// What a commit first brought into any mainline, in that `step`, was within its author's limits or was accepted.
+    fn judge_release(&mut self, id: CommitId, step: &Commits) -> Checked {
+        let standing = self.reviewed(id).filter(|(key, _)| !self.is_withdrawn(id, key, step));
+        let fresh =
+            standing.map(|(key, _)| (id, key.clone())).filter(|it| !self.released.contains(it)).collect_vec();
+        self.released.extend(fresh.clone());
+        if self.accepted.contains(&id) {
+            return Ok(());
+        }
+        let (deed, day) = (&self.deeds[&id], self.day_until(id));
+        let since_accepted = day.iter().rev().take_while(|it| !self.accepted.contains(it));
+        let written = since_accepted
+            .flat_map(|&it| self.reviewed(it).map(move |(key, write)| ((it, key.clone()), write)));
+        let released = written.filter(|(it, _)| self.released.contains(it)).map(|it| it.1).collect_vec();
+        for (_, key) in fresh {
+            let write = &deed.writes[&key];
+            let is_on_rejected = deed.pending.iter().any(|it| self.is_rejected(*it, &key, step));
+            let is_leak = deed.author == NAMED
+                || is_on_rejected && write.targets.is_empty()
+                || write.deletes && released.iter().filter(|it| it.deletes).count() > MOST_DELETES
+                || !write.adds && released.iter().filter(|it| !it.adds).count() > MOST_EDITS;
+            Fault::Unreviewed
+                .unless(!is_leak, || format!("{id:?} brought {key:?}, and nobody accepted it"))?;
+        }
+        Ok(())
+    }
+
+    /// Nothing is held without cause, and nothing waits but for a missing commit or a held one that its branch had.
+    fn judge_holds(&mut self, status: &Status, merged: &Commits) -> Checked {
+        let here = merged | &status.inbox.iter().map(|it| it.id).collect();
+        let held = Commits::from_iter(status.held.iter().map(|hold| hold.commit));
+        self.happened.extend(status.held.iter().map(|hold| format!("held: {}", hold.reason.name())));
+        for id in status.inbox.iter().map(|it| it.id) {
+            let deed = &self.deeds[&id];
+            if !held.contains(&id) {
+                let may_wait =
+                    !deed.pending.is_disjoint(&held) || !(&deed.merged | &deed.pending).is_subset(&here);
+                let is_unheeded = |it: &CommitId| {
+                    self.deeds[it].author == NAMED && !self.deeds[it].merged.is_subset(merged)
+                };
+                Fault::Stuck.unless(may_wait || is_unheeded(&id), || {
+                    format!("{id:?} waits for nothing of its own")
+                })?;
+                continue;
+            }
+            let day =
+                self.day_until(id).into_iter().flat_map(|it| self.reviewed(it)).map(|it| it.1).collect_vec();
+            let has_cause = self.reviewed(id).any(|(key, write)| {
+                deed.author == NAMED
+                    || deed.pending.iter().any(|it| self.is_rejected(*it, key, &here))
+                    || write.deletes && day.iter().filter(|it| it.deletes).count() > MOST_DELETES
+                    || !write.adds && day.iter().filter(|it| !it.adds).count() > MOST_EDITS
+            });
+            Fault::Stuck.unless(has_cause, || format!("{id:?} is held for no cause"))?;
+        }
+        let rejected =
+            merged.iter().map(|it| &self.deeds[it]).filter(|it| it.is_rejection).flat_map(|it| &it.writes);
+        for (key, target) in rejected.flat_map(|(key, write)| write.targets.iter().map(move |it| (key, it))) {
+            let is_withdrawal = !self.deeds[target].writes[key].targets.is_empty();
+            self.happened.extend(is_withdrawal.then(|| "a withdrawal is rejected".into()));
+            self.happened
+                .extend(self.accepted.contains(target).then(|| "work is accepted and rejected".into()));
+        }
+        Ok(())
+    }
+
+    /// After a sync, a van knows whether its work is held there, and of any rejection of it in its mainline.
+    pub fn judge_telling(&self, van: &Replica, depot: &Replica) -> Checked {
+        let (told, there) = (van.status()?, depot.status()?);
+        let is_unmerged = |id: CommitId| told.inbox.iter().any(|it| it.id == id);
+        let is_held = there.held.iter().any(|hold| hold.author == van.name() && is_unmerged(hold.commit));
+        let is_right =
+            told.held.iter().all(|hold| there.held.contains(hold)) && (!is_held || !told.held.is_empty());
+        Fault::WrongView
+            .unless(is_right, || format!("told of {:?}, and not of {:?}", told.held, there.held))?;
+        let mut rejections = log(&told.mainline)?.into_iter().filter(|entry| {
+            let deed = &self.deeds[&entry.id];
+            let mut targets = deed.writes.values().flat_map(|write| &write.targets);
+            let is_new =
+                entry.taken.is_some_and(|it| it.time == there.mainline_arrived.max(told.mainline_arrived));
+            is_new && deed.is_rejection && targets.any(|it| self.deeds[it].author == van.name())
+        });
+        let is_told = rejections.all(|entry| told.taken_back.iter().any(|it| it.commit == entry.id));
+        Fault::WrongView.unless(is_told, || "the crew is not told of a rejection".into())
+    }
+}
