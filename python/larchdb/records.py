@@ -295,7 +295,8 @@ class Synced(NamedTuple):
     """What one sync did. `commits_waiting` are here but not yet in mainline.
 
     `commits_stuck` are those of them that a depot was given and cannot merge until it gets work that they
-    were built on. `write_off_tags` keep mainlines from which a write-off took values.
+    were built on, or until an operator decides about those in `held`. `write_off_tags` keep mainlines from
+    which a write-off took values.
     """
 
     peer: str
@@ -306,6 +307,7 @@ class Synced(NamedTuple):
     bytes_received: int
     commits_stuck: int
     write_off_tags: list[str]
+    held: tuple[Hold, ...]
 
 
 class Remaining(NamedTuple):

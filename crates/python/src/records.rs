@@ -146,6 +146,7 @@ impl Record for Synced {
             commits_waiting,
             commits_stuck,
             write_off_tags,
+            held,
             is_same_mainline,
             traffic,
             ..
@@ -161,7 +162,8 @@ impl Record for Synced {
                 sent,
                 received,
                 commits_stuck,
-                write_off_tags
+                write_off_tags,
+                held.to_python(py)?
             )
         )
     }

@@ -97,7 +97,7 @@ impl Wait {
         if is_closed {
             // The receipt is for what a rescue left on the branch.
             self.replica.report_lost_edits()?;
-            let hold = HeardHolds::read(&self.replica.session()?)?.into_iter().next();
+            let hold = HeardHolds::awaited(&self.replica, &self.replica.session()?)?.into_iter().next();
             if let Some(hold) = hold.filter(|_| self.goal == Goal::Current) {
                 return Err(Error::Held(hold.into()));
             }
@@ -145,7 +145,7 @@ impl Replica {
                 let ours = current(&session)?.mainline;
                 let first_lacked =
                     |it: Mainline| it.ledger.gained_since(&session, ours.ledger).next().transpose();
-                (commits.is_empty() || is_delivered && !HeardHolds::read(&session)?.is_empty())
+                (commits.is_empty() || is_delivered && !HeardHolds::awaited(self, &session)?.is_empty())
                     && head.map(|it| it.mainline.id()) == Some(ours.id())
                     && matches!(retained(&session, depots)?.map(first_lacked).transpose()?, Some(None))
             }

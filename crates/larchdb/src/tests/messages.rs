@@ -70,6 +70,8 @@ pub fn samples(Thawed { depot, van, .. }: &Thawed, blocks: Vec<Bytes>) -> Vec<(&
         mirrored: Some(from),
         mirrored_word: None,
         policy_word: None,
+        review_policy: crate::replica::review::Edition::read(&session).unwrap(),
+        holds: None,
         keepsake: None,
         policy: Policy::read(&session).ok(),
         sought: Some([id].into()),

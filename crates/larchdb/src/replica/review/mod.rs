@@ -167,22 +167,12 @@ impl Review<'_> {
     /// On a van, the holds that its work waits for, when a depot last said. On a depot, all that it has found.
     pub fn holds(self) -> Result<Vec<Hold>> {
         let session = &self.0.session()?;
-        let mut holds = HeardHolds::read(session)?;
+        let mut holds = HeardHolds::awaited(self.0, session)?;
         for item in HOLDS.all(session).filter_ok(|(id, hold)| *id == hold.commit) {
             let (id, hold) = item?;
             holds.extend(INBOX.has(session, &id)?.then_some(hold));
         }
         Ok(holds)
-    }
-
-    /// What a depot tells the van called `name`.
-    pub(crate) fn holds_for(session: &Session, name: &str) -> Result<HeardHolds> {
-        let mut holds = Vec::new();
-        for item in HOLDS.all(session) {
-            let (id, hold) = item?;
-            holds.extend((INBOX.has(session, &id)? && held(session, id)?.author() == name).then_some(hold));
-        }
-        Ok(HeardHolds::of(holds.iter()))
     }
 
     /// Refuses a merge that gives the default branch another crew's work which would be held. All later work here would

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::Hold;
 use crate::history::{CommitId, Ledger, Purpose, plain_record};
 use crate::replica::days;
-use crate::tables::{HEARD_HOLDS, INBOX, TAKEN_BACK};
+use crate::tables::{BRANCHES, HEARD_HOLDS, INBOX, TAKEN_BACK};
 use crate::{Replica, Result};
 
 plain_record!(HeardHolds, Notices);
@@ -16,20 +16,34 @@ plain_record!(HeardHolds, Notices);
 const MOST_TOLD: usize = 16;
 const NOTICE_DAYS: u32 = 7;
 
-/// The holds that a van's work waits for.
+/// The holds that a depot has told a van of.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct HeardHolds(pub Vec<Hold>);
 
 impl HeardHolds {
-    /// What to tell a van whose commits have those holds.
-    pub fn of<'a>(holds: impl Iterator<Item = &'a Hold>) -> HeardHolds {
-        HeardHolds(holds.unique_by(|hold| hold.commit).take(MOST_TOLD).cloned().collect())
+    /// What to tell the van called `name`: its own holds, and the first of each other crew, whose work it may be carrying.
+    pub fn for_van<'a>(name: &str, holds: impl Iterator<Item = &'a Hold> + Clone) -> HeardHolds {
+        let own = holds.clone().filter(|hold| hold.author == name).unique_by(|hold| hold.commit);
+        let others = holds.filter(|hold| hold.author != name).unique_by(|hold| &hold.author);
+        HeardHolds(own.take(MOST_TOLD / 2).chain(others).take(MOST_TOLD).cloned().collect())
     }
 
-    /// Those that a depot last told of, less any that have merged since.
-    pub fn read(session: &Session) -> Result<Vec<Hold>> {
+    /// Those that are of commits in this van's inbox.
+    pub fn read(session: &Session) -> Result<HeardHolds> {
         let heard = HEARD_HOLDS.get(session, &())?.unwrap_or_default().0.into_iter();
-        heard.map(|hold| Ok(INBOX.has(session, &hold.commit)?.then_some(hold))).flatten_ok().collect()
+        let here = heard.map(|hold| Ok(INBOX.has(session, &hold.commit)?.then_some(hold)));
+        here.flatten_ok().collect::<Result<_>>().map(HeardHolds)
+    }
+
+    /// Those that the van's own work waits for.
+    pub fn awaited(van: &Replica, session: &Session) -> Result<Vec<Hold>> {
+        let HeardHolds(mut holds) = HeardHolds::read(session)?;
+        if holds.iter().any(|hold| hold.author != van.name()) {
+            let home = BRANCHES.get(session, &van.default_branch().into())?;
+            let merged = home.map(|head| head.pending(session, &[])).transpose()?.unwrap_or_default();
+            holds.retain(|hold| hold.author == van.name() || merged.contains(&hold.commit));
+        }
+        Ok(holds)
     }
 
     pub fn store(mut self, van: &Replica) -> Result<()> {

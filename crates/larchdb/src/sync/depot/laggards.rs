@@ -20,8 +20,9 @@ const USUAL_LAG_BEATS: usize = 3;
 impl Depot {
     /// Passes over a leader that keeps this depot's commits waiting. Its link stays, and so do its steps.
     pub(in crate::sync) async fn watch_leader(&self) -> Result<()> {
-        let awaited =
-            |view: &View| self.depots_before(view).into_iter().next().filter(|_| !view.inbox.is_empty());
+        let awaited = |view: &View| {
+            self.depots_before(view).into_iter().next().filter(|_| view.unheld().next().is_some())
+        };
         let leader = self.until(None, awaited).await;
         let (mut pulse, mut patience) =
             (Pulse::of(&leader.caller), Patience::new(Awaited::Leader, Instant::now()));

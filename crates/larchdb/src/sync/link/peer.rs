@@ -101,6 +101,8 @@ pub struct Told {
     pub mirrored: Option<(Mirrored, Instant)>,
     pub policy: crate::replica::Policy,
     pub policy_word: Option<crate::replica::PolicyWord>,
+    pub review_policy: Option<crate::replica::review::Edition>,
+    pub holds: crate::replica::review::HeardHolds,
     pub keepsake: Option<crate::replica::members::keepsake::Keepsake>,
     pub sought: BTreeSet<CommitId>,
     /// Those that the peer seeks and has been offered.

@@ -159,7 +159,7 @@ impl Van {
             mainline: view.mainline,
             downloaded,
             oldest_untaken: state.taker.untaken.iter().copied().find(|id| view.inbox.contains_key(id)),
-            oldest_unmerged: view.inbox_of(self.replica.name()).next(),
+            oldest_unmerged: view.due_to_merge(self.replica.name()),
         }
     }
 
@@ -192,7 +192,7 @@ impl Van {
             (is_ahead, Some(Owed::Route)),
             (state.taker.untaken.iter().any(|id| view.inbox.contains_key(id)), Some(Owed::Taking)),
             (is_apart || state.conduct.is_behind, Some(Owed::CatchingUp)),
-            (view.inbox_of(self.replica.name()).next().is_some(), Some(Owed::Merge)),
+            (view.due_to_merge(self.replica.name()).is_some(), Some(Owed::Merge)),
         ];
         first_that_holds.into_iter().find(|(holds, _)| *holds)?.1
     }

@@ -48,7 +48,7 @@ impl Van {
                 let peer = self.way_to_depot(lot).filter(|_| !view.has_saves())?;
                 // Asking for the newest hurries a depot's merging, so a van first takes all that it knows of.
                 let is_ready = goal == Goal::Delivered
-                    || view.inbox_of(self.replica.name()).next().is_none()
+                    || view.due_to_merge(self.replica.name()).is_none()
                         && has_caught_up(&peer, view, &mut first_heard);
                 is_ready.then(|| (view.tickets.open(goal).unwrap_or(turn), peer))
             })

@@ -62,12 +62,15 @@ pub fn sync(context: &mut Context, Exchange { address }: Exchange) -> Result<()>
     // A replica too damaged to give its status may still be able to send its work.
     let comparisons = || replica.status().ok().and_then(|status| status.tree_comparisons);
     let earlier = comparisons();
+    let taken_back = || replica.review().taken_back().unwrap_or_default();
+    let told_before = taken_back();
     let Synced {
         peer,
         mainline,
         commits_gained,
         commits_waiting,
         commits_stuck,
+        held,
         write_off_tags,
         is_same_mainline,
         traffic,
@@ -77,6 +80,8 @@ pub fn sync(context: &mut Context, Exchange { address }: Exchange) -> Result<()>
     let row = row.with("commits_gained", commits_gained).with("commits_waiting", commits_waiting);
     let row = row.with("commits_stuck", commits_stuck).texts("write_off_tags", &write_off_tags);
     let row = row.with("sent", traffic.sent).with("received", traffic.received);
+    let news = Vec::from_iter(taken_back().into_iter().filter(|it| !told_before.contains(it)));
+    let row = show::fate_row(row, &held, &news);
     let (sent, received) = (DecimalBytes(traffic.sent), DecimalBytes(traffic.received));
     let gained = show::count(commits_gained, "commit");
     let outcome = if commits_stuck == 0 { "Synced" } else { "Only partly synced" };
@@ -97,6 +102,11 @@ pub fn sync(context: &mut Context, Exchange { address }: Exchange) -> Result<()>
             "a write-off took values from mainline. `larch diff main {tag}` lists them among other changes; \
              save any that you need again, then delete that tag"
         ));
+    }
+    news.iter().for_each(|it| context.out.note(it));
+    match held.into_iter().next() {
+        Some(hold) if commits_stuck > 0 => return Err(larchdb::Error::Held(hold.into()).into()),
+        hold => hold.into_iter().for_each(|hold| context.out.note(hold)),
     }
     if commits_stuck > 0 {
         return Err(Waiting(
