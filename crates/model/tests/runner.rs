@@ -13,6 +13,7 @@ mod known_histories_end_right;
 mod parts;
 mod rare_meetings_end_right;
 mod rulings_made_apart_cost_no_write;
+mod slips_are_reviewed_at_depots_apart;
 mod support;
 mod the_oracle_refuses_wrong_ends;
 mod undo_stops_at_a_copys_commits;

@@ -161,7 +161,8 @@ impl Yard {
         let home = replica.branch(replica.default_branch())?.resolving();
         let shown = home.snapshot()?;
         let present = KEYS.into_iter().filter(|key| shown.get(key).is_ok_and(|it| it.is_some()));
-        let mut put = |key: &str| Edit::put(key, self.values.next().unwrap_or_default().to_string());
+        let mut put =
+            |key: &str| Edit::put(key.to_owned(), self.values.next().unwrap_or_default().to_string());
         let save = |edits: Vec<Edit>| Ok(home.save(edits).and_then(|_| home.commit(""))?.is_some());
         let first_held = || Ok::<_, Violation>(replica.review().held()?.first().map(|it| it.hold.commit));
         match (verb, rest, peer) {

@@ -6,7 +6,7 @@ use std::str::FromStr;
 use anyhow::Result;
 use clap::Args;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use larchdb::{CommitId, Member, Refusal, Replica, Role};
+use larchdb::{Member, Refusal, Replica, Role};
 
 use crate::context::Context;
 use crate::exit::invalid;

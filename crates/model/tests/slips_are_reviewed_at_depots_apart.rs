@@ -1,0 +1,52 @@
+//! A sample of what `larch-model --review` plays at length, and the history that calls for each rule.
+
+use std::collections::BTreeSet;
+
+use larch_model::{invent_review, play_review, shrink_review};
+
+use crate::parts::in_parts;
+
+const MUST_HAPPEN: [&str; 8] = [
+    "held: deletes",
+    "held: edits",
+    "held: member",
+    "held: follows_rejected",
+    "a withdrawal is rejected",
+    "work is accepted and rejected",
+    "merge",
+    "revert-all",
+];
+
+fn play_seed(seed: u64) -> Vec<String> {
+    let history = invent_review(seed);
+    let happened = play_review(&history).map_err(|violation| shrink_review(&history, violation));
+    Vec::from_iter(
+        happened.unwrap_or_else(|(short, violation)| panic!("seed {seed}: {short}  => {violation}")),
+    )
+}
+
+fn all_happened(happened: &BTreeSet<String>) {
+    MUST_HAPPEN.iter().for_each(|kind| assert!(happened.contains(*kind), "no seed led to {kind:?}"));
+}
+
+in_parts!(a_sample_passes, 0..200, play_seed, all_happened, a b c d e);
+
+#[test]
+fn known_histories_end_right() {
+    for history in [
+        // A wipe in small commits, which arrive at two depots.
+        "v1 wipe; v1 wipe; v1 sync d1; v1 wipe; v1 send d2; d1 sync d2",
+        // The crew's own undo waits behind the slip, and frees it.
+        "v1 slip a; v1 sync d1; v1 undo; v1 sync d1",
+        // A write over a rejected one.
+        "v1 blank a; v1 send d1; d1 reject; d1 night; v1 put a; v1 sync d1",
+        // A ledger that lists the slip, at a depot which lacks the rejection.
+        "v1 slip a; v1 send d1; v1 send d2; d2 reject; v2 sync d2; v2 put j; v2 send d1",
+        // Work that was made on a mainline which has the accepted slip.
+        "v1 slip a; v1 send d1; v1 send d2; d2 accept; v2 get d2; v2 put j; v2 send d1",
+        // A revert that one depot accepts and another rejects, with a write on it meanwhile.
+        "d1 put a; d1 sync d2; v3 sync d1; v3 revert 0; v3 send d1; v3 send d2; d1 accept; d1 put a; d2 reject",
+    ] {
+        assert_eq!(play_review(history).err(), None, "{history}");
+    }
+}
