@@ -71,7 +71,7 @@ fn a_wipe_of_bulk_size_is_held_and_its_good_edits_merge_under_the_crews_name() {
         (text(&main_of(&van), &key(5)).unwrap(), main_of(&van).conflict_count()),
         ("meanwhile".into(), 0)
     );
-    assert_eq!(main_of(&fleet.depot).history(key(wiped)).unwrap().writes[0].commit.summary.author, "van");
+    assert_eq!(main_of(&fleet.depot).history(key(wiped)).unwrap().writes[0].entry.summary.author, "van");
     assert_eq!(fewest_keys(&fleet.depot), 110_000);
     assert!(van.status().unwrap().taken_back[0].message.ends_with("the district is still there"));
 }

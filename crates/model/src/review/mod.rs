@@ -25,7 +25,10 @@ const NAMED: &str = "v3";
 pub fn invent_review(seed: u64) -> String {
     let mut random = Random::new(seed);
     let mut below = |count: usize| random.below(count as u64) as usize;
-    let (vans, depots) = (&["v1", "v2", NAMED][..=below(3)], &["d1", "d2", "d3"][..=below(3)]);
+    let (vans, depots) = (
+        &[["v1", "v2", NAMED], ["v1", NAMED, "v2"]][below(2)][..=below(3)],
+        &["d1", "d2", "d3"][..=below(3)],
+    );
     let (anyone, keys) = ([vans, vans, depots].concat(), &KEYS[..[1, 4, 6][below(3)]]);
     let mut forms =
         vec!["V wipe", "V wipe", "V slip K", "V sync D", "V sync D", "V send D", "V get D", "D send D"];
@@ -37,8 +40,9 @@ pub fn invent_review(seed: u64) -> String {
         &["D night"],
         &["W put K", "W put K", "V blank K"],
         &["W revert N", "W revert N K", "V revert-all W"],
+        &["D put K", "v3 get D", "v3 revert N", "v3 send D"],
         &["V undo"],
-        &["V sync V", "V send V", "V merge V"],
+        &["V sync V", "V send V", "V merge V", "v1 send v2", "v2 merge v1"],
     ] {
         forms.extend(if below(5) < 3 { group } else { &[] });
     }

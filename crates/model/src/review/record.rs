@@ -70,8 +70,9 @@ impl Record {
             let commit = replica.show(&id.to_string())?;
             let (mainline, parents) =
                 commit.base().ok_or_else(|| Fault::Failed.with("a new commit is not kept"))?;
-            let merged =
-                Commits::from_iter(log(&replica.snapshot(&mainline.to_string())?)?.iter().map(|it| it.id));
+            let base =
+                if id.height == 1 { Vec::new() } else { log(&replica.snapshot(&mainline.to_string())?)? };
+            let merged = Commits::from_iter(base.iter().map(|it| it.id));
             let ancestors = parents.iter().flat_map(|it| self.deeds[it].pending.iter().chain([it]));
             let pending = ancestors.filter(|it| !merged.contains(it)).copied().collect();
             let mut writes = BTreeMap::<Bytes, Write>::new();

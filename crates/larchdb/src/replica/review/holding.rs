@@ -20,7 +20,7 @@ use crate::{Replica, Result};
 pub struct Verdict {
     /// Each commit that must wait for an operator, with its own hold or one that it is behind.
     pub holds: BTreeMap<CommitId, Hold>,
-    /// Commits that pass a limit, and that another depot has let through.
+    /// Commits that pass a limit by themselves, and that another depot has let through.
     pub approved: BTreeSet<CommitId>,
     /// Commits that may merge only along with those that withdraw their writes, each with the highest of those.
     pub bound: BTreeMap<CommitId, CommitId>,
@@ -132,7 +132,8 @@ impl<'a> Reviewer<'a> {
                 let reason = (is_named && load != Load::default()).then_some(HoldReason::Member);
                 match reason.or(passed_limit).or(follows_rejected.then_some(HoldReason::FollowsRejected)) {
                     Some(_) if self.is_vouched(id, all)? => {
-                        is_approved = passed_limit.is_some();
+                        // A smaller one may have merged only because totals had started afresh before it there.
+                        is_approved = self.policy.weigh(Totals::default(), load, keys).1.is_some();
                         verdict.approved.extend(is_approved.then_some(id));
                     }
                     Some(reason) => {
