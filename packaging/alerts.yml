@@ -21,8 +21,12 @@ groups:
         expr: larch_waiting_commits > 0
         for: 24h
         annotations: { summary: "Commits have waited a day for others that may be lost" }
+      - alert: LarchWorkHeld
+        expr: larch_held_commits > 0 and on (instance) larch_info{role="depot"}
+        for: 5m
+        annotations: { summary: "A crew's work waits for review; `larch held` lists it" }
       - alert: LarchNotMerging
-        expr: larch_inbox_commits > larch_waiting_commits and changes(larch_mainline_commits[15m]) == 0 and on (instance) larch_info{role="depot"}
+        expr: larch_inbox_commits > larch_waiting_commits + larch_held_commits and changes(larch_mainline_commits[15m]) == 0 and on (instance) larch_info{role="depot"}
         for: 15m
         annotations: { summary: "Commits are ready, and mainline has not moved" }
       - alert: LarchDepotCutOff

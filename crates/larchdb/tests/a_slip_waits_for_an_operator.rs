@@ -175,7 +175,7 @@ fn commands_show_held_work_and_reject_it_range_by_range() {
     let (scratch, _server, sync) = yard();
     assert!(scratch.ok("policy").contains("deletes over 1,000 keys, and over 25%"));
     scratch.fails(4, "policy --hold-percent 100", "under 100");
-    scratch.fails(6, "-C van policy --off", "not a depot");
+    scratch.fails(6, "-C van policy --off", "only a depot");
     scratch.ok("policy --hold-edits 1");
     for key in ["a1", "a2", "b1", "b2"] {
         scratch.ok(&format!(r#"-C van put {key} {{"owner":"","use":"wood"}}"#));

@@ -76,8 +76,8 @@ pub fn serve(call: &mut Call) -> Outcome {
         ("inbox_commits", "Commits here that are not yet in mainline", status.inbox.len() as u64),
         (
             "held_commits",
-            "Commits that are held until an operator accepts or rejects them",
-            status.held.len() as u64,
+            "Commits that are held for an operator's review, or behind one that is",
+            status.commits_held_up,
         ),
         ("waiting_commits", "Commits that cannot merge until others arrive", status.waiting.len() as u64),
         (

@@ -41,6 +41,8 @@ pub struct Status {
     pub waiting: Vec<Waiting>,
     /// On a depot, the commits that it holds for review. On a van, those that its work waits for, when a depot last said.
     pub held: Vec<super::Hold>,
+    /// On a depot, how many commits are held or wait behind one that is.
+    pub commits_held_up: u64,
     /// On a van, the times in the last week that another member rejected or reverted its work.
     pub taken_back: Vec<super::TakenBack>,
     /// On a van, those of them that another replica has taken.
@@ -122,6 +124,7 @@ impl Replica {
             tree_comparisons: TreeComparisons::read(&session)?,
             missing_copies: MissingCopies::read(&session)?,
             held: self.review().holds()?,
+            commits_held_up: held.len() as u64,
             taken_back: self.review().taken_back()?,
             holders,
             transfers,

@@ -230,16 +230,22 @@ impl Yard {
             .collect()
     }
 
-    /// Has the depots meet. They must then agree on mainline, with no decision by anyone.
+    /// Has the depots meet until nothing changes. They must then agree on mainline, with no decision by anyone.
     fn gather(&mut self) -> Checked {
-        let depots = self.names(Role::Depot);
-        for name in [self.names(Role::Van), depots.clone(), depots.clone()].concat() {
-            self.take(&format!("{name} sync d1"))?;
+        let (depots, mut before) = (self.names(Role::Depot), Vec::new());
+        loop {
+            self.names(Role::Van)
+                .iter()
+                .chain(&depots)
+                .try_for_each(|name| self.take(&format!("{name} sync d1")))?;
+            let mainline =
+                |name: &String| Ok(self.machines[name].replica.status()?.mainline.origin().mainline);
+            let after = depots.iter().map(mainline).collect::<Checked<Vec<_>>>()?;
+            if std::mem::replace(&mut before, after) == before {
+                return Fault::Order
+                    .unless(before.iter().all_equal(), || "depots that have met differ".into());
+            }
         }
-        let mainlines =
-            depots.iter().map(|it| Ok(self.machines[it].replica.status()?.mainline.origin().mainline));
-        let is_one = mainlines.collect::<Checked<Vec<_>>>()?.iter().all_equal();
-        Fault::Order.unless(is_one, || "depots that have met have different mainlines".into())
     }
 
     /// Each decision must bring the end nearer, whichever it is.

@@ -109,31 +109,33 @@ impl<'a> Reviewer<'a> {
             return Ok(());
         }
         let mut withdrawers: BTreeMap<_, Vec<_>> = BTreeMap::new();
-        let unmerged = rejections.iter().map(|it| &**it).filter(|it| all.ids.contains(&it.id));
-        for held in own.iter().copied().chain(unmerged) {
-            for target in self.evidence.withdrawn_by(held)? {
-                withdrawers.entry(target).or_default().push(held.id);
+        let ids =
+            heavy_days.values().flatten().copied().chain(own.iter().map(|it| it.id)).sorted().collect_vec();
+        for id in ids.iter().copied().chain(rejections.iter().map(|it| it.id)) {
+            for target in self.evidence.withdrawn_by(&*sight.commit(id)?)? {
+                withdrawers.entry(target).or_default().push(id);
             }
         }
-        verdict.bound.extend(withdrawers.iter().filter_map(|(id, by)| Some((*id, *by.iter().max()?))));
+        let unmerged = withdrawers.iter().filter(|(id, _)| all.ids.contains(id));
+        verdict.bound.extend(unmerged.filter_map(|(id, by)| Some((*id, *by.iter().max()?))));
 
         let mut days: BTreeMap<u64, RunningDay> = BTreeMap::new();
-        for id in heavy_days.values().flatten().copied().chain(own.iter().map(|it| it.id)).sorted() {
+        for id in ids {
             let held = &*sight.commit(id)?;
             let (date, keys) = (date_of(&held.commit.summary), self.evidence.keys_before(held));
             let mut day = heavy_days.contains_key(&date).then(|| days.entry(date).or_default());
             let before = day.as_mut().map(|day| day.seen_by(id, sight, &self.policy)).transpose()?;
+            let withdrawers = withdrawers.get(&id).map_or(&[][..], Vec::as_slice);
             let mut is_approved = APPROVED.has(sight.session, &id)?;
             if !is_approved && all.ids.contains(&id) && !self.policy.is_off() {
                 let unheard = self.evidence.unheard_by(held, &rejections)?;
-                let withdrawers = withdrawers.get(&id).map_or(&[][..], Vec::as_slice);
                 let (load, follows_rejected) = self.evidence.standing(held, withdrawers, &unheard)?;
-                let passed_limit = before.and_then(|before| self.policy.weigh(before, load, keys).1);
+                let passed_limit = before.and_then(|before| self.policy.passed_limit(before, load, keys));
                 let reason = (is_named && load != Load::default()).then_some(HoldReason::Member);
                 match reason.or(passed_limit).or(follows_rejected.then_some(HoldReason::FollowsRejected)) {
                     Some(_) if self.is_vouched(id, all)? => {
                         // A smaller one may have merged only because totals had started afresh before it there.
-                        is_approved = self.policy.weigh(Totals::default(), load, keys).1.is_some();
+                        is_approved = self.policy.passed_limit(Totals::default(), load, keys).is_some();
                         verdict.approved.extend(is_approved.then_some(id));
                     }
                     Some(reason) => {
@@ -144,7 +146,10 @@ impl<'a> Reviewer<'a> {
             }
             if let Some(day) = day {
                 let load = self.evidence.standing(held, &[], &[])?.0;
-                day.add(Counted { id, load, keys, is_approved }, &self.policy);
+                let is_held = verdict.holds.contains_key(&id);
+                let standing =
+                    if is_held { 0 } else { self.evidence.standing(held, withdrawers, &[])?.0.deleted };
+                day.add(Counted { id, load, standing, keys, is_approved }, &self.policy);
             }
         }
         Ok(())
@@ -207,13 +212,19 @@ impl<'a> Reviewer<'a> {
 struct Counted {
     id: CommitId,
     load: Load,
+    /// How many of its deletions reach mainline.
+    standing: u64,
     keys: u64,
     is_approved: bool,
 }
 
 impl Counted {
     fn after(&self, before: Totals, policy: &ReviewPolicy) -> Totals {
-        if self.is_approved { Totals::default() } else { policy.weigh(before, self.load, self.keys).0 }
+        if self.is_approved {
+            Totals::default()
+        } else {
+            policy.totals_after(before, self.load, self.standing, self.keys)
+        }
     }
 }
 

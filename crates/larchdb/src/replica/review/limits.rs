@@ -131,7 +131,7 @@ impl Load {
 #[derive(Clone, Copy, Default)]
 pub struct Totals {
     deleted: u64,
-    /// Deletions that passed a limit by themselves are left out, or the day's good edits would be held with them.
+    /// Deletions that passed a limit by themselves count only if they stand, or the day's good edits would be held too.
     edits: u64,
 }
 
@@ -145,19 +145,25 @@ impl ReviewPolicy {
         self.deletes.is_none() && self.edits.is_none() && self.members.is_empty()
     }
 
-    /// The totals after a commit with that `load`, and the limit that it passes. Its author had `keys` just before it.
-    pub(super) fn weigh(&self, before: Totals, load: Load, keys: u64) -> (Totals, Option<HoldReason>) {
+    /// The limit that a commit with that `load` passes. Its author had `keys` just before it.
+    pub(super) fn passed_limit(&self, before: Totals, load: Load, keys: u64) -> Option<HoldReason> {
+        let after = self.totals_after(before, load, 0, keys);
+        if after.edits > before.edits && self.is_too_much(after.edits) {
+            return Some(HoldReason::Edits(before.edits + load.replaced()));
+        }
+        self.deletes_too_many(before, load, keys).then_some(HoldReason::Deletes(after.deleted))
+    }
+
+    /// The totals after such a commit, if `standing` of its deletions reach mainline.
+    pub(super) fn totals_after(&self, before: Totals, load: Load, standing: u64, keys: u64) -> Totals {
+        let counted = if self.deletes_too_many(before, load, keys) { standing } else { load.deleted };
+        Totals { deleted: before.deleted + load.deleted, edits: before.edits + load.overwritten + counted }
+    }
+
+    fn deletes_too_many(&self, before: Totals, load: Load, keys: u64) -> bool {
         let deleted = before.deleted + load.deleted;
-        let is_wipe = load.deleted > 0
-            && (self.is_wipe(deleted, keys.saturating_add(before.deleted)) || self.is_too_much(deleted));
-        let counted = if is_wipe { load.overwritten } else { load.replaced() };
-        let edits = before.edits + counted;
-        let reason = if counted > 0 && self.is_too_much(edits) {
-            Some(HoldReason::Edits(before.edits + load.replaced()))
-        } else {
-            is_wipe.then_some(HoldReason::Deletes(deleted))
-        };
-        (Totals { deleted, edits }, reason)
+        load.deleted > 0
+            && (self.is_wipe(deleted, keys.saturating_add(before.deleted)) || self.is_too_much(deleted))
     }
 
     /// Whether any commit could pass a limit, on a day with that `load` in all.
@@ -180,9 +186,9 @@ fn the_default_policy_holds_a_wipe_and_no_ordinary_day() {
     let day = |mut keys: u64, commits: &[(u64, u64)]| {
         let mut totals = Totals::default();
         Vec::from_iter(commits.iter().map(|&(deleted, overwritten)| {
-            let (load, reason);
-            load = Load { added: 0, deleted, overwritten };
-            (totals, reason) = ReviewPolicy::default().weigh(totals, load, keys);
+            let (policy, load) = (ReviewPolicy::default(), Load { added: 0, deleted, overwritten });
+            let reason = policy.passed_limit(totals, load, keys);
+            totals = policy.totals_after(totals, load, 0, keys);
             keys -= deleted;
             reason
         }))

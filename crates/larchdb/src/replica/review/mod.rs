@@ -208,7 +208,7 @@ impl Review<'_> {
     /// Adds to `batch`, which moves mainline, what review needs to know of the commits that it gains.
     pub(super) fn follow(self, session: &Session, batch: &mut Batch, moved: &Move) -> Result<()> {
         let (old, new) = (moved.old.ledger, moved.new.ledger);
-        match self.0.is_depot() {
+        match self.0.duties().merges {
             true => Days::follow(session, batch, old, new),
             false => Notices::follow(self.0, session, batch, (old, new)),
         }
