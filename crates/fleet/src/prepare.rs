@@ -48,6 +48,9 @@ impl Host {
             self.own.dir.display()
         );
         larch.create(&["init", "--name", &Member::FOUNDER.to_string()], &[]).await?;
+        if scenario.may_be_held() {
+            larch.run(["policy", "--off"]).await?;
+        }
         larch.import(base_rows(&self.source)).await?;
 
         // Until it is merged, the import is not among mainline's commits, which are counted below.

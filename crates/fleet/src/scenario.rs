@@ -198,6 +198,12 @@ impl FromStr for Path {
 }
 
 impl Scenario {
+    /// Whether a crew's work could pass a new fleet's limits on review. All the days of a run have one date.
+    pub fn may_be_held(&self) -> bool {
+        let edits = (self.edits as u64).saturating_mul(self.nights as u64);
+        !self.editions.is_empty() || edits > (self.keys / 5).clamp(900, 50_000)
+    }
+
     /// Refuses a scenario that could not be run, or could not converge.
     pub fn check(&self) -> anyhow::Result<()> {
         const DAY: f64 = 86_400.0;
