@@ -105,7 +105,7 @@ fn a_wipe_and_its_revert_cost_only_the_work_around_them() {
 #[test]
 fn work_between_a_wipe_and_its_revert_comes_once_and_as_patches() {
     let workload = parcels(40_000);
-    let fleet = fleet_of(workload);
+    let fleet = fleet_of(workload).without_review();
     let [van, cut_off, crew, witness] = ["van-1", "van-2", "van-3", "van-4"].map(|name| fleet.van(name));
     let evening = Yardstick::at(&main_of(&van));
     work_a_day(&crew, workload, 0, 20_000);

@@ -24,7 +24,7 @@ fn counts(van: &Replica) -> [u64; 3] {
 
 #[test]
 fn through_more_steps_than_a_van_keeps_and_a_wipe() {
-    let fleet = Fleet::with_keys(2000);
+    let fleet = Fleet::with_keys(2000).without_review();
     let (van, crew) = (fleet.van("van-1"), fleet.van("van-2"));
     let evening = |van: &Replica| van.snapshot("main@evening").map(|it| it.root());
     let work = |van: &Replica, edits: Vec<Edit>| {

@@ -84,7 +84,7 @@ fn a_bulk_commit_from_a_van_and_between_depots() {
 #[test]
 fn a_bulk_commit_whose_mainline_the_depot_has_dropped() {
     let workload = Workload::new(Kind::Scattered, 120_000, 2);
-    let fleet = fleet_of(workload);
+    let fleet = fleet_of(workload).without_review();
     let (van, other) = (fleet.van("van-1"), fleet.van("van-2"));
     home(&other).put("another key", "another crew's").unwrap();
     fleet.sync(&other);

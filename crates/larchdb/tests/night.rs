@@ -45,7 +45,7 @@ fn a_sync_with_nothing_to_do_is_small() {
 
 #[test]
 fn bulk_loads_travel_both_ways() {
-    let fleet = Fleet::with_keys(120_000);
+    let fleet = Fleet::with_keys(120_000).without_review();
     let (one, two) = (fleet.van("van-1"), fleet.van("van-2"));
     let edition =
         home(&one).replace((0..150_000).map(|n| Ok(Edit::put(key(n), format!("new {n}"))))).unwrap();

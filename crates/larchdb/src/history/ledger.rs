@@ -123,7 +123,7 @@ impl Ledger {
     ) -> impl Iterator<Item = Result<(CommitId, Summary, Purpose)>> {
         let merged =
             old.changes(nodes, self).filter_map_ok(|(id, it)| Some((id, it.filter(|it| !it.is_empty())?)));
-        merged.map(|item| {
+        merged.filter_ok(|(id, _)| *id != Slice::ENTRY).map(|item| {
             let (id, entry) = item?;
             let (summary, end) = Summary::from_entry(&entry)?;
             let purpose = Purpose::in_entry(&summary, end)?;

@@ -58,6 +58,12 @@ impl Fleet {
         Fleet { served: serve(&depot, &[]), depot, dir }
     }
 
+    /// For tests in which a van makes a bulk change.
+    pub fn without_review(self) -> Fleet {
+        self.depot.review().set_policy(larchdb::ReviewPolicy::OFF).unwrap();
+        self
+    }
+
     pub fn join(&self, name: &str, role: Role) -> Replica {
         let invitation = self.depot.invite(name, role).unwrap();
         Replica::clone_from(

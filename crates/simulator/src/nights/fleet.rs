@@ -90,6 +90,8 @@ impl Fleet {
                     .save(workload.records(0..workload.keys).map(|(key, value)| Edit::put(key, value)))?;
                 founder.branch("main")?.commit("")?;
                 founder.integrate()?;
+                // These nights weigh wipes and bulk edits on their way to every van.
+                founder.review().set_policy(larchdb::ReviewPolicy::OFF)?;
                 founder
             } else {
                 let role = if layout.is_depot(index) { Role::Depot } else { Role::Van };
