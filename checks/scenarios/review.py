@@ -32,8 +32,9 @@ def run(stage: Stage) -> None:
 
     _save(van, {n: None if n < WIPED else "good" for n in range(WIPED + GOOD)})
     _save(van, {KEYS - 1: "later"})
-    told = stage.sync(van, first)
-    claim("the crew is told that its work is held", "held for review" in told.got["message"], equals=True)
+    outcome, told = van.execute(["sync", f"127.0.0.1:{first.port}"])
+    claim("a sync of held work exits with 11", outcome, equals="waiting")
+    claim("the crew is told that its work is held", "held for review" in told[0]["message"], equals=True)
     stage.sync(van, carrier)
     carrier.stop()
     stage.sync(carrier, second)
