@@ -66,7 +66,7 @@ fn a_small_edit_that_happens_to_restore_some_values_travels_as_patches() {
 fn overwritten_values_that_a_van_restores_travel_by_reference_beside_its_other_work() {
     for keys in [10_000, 110_000] {
         let workload = Workload::new(Kind::Tiny, keys, 2);
-        let fleet = fleet_of(workload);
+        let fleet = fleet_of(workload).without_review();
         let (van, second) = (fleet.van("van-1"), fleet.join("depot-2", Role::Depot));
         let mut random = larch_workload::Random::new(3);
         let spoil = |edit: Edit| Edit::put(edit.key, random.bits().to_le_bytes().to_vec());

@@ -60,7 +60,7 @@ pub fn rewrite(workload: Workload) -> [Weight; 2] {
 
 /// A van deletes half of the records, and reverts that the next day. Both ways count, against sending them again.
 pub fn revert(workload: Workload) -> Weight {
-    let fleet = fleet_of(workload);
+    let fleet = fleet_of(workload).without_review();
     let (van, whole) = (fleet.van("van-1"), main_of(&fleet.depot).root());
     home(&van).save(workload.records(0..workload.keys / 2).map(|(key, _)| Edit::delete(key))).unwrap();
     let wipe = home(&van).commit("").unwrap().unwrap();
