@@ -72,7 +72,7 @@ fn assert_near(what: &str, bytes: u64, direct: u64) {
 #[test]
 fn a_bulk_commit_from_a_van_and_between_depots() {
     let workload = Workload::new(Kind::Scattered, 120_000, 1);
-    let fleet = fleet_of(workload);
+    let fleet = fleet_of(workload).without_review();
     let (van, second) = (fleet.van("van-1"), fleet.join("depot-2", Role::Depot));
     let direct = rewrite_a_field(&van, workload);
     assert_near("bulk from a van", fleet.sync(&van).traffic.sent, direct);
