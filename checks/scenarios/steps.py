@@ -34,6 +34,7 @@ class Steps:
         self.wave = 0
         self.in_mid_step: set[str] = set()
         self.depot = stage.found()
+        self.depot.must("policy", "--off")
         CommandLine(self.depot).save(waves.rows(0), waves.VALUE_SIZE)
         self.depot.must("integrate")
         self.depot.serve()

@@ -32,6 +32,7 @@ class Wipes:
         self.stage = stage
         self.disk = disk
         self.depot = stage.found()
+        self.depot.must("policy", "--off")
         self.expected: Rows = {}
         self.save(self.depot, {key: f"first/{key}" for key in KEYS})
         self.depot.serve()
