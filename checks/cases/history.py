@@ -1,10 +1,13 @@
 """Conflicts, proofs, taking work back, and what is retained."""
 
 import json
+import time
 
 from checks.cases.scene import Case, Scene, one, outcome, put, sides, sync
 from checks.harness.faults import wrong_clock
 from checks.harness.replica import Replica
+
+DATED_KEYS = ["a1", "a2", "b1", "b2", "b3"]
 
 
 def _first_change(replica: Replica, since: str) -> dict[str, object]:
@@ -162,4 +165,49 @@ def retention(scene: Scene) -> None:
     scene.claim("but for the evening's", sides(depot, "k", "main@evening"), equals=["4"])
 
 
-CASES: list[Case] = [conflicts, put_back, fields, spellings, reverts, pages, cursors, retention]
+def _reads(depot: Replica, revision: str) -> list[object]:
+    def rows(*arguments: str) -> list[object]:
+        result, lines = depot.execute(arguments)
+        members = ("key", "value", "conflict", "count", "old", "new")
+        return [result] + [
+            [[line.get(name) for name in members], [side.get("value") for side in line.get("sides", [])]]
+            for line in lines
+        ]
+
+    commands = (["scan"], ["count"], ["conflicts"], ["diff", "start"])
+    ranges = [rows(*command, revision, *span) for command in commands for span in (["--prefix=b"], [])]
+    return [*(rows("get", key, revision) for key in DATED_KEYS), *ranges]
+
+
+def dates(scene: Scene) -> None:
+    """A depot that has dropped its earlier mainlines still reads each as it was."""
+    depot, vans, chance = scene.depot, scene.vans(3), scene.chance
+    depot.must("tag", "start")
+    seen, commits = dict[str, list[object]](), list[str]()
+    for day in range(10):
+        if day == 5:
+            depot.must("settings", "--merge-fields", "true")
+        for van in vans:
+            for key in chance.sample(DATED_KEYS, 2):
+                record = json.dumps({field: chance.randrange(2) for field in "xyz"})
+                van.must(*chance.choice([["delete", key], *[["put", key, record]] * 3]), "--resolve")
+        if day % 3 == 2:
+            depot.must("revert", commits.pop(chance.randrange(len(commits))))
+        van = chance.choice(vans)
+        put(van, **{f"day-{day}": "done"})
+        commits.append(one(van, "commit")["commit"])
+        sync(depot, chance.choice(vans), van)
+        depot.must("integrate")
+        now = int(time.time()) + 1
+        seen[time.strftime("main@%Y-%m-%dT%H:%M:%SZ", time.gmtime(now))] = _reads(depot, "main")
+        time.sleep(max(0.0, now + 1 - time.time()))
+    scene.stage.keep_least(depot)
+    for revision, reads in seen.items():
+        depot.must("gc")
+        differences = [
+            pair for pair in zip(_reads(depot, revision), reads, strict=True) if pair[0] != pair[1]
+        ]
+        scene.claim(f"{revision} reads as it did then", differences, equals=[])
+
+
+CASES: list[Case] = [dates, conflicts, put_back, fields, spellings, reverts, pages, cursors, retention]
