@@ -31,9 +31,10 @@ struct Template {
     witness: Witness,
 }
 
-thread_local!(static TEMPLATES: RefCell<[Option<Rc<Template>>; 3]> = RefCell::default());
+thread_local!(static TEMPLATES: RefCell<[Option<Rc<Template>>; 4]> = RefCell::default());
 
 pub struct Fleet {
+    pub start: Start,
     template: Option<Rc<Template>>,
     /// Only those that a step has named.
     pub machines: BTreeMap<String, Machine>,
@@ -52,6 +53,7 @@ impl Fleet {
             witness: template.witness.clone(),
             template: Some(template),
             is_verbose,
+            start,
             ..Fleet::empty()
         };
         fleet.clock.tick(1000);
@@ -60,7 +62,7 @@ impl Fleet {
 
     fn empty() -> Fleet {
         let (machines, witness, clock) = Default::default();
-        Fleet { template: None, machines, witness, clock, is_verbose: false }
+        Fleet { start: Start::Letters, template: None, machines, witness, clock, is_verbose: false }
     }
 
     fn found(start: Start) -> Checked<Template> {
@@ -70,7 +72,7 @@ impl Fleet {
         let steps = match start {
             Start::Letters => &["d1 put k A"][..],
             Start::Records => &["d1 put k Axp"],
-            Start::Fields => &["d1 fields on", "d1 put k Axp"],
+            Start::Fields | Start::Spellings => &["d1 fields on", "d1 put k Axp"],
         };
         steps.iter().chain(&["d1 integrate"]).try_for_each(|step| fleet.say(step))?;
         let names = DEPOTS.into_iter().chain([LATE_DEPOT]).chain(VANS);

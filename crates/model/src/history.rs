@@ -16,9 +16,12 @@ pub enum Start {
     Records,
     /// The same, in a fleet that merges by field.
     Fields,
+    /// The same again, and machines with even numbers spell their JSON in another way.
+    Spellings,
 }
 
-const START_WORDS: [(Start, &str); 2] = [(Start::Records, "records"), (Start::Fields, "fields")];
+const START_WORDS: [(Start, &str); 3] =
+    [(Start::Records, "records"), (Start::Fields, "fields"), (Start::Spellings, "spellings")];
 
 /// One command.
 #[derive(Clone)]

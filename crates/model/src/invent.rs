@@ -150,6 +150,8 @@ pub fn invent(seed: u64, themes: &[Theme], required: &[Theme]) -> History {
         Theme::all().iter().filter(|it| random.below(20) < in_twenty && themes.contains(it)).collect_vec();
     let has = |theme| themes.contains(&&theme) || required.contains(&theme);
     let start = match (has(Theme::Fields), has(Theme::Switches)) {
+        // Whole values are compared byte for byte, and the model's files have one spelling.
+        (true, false) if !has(Theme::Files) && seed % 2 == 1 => Start::Spellings,
         (true, _) => Start::Fields,
         (false, true) => Start::Records,
         (false, false) => Start::Letters,

@@ -82,6 +82,9 @@ fn search(arguments: &Arguments, themes: &[Theme]) -> bool {
     let work = || {
         let numbers = std::iter::repeat_with(|| next.fetch_add(1, Relaxed));
         for seed in numbers.take_while(|&it| it < arguments.seeds).map(|it| arguments.from.wrapping_add(it)) {
+            if seed != arguments.from && seed.is_multiple_of(1000) {
+                eprintln!("at seed {seed}, {} have gone wrong", failed.load(Relaxed));
+            }
             let is_shown = |fault: Fault| {
                 failed.fetch_add(1, Relaxed);
                 let is_wanted = arguments.faults.is_empty() || arguments.faults.contains(&fault);

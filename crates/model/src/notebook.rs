@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use larchdb::{CommitId, Origin};
+use larchdb::{Bytes, CommitId, Origin};
 
 use crate::oracle::{Commits, Deed, Intent, Sight, Stint};
 use crate::{Sides, Value};
@@ -40,6 +40,8 @@ pub struct Notebook {
     pub made: Commits,
     /// The crew's last export. It lies on the machine's disk, so it is copied and lost with that.
     pub file: Option<File>,
+    /// How the branch last spelt each value that a save then replaced.
+    pub texts: BTreeMap<(&'static str, Value), Option<Bytes>>,
 }
 
 pub type Rows = BTreeMap<&'static str, Value>;
@@ -105,6 +107,7 @@ impl Notebook {
             moves: Vec::new(),
             made: Commits::new(),
             file: None,
+            texts: BTreeMap::new(),
         }
     }
 

@@ -66,9 +66,11 @@ pub fn shrink(mut history: History, mut violation: Violation) -> (History, Viola
             break;
         }
     }
-    if history.start == Start::Fields {
-        let trial = History { start: Start::Records, ..history.clone() };
-        attempt(&mut history, trial);
+    for (start, simpler) in [(Start::Spellings, Start::Fields), (Start::Fields, Start::Records)] {
+        if history.start == start {
+            let trial = History { start: simpler, ..history.clone() };
+            attempt(&mut history, trial);
+        }
     }
     (history, violation)
 }

@@ -15,6 +15,17 @@ const NO_SITE: u8 = b'~';
 /// The fields that lie inside `site`.
 pub const IN_SITE: Range<usize> = 1..FIELDS;
 
+/// Texts that mean the same. Larch's own comparison is under test, so the model does not use it.
+const SPELLINGS: [(&str, &str); 7] = [
+    (":", ": "),
+    ("A", r"\u0041"),
+    ("B", r"\u0042"),
+    ("p", r"\u0070"),
+    ("q", r"\u0071"),
+    ("x", r"\u0078"),
+    ("y", r"\u0079"),
+];
+
 /// What a key can hold.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Value {
@@ -35,10 +46,11 @@ impl Value {
     /// The value that is stored as these bytes.
     pub fn read(stored: Option<&Bytes>) -> Value {
         let Some(stored) = stored else { return Value::Absent };
-        let letter = |offset: usize| stored.get(offset).copied().unwrap_or(NO_FIELD);
+        let plain = plainly_spelt(stored);
+        let letter = |offset: usize| plain.get(offset).copied().unwrap_or(NO_FIELD);
         let records =
             [[letter(10), letter(28), letter(39)], [letter(10), NO_SITE, NO_SITE]].map(Value::Record);
-        let record = records.into_iter().find(|record| record.stored().as_ref() == Some(stored));
+        let record = records.into_iter().find(|record| record.stored().as_ref() == Some(&plain));
         record.unwrap_or_else(|| Value::Opaque(stored.clone()))
     }
 
@@ -57,6 +69,13 @@ impl Value {
                 Some(format!(r#"{{"owner":"{owner}","site":{{"use":"{usage}"{zone}}}}}"#).into())
             }
         }
+    }
+
+    /// The same JSON as another program would write it.
+    pub(crate) fn respelt(&self) -> Option<Bytes> {
+        let Some(stored) = self.stored().filter(|_| self.is_record()) else { return self.stored() };
+        let text = String::from_utf8_lossy(&stored).into_owned();
+        Some(SPELLINGS.iter().fold(text, |text, (plain, other)| text.replace(plain, other)).into())
     }
 
     /// A value as a step spells it. A dot in a record keeps that field of `shown`, as in `.y.`. An edit
@@ -101,6 +120,13 @@ impl Value {
             whole => whole.clone(),
         }
     }
+}
+
+fn plainly_spelt(stored: &Bytes) -> Bytes {
+    let Some(text) = str::from_utf8(stored).ok().filter(|it| it.starts_with('{')) else {
+        return stored.clone();
+    };
+    SPELLINGS.iter().fold(text.to_owned(), |text, (plain, other)| text.replace(other, plain)).into()
 }
 
 impl Sides {

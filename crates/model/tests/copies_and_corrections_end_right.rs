@@ -66,3 +66,22 @@ fn correcting_an_imported_cell_is_an_ordinary_write() {
     }
     ends("k=C", "v1 export; v1 reimport k B; v1 commit; v1 undo; v2 put k C");
 }
+
+#[test]
+fn an_object_that_is_removed_and_made_again_counts_as_taken_back() {
+    ends_both_ways("k=Axp|Ay_|A~~", "records; v1 put k .~~; v1 mirror; v1 put k .y.");
+}
+
+#[test]
+fn a_put_back_is_in_no_doubt_if_its_twin_reverts_the_same_write() {
+    let forked = "v1 put k C; v1 commit; v1 put k A; v1 mirror; v1 put k C";
+    ends_both_ways("k=D", &format!("{forked}; v1 revert 0; v1 put k D"));
+    ends_both_ways("k=A|D", &format!("{forked}; v1 commit; v1 revert 1; v1 put k D"));
+}
+
+#[test]
+fn any_value_counts_as_imported_where_a_files_edit_had_been_made_before() {
+    let mistake = "v1 put k C; v1 put k B; d1 put k D";
+    ends("k=B|D", &format!("v1 export; d1 put k B; v1 sync d1; v1 reimport k B; {mistake}"));
+    ends("k=D", &format!("v1 export; v1 reimport k B; v1 sync d1; {mistake}"));
+}

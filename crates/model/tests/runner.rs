@@ -14,6 +14,7 @@ mod parts;
 mod rare_meetings_end_right;
 mod rulings_made_apart_cost_no_write;
 mod slips_are_reviewed_at_depots_apart;
+mod spellings_make_no_conflict;
 mod support;
 mod the_oracle_refuses_wrong_ends;
 mod undo_stops_at_a_copys_commits;

@@ -4,7 +4,7 @@ use larchdb::{Branch, CommitId, ErrorKind, Replica};
 
 use super::Slot;
 use crate::fleet::Fleet;
-use crate::history::Step;
+use crate::history::{Start, Step};
 use crate::machine::Machine;
 use crate::notebook::{KEYS, Notebook};
 use crate::oracle::Deed;
@@ -72,6 +72,21 @@ impl<'f, 's> Scene<'f, 's> {
     pub fn value(&mut self) -> Value {
         let (key, word) = (self.key(), self.word(Slot::Value));
         Value::spelled(word, self.notebook().shows(key).last())
+    }
+
+    /// The edit that saves the value. A crew that goes back to a value restores its text too, as a put-back must.
+    pub fn edit(&mut self, key: &'static str, value: &Value) -> Checked<larchdb::Edit> {
+        let state = self.handle()?.snapshot()?.state(key)?;
+        let respells = self.fleet.start == Start::Spellings && self.name.contains(['2', '4']);
+        let texts = &mut self.notebook().texts;
+        if !state.is_conflict() {
+            texts.insert((key, Value::read(state.value())), state.value().cloned());
+        }
+        let fresh = || if respells { value.respelt() } else { value.stored() };
+        Ok(larchdb::Edit {
+            key: key.into(),
+            value: texts.get(&(key, value.clone())).cloned().unwrap_or_else(fresh),
+        })
     }
 
     /// A value for each key.

@@ -2,7 +2,7 @@
 
 use larchdb::files::{ImportOptions, ReadOptions, read};
 use larchdb::rows::{Row, value_row};
-use larchdb::{Branch, Choice, Edit, ErrorKind, KeyRange, Mark, Snapshot, State};
+use larchdb::{Branch, Choice, ErrorKind, KeyRange, Mark, Snapshot, State};
 
 use super::Scene;
 use super::scene::{known_key, unless_refused};
@@ -15,7 +15,7 @@ use crate::{Fault, Sides, Value};
 /// A plain put or delete, which a key in conflict refuses.
 pub fn put(scene: &mut Scene) -> Checked<bool> {
     let (key, value) = (scene.key(), scene.value());
-    let saved = scene.handle()?.save([Edit { key: key.into(), value: value.stored() }]);
+    let saved = scene.handle()?.save([scene.edit(key, &value)?]);
     let shown = scene.notebook().shows(key).clone();
     if shown.is_conflict() {
         let is_refused = saved.is_err_and(|error| error.kind() == ErrorKind::Conflict);
@@ -32,7 +32,7 @@ pub fn set(scene: &mut Scene) -> Checked<bool> {
     if !scene.notebook().shows(key).is_conflict() {
         return put(scene);
     }
-    let saved = scene.handle()?.resolving().save([Edit { key: key.into(), value: value.stored() }])?;
+    let saved = scene.handle()?.resolving().save([scene.edit(key, &value)?])?;
     note_save(scene, &saved, key, value)
 }
 
@@ -50,8 +50,8 @@ pub fn save_both(scene: &mut Scene) -> Checked<bool> {
     let (values, branch) = (scene.values(), scene.handle()?);
     let has_conflict = scene.notebook().contents().values().any(Sides::is_conflict);
     let branch = if has_conflict { branch.resolving() } else { branch };
-    let saved =
-        branch.save(values.iter().map(|(key, value)| Edit { key: (*key).into(), value: value.stored() }))?;
+    let edits: Checked<Vec<_>> = values.iter().map(|(key, value)| scene.edit(key, value)).collect();
+    let saved = branch.save(edits?)?;
     note_saves(scene, &saved, values)
 }
 
@@ -126,7 +126,8 @@ pub fn note_repeated(scene: &mut Scene, repeated: impl IntoIterator<Item = (&'st
 /// Imports a file of one row, which joins a conflict if it meets one.
 pub fn import(scene: &mut Scene) -> Checked<bool> {
     let (key, value) = (scene.key(), scene.value());
-    let saved = import_row(&scene.handle()?, key.as_bytes(), &value)?;
+    let text = scene.edit(key, &value)?.value.map_or(Value::Absent, Value::Opaque);
+    let saved = import_row(&scene.handle()?, key.as_bytes(), &text)?;
     let shown = scene.notebook().shows(key).clone();
     if !shown.is_conflict() {
         return note_save(scene, &saved, key, value);

@@ -18,7 +18,7 @@ use stint::Stints;
 pub use stint::{Merge, Stint};
 
 use crate::value::FIELDS;
-use crate::{Fault, Sides, Violation};
+use crate::{Fault, Sides, Value, Violation};
 
 /// A set of commits.
 pub type Commits = BTreeSet<CommitId>;
@@ -112,22 +112,28 @@ pub struct Oracle {
     /// For each key, in the order in which they were done. The first is the key's absence at the start.
     entries: BTreeMap<Bytes, Vec<Entry>>,
     stints: Stints,
-    /// For each author, the edits that its files have brought.
-    imports: BTreeMap<String, Vec<Deed>>,
+    /// For each author, the edits that its files have brought. Each has whether its receipt may stand for any value.
+    imports: BTreeMap<String, Vec<(Deed, bool)>>,
 }
 
 impl Oracle {
     /// Notes a deed that has been sealed. `on_mainline` is what the branch's mainline held, if that is known.
     pub fn record(&mut self, occasion: Occasion, deed: Deed, on_mainline: Option<&Sides>) {
         let entries = self.entries.entry(deed.key.clone()).or_insert_with(|| vec![Entry::absence()]);
-        let imports = self.imports.get(occasion.author).into_iter().flatten().filter(|it| it.key == deed.key);
-        let cells = Vec::from_iter(imports.flat_map(Deed::cells));
+        let imports =
+            self.imports.get(occasion.author).into_iter().flatten().filter(|it| it.0.key == deed.key);
+        let cells = imports.flat_map(|(edit, is_vague)| {
+            edit.cells().map(|(field, value)| (field, Some(value).filter(|_| !*is_vague)))
+        });
+        let cells = Vec::from_iter(cells);
         for entry in entries.iter_mut().filter(|_| !cells.is_empty()) {
             // Once a cell has been imported with two values, any value there counts as imported.
             entry.may_be_imported |= entry.author == occasion.author
                 && entry.deed.cells().any(|(field, own)| {
                     let mut values = cells.iter().filter(|it| it.0 == field).map(|it| &it.1);
-                    values.next().is_some_and(|first| *first == own || values.any(|it| it != first))
+                    values.next().is_some_and(|first| {
+                        first.as_ref().is_none_or(|it| *it == own) || values.any(|it| it != first)
+                    })
                 });
         }
         entries.push(Entry::new(entries, occasion, deed, on_mainline));
@@ -141,8 +147,19 @@ impl Oracle {
     }
 
     /// Notes an edit in a file that `author` has imported. A write of the same cell cannot be told from it.
-    pub(crate) fn note_import(&mut self, author: &str, edit: Deed) {
-        self.imports.entry(author.into()).or_default().push(edit);
+    /// Nor can any write there, once an import has found that its edit may have been made before.
+    pub(crate) fn note_import(&mut self, author: &str, edit: Deed, shown: &Sides) {
+        let (key, imports) = (edit.key.clone(), self.imports.entry(author.into()).or_default());
+        imports.push((edit, false));
+        for (edit, is_vague) in imports.iter_mut().filter(|it| it.0.key == key) {
+            let is_added = edit.shown == Value::Absent.into();
+            let has_it = |state: &Sides| {
+                (is_added && state.0.iter().any(|it| *it != Value::Absent))
+                    || edit.cells().any(|(field, value)| value.0.is_subset(&state.field(field).0))
+            };
+            let written = self.entries.get(&key).into_iter().flatten().skip(1).map(|it| &it.deed.written);
+            *is_vague |= written.chain([shown]).any(has_it);
+        }
     }
 
     /// Says whether the commit's write to the key surely holds an import that stands. No put-back reaches over one.

@@ -47,6 +47,12 @@ impl Stint {
             let has_room = |state: &Sides| state.0.iter().all(|it: &Value| it.has_room_for(field));
             let is_clear =
                 field == WHOLE || is_there(&new) || [sealed, before, after].into_iter().all(has_room);
+            // Whether an object is there counts as a field of its own.
+            if field != WHOLE && has_room(sealed) && !has_room(before) && has_room(after) {
+                self.returned.may.insert(Bytes::copy_from_slice(key));
+                let is_settled = [sealed, before, after].iter().all(|it| !it.is_conflict());
+                self.returned.must.extend(is_settled.then(|| Bytes::copy_from_slice(key)));
+            }
             if old != new
                 && (new == first
                     || field != WHOLE
@@ -200,6 +206,12 @@ impl Stints {
                 its.written == deed.written
                     && (bound == Bound::Must || !matches!(its.intent, Intent::Unknown(_)))
             });
+            // A revert that ends the twin's stint goes back to what its target had replaced.
+            let mut reverted =
+                writes.iter().map(|&it| &entries[it]).filter(|it| it.deed.written.0.is_empty());
+            let may_agree = reverted
+                .any(|it| it.takes_back.may.iter().any(|&target| entries[target].deed.shown == deed.written));
+            let agrees = agrees || (bound == Bound::Must && may_agree);
             let is_withdrawn_unawares = entries.iter().any(|it| {
                 it.commit.is_some_and(|id| held.contains(&id))
                     && !it.knew.contains(&at)
