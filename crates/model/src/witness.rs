@@ -1,10 +1,10 @@
 //! Reading replicas through the public API after each step, to tell the oracle and to have it judge.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 use larch_trust::PublicKey;
-use larchdb::{CommitId, MainlineId, Replica, Snapshot};
+use larchdb::{CommitId, KeyWrite, MainlineId, Replica, Snapshot};
 
 use crate::actions::known_key;
 use crate::keys::Keys;
@@ -38,6 +38,9 @@ pub struct Witness {
     mainlines: BTreeMap<MainlineId, (Commits, Contents)>,
     /// What the first depot that had each mainline gave as a key's history.
     histories: BTreeMap<(MainlineId, &'static str), BTreeMap<CommitId, [Sides; 2]>>,
+    /// What each depot's mainline has held while a key's history had just these commits.
+    held_after: BTreeMap<(&'static str, Commits), Vec<(String, Sides)>>,
+    vans_asked: BTreeSet<(String, MainlineId)>,
 }
 
 impl Witness {
@@ -169,7 +172,14 @@ impl Witness {
             let known = self.merged_at.entry(machine.replica.name().into()).or_default();
             if !merged.is_subset(known) {
                 known.extend(merged);
-                self.judge_history(&mainline)?;
+                self.judge_history(machine.replica.name(), &mainline)?;
+            }
+        } else if self.vans_asked.insert((machine.replica.name().into(), mainline.origin().mainline)) {
+            for (key, held) in contents_of(&mainline)? {
+                let history = mainline.history(key)?;
+                if let Some(newest) = history.writes.first().filter(|_| history.commits_not_here == 0) {
+                    judge_newest(key, newest, &held)?;
+                }
             }
         }
         for (name, notebook) in &machine.notebooks {
@@ -204,7 +214,7 @@ impl Witness {
     }
 
     /// The newest line of a key's history on a depot agrees with its mainline, and every line with other depots'.
-    fn judge_history(&mut self, mainline: &Snapshot) -> Checked {
+    fn judge_history(&mut self, depot: &str, mainline: &Snapshot) -> Checked {
         for (key, held) in contents_of(mainline)? {
             let writes = mainline.history(key)?.writes;
             let lines =
@@ -216,6 +226,7 @@ impl Witness {
                 format!("depots with one mainline differ on the history of {key}")
             })?;
             let Some(newest) = writes.first() else { continue };
+            self.judge_merged(depot, key, &writes, &held)?;
             let told = Sides::from(&newest.update.new);
             // An ordinary write may have met others, or have been merged with them by field.
             let is_whole = !told.is_conflict() && !told.last().is_record() && self.written_off.is_empty();
@@ -225,6 +236,23 @@ impl Witness {
             };
             Fault::FalseHistory
                 .unless(agrees, || format!("{key}={held}, and its history ends with {told}"))?;
+        }
+        Ok(())
+    }
+
+    /// Wherever a mainline was seen with just the writes up to some line, that line gives what it held.
+    fn judge_merged(&mut self, depot: &str, key: &'static str, writes: &[KeyWrite], held: &Sides) -> Checked {
+        judge_newest(key, &writes[0], held)?;
+        let up_to = |line: usize| (key, Commits::from_iter(writes[line..].iter().map(|it| it.entry.id)));
+        self.held_after.entry(up_to(0)).or_default().push((depot.into(), held.clone()));
+        for (line, write) in writes.iter().enumerate().filter(|(_, it)| !it.is_provisional) {
+            let seen = self.held_after.get(&up_to(line)).map_or(&[][..], Vec::as_slice);
+            // Another depot may have taken this write together with the next.
+            let has_stood_here = seen.iter().any(|(at, _)| at == depot || write.merged.is_some());
+            let told = after(write);
+            Fault::FalseHistory.unless(!has_stood_here || seen.iter().any(|(_, it)| *it == told), || {
+                format!("the history of {key} says {told} where mainline held {}", seen[0].1)
+            })?;
         }
         Ok(())
     }
@@ -254,6 +282,17 @@ impl Witness {
     pub fn mainline(&self, machine: &Machine) -> Checked<&(Commits, Contents)> {
         Ok(&self.mainlines[&mainline_of(machine)?.origin().mainline])
     }
+}
+
+/// What a line of history says that mainline held.
+fn after(write: &KeyWrite) -> Sides {
+    write.merged.as_ref().unwrap_or(&write.update.new).into()
+}
+
+fn judge_newest(key: &str, newest: &KeyWrite, held: &Sides) -> Checked {
+    let told = after(newest);
+    Fault::FalseHistory
+        .unless(told == *held, || format!("{key}={held}, and its history says that {told} was merged"))
 }
 
 /// A notebook for a branch that has no saves.
