@@ -271,3 +271,22 @@ fn a_write_off_keeps_a_depots_unsealed_saves() {
         },
     );
 }
+
+/// Each van passes the depot over in its turn, and the other then seems to be a way home that lacks nothing.
+#[test]
+fn vans_that_are_linked_to_each_other_still_report_a_mainline_that_their_depot_lost() {
+    rehearse(
+        || Plan { most_extra_links: 2, ..fleet(1, 2, 4) },
+        0..6,
+        "a van tells depots of a mainline that they lack",
+        async |world, variation| {
+            then(world, 10.0, |_| ()).await;
+            then(world, 0.0, |it| it.back_up(0)).await;
+            then(world, 10.0, |it| it.commit(0, "lost", "with the depot")).await;
+            then(world, 0.0, |it| (1..3).for_each(|van| it.collect_a_day_later(van))).await;
+            then(world, 0.0, |it| it.stop(2, Break::Reset)).await;
+            then(world, 12.0 + 3.0 * variation as f64, |it| it.restore_as(0, true)).await;
+            then(world, 0.0, |it| it.boot(2)).await;
+        },
+    );
+}

@@ -180,6 +180,10 @@ impl Van {
     fn is_stranded(&self, view: &View) -> bool {
         let mut upstream = self.upstream();
         upstream.retain(|peer| peer.state().news_heard > 0);
+        // A neighbour that stands in for a depot which is passed over may be stranded behind that very depot.
+        if upstream.iter().any(|peer| peer.is_depot()) {
+            upstream.retain(|peer| peer.is_depot());
+        }
         !upstream.is_empty() && upstream.iter().all(|peer| peer.lacks_some_of(view))
     }
 }
