@@ -12,7 +12,9 @@ never as floats, so `9007199254740993` and `9007199254740992` differ. A text tha
 
 - A commit that names the rule writes only the fields whose values it changes.
 - An earlier commit still writes every field that it respelt. Where it meets a newer one, equal values are no dispute.
-- Choosing among a conflict's spellings is a write. Otherwise that conflict could never be resolved.
+- Choosing among sides that differ only in spelling is a write. Otherwise that conflict could never be resolved. At first any choice of spelling was a write,
+  and the crew model found that resolving one field then conflicted with a real edit of another.
+- A joined record is no side beside another spelling of itself.
 - A whole value that is no object need not be JSON at all, so it is still compared byte for byte.
 
 ## What was weighed

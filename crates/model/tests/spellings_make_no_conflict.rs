@@ -9,3 +9,14 @@ fn only_the_values_of_fields_count() {
     ends("j=Bxp", "spellings; v1 put j B..; v2 put j B..");
     ends("k=Byp|Cyp", "spellings; v1 put k C..; v2 put k By.");
 }
+
+#[test]
+fn a_resolution_does_not_write_a_field_that_its_sides_only_spelt_differently() {
+    let disputed = "spellings; v2 put k .y.; v1 put k .z.; v2 sync d1; v1 sync d1; v2 sync d1";
+    ends("k=Byp", &format!("{disputed}; v1 set k .y.; v2 set k By."));
+}
+
+#[test]
+fn a_joined_record_is_no_side_beside_another_spelling_of_itself() {
+    ends("k=Cyp", "spellings; v2 put k .y.; v2 image; v2 restore; d1 put k .y.; v2 sync d1; d1 put k C..");
+}

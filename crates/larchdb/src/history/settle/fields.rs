@@ -216,11 +216,13 @@ impl Fields {
         Shown { texts: self.distinct_parts_by(values, Sameness::ByText), parts: self.distinct_parts(values) }
     }
 
-    /// Whether `new` changes each field. Choosing among several spellings is a change, or their conflict would stay.
+    /// Whether `new` changes each field. Choosing among sides that differ only in spelling is a change, or their
+    /// conflict would stay.
     pub fn changed(&mut self, old: &Shown, new: &Option<Bytes>, sameness: Sameness) -> Vec<bool> {
         let compared = if sameness == Sameness::ByText { &old.texts } else { &old.parts };
+        let is_one_value = old.parts.iter().all(|parts| parts.len() == 1);
         itertools::izip!(&old.texts, compared, self.split_by(new, sameness))
-            .map(|(texts, old, new)| texts.len() > 1 || old.iter().any(|old| *old != new))
+            .map(|(texts, old, new)| (is_one_value && texts.len() > 1) || old.iter().any(|old| *old != new))
             .collect()
     }
 

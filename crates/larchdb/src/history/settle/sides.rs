@@ -5,8 +5,8 @@ use std::collections::{BTreeSet, HashMap};
 use itertools::Itertools;
 use larch_tree::MAX_VALUE;
 
-use super::fields::{Part, Parts};
-use super::{Case, Verdict};
+use super::fields::{Part, Parts, Sameness};
+use super::{Case, Claim, Verdict};
 use crate::Result;
 use crate::history::{Side, State};
 
@@ -59,9 +59,14 @@ pub fn verdict(case: &Case, mut cells: Vec<Vec<usize>>, respellings: Vec<usize>)
         deciding = carriers(case, &cells);
         sides = deciding.iter().map(|&claim| case.claims[claim].side.clone()).collect();
     }
-    let state = State::from_sides(
-        sides.into_iter().chain(joined.iter().map(|&claim| case.claims[claim].side.clone())),
-    );
+    // Under rule 5, another spelling of a side is no side of its own.
+    let is_by_value = all_fit && case.acts.iter().any(|act| act.sameness == Sameness::ByValue);
+    let joined_sides = joined.iter().map(|&claim| {
+        let Claim { side, parts, .. } = &case.claims[claim];
+        let first = values.entry(parts.clone()).or_insert_with(|| side.value.clone());
+        Side { value: if is_by_value { first.clone() } else { side.value.clone() }, ..side.clone() }
+    });
+    let state = State::from_sides(sides.into_iter().chain(joined_sides));
     let acts = deciding.union(&joined).filter(|_| state.is_conflict()).map(|&claim| case.claims[claim].act);
     Ok(Verdict {
         writers: acts.clone().flatten().map(|act| case.acts[act].id).collect(),
