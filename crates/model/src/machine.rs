@@ -63,6 +63,8 @@ pub struct Machine {
     pub spare: Option<(Image, Notebooks)>,
     pub has_collected: bool,
     pub diary: Diary,
+    /// On a depot: the commits that have been newest in each key's history, on this disk.
+    pub has_ended_with: BTreeSet<(&'static str, larchdb::CommitId)>,
     /// On a van: depots' own commits, which it learned from their authors.
     pub entrusted: Commits,
     /// Its own commits that were unsent when it took a new key.
@@ -88,6 +90,7 @@ impl Machine {
             spare: None,
             has_collected: false,
             diary: Diary::default(),
+            has_ended_with: BTreeSet::new(),
             entrusted,
             carried_over,
             has_revoked,

@@ -25,7 +25,7 @@ pub struct Notebook {
     saves: Contents,
     pub stint: Stint,
     /// Whether those saves were found on a copy that can tell what it is, and so must be sealed as joins.
-    is_copied: bool,
+    pub is_copied: bool,
     /// What imports have changed since the last commit.
     pub imported: Vec<Deed>,
     /// The local commits whose merge a commit of this branch has called undone.
@@ -117,11 +117,6 @@ impl Notebook {
 
     pub fn contents(&self) -> Contents {
         KEYS.map(|key| (key, self.shows(key).clone())).into()
-    }
-
-    /// Whether it came with work that it must seal before its first write.
-    pub fn has_copied_work(&self) -> bool {
-        self.is_copied
     }
 
     pub fn save(&mut self, key: &'static str, written: Sides) {

@@ -38,8 +38,8 @@ pub struct Witness {
     mainlines: BTreeMap<MainlineId, (Commits, Contents)>,
     /// What the first depot that had each mainline gave as a key's history.
     histories: BTreeMap<(MainlineId, &'static str), BTreeMap<CommitId, [Sides; 2]>>,
-    /// What each depot's mainline has held while a key's history had just these commits.
-    held_after: BTreeMap<(&'static str, Commits), Vec<(String, Sides)>>,
+    /// What mainlines have held while a key's history had just these commits.
+    held_after: BTreeMap<(&'static str, Commits), Vec<Sides>>,
     vans_asked: BTreeSet<(String, MainlineId)>,
 }
 
@@ -164,7 +164,7 @@ impl Witness {
     }
 
     /// Judges the machine's mainline and branches. Every commit that they hold must have been noted.
-    pub fn judge(&mut self, machine: &Machine) -> Checked {
+    pub fn judge(&mut self, machine: &mut Machine) -> Checked {
         let mainline = mainline_of(machine)?;
         self.judge_mainline(&mainline)?;
         if machine.is_depot() {
@@ -172,7 +172,7 @@ impl Witness {
             let known = self.merged_at.entry(machine.replica.name().into()).or_default();
             if !merged.is_subset(known) {
                 known.extend(merged);
-                self.judge_history(machine.replica.name(), &mainline)?;
+                self.judge_history(machine, &mainline)?;
             }
         } else if self.vans_asked.insert((machine.replica.name().into(), mainline.origin().mainline)) {
             for (key, held) in contents_of(&mainline)? {
@@ -214,7 +214,7 @@ impl Witness {
     }
 
     /// The newest line of a key's history on a depot agrees with its mainline, and every line with other depots'.
-    fn judge_history(&mut self, depot: &str, mainline: &Snapshot) -> Checked {
+    fn judge_history(&mut self, depot: &mut Machine, mainline: &Snapshot) -> Checked {
         for (key, held) in contents_of(mainline)? {
             let writes = mainline.history(key)?.writes;
             let lines =
@@ -241,18 +241,32 @@ impl Witness {
     }
 
     /// Wherever a mainline was seen with just the writes up to some line, that line gives what it held.
-    fn judge_merged(&mut self, depot: &str, key: &'static str, writes: &[KeyWrite], held: &Sides) -> Checked {
+    fn judge_merged(
+        &mut self,
+        depot: &mut Machine,
+        key: &'static str,
+        writes: &[KeyWrite],
+        held: &Sides,
+    ) -> Checked {
         judge_newest(key, &writes[0], held)?;
+        // Earlier lines are settled afresh, with the doubts and the lost commits that are known by now.
+        let commits = &self.mainline(depot)?.0;
+        if !self.written_off.is_empty() || self.oracle.has_doubts(key.as_bytes(), commits) {
+            return Ok(());
+        }
+        // A revert that changes nothing has no line, though it may have been the last write of its step.
+        let has_every_line = self.oracle.writers(key.as_bytes(), commits.iter()).len() == writes.len();
         let up_to = |line: usize| (key, Commits::from_iter(writes[line..].iter().map(|it| it.entry.id)));
-        self.held_after.entry(up_to(0)).or_default().push((depot.into(), held.clone()));
+        self.held_after.entry(up_to(0)).or_default().push(held.clone());
+        depot.has_ended_with.extend(has_every_line.then_some((key, writes[0].entry.id)));
         for (line, write) in writes.iter().enumerate().filter(|(_, it)| !it.is_provisional) {
-            let seen = self.held_after.get(&up_to(line)).map_or(&[][..], Vec::as_slice);
-            // Another depot may have taken this write together with the next.
-            let has_stood_here = seen.iter().any(|(at, _)| at == depot || write.merged.is_some());
-            let told = after(write);
-            Fault::FalseHistory.unless(!has_stood_here || seen.iter().any(|(_, it)| *it == told), || {
-                format!("the history of {key} says {told} where mainline held {}", seen[0].1)
-            })?;
+            let is_last_of_step =
+                write.merged.is_some() || depot.has_ended_with.contains(&(key, write.entry.id));
+            if let Some(seen) = self.held_after.get(&up_to(line)).filter(|_| is_last_of_step) {
+                let told = after(write);
+                let detail = || format!("the history of {key} says {told} where mainline held {}", seen[0]);
+                Fault::FalseHistory.unless(seen.contains(&told), detail)?;
+            }
         }
         Ok(())
     }

@@ -69,19 +69,40 @@ fn correcting_an_imported_cell_is_an_ordinary_write() {
 
 #[test]
 fn an_object_that_is_removed_and_made_again_counts_as_taken_back() {
-    ends_both_ways("k=Axp|Ay_|A~~", "records; v1 put k .~~; v1 mirror; v1 put k .y.");
+    ends_both_ways("k=Ax_|Axp|Ay_", "records; v1 put k .~~; v1 mirror; v1 put k .y.; v1+ put k .x.");
 }
 
 #[test]
 fn a_put_back_is_in_no_doubt_if_its_twin_reverts_the_same_write() {
     let forked = "v1 put k C; v1 commit; v1 put k A; v1 mirror; v1 put k C";
     ends_both_ways("k=D", &format!("{forked}; v1 revert 0; v1 put k D"));
-    ends_both_ways("k=A|D", &format!("{forked}; v1 commit; v1 revert 1; v1 put k D"));
+    ends_both_ways("k=A|D", &format!("{forked}; v1 put j B; v1 commit; v1 revert 1; v1 put k D"));
 }
 
 #[test]
 fn any_value_counts_as_imported_where_a_files_edit_had_been_made_before() {
-    let mistake = "v1 put k C; v1 put k B; d1 put k D";
-    ends("k=B|D", &format!("v1 export; d1 put k B; v1 sync d1; v1 reimport k B; {mistake}"));
-    ends("k=D", &format!("v1 export; v1 reimport k B; v1 sync d1; {mistake}"));
+    let mistake = "v1 put j -; v1 commit; v2 put j B; v1 put j C; v1 commit; v1 put j -";
+    ends("j=-|B", &format!("v1 export; d2 put j A; v1 sync d2; v1 reimport j A; {mistake}; v2 sync d1"));
+}
+
+#[test]
+fn an_edit_on_a_guess_does_not_settle_a_doubted_field() {
+    let forked = "fields; v1 put k ..q; v1/t revert 0; v1 put k .y.; v1 mirror; v1 put k .x.; v1+ send d2";
+    ends("k=Bxp|Byp", &format!("{forked}; v1 merge t; v1 load d2; v1 put k B.."));
+}
+
+#[test]
+fn a_pick_keeps_every_side_that_a_provisional_key_showed_already() {
+    let copied = "fields; v2 put k B..; v2 image; v2 sync d1; v2 restore";
+    ends("k=Axp|Bxp", &format!("{copied}; v2 set k C..; v2 commit; v2 undo; v2 pick 0"));
+}
+
+#[test]
+fn an_edit_of_fields_leaves_a_doubted_creation_in_doubt() {
+    ends("j=-|Byq", "fields; v1 put j A..; v1 mirror; v1 put j -; v1+ sync d1; d1 put j Byq");
+}
+
+#[test]
+fn a_raw_copy_that_found_only_an_undone_merge_saves_as_usual() {
+    ends("j=C", "v2/t put j B; v2 merge t; v2 undo; v2 image; v2 restore; v2 put j C; v2 commit");
 }

@@ -37,8 +37,10 @@ impl<'f, 's> Scene<'f, 's> {
             super::branches::fork(&mut scene)?;
         }
         // A raw copy seals the saves that it came with at its first write, which may then meet a conflict.
-        if step.action.place == Slot::Branch && scene.notebook().has_copied_work() {
+        if step.action.place == Slot::Branch && scene.notebook().is_copied {
             scene.seal_errand(Vec::new())?;
+            // An undone merge alone makes no commit yet.
+            scene.notebook().is_copied = false;
         }
         Ok(Some(scene))
     }
@@ -138,7 +140,7 @@ impl<'f, 's> Scene<'f, 's> {
         let mut involved =
             Vec::from_iter(machines.iter_mut().filter(|(it, _)| *it == self.name || *it == self.peer));
         involved.iter_mut().try_for_each(|(_, machine)| witness.read_branches(machine))?;
-        involved.iter().try_for_each(|(_, machine)| witness.judge(machine))
+        involved.iter_mut().try_for_each(|(_, machine)| witness.judge(machine))
     }
 }
 

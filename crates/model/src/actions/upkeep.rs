@@ -121,7 +121,7 @@ fn start(scene: &mut Scene, name: String, (image, notebooks): (Image, Notebooks)
     let mut machine = Machine::open(&image, notebooks, &scene.fleet.clock)?;
     machine.has_collected = scene.machine().has_collected;
     scene.fleet.witness.read_branches(&mut machine)?;
-    scene.fleet.witness.judge(&machine)?;
+    scene.fleet.witness.judge(&mut machine)?;
     // It is on a new disk, so the operator says that vans need not wait.
     if machine.is_depot() {
         machine.replica.confirm_members()?;

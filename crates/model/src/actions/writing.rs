@@ -7,9 +7,9 @@ use larchdb::{Branch, Choice, ErrorKind, KeyRange, Mark, Snapshot, State};
 use super::Scene;
 use super::scene::{known_key, unless_refused};
 use crate::notebook::{Changed, Move, Notebook, Seal};
-use crate::oracle::{Deed, Intent, repeat};
+use crate::oracle::{Commits, Deed, Intent, repeat};
 use crate::violation::Checked;
-use crate::witness::contents_of;
+use crate::witness::{contents_of, sight_of};
 use crate::{Fault, Sides, Value};
 
 /// A plain put or delete, which a key in conflict refuses.
@@ -98,19 +98,23 @@ type Meant = Vec<(&'static str, Value)>;
 /// only a guess, the command has made a commit that joins them.
 pub fn note_restated(scene: &mut Scene, saved: &Snapshot, mut meant: Meant) -> Checked<Meant> {
     let (replica, notebook) = (scene.replica(), scene.notebook());
-    let is_new = |id: &_| !notebook.origin.commits.contains(id);
-    if let Some(newest) = saved.origin().commits.pop().filter(is_new) {
-        let mut deeds = Vec::new();
-        for marked in replica.show(&newest.to_string())?.marks(KeyRange::ALL)? {
+    let mut made = Commits::new();
+    if saved.origin().commits != notebook.origin.commits {
+        made = &sight_of(saved, "", "")?.0.pending - &notebook.sight.pending;
+    }
+    for id in made {
+        let (view, mut deeds) = (replica.show(&id.to_string())?, Vec::new());
+        for marked in view.marks(KeyRange::ALL)? {
             let (key, Mark::Join) = marked? else { continue };
             let shown = notebook.shows(known_key(&key)).clone();
-            let mut values = meant.iter().filter(|(own, value)| *own == key && shown.0.contains(value));
-            let written = values
-                .next()
+            let update = view.updates_as_made(KeyRange::prefix(&key[..]))?.next().transpose()?;
+            let value = update.map(|it| Value::read(it.new.value()));
+            let written = value
+                .filter(|it| shown.0.contains(it) && meant.contains(&(known_key(&key), it.clone())))
                 .ok_or_else(|| Fault::FalseConflict.with("a save joined a value of its own accord"))?;
-            deeds.push(Deed { key, intent: Intent::Join, written: written.1.clone().into(), shown });
+            deeds.push(Deed { key, intent: Intent::Join, written: written.into(), shown });
         }
-        notebook.committed.extend((!deeds.is_empty()).then_some((newest, deeds)));
+        notebook.committed.extend((!deeds.is_empty()).then_some((id, deeds)));
     }
     meant.retain(|(key, value)| {
         *notebook.shows(key) == notebook.sealed[key] && notebook.sealed[key].0.contains(value)

@@ -336,6 +336,16 @@ impl Entry {
                 }
             }
         }
+        // An edit of fields does not say that their object is there, so it leaves a doubted creation in doubt.
+        let has_room = |state: &Sides| state.0.iter().all(|it| it.has_room_for(field));
+        if self.may_be_by_field() && has_room(&self.deed.shown) && has_room(&self.deed.written) {
+            let doubted = self.knew.iter().map(|&at| &earlier[at]).filter(|it| it.is_doubted.may);
+            for claim in doubted.flat_map(|it| &it.fields[field].replaces.may) {
+                if !has_room(&earlier[claim.0].deed.written) {
+                    replaces.must.remove(claim);
+                }
+            }
+        }
         replaces
     }
 }

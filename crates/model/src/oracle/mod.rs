@@ -192,6 +192,13 @@ impl Oracle {
         commits.copied().filter(|&id| self.is_touched(key, &[id].into())).collect()
     }
 
+    /// Whether a mainline of these commits may doubt a write to the key.
+    pub(crate) fn has_doubts(&self, key: &[u8], commits: &Commits) -> bool {
+        let doubts =
+            self.entries.get(key).map(|entries| self.stints.doubts(entries, commits, &Commits::new()));
+        doubts.is_some_and(|it| !it.writes.may.is_empty())
+    }
+
     /// Whether one of `commits` reverts `target`.
     pub fn is_reverted(&self, target: CommitId, commits: &Commits) -> bool {
         let mut reverts =

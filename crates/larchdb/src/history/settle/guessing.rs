@@ -27,6 +27,8 @@ pub fn restate_wrong_guesses(sight: &Sight, start: Option<&State>, acts: &mut [A
             if sight.saw(act.id, other.id)? { seen.push(other.clone()) } else { unseen.push(other.id) }
         }
         run = Some(Run { last: act.id, ledger: sight.commit(act.id)?.commit.ledger, unseen });
+        // A doubt does not make a guess wrong. Restating the doubted field would settle its conflict unasked.
+        seen.iter_mut().for_each(|other| other.doubt = None);
         let truth = Case::new(sight, start, &seen).settle(|_| false)?.state;
         let save = Update { key: Bytes::new(), old: act.old.clone(), new: act.new.clone() };
         let guessed = guessed_fields(&truth, &save, act.sameness);
