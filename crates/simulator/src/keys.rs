@@ -153,6 +153,15 @@ impl World {
         let kept = kept.filter(|key| members.iter().any(|member| member.key == *key)).collect_vec();
         let Some(key) = &self.recovery_key else { return Ok(()) };
         let recovered = depot.recover(key, &kept.iter().map(String::as_str).collect_vec());
+        // A restored depot can be shut out by a later key of its own. The operator then rules at another.
+        let by_itself = format!("{} revoked this depot", depot.name());
+        if recovered
+            .as_ref()
+            .is_err_and(|error| self.has_lost_a_depot && error.to_string().starts_with(&by_itself))
+        {
+            trace::note("operator: is refused a ruling at a depot whose key is old", "");
+            return Ok(());
+        }
         // A ruling whose write failed may yet take effect, and then nothing is known of it.
         let out = recovered.as_ref().ok().and_then(|_| revoked_keys(depot).ok());
         self.rulings.push(out.clone().unwrap_or_default());
