@@ -106,3 +106,8 @@ fn an_edit_of_fields_leaves_a_doubted_creation_in_doubt() {
 fn a_raw_copy_that_found_only_an_undone_merge_saves_as_usual() {
     ends("j=C", "v2/t put j B; v2 merge t; v2 undo; v2 image; v2 restore; v2 put j C; v2 commit");
 }
+
+#[test]
+fn a_twins_revert_of_an_older_write_raises_no_doubt() {
+    ends_both_ways("k=D", "v1 put k B; v1 commit; v1 put j C; v1 mirror; v1 put k D; v1+ undo; v1+ revert 0");
+}

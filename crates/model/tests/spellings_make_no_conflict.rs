@@ -20,3 +20,11 @@ fn a_resolution_does_not_write_a_field_that_its_sides_only_spelt_differently() {
 fn a_joined_record_is_no_side_beside_another_spelling_of_itself() {
     ends("k=Cyp", "spellings; v2 put k .y.; v2 image; v2 restore; d1 put k .y.; v2 sync d1; d1 put k C..");
 }
+
+/// Expected to fail: S87.
+#[test]
+#[should_panic(expected = "where only B.. can stand")]
+fn importing_another_spelling_of_a_side_adds_nothing() {
+    let disputed = "spellings; d1 set j ..q; v2 set j A..; d2 sync d1; v2 sync d2; v1 load d2";
+    ends("j=Byp", &format!("{disputed}; v1 set j Byp; d2 import j ..q"));
+}

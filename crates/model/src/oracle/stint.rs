@@ -200,8 +200,10 @@ impl Stints {
             let deed = &entries[at].deed;
             let writes: Positions =
                 (0..entries.len()).filter(|&it| entries[it].commit == Some(twin)).collect();
+            let is_put_back =
+                |it: &Entry| !it.deed.written.0.is_empty() && !bound.of(&it.takes_back).is_empty();
             let has_taken_back = bound.of(&stint.returned).contains(&deed.key)
-                || writes.iter().any(|&it| !bound.of(&entries[it].takes_back).is_empty());
+                || writes.iter().map(|&it| &entries[it]).any(is_put_back);
             let agrees = writes.iter().map(|&it| &entries[it].deed).any(|its| {
                 its.written == deed.written
                     && (bound == Bound::Must || !matches!(its.intent, Intent::Unknown(_)))
