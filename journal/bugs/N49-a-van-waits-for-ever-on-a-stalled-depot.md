@@ -10,3 +10,6 @@
 A fixed timeout on each call would also end long merges, so a replica says when it is busy for a peer. It also tests its own disk, and reports `stalled` to its peers and in `/health`.
 
 **Tests.** `crates/larchdb/src/tests/no_wait_lasts_for_ever.rs`.
+
+**A van's own watchdog could hang too.** With its file system frozen, a van never said `stalled`: the task that watches the disk also polled the store and wrote the report on links.
+Both are now jobs on other threads. With `fsfreeze`, `/health` then gave 503 within about 15 s. A request that comes sooner still waits for the disk. That case has no automatic test.

@@ -42,15 +42,17 @@ impl Node {
 
 impl Van {
     async fn keep_describing_links(&self, unreached: impl Fn() -> Vec<String>) -> Infallible {
-        let (mut reporter, mut upload, mut last) = (None, Upload::default(), None);
+        let (mut reporter, mut upload, mut last) = (None::<Arc<Reporter>>, Upload::default(), None);
         let links_heard = || self.peers().iter().filter(|peer| peer.state().news_heard > 0).count();
         loop {
             let linked = links_heard();
-            reporter = reporter.or_else(|| Reporter::of(&self.replica));
-            if let Some(reporter) = &reporter {
+            if reporter.is_none() {
+                reporter = self.work(|van| Reporter::of(&van.replica).map(Arc::new)).await;
+            }
+            if let Some(reporter) = reporter.clone() {
                 let report = self.describe_links(&mut upload, unreached()).await.unwrap_or_default();
                 if last.as_ref() != Some(&report) {
-                    last = reporter.write(&report).ok().map(|()| report);
+                    last = self.work(move |_| reporter.write(&report).ok().map(|()| report)).await;
                 }
             }
             _ = timeout(REPORT_EVERY, self.until(None, |_| (links_heard() != linked).then_some(()))).await;
