@@ -47,5 +47,10 @@ nearly a parent and most of a grandparent for each edit. So steps are now also j
 The steps are counted by the test in `sync/depot/shortcuts.rs`. The nodes are worked out for 1.4 million parents and 35,000 grandparents, and not measured.
 The depot encodes such a day three more times, while its links are quiet, and stores it as often.
 
-A van that is linked all evening still takes each small step as it comes. We looked again at letting a van apply several steps in one pass, and did not build it:
+**Joining alone would have hurt on thin links.** A late van's neighbours took the small steps, so they have no piece of the joined ones, which would all come down its one link to the depot.
+So a van that stays linked now [waits for the joined steps](../docs/sync.md#a-van-that-stays-linked) too. That also spares its disk. By the same sums, with 1.7 KB for a leaf and 2.9 KB for
+an inner node, it writes 7.4 KB an edit in 800 steps, about 3.6 KB when it waits, and 2.2 KB in one pass. The price is a mainline that lags by up to half an hour while crews keep coming.
+We first meant to have the depot hold back its word of new heads, which would work for vans of 0.2. But each arriving neighbour would tell them anyway.
+
+We looked again at letting a van apply several steps in one pass, and did not build it:
 a small step is one block over all keys, coded by ranks in the step before, so the van would have to build each of those trees anyway.

@@ -47,6 +47,7 @@ pub async fn play(seed: u64) {
     let limits = Limits {
         // Parts are cut on a thread of their own, which would not replay.
         fewest_streamed_edits: u64::MAX,
+        keys_per_parent: Limits::REAL.keys_per_parent,
         small_van: 0,
         small_depot: 0,
         van_mainlines: random.pick(&[0, 1, 3]),

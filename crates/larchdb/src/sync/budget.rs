@@ -22,6 +22,10 @@ impl Budget {
         now + self.paid_up_at.duration_since(now).saturating_sub(self.slack)
     }
 
+    pub fn is_spent(&self) -> bool {
+        self.paid_up_at > Instant::now() + self.slack
+    }
+
     pub fn spend(&mut self) {
         let now = Instant::now();
         self.paid_up_at = (self.paid_up_at.max(now) + self.every).min(now + self.slack + self.every);

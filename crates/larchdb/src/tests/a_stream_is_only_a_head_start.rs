@@ -45,12 +45,12 @@ fn evening() -> Evening {
     Evening { depots: [fleet.depot, second], vans, crews, _dir: fleet.dir }
 }
 
-fn link(from: &Node, to: &Node) -> JoinHandle<Error> {
+pub fn link(from: &Node, to: &Node) -> JoinHandle<Error> {
     let (node, link) = (from.clone(), link_to(from.replica(), to));
     tokio::spawn(async move { node.converse(link).await })
 }
 
-async fn until(what: &str, holds: impl Fn() -> bool) {
+pub async fn until(what: &str, holds: impl Fn() -> bool) {
     let waiting = async {
         while !holds() {
             sleep(Duration::from_millis(100)).await;
@@ -78,7 +78,7 @@ fn has_applied_parts(van: &Replica) -> bool {
     STREAMED.get(&van.session().unwrap(), &()).unwrap().is_some_and(|it| it.position > (PARTS - 1) * PART)
 }
 
-fn is_level(van: &Replica, depot: &Replica) -> bool {
+pub fn is_level(van: &Replica, depot: &Replica) -> bool {
     let [ours, theirs] = [van, depot].map(|it| current(&it.session().unwrap()).unwrap().mainline.id());
     ours == theirs
 }

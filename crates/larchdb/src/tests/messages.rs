@@ -83,6 +83,7 @@ pub fn samples(Thawed { depot, van, .. }: &Thawed, blocks: Vec<Bytes>) -> Vec<(&
         intents: vec![Intent { from, commits: vec![id], commits_after: 9 }],
         coming: Some(vec![head]),
         vouchers: Vec::new(),
+        is_resting: None,
         your_head: None,
     };
     let package =

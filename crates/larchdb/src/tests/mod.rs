@@ -8,6 +8,7 @@ mod a_lost_stamp_costs_no_square;
 mod a_step_is_encoded_as_it_merges;
 mod a_stream_is_only_a_head_start;
 mod a_sync_ends_whatever_else_goes_on;
+mod a_trickle_is_taken_in_few_steps;
 mod a_van_seals_only_what_peers_accept;
 mod ageing;
 mod any_number_of_facts_travel;

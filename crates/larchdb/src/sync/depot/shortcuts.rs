@@ -10,7 +10,8 @@ use tokio::time::sleep;
 
 use crate::Result;
 use crate::exchange::step::Step;
-use crate::replica::{LARGEST_STEP, current};
+use crate::limits::limits;
+use crate::replica::LARGEST_STEP;
 use crate::sync::depot::Depot;
 use crate::sync::depot::pacing::LOOK_AT_VANS_EVERY;
 
@@ -18,9 +19,6 @@ const FAN_IN: u64 = 4;
 const SHORTEST_RUN: usize = 3;
 /// About one block, in bytes. A larger step saves few bytes by joining.
 const SMALL_STEP: u64 = 300_000;
-/// About so many keys lie below each parent of leaves. A step with fewer edits than there are parents rewrites nearly
-/// one for each edit, which is over half of what a van writes.
-const KEYS_PER_PARENT: u64 = 1400;
 const MOST_REMEMBERED: usize = 1024;
 
 /// The newest steps to the head, each with the number of commits that it starts from.
@@ -46,9 +44,7 @@ impl Depot {
             }
             (at, start_commits) = (head.claim.to, head.claim.commits);
             chain.drain(..chain.len().saturating_sub(MOST_REMEMBERED));
-            let keys =
-                self.work(|node| current(&node.replica.session()?)).await?.mainline.version.contents.len();
-            while let Some(run) = joinable(&chain, keys) {
+            while let Some(run) = joinable(&chain, self.view().keys) {
                 // Vans that are linked now have the small steps, and need the depot's cores for the next ones.
                 while self.are_vans_busy() {
                     sleep(LOOK_AT_VANS_EVERY).await;
@@ -73,9 +69,9 @@ fn joinable(chain: &Chain, keys: u64) -> Option<Range<usize>> {
             end += run.len();
             let edits = run.iter().map(|(_, step)| step.claim.edits).fold(0, u64::saturating_add);
             let is_small = |(_, step): &(u64, Step)| {
-                step.claim
-                    .parcel
-                    .is_some_and(|it| it.bytes <= SMALL_STEP || step.claim.edits < keys / KEYS_PER_PARENT)
+                step.claim.parcel.is_some_and(|it| {
+                    it.bytes <= SMALL_STEP || step.claim.edits < keys / limits().keys_per_parent
+                })
             };
             let is_worthwhile =
                 run.len() >= SHORTEST_RUN && edits <= LARGEST_STEP && run.iter().all(is_small);

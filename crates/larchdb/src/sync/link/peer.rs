@@ -110,6 +110,7 @@ pub struct Told {
     pub addresses: crate::sync::link::addresses::Addresses,
     pub is_behind: bool,
     pub is_disk_down: bool,
+    pub is_resting: bool,
 }
 
 impl Told {

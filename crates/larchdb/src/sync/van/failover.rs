@@ -181,6 +181,7 @@ impl Van {
         let (done, wanted) = self.swarm.progress();
         let (is_applying, is_short_of_room) =
             (self.follower().has_steps(), self.follower().is_short_of_room());
+        let is_content = self.follower().is_content();
         let is_apart = depot.lacks_some_of(view) && !is_short_of_room;
         let state = depot.state();
         let is_ahead = state.mainline() != view.mainline && !is_apart && !is_short_of_room;
@@ -189,9 +190,10 @@ impl Van {
             (state.news_heard == 0, Some(Owed::FirstNews)),
             (done < wanted, Some(Owed::Download)),
             (is_applying, None),
-            (is_ahead, Some(Owed::Route)),
+            (is_ahead && !is_content, Some(Owed::Route)),
             (state.taker.untaken.iter().any(|id| view.inbox.contains_key(id)), Some(Owed::Taking)),
             (is_apart || state.conduct.is_behind, Some(Owed::CatchingUp)),
+            (is_content, None),
             (view.due_to_merge(self.replica.name()).is_some(), Some(Owed::Merge)),
         ];
         first_that_holds.into_iter().find(|(holds, _)| *holds)?.1

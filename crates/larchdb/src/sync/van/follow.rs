@@ -28,6 +28,7 @@ use crate::sync::role::NodeWith;
 use crate::sync::room::fitting::Tried;
 use crate::sync::van::apply::LOOK_EVERY;
 use crate::sync::van::ask_the_way::Way;
+use crate::sync::van::pace::Pace;
 use crate::sync::van::stream::Taking;
 use crate::sync::view::View;
 use crate::sync::waiting::answers::Calls;
@@ -46,6 +47,7 @@ pub type Follower = NodeWith<Following>;
 pub struct Following {
     /// The steps that are being downloaded or applied, in order.
     pub(in crate::sync) unapplied: Mutex<VecDeque<Step>>,
+    pub(super) pace: Mutex<Pace>,
     pub(super) taking: Mutex<Option<Taking>>,
     pub(in crate::sync) setbacks: Mutex<Setbacks>,
     /// Whether it has said that the next mainline does not fit, and has not moved on since.
@@ -58,6 +60,7 @@ impl Following {
     pub fn read(replica: &Replica) -> Result<Arc<Following>> {
         Ok(Arc::new(Following {
             unapplied: Mutex::default(),
+            pace: Mutex::new(Pace::new()),
             taking: Mutex::default(),
             setbacks: Mutex::new(SETBACKS.get(&replica.session()?, &())?.unwrap_or_default()),
             is_short_of_room: AtomicBool::new(false),
@@ -229,7 +232,7 @@ impl Follower {
             let no_delta = match steps {
                 Way::None(reason) => Some(reason),
                 Way::Steps(steps) if !starts_elsewhere(&steps) => {
-                    self.enqueue_all(&queue, &peer, steps).await?
+                    self.enqueue_all(&queue, &peer, self.paced(head, steps).await).await?
                 }
                 Way::Steps(_) if peer.is_depot() => return Ok(None),
                 Way::Steps(_) | Way::NotYet => {

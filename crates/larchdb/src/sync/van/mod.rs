@@ -6,6 +6,7 @@ mod carriers;
 mod failover;
 pub(super) mod follow;
 mod news;
+mod pace;
 mod pass_on;
 mod receipts;
 mod search;

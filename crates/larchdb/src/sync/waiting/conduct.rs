@@ -16,6 +16,8 @@ pub struct Conduct {
     /// Whether it is a depot that lacks what another had some seconds ago.
     pub is_behind: bool,
     pub is_disk_down: bool,
+    /// Whether it is a van that lets small steps go by.
+    pub is_resting: bool,
     /// Whether it has failed to store one of our commits, and has taken none since. What it is sent is then wasted.
     pub cannot_store: bool,
     /// Whether it has said so since that was last stored.
@@ -32,6 +34,7 @@ impl Conduct {
     pub fn hear(&mut self, news: &News, now: Instant) {
         self.is_behind = news.is_behind.unwrap_or(self.is_behind);
         self.is_disk_down = news.is_disk_down.unwrap_or(self.is_disk_down);
+        self.is_resting = news.is_resting.unwrap_or(self.is_resting);
         self.cannot_store = news.cannot_store || self.cannot_store && news.taken.is_empty();
         self.has_unnoted_refusal |= news.cannot_store;
         self.busy_at = news.is_busy.then_some(now).or(self.busy_at);
