@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use larch_store::MemoryDisk;
-use tokio::sync::watch;
+use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use crate::trace;
@@ -34,20 +34,21 @@ impl Sickness {
 pub struct SickDisk {
     disk: MemoryDisk,
     sickness: Sickness,
-    lasts: watch::Sender<()>,
+    /// Closed once the disk is well. A `watch` would wake its waiters in a random order.
+    lasts: Arc<Semaphore>,
 }
 
 impl SickDisk {
     /// For a job that is about to run: what it must wait for afterwards.
     pub fn hold(&self) -> impl Future<Output = ()> + Send + use<> {
-        let (disk, sickness, mut lasts) = (self.disk.clone(), self.sickness, self.lasts.subscribe());
+        let (disk, sickness, lasts) = (self.disk.clone(), self.sickness, self.lasts.clone());
         let before = disk.operations();
         async move {
             match sickness {
                 _ if disk.operations() == before => {}
                 Sickness::WritesFail => {}
-                Sickness::Stalls => _ = timeout(A_STALL, lasts.changed()).await,
-                Sickness::SyncsHang | Sickness::WritesHang => _ = lasts.changed().await,
+                Sickness::Stalls => _ = timeout(A_STALL, lasts.acquire()).await,
+                Sickness::SyncsHang | Sickness::WritesHang => _ = lasts.acquire().await,
             }
         }
     }
@@ -56,6 +57,7 @@ impl SickDisk {
 impl Drop for SickDisk {
     fn drop(&mut self) {
         self.disk.set_failing(false);
+        self.lasts.close();
     }
 }
 
@@ -64,7 +66,8 @@ impl World {
         let machine = &mut self.machines[index];
         trace::speak_as(&machine.name);
         trace::note(&format!("fault: a disk is sick: {sickness:?}"), format_args!("{duration:?}"));
-        let sick = Arc::new(SickDisk { disk: machine.disk.clone(), sickness, lasts: watch::Sender::new(()) });
+        let sick =
+            Arc::new(SickDisk { disk: machine.disk.clone(), sickness, lasts: Semaphore::new(0).into() });
         let this = Arc::downgrade(&sick);
         machine.sick_disk = Some(sick);
         let fails = matches!(sickness, Sickness::WritesHang | Sickness::WritesFail);
