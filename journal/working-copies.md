@@ -43,3 +43,12 @@ So the replica also keeps a digest of each cell that it has saved, and a repeat 
 - Shapely refuses a whole file for one open ring, and real parcels have them. The file shows such rings closed, and the stored ones stay until somebody moves them.
 - pandas holds a column of whole numbers or truths as doubles once it has a null. So cells are compared by what they mean, and numbers past 2^53 are shown as text.
 - A script that filters the table and writes it back has deleted the rest. Nothing tells that from a wish, so deleting over half needs `--force`.
+
+## Speed
+
+All cores make rows, and one inserts them. The spatial index is packed from the bottom up, and written straight into SQLite's tables. Neither was timed by itself.
+
+[On a heavily loaded machine](../docs/working-copies.md#speed), checking out a million features was 3.8, 1.6 and 2.7 times as fast as ogr2ogr copying them from a GeoPackage, and 3.5 to 9 times as fast as
+from GeoJSON. The aim was twice. Checking in 100 edits took 0.27 to 0.35 s, against an aim of 0.2 s. Nothing has been timed on an idle machine.
+
+A check-in with no triggers takes about three times as long as a checkout, since one core compares every row and builds the layer again. That is the next thing to spread over cores.
