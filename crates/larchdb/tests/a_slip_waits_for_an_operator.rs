@@ -242,6 +242,33 @@ fn the_start_of_a_wipe_is_reverted_as_reject_says() {
 }
 
 #[test]
+fn a_device_is_judged_by_its_own_keys_and_hears_from_a_depot_or_its_van() {
+    for by_van in [false, true] {
+        let (scratch, _server, sync) = yard();
+        let depot = sync.rsplit(' ').next().unwrap();
+        scratch.write("invitation", scratch.ok("invite tablet"));
+        scratch.ok(&format!("clone {depot} tablet --invite invitation --only a"));
+        scratch.ok("policy --hold-deletes 1 --hold-percent 50");
+        scratch.ok("-C tablet delete a1");
+        scratch.ok("-C tablet delete a2");
+        scratch.fails(11, &format!("-C tablet sync {depot}"), "held for review");
+        let linked = scratch.start(&format!("-C tablet serve --peer {depot} --json"));
+        scratch.fails(11, "-C tablet wait --current --timeout 90", "held for review");
+        linked.terminate();
+
+        scratch.ok(&format!("reject {} -m slip", scratch.json("held")[0]["commit"].as_str().unwrap()));
+        scratch.ok(&sync);
+        let (_van, van) = scratch.serve("van");
+        let server = if by_van { &van } else { depot };
+        scratch.fails(0, &format!("-C tablet sync {server}"), "depot-1 rejected 2 of this crew's edits");
+        assert_eq!(scratch.ok("-C tablet count --prefix a"), "3");
+        assert!(
+            scratch.ok("-C tablet status").contains("slip") && !scratch.ok("-C van status").contains("slip")
+        );
+    }
+}
+
+#[test]
 fn http_reviews_a_named_members_work() {
     let (scratch, _server, sync) = yard();
     let depot = Replica::open(scratch.path("depot")).unwrap();

@@ -17,6 +17,6 @@ schema! {
     VOUCHED = "review/vouched/", Bytes => Vouched, Drop;
     /// On a van: the holds that its work waits for, when a depot last said.
     HEARD_HOLDS = "review/heard", () => HeardHolds;
-    /// On a van: the last times that others took its work back.
-    TAKEN_BACK = "review/notices", () => Notices;
+    /// By member: the last times that others took its work back. A device is told its own by whoever serves it.
+    TAKEN_BACK = "review/taken-back/", String => Notices;
 }

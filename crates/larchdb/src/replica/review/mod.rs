@@ -161,7 +161,7 @@ impl Review<'_> {
 
     /// On a van, the times in the last week that another member rejected or reverted its work, oldest first.
     pub fn taken_back(self) -> Result<Vec<TakenBack>> {
-        Notices::read(&self.0.session()?, self.0.now())
+        Notices::read(&self.0.session()?, self.0.name(), self.0.now())
     }
 
     /// On a van, the holds that its work waits for, when a depot last said. On a depot, all that it has found.
@@ -208,9 +208,9 @@ impl Review<'_> {
     /// Adds to `batch`, which moves mainline, what review needs to know of the commits that it gains.
     pub(super) fn follow(self, session: &Session, batch: &mut Batch, moved: &Move) -> Result<()> {
         let (old, new) = (moved.old.ledger, moved.new.ledger);
-        match self.0.duties().merges {
-            true => Days::follow(session, batch, old, new),
-            false => Notices::follow(self.0, session, batch, (old, new)),
+        if self.0.duties().merges {
+            Days::follow(session, batch, old, new)?;
         }
+        Notices::follow(session, batch, (old, new), self.0.now())
     }
 }

@@ -1,14 +1,16 @@
 //! What a van knows of the fate of its own work. Nothing is decided by it, but when a wait ends.
 
+use std::collections::BTreeMap;
+
 use itertools::Itertools;
 use larch_store::{Batch, Session};
 use serde::{Deserialize, Serialize};
 
 use super::Hold;
 use crate::history::{CommitId, Ledger, Purpose, plain_record};
-use crate::replica::days;
+use crate::replica::{commit_if_any, days};
 use crate::tables::{BRANCHES, HEARD_HOLDS, INBOX, TAKEN_BACK};
-use crate::{Replica, Result};
+use crate::{Replica, Result, names};
 
 plain_record!(HeardHolds, Notices);
 
@@ -86,25 +88,41 @@ impl std::fmt::Display for TakenBack {
 pub struct Notices(Vec<TakenBack>);
 
 impl Notices {
-    /// Those of the last week, oldest first.
-    pub fn read(session: &Session, now: u64) -> Result<Vec<TakenBack>> {
-        let Notices(mut all) = TAKEN_BACK.get(session, &())?.unwrap_or_default();
+    /// Those of the last week about `member`, oldest first.
+    pub fn read(session: &Session, member: &str, now: u64) -> Result<Vec<TakenBack>> {
+        let Notices(mut all) = TAKEN_BACK.get(session, &member.into())?.unwrap_or_default();
         all.retain(|it| now.saturating_sub(it.heard) < days(NOTICE_DAYS));
         Ok(all)
     }
 
+    /// A device's ledger lacks others' commits, so its server tells it.
+    pub fn hear(device: &Replica, told: Vec<TakenBack>) -> Result<()> {
+        let (session, mut batch) = (device.session()?, Batch::default());
+        Notices::add(&session, &mut batch, device.name(), told, device.now())?;
+        commit_if_any(&session, batch)
+    }
+
+    fn add(session: &Session, batch: &mut Batch, member: &str, told: Vec<TakenBack>, now: u64) -> Result<()> {
+        let known = Notices::read(session, member, now)?;
+        let all = known.iter().cloned().chain(told).unique_by(|it| it.commit).tail(MOST_TOLD).collect_vec();
+        if all != known {
+            TAKEN_BACK.set(batch, &member.into(), &Notices(all));
+        }
+        Ok(())
+    }
+
     /// The ledger says what each commit is for, so a van hears however mainline reaches it.
     pub(super) fn follow(
-        van: &Replica,
         session: &Session,
         batch: &mut Batch,
         (old, new): (Ledger, Ledger),
+        now: u64,
     ) -> Result<()> {
-        let mut fresh = Vec::new();
-        // A clone has done no work yet.
+        let mut fresh = BTreeMap::<String, Vec<TakenBack>>::new();
+        // To a clone, none of history is news.
         for gained in new.purposes_since(session, if old.len() == 0 { new } else { old }) {
             let (commit, summary, purpose) = gained?;
-            let author = match &purpose {
+            let member = match &purpose {
                 Purpose::Rejects(work) | Purpose::RevertsSome(work) => Some(work.author.clone()),
                 Purpose::Reverts(target) => {
                     let level = new.commits(session, &target.height.to_be_bytes());
@@ -113,16 +131,21 @@ impl Notices {
                 }
                 _ => None,
             };
-            if author.as_deref() == Some(van.name()) && summary.author != van.name() {
-                let (is_rejection, keys, heard) = (purpose.rejected().is_some(), summary.edits, van.now());
+            if let Some(member) =
+                member.filter(|it| *it != summary.author && names::check_received(it).is_ok())
+            {
+                let (is_rejection, keys) = (purpose.rejected().is_some(), summary.edits);
                 let (by, message) = (summary.author, summary.message);
-                fresh.push(TakenBack { commit, by, is_rejection, keys, message, heard });
+                fresh.entry(member).or_default().push(TakenBack {
+                    commit,
+                    by,
+                    is_rejection,
+                    keys,
+                    message,
+                    heard: now,
+                });
             }
         }
-        if !fresh.is_empty() {
-            let all = Notices::read(session, van.now())?.into_iter().chain(fresh);
-            TAKEN_BACK.set(batch, &(), &Notices(all.unique_by(|it| it.commit).tail(MOST_TOLD).collect()));
-        }
-        Ok(())
+        fresh.into_iter().try_for_each(|(member, told)| Notices::add(session, batch, &member, told, now))
     }
 }

@@ -125,8 +125,17 @@ mod tests {
         let entry = whole.ledger.0.get(session, &first.to_bytes()).unwrap().unwrap();
         let passes = |lie: &dyn Fn(&mut Version, &mut Offer, &mut Evidence)| {
             let (of, entries) = (Whole::describing(session, whole).unwrap(), [(first, entry.clone())].into());
-            let (mut offer, mut slice) =
-                (Offer { of, roots: slice.roots(), entries, delta: None, evidence: None }, slice);
+            let (mut offer, mut slice) = (
+                Offer {
+                    of,
+                    roots: slice.roots(),
+                    entries,
+                    delta: None,
+                    evidence: None,
+                    taken_back: Vec::new(),
+                },
+                slice,
+            );
             let mut evidence = Evidence::gather(session, head, whole, slice, &ask, &offer).unwrap();
             lie(&mut slice, &mut offer, &mut evidence);
             evidence.check(session, &roster, slice, &ask, &offer).is_ok()

@@ -38,6 +38,7 @@ impl Device {
                 let evidence = offer.evidence.as_ref().ok_or_else(unproven)?;
                 evidence.check(&device.replica.session()?, &device.view().roster, version, &ask, &offer)?;
             }
+            crate::replica::review::Notices::hear(&device.replica, offer.taken_back)?;
             let slice = Slice { of: offer.of, coverage: ask.keys() };
             Ok((SliceArrival { after, slice, version, entries: offer.entries }, sessions))
         })
