@@ -67,3 +67,19 @@ A van that is cloned with `--first` is a device that adds a part after each roun
 nothing new. A part doubles the keys held, up to a million. At the end its version is mainline's own, and only its ledgers are
 wrong. It fetches mainline's, and the one that each of its commits names, so that it stays a second copy of its own work. One batch then
 makes it a full van. Local branches and tags hold that back: filling them in would need old mainlines that a depot may have dropped.
+
+## Figures
+
+From one run of `benches/devices.py`, on 300,000 reference parcels and a link of 2 Mbit/s at 200 ms. The device holds 100,000 of them.
+The van is a full one, of a fleet that has only those keys. Bytes are counted both ways at the link, with TLS.
+
+| | Device | Van |
+|---|--:|--:|
+| First copy. SQLite with `zstd -19` is 6.19 MB | 3.97 MB, 18 s | 3.97 MB, 18.5 s |
+| A sync of 400 edits, with 800 elsewhere | 4,142 B | 5,026 B |
+| The same, with 8,000 elsewhere | 4,127 B | 4,998 B |
+| 20 idle seconds | 216 B | 216 B |
+| 20 seconds with ten steps that miss its keys | 216 B | |
+
+With a million keys on one core, a sync of 20,000 edits and an export each peaked at under 90 MiB. The clone, over loopback, peaked at
+329 MiB. A cache of 32 MiB, with freed pages returned sooner, took that to 263 and 291 MiB in two runs, which is still over the 256 MB wanted.

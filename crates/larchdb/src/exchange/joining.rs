@@ -81,11 +81,12 @@ impl Cloning {
         dir: &Path,
         invitation: &Invitation,
         seed: Option<&Path>,
+        sizes: larch_store::Options,
     ) -> Result<Begun> {
         let open_bundle = |path| bundle::Seed::open(path, invitation.fleet);
         let bundle = seed.filter(|it| it.is_file()).map(open_bundle).transpose()?;
         let (store, mut step) =
-            open_or_create(&environment, dir, invitation, seed.filter(|_| bundle.is_none()))?;
+            open_or_create(&environment, dir, invitation, seed.filter(|_| bundle.is_none()), sizes)?;
         let store = migrated(store)?;
         let busy = || Error::Invalid(format!("{} is being cloned already", dir.display()));
         let alone = Lock::Clone.take_from_the_dying(&store)?.ok_or_else(busy)?;
@@ -207,12 +208,13 @@ fn open_or_create(
     dir: &Path,
     invitation: &Invitation,
     seed: Option<&Path>,
+    sizes: larch_store::Options,
 ) -> Result<(Store, Option<Step>)> {
     crate::replica::require_owner(dir)?;
     crate::threads::require(crate::threads::FOR_LOCAL_WORK)?;
     let disk = environment.disk.clone();
-    Ok(match (Store::open(disk.clone(), dir), seed) {
-        (Err(larch_store::Error::NotAStore(_)), None) => (Store::create(disk, dir)?, None),
+    Ok(match (Store::open_with(disk.clone(), dir, sizes), seed) {
+        (Err(larch_store::Error::NotAStore(_)), None) => (Store::create_with(disk, dir, sizes)?, None),
         (Err(larch_store::Error::NotAStore(_)), Some(seed)) => {
             let session = Store::open_as_seed(disk.clone(), seed)?.session()?;
             let source = IDENTITY.get(&session, &())?.ok_or_else(|| Error::UnfinishedClone(seed.into()))?;

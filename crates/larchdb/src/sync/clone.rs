@@ -8,7 +8,7 @@ use larch_trust::{Invitation, Refusal, SecretKey};
 
 pub(super) use crate::exchange::joining::likeness;
 use crate::exchange::joining::{Begun, Cloning, finish_clone};
-use crate::replica::coverage::Wanted;
+use crate::replica::coverage::{Wanted, store_options};
 use crate::sync::link::message::{Request, Welcome, ask};
 use crate::sync::waiting::answers::unless_unanswered;
 use crate::sync::{Node, Observer};
@@ -65,7 +65,8 @@ pub(super) async fn clone_holding(
             return Err(Error::Invalid("a device takes its ranges from a depot, and not from a seed".into()));
         }
     }
-    let mut cloning = match Cloning::begin(environment, dir, invitation, options.seed.as_deref())? {
+    let sizes = store_options(only.is_some());
+    let mut cloning = match Cloning::begin(environment, dir, invitation, options.seed.as_deref(), sizes)? {
         Begun::Finished(replica) => return Ok(replica),
         Begun::Unfinished(cloning) => cloning,
     };

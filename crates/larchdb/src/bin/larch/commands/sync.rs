@@ -36,9 +36,13 @@ pub struct Join {
 
 pub fn clone(context: &mut Context, Join { address, dir, invite, seed, first, only }: Join) -> Result<()> {
     let invitation = super::fleet::read_secret(&invite, "invitation")?;
-    let options = CloneOptions { seed, observer: Some(showing_progress("Cloning")) };
     let widens = !first.is_empty();
-    let replica = match only.with_prefixes(first).keys()? {
+    let only = only.with_prefixes(first).keys()?;
+    if only.is_some() {
+        crate::memory::return_pages_sooner();
+    }
+    let options = CloneOptions { seed, observer: Some(showing_progress("Cloning")) };
+    let replica = match only {
         Some(first) if widens => {
             Replica::clone_first(&address, context.new_dir(dir), &invitation, &first, options)?
         }
