@@ -1,0 +1,214 @@
+#!/usr/bin/env python3
+"""One night at a real share of a fleet's size: what it takes a depot and a van, with no link in the way.
+
+    benches/night.py FOLDER prepare depot van
+
+`prepare` makes the base and each crew's day. `depot` merges the day, and `van` learns the last depot's result.
+Both work on copies, so they can be repeated, with any build that reads the folder.
+
+Crews of 10,000 edits change 0.4% of the keys. The depot starts cold, and has all cores. The van has four, a
+fiftieth of its store and 1.25 GiB as memory, and a disk capped at 80,000 reads and 500 MB read a second.
+Holding the van to that needs root and cgroup v1.
+"""
+
+import argparse
+import itertools
+import json
+import os
+import shutil
+import subprocess
+import tempfile
+import threading
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+
+CREWS_DAY, FLEETS_DAY, KEYS_PER_EDIT = 10_000, 8_000_000, 250
+VAN_CORES, VAN_MEMORY, VAN_READS, VAN_BYTES = 4, 1280 << 20, 80_000, 500_000_000
+BUILT = Path(__file__).resolve().parent.parent / "target/release"
+Server = subprocess.Popen[str]
+
+
+def run(replica: Path, *words: str | Path) -> str:
+    return subprocess.run([given.larch, "-C", replica, *words], check=True, stdout=subprocess.PIPE, text=True).stdout
+
+
+@contextmanager
+def serving(replica: Path, *words: str, wrapper: str = "") -> Iterator[tuple[Server, str]]:
+    command = [given.larch, "-C", replica, "serve", "--json", "--log", "error", "--listen", "127.0.0.1:0", *words]
+    with subprocess.Popen([*wrapper.split(), *command], stdout=subprocess.PIPE, text=True) as server:
+        try:
+            yield server, event_with("address", server)
+        finally:
+            server.kill() if wrapper else server.terminate()
+
+
+def event_with(field: str, server: Server) -> str:
+    return next(str(event[field]) for event in map(json.loads, server.stdout or ()) if field in event)
+
+
+def ignore_events(server: Server) -> None:
+    threading.Thread(target=list, args=[server.stdout], daemon=True).start()
+
+
+def processor_seconds(server: Server) -> float:
+    return sum(map(int, Path(f"/proc/{server.pid}/stat").read_text().split()[13:15])) / os.sysconf("SC_CLK_TCK")
+
+
+def figure_of(server: Server, file: str, name: str) -> int:
+    return int(Path(f"/proc/{server.pid}/{file}").read_text().split(f"\n{name}:")[1].split()[0])
+
+
+def wait_until_idle(server: Server) -> None:
+    before = -1.0
+    while (spent := processor_seconds(server)) - before > 0.1:
+        before = spent
+        time.sleep(1)
+
+
+def crews() -> list[Path]:
+    return [crew for crew in given.folder.glob("crew-*") if crew.is_dir()]
+
+
+def prepare() -> None:
+    depot, started = given.folder / "depot", time.monotonic()
+    subprocess.run([given.larch, "init", depot, "--name", "depot"], check=True)
+    rows = [given.rows, given.kind, str(given.keys)]
+    with subprocess.Popen(rows, stdout=subprocess.PIPE, pipesize=1 << 20) as base:
+        subprocess.run([given.larch, "-C", depot, "import", "-", "--format", "jsonl"], stdin=base.stdout, check=True)
+    run(depot, "integrate")
+    run(depot, "gc")
+    vans = [given.folder / f"crew-{number}" for number in range(given.keys // KEYS_PER_EDIT // CREWS_DAY)]
+    with subprocess.Popen([*rows, str(CREWS_DAY)], stdout=subprocess.PIPE) as days:
+
+        def next_day() -> bytes:
+            return b"".join(itertools.takewhile(bytes.strip, days.stdout or ()))
+
+        for _ in range(given.age):
+            (earlier := given.folder / "earlier.jsonl").write_bytes(b"".join(next_day() for _ in vans))
+            for words in ["import", earlier], ["integrate"], ["gc"]:
+                run(depot, *words)
+        for crew in vans:
+            crew.with_suffix(".jsonl").write_bytes(next_day())
+        days.kill()
+    print(f"founded in {time.monotonic() - started:.0f} s", flush=True)
+
+    def join(van: Path) -> None:
+        van.with_suffix(".invite").write_text(run(depot, "invite", van.name))
+        run(van, "clone", address, "--invite", van.with_suffix(".invite"), "--seed", depot)
+        if van in vans:
+            run(van, "import", van.with_suffix(".jsonl"))
+            run(van, "commit", "-m", "A day")
+            with serving(van, wrapper="nice"):
+                while not any(van.glob("parcels/whole/*")):
+                    time.sleep(0.2)
+
+    with serving(depot) as (server, address), ThreadPoolExecutor(16) as pool:
+        ignore_events(server)
+        list(pool.map(join, [given.folder / "van", *vans]))
+    print(f"{len(vans)} crews ready in {time.monotonic() - started:.0f} s", flush=True)
+
+
+def copy_of(replica: Path, copy: Path) -> Path:
+    def link_or_copy(source: str, target: str) -> None:
+        (os.link if os.stat(source).st_nlink > 1 else shutil.copy2)(source, target)
+
+    shutil.rmtree(copy, ignore_errors=True)
+    return shutil.copytree(replica, copy, copy_function=link_or_copy)
+
+
+def evict(replica: Path) -> int:
+    """Returns the size of its segments."""
+    for file in (files := list(replica.glob("segments/*"))):
+        with file.open() as opened:
+            os.fdatasync(opened)
+            os.posix_fadvise(opened.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+    return sum(file.stat().st_size for file in files)
+
+
+def report(label: str, seconds: float, spent: float, moved: list[int], peak_kib: int) -> None:
+    edits = len(crews()) * CREWS_DAY
+    print(
+        f"{label}: {seconds:.1f} s ({seconds * FLEETS_DAY / edits:.0f} for 8 million), {spent / seconds:.1f} cores, "
+        f"{peak_kib >> 10} MiB; an edit takes {spent / edits * 1e6:.0f} us, "
+        f"reads {moved[0] / edits / 1000:.1f} KB and writes {moved[1] / edits / 1000:.1f}",
+        flush=True,
+    )
+
+
+def time_depot() -> None:
+    with ExitStack() as stack:
+        work = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=given.folder)))
+        depot = copy_of(given.folder / "depot", given.folder / "merged")
+        # The crews learn the night too, so they are held to two cores.
+        aside = "nice -n 19 taskset -c " + ",".join(map(str, sorted(os.sched_getaffinity(0))[-2:]))
+        senders = [stack.enter_context(serving(copy_of(it, work / it.name), wrapper=aside)) for it in crews()]
+        for sender, _ in senders:
+            stack.callback(sender.kill)
+        size, started = evict(depot), time.time()
+        server, _ = stack.enter_context(serving(depot, *(f"--peer={address}" for _, address in senders)))
+        first, steps = int(event_with("commits", server)), 1
+        while int(event_with("commits", server)) < first + len(senders):
+            steps += 1
+        ignore_events(server)
+        wait_until_idle(server)
+        parcels = [file.stat() for file in depot.glob("parcels/whole/*")]
+        report(
+            f"depot of {size / 1e9:.1f} GB, {steps} steps",
+            max(parcel.st_mtime for parcel in parcels) - started,
+            processor_seconds(server),
+            [figure_of(server, "io", name) for name in ("read_bytes", "write_bytes")],
+            figure_of(server, "status", "VmHWM"),
+        )
+
+
+def vans_machine(stack: ExitStack, van: Path) -> tuple[Path, Path]:
+    own = dict(line.split(":")[1:] for line in Path("/proc/self/cgroup").read_text().splitlines())
+    memory, disk = (Path(tempfile.mkdtemp(dir=f"/sys/fs/cgroup/{name}{own[name]}")) for name in ("memory", "blkio"))
+    stack.callback(memory.rmdir)
+    stack.callback(disk.rmdir)
+    device = Path(f"/sys/dev/block/{os.major(van.stat().st_dev)}:{os.minor(van.stat().st_dev)}").resolve()
+    numbers = ((device.parent if (device / "partition").exists() else device) / "dev").read_text().strip()
+    (disk / "blkio.throttle.read_iops_device").write_text(f"{numbers} {VAN_READS}")
+    (disk / "blkio.throttle.read_bps_device").write_text(f"{numbers} {VAN_BYTES}")
+    (memory / "memory.limit_in_bytes").write_text(str(evict(van) // 50 + VAN_MEMORY))
+    return memory, disk
+
+
+def time_van() -> None:
+    def enter() -> None:
+        os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:VAN_CORES])
+        for group in memory, disk:
+            (group / "cgroup.procs").write_text(str(os.getpid()))
+
+    with ExitStack() as stack:
+        work = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=given.folder)))
+        depot, van = given.folder / "merged", copy_of(given.folder / "van", work / "van")
+        server, address = stack.enter_context(serving(copy_of(depot, work / "depot")))
+        ignore_events(server)
+        memory, disk = vans_machine(stack, van)
+        started, command = time.monotonic(), [given.larch, "-C", van, "sync", address]
+        _, status, usage = os.wait4(subprocess.Popen(command, preexec_fn=enter).pid, 0)
+        seconds = time.monotonic() - started
+        if status or run(van, "root", "main") != run(depot, "root"):
+            raise SystemExit("the van did not end on the depot's root")
+        served = (disk / "blkio.throttle.io_serviced").read_text().splitlines()
+        reads = sum(int(line.split()[2]) for line in served if " Read " in line)
+        moved = [blocks * 512 for blocks in (usage.ru_inblock, usage.ru_oublock)]
+        report(f"van, {reads} reads", seconds, usage.ru_utime + usage.ru_stime, moved, usage.ru_maxrss)
+
+
+ACTIONS = {"prepare": prepare, "depot": time_depot, "van": time_van}
+parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+parser.add_argument("folder", type=Path)
+parser.add_argument("actions", nargs="+", choices=ACTIONS)
+parser.add_argument("--larch", default=BUILT / "larch", help="the build to time")
+parser.add_argument("--rows", default=BUILT / "examples/model_rows", help="the example that prints a workload")
+parser.add_argument("--kind", default="scattered", help="the workload, such as text or wkb")
+parser.add_argument("--keys", type=int, default=300_000_000)
+parser.add_argument("--age", type=int, default=0, help="how many earlier nights the store has been through")
+given = parser.parse_args()
+for action in given.actions:
+    ACTIONS[action]()
