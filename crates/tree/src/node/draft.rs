@@ -48,6 +48,11 @@ impl Draft {
     pub fn finish(self) -> Result<Node> {
         Node::from_stored(Hash::of(&self.bytes), self.bytes, self.places)
     }
+
+    pub fn finish_all(drafts: Vec<Draft>) -> impl Iterator<Item = Result<Node>> {
+        let hashes = Hash::of_many(&Vec::from_iter(drafts.iter().map(|draft| &draft.bytes[..])));
+        drafts.into_iter().zip(hashes).map(|(draft, hash)| Node::from_stored(hash, draft.bytes, draft.places))
+    }
 }
 
 /// The kind of an inner node with these links.

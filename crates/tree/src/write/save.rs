@@ -37,7 +37,7 @@ pub(super) fn save<P: Sync>(
 ) -> Result<Vec<Link>> {
     threads.flat_map(plans, WRITES_PER_TASK, |plans| {
         let (mut links, mut fresh, mut positions) = (Vec::with_capacity(plans.len()), Vec::new(), Vec::new());
-        for node in plans.iter().map(&make).map(Draft::finish) {
+        for node in Draft::finish_all(plans.iter().map(&make).collect()) {
             let node = node?;
             let place = existing(&node);
             links.push(node.link(place.unwrap_or_default()));

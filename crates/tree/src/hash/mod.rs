@@ -1,5 +1,7 @@
 //! Content addresses.
 
+mod many;
+
 use std::{fmt, str::FromStr};
 
 use serde::{Deserialize, Serialize};
