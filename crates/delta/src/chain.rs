@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use itertools::Either;
+use itertools::{Either, Itertools};
 use larch_tree::Difference;
 
 use crate::Result;
@@ -132,20 +132,39 @@ pub struct Part {
     pub bytes: Bytes,
     /// Whether the next part is of the same chain.
     pub is_followed: bool,
+    /// Whether the part before it is.
+    follows: bool,
+}
+
+impl Part {
+    /// Whether it cannot be decoded before the parts that it follows.
+    pub fn is_linked(&self) -> bool {
+        let method = Header::of(&self.bytes).map(|header| header.method);
+        self.follows && matches!(method, Ok(Method::LinkedRows | Method::RecalledRows))
+    }
+
+    /// What the next part may refer to, given what this one could and its own `changes`.
+    pub fn text_for_next(&self, earlier: &[u8], changes: &Vec<Difference>) -> Vec<u8> {
+        if self.is_followed { recent_text(earlier, std::slice::from_ref(changes), REACH) } else { Vec::new() }
+    }
+}
+
+pub fn all_parts(blocks: impl Iterator<Item = Result<Bytes>>) -> impl Iterator<Item = Result<Part>> {
+    blocks.map_ok(parts).flatten_ok().map(Result::flatten).fuse()
 }
 
 /// The parts of a chain, or any other block whole.
 pub fn parts(block: Bytes) -> impl Iterator<Item = Result<Part>> {
     if !matches!(Header::of(&block), Ok(Header { method: Method::Chain, .. })) || block.len() == 1 {
-        return Either::Left(std::iter::once(Ok(Part { bytes: block, is_followed: false })));
+        return Either::Left(std::iter::once(Ok(Part { bytes: block, is_followed: false, follows: false })));
     }
     let mut unread = block.slice(1..);
     Either::Right(std::iter::from_fn(move || {
         let chain = Some(std::mem::take(&mut unread)).filter(|chain| !chain.is_empty())?;
-        let mut rest = &chain[..];
+        let (mut rest, follows) = (&chain[..], 1 + chain.len() < block.len());
         Some(take_sized(&mut rest).map(|part| {
             unread = chain.slice_ref(rest);
-            Part { bytes: chain.slice_ref(part), is_followed: !rest.is_empty() }
+            Part { bytes: chain.slice_ref(part), is_followed: !rest.is_empty(), follows }
         }))
     }))
 }

@@ -4,8 +4,8 @@ use bytes::Bytes;
 use itertools::Itertools;
 use larch_tree::{Difference, Nodes, Tree};
 
-use crate::block::{self, BLOCK_WEIGHT, Header, Method};
-use crate::chain::{self, Part, REACH};
+use crate::block::{self, BLOCK_WEIGHT, Header};
+use crate::chain::{self, Part};
 use crate::error::require;
 use crate::workers::Workers;
 use crate::{Result, by_windows};
@@ -22,29 +22,20 @@ pub fn decode<'a>(
     base: Tree,
     blocks: impl Iterator<Item = Result<Bytes>> + 'a,
 ) -> impl Iterator<Item = Result<Difference>> + 'a {
-    let mut parts = blocks.map_ok(chain::parts).flatten_ok().map(Result::flatten).fuse();
+    let mut parts = chain::all_parts(blocks);
     let (mut last_key, mut earlier): (Option<Bytes>, _) = (None, Vec::new());
     let workers = Workers::default();
     by_windows(move || {
         let window = window(&mut parts)?;
-        let is_linked = |part: &Part| {
-            matches!(
-                Header::of(&part.bytes),
-                Ok(Header { method: Method::LinkedRows | Method::RecalledRows, .. })
-            )
-        };
         let alone = workers
-            .each(&window, |part| (!is_linked(part)).then(|| block::decode(nodes, base, &part.bytes, &[])));
+            .each(&window, |part| (!part.is_linked()).then(|| block::decode(nodes, base, &part.bytes, &[])));
         let mut decoded = Vec::new();
         for (part, changes) in window.iter().zip(alone) {
             let changes = changes.unwrap_or_else(|| block::decode(nodes, base, &part.bytes, &earlier))?;
             let first_key = changes.first().map(|change| &change.key);
             require(last_key.as_ref() < first_key, "blocks are out of order")?;
             last_key = changes.last().map(|change| change.key.clone());
-            earlier = match part.is_followed {
-                true => chain::recent_text(&earlier, std::slice::from_ref(&changes), REACH),
-                false => Vec::new(),
-            };
+            earlier = part.text_for_next(&earlier, &changes);
             decoded.push(changes);
         }
         Ok(decoded)

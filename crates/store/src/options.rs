@@ -38,9 +38,9 @@ impl Options {
         self.cache_bytes.saturating_mul(2) as usize
     }
 
-    /// The most memory for leaves that a decoder has read and the writer has not.
-    pub(crate) fn room_for_a_pass(&self) -> u64 {
-        self.cache_bytes.saturating_add(self.cache_bytes / 2)
+    /// The most memory for the nodes of one range of keys, between being read and being replaced.
+    pub(crate) fn room_for_a_range(&self) -> usize {
+        (self.cache_bytes / 16 * 5) as usize
     }
 
     /// The unit in which the log grows, and the room in it that only commits may use.

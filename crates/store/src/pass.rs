@@ -1,85 +1,85 @@
-//! One pass over scattered leaves, each of which a decoder reads and the tree's writer replaces soon after.
+//! One pass over scattered leaves, each of which is read for its old values and replaced soon after.
 //!
-//! Nobody wants those leaves again. So any that the system has not cached are read past its cache, which is less work
-//! for the disk and the processor, and leaves the cache to the parents. They wait here for the writer instead.
+//! Nobody wants those leaves again, or their parents. So any that the system has not cached are read past its cache,
+//! which is less work for the disk and the processor. They wait here for the writer, in memory that each range reuses.
 
 use std::collections::HashMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use itertools::Itertools;
 use larch_tree::{Kind, Link, Node, Nodes, Place, Result};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 
 use crate::Session;
 use crate::disk::DirectReader;
-use crate::load::{Source, read_spans, read_spans_directly};
+use crate::load::{read_spans, read_spans_directly};
 use crate::nodes::in_tasks;
 use crate::segment::Entry;
 use crate::store::Core;
 
-/// A leaf between its two readers.
-#[derive(Clone)]
-enum Waiting {
+/// The form in which a node waits.
+#[derive(Clone, Copy)]
+enum Form {
     /// Touching more memory would cost as much as unpacking it again.
-    Packed(Arc<[u8]>),
-    Whole(Arc<Node>),
-}
-
-impl Waiting {
-    fn size(&self) -> u64 {
-        (match self {
-            Waiting::Packed(stored) => stored.len(),
-            Waiting::Whole(node) => size_of::<Node>() + node.heap_size(),
-        }) as u64
-    }
-
-    fn open(self, link: &Link) -> Option<Arc<Node>> {
-        match self {
-            Waiting::Packed(stored) => Entry::decode(&stored, link).ok().map(Arc::new),
-            Waiting::Whole(node) => Some(node),
-        }
-    }
+    Stored,
+    Canonical,
 }
 
 #[derive(Default)]
-struct Shared {
-    waiting: HashMap<u64, Waiting, foldhash::fast::FixedState>,
-    bytes: u64,
-    idle_readers: Vec<DirectReader>,
+struct Held {
+    by_place: HashMap<Place, (Form, Range<usize>), foldhash::fast::FixedState>,
+    bytes: Vec<u8>,
 }
 
-/// One of the two sides of a pass.
+impl Held {
+    fn get(&self, link: &Link) -> Option<Arc<Node>> {
+        let (form, span) = self.by_place.get(&link.place)?;
+        let bytes = &self.bytes[span.clone()];
+        Some(Arc::new(match form {
+            Form::Stored => Entry::decode(bytes, link).ok()?,
+            Form::Canonical => {
+                Node::from_stored(link.hash, bytes.strip_prefix(&link.hash.0)?.to_vec(), []).ok()?
+            }
+        }))
+    }
+
+    fn keep(&mut self, place: Place, stored: &[u8], node: &Node, room: usize) {
+        let start = self.bytes.len();
+        if start >= room {
+            return;
+        }
+        // Half of the room is left for stored nodes, which save a read and not only some work.
+        let form = if start < room / 2 && node.places().is_empty() && Entry::is_slow_to_unpack(stored) {
+            self.bytes.extend(node.hash().0);
+            self.bytes.extend_from_slice(node.canonical());
+            Form::Canonical
+        } else {
+            self.bytes.extend_from_slice(stored);
+            Form::Stored
+        };
+        self.by_place.insert(place, (form, start..self.bytes.len()));
+    }
+}
+
+/// A view of a session that holds the leaves and parents that it reads in bulk.
 pub(crate) struct Pass<'a> {
     session: &'a Session,
     core: &'a Core,
-    shared: Arc<Mutex<Shared>>,
-    is_ahead: bool,
+    held: RwLock<Held>,
+    idle_readers: Mutex<Vec<DirectReader>>,
 }
 
 impl<'a> Pass<'a> {
-    /// The side that reads first, and the one that follows.
-    pub fn pair(session: &'a Session, core: &'a Core) -> [Pass<'a>; 2] {
-        let shared = Arc::<Mutex<Shared>>::default();
-        [true, false].map(|is_ahead| Pass { session, core, shared: shared.clone(), is_ahead })
+    pub fn new(session: &'a Session, core: &'a Core) -> Pass<'a> {
+        Pass { session, core, held: RwLock::default(), idle_readers: Mutex::default() }
     }
 
-    /// Those of `links` that are waiting. The side that follows takes them away.
-    fn waiting(&self, links: &[Link]) -> Vec<Option<Arc<Node>>> {
-        let mut shared = self.shared.lock();
-        let find = |link: &Link| match self.is_ahead {
-            true => shared.waiting.get(&link.place.0).cloned(),
-            false => shared.waiting.remove(&link.place.0).inspect(|taken| shared.bytes -= taken.size()),
-        };
-        let found = links.iter().map(find).collect_vec();
-        drop(shared);
-        found.into_iter().zip(links).map(|(waiting, link)| waiting?.open(link)).collect()
-    }
-
-    fn read_leaves(&self, links: &[Link]) -> Vec<Result<Arc<Node>>> {
-        let mut nodes = self.waiting(links);
-        for (node, cached) in nodes.iter_mut().zip(self.core.cache.get_many(links)) {
-            *node = node.take().or(cached);
-        }
+    fn read_batch(&self, links: &[Link]) -> Vec<Result<Arc<Node>>> {
+        let held = self.held.read();
+        let mut nodes =
+            links.iter().map(|link| held.get(link).or_else(|| self.core.cache.get(link))).collect_vec();
+        drop(held);
         let missing = nodes.iter().positions(Option::is_none).collect_vec();
         self.load(&missing.iter().map(|&index| links[index]).collect_vec(), |index, node| {
             nodes[missing[index]] = Some(node);
@@ -94,46 +94,41 @@ impl<'a> Pass<'a> {
 
     fn load(&self, links: &[Link], mut take: impl FnMut(usize, Arc<Node>)) {
         self.core.count_moved(links.len());
-        let (room, taken) = (self.core.log.options.room_for_a_pass(), self.shared.lock().bytes);
-        let mut kept = Vec::new();
-        let mut arrive = |index: usize, stored: &[u8], source| {
-            let Ok(node) = Entry::decode(stored, &links[index]).map(Arc::new) else { return };
-            // Most of the room is left for packed leaves, which save a read and not only some work.
-            if self.is_ahead && taken < room / 3 && Entry::is_slow_to_unpack(stored) {
-                kept.push((links[index].place, Waiting::Whole(node.clone())));
-            } else if self.is_ahead && source == Source::Disk {
-                kept.push((links[index].place, Waiting::Packed(stored.into())));
-            }
-            take(index, node);
+        let room = self.core.log.options.room_for_a_range();
+        let mut arrive = |index: usize, stored: &[u8]| {
+            let Ok(node) = Entry::decode(stored, &links[index]) else { return };
+            self.held.write().keep(links[index].place, stored, &node, room);
+            take(index, Arc::new(node));
         };
         self.core.with_spans(links, |spans| {
             // With no room here, the system's cache has to keep them for the writer.
-            if self.is_ahead && taken >= room {
-                return read_spans(spans, |index, stored| arrive(index, stored, Source::Cache));
+            if self.held.read().bytes.len() >= room {
+                return read_spans(spans, &mut arrive);
             }
-            let mut reader = self.shared.lock().idle_readers.pop();
+            let mut reader = self.idle_readers.lock().pop();
             read_spans_directly(spans, &self.core.segments.gap, &mut reader, &mut arrive);
-            self.shared.lock().idle_readers.extend(reader);
+            self.idle_readers.lock().extend(reader);
         });
-        let mut shared = self.shared.lock();
-        for (Place(place), waiting) in kept {
-            shared.bytes += waiting.size();
-            shared.bytes -= shared.waiting.insert(place, waiting).map_or(0, |replaced| replaced.size());
-        }
     }
 }
 
 impl Nodes for Pass<'_> {
     fn read(&self, link: &Link) -> Result<Arc<Node>> {
-        let waiting = if link.level == 0 { self.waiting(&[*link]).remove(0) } else { None };
-        waiting.map_or_else(|| self.session.read(link), Ok)
+        let held = self.held.read().get(link);
+        held.map_or_else(|| self.session.read(link), Ok)
     }
 
     fn read_many(&self, links: &[Link]) -> Result<Vec<Arc<Node>>> {
-        if links.iter().any(|link| link.level > 0 || link.kind == Kind::Value) {
+        if links.iter().any(|link| link.level > 1 || link.kind == Kind::Value) {
             return self.session.read_many(links);
         }
-        in_tasks(links, |links| self.read_leaves(links)).collect()
+        in_tasks(links, |links| self.read_batch(links)).collect()
+    }
+
+    fn let_go(&self) {
+        let mut held = self.held.write();
+        held.by_place.clear();
+        held.bytes.clear();
     }
 
     fn write(&self, nodes: &[Arc<Node>]) -> Result<Vec<Place>> {

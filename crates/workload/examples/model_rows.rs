@@ -5,6 +5,7 @@
 
 use std::collections::HashMap;
 use std::io::{self, BufWriter, Write};
+use std::sync::mpsc::sync_channel;
 
 use base64::prelude::*;
 use larch_workload::Workload;
@@ -17,7 +18,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let workload = Workload::new(kind.parse()?, keys.parse()?, 1);
     let out = &mut BufWriter::with_capacity(1 << 20, io::stdout().lock());
     let Some(edits) = edits.first() else {
-        workload.records(0..workload.keys).try_for_each(|(key, value)| write_row(out, &key, Some(&value)))?;
+        write_base(out, workload)?;
         return Ok(out.flush()?);
     };
 
@@ -32,6 +33,27 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         out.flush()?;
     }
     Ok(())
+}
+
+/// Several threads make the rows, since one would take longer than the import does.
+fn write_base(out: &mut impl Write, workload: Workload) -> io::Result<()> {
+    const THREADS: u64 = 8;
+    const ROWS: u64 = 20_000;
+    let start = |thread| {
+        let (sender, made) = sync_channel(1);
+        std::thread::spawn(move || {
+            (thread * ROWS..workload.keys).step_by((THREADS * ROWS) as usize).try_for_each(|first| {
+                let (mut records, mut text) =
+                    (workload.records(first..workload.keys.min(first + ROWS)), Vec::new());
+                let written = records.try_for_each(|(key, value)| write_row(&mut text, &key, Some(&value)));
+                sender.send(written.map(|()| text))
+            })
+        });
+        made
+    };
+    let threads = Vec::from_iter((0..THREADS).map(start));
+    let mut turns = threads.iter().cycle().take(workload.keys.div_ceil(ROWS) as usize);
+    turns.try_for_each(|made| out.write_all(&made.recv().map_err(io::Error::other)??))
 }
 
 fn write_row(out: &mut impl Write, key: &[u8], value: Option<&[u8]>) -> io::Result<()> {

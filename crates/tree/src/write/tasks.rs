@@ -35,7 +35,12 @@ pub(super) fn independent_tasks<'a>(
 }
 
 /// The index of a pair of neighbours in `touched` that may go to different tasks.
-fn division(old: &OldTree, level: u8, touched: &[Touched], changes: &[Change]) -> Result<Option<usize>> {
+pub(super) fn division(
+    old: &OldTree,
+    level: u8,
+    touched: &[Touched],
+    changes: &[Change],
+) -> Result<Option<usize>> {
     let pairs = || touched.array_windows().enumerate();
     for (index, [left, right]) in pairs() {
         if has_untouched_cut(old, left, right)? {

@@ -1,0 +1,60 @@
+//! Decodes blocks and writes their edits, each block on one thread.
+
+use bytes::Bytes;
+use itertools::Itertools;
+use larch_tree::{Difference, Edit, Nodes, RangeOfEdits, Tree};
+
+use crate::block::{self, BLOCK_WEIGHT, Header};
+use crate::chain::{self, Part};
+use crate::{Error, Result};
+
+/// `tree` with the edits that [`decode`](crate::decode) gives for `base` and `blocks`, in one visit to each leaf.
+///
+/// `tree` is `base`, or what earlier blocks have made of it.
+pub fn apply(
+    nodes: &dyn Nodes,
+    base: Tree,
+    tree: Tree,
+    blocks: impl Iterator<Item = Result<Bytes>>,
+) -> Result<Tree> {
+    let mut earlier = Vec::new();
+    let ranges = chain::all_parts(blocks).map_ok(|part| Encoded { base, part });
+    let applied = tree.apply_by_ranges(nodes, ranges, |nodes, (part, mut changes)| {
+        if part.is_linked() {
+            changes = block::decode(nodes, base, &part.bytes, &earlier)?;
+        }
+        earlier = part.text_for_next(&earlier, &changes);
+        Ok(if part.is_linked() { edits_of(changes) } else { Vec::new() })
+    });
+    applied.map_err(|error| match error {
+        Error::Tree(larch_tree::Error::Unsorted) => Error::Malformed("blocks are out of order"),
+        error => error,
+    })
+}
+
+struct Encoded {
+    base: Tree,
+    part: Part,
+}
+
+impl RangeOfEdits for Encoded {
+    /// The part, and its changes if the next part may need them.
+    type Notes = (Part, Vec<Difference>);
+    type Error = Error;
+
+    fn weight(&self) -> usize {
+        Header::of(&self.part.bytes).map_or(0, Header::weight_limit).max(BLOCK_WEIGHT)
+    }
+
+    fn edits(self, nodes: &dyn Nodes) -> Result<(Vec<Edit>, Self::Notes)> {
+        let Encoded { base, part } = self;
+        let changes =
+            if part.is_linked() { Vec::new() } else { block::decode(nodes, base, &part.bytes, &[])? };
+        let for_next = if part.is_followed { changes.clone() } else { Vec::new() };
+        Ok((edits_of(changes), (part, for_next)))
+    }
+}
+
+fn edits_of(changes: Vec<Difference>) -> Vec<Edit> {
+    changes.into_iter().map(Edit::from).collect()
+}

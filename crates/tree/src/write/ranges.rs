@@ -1,0 +1,132 @@
+//! One pass in which each thread takes a range of keys from the disk to the disk.
+//!
+//! A thread works out a range's edits from the old leaves, and writes the new ones while it still holds those. So it
+//! waits for no other. The caller's thread hands the ranges out, and closes the [seams](super::seams) between them.
+
+use std::collections::VecDeque;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::sync::mpsc::{Receiver, SyncSender, channel, sync_channel};
+
+use parking_lot::Mutex;
+use rayon::{ThreadPool, ThreadPoolBuilder};
+
+use super::seams::Seams;
+use crate::{Edit, Error, Nodes, Tree};
+
+/// The most that the ranges under way may weigh together, unless there is only one.
+const MOST_WEIGHT: usize = 64 << 20;
+/// While some threads wait for the disk, the others have the cores.
+const THREADS_PER_CORE: usize = 2;
+const MOST_THREADS: usize = 48;
+/// Seams are closed once they hold this much. Edits that all fall in one place are nothing but seams.
+const MOST_SEAM_BYTES: usize = 2 << 20;
+
+/// Gives the edits of ascending ranges of keys. See [`Tree::apply_by_ranges`].
+pub trait RangeOfEdits: Send {
+    /// What else comes of working a range out.
+    type Notes: Send;
+    /// Why that may fail.
+    type Error: From<Error> + Send;
+
+    /// About how many bytes its edits hold.
+    fn weight(&self) -> usize;
+
+    /// Its edits, in ascending order. What it reads in bulk from `nodes` need not be read again to write them.
+    fn edits(self, nodes: &dyn Nodes) -> Result<(Vec<Edit>, Self::Notes), Self::Error>;
+}
+
+type Written<R> = Result<(Seams, <R as RangeOfEdits>::Notes), <R as RangeOfEdits>::Error>;
+
+impl Tree {
+    /// [`apply`](Self::apply), for edits that are worked out from the leaves that they fall in. Each range's keys
+    /// must lie beyond those of the one before.
+    ///
+    /// `in_turn` gets each range's notes, in order and on the caller's thread. It returns any edits that could not be
+    /// worked out before, which lie between that range's and the next one's.
+    pub fn apply_by_ranges<R: RangeOfEdits>(
+        self,
+        nodes: &dyn Nodes,
+        ranges: impl Iterator<Item = Result<R, R::Error>>,
+        mut in_turn: impl FnMut(&dyn Nodes, R::Notes) -> Result<Vec<Edit>, R::Error>,
+    ) -> Result<Tree, R::Error> {
+        self.top()?;
+        let mut ranges = ranges.peekable();
+        let Some(first) = ranges.next().transpose()? else { return Ok(self) };
+        let holding = nodes.for_one_pass();
+        let own = holding.as_deref().unwrap_or(nodes);
+        if ranges.peek().is_none() {
+            let (edits, notes) = first.edits(own)?;
+            return Ok(self.apply(own, edits.into_iter().chain(in_turn(own, notes)?).map(Ok))?);
+        }
+
+        let (mut tree, mut open) = (self, Seams::default());
+        let mut take = |written: Written<R>| {
+            let (seams, notes) = written?;
+            open.append(seams)?;
+            open.append(Seams::left_by(self, own, in_turn(own, notes)?)?)?;
+            if open.bytes() >= MOST_SEAM_BYTES {
+                tree = open.close(tree, own)?;
+            }
+            own.let_go();
+            Ok(())
+        };
+        let threads = (THREADS_PER_CORE * rayon::current_num_threads()).min(MOST_THREADS);
+        let mut ranges = std::iter::once(Ok(first)).chain(ranges);
+        // In the shared pool, a thread that waits for a short job would take a whole range meanwhile.
+        match ThreadPoolBuilder::new().num_threads(threads).build() {
+            Ok(pool) => self.write_on(&pool, nodes, ranges, take)?,
+            Err(_) => ranges.try_for_each(|range| take(self.write_range(own, range?)))?,
+        }
+        Ok(open.close(tree, own)?)
+    }
+
+    fn write_range<R: RangeOfEdits>(self, nodes: &dyn Nodes, range: R) -> Written<R> {
+        let (edits, notes) = range.edits(nodes)?;
+        Ok((Seams::left_by(self, nodes, edits)?, notes))
+    }
+
+    /// Once no range is left to hand out, the threads that have none help with those of the others.
+    fn write_on<R: RangeOfEdits>(
+        self,
+        pool: &ThreadPool,
+        nodes: &dyn Nodes,
+        ranges: impl Iterator<Item = Result<R, R::Error>>,
+        mut take: impl FnMut(Written<R>) -> Result<(), R::Error>,
+    ) -> Result<(), R::Error> {
+        let (hand_out, handed) = channel::<(R, SyncSender<_>)>();
+        let (handed, idle_views) = (Mutex::new(handed), Mutex::new(Vec::new()));
+        let work = || {
+            for (range, reply) in std::iter::from_fn(|| handed.lock().recv().ok()) {
+                let holding = idle_views.lock().pop().or_else(|| nodes.for_one_pass());
+                let view = holding.as_deref().unwrap_or(nodes);
+                let written = catch_unwind(AssertUnwindSafe(|| self.write_range(view, range)));
+                view.let_go();
+                idle_views.lock().extend(holding);
+                // After a failure, nobody waits for the rest.
+                _ = reply.send(written);
+            }
+        };
+        let mut wait_for = |reply: Receiver<std::thread::Result<Written<R>>>| {
+            take(reply.recv().expect("every range is answered").unwrap_or_else(|panic| resume_unwind(panic)))
+        };
+        pool.in_place_scope(|scope| {
+            scope.spawn_broadcast(|_, _| work());
+            let (mut under_way, mut total) = (VecDeque::new(), 0);
+            for range in ranges {
+                let range = range?;
+                total += range.weight();
+                while (total > MOST_WEIGHT || under_way.len() >= 2 * pool.current_num_threads())
+                    && let Some((weight, reply)) = under_way.pop_front()
+                {
+                    total -= weight;
+                    wait_for(reply)?;
+                }
+                let (reply, replied) = sync_channel(1);
+                under_way.push_back((range.weight(), replied));
+                _ = hand_out.send((range, reply));
+            }
+            drop(hand_out);
+            under_way.into_iter().try_for_each(|(_, reply)| wait_for(reply))
+        })
+    }
+}
