@@ -39,7 +39,7 @@ pub use self::report::overview::{MemberStatus, Overview, Standing};
 pub use self::report::tonight::RECENT_HOURS;
 pub use crate::exchange::no_delta::{NoDelta, TreeComparisons};
 pub use crate::replica::{Barred, Membership, Recovered};
-pub use crate::threads::start_runtime;
+pub use crate::threads::{expect_little_work, start_runtime};
 pub use clone::{CloneOptions, clone_only_over, clone_over};
 pub use larch_net::{Link, Traffic};
 pub use node::Node;

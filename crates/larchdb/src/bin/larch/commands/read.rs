@@ -22,6 +22,7 @@ pub struct Get {
 }
 
 pub fn get(context: &mut Context, Get { key, revision }: Get) -> Result<()> {
+    larchdb::sync::expect_little_work();
     let key = key.bytes()?;
     let snapshot = context.snapshot_of(&revision, (&key[..]..=&key[..]).into())?;
     let (conflict, is_provisional) = (snapshot.stored_conflict(&key)?, snapshot.is_provisional(&key)?);

@@ -30,6 +30,9 @@ pub struct Put {
 }
 
 pub fn put(context: &mut Context, Put { key, value, file, settles, expect }: Put) -> Result<()> {
+    if file.is_none() {
+        larchdb::sync::expect_little_work();
+    }
     let branch = settles.on(context.branch(&expect)?);
     let value = match file {
         Some(file) => read_bounded(&file, "value", MAX_VALUE)?.into(),
@@ -49,6 +52,7 @@ pub struct Delete {
 }
 
 pub fn delete(context: &mut Context, Delete { key, settles, expect }: Delete) -> Result<()> {
+    larchdb::sync::expect_little_work();
     let branch = settles.on(context.branch(&expect)?);
     print_root(context, &branch, &branch.delete(key.bytes()?)?)
 }
