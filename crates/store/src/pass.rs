@@ -8,57 +8,48 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use itertools::Itertools;
-use larch_tree::{Kind, Link, Node, Nodes, Place, Result};
+use larch_tree::{Hash, Kind, Link, Node, Nodes, Pick, Place, Result, pick_by_reading};
 use parking_lot::{Mutex, RwLock};
 
 use crate::Session;
 use crate::disk::DirectReader;
 use crate::load::{read_spans, read_spans_directly};
 use crate::nodes::in_tasks;
-use crate::segment::Entry;
+use crate::pick::is_sparse_work;
+use crate::segment::{Entry, fingerprint};
 use crate::store::Core;
 
-/// The form in which a node waits.
-#[derive(Clone, Copy)]
-enum Form {
-    /// Touching more memory would cost as much as unpacking it again.
-    Stored,
-    Canonical,
-}
+/// Past this size the whole room is reserved, so that nothing is copied to grow. Only what is used takes memory.
+const SMALL: usize = 1 << 20;
 
+/// Intact entries, by their places.
 #[derive(Default)]
 struct Held {
-    by_place: HashMap<Place, (Form, Range<usize>), foldhash::fast::FixedState>,
+    by_place: HashMap<Place, (Hash, Range<usize>), foldhash::fast::FixedState>,
     bytes: Vec<u8>,
 }
 
 impl Held {
-    fn get(&self, link: &Link) -> Option<Arc<Node>> {
-        let (form, span) = self.by_place.get(&link.place)?;
-        let bytes = &self.bytes[span.clone()];
-        Some(Arc::new(match form {
-            Form::Stored => Entry::decode(bytes, link).ok()?,
-            Form::Canonical => {
-                Node::from_stored(link.hash, bytes.strip_prefix(&link.hash.0)?.to_vec(), []).ok()?
-            }
-        }))
+    fn get(&self, link: &Link) -> Option<&[u8]> {
+        let (hash, span) = self.by_place.get(&link.place)?;
+        (*hash == link.hash).then(|| &self.bytes[span.clone()])
     }
 
-    fn keep(&mut self, place: Place, stored: &[u8], node: &Node, room: usize) {
+    fn keep(&mut self, link: &Link, stored: &[u8], unpacked: Option<&Node>, room: usize) {
         let start = self.bytes.len();
         if start >= room {
             return;
         }
-        // Half of the room is left for stored nodes, which save a read and not only some work.
-        let form = if start < room / 2 && node.places().is_empty() && Entry::is_slow_to_unpack(stored) {
-            self.bytes.extend(node.hash().0);
-            self.bytes.extend_from_slice(node.canonical());
-            Form::Canonical
-        } else {
-            self.bytes.extend_from_slice(stored);
-            Form::Stored
-        };
-        self.by_place.insert(place, (form, start..self.bytes.len()));
+        if start >= SMALL {
+            _ = self.bytes.try_reserve_exact(room - start + usize::from(u16::MAX));
+        }
+        // Half of the room is left for packed nodes, which save a read and not only some work.
+        match unpacked.filter(|_| start < room / 2 && Entry::is_slow_to_unpack(stored)).and_then(Entry::plain)
+        {
+            Some(plain) => self.bytes.extend(plain),
+            None => self.bytes.extend_from_slice(stored),
+        }
+        self.by_place.insert(link.place, (link.hash, start..self.bytes.len()));
     }
 }
 
@@ -76,13 +67,11 @@ impl<'a> Pass<'a> {
     }
 
     fn read_batch(&self, links: &[Link]) -> Vec<Result<Arc<Node>>> {
-        let held = self.held.read();
-        let mut nodes =
-            links.iter().map(|link| held.get(link).or_else(|| self.core.cache.get(link))).collect_vec();
-        drop(held);
+        let mut nodes = self.core.cache.get_many(links);
         let missing = nodes.iter().positions(Option::is_none).collect_vec();
-        self.load(&missing.iter().map(|&index| links[index]).collect_vec(), |index, node| {
-            nodes[missing[index]] = Some(node);
+        self.visit(links, missing, |index, stored| {
+            nodes[index] = Entry::decode_intact(stored, &links[index]).ok().map(Arc::new);
+            nodes[index].clone()
         });
         // Any failure is met again, and reported, by reading that node alone.
         nodes
@@ -92,13 +81,25 @@ impl<'a> Pass<'a> {
             .collect()
     }
 
-    fn load(&self, links: &[Link], mut take: impl FnMut(usize, Arc<Node>)) {
-        self.core.count_moved(links.len());
+    /// Lends `open` the intact entry of each link whose index is `wanted`. It returns the node, if it unpacked it.
+    fn visit(
+        &self,
+        links: &[Link],
+        mut wanted: Vec<usize>,
+        mut open: impl FnMut(usize, &[u8]) -> Option<Arc<Node>>,
+    ) {
+        let held = self.held.read();
+        wanted.retain(|&index| held.get(&links[index]).map(|stored| open(index, stored)).is_none());
+        drop(held);
+        self.core.count_moved(wanted.len());
         let room = self.core.log.options.room_for_a_range();
-        let mut arrive = |index: usize, stored: &[u8]| {
-            let Ok(node) = Entry::decode(stored, &links[index]) else { return };
-            self.held.write().keep(links[index].place, stored, &node, room);
-            take(index, Arc::new(node));
+        let links = &wanted.iter().map(|&index| links[index]).collect_vec();
+        let mut arrive = |position: usize, stored: &[u8]| {
+            let link = &links[position];
+            if Entry::is_intact(stored, fingerprint(link.hash), link.place) {
+                let unpacked = open(wanted[position], stored);
+                self.held.write().keep(link, stored, unpacked.as_deref(), room);
+            }
         };
         self.core.with_spans(links, |spans| {
             // With no room here, the system's cache has to keep them for the writer.
@@ -114,8 +115,8 @@ impl<'a> Pass<'a> {
 
 impl Nodes for Pass<'_> {
     fn read(&self, link: &Link) -> Result<Arc<Node>> {
-        let held = self.held.read().get(link);
-        held.map_or_else(|| self.session.read(link), Ok)
+        let held = self.held.read().get(link).and_then(|stored| Entry::decode_intact(stored, link).ok());
+        held.map_or_else(|| self.session.read(link), |node| Ok(Arc::new(node)))
     }
 
     fn read_many(&self, links: &[Link]) -> Result<Vec<Arc<Node>>> {
@@ -123,6 +124,21 @@ impl Nodes for Pass<'_> {
             return self.session.read_many(links);
         }
         in_tasks(links, |links| self.read_batch(links)).collect()
+    }
+
+    fn pick(&self, links: &[Link], ranks: &[&[u64]]) -> Result<Vec<Pick>> {
+        if !is_sparse_work(links) {
+            return pick_by_reading(self, links, ranks);
+        }
+        self.core.pick(self, (links, ranks), |links, ranks| {
+            let mut all = vec![None; links.len()];
+            self.visit(links, (0..links.len()).collect(), |index, stored| {
+                let (picks, unpacked) = Entry::pick_intact(stored, &links[index], ranks[index])?;
+                all[index] = Some(picks);
+                unpacked.map(Arc::new)
+            });
+            all
+        })
     }
 
     fn let_go(&self) {

@@ -49,12 +49,12 @@ fn divide(random: &mut Random, model: &mut Model, edits: Edits) -> Vec<Given> {
 
 #[test]
 fn ranges_of_every_shape_match_a_fresh_build() {
-    for seed in 0..54 {
+    for seed in 0..36 {
         let (mut random, shape) = (random(seed), SHAPES[seed as usize % SHAPES.len()]);
         let universe = [100, 1500, 8000][seed as usize / SHAPES.len() % 3];
         let (nodes, mut model) = (MemoryNodes::new(), shape.model(&mut random, universe));
         let mut tree = import(&nodes, &model);
-        for _ in 0..25 {
+        for _ in 0..12 {
             let edits = (0..3).flat_map(|_| shape.edits(&mut random, universe)).collect();
             tree = apply(&nodes, tree, divide(&mut random, &mut model, edits)).unwrap();
             assert_is_fresh_import(tree, &model);

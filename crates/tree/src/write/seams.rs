@@ -19,7 +19,7 @@ use super::{
 use crate::{Edit, Error, Nodes, Result, Tree, threads::Threads};
 
 /// So many edits are written together. The parents of their leaves are held meanwhile.
-const EDITS_AT_ONCE: usize = 2048;
+const EDITS_AT_ONCE: usize = 1024;
 /// A cut is sought among so many touched nodes at a time, from each end inwards.
 const NODES_PER_SEARCH: usize = 3;
 
