@@ -32,12 +32,25 @@ Server = subprocess.Popen[str]
 
 
 def run(replica: Path, *words: str | Path) -> str:
-    return subprocess.run([given.larch, "-C", replica, *words], check=True, stdout=subprocess.PIPE, text=True).stdout
+    return subprocess.run(
+        [given.larch, "-C", replica, *words], check=True, stdout=subprocess.PIPE, text=True
+    ).stdout
 
 
 @contextmanager
 def serving(replica: Path, *words: str, wrapper: str = "") -> Iterator[tuple[Server, str]]:
-    command = [given.larch, "-C", replica, "serve", "--json", "--log", "error", "--listen", "127.0.0.1:0", *words]
+    command = [
+        given.larch,
+        "-C",
+        replica,
+        "serve",
+        "--json",
+        "--log",
+        "error",
+        "--listen",
+        "127.0.0.1:0",
+        *words,
+    ]
     with subprocess.Popen([*wrapper.split(), *command], stdout=subprocess.PIPE, text=True) as server:
         try:
             yield server, event_with("address", server)
@@ -54,7 +67,9 @@ def ignore_events(server: Server) -> None:
 
 
 def processor_seconds(server: Server) -> float:
-    return sum(map(int, Path(f"/proc/{server.pid}/stat").read_text().split()[13:15])) / os.sysconf("SC_CLK_TCK")
+    return sum(map(int, Path(f"/proc/{server.pid}/stat").read_text().split()[13:15])) / os.sysconf(
+        "SC_CLK_TCK"
+    )
 
 
 def figure_of(server: Server, file: str, name: str) -> int:
@@ -77,7 +92,9 @@ def prepare() -> None:
     subprocess.run([given.larch, "init", depot, "--name", "depot"], check=True)
     rows = [given.rows, given.kind, str(given.keys)]
     with subprocess.Popen(rows, stdout=subprocess.PIPE, pipesize=1 << 20) as base:
-        subprocess.run([given.larch, "-C", depot, "import", "-", "--format", "jsonl"], stdin=base.stdout, check=True)
+        subprocess.run(
+            [given.larch, "-C", depot, "import", "-", "--format", "jsonl"], stdin=base.stdout, check=True
+        )
     run(depot, "integrate")
     run(depot, "gc")
     vans = [given.folder / f"crew-{number}" for number in range(given.keys // KEYS_PER_EDIT // CREWS_DAY)]
@@ -166,7 +183,9 @@ def time_depot() -> None:
 
 def vans_machine(stack: ExitStack, van: Path) -> tuple[Path, Path]:
     own = dict(line.split(":")[1:] for line in Path("/proc/self/cgroup").read_text().splitlines())
-    memory, disk = (Path(tempfile.mkdtemp(dir=f"/sys/fs/cgroup/{name}{own[name]}")) for name in ("memory", "blkio"))
+    memory, disk = (
+        Path(tempfile.mkdtemp(dir=f"/sys/fs/cgroup/{name}{own[name]}")) for name in ("memory", "blkio")
+    )
     stack.callback(memory.rmdir)
     stack.callback(disk.rmdir)
     device = Path(f"/sys/dev/block/{os.major(van.stat().st_dev)}:{os.minor(van.stat().st_dev)}").resolve()
@@ -197,7 +216,13 @@ def time_van() -> None:
         served = (disk / "blkio.throttle.io_serviced").read_text().splitlines()
         reads = sum(int(line.split()[2]) for line in served if " Read " in line)
         moved = [blocks * 512 for blocks in (usage.ru_inblock, usage.ru_oublock)]
-        report(f"van, {reads} reads", seconds, usage.ru_utime + usage.ru_stime, moved, usage.ru_maxrss)
+        report(
+            f"van, {reads} reads, {usage.ru_minflt} faults, {usage.ru_stime:.0f} s in the kernel",
+            seconds,
+            usage.ru_utime + usage.ru_stime,
+            moved,
+            usage.ru_maxrss,
+        )
 
 
 ACTIONS = {"prepare": prepare, "depot": time_depot, "van": time_van}
@@ -205,7 +230,9 @@ parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.R
 parser.add_argument("folder", type=Path)
 parser.add_argument("actions", nargs="+", choices=ACTIONS)
 parser.add_argument("--larch", default=BUILT / "larch", help="the build to time")
-parser.add_argument("--rows", default=BUILT / "examples/model_rows", help="the example that prints a workload")
+parser.add_argument(
+    "--rows", default=BUILT / "examples/model_rows", help="the example that prints a workload"
+)
 parser.add_argument("--kind", default="scattered", help="the workload, such as text or wkb")
 parser.add_argument("--keys", type=int, default=300_000_000)
 parser.add_argument("--age", type=int, default=0, help="how many earlier nights the store has been through")

@@ -6,10 +6,11 @@
 use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::thread::ThreadId;
 
 use itertools::Itertools;
 use larch_tree::{Hash, Kind, Link, Node, Nodes, Pick, Place, Result, pick_by_reading};
-use parking_lot::{Mutex, RwLock};
+use parking_lot::{Condvar, Mutex, RwLock};
 
 use crate::Session;
 use crate::disk::DirectReader;
@@ -21,6 +22,9 @@ use crate::store::Core;
 
 /// Past this size the whole room is reserved, so that nothing is copied to grow. Only what is used takes memory.
 const SMALL: usize = 1 << 20;
+
+/// So many keep a disk busy. If all ranges read at once, all would then compute at once, and leave it idle.
+const SWEEPS_AT_ONCE: usize = 3;
 
 /// Intact entries, by their places.
 #[derive(Default)]
@@ -53,17 +57,35 @@ impl Held {
     }
 }
 
+/// What the views of one pass share.
+#[derive(Default)]
+struct Shared {
+    readers: Mutex<HashMap<ThreadId, DirectReader>>,
+    sweeps: Mutex<usize>,
+    sweep_ended: Condvar,
+}
+
+/// One of the turns at the disk.
+struct Sweep<'a>(&'a Shared);
+
+impl Drop for Sweep<'_> {
+    fn drop(&mut self) {
+        *self.0.sweeps.lock() -= 1;
+        self.0.sweep_ended.notify_one();
+    }
+}
+
 /// A view of a session that holds the leaves and parents that it reads in bulk.
 pub(crate) struct Pass<'a> {
     session: &'a Session,
     core: &'a Core,
     held: RwLock<Held>,
-    idle_readers: Mutex<Vec<DirectReader>>,
+    shared: Arc<Shared>,
 }
 
 impl<'a> Pass<'a> {
     pub fn new(session: &'a Session, core: &'a Core) -> Pass<'a> {
-        Pass { session, core, held: RwLock::default(), idle_readers: Mutex::default() }
+        Pass { session, core, held: RwLock::default(), shared: Arc::default() }
     }
 
     fn read_batch(&self, links: &[Link]) -> Vec<Result<Arc<Node>>> {
@@ -106,9 +128,10 @@ impl<'a> Pass<'a> {
             if self.held.read().bytes.len() >= room {
                 return read_spans(spans, &mut arrive);
             }
-            let mut reader = self.idle_readers.lock().pop();
+            let thread = std::thread::current().id();
+            let mut reader = self.shared.readers.lock().remove(&thread);
             read_spans_directly(spans, &self.core.segments.gap, &mut reader, &mut arrive);
-            self.idle_readers.lock().extend(reader);
+            self.shared.readers.lock().extend(reader.map(|reader| (thread, reader)));
         });
     }
 }
@@ -139,6 +162,17 @@ impl Nodes for Pass<'_> {
             });
             all
         })
+    }
+
+    fn for_one_pass(&self) -> Option<Box<dyn Nodes + '_>> {
+        Some(Box::new(Pass { held: RwLock::default(), shared: self.shared.clone(), ..*self }))
+    }
+
+    fn begin_sweep(&self) -> Box<dyn Send + '_> {
+        let mut sweeps = self.shared.sweeps.lock();
+        self.shared.sweep_ended.wait_while(&mut sweeps, |sweeps| *sweeps >= SWEEPS_AT_ONCE);
+        *sweeps += 1;
+        Box::new(Sweep(&self.shared))
     }
 
     fn let_go(&self) {

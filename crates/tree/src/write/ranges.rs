@@ -74,7 +74,7 @@ impl Tree {
         let mut ranges = std::iter::once(Ok(first)).chain(ranges);
         // In the shared pool, a thread that waits for a short job would take a whole range meanwhile.
         match ThreadPoolBuilder::new().num_threads(threads).build() {
-            Ok(pool) => self.write_on(&pool, nodes, ranges, take)?,
+            Ok(pool) => self.write_on(&pool, own, ranges, take)?,
             Err(_) => ranges.try_for_each(|range| take(self.write_range(own, range?)))?,
         }
         Ok(open.close(tree, own)?)
