@@ -3,8 +3,9 @@
 
     benches/night.py FOLDER prepare depot van
 
-`prepare` makes the base and each crew's day. `depot` merges the day, and `van` learns the last depot's result.
-Both work on copies, so they can be repeated, with any build that reads the folder.
+`prepare` makes the base and each crew's day. `depot` merges the day, and `van` learns the last result.
+They work on copies, so they can be repeated, with any build that reads the folder. In place of `depot`,
+`one-crew` has one crew bring nearly the whole day as one commit, so that the van gets it as one step.
 
 Crews of 10,000 edits change 0.4% of the keys. The depot starts cold, and has all cores. The van has four, a
 fiftieth of its store and 1.25 GiB as memory, and a disk capped at 80,000 reads and 500 MB read a second.
@@ -101,7 +102,7 @@ def prepare() -> None:
     with subprocess.Popen([*rows, str(CREWS_DAY)], stdout=subprocess.PIPE) as days:
 
         def next_day() -> bytes:
-            return b"".join(itertools.takewhile(bytes.strip, days.stdout or ()))
+            return b"".join(itertools.takewhile(lambda row: row != b"\n", days.stdout or ()))
 
         for _ in range(given.age):
             (earlier := given.folder / "earlier.jsonl").write_bytes(b"".join(next_day() for _ in vans))
@@ -148,8 +149,8 @@ def evict(replica: Path) -> int:
 def report(label: str, seconds: float, spent: float, moved: list[int], peak_kib: int) -> None:
     edits = len(crews()) * CREWS_DAY
     print(
-        f"{label}: {seconds:.1f} s ({seconds * FLEETS_DAY / edits:.0f} for 8 million), {spent / seconds:.1f} cores, "
-        f"{peak_kib >> 10} MiB; an edit takes {spent / edits * 1e6:.0f} us, "
+        f"{label}: {seconds:.1f} s ({seconds * FLEETS_DAY / edits:.0f} for 8 million), "
+        f"{spent / seconds:.1f} cores, {peak_kib >> 10} MiB; an edit takes {spent / edits * 1e6:.0f} us, "
         f"reads {moved[0] / edits / 1000:.1f} KB and writes {moved[1] / edits / 1000:.1f}",
         flush=True,
     )
@@ -161,7 +162,10 @@ def time_depot() -> None:
         depot = copy_of(given.folder / "depot", given.folder / "merged")
         # The crews learn the night too, so they are held to two cores.
         aside = "nice -n 19 taskset -c " + ",".join(map(str, sorted(os.sched_getaffinity(0))[-2:]))
-        senders = [stack.enter_context(serving(copy_of(it, work / it.name), wrapper=aside)) for it in crews()]
+        with ThreadPoolExecutor(8) as pool:
+            copies = list(pool.map(lambda crew: copy_of(crew, work / crew.name), crews()))
+        os.sync()
+        senders = [stack.enter_context(serving(crew, wrapper=aside)) for crew in copies]
         for sender, _ in senders:
             stack.callback(sender.kill)
         size, started = evict(depot), time.time()
@@ -179,6 +183,19 @@ def time_depot() -> None:
             [figure_of(server, "io", name) for name in ("read_bytes", "write_bytes")],
             figure_of(server, "status", "VmHWM"),
         )
+
+
+def merge_one_crew() -> None:
+    with tempfile.TemporaryDirectory(dir=given.folder) as work:
+        crew, days = copy_of(given.folder / "crew-0", Path(work, "crew")), Path(work, "days.jsonl")
+        days.write_bytes(
+            b"".join((given.folder / f"crew-{it}.jsonl").read_bytes() for it in range(1, len(crews())))
+        )
+        run(crew, "import", days)
+        with serving(copy_of(given.folder / "depot", given.folder / "merged")) as (server, address):
+            ignore_events(server)
+            run(crew, "sync", address)
+            wait_until_idle(server)
 
 
 def vans_machine(stack: ExitStack, van: Path) -> tuple[Path, Path]:
@@ -207,6 +224,8 @@ def time_van() -> None:
         depot, van = given.folder / "merged", copy_of(given.folder / "van", work / "van")
         server, address = stack.enter_context(serving(copy_of(depot, work / "depot")))
         ignore_events(server)
+        wait_until_idle(server)
+        os.sync()
         memory, disk = vans_machine(stack, van)
         started, command = time.monotonic(), [given.larch, "-C", van, "sync", address]
         _, status, usage = os.wait4(subprocess.Popen(command, preexec_fn=enter).pid, 0)
@@ -217,7 +236,7 @@ def time_van() -> None:
         reads = sum(int(line.split()[2]) for line in served if " Read " in line)
         moved = [blocks * 512 for blocks in (usage.ru_inblock, usage.ru_oublock)]
         report(
-            f"van, {reads} reads, {usage.ru_minflt} faults, {usage.ru_stime:.0f} s in the kernel",
+            f"van, {reads:,} reads",
             seconds,
             usage.ru_utime + usage.ru_stime,
             moved,
@@ -225,7 +244,7 @@ def time_van() -> None:
         )
 
 
-ACTIONS = {"prepare": prepare, "depot": time_depot, "van": time_van}
+ACTIONS = {"prepare": prepare, "depot": time_depot, "one-crew": merge_one_crew, "van": time_van}
 parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
 parser.add_argument("folder", type=Path)
 parser.add_argument("actions", nargs="+", choices=ACTIONS)

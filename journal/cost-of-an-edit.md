@@ -27,7 +27,7 @@ The machine got busy during one pair, whose figures are in brackets.
 
 ## The changes
 
-**1. Hash many nodes at once (540bf98, since taken out).** The library fills vector lanes with the 1 KiB chunks of one input. A node has about four, and
+**1. Hash many nodes at once (540bf98, taken out, and [later restored](one-pass-by-key-range.md)).** The library fills vector lanes with the 1 KiB chunks of one input. A node has about four, and
 the short last one goes alone. The library's `hash_many` is hidden and unstable, and takes neither short chunks nor a counter
 for each lane. So the tree got its own compression function, on `fearless_simd`, tested against the library at every length
 that a node can have. A lone node still went to the library. In µs for a node of about 4.5 KB:
