@@ -19,10 +19,15 @@ impl Depot {
         }
         let needed = self.work(move |node| -> Result<Option<u32>> {
             let session = node.replica.session()?;
-            let named = tables::COMMITS.all(&session).map_ok(|(_, it)| it.commit.rules);
-            // While the fleet merges by field, such a commit may come before the clone ends.
-            let all = [Ok(Rules::usual(node.replica.merges_fields()?))].into_iter().chain(named);
-            all.filter_map_ok(|rules| rules.tags().find(|tag| lacked.contains(tag))).next().transpose()
+            for tag in lacked.into_iter().sorted() {
+                let named = tables::COMMITS.all(&session).map_ok(|(_, it)| it.commit.rules);
+                // While the fleet merges by field, such a commit may come before the clone ends.
+                let all = [Ok(Rules::usual(node.replica.merges_fields()?))].into_iter().chain(named);
+                if all.process_results(|mut all| all.any(|rules| rules.tags().contains(&tag)))? {
+                    return Ok(Some(tag));
+                }
+            }
+            Ok(None)
         });
         if let Some(number) = needed.await? {
             return Err(Error::Invalid(format!(
