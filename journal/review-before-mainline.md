@@ -15,7 +15,7 @@ Depots merge with no leader and may be cut off, so a hold cannot be a lock. Each
 | Finding those commits | One running bound for each author. History is read only when that passes a limit | An index with a record for each commit, which every ordinary commit would pay for |
 | A rejection | A depot's commit of marks alone, made beside `main` | A commit on `main`. A rejection of one range waits behind the rest, so `main` would show the wipe and wait too |
 | Another depot's word | Its whole ledger, once all of that can merge here | Commit by commit, as for barred ones. The wipe is lower than its rejection, so it can arrive first and merge alone |
-| Telling the crew of a rejection | The ledger entry says whose work it was | A message from the depot, which a van that hears only from neighbours would never get |
+| Telling the crew of a rejection | The ledger entry says whose work it was | A message from the depot, which a van that hears only from neighbours would never get. A device has no ledger, so whoever serves it tells it |
 
 A commit names a ledger too, and that vouches for what it lists. Otherwise a van that came from an accepting depot would wait at one that is cut off. No depot signs that ledger, so it does not count for a member whose work is all held.
 
@@ -30,6 +30,18 @@ A commit names a ledger too, and that vouches for what it lists. Otherwise a van
 - **Rejecting a revert.** A withdrawal was final, so a rejection could do nothing to one. It now cancels it. A write made in between had not seen the reverted value, so nothing is buried by it, and the two conflict.
 
 With these, none of 4,000 histories failed (`larch-model --review --seeds 4000`). In 111 a withdrawal was rejected, and in 43 one depot accepted what another rejected.
+
+## Cost
+
+Processor seconds for a depot with 400,000 keys to apply four vans' bundles, each of 50 commits of 200 edits. The three cases ran in turn, in a build at the tests' level of optimisation, on a busy machine.
+
+| Policy | Three runs |
+|---|---|
+| Off | 1.71, 1.69, 1.72 |
+| The default | 1.69, 1.69, 1.71 |
+| The default, with a fifth van's 100,000 deletions held | 1.66, 1.69, 1.71 |
+
+A whole night was not timed. The running bounds are kept even when the policy is off, so their cost is not in this comparison.
 
 ## Limits
 

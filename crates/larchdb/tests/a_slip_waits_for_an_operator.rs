@@ -139,6 +139,19 @@ fn linked_depots_follow_a_decision_made_at_either() {
 }
 
 #[test]
+fn a_split_in_a_rejected_wipe_stays_whole() {
+    let fleet = Fleet::with_keys(KEYS);
+    let van = fleet.van("van");
+    home(&van).supersede([key(3999).as_str()], [("east", "half"), ("west", "half")]).unwrap();
+    let id = slip(&van, 2000);
+    fleet.sync(&van);
+    let rejected = fleet.depot.review().reject(id, KeyRange::ALL, "").unwrap();
+    assert_eq!((rejected.keys, rejected.still_held), (2000, 0));
+    let main = main_of(&fleet.depot);
+    assert_eq!((text(&main, &key(3999)), text(&main, "east")), (None, Some("half".into())));
+}
+
+#[test]
 fn the_policy_reaches_every_replica_and_a_restored_depot() {
     let fleet = Fleet::with_keys(10);
     let (van, second) = (fleet.van("van"), fleet.join("depot-2", Role::Depot));

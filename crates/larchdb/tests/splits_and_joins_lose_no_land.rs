@@ -143,6 +143,8 @@ fn a_chosen_split_is_reverted_only_after_its_resolution() {
     let resolution = main.commit("").unwrap().unwrap().short();
     depot.integrate().unwrap();
     assert!(main.revert(&splits[0]).unwrap_err().to_string().contains("revert the resolution first"));
+    let chosen = larchdb::Reverting { commit: Some(splits[0].clone()), ..Default::default() };
+    assert!(main.revert_some(&chosen).unwrap_err().to_string().contains("revert the resolution first"));
     for commit in [&resolution, &splits[0]] {
         main.revert(commit).unwrap();
     }

@@ -5,8 +5,9 @@ use std::collections::BTreeSet;
 use itertools::Itertools;
 use larch_tree::{KeyRange, Tree};
 
+use crate::history::superseded::parent_of;
 use crate::history::{CommitId, HeldCommit, Mark, Purpose, Summary, Work};
-use crate::replica::{Branch, HeadEdit, Snapshot, current, undo};
+use crate::replica::{Branch, HeadEdit, Snapshot, current, superseding, undo};
 use crate::{Error, Result};
 
 /// Which writes [`Branch::revert_some`] withdraws. It needs a commit or an author.
@@ -121,9 +122,17 @@ impl HeadEdit<'_> {
         let targets: Vec<HeldCommit> =
             found.filter_ok(|it| which.selects(&it.commit.summary)).try_collect()?;
         let (marks, _) = self.draft().withdrawing_all(&targets, which.range.clone())?;
-        let mut commits = BTreeSet::<CommitId>::new();
+        let (mut commits, mut lineages) = (BTreeSet::<CommitId>::new(), Vec::new());
         for entry in marks.range(&self.session, KeyRange::ALL) {
-            commits.extend(Mark::read(&entry?.1).targets());
+            let (key, mark) = entry?;
+            let mark = Mark::read(&mark);
+            commits.extend(mark.targets());
+            lineages.extend(parent_of(&key).is_some().then_some((key, mark)));
+        }
+        let splitting = BTreeSet::from_iter(lineages.iter().flat_map(|(_, mark)| mark.targets()).copied());
+        let lineages = Mark::add(&self.session, Tree::EMPTY, lineages)?;
+        for target in targets.iter().filter(|it| splitting.contains(&it.id)) {
+            superseding::check_withdrawal(self, target.change, lineages)?;
         }
         let Some((held, &first)) = targets.first().zip(commits.first()) else {
             return Err(Error::Invalid(match targets.is_empty() {

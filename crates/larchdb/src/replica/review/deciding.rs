@@ -7,9 +7,11 @@ use itertools::Itertools;
 use larch_store::{Batch, Session};
 use larch_tree::{KeyRange, Tree};
 
+use super::HoldReason;
 use super::evidence::Evidence;
 use super::holding::{Reviewer, Verdict};
 use super::limits::Effect;
+use crate::history::superseded::lineage_key;
 use crate::history::{
     BranchHead, CommitId, HeldCommit, MOST_PARENTS, Mark, Purpose, Reason, Rules, Stint, Summary, Work, held,
 };
@@ -146,8 +148,9 @@ fn withdrawals(
         let (unheard, before) = (evidence.unheard_by(&held, &rejections)?, marks);
         let keys = evidence.writes(&held, range.clone()).map(|write| {
             let write = write?;
-            let is_held =
-                hold.reason.covers(write.effect) || evidence.follows_rejected(&held, &write, &unheard)?;
+            let is_held = hold.reason.covers(write.effect)
+                && (hold.reason == HoldReason::Member || !supersedes(session, &held, &write.key)?)
+                || evidence.follows_rejected(&held, &write, &unheard)?;
             Ok::<_, Error>(is_held.then_some(write.key))
         });
         for keys in batches(keys.flatten_ok(), |key| key.len() + size_of::<Mark>()) {
@@ -157,6 +160,13 @@ fn withdrawals(
         targets.extend((marks != before).then_some(held.id));
     }
     Ok((marks, targets))
+}
+
+/// Whether the commit splits or joins the record at `key`. Its children merge, so the record must not come back.
+fn supersedes(session: &Session, held: &HeldCommit, key: &[u8]) -> Result<bool> {
+    let Ok(lineage) = str::from_utf8(key).map(lineage_key) else { return Ok(false) };
+    Ok(held.change.after.contents.get(session, &lineage)?.is_some()
+        && held.change.touches(session, &[lineage])? == [true])
 }
 
 /// A rejection of part of a commit waits behind the rest. So it is not made on `main`, which would show the held work
