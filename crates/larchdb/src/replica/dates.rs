@@ -65,7 +65,7 @@ impl Dated {
             return Ok(None);
         };
         let too_early =
-            || Error::NotFound { kind: "mainline since this replica's first", name: revision.into() };
+            || Error::NotFound { kind: "mainline that this replica has had", name: revision.into() };
         let (number, arrival) = arrival_at(session, parse_time(date)?)?.ok_or_else(too_early)?;
         Ok(Some(Dated { number, id: arrival.mainline }))
     }

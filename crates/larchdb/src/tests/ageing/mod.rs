@@ -1,6 +1,7 @@
 //! Makes a depot old quickly, with the real code for sealing, merging, publishing and indexing.
 
 mod daily_work_ignores_age;
+mod dates_from_before_the_upgrade;
 mod measure;
 
 use std::collections::{BTreeMap, VecDeque};
