@@ -135,7 +135,8 @@ impl Ager {
             }
             recent.push_front(newest.id());
             recent.truncate(STEPS_BEHIND + 1);
-            let base = retained(&session, recent[recent.len() - 1]).unwrap().unwrap();
+            // A collection drops them.
+            let base = recent.iter().rev().find_map(|&id| retained(&session, id).unwrap()).unwrap();
             for number in newest.ledger.len()..newest.ledger.len() + commits_per_step {
                 let (van, edits_so_far) = (number % vans, number / vans * EDITS_PER_COMMIT);
                 let places = (0..EDITS_PER_COMMIT)
