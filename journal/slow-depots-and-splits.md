@@ -82,3 +82,14 @@ Nine vans of 150,000 edits on three depots, with 6 Mbit/s links, split three way
 | Steps of its own | 49.4 s (48.9 to 49.6) | 27 s | 22.0 MB |
 
 The bytes that were left needed about 20 s. Smaller steps cost 2% more bytes. While depots step apart their vans cannot trade pieces, but they could not before either.
+
+## Vans at the seam
+
+A van whose neighbour follows another side's steps has two useful links in place of three. Each side merges its whole share during the split, and the rest in steps of its own,
+so that lasts all night: half as long again, which is the 97 s that were measured. These remedies were only reasoned about.
+
+| Remedy | Why it was not built |
+|---|---|
+| All vans change to one chain when the depots meet | Every van of the other sides throws away its download, to save a few |
+| A van fetches its neighbour's pieces too | They come down a link that its own need |
+| A depot that is cut off from most others merges only what its vans can take in the next seconds | It might cut the loss to 30 s. But it does nothing for the larger side's steps, and its small steps slow every yard |
