@@ -96,11 +96,13 @@ impl Pacing {
     }
 
     /// The same for vans that take streams. They wait only for a step's first blocks, so once those can be afforded the
-    /// step takes all that is waiting.
+    /// step takes all that is waiting. So it does on a slow depot, whose steps would stop growing before that.
     pub fn next_stream(&self, backlog: u64) -> u64 {
         let (plain, fewest) = (self.next_step(backlog), limits().fewest_streamed_edits);
         let most = backlog.min(self.taken_in_time(self.van_rate));
-        if most >= fewest && plain >= fewest / 2 { most } else { plain }
+        let is_slow =
+            seconds((self.merging_seconds + self.encoding_seconds) * plain as f64) >= STEADY_WORK / 2;
+        if most >= fewest && (plain >= fewest / 2 || is_slow && plain > SMALLEST_STEP) { most } else { plain }
     }
 
     /// What a step should have while commits queue for the depot's cores. Small steps would take the cores from them,

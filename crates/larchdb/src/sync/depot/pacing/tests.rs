@@ -177,3 +177,10 @@ async fn a_stream_begins_just_in_time_and_takes_all_that_vans_can_in_the_longest
     assert!((3_700_000..3_900_000).contains(&pacing.next_stream(DAY)));
     assert_eq!(Pacing::new().next_stream(DAY), SMALLEST_STEP, "a night starts with a small step");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_depot_streams_although_its_steps_have_stopped_growing() {
+    let pacing = having_published(250_000, Duration::from_micros(20)).await;
+    assert!(pacing.next_step(2_000_000) <= 250_000);
+    assert_eq!(pacing.next_stream(2_000_000), 2_000_000);
+}
