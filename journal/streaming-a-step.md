@@ -39,3 +39,18 @@ The roots are checked at the end as ever.
 Our first version lost a megabyte at the change, because the swarm asks for pieces while their manifest is on its way. A download that begins with data now waits for its manifest.
 
 The encoder gives its first blocks only after about 500,000 edits, so steps of under a million are not streamed.
+
+## With real processes
+
+A depot began with 48 commits of 50,000 edits decoded, among 6 million keys. One van took them through a relay of 500 KB/s. The builds had debug assertions, the replicas were in memory,
+and the machine's load was 20 to 110. **The times are weak, and the count of steps follows the load.** The day touches 40% of the keys, which makes each further step far dearer than at real size.
+
+| | Runs | Steps | Night, s | The van's writes, MB | Download, MB |
+|---|--:|--:|--:|--:|--:|
+| No step was streamed | 4 | 7 to 14 | 96 to 154 | 2,165 to 3,329 | 43.7 to 45.0 |
+| The last step was streamed, on a later build | 1 | 4 | 87 | 1,181 | 40.9 |
+
+The streamed night's bytes need 82 s. Every run ended on the depot's root. Trading parts on three links and in yards has not been measured.
+
+**What the model missed.** Two of the first four runs were allowed to stream, and never did. We waited for ordinary steps to reach half a million edits, and so slow a depot's stop growing before that.
+It now also streams once a step would take it five seconds.
