@@ -1,5 +1,5 @@
 #!/bin/bash
-# A split is reverted after its child was split again. Right: refused, or verify names what doubles the land.
+# A split is reverted by somebody who has not heard that its child was split again. Right: a conflict, or verify names what doubles the land.
 # Exits 0 if right, 1 if wrong, 99 if it could not be set up.
 set -u
 : "${LARCH:?set LARCH to the larch program}"
@@ -13,6 +13,8 @@ rows() { printf '{"key":"%s","value":"land"}\n' "$@" >new.jsonl; }
 commit() { l --json commit | grep -o '"commit":"[^"]*' | cut -d\" -f4; }
 must l put 5 land; must l integrate
 rows 5E 5W; must l supersede 5 --with new.jsonl; split=$(commit)
+must l branch unaware
 rows 5E1 5E2; must l supersede 5E --with new.jsonl; must l integrate
-must l show "$split"; l revert "$split"
+must l -b unaware revert "$split"; must l merge unaware; must l integrate
+[ -z "$(l conflicts)" ] || exit 0
 ! { has 5 && has 5E1 && l --json verify | grep -qF '"leftovers":[]'; } || { echo "FAIL: the land is doubled"; exit 1; }

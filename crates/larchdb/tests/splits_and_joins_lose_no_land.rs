@@ -152,6 +152,31 @@ fn a_chosen_split_is_reverted_only_after_its_resolution() {
 }
 
 #[test]
+fn a_split_is_reverted_only_after_those_of_its_children() {
+    for steps in [
+        ["B > W=3 E=4", "E > X=4"],
+        ["B > B=3 E=4", "B > X=3"],
+        ["B > W=3 E=4", "E C > X=456"],
+        ["B > W=3 E=4", "E W > B=34"],
+        ["B > W=3 E=4; E > X=4", "X > Y=4"],
+    ] {
+        let (_dir, depot, main) = after(&[]);
+        main.commit("").unwrap();
+        let [first, second] = steps.map(|step| {
+            change(&main, step);
+            main.commit("").unwrap().unwrap().short()
+        });
+        depot.integrate().unwrap();
+        let refusal = main.revert(&first).unwrap_err().to_string();
+        assert!(refusal.contains("revert the later change first"), "{steps:?}: {refusal}");
+        for commit in [second, first] {
+            main.revert(&commit).unwrap();
+        }
+        assert_eq!(map(&main), "A=12 B=34 C=56 D=78", "{steps:?}");
+    }
+}
+
+#[test]
 fn equal_changes_agree_and_bad_ones_are_refused() {
     let (_dir, _depot, main) = after(&["B > W=3 E=4", "B > W=3 E=4"]);
     for (old, new, kind) in [

@@ -147,23 +147,41 @@ pub(super) fn with_rulings(edit: &HeadEdit, after: Version, how: Settled) -> Res
     after.apply(session, states.into_iter().map(Ok))
 }
 
-/// Refuses to withdraw a split or join that a resolution has chosen. The other side's deletion of the parent would
-/// stand, and so would the removal of its children.
-pub(super) fn check_withdrawal(edit: &HeadEdit, change: Change, marks: Tree) -> Result<()> {
-    for entry in marks.range(&edit.session, KeyRange::ALL) {
+/// Refuses to withdraw splits or joins that later work rests on, since land would be lost or doubled.
+pub(super) fn check_withdrawal(edit: &HeadEdit, changes: &[Change], marks: Tree) -> Result<()> {
+    let session = &edit.session;
+    let sides_now = |key: &[u8]| -> Result<Vec<Lineage>> {
+        Ok(edit.head.working.state(session, key)?.values().map(|side| Lineage::read(side.as_ref())).collect())
+    };
+    let mut withdrawn = BTreeMap::new();
+    for entry in marks.range(session, KeyRange::ALL) {
         let (key, _) = entry?;
         let Some(parent) = parent_of(&key) else { continue };
-        let [old, new, now] =
-            [change.before, change.after, edit.head.working].map(|it| it.state(&edit.session, &key));
-        let [old, new] = [old?, new?].map(|state| Lineage::read(state.value()));
-        let has_chosen_it = |now: Lineage| {
-            now.overruled.len() > new.overruled.len()
-                && new.changes.iter().any(|it| now.changes.contains(it) && !old.changes.contains(it))
-        };
-        if now?.values().map(|side| Lineage::read(side.as_ref())).any(has_chosen_it) {
-            return Err(Error::Invalid(format!(
-                "a conflict was resolved for that commit's split or join of {parent:?}; revert the resolution first"
-            )));
+        let sides = sides_now(&key)?;
+        for change in changes {
+            let [old, new] = [change.before, change.after].map(|it| it.state(session, &key));
+            let [old, new] = [old?, new?].map(|state| Lineage::read(state.value()));
+            for made in new.changes.into_iter().filter(|it| !old.changes.contains(it)) {
+                if sides
+                    .iter()
+                    .any(|now| now.overruled.len() > new.overruled.len() && now.changes.contains(&made))
+                {
+                    return Err(Error::Invalid(format!(
+                        "a conflict was resolved for that commit's split or join of {parent:?}; revert the resolution first"
+                    )));
+                }
+                withdrawn.insert(made.id.clone(), made);
+            }
+        }
+    }
+    for made in withdrawn.values() {
+        for child in made.into.0.keys() {
+            let mut later = sides_now(&lineage_key(child))?.into_iter().flat_map(|side| side.changes);
+            if later.any(|it| it.replaces_child_of(made, child) && !withdrawn.contains_key(&it.id)) {
+                return Err(Error::Invalid(format!(
+                    "that commit made {child:?}, which has been split or joined since; revert the later change first"
+                )));
+            }
         }
     }
     Ok(())

@@ -68,7 +68,7 @@ impl From<BTreeMap<String, Written>> for Entries {
 /// One split or join. It has the values, so that any replica can take it back or make it again.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Succession {
-    id: String,
+    pub id: String,
     pub into: Entries,
     pub from: Entries,
     /// For each of its keys that had a lineage, the last change in that.
@@ -106,6 +106,11 @@ impl Succession {
     pub fn new_keys(&self) -> impl Iterator<Item = (String, Option<String>)> {
         let new = self.into.0.keys().filter(|key| !self.from.0.contains_key(*key));
         new.map(|key| (key.clone(), self.follows(key).cloned()))
+    }
+
+    /// Whether this is the next change to a `child` that `earlier` made.
+    pub fn replaces_child_of(&self, earlier: &Succession, child: &str) -> bool {
+        self.from.0.contains_key(child) && self.follows(child) == earlier.last_afterwards(child)
     }
 
     fn keys(&self) -> impl Iterator<Item = &String> {

@@ -131,9 +131,9 @@ impl HeadEdit<'_> {
         }
         let splitting = BTreeSet::from_iter(lineages.iter().flat_map(|(_, mark)| mark.targets()).copied());
         let lineages = Mark::add(&self.session, Tree::EMPTY, lineages)?;
-        for target in targets.iter().filter(|it| splitting.contains(&it.id)) {
-            superseding::check_withdrawal(self, target.change, lineages)?;
-        }
+        let changes =
+            Vec::from_iter(targets.iter().filter(|it| splitting.contains(&it.id)).map(|it| it.change));
+        superseding::check_withdrawal(self, &changes, lineages)?;
         let Some((held, &first)) = targets.first().zip(commits.first()) else {
             return Err(Error::Invalid(match targets.is_empty() {
                 true => format!("no such commit is on {}; `larch log --author NAME` lists them", self.name),
