@@ -31,6 +31,19 @@ to see if it had been made already, and to find stand-ins. A test that counts ev
 
 Tiers now also list the commits that have a purpose, and the test holds each daily job to about twice the work at 16 times the age.
 
+## Result
+
+At 300,000 commits. The two columns come from separate runs: 0.2's is the processor time of its program or server, and the other is [wall time within one process](../docs/depot-costs.md#as-history-grows).
+
+| Milliseconds | 0.2 | With tiers |
+|---|--:|--:|
+| A step with a put-back | 220 | 15 |
+| `revert` of an early commit | 1,900 | 19 |
+| A late commit (0.2's came by bundle) | 900 | 42 |
+| `history KEY` | 600 | 4 |
+
+The late commit took 83 ms at 210,000 commits, on shared cores, and its cost has not been profiled.
+
 ## The fleet's recent work
 
 `/metrics` and the page counted tonight's commits at every look. Stored totals would cost each step a write for each author, and tonight's start moves.
