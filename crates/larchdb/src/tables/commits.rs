@@ -17,7 +17,7 @@ schema! {
     /// Held commits that are bound for mainline and not yet in this replica's.
     INBOX = "inbox/", CommitId => ();
     /// On a depot: the commits of the inbox that wait for an operator, each with its own hold or the one that it is behind.
-    HOLDS = "hold/", CommitId => Hold;
+    HOLDS = "under-review/", CommitId => Hold;
     /// The rejections that have been here, by the member whose work each rejects and then by its id.
     REJECTIONS = "rejection/", Bytes => CommitId;
     /// Commits of revoked keys, which stay out of the inbox, with their authors' names. Not all are held.
