@@ -91,11 +91,11 @@ impl Branch {
 
     fn put(&self, py: Python, key: Data, value: Data) -> Result<Snapshot> {
         let (branch, edit) = (self.branch.get()?.clone(), Edit { key: key.0, value: Some(value.0) });
-        // `save` shares a write to the disk with other threads, but only `import` can be called off.
+        // Only the main thread can be interrupted. The others share their writes to the disk.
         if !is_main_thread(py)? {
             return Ok(py.detach(|| branch.save([edit]))?.into());
         }
-        interruptibly(py, move |abandoned| Ok(branch.import(abandoned.guard([Ok(edit)].into_iter()))?.into()))
+        interruptibly(py, move |abandoned| Ok(abandoned.guard_branch(&branch).import([Ok(edit)])?.into()))
     }
 
     fn save(&self, py: Python, edits: Bound<PyAny>, deletes: bool, replace: bool) -> Result<Snapshot> {
@@ -121,7 +121,7 @@ impl Branch {
             py.check_signals()?;
         }
         interruptibly(py, move |abandoned| {
-            let sorted = abandoned.guard(sorter.finish()?);
+            let (branch, sorted) = (abandoned.guard_branch(&branch), abandoned.guard(sorter.finish()?));
             Ok(if replace { branch.replace(sorted) } else { branch.import(sorted) }?.into())
         })
     }

@@ -26,6 +26,12 @@ impl Abandoned {
         if self.0.load(Relaxed) { Err(std::io::Error::other("interrupted")) } else { Ok(()) }
     }
 
+    /// The same branch, whose saves fail if they were still waiting for their turn at the interruption.
+    pub fn guard_branch(&self, branch: &larchdb::Branch) -> larchdb::Branch {
+        let abandoned = self.clone();
+        branch.provided(move |_| Ok(abandoned.check().is_ok()))
+    }
+
     /// Makes a save fail, and so save nothing, unless it had taken all of its edits before the interruption.
     pub fn guard<T>(
         &self,
