@@ -27,7 +27,7 @@ fn stalling_relay(target: &str, bytes: u64) -> (String, JoinHandle<TcpStream>) {
 
 /// A van that has been cut off two thirds of the way through a step of several blocks.
 fn cut_off_van() -> (Fleet, Replica) {
-    let fleet = Fleet::with_keys(400_000);
+    let fleet = Fleet::with_keys(400_000).without_review();
     let (writer, van) = (fleet.van("van-1"), fleet.van("van-2"));
     let random = |n| Edit::put(key(n * 4), Hash::of(key(n).as_bytes()).0.to_vec());
     home(&writer).save((0..STEP_BYTES as usize / 32).map(random)).unwrap();
