@@ -33,7 +33,7 @@ pub struct Edit {
 
 /// All that has been done to a working copy.
 pub struct Edits {
-    /// It names the file as it was last refreshed. Copies that were made since then share it.
+    /// It names the file as it was last refreshed or recovered. Copies that were made since then share it.
     pub file: Token,
     /// In order of key.
     pub edits: Vec<Edit>,
@@ -193,7 +193,7 @@ impl WorkingCopy {
         let is_tracked = pragma(file, "schema_version")? == about.schema_version;
         let touched = if is_tracked { Bases(file).touched()? } else { Vec::new() };
         Ok(Edits {
-            file: larch_formats::short_hash(about.label(about.generation).as_bytes()),
+            file: about.name(),
             edits: Vec::new(),
             choices: conflicts::choices(file)?,
             deletes_most: false,

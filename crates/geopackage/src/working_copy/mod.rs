@@ -86,6 +86,8 @@ struct About {
     schema_version: i64,
     /// The save that the bases' intended values were to go into.
     intent: Option<Token>,
+    /// The last save that was cut short, and that the bases have since taken in.
+    recovered: Option<Token>,
 }
 
 impl About {
@@ -95,6 +97,13 @@ impl About {
 
     fn label(&self, base: i64) -> String {
         format!("{}{base}", self.tag)
+    }
+
+    /// See [`Edits::file`].
+    fn name(&self) -> Token {
+        larch_formats::short_hash(
+            &[self.label(self.generation).as_bytes(), &self.recovered.unwrap_or_default()].concat(),
+        )
     }
 
     fn store(&self, file: &Connection) -> Result<()> {
@@ -159,6 +168,7 @@ impl WorkingCopy {
             generation: 0,
             schema_version: 0,
             intent: None,
+            recovered: None,
         };
         let mut file = layer::start_file(path)?;
         file.execute_batch(include_str!("tables.sql"))?;
@@ -227,7 +237,12 @@ impl WorkingCopy {
 
     /// Takes account of an earlier check-in that stopped after [`intend`](WorkingCopy::intend).
     pub fn recover(&mut self, was_saved: impl FnOnce(Token) -> bool) -> Result<()> {
-        self.about.intent.take().map_or(Ok(()), |token| Bases(&self.file).settle_intent(was_saved(token)))
+        let Some(token) = self.about.intent.take() else { return Ok(()) };
+        let was_saved = was_saved(token);
+        if was_saved {
+            self.about.recovered = Some(token);
+        }
+        Bases(&self.file).settle_intent(was_saved)
     }
 
     /// Notes durably that `edits` are about to be saved under `token`. If that happens, they are edits no longer.
