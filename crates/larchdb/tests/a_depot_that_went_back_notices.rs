@@ -99,6 +99,37 @@ fn each_restore_voids_the_token_once_however_many_vans_show_what_it_lost() {
     }
 }
 
+#[test]
+fn its_own_lost_commit_does_not_void_the_token_a_second_time() {
+    let fleet = Fleet::with_keys(1);
+    let (first, second) = (fleet.van("v1"), fleet.van("v2"));
+    let old = Token::load(&fleet.depot).unwrap().full();
+    let (path, snapshot) = (fleet.depot.dir().to_owned(), fleet.dir.path().join("snapshot"));
+    let start = |dir| {
+        let depot = Replica::open(&path).unwrap();
+        Fleet { served: serve(&depot, &[]), depot, dir }
+    };
+    let Fleet { dir, .. } = { fleet };
+    copy_dir(&path, &snapshot);
+
+    let fleet = start(dir);
+    home(&first).put("day", "work").unwrap();
+    fleet.sync(&first);
+    home(&fleet.depot).put("office", "work").unwrap();
+    fleet.depot.integrate().unwrap();
+    fleet.sync(&second);
+    let Fleet { dir, .. } = { fleet };
+    roll_back(&path, &snapshot);
+
+    let fleet = start(dir);
+    fleet.sync(&first);
+    let new = Token::load(&fleet.depot).unwrap().full();
+    assert_ne!(new, old);
+    fleet.sync(&second);
+    eventually("its commit is back", || home(&fleet.depot).snapshot().unwrap().contains("office").unwrap());
+    assert_eq!(Token::load(&fleet.depot).unwrap().full(), new);
+}
+
 fn notices_days_after_a_restore(days: u64) {
     let Fleet { depot, dir, .. } = Fleet::with_keys(1);
     let (path, snapshot) = (dir.path().join("restored"), dir.path().join("snapshot"));
