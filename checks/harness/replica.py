@@ -51,7 +51,7 @@ class Replica:
         self.http_port: int | None = None
         self.token = ""
         self.void_token: str | None = None
-        self._new_tokens_allowed = 1
+        self._may_replace_token = True
         self._token_turn = threading.Lock()
         self.server: Process | None = None
         self.log = logs / f"{name}.log"
@@ -143,10 +143,9 @@ class Replica:
     def note_token(self, token: str) -> None:
         """Takes the present token. Unasked, a replica makes one at first, and one for each restore."""
         if token != self.token:
-            what = f"{self.writer} replaces its token only on noticing a restore"
-            self.record.claim(what, self._new_tokens_allowed, at_least=1)
-            self.token = token
-            self._new_tokens_allowed -= 1
+            what = f"{self.writer} replaces its token only once for each restore"
+            self.record.claim(what, self._may_replace_token, equals=True)
+            self.token, self._may_replace_token = token, False
 
     def has_replaced(self, refused_token: str) -> bool:
         """Whether it has a new token, which is then read."""
@@ -264,5 +263,4 @@ class Replica:
         stored = self.directory / "http-token"
         self.token = stored.read_text().strip() if stored.exists() else self.token
         self.void_token = None if how == "image" else self.token
-        # A depot's image can notice twice: by something that it signed, and then by its original's commit.
-        self._new_tokens_allowed = 2 if how == "image" and self.is_depot else 1
+        self._may_replace_token = True
