@@ -30,6 +30,8 @@ def _found(operator: Operator) -> None:
     fleet = operator.fleet
     founder = fleet.depots[0]
     founder.must("init", "--name", founder.name)
+    # Crews delete in bulk here, and no operator reviews that.
+    founder.must("policy", "--off")
     founder.must("settings", "--merge-fields", str(fleet.plot.by_field).lower())
     operator.settle_in(founder)
     if not fleet.plot.starts_empty:
