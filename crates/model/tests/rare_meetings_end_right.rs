@@ -343,3 +343,40 @@ fn a_restored_vans_undo_brings_back_no_replaced_field() {
     let restored = "d2 set j T; v1 backup; v1 sync d2; v1 set j .x.; v1 sync d3; v1 restore";
     ends("j=Axp", &format!("{reverted}; {restored}; v1 undo"));
 }
+
+/// Expected to fail: S92.
+#[test]
+#[should_panic(expected = "j=Axp|Bxp, which lacks -")]
+fn a_copys_resolution_keeps_its_doubted_deletion_as_a_side() {
+    let merged = "fields; d3 set j ..q; v1 sync d3; d3 set j T; v1 set j -; v1/t set j ..q; v1 merge t";
+    let restored = "v1 set j B..; v1 image; v1 restore; v1 get d3; v1 set j B..";
+    ends("j=-|Bxp", &format!("{merged}; {restored}"));
+}
+
+/// Expected to fail: S92.
+#[test]
+#[should_panic(expected = "j=-|Axp, which lacks Ayp")]
+fn an_edit_on_a_doubted_resolution_keeps_both_earlier_sides() {
+    let steps = "records; v2 export; v2 reimport j .y.; v1/t set j .y.; v2 set j -; v1 merge t; \
+         v1 send d2; v2 sync d2; d2 sync d1; v2 save A.. Axp; v2 commit; v2 set j .x.; v2 undo; \
+         v2 mirror; v2+ send d1; v3 load d1; v3 set j Axp; v2 undo";
+    ends("j=-|Axp|Ayp", steps);
+}
+
+/// Expected to fail: S92.
+#[test]
+#[should_panic(expected = "lacks the last save, Bxq")]
+fn an_imported_row_that_repeats_a_side_outlives_a_put_back() {
+    let steps = "fields; v1 set k B..; d1 fields off; v2 set k ..q; v2 sync d2; v1 sync d1; d2 sync d1; \
+         v2 load d2; v1 set k Axp; v2 meet v1; v1 import k ..q";
+    ends("k=Axp|Bxq", steps);
+}
+
+/// Expected to fail: S93.
+#[test]
+#[should_panic(expected = "d1 misreads")]
+fn dates_are_read_rightly_around_a_write_off() {
+    let steps = "records; v2 backup; d2 backup; d2 set j Byp; v2 sync d2; d2 restore; v2 set j .~~; \
+         v2 send v1; v2 restore; v1 set k Byp; v2 rekey d1";
+    ends("j=B~~", steps);
+}
