@@ -36,4 +36,7 @@ Otherwise a second office could choose the lost change, and the two resolutions 
 
 Reverting the winner after a resolution left no parcel at all: the loser's deletion of the parent stood, and its children were gone. That revert is now refused until the resolution is reverted.
 
+A replica that has not heard cannot refuse. Refusing every revert of a split would have stopped `revert --author`, and a new rule of merging would have had depots read lineage.
+So whatever takes a change back writes the lineage of all its keys, children too, and the ordinary rules make the conflict. With reverts on branches that are a day behind in two histories of five, the test passed 1,200.
+
 Crews that give one new key to parts of unrelated parcels make an ordinary conflict on that key. Lineage does not help there, and the test names children after a parent.

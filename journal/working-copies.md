@@ -35,7 +35,8 @@ A saved edit is written into the row's old base too, so the same old row is no e
 | **The file notes its intent under a random token, which the save stores** | Chosen. It costs one more commit of the file |
 
 A copy of the file never hears of the intent, and nor does an HTTP client whose answer is lost. At first such a file saved its edits again, over any correction.
-So the replica also keeps a digest of each cell that it has saved, and a repeat that the branch lacks joins a conflict. The digests do not travel.
+So a check-in is also recorded as an import of that file, and a repeat that the branch lacks joins a conflict. Digests that stayed on the replica came first, and failed
+for a copy that was checked in elsewhere. The notice in a commit names up to 64 keys, and stands for all past that.
 
 ## What real programs taught
 

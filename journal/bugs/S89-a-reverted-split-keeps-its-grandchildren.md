@@ -9,4 +9,5 @@
 That test found a second fault. If a parent had been made by a commit that was still pending, its deletion counted as a put-back, which no revert withdraws.
 So reverting the split lost the parcel. A key that has a lineage is now never put back.
 
-**Still open** where the reverting branch has not heard of the later split: `checks/open_bugs/reverted-split-keeps-its-grandchildren.sh`.
+Where the reverting branch had not heard of the later split, nothing could refuse. S88's fix makes that a conflict on the child's lineage.
+`undo` withdraws too, and cannot add such a commit without spoiling the undos before it, so it now refuses a change of lineage that is in a commit.

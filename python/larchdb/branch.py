@@ -168,6 +168,10 @@ class Branch(Version, Writable):
         """The keys that splits and joins have left over, which may cover the same land as others."""
         return self._branch.leftovers()
 
+    def holes(self) -> list[bytes]:
+        """The keys that should hold land from a split or join, and are gone. It reads every key."""
+        return self._branch.holes()
+
     def expecting(self, stamp: str | None = None, *, root: str | None = None) -> "Branch":
         """The same branch, whose saves raise `HeadMovedError` unless it still has this `stamp`.
 

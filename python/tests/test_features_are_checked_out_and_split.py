@@ -35,6 +35,6 @@ def test_a_split_and_a_join_leave_their_lineage(main: Branch) -> None:
     main.supersede("17", {"17A": b"west", "17B": b"\xff"})
     joined = main.supersede(["17A", "17B"], {"18": "whole"})
     assert list(joined) == [b"17\x01lineage", b"17A\x01lineage", b"17B\x01lineage", b"18"]
-    assert main.leftovers() == []
+    assert main.leftovers() == main.holes() == []
     main["17"] = "again"
     assert main.leftovers() == [b"17"]

@@ -207,6 +207,33 @@ fn a_copy_of_the_file_undoes_no_correction() {
 }
 
 #[test]
+fn a_copy_that_is_checked_in_elsewhere_undoes_no_correction() {
+    for (is_other_replica, crew_corrects, busy_day) in [(true, false, 0), (true, true, 80), (false, true, 0)]
+    {
+        let fleet = Fleet::with_keys(0);
+        let put_back = |key| Edit::put(key, lot(key, "Ines", "wood"));
+        home(&fleet.depot).save(["a", "b", "c", "d"].map(put_back)).unwrap();
+        let van = fleet.van("van-1");
+        let work = Work::of(&van, &Extent::default());
+        (0..busy_day)
+            .for_each(|n| drop(work.sql(&format!("UPDATE work SET use = '{n}' WHERE lot = 'd'")).checkin()));
+        work.sql("UPDATE work SET owner = 'typo' WHERE lot = 'a'; DELETE FROM work WHERE lot = 'b'");
+        let path = work.path.with_extension("copy");
+        std::fs::copy(&work.path, &path).unwrap();
+        let early = van.create_branch("early", van.default_branch()).unwrap();
+        work.checkin();
+        (!crew_corrects).then(|| fleet.sync(&van));
+        home(if crew_corrects { &van } else { &fleet.depot }).save(["a", "b"].map(put_back)).unwrap();
+        fleet.sync(&van);
+        early.merge("main").unwrap();
+        let other = Work { branch: if is_other_replica { home(&fleet.depot) } else { early }, path };
+        let done = other.sql("UPDATE work SET use = 'farm' WHERE lot = 'c'").checkin();
+        assert_eq!((done.joined, done.saved.conflict_count()), (vec!["a".into(), "b".into()], 2));
+        assert_eq!(text(&done.saved, "c"), Some(lot("c", "Ines", "farm")));
+    }
+}
+
+#[test]
 fn a_conflict_is_settled_only_as_the_file_showed_it() {
     let (_dir, work) = six_lots();
     work.branch.put("a", lot("a", "Wen", "wood")).unwrap();

@@ -4,7 +4,7 @@
 
 use itertools::Itertools;
 use larchdb::files::{self, ExportOptions, Extent, Format, IfStale, ImportOptions, ReadOptions};
-use larchdb::{Branch, Choice, Edit, ErrorKind, KeyRange, LINEAGE_SUFFIX, Replica};
+use larchdb::{Branch, Choice, Edit, ErrorKind, KeyRange, LINEAGE_SUFFIX, Land, Replica};
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
 
@@ -105,7 +105,7 @@ fn every_way_of_resolving_takes_the_other_changes_back() {
             }
             depot.integrate().unwrap();
             assert_eq!(map(&main), expected, "{crews:?} {way}");
-            assert_eq!(main_of(&depot).leftovers().unwrap().len(), 0);
+            assert_eq!(main_of(&depot).land().unwrap(), Land::default());
         }
     }
 }
@@ -119,6 +119,7 @@ fn a_child_that_has_been_worked_on_is_spared_and_reported() {
     assert_eq!(map(&main), "A=12 C=56 D=78 E1=4 E2= N=4 S=3 W=3x");
     assert_eq!(leftovers(main.save(["E1", "E2", "W"].map(Edit::delete))), "");
     assert_eq!(leftovers(main.put("B", "34")), "B");
+    assert_eq!(main.delete("N").unwrap().land().unwrap().holes.iter().join(" "), "N");
 }
 
 #[test]
@@ -177,6 +178,57 @@ fn a_split_is_reverted_only_after_those_of_its_children() {
 }
 
 #[test]
+fn a_revert_conflicts_with_what_it_had_not_heard_of() {
+    type Unheard = fn(&Branch);
+    let cases: [(&str, Unheard, &str, &[&str]); 4] = [
+        ("B > N=4 S=3", |main| drop(choose(main, "B", "W").unwrap()), "B", &["E=4 W=3", "N=4 S=3"]),
+        ("", |main| change(main, "E > X=4"), "E", &["B=34"]),
+        ("", |main| change(main, "E C > X=456"), "E", &["B=34"]),
+        ("", |main| change(main, "W E > B=43"), "E", &["B=34"]),
+    ];
+    for (rival, unheard, disputed, expected) in cases {
+        let mut outcomes = Vec::new();
+        for side in 0..2 {
+            let (_dir, depot, main) = after(&[]);
+            let other = depot.create_branch("other", "main").unwrap();
+            change(&main, "B > W=3 E=4");
+            let split = main.commit("").unwrap().unwrap().short();
+            if !rival.is_empty() {
+                change(&other, rival);
+                main.merge("other").unwrap();
+            }
+            depot.integrate().unwrap();
+            let unaware = depot.create_branch("unaware", "main").unwrap();
+            unheard(&main);
+            unaware.revert(&split).unwrap();
+            main.merge("unaware").unwrap();
+            depot.integrate().unwrap();
+            let key = lineage(disputed);
+            assert!(main_of(&depot).state(&key).unwrap().is_conflict());
+            if main.resolve((&key[..]..=&key[..]).into(), &Choice::Side(side)).is_ok() {
+                outcomes.push(map(&main).replace("A=12 ", "").replace("C=56 D=78", "").trim().to_owned());
+                assert_eq!(main.snapshot().unwrap().land().unwrap(), Land::default());
+            }
+        }
+        assert_eq!(outcomes.into_iter().sorted().collect_vec(), expected);
+    }
+}
+
+#[test]
+fn a_split_that_is_in_a_commit_is_reverted_and_not_undone() {
+    let (_dir, depot, main) = after(&[]);
+    depot.integrate().unwrap();
+    change(&main, "B > W=3 E=4");
+    main.undo().unwrap();
+    change(&main, "B > N=3 S=4");
+    let split = main.commit("").unwrap().unwrap().short();
+    assert!(main.undo().unwrap_err().to_string().contains(&format!("revert {split}")));
+    main.revert(&split).unwrap();
+    assert_eq!(map(&main), "A=12 B=34 C=56 D=78");
+    assert_eq!(main.delete("B").unwrap().land().unwrap().holes.iter().join(" "), "B");
+}
+
+#[test]
 fn equal_changes_agree_and_bad_ones_are_refused() {
     let (_dir, _depot, main) = after(&["B > W=3 E=4", "B > W=3 E=4"]);
     for (old, new, kind) in [
@@ -216,6 +268,18 @@ fn resolve_any(branch: &Branch, random: &mut ChaCha8Rng) -> Option<String> {
     Some(refusal.unwrap_or_else(|| format!("{key:?} {choice:?} gave {:?}", parcels(branch))))
 }
 
+/// Reverts one of the `commits` if that is allowed, on a branch that has not heard of later work.
+fn revert_any(
+    unaware: &Branch,
+    commits: &[(String, String)],
+    story: &mut Vec<String>,
+    random: &mut ChaCha8Rng,
+) {
+    if let Some((_, step)) = commits.choose_multiple(random, 4).find(|(it, _)| unaware.revert(it).is_ok()) {
+        story.push(format!("reverted {step} to {:?}", parcels(unaware)));
+    }
+}
+
 #[test]
 fn random_splits_and_joins_end_with_each_plot_in_one_parcel() {
     let setting = |name, usual| std::env::var(name).map_or(usual, |number| number.parse().unwrap());
@@ -225,6 +289,8 @@ fn random_splits_and_joins_end_with_each_plot_in_one_parcel() {
         depot.set_merges_fields(seed % 2 == 0).unwrap();
         let (main, mut story) = (home(&depot), Vec::new());
         change(&main, "> A=abc B=def C=ghi D=jkl E=mno");
+        depot.integrate().unwrap();
+        let (has_reverts, mut commits, mut unaware) = (seed % 5 > 2, Vec::new(), None);
         for day in 0..2 {
             apart(&depot, random.random_range(2..5), |crew, branch| {
                 for step in 0..random.random_range(1..3) {
@@ -248,9 +314,18 @@ fn random_splits_and_joins_end_with_each_plot_in_one_parcel() {
                     let step = format!("{} > {}", old.iter().map(|(key, _)| key).join(" "), new.join(" "));
                     change(branch, &step);
                     story.push(format!("{crew}: {step}"));
+                    if has_reverts {
+                        commits.push((branch.commit("").unwrap().unwrap().short(), step));
+                    }
                 }
             });
             depot.integrate().unwrap();
+            if let Some(unaware) = unaware.replace(depot.create_branch(&format!("day{day}"), "main").unwrap())
+            {
+                revert_any(&unaware, &commits, &mut story, &mut random);
+                main.merge(unaware.name()).unwrap();
+                depot.integrate().unwrap();
+            }
             if seed % 3 == 0 {
                 apart(&depot, 2, |_, office| story.extend(resolve_any(office, &mut random)));
                 story.push(format!("merged as {:?}", parcels(&main)));
@@ -264,7 +339,7 @@ fn random_splits_and_joins_end_with_each_plot_in_one_parcel() {
                 "abcdefghijklmno",
                 "seed {seed}: {story:#?}"
             );
-            assert_eq!(main_of(&depot).leftovers().unwrap().len(), 0, "seed {seed}: {story:#?}");
+            assert_eq!(main_of(&depot).land().unwrap(), Land::default(), "seed {seed}: {story:#?}");
         }
     }
 }
@@ -292,7 +367,10 @@ fn two_crews_splits_meet_in_a_working_copy() {
         second.sql("UPDATE larch_conflicts SET larch_keep = larch_note LIKE '%7W'").checkin();
         assert_eq!(second.texts("SELECT lot FROM work ORDER BY 1"), ["7E", "7W", "8"]);
         fleet.sync(&vans[1]);
-        assert_eq!(states(&main_of(&fleet.depot)).keys().collect_vec(), [&lineage("7")[..], "7E", "7W", "8"]);
+        assert_eq!(
+            states(&main_of(&fleet.depot)).keys().collect_vec(),
+            [&lineage("7")[..], "7E", &lineage("7N"), &lineage("7S"), "7W", "8"]
+        );
         assert_eq!(main_of(&fleet.depot).conflict_count(), 0);
     }
 }

@@ -217,6 +217,11 @@ impl Branch {
         interruptibly(py, move |_| Ok(branch.patch(key.0, patch)?.into()))
     }
 
+    fn holes(&self, py: Python) -> Result<Vec<Vec<u8>>> {
+        let branch = self.branch.get()?.clone();
+        interruptibly(py, move |_| Ok(branch.snapshot()?.land()?.holes.into_iter().map(Vec::from).collect()))
+    }
+
     fn leftovers(&self, py: Python) -> Result<Vec<Vec<u8>>> {
         let branch = self.branch.get()?.clone();
         interruptibly(py, move |_| Ok(branch.snapshot()?.leftovers()?.into_iter().map(Vec::from).collect()))

@@ -147,8 +147,9 @@ pub(super) fn with_rulings(edit: &HeadEdit, after: Version, how: Settled) -> Res
     after.apply(session, states.into_iter().map(Ok))
 }
 
-/// Refuses to withdraw splits or joins that later work rests on, since land would be lost or doubled.
-pub(super) fn check_withdrawal(edit: &HeadEdit, changes: &[Change], marks: Tree) -> Result<()> {
+/// The splits and joins that `marks` withdraw. It refuses those that later work rests on, since land would be lost
+/// or doubled.
+pub(super) fn withdrawn_by(edit: &HeadEdit, changes: &[Change], marks: Tree) -> Result<Vec<Succession>> {
     let session = &edit.session;
     let sides_now = |key: &[u8]| -> Result<Vec<Lineage>> {
         Ok(edit.head.working.state(session, key)?.values().map(|side| Lineage::read(side.as_ref())).collect())
@@ -160,17 +161,22 @@ pub(super) fn check_withdrawal(edit: &HeadEdit, changes: &[Change], marks: Tree)
         let sides = sides_now(&key)?;
         for change in changes {
             let [old, new] = [change.before, change.after].map(|it| it.state(session, &key));
-            let [old, new] = [old?, new?].map(|state| Lineage::read(state.value()));
-            for made in new.changes.into_iter().filter(|it| !old.changes.contains(it)) {
-                if sides
-                    .iter()
-                    .any(|now| now.overruled.len() > new.overruled.len() && now.changes.contains(&made))
-                {
+            let old = old?.values().map(|side| Lineage::read(side.as_ref())).collect_vec();
+            let new = Lineage::read(new?.value());
+            let has_ruled = |now: &Lineage| {
+                now.overruled.iter().any(|it| !new.overruled.contains(it) && !now.reverted.contains(&it.id))
+            };
+            // A commit that resolves or reverts does not make the changes that it leaves standing.
+            let is_new = |it: &&Succession| {
+                !old.iter().any(|side| side.changes.contains(it) || side.overruled.contains(it))
+            };
+            for made in new.changes.iter().filter(is_new) {
+                if sides.iter().any(|now| has_ruled(now) && now.changes.contains(made)) {
                     return Err(Error::Invalid(format!(
                         "a conflict was resolved for that commit's split or join of {parent:?}; revert the resolution first"
                     )));
                 }
-                withdrawn.insert(made.id.clone(), made);
+                withdrawn.insert(made.id.clone(), made.clone());
             }
         }
     }
@@ -184,14 +190,62 @@ pub(super) fn check_withdrawal(edit: &HeadEdit, changes: &[Change], marks: Tree)
             }
         }
     }
-    Ok(())
+    Ok(withdrawn.into_values().collect())
+}
+
+/// A withdrawal conflicts with nothing. So an ordinary commit follows it, which writes the lineage of every parent and
+/// child, and conflicts with whatever another replica has built on those changes meanwhile.
+pub(super) fn record_revert(edit: &mut HeadEdit, reverted: &[Succession]) -> Result<()> {
+    let (version, bounds, mut states) = (edit.head.working, edit.bounds(), BTreeMap::new());
+    for (name, changes) in reverted.iter().flat_map(|it| it.keys().map(move |key| (key, it))).into_group_map()
+    {
+        let key = lineage_key(name);
+        if key.len() > crate::MAX_KEY {
+            continue;
+        }
+        bounds.require_key(&key)?;
+        let state = version.state(&edit.session, &key)?;
+        let mut lineage = Lineage::read(state.value());
+        changes.iter().for_each(|change| lineage.revert(name, change));
+        let value = lineage.value();
+        let joined = state.is_conflict().then(|| state.joined(&value, edit.replica.name()));
+        states.insert(key, joined.unwrap_or(State::Settled(value)));
+    }
+    edit.head.working = version.apply(&edit.session, states.into_iter().map(Ok))?;
+    edit.seal("Record a reverted split or join").map(drop)
+}
+
+/// Other replicas may have built on a split or join that is in a commit, and only a revert conflicts with that.
+pub(super) fn is_made_by(edit: &HeadEdit, save: Change) -> Result<bool> {
+    for difference in save.before.contents.diff(&edit.session, save.after.contents, KeyRange::ALL) {
+        let Difference { key, old, new } = difference?;
+        if parent_of(&key).is_some() && old != new {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// What splits and joins have left wrong, as far as their lineage shows.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Land {
+    /// The records that may cover the same land as others: superseded keys that are there again, and children of
+    /// overruled changes that were spared because they had been worked on.
+    pub leftovers: BTreeSet<String>,
+    /// The keys that should hold some land and are absent: children of a change that stands, and parents of one that
+    /// was taken back. A record that was deleted on purpose is among them.
+    pub holes: BTreeSet<String>,
 }
 
 impl Snapshot {
-    /// The records that may cover the same land as others: superseded keys that are there again, and children of
-    /// overruled changes that were spared because they had been worked on. It reads every key. A device
-    /// judges only the splits and joins whose keys it holds.
+    /// The leftovers of [`land`](Snapshot::land).
     pub fn leftovers(&self) -> Result<BTreeSet<String>> {
+        Ok(self.land()?.leftovers)
+    }
+
+    /// Looks for land that is doubled or lost. It reads every key. A device judges only the splits and joins whose
+    /// keys it holds.
+    pub fn land(&self) -> Result<Land> {
         let parts: Vec<_> = self.split(KeyRange::ALL, KEYS_PER_PART)?.try_collect()?;
         let in_part = |part| {
             let mut parents = Vec::new();
@@ -199,11 +253,21 @@ impl Snapshot {
             Ok(parents)
         };
         let (mut made, mut orphans, mut suspects) = (BTreeSet::new(), BTreeMap::new(), BTreeSet::new());
+        let (mut due, mut holes, mut fallen) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
         for parent in parts.into_par_iter().map(in_part).collect::<Result<Vec<_>>>()?.into_iter().flatten() {
             let state = self.state(lineage_key(&parent))?;
             for Lineage { changes, overruled, .. } in state.values().map(|side| Lineage::read(side.as_ref()))
             {
                 made.extend(changes.iter().flat_map(Succession::new_keys));
+                if !state.is_conflict() {
+                    // Each key comes with the last change that its lineage has if nothing has replaced it.
+                    let children = changes.iter().flat_map(Succession::outcomes);
+                    due.extend(children.map(|outcome| (outcome, false)));
+                    let given_back =
+                        overruled.iter().map(|it| (parent.clone(), it.follows(&parent).cloned()));
+                    due.extend(given_back.map(|outcome| (outcome, true)));
+                }
+                fallen.extend(overruled.iter().map(|it| it.id.clone()));
                 let own = overruled.iter().flat_map(Succession::new_keys).filter(|_| !state.is_conflict());
                 orphans.extend(own.map(|child| (child, parent.clone())));
                 if let Some(last) = changes.last().filter(|_| !state.is_conflict())
@@ -215,27 +279,42 @@ impl Snapshot {
                 }
             }
         }
-        for ((child, _), parent) in orphans.into_iter().filter(|(child, _)| !made.contains(child)) {
+        for (outcome, is_given_back) in due {
+            let (key, last) = &outcome;
+            let was_unmade = is_given_back && orphans.contains_key(&outcome) && !made.contains(&outcome);
+            if !was_unmade && self.holds_family_of(key) && !self.contains(key)? {
+                let state = self.state(lineage_key(key))?;
+                let is_last = Lineage::read(state.value()).last_id() == last.as_ref();
+                holes.extend((is_last && !state.is_conflict()).then(|| key.clone()));
+            }
+        }
+        for ((child, follows), parent) in orphans.into_iter().filter(|(child, _)| !made.contains(child)) {
+            // A key that was used again has gone back to its earlier use, if the change that freed it has fallen.
+            if follows.is_some_and(|id| fallen.contains(&id)) {
+                continue;
+            }
             // One that has been joined with a winner's child has been dealt with.
             if let Some((heirs, winners)) = self.with_heirs(vec![child])?.zip(self.with_heirs(vec![parent])?)
             {
                 suspects.extend(&heirs - &winners);
             }
         }
-        suspects
+        let holes = &holes - &suspects;
+        let leftovers = suspects
             .into_iter()
-            .filter_map(|key| self.contains(&key).map(|is_there| is_there.then_some(key)).transpose())
-            .collect()
+            .filter_map(|key| self.contains(&key).map(|is_there| is_there.then_some(key)).transpose());
+        Ok(Land { leftovers: leftovers.try_collect()?, holes })
+    }
+
+    fn holds_family_of(&self, key: &str) -> bool {
+        self.coverage().is_none_or(|held| held.contains(key.as_bytes()) && held.contains(&lineage_key(key)))
     }
 
     /// `None` if some are not held.
     fn with_heirs(&self, mut waiting: Vec<String>) -> Result<Option<BTreeSet<String>>> {
         let mut found = BTreeSet::new();
         while let Some(key) = waiting.pop() {
-            if self
-                .coverage()
-                .is_some_and(|held| !held.contains(key.as_bytes()) || !held.contains(&lineage_key(&key)))
-            {
+            if !self.holds_family_of(&key) {
                 return Ok(None);
             }
             if found.insert(key.clone()) {

@@ -2,7 +2,7 @@
 
 use super::{Table, schema};
 use crate::files::layouts;
-use crate::files::working_copy::receipts::Receipts;
+use crate::files::working_copy::receipts::Tokens;
 use crate::history::{exports, imports};
 
 schema! {
@@ -17,5 +17,5 @@ schema! {
     /// The layouts of imported files.
     LAYOUTS = "layout/", u64 => layouts::Kept;
     /// The check-ins that each branch has saved lately.
-    CHECKINS = "checkins/", String => Receipts;
+    CHECKINS = "checkins/", String => Tokens;
 }

@@ -8,7 +8,7 @@ use larch_geopackage::{Choice, Edits};
 use larch_tree::Edit;
 
 use super::families::families;
-use super::receipts::Receipts;
+use super::receipts::Copies;
 use super::{CheckedIn, as_shown};
 use crate::replica::Effect;
 use crate::{Error, Result, Snapshot, State};
@@ -19,7 +19,7 @@ pub struct Plan {
 }
 
 impl Plan {
-    pub fn of(found: &Edits, receipts: &Receipts, version: Snapshot) -> Result<Plan> {
+    pub fn of(found: &Edits, copies: &Copies, version: Snapshot) -> Result<Plan> {
         let report = CheckedIn {
             added: 0,
             changed: 0,
@@ -33,8 +33,7 @@ impl Plan {
         };
         let mut plan = Plan { writes: BTreeMap::new(), report };
         found.choices.iter().try_for_each(|choice| plan.choose(choice))?;
-        let is_repeat = receipts.repeats_in(found);
-        found.edits.iter().try_for_each(|edit| plan.merge(edit, is_repeat(edit)))?;
+        found.edits.iter().try_for_each(|edit| plan.merge(edit, copies.may_have_saved(edit)?))?;
         families(&found.edits)?.iter().try_for_each(|family| plan.record(family))?;
         Ok(plan)
     }

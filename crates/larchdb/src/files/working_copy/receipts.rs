@@ -1,77 +1,86 @@
-//! Which check-ins a branch has saved. One that is cut short cannot tell its file, and none can tell a copy of it.
+//! What check-ins have saved. One that is cut short cannot tell its file, and none can tell a copy of it.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 
-use larch_formats::feature::Record;
-use larch_formats::short_hash;
+use itertools::Itertools;
+use larch_formats::fit::Receipt;
 use larch_geopackage::{Edit, Edits, Token};
 use larch_store::{Batch, Session};
 use serde::{Deserialize, Serialize};
 
-use crate::Result;
 use crate::encoding::encode;
+use crate::history::imports::{Imports, Notice, Receipts};
+use crate::history::{Ledger, held};
+use crate::replica::watch::resume::origin_in;
 use crate::tables::{CHECKINS, plain_record};
+use crate::{Result, Snapshot};
 
 const MOST_KEPT: usize = 1000;
-const MOST_CELLS: usize = 8000;
 
-/// A digest of one field's change.
-type Cell = [u8; 4];
-
-#[derive(Clone, Serialize, Deserialize)]
-struct Receipt {
-    token: Token,
-    /// See [`Edits::file`].
-    file: Token,
-    /// `None` stands for any, where they were too many to keep.
-    cells: Option<Vec<Cell>>,
-}
-
-/// Newest first.
+/// The tokens of a branch's check-ins, newest first.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Receipts(VecDeque<Receipt>);
-plain_record!(Receipts);
+pub struct Tokens(VecDeque<Token>);
+plain_record!(Tokens);
 
-impl Receipts {
-    pub fn of(session: &Session, branch: &str) -> Result<Receipts> {
+impl Tokens {
+    pub fn of(session: &Session, branch: &str) -> Result<Tokens> {
         Ok(CHECKINS.get(session, &branch.into())?.unwrap_or_default())
     }
 
     pub fn has(&self, token: Token) -> bool {
-        self.0.iter().any(|receipt| receipt.token == token)
+        self.0.contains(&token)
     }
 
-    /// Tells the edits that a copy of this file may have saved already, in whole or in part.
-    pub fn repeats_in(&self, edits: &Edits) -> impl Fn(&Edit) -> bool {
-        let of_copies = self.0.iter().filter(|receipt| receipt.file == edits.file);
-        let saved: Option<Vec<_>> = of_copies.map(|receipt| receipt.cells.as_ref()).collect();
-        let saved = saved.map(|lists| BTreeSet::from_iter(lists.into_iter().flatten()));
-        move |edit| {
-            saved
-                .as_ref()
-                .is_none_or(|saved| !saved.is_empty() && cells(edit).iter().any(|it| saved.contains(it)))
-        }
-    }
-
-    pub fn add(mut self, batch: &mut Batch, branch: &str, token: Token, edits: &Edits) {
-        let cells = Some(edits.edits.iter().flat_map(cells).take(MOST_CELLS + 1).collect());
-        self.0.push_front(Receipt { token, file: edits.file, cells });
+    pub fn add(mut self, batch: &mut Batch, branch: &str, token: Token) {
+        self.0.push_front(token);
         self.0.truncate(MOST_KEPT);
-        let mut room = MOST_CELLS;
-        for Receipt { cells, .. } in &mut self.0 {
-            cells.take_if(|cells| cells.len() > room);
-            room -= cells.as_ref().map_or(0, Vec::len);
-        }
         CHECKINS.set(batch, &branch.into(), &self);
     }
 }
 
-fn cells(Edit { key, base, edited, .. }: &Edit) -> Vec<Cell> {
-    let [Some(old), Some(new)] =
-        [base, edited].map(|value| Some(Record::parse(value.as_ref()?)?.into_cells()))
-    else {
-        return vec![short_hash(key.as_bytes())];
-    };
-    let changed = new.iter().filter(|(name, json)| old.get(*name) != Some(json));
-    changed.map(|cell| short_hash(&encode(&(key, cell)))).collect()
+/// What copies of one file have saved, here or anywhere. A check-in is recorded as an import of that file is.
+pub struct Copies<'a> {
+    session: &'a Session,
+    imports: Imports<'a>,
+    file: String,
+    receipts: Receipts,
+    /// Of the check-ins that this branch has no receipts for.
+    notices: Vec<Notice>,
+}
+
+impl<'a> Copies<'a> {
+    /// `cursor` is that of the version which the file shows.
+    pub fn of(edits: &Edits, cursor: &str, branch: &'a str, version: &'a Snapshot) -> Result<Copies<'a>> {
+        let (session, head, file) = (version.nodes(), version.head(), hex::encode(edits.file));
+        let imports = Imports::of(session, branch);
+        let (receipts, mut notices) = (imports.receipts(&file)?, Vec::new());
+        if !edits.edits.is_empty() {
+            let is_news = |notice: &Notice| notice.is_of(&file) && !receipts.include(notice);
+            notices.extend(imports.waiting_notices()?.into_notices().filter(is_news));
+            let shown = origin_in(session, cursor)?.map_or(Ledger::default(), |(it, _)| it.ledger);
+            let pending = head.pending(session, &[])?.into_iter();
+            let pending = pending.map(|id| Ok(held(session, id)?.commit.summary));
+            for summary in pending.chain(head.mainline.ledger.gained_since(session, shown).map_ok(|it| it.1))
+            {
+                notices.extend(Notice::all_in(&summary?).filter(is_news));
+            }
+        }
+        Ok(Copies { session, imports, file, receipts, notices })
+    }
+
+    /// Whether a copy may have saved the edit already, in whole or in part.
+    pub fn may_have_saved(&self, Edit { key, base, edited, .. }: &Edit) -> Result<bool> {
+        Ok(self.notices.iter().any(|notice| notice.covers(key.as_bytes()))
+            || self.receipts.get(self.session, key.as_bytes())?.brought(edited.as_ref(), base.as_ref()))
+    }
+
+    /// Records `edits`, after whose save the branch has made so many `moves`.
+    pub fn record(&self, batch: &mut Batch, moves: u64, edits: &Edits) -> Result<()> {
+        let newer = edits.edits.iter().map(|Edit { key, base, edited, .. }| {
+            let mut receipt: Receipt = self.receipts.get(self.session, key.as_bytes())?;
+            receipt.add_edit(base.as_ref(), edited.as_ref());
+            Ok(larch_tree::Edit::put(key.clone(), encode(&receipt)))
+        });
+        self.imports.record(batch, moves, vec![(&self.file, self.receipts.with(self.session, newer)?)])
+    }
 }

@@ -5,13 +5,14 @@ mod cells;
 mod notices;
 
 use std::collections::BTreeSet;
+use std::fmt::Display;
 
 pub use cells::ImportedCells;
 use itertools::Itertools;
+use larch_formats::ExportId;
 use larch_formats::fit::Receipt;
-use larch_formats::{ExportId, Sorted};
 use larch_store::{Batch, Session};
-use larch_tree::Tree;
+use larch_tree::{Edit, Tree};
 pub use notices::{Notice, Waiting};
 use serde::{Deserialize, Serialize};
 
@@ -27,7 +28,7 @@ const OF_DELETED: &str = "crew/";
 /// A branch, and the number of one of its imports.
 pub type Place = (String, u64);
 
-/// One import of an export.
+/// One import of an export, or one check-in of a working copy.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Returned {
     export: String,
@@ -71,7 +72,11 @@ impl Receipts {
     }
 
     /// These, with newer ones for some keys.
-    pub fn with(&self, session: &Session, newer: Sorted) -> Result<Tree> {
+    pub fn with(
+        &self,
+        session: &Session,
+        newer: impl IntoIterator<Item = larch_tree::Result<Edit>>,
+    ) -> Result<Tree> {
         Ok(self.standing.apply(session, newer)?)
     }
 }
@@ -92,7 +97,7 @@ impl<'a> Imports<'a> {
         IMPORTS.starting_with(self.session, &[self.branch.as_bytes(), &[0]].concat()).collect()
     }
 
-    pub fn receipts(&self, export: ExportId) -> Result<Receipts> {
+    pub fn receipts(&self, export: impl Display) -> Result<Receipts> {
         let (export, mut found) = (export.to_string(), Receipts::default());
         for (_, returned) in self.all()?.into_iter().filter(|(_, it)| it.export == export) {
             found.digests.insert(Notice::digest(returned.receipts));
@@ -111,7 +116,7 @@ impl<'a> Imports<'a> {
     }
 
     /// Stores the receipts of an import after which the branch has made so many `moves`.
-    pub fn record(&self, batch: &mut Batch, moves: u64, newer: Vec<(ExportId, Tree)>) -> Result<()> {
+    pub fn record(&self, batch: &mut Batch, moves: u64, newer: Vec<(impl Display, Tree)>) -> Result<()> {
         let (all, move_number) = (self.all()?, moves.checked_sub(1));
         // Those that a later one repeats are only for undo, so they go first.
         let mut seen = BTreeSet::new();
@@ -122,7 +127,7 @@ impl<'a> Imports<'a> {
         }
         let mut notices = Vec::new();
         for (number, (export, receipts)) in (next_number(&all)..).zip(newer) {
-            notices.push(Notice::of(self.session, export, receipts)?);
+            notices.push(Notice::of(self.session, &export, receipts)?);
             let returned = Returned { export: export.to_string(), move_number, is_undone: false, receipts };
             IMPORTS.set(batch, &(self.branch.into(), number), &returned);
         }
@@ -142,6 +147,11 @@ impl<'a> Imports<'a> {
     /// The [`Summary::imports`](super::Summary::imports) of the branch's next commit, in at most `room` bytes.
     pub fn take_notices(&self, batch: &mut Batch, room: usize) -> Result<Option<String>> {
         self.change_notices(batch, |waiting| waiting.take(room))
+    }
+
+    /// Whether one more notice might not fit in the next commit with its keys.
+    pub fn fill_a_commit(&self) -> Result<bool> {
+        Ok(self.waiting_notices()?.fill(super::Summary::room_for_imports("")))
     }
 
     pub fn waiting_notices(&self) -> Result<Waiting> {

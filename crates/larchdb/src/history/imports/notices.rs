@@ -3,6 +3,8 @@
 //! An edit that was imported and then changed back may leave no trace in the data, and a van holds few commits. But every
 //! replica has the ledger. So the branch's next commit says in its summary which export came back, and for which keys.
 
+use std::fmt::Display;
+
 use itertools::Itertools;
 use larch_formats::{ExportId, short_hash};
 use larch_store::Session;
@@ -33,7 +35,7 @@ plain_record!(Waiting);
 
 impl Notice {
     /// For all that the imports of `export` have brought to a branch.
-    pub fn of(session: &Session, export: ExportId, receipts: Tree) -> Result<Notice> {
+    pub fn of(session: &Session, export: impl Display, receipts: Tree) -> Result<Notice> {
         let keys =
             || receipts.range(session, KeyRange::ALL).map_ok(|(key, _)| short_hash(&key)).try_collect();
         let keys = (receipts.len() <= MOST_KEYS).then(keys).transpose()?;
@@ -54,6 +56,10 @@ impl Notice {
         ExportId::parse(&self.export)
     }
 
+    pub fn is_of(&self, file: &str) -> bool {
+        self.export == file
+    }
+
     pub fn covers(&self, key: &[u8]) -> bool {
         self.keys.as_ref().is_none_or(|keys| keys.contains(&short_hash(key)))
     }
@@ -62,6 +68,11 @@ impl Notice {
 impl Waiting {
     pub(super) fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    /// A quarter is left for one more, and for the commit's message.
+    pub(super) fn fill(&self, room: usize) -> bool {
+        self.0.iter().map(|(_, notice)| 2 * encode(notice).len() + 1).sum::<usize>() > room / 4 * 3
     }
 
     pub fn into_notices(self) -> impl Iterator<Item = Notice> {

@@ -14,6 +14,7 @@ pub struct Family {
     writers: BTreeMap<String, BTreeSet<String>>,
     /// The ids of those that do not stand.
     pub fallen: BTreeSet<String>,
+    pub reverted: BTreeSet<String>,
 }
 
 impl Family {
@@ -96,10 +97,11 @@ impl Family {
     /// The key's lineage. If rivals still dispute it, this has the part that they share, and says so.
     pub fn lineage(&self, key: &str) -> (Lineage, bool) {
         let own = self.writers(key).filter(|change| change.before(key).is_some()).cloned();
-        let (mut standing, overruled): (Vec<_>, _) = own.partition(|change| self.stands(change));
+        let (mut standing, overruled): (Vec<_>, Vec<_>) = own.partition(|change| self.stands(change));
+        let reverted = overruled.iter().filter_map(|it| self.reverted.get(&it.id)).cloned().collect();
         let makers = self.writers(key).filter(|change| change.before(key).is_none() && !self.stands(change));
         let related = makers.flat_map(Succession::parents).cloned().collect();
-        let mut lineage = Lineage { changes: Vec::new(), overruled, related };
+        let mut lineage = Lineage { changes: Vec::new(), overruled, reverted, related };
         while let Ok(next) =
             standing.iter().positions(|it| it.follows(key) == lineage.last_id()).exactly_one()
         {

@@ -108,12 +108,17 @@ impl Succession {
         new.map(|key| (key.clone(), self.follows(key).cloned()))
     }
 
+    /// The children, each with the last change in its lineage once this one is made.
+    pub fn outcomes(&self) -> impl Iterator<Item = (String, Option<String>)> {
+        self.into.0.keys().map(|key| (key.clone(), self.last_afterwards(key).cloned()))
+    }
+
     /// Whether this is the next change to a `child` that `earlier` made.
     pub fn replaces_child_of(&self, earlier: &Succession, child: &str) -> bool {
         self.from.0.contains_key(child) && self.follows(child) == earlier.last_afterwards(child)
     }
 
-    fn keys(&self) -> impl Iterator<Item = &String> {
+    pub fn keys(&self) -> impl Iterator<Item = &String> {
         self.parents().merge(self.into.0.keys()).dedup()
     }
 
@@ -125,7 +130,7 @@ impl Succession {
         self.into.0.get(key).cloned()
     }
 
-    fn follows(&self, key: &str) -> Option<&String> {
+    pub fn follows(&self, key: &str) -> Option<&String> {
         self.follows.get(key)
     }
 
@@ -140,10 +145,14 @@ impl Succession {
 pub struct Lineage {
     /// Oldest first. There are several if a child kept the key, and was superseded in its turn.
     pub changes: Vec<Succession>,
-    /// The changes that resolving has taken back.
+    /// The changes that resolving or reverting has taken back.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub overruled: Vec<Succession>,
-    /// The parents of overruled changes that had made this key.
+    /// The ids of those among them that were reverted.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub reverted: BTreeSet<String>,
+    /// The parents of overruled changes that had made this key. With these a key has a lineage even if it was never
+    /// split, and so conflicts with a split by somebody who has not heard.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     related: BTreeSet<String>,
 }
@@ -159,7 +168,7 @@ impl Lineage {
 
     /// It is inside a list, so that merging by field never mixes two.
     pub fn value(&self) -> Option<Bytes> {
-        let is_empty = self.changes.is_empty() && self.overruled.is_empty();
+        let is_empty = self.changes.is_empty() && self.overruled.is_empty() && self.related.is_empty();
         (!is_empty).then(|| serde_json::to_vec(&[self]).expect("its keys are text").into())
     }
 
@@ -168,7 +177,19 @@ impl Lineage {
         self
     }
 
-    fn last_id(&self) -> Option<&String> {
+    /// The lineage of `key`, which is a parent or a child of `change`, once that has been reverted.
+    pub fn revert(&mut self, key: &str, change: &Succession) {
+        if !change.from.0.contains_key(key) {
+            return self.related.extend(change.parents().cloned());
+        }
+        self.changes.retain(|it| it.id != change.id);
+        if let Err(at) = self.overruled.binary_search_by_key(&&change.id, |it| &it.id) {
+            self.overruled.insert(at, change.clone());
+        }
+        self.reverted.insert(change.id.clone());
+    }
+
+    pub fn last_id(&self) -> Option<&String> {
         self.changes.last().map(|change| &change.id)
     }
 }

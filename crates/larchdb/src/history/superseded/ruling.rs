@@ -82,7 +82,8 @@ impl<F: Fn(&[u8]) -> Result<State>> Ruling<F> {
         while let Some(key) = waiting.pop() {
             let sides = if met.insert(key.clone()) { self.lineages(&key)? } else { continue };
             let is_conflict = sides.len() > 1;
-            for Lineage { changes, overruled, related } in sides {
+            for Lineage { changes, overruled, reverted, related } in sides {
+                family.reverted.extend(reverted);
                 waiting.extend(related);
                 family.fallen.extend(ids(&overruled));
                 for change in changes.into_iter().chain(overruled) {

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use itertools::Itertools;
 use larch_tree::{KeyRange, Tree};
 
-use crate::history::superseded::parent_of;
+use crate::history::superseded::{Succession, parent_of};
 use crate::history::{CommitId, HeldCommit, Mark, Purpose, Summary, Work};
 use crate::replica::{Branch, HeadEdit, Snapshot, current, superseding, undo};
 use crate::{Error, Result};
@@ -96,12 +96,13 @@ impl Branch {
             edit.follow(current(&edit.session)?.mainline, &[])?;
         }
         edit.seal("")?;
-        let (marks, commits, work) = edit.choose_to_revert(which, only)?;
+        let (marks, commits, work, splits) = edit.choose_to_revert(which, only)?;
         if which.dry_run {
             drop(edit);
             return Ok(Reverted { commits, keys: marks.len(), branch: self.snapshot()? });
         }
         edit.commit_withdrawal(Purpose::RevertsSome(work).into(), marks)?;
+        superseding::record_revert(&mut edit, &splits)?;
         undo::forget_after_seal(&mut edit)?;
         Ok(Reverted { commits, keys: marks.len(), branch: self.integrated(edit.finish()?)? })
     }
@@ -112,7 +113,7 @@ impl HeadEdit<'_> {
         &self,
         which: &Reverting,
         only: Option<CommitId>,
-    ) -> Result<(Tree, Vec<CommitId>, Work)> {
+    ) -> Result<(Tree, Vec<CommitId>, Work, Vec<Succession>)> {
         let prefix = only.map_or(Vec::new(), CommitId::to_bytes);
         let merged = self.head.mainline.ledger.commits(&self.session, &prefix);
         let mut ids: BTreeSet<_> =
@@ -133,7 +134,7 @@ impl HeadEdit<'_> {
         let lineages = Mark::add(&self.session, Tree::EMPTY, lineages)?;
         let changes =
             Vec::from_iter(targets.iter().filter(|it| splitting.contains(&it.id)).map(|it| it.change));
-        superseding::check_withdrawal(self, &changes, lineages)?;
+        let splits = superseding::withdrawn_by(self, &changes, lineages)?;
         let Some((held, &first)) = targets.first().zip(commits.first()) else {
             return Err(Error::Invalid(match targets.is_empty() {
                 true => format!("no such commit is on {}; `larch log --author NAME` lists them", self.name),
@@ -143,6 +144,6 @@ impl HeadEdit<'_> {
             }));
         };
         let work = Work { author: held.author().into(), first: first.into(), commits: commits.len() as u64 };
-        Ok((marks, Vec::from_iter(commits), work))
+        Ok((marks, Vec::from_iter(commits), work, splits))
     }
 }

@@ -1,7 +1,7 @@
 //! Following a branch as it moves.
 
 pub(crate) mod passed;
-mod resume;
+pub(crate) mod resume;
 
 use std::time::{Duration, Instant};
 

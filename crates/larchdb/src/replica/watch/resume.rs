@@ -49,7 +49,7 @@ impl Snapshot {
 }
 
 /// The mainline and the commits that a cursor names, if they are known here.
-fn origin_in(session: &Session, cursor: &str) -> Result<Option<(Mainline, Vec<CommitId>)>> {
+pub(crate) fn origin_in(session: &Session, cursor: &str) -> Result<Option<(Mainline, Vec<CommitId>)>> {
     let mut hints = cursor.trim_end_matches(HAS_GUESSES).split(SEPARATOR).skip(1);
     let Some(Ok(id)) = hints.next().map(str::parse) else { return Ok(None) };
     let Some(mainline) = retained(session, MainlineId(id))? else { return Ok(None) };

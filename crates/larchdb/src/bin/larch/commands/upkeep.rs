@@ -133,8 +133,8 @@ pub fn verify(context: &mut Context, Verify { repair_from }: Verify) -> Result<(
         None => replica.verify_observed(on_progress),
     })?;
     let (nodes, bytes, damaged) = (verified.nodes, verified.bytes, &verified.damaged);
-    let leftovers = damaged.is_empty().then(|| replica.snapshot(replica.default_branch())?.leftovers());
-    let leftovers = leftovers.transpose()?.unwrap_or_default();
+    let land = damaged.is_empty().then(|| replica.snapshot(replica.default_branch())?.land());
+    let larchdb::Land { leftovers, holes } = land.transpose()?.unwrap_or_default();
     let row = || {
         Row::new()
             .with("nodes", nodes)
@@ -142,6 +142,7 @@ pub fn verify(context: &mut Context, Verify { repair_from }: Verify) -> Result<(
             .texts("damaged", damaged.iter().map(|it| it.link.hash))
             .texts("damaged_deltas", verified.damaged_deltas.iter().copied())
             .texts("leftovers", &leftovers)
+            .texts("holes", &holes)
     };
     let finding = match damaged.len() + verified.damaged_deltas.len() {
         0 => "all sound".into(),
@@ -154,6 +155,11 @@ pub fn verify(context: &mut Context, Verify { repair_from }: Verify) -> Result<(
     for key in &leftovers {
         context.out.note(format_args!(
             "{key:?} is left over from a split or join, and may cover the same land as another record"
+        ));
+    }
+    for key in &holes {
+        context.out.note(format_args!(
+            "{key:?} should hold land from a split or join, and is gone; unless it was deleted on purpose, that is a hole"
         ));
     }
     replica.report_lost_edits()?;
