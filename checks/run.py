@@ -7,9 +7,11 @@ from checks.harness.stage import Options, Stage
 from checks.record import load
 from checks.rules import EXPECTED_TO_FAIL, judge
 from checks.rules.common import of_kind
+from checks.rules.lineage import Lineage
 from checks.scenarios import SCENARIOS
 
 BREACHES_SHOWN = 6
+EVENTS_SHOWN = 40
 
 
 def report(name: str, path: Path) -> bool:
@@ -34,6 +36,8 @@ def report(name: str, path: Path) -> bool:
         lines.append(f"  {rule}: {len(found)} breaches")
         for breach in found[:BREACHES_SHOWN]:
             lines.append(f"    {breach}")
+        # A breach about one key starts with its name. This report may be all that is left of the run.
+        lines += [f"      {event}" for event in Lineage(record).story_of(found[0].split()[0])[:EVENTS_SHOWN]]
     print("\n".join(lines), flush=True)
     return not breaches
 

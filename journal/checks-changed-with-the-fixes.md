@@ -169,3 +169,14 @@ Seeds 9,300,000 to 9,301,499 passed, just before the rule on an image's other co
   now runs in a pool of one. Which bytes differed was not traced.
 
 Of five turmoils under the stricter rules, four kept every promise. One broke `nothing_is_lost`, which is unchanged: see C21 in bugs/.
+
+## A cherry-pick may create a deleted key again
+
+One run of `turmoil-of-machines` broke `own_writes_show`: a depot had deleted a key with two sides, and two seconds later showed one of them. Its record was not kept, and four more runs
+of that seed passed. With keys that go out of use after 12 s, so that nothing covers a wrong state up, and with three times the deletions and reverts, one run in four showed the same picture twice.
+
+Both times a crew had created the key, reverted that commit, and cherry-picked it after another replica's deletion had arrived. The pick found the key absent, as its commit had, and created it.
+That is right. The checker let an ordinary write replace the deletion, but did not count a pick as a write. It now does, by the same test: the pick must end after the deletion began,
+and its commit must have replaced just that one value. Five doctored records show what it still refuses.
+
+That the lost run had this cause is an inference. A report now prints the writes, withdrawals and picks of the key, so that the next such breach can be read from the log alone.
