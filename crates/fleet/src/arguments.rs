@@ -82,6 +82,9 @@ pub struct Layout {
     /// The same for the vans
     #[arg(long, required = true, value_delimiter = ',', value_name = "HOSTS")]
     pub van_hosts: Vec<String>,
+    /// The same for the devices [default: the vans' hosts]
+    #[arg(long, value_delimiter = ',', value_name = "HOSTS")]
+    pub device_hosts: Vec<String>,
     /// The folder on each host
     #[arg(long)]
     pub dir: PathBuf,

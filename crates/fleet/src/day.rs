@@ -1,4 +1,4 @@
-//! The crews' day: each van saves its edits, with no link open.
+//! The crews' day: each van and device saves its edits, with no link open.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -43,9 +43,10 @@ impl Host {
     fn rows_of_day(&self, night: usize) -> Result<BTreeMap<Member, Vec<u8>>> {
         let mut days = BTreeMap::new();
         let mut keys = std::collections::HashSet::new();
-        for member in self.members() {
-            if let Member::Van(van) = member {
-                keys.extend(self.source.day_keys(van, night));
+        for crew in self.scenario().crews() {
+            let member = self.scenario().member_of(crew);
+            if self.holds(member) && (night > 0 || self.scenario().joins_at(member).is_none()) {
+                keys.extend(self.scenario().day_keys(&self.source, crew, night));
                 let rows = days.entry(member).or_default();
                 if self.scenario().save_every.is_some() {
                     let key = notes::day_prefix(night) + &member.to_string();

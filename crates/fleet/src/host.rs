@@ -11,7 +11,6 @@ use std::{
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use larch_workload::Workload;
 use rustix::thread::{CpuSet, sched_getaffinity};
 
 use crate::{
@@ -90,14 +89,15 @@ impl Host {
         )
     }
 
-    /// A depot may use every core. Vans take theirs in turn, and yield to the depots and the links,
+    /// A depot may use every core. Vans and devices take theirs in turn, and yield to the depots and the links,
     /// which real vans could not slow down.
     fn share(&self, member: Member, network: Option<Arc<Namespace>>) -> Result<Share> {
         let all = sched_getaffinity(None)?;
-        if !member.is_van() {
+        if member.is_depot() {
             return Ok(Share { cores: all, niceness: 0, network });
         }
-        let (each, earlier) = (self.scenario().van_cores, self.own.replicas.range(..member).count());
+        let each = if member.is_device() { 1 } else { self.scenario().van_cores };
+        let earlier = self.own.replicas.range(..member).count();
         let ring = (0..CpuSet::MAX_CPU).filter(|&core| all.is_set(core)).cycle();
         let mut own = CpuSet::new();
         ring.skip(each * earlier % all.count() as usize).take(each).for_each(|core| own.set(core));
@@ -126,8 +126,7 @@ where
 
 async fn read_source(scenario: &Scenario, host: &HostPlan) -> Result<Source> {
     let [old, new] = &scenario.editions[..] else {
-        let workload = Workload::new(scenario.workload, scenario.keys, scenario.seed);
-        return Ok(Source::Generated { workload, edits: scenario.edits });
+        return Ok(Source::Generated { workload: scenario.generated(), edits: scenario.edits });
     };
     let (old, _) = import_afresh(scenario, host, old).await?;
     let (new, new_root) = import_afresh(scenario, host, new).await?;

@@ -8,6 +8,7 @@
 //! It links the codec only to learn what a direct delta would take.
 
 mod day;
+mod devices;
 pub mod files;
 mod host;
 mod kernel;
@@ -25,6 +26,7 @@ mod scenario;
 mod server;
 mod topology;
 
+pub use devices::Devices;
 pub use host::Host;
 pub use plan::{HostPlan, Plan};
 pub use report::{Report, Summary, table};

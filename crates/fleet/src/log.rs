@@ -25,6 +25,10 @@ pub struct Entry {
 pub enum Event {
     /// The van has saved its day.
     Worked,
+    /// A new device's clone took this many seconds.
+    Joined(f64),
+    /// It failed, and will be run again.
+    NotJoined(String),
     /// The vans' links opened at that time.
     Opened(f64),
     /// An event of `larch serve`.

@@ -102,10 +102,11 @@ async fn run_phase(phase: Phase) -> Result<ExitCode> {
     match phase {
         Phase::Plan(layout) => {
             let empty = HostPlan { dir: layout.dir, larch: layout.larch, replicas: Default::default() };
+            let device_hosts =
+                if layout.device_hosts.is_empty() { &layout.van_hosts } else { &layout.device_hosts };
             let plan = Plan::spread(
                 layout.scenario,
-                &layout.depot_hosts,
-                &layout.van_hosts,
+                [&layout.depot_hosts, &layout.van_hosts, device_hosts],
                 &empty,
                 layout.first_port,
             )?;

@@ -32,7 +32,7 @@ pub struct HostPlan {
     pub dir: PathBuf,
     /// The `larch` program.
     pub larch: PathBuf,
-    /// Its replicas, each with the `HOST:PORT` at which other hosts reach it. A lone host needs none.
+    /// Its replicas, each with the `HOST:PORT` at which other hosts reach it. A lone host needs none, nor does a device.
     pub replicas: BTreeMap<Member, Option<String>>,
 }
 
@@ -44,20 +44,28 @@ impl Plan {
         Ok(Plan { scenario, hosts: [("local".into(), HostPlan { dir, larch, replicas })].into() })
     }
 
-    /// Deals depots and vans out to their hosts in turn. Each host is a copy of `empty`, and counts
+    /// Deals depots, vans and devices out to their hosts in turn. Each host is a copy of `empty`, and counts
     /// its ports up from `first_port`.
     pub fn spread(
         scenario: Scenario,
-        depot_hosts: &[String],
-        van_hosts: &[String],
+        [depot_hosts, van_hosts, device_hosts]: [&[String]; 3],
         empty: &HostPlan,
         first_port: u16,
     ) -> Result<Plan> {
         scenario.check()?;
         let mut hosts = BTreeMap::new();
-        let names = depot_hosts.iter().cycle().take(scenario.depots).chain(van_hosts.iter().cycle());
+        let names = depot_hosts
+            .iter()
+            .cycle()
+            .take(scenario.depots)
+            .chain(van_hosts.iter().cycle().take(scenario.vans))
+            .chain(device_hosts.iter().cycle());
         for (member, name) in scenario.members().zip(names) {
             let host = hosts.entry(name.clone()).or_insert_with(|| empty.clone());
+            if member.is_device() {
+                host.replicas.insert(member, None);
+                continue;
+            }
             let port = u16::try_from(usize::from(first_port) + host.replicas.len());
             let port = port.context("the ports run out: lower --first-port")?;
             host.replicas.insert(member, Some(format!("{name}:{port}")));
@@ -72,10 +80,10 @@ impl Plan {
         let mut placed: Vec<_> = plan.hosts.values().flat_map(|host| &host.replicas).collect();
         placed.sort();
         let each_once = placed.iter().map(|(member, _)| **member).eq(plan.scenario.members());
-        ensure!(each_once, "the plan must place each of the scenario's depots and vans on exactly one host");
+        ensure!(each_once, "the plan must place each of the scenario's replicas on exactly one host");
         for (member, address) in placed {
             let port = address.as_deref().and_then(port_of);
-            ensure!(port.is_some(), "{member} needs an address of the form HOST:PORT");
+            ensure!(port.is_some() || member.is_device(), "{member} needs an address of the form HOST:PORT");
         }
         Ok(plan)
     }

@@ -1,6 +1,9 @@
 //! Founding the fleet, and giving every replica its first copy. None of this is shaped or timed.
 
-use std::{collections::BTreeMap, fs, net::SocketAddr, path::PathBuf, time::Duration};
+use std::{
+    collections::BTreeMap, ffi::OsStr, fs, net::SocketAddr, os::unix::ffi::OsStrExt, path::PathBuf,
+    time::Duration,
+};
 
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
@@ -39,7 +42,7 @@ impl Host {
     /// Imports the base. On the founder's host, that makes the first depot, and writes the invitations.
     pub async fn found(&self) -> Result<()> {
         if !self.holds(Member::FOUNDER) {
-            return self.import_likeness().await;
+            return if self.members().all(Member::is_device) { Ok(()) } else { self.import_likeness().await };
         }
         let (scenario, larch) = (self.scenario(), self.larch(Member::FOUNDER));
         ensure!(
@@ -59,9 +62,9 @@ impl Host {
 
         let mut invited = Vec::new();
         for member in scenario.members().skip(1) {
-            let role = if member.is_van() { "van" } else { "depot" };
+            let role = if member.is_depot() { "depot" } else { "van" };
             let spares = (0..scenario.nights)
-                .filter(|_| !member.is_van())
+                .filter(|_| member.is_depot())
                 .map(|night| replacement_name(member, night));
             invited.extend(spares.chain([member.to_string()]).map(|name| (name, role)));
         }
@@ -78,7 +81,7 @@ impl Host {
         self.mark_joined(Member::FOUNDER, &Member::FOUNDER.to_string())
     }
 
-    /// Clones this host's replicas: as hard links to its own import of the base.
+    /// Clones this host's replicas: as hard links to its own import of the base. Devices fetch their areas.
     /// The founder's host of a plan with several hosts then serves the others until it is stopped.
     pub async fn prepare(&self) -> Result<()> {
         let invitations = self.read_invitations()?;
@@ -97,12 +100,14 @@ impl Host {
             let join = async |member: Member, seed| {
                 self.join(member, &member.to_string(), &address, &invitations, seed).await
             };
-            if !self.has_joined(first) {
+            if !self.has_joined(first) && !first.is_device() {
                 self.import_likeness().await?;
                 join(first, Some(self.likeness().dir)).await?;
             }
             files::remove_dir(&self.likeness().dir).await?;
-            for_each(self.members().skip(1), |member| join(member, Some(self.larch(first).dir))).await?;
+            let due = self.members().filter(|&member| self.scenario().joins_at(member).is_none());
+            let seed = |member: Member| (!member.is_device()).then(|| self.larch(first).dir);
+            for_each(due, |member| join(member, seed(member))).await?;
             if first == Member::FOUNDER && self.plan.hosts.len() > 1 {
                 eprintln!("serving first copies: stop this once `prepare` has ended on every other host");
                 std::future::pending::<()>().await;
@@ -160,6 +165,10 @@ impl Host {
         fs::write(&file, invitation)?;
         let mut options = vec!["--invite".as_ref(), file.path().as_os_str()];
         options.extend(seed.iter().flat_map(|seed| ["--seed".as_ref(), seed.as_os_str()]));
+        let area = self.scenario().area(member);
+        for (from, to) in area.iter().filter_map(|span| span.from.as_ref().zip(span.to.as_ref())) {
+            options.extend([b"--only-range", &from[..], &to[..]].map(OsStr::from_bytes));
+        }
         self.larch(member).create(&["clone", founder], &options).await?;
         self.mark_joined(member, name)
     }

@@ -7,7 +7,7 @@ use itertools::Itertools;
 use larch_workload::Kind;
 use serde::{Deserialize, Serialize};
 
-use crate::link::Congestion;
+use crate::{devices::Devices, link::Congestion};
 
 /// The fleet, its work, its links and its faults.
 #[derive(Clone, Debug, clap::Args, Serialize, Deserialize)]
@@ -135,6 +135,10 @@ pub struct Scenario {
     /// How long the fault lasts
     #[arg(long, value_name = "SECONDS", default_value_t = 30.0, help_heading = "Faults")]
     pub fault_for: f64,
+
+    /// Replicas that hold only their own areas
+    #[command(flatten)]
+    pub devices: Devices,
 }
 
 /// What goes wrong in one night.
@@ -155,11 +159,11 @@ pub enum Fault {
     ReplaceDepot,
     /// The depots, each with its vans, split three ways and later rejoin
     Split,
-    /// A tenth of the vans are killed, and later restarted
+    /// A tenth of the vans and of the devices are killed, and later restarted
     KillVans,
     /// The same, and their links go silent meanwhile, as in a loss of power
     UnplugVans,
-    /// A tenth of the vans freeze, with their sockets open
+    /// A tenth of the vans and of the devices freeze, with their sockets open
     PauseVans,
 }
 
@@ -200,7 +204,7 @@ impl FromStr for Path {
 impl Scenario {
     /// Whether a crew's work could pass a new fleet's limits on review. All the days of a run have one date.
     pub fn may_be_held(&self) -> bool {
-        let edits = (self.edits as u64).saturating_mul(self.nights as u64);
+        let edits = (self.edits.max(self.devices.device_edits) as u64).saturating_mul(self.nights as u64);
         !self.editions.is_empty() || edits > (self.keys / 5).clamp(900, 50_000)
     }
 
@@ -212,7 +216,6 @@ impl Scenario {
             ("vans", self.vans as f64, 1.0, 100_000.0),
             ("depots", self.depots as f64, 1.0, 100.0),
             ("nights", self.nights as f64, 1.0, 10_000.0),
-            ("keys", self.keys as f64, 1.0, 8e10),
             ("van-cores", self.van_cores as f64, 1.0, 1024.0),
             ("van-depots", self.van_depots as f64, 1.0, 100.0),
             ("van-links", self.van_links as f64, 0.0, self.vans as f64 - 1.0),
@@ -235,7 +238,10 @@ impl Scenario {
             ("cut-for", self.cut_for, 0.01, DAY),
             ("fault-at", self.fault_at, 0.0, DAY),
             ("fault-for", self.fault_for, 0.01, DAY),
-        ] {
+        ]
+        .into_iter()
+        .chain(self.device_limits())
+        {
             ensure!(
                 (least..=most).contains(&value),
                 "--{option} must be from {least} to {most}, not {value}"
@@ -255,6 +261,7 @@ impl Scenario {
             self.faults.iter().any(|fault| matches!(fault, Fault::ReplaceDepot | Fault::Split));
         ensure!(self.depots > 1 || !needs_depots, "that fault needs --depots 2 or more");
         ensure!(self.editions.is_empty() || self.editions.len() == 2, "--editions takes two files, once");
+        self.check_devices()?;
         self.check_reach()
     }
 
@@ -268,9 +275,14 @@ impl Scenario {
 impl fmt::Display for Scenario {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Scenario { vans, depots, keys, edits, workload, rate, loss, .. } = self;
+        let Devices { count: devices, device_edits, .. } = self.devices;
+        if devices > 0 {
+            write!(f, "devices: {devices}, with {device_edits} edits each; ")?;
+        }
         write!(f, "vans: {vans}, depots: {depots}; ")?;
         if self.editions.is_empty() {
-            let density = 100.0 * *vans as f64 * *edits as f64 / *keys as f64;
+            let density =
+                100.0 * (*vans as f64 * *edits as f64 + devices as f64 * device_edits as f64) / *keys as f64;
             write!(f, "{keys} keys, {edits} {workload} edits a van ({density:.2}% of the keys a day); ")?;
         }
         write!(f, "{} of {rate} Mbit/s, ", if self.kernel_links { "kernel links" } else { "relays" })?;

@@ -10,7 +10,7 @@ use crate::{
     scenario::{Fault, Milliseconds, Scenario},
 };
 
-/// A replica, by its place among the depots or the vans, from 0. Its name counts from 1.
+/// A replica, by its place among the depots, the vans or the devices, from 0. Its name counts from 1.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
 #[serde(into = "String", try_from = "String")]
 pub enum Member {
@@ -18,9 +18,11 @@ pub enum Member {
     Depot(usize),
     /// `van-N`
     Van(usize),
+    /// `device-N`
+    Device(usize),
 }
 
-use Member::{Depot, Van};
+use Member::{Depot, Device, Van};
 
 impl Member {
     /// The depot that founds the fleet. It has the lowest name, so it also leads.
@@ -31,11 +33,22 @@ impl Member {
         matches!(self, Van(_))
     }
 
+    /// Whether this is a depot.
+    pub fn is_depot(self) -> bool {
+        matches!(self, Depot(_))
+    }
+
+    /// Whether this is a device.
+    pub fn is_device(self) -> bool {
+        matches!(self, Device(_))
+    }
+
     /// A random stream of this member's own, out of `random`.
     pub fn fork(self, random: Random) -> Random {
         match self {
             Depot(index) => random.fork(0).fork(index as u64),
             Van(index) => random.fork(1).fork(index as u64),
+            Device(index) => random.fork(2).fork(index as u64),
         }
     }
 }
@@ -45,6 +58,7 @@ impl fmt::Display for Member {
         match self {
             Depot(index) => write!(f, "depot-{}", index + 1),
             Van(index) => write!(f, "van-{}", index + 1),
+            Device(index) => write!(f, "device-{}", index + 1),
         }
     }
 }
@@ -60,15 +74,15 @@ impl TryFrom<String> for Member {
 
     fn try_from(name: String) -> anyhow::Result<Member> {
         let index = |prefix| usize::from_str(name.strip_prefix(prefix)?).ok()?.checked_sub(1);
-        let member = index("depot-").map(Depot).or(index("van-").map(Van));
-        member.with_context(|| format!("{name:?} is neither depot-N nor van-N"))
+        let member = index("depot-").map(Depot).or(index("van-").map(Van)).or(index("device-").map(Device));
+        member.with_context(|| format!("{name:?} is not depot-N, van-N or device-N"))
     }
 }
 
 impl Scenario {
-    /// The depots, then the vans.
+    /// The depots, then the vans, then the devices.
     pub fn members(&self) -> impl Iterator<Item = Member> + use<> {
-        (0..self.depots).map(Depot).chain((0..self.vans).map(Van))
+        (0..self.depots).map(Depot).chain((0..self.vans).map(Van)).chain((0..self.devices.count).map(Device))
     }
 
     /// The first night that `member` comes to. It comes to all later ones too.
@@ -94,6 +108,7 @@ impl Scenario {
     pub fn dials(&self, member: Member) -> Vec<Member> {
         match member {
             Depot(depot) => (0..depot).map(Depot).collect(),
+            Device(device) => self.depots_of(device).into_iter().map(Depot).collect(),
             Van(van) => {
                 let stranded = self.stranded_every.is_some_and(|every| van % every == every - 1);
                 let depots = if stranded { 0 } else { self.van_depots.min(self.depots) };
@@ -124,6 +139,7 @@ impl Scenario {
                 (0..self.vans).map(Van).filter(|&van| self.has_depot(van)).collect(),
                 depots.filter(|&depot| depot != member).collect(),
             ),
+            Device(_) => (depots.collect(), Vec::new()),
             Van(van) => {
                 let near = (1..=self.van_links / 2).flat_map(|step| [van + step, van + self.vans - step]);
                 (
@@ -154,6 +170,7 @@ impl Scenario {
                 Some(path) => (self.rate, Milliseconds(path.round_trip, path.round_trip), path.loss),
                 None => (self.rate, self.round_trip, self.loss),
             },
+            Device(_) => (self.devices.device_rate, self.devices.device_round_trip, self.loss),
             Depot(_) => (self.depot_rate, self.depot_round_trip, 0.0),
         };
         let mut random = earlier.fork(later.fork(Random::new(self.seed)));
@@ -178,7 +195,7 @@ impl Scenario {
             Fault::KillLeader | Fault::PauseLeader | Fault::SlowLeader => member == Member::FOUNDER,
             Fault::ReplaceDepot | Fault::SlowDepot => member == Depot(self.depots - 1),
             Fault::KillVans | Fault::UnplugVans | Fault::PauseVans => {
-                matches!(member, Van(van) if van % 10 == 0)
+                matches!(member, Van(index) | Device(index) if index % 10 == 0)
             }
             Fault::None | Fault::Split => false,
         };
@@ -190,6 +207,7 @@ impl Scenario {
         match member {
             Depot(depot) => depot,
             Van(van) => van * self.depots / self.vans,
+            Device(device) => self.depots_of(device)[0],
         }
     }
 

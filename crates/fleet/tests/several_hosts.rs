@@ -5,7 +5,7 @@ mod common;
 
 use std::{
     fs,
-    net::TcpListener,
+    net::{TcpListener, TcpStream},
     process::{Child, Command},
     time::SystemTime,
 };
@@ -13,7 +13,7 @@ use std::{
 use common::{fleet, larch, succeed, wait_until};
 use serde_json::Value;
 
-const HOSTS: [&str; 3] = ["yard", "east", "west"];
+const HOSTS: [&str; 4] = ["yard", "east", "west", "north"];
 
 /// A phase in the background, which a failing test must not leave behind.
 struct Running(Child);
@@ -32,8 +32,8 @@ impl Drop for Running {
 
 fn plan(dir: &std::path::Path) -> Value {
     let scenario = "--vans 4 --van-links 2 --keys 5000 --edits 200 --workload opaque --night-limit 120";
-    let mut command =
-        fleet(dir, &format!("plan --depot-hosts yard --van-hosts east,west --dir . {scenario}"));
+    let hosts = "--depot-hosts yard --van-hosts east,west --device-hosts north,west";
+    let mut command = fleet(dir, &format!("plan {hosts} --dir . {scenario} --devices 2 --device-keys 500"));
     let mut plan: Value = serde_json::from_str(&succeed(command.arg("--larch").arg(larch()))).expect("JSON");
     let mut held = Vec::new();
     for name in HOSTS {
@@ -56,7 +56,7 @@ fn a_host_that_dies_in_mid_night_carries_on_and_a_stray_write_is_caught() {
 
     succeed(&mut phase("found", "yard"));
     let founder = Running::start(phase("prepare", "yard"));
-    for host in ["east", "west"] {
+    for host in &HOSTS[1..] {
         succeed(&mut phase("prepare", host));
         succeed(&mut phase("day", host));
     }
@@ -75,12 +75,24 @@ fn a_host_that_dies_in_mid_night_carries_on_and_a_stray_write_is_caught() {
         for host in HOSTS {
             fs::write(dir.join(format!("{host}.json")), succeed(&mut phase("report", host))).expect("room");
         }
-        fleet(dir, "check plan.json yard.json east.json west.json")
+        fleet(dir, "check plan.json yard.json east.json west.json north.json")
     };
     assert!(succeed(&mut check()).contains("passed"));
 
     succeed(Command::new(larch()).current_dir(dir).args(["-C", "yard/depot-1", "put", "stray", "value"]));
+    let device = |arguments: &[&str]| {
+        succeed(Command::new(larch()).current_dir(dir).args(["-C", "north/device-1"]).args(arguments))
+    };
+    device(&["scope", "add", "parcel/"]);
+    let depot = Running::start(phase("prepare", "yard"));
+    let plan: Value =
+        serde_json::from_slice(&fs::read(dir.join("plan.json")).expect("a plan")).expect("JSON");
+    let address = plan["hosts"]["yard"]["replicas"]["depot-1"].as_str().expect("an address");
+    wait_until("the depot listens", || TcpStream::connect(address).is_ok());
+    device(&["sync", address]);
+    drop(depot);
     let verdict = check().output().expect("it starts");
+    assert!(String::from_utf8_lossy(&verdict.stdout).contains("device-1: parcel/"));
     assert_eq!(verdict.status.code(), Some(1));
     assert!(String::from_utf8_lossy(&verdict.stdout).contains("depot-1: stray holds [value], not [absent]"));
 }

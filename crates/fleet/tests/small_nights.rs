@@ -48,6 +48,15 @@ fn saves_made_during_faults_and_collection_survive() {
 }
 
 #[test]
+fn devices_join_and_fail_over_and_hold_their_areas() {
+    let devices = "--devices 6 --device-keys 500..2000 --device-homes 1 --joining 1 --device-round-trip 20";
+    let fault = "--nights 2 --faults none,kill-leader --fault-at 0 --fault-for 3";
+    let nights = nights(&format!("--vans 1 --depots 2 --keys 5000 --edits 200 {devices} {fault}"));
+    assert_eq!(Vec::from_iter(nights.iter().map(|it| it["devices"]["joined"].as_u64())), [1, 0].map(Some));
+    assert!(nights.iter().all(|night| night["conflicts"].as_u64() > Some(0)));
+}
+
+#[test]
 fn crews_sharing_the_edits_between_two_editions_reach_a_fresh_imports_root() {
     let dir = tempfile::tempdir().expect("a folder");
     for (name, keys, step) in [("old.jsonl", 0..900, 5), ("new.jsonl", 50..1_000, 7)] {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use crate::{Kind, Random, Stream, Workload};
 
-const DISTRICTS: u64 = 100;
+pub(crate) const DISTRICTS: u64 = 100;
 /// How many parcels a crew edits along one street before it moves on.
 const EDITS_IN_A_STREET: u64 = 100;
 const HOT_KEYS: u64 = 32;
@@ -95,7 +95,7 @@ impl Workload {
 }
 
 /// The district of rank r is chosen in proportion to 1/r.
-fn zipf_district(random: &mut Random) -> u64 {
+pub(crate) fn zipf_district(random: &mut Random) -> u64 {
     loop {
         let rank = random.below(DISTRICTS);
         if random.below(rank + 1) == 0 {

@@ -14,6 +14,7 @@
 //! assert_eq!(day.len(), 1_000);
 //! ```
 
+mod area;
 mod day;
 mod kind;
 mod numbering;
@@ -46,6 +47,7 @@ enum Stream {
     Edit,
     Popular,
     Key,
+    Area,
 }
 
 impl Workload {

@@ -19,6 +19,7 @@ pub fn address_of(member: Member) -> Ipv4Addr {
     let (first, index) = match member {
         Member::Depot(index) => (Ipv4Addr::new(10, 0, 0, 1), index),
         Member::Van(index) => (Ipv4Addr::new(10, 1, 0, 1), index),
+        Member::Device(index) => (Ipv4Addr::new(10, 16, 0, 1), index),
     };
     Ipv4Addr::from_bits(first.to_bits() + index as u32)
 }

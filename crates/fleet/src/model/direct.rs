@@ -28,14 +28,25 @@ impl Model<'_> {
         let span = self.source.spans((len * each).div_ceil(SAMPLE_BYTES).max(1)).swap_remove(0);
 
         let nodes = MemoryNodes::new();
-        let base = self.source.base(span.base.clone()).map(|(key, value)| Ok(Edit::put(key, value)));
-        let base = Tree::EMPTY.apply(&nodes, base)?;
-        let [evening, morning] =
-            [self.night, self.night + 1].map(|nights| base.apply(&nodes, self.edits(&span, nights)));
-        let (evening, morning) = (evening?, morning?);
+        let [base, evening, morning] = self.trees(&nodes, &[span])?;
         let tonight = rate(&nodes, evening, morning)?;
         let is_anyone_back = self.night > 0 && self.scenario.away_every.is_some();
         Ok(DirectRates { tonight, ever: if is_anyone_back { rate(&nodes, base, morning)? } else { tonight } })
+    }
+
+    /// The size of tonight's change to `area`.
+    pub fn direct_bytes(&self, area: &[Span]) -> Result<u64> {
+        let nodes = MemoryNodes::new();
+        let [_, evening, morning] = self.trees(&nodes, area)?;
+        Ok(encoded_and_raw(&nodes, evening, morning)?.0 as u64)
+    }
+
+    /// Those keys in the base, this evening and tomorrow morning.
+    fn trees(&self, nodes: &MemoryNodes, spans: &[Span]) -> Result<[Tree; 3]> {
+        let base = spans.iter().flat_map(|span| self.source.base(span.base.clone()));
+        let base = Tree::EMPTY.apply(nodes, base.map(|(key, value)| Ok(Edit::put(key, value))))?;
+        let after = |nights| base.apply(nodes, spans.iter().flat_map(|span| self.edits(span, nights)));
+        Ok([base, after(self.night)?, after(self.night + 1)?])
     }
 
     /// What that many nights make of the base, with one side of each conflict.
@@ -48,11 +59,16 @@ impl Model<'_> {
 }
 
 fn rate(nodes: &MemoryNodes, old: Tree, new: Tree) -> Result<f64> {
+    let (bytes, raw) = encoded_and_raw(nodes, old, new)?;
+    Ok(bytes as f64 / raw.max(1) as f64)
+}
+
+fn encoded_and_raw(nodes: &MemoryNodes, old: Tree, new: Tree) -> Result<(usize, usize)> {
     let mut raw = 0;
     let changes = old.diff(nodes, new, KeyRange::ALL).inspect(|change| {
         raw += change.as_ref().map_or(0, |it| it.key.len() + it.new.as_ref().map_or(0, |value| value.len()));
     });
     let blocks = larch_delta::encode(nodes, old, changes, Effort::Strong);
     let bytes: usize = blocks.map(|block| block.map(|block| block.len())).sum::<Result<_, _>>()?;
-    Ok(bytes as f64 / raw.max(1) as f64)
+    Ok((bytes, raw))
 }

@@ -7,7 +7,10 @@
 mod direct;
 mod source;
 
-use std::collections::{BTreeSet, HashSet};
+use std::{
+    collections::{BTreeSet, HashSet},
+    sync::Arc,
+};
 
 pub use direct::DirectRates;
 use rayon::prelude::*;
@@ -18,10 +21,11 @@ use crate::{scenario::Scenario, topology::Member};
 /// The values of a key, with `None` for absent. More than one is a conflict.
 pub type Sides = BTreeSet<Option<Vec<u8>>>;
 
-/// One van's work on the day before one night.
+/// One crew's work on the day before one night.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Shift {
     day: u32,
+    /// Devices are numbered after the vans.
     van: u32,
 }
 
@@ -44,10 +48,32 @@ pub struct RawBytes {
 /// The fleet's writes up to one night.
 pub struct Model<'a> {
     scenario: &'a Scenario,
-    source: &'a Source,
+    pub source: &'a Source,
     night: usize,
-    /// By key, then by day.
-    visits: Vec<(Box<[u8]>, Shift)>,
+    visits: Arc<Vec<(Box<[u8]>, Shift)>>,
+}
+
+/// Who visits which key on which day: by key, then by day. It is the costly part of a model.
+#[derive(Clone)]
+pub struct Visits(Arc<Vec<(Box<[u8]>, Shift)>>);
+
+impl Visits {
+    /// Those up to `night`, to the keys that are `wanted`.
+    pub fn among(
+        scenario: &Scenario,
+        source: &Source,
+        night: usize,
+        wanted: impl Fn(&[u8]) -> bool + Sync,
+    ) -> Visits {
+        let shifts = itertools::iproduct!(0..=night, scenario.crews());
+        let visits = shifts.par_bridge().flat_map_iter(|(day, crew)| {
+            let keys = scenario.day_keys(source, crew, day).into_iter().filter(|key| wanted(key));
+            keys.map(move |key| (key.into_boxed_slice(), Shift { day: day as u32, van: crew as u32 }))
+        });
+        let mut visits: Vec<_> = visits.collect();
+        visits.par_sort_unstable();
+        Visits(Arc::new(visits))
+    }
 }
 
 /// The writes to one key.
@@ -65,14 +91,11 @@ impl<'a> Model<'a> {
         night: usize,
         only: Option<&HashSet<Vec<u8>>>,
     ) -> Self {
-        let shifts = itertools::iproduct!(0..=night as u32, 0..scenario.vans as u32);
-        let visits = shifts.par_bridge().flat_map_iter(|(day, van)| {
-            let keys = source.day_keys(van as usize, day as usize).into_iter();
-            let keys = keys.filter(|key| only.is_none_or(|only| only.contains(key)));
-            keys.map(move |key| (key.into_boxed_slice(), Shift { day, van }))
-        });
-        let mut visits: Vec<_> = visits.collect();
-        visits.par_sort_unstable();
+        let wanted = |key: &[u8]| only.is_none_or(|only| only.contains(key));
+        Model::over(scenario, source, night, Visits::among(scenario, source, night, wanted))
+    }
+
+    pub fn over(scenario: &'a Scenario, source: &'a Source, night: usize, Visits(visits): Visits) -> Self {
         Model { scenario, source, night, visits }
     }
 
@@ -100,7 +123,7 @@ impl<'a> Model<'a> {
                 ever += bytes;
                 if self.arrival(write.shift) == self.night {
                     tonight += bytes;
-                    sent[write.shift.van as usize] += bytes;
+                    sent.get_mut(write.shift.van as usize).into_iter().for_each(|sent| *sent += bytes);
                 }
             }
         }
@@ -115,7 +138,7 @@ impl<'a> Model<'a> {
     }
 
     fn first_night(&self, shift: Shift) -> usize {
-        self.scenario.first_night(Member::Van(shift.van as usize))
+        self.scenario.first_night(self.scenario.member_of(shift.van as usize))
     }
 
     /// A crew sees its own earlier days, and last night's mainline if it was there.
@@ -135,7 +158,7 @@ impl History<'_> {
     /// What each van wrote on the model's last day.
     pub fn today(&self) -> impl Iterator<Item = (Member, Option<&[u8]>)> {
         let today = self.writes.iter().filter(|write| write.shift.day as usize == self.model.night);
-        today.map(|write| (Member::Van(write.shift.van as usize), write.value.as_deref()))
+        today.map(|write| (self.model.scenario.member_of(write.shift.van as usize), write.value.as_deref()))
     }
 
     fn replay(&mut self, shift: Shift) {

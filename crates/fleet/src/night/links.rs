@@ -26,16 +26,22 @@ fn radio(rate: f64) -> Radio {
     [(); 2].map(|()| Arc::new(Wire::new(rate)))
 }
 
+/// The addresses that one replica is given.
+#[derive(Default)]
+pub(super) struct Dials {
+    /// Its `--peer` options.
+    pub peers: Vec<String>,
+    /// For a new device, the depot that invited it.
+    pub founder: Option<String>,
+}
+
 fn fixed<T>(value: T) -> watch::Receiver<T> {
     watch::channel(value).1
 }
 
 impl Night {
-    /// Lays every link, and returns each replica's `--peer` options.
-    pub(super) async fn lay_links(
-        self: &Arc<Self>,
-        tasks: &mut Tasks,
-    ) -> Result<BTreeMap<Member, Vec<String>>> {
+    /// Lays every link.
+    pub(super) async fn lay_links(self: &Arc<Self>, tasks: &mut Tasks) -> Result<BTreeMap<Member, Dials>> {
         let scenario = self.scenario();
         let relays = if scenario.kernel_links {
             self.lay_kernel_links(tasks).await?;
@@ -49,10 +55,11 @@ impl Night {
                 |peer| relays.get(&(dialler, peer)).copied().unwrap_or(kernel::server_of(peer)).to_string();
             // A van keeps one link to a depot, and fails over to the next.
             let (alternatives, peers): (Vec<_>, Vec<_>) =
-                scenario.dials(dialler).into_iter().partition(|peer| dialler.is_van() && !peer.is_van());
+                scenario.dials(dialler).into_iter().partition(|peer| !dialler.is_depot() && peer.is_depot());
             let alternatives =
                 (!alternatives.is_empty()).then(|| alternatives.into_iter().map(address).join(","));
-            (dialler, peers.into_iter().map(address).chain(alternatives).collect())
+            let founder = scenario.joins_at(dialler).map(|_| address(Member::FOUNDER));
+            (dialler, Dials { peers: peers.into_iter().map(address).chain(alternatives).collect(), founder })
         };
         Ok(self.replicas.keys().map(options).collect())
     }
@@ -62,7 +69,11 @@ impl Night {
         let scenario = self.scenario();
         let (mut radios, mut local) = (BTreeMap::new(), BTreeMap::new());
         for (&member, replica) in &self.replicas {
-            let own_radio = radios.entry(member).or_insert(radio(scenario.rate));
+            let own_radio = radios.entry(member).or_insert(radio(if member.is_device() {
+                scenario.devices.device_rate
+            } else {
+                scenario.rate
+            }));
             let mut address = replica.listening.subscribe();
             if member.is_van() && (scenario.van_links > 0 || scenario.yard.is_some()) {
                 address = fixed(self.lay_front(tasks, member, own_radio)?.to_string());
@@ -71,7 +82,8 @@ impl Night {
         }
         let mut relays = BTreeMap::new();
         for (&dialler, own_radio) in &radios {
-            for peer in scenario.dials(dialler) {
+            let inviter = scenario.joins_at(dialler).map(|_| Member::FOUNDER);
+            for peer in scenario.dials(dialler).into_iter().chain(inviter).sorted().dedup() {
                 let target = match (self.host.plan.address(peer), local.get(&peer)) {
                     (None, Some(address)) => address.clone(),
                     (address, _) => fixed(address.unwrap_or_default().to_owned()),
@@ -91,7 +103,7 @@ impl Night {
         target: watch::Receiver<String>,
     ) -> Result<SocketAddr> {
         let (scenario, shape) = (self.scenario(), self.scenario().shape(dialler, peer));
-        let shares_radio = dialler.is_van() && (scenario.one_radio || !peer.is_van());
+        let shares_radio = !dialler.is_depot() && (scenario.one_radio || peer.is_depot());
         let wires = if shares_radio { own_radio.clone() } else { radio(shape.rate) };
         let [forth, back] = self.lanes(dialler, wires);
         let random = self.random_of_link(dialler, peer);
@@ -128,7 +140,7 @@ impl Night {
         mut random: Random,
     ) -> watch::Receiver<u32> {
         let away = self.scenario().first_night(peer) > self.number;
-        let (outages, receiver) = watch::channel(u32::from(dialler.is_van()) + u32::from(away));
+        let (outages, receiver) = watch::channel(u32::from(!dialler.is_depot()) + u32::from(away));
         let night = self.clone();
         tasks.spawn(async move {
             let scenario = night.scenario();
@@ -146,8 +158,8 @@ impl Night {
             };
             let open_and_cut = async {
                 night.until(0.0).await;
-                outages.send_modify(|count| *count -= u32::from(dialler.is_van()));
-                while let Some(mean) = scenario.cut_every.filter(|_| dialler.is_van()) {
+                outages.send_modify(|count| *count -= u32::from(!dialler.is_depot()));
+                while let Some(mean) = scenario.cut_every.filter(|_| !dialler.is_depot()) {
                     sleep_seconds(-mean * random.fraction().ln()).await;
                     outage(scenario.cut_for).await;
                 }

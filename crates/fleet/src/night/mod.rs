@@ -1,6 +1,7 @@
 //! The night on one host: start the servers behind closed links, open the links, and keep a log.
 
 mod chores;
+mod devices;
 mod links;
 mod packets;
 mod progress;
@@ -37,6 +38,8 @@ const HEAD_START: f64 = 3.0;
 const KERNEL_HEAD_START: f64 = 0.8;
 /// Depots are linked all day, so they get this long to find one another.
 const DEPOTS_MEET: f64 = 1.5;
+/// And this long for each device, since only the founder has heard of those that joined last.
+const DEPOTS_HEAR_OF_A_DEVICE: f64 = 0.0005;
 
 /// More than idle links carry between two entries of the log.
 const HEARTBEAT_BYTES: u64 = 1_000;
@@ -77,10 +80,11 @@ impl Host {
         let (mut helpers, mut servers) = (Tasks::new(), Tasks::new());
         let mut peers = night.lay_links(&mut helpers).await?;
         helpers.spawn(night.clone().keep_log());
+        let commits = night.commits_when_whole();
         for &member in night.replicas.keys() {
             let peers = peers.remove(&member).unwrap_or_default();
             servers.spawn(night.clone().supervise(member, peers, at));
-            helpers.spawn(night.clone().await_whole_day(member));
+            helpers.spawn(night.clone().await_whole_day(member, commits));
             helpers.spawn(night.clone().keep_saving(member));
             helpers.spawn(night.clone().keep_collecting(member));
         }
@@ -102,12 +106,19 @@ impl Night {
         self.host.scenario()
     }
 
-    async fn open_and_wait(&self, at: Option<f64>, linger: Option<f64>) -> Result<()> {
+    fn depots_meet(&self) -> f64 {
+        DEPOTS_MEET + DEPOTS_HEAR_OF_A_DEVICE * self.scenario().devices.count as f64
+    }
+
+    async fn open_and_wait(self: &Arc<Self>, at: Option<f64>, linger: Option<f64>) -> Result<()> {
         if at.is_none() {
-            self.servers_listen(|member| self.scenario().arrival_of(member).is_none()).await?;
+            let is_on = |member| self.scenario().arrival_of(member).is_none();
+            let is_new = |member| self.scenario().joins_at(member).is_some() && self.number == 0;
+            self.servers_listen(|member| is_on(member) && !is_new(member)).await?;
         }
-        let opens =
-            at.unwrap_or_else(|| unix_now() + if self.scenario().depots > 1 { DEPOTS_MEET } else { 0.2 });
+        let opens = at.unwrap_or_else(|| {
+            unix_now() + if self.scenario().depots > 1 { self.depots_meet() } else { 0.2 }
+        });
         self.log.write(None, Event::Opened(opens))?;
         self.opens.set(opens)?;
         tokio::select! {

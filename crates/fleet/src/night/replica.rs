@@ -35,7 +35,7 @@ pub(super) struct Replica {
 impl Replica {
     pub fn hear(&self, announcement: Announcement) {
         let count_link = |peer: String, change| {
-            if Member::try_from(peer).is_ok_and(Member::is_van) {
+            if Member::try_from(peer).is_ok_and(|peer| !peer.is_depot()) {
                 self.linked_vans.fetch_add(change, Ordering::Relaxed);
             }
         };

@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use rustix::process::Signal;
 use tokio::time::timeout;
 
-use super::{DEPOTS_MEET, HEAD_START, KERNEL_HEAD_START, Night, sleep_seconds};
+use super::{HEAD_START, KERNEL_HEAD_START, Night, links::Dials, sleep_seconds};
 use crate::{
     kernel,
     log::{Event, unix_now},
@@ -31,7 +31,7 @@ impl Night {
     pub(super) async fn supervise(
         self: Arc<Self>,
         member: Member,
-        peers: Vec<String>,
+        Dials { peers, founder }: Dials,
         at: Option<f64>,
     ) -> Result<()> {
         let scenario = self.scenario();
@@ -39,15 +39,18 @@ impl Night {
             Some(at) => {
                 let ahead = match member {
                     Member::Van(_) if scenario.kernel_links => KERNEL_HEAD_START,
-                    Member::Van(_) => HEAD_START,
-                    Member::Depot(_) => HEAD_START + DEPOTS_MEET,
+                    Member::Van(_) | Member::Device(_) => HEAD_START,
+                    Member::Depot(_) => HEAD_START + self.depots_meet(),
                 };
                 sleep_seconds(at - ahead - unix_now()).await
             }
-            None => self.servers_listen(|other| !other.is_van() && other < member).await?,
+            None => self.servers_listen(|other| other.is_depot() && other < member).await?,
         }
         if let Some(arrival) = scenario.arrival_of(member) {
             self.sit_out(arrival - self.elapsed().await).await;
+        }
+        if !self.join_if_new(member, founder.as_deref().unwrap_or_default()).await? {
+            return Ok(());
         }
         // A phase that is run again after the fault's time does not strike a second time.
         let struck = at.is_some_and(|at| unix_now() > at + scenario.fault_at);
@@ -100,7 +103,7 @@ impl Night {
     async fn start(&self, member: Member, peers: &[String]) -> Result<Server> {
         let host = &self.host;
         if !host.has_joined(member) {
-            let replaceable = !member.is_van() && member != Member::FOUNDER;
+            let replaceable = member.is_depot() && member != Member::FOUNDER;
             ensure!(replaceable, "{member} has no copy yet: run `prepare` first");
             let founder = match host.plan.address(Member::FOUNDER) {
                 Some(address) => address.to_owned(),
@@ -112,7 +115,7 @@ impl Night {
         let network = self.replicas[&member].network.get().cloned();
         let listen = match member {
             _ if network.is_some() => kernel::server_of(member),
-            Member::Van(_) => LOOPBACK,
+            Member::Van(_) | Member::Device(_) => LOOPBACK,
             Member::Depot(_) => host.plan.bind_address(member),
         };
         host.serve(member, listen, peers, network)
@@ -134,7 +137,7 @@ impl Night {
 
     async fn watch(&self, member: Member, server: &mut Server, fault: Fault) -> Result<Outcome> {
         let replica = &self.replicas[&member];
-        let mut samples = tokio::time::interval(Duration::from_secs(1));
+        let mut samples = tokio::time::interval(Duration::from_secs(if member.is_device() { 10 } else { 1 }));
         let mut logged = Usage::default();
         loop {
             tokio::select! {

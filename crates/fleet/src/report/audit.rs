@@ -25,7 +25,7 @@ use crate::{
 const PROBLEMS_KEPT: usize = 5;
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct Audit {
+pub(crate) struct Audit {
     pub member: Member,
     pub keys: u64,
     pub conflicts: usize,
@@ -47,18 +47,9 @@ impl Host {
             _ => None,
         };
         let audit_span = |member, span| {
-            let mut audit = Audit {
-                member,
-                keys: 0,
-                conflicts: 0,
-                notes: BTreeSet::new(),
-                raw_bytes: model.raw_bytes(span),
-                expected_root: expected_root.clone(),
-                problems: Vec::new(),
-            };
-            if let Err(error) = audit.compare(&self.larch(member), &self.source, model, span) {
-                audit.problems.push(format!("{error:#}"));
-            }
+            let (raw_bytes, expected_root) = (model.raw_bytes(span), expected_root.clone());
+            let mut audit = Audit { raw_bytes, expected_root, ..Audit::of(member) };
+            audit.compare(&self.larch(member), model, span, std::slice::from_ref(span));
             audit
         };
         let audit = |&member| spans.par_iter().map(|span| audit_span(member, span)).reduce_with(Audit::merge);
@@ -67,6 +58,11 @@ impl Host {
 }
 
 impl Audit {
+    pub(super) fn of(member: Member) -> Audit {
+        let (notes, raw_bytes, expected_root, problems) = Default::default();
+        Audit { member, keys: 0, conflicts: 0, notes, raw_bytes, expected_root, problems }
+    }
+
     /// The audit of two spans together.
     fn merge(mut self, other: Audit) -> Audit {
         self.keys += other.keys;
@@ -81,7 +77,14 @@ impl Audit {
         self
     }
 
-    fn compare(&mut self, larch: &Larch, source: &Source, model: &Model, span: &Span) -> Result<()> {
+    /// Reads `span`, and expects the keys of `parts` there and no others.
+    pub(super) fn compare(&mut self, larch: &Larch, model: &Model, span: &Span, parts: &[Span]) {
+        if let Err(error) = self.try_to_compare(larch, model, span, parts) {
+            self.problems.push(format!("{error:#}"));
+        }
+    }
+
+    fn try_to_compare(&mut self, larch: &Larch, model: &Model, span: &Span, parts: &[Span]) -> Result<()> {
         let mut reported = read_rows(larch, &["conflicts", "main", "--json"], span, |rows| {
             let conflict = |mut row: Row| {
                 Ok((row.take_key()?, row.sides.into_iter().map(Row::into_value).try_collect()?))
@@ -89,7 +92,7 @@ impl Audit {
             rows.map(|row| row.and_then(conflict)).collect::<Result<BTreeMap<Vec<u8>, Sides>>>()
         })?;
         self.conflicts = reported.len();
-        for history in model.histories(span) {
+        for history in parts.iter().flat_map(|part| model.histories(part)) {
             let expected = Some(history.mainline()).filter(|sides| sides.len() > 1);
             let found = reported.remove(history.key);
             if found != expected {
@@ -101,20 +104,18 @@ impl Audit {
 
         read_rows(larch, &["export", "main"], span, |rows| {
             let entries = rows.map(|row| row?.into_entry());
-            entries.process_results(|entries| self.compare_contents(entries, source, model, span))
+            entries.process_results(|entries| self.compare_contents(entries, model, parts))
         })
     }
 
     /// A conflicted key may hold any of its sides.
-    fn compare_contents(
-        &mut self,
-        held: impl Iterator<Item = Entry>,
-        source: &Source,
-        model: &Model,
-        span: &Span,
-    ) {
-        let expected =
-            source.base(span.base.clone()).merge_join_by(model.histories(span), |a, b| a.0[..].cmp(b.key));
+    fn compare_contents(&mut self, held: impl Iterator<Item = Entry>, model: &Model, parts: &[Span]) {
+        let expected = parts.iter().flat_map(|part| {
+            model
+                .source
+                .base(part.base.clone())
+                .merge_join_by(model.histories(part), |a, b| a.0[..].cmp(b.key))
+        });
         let expected = expected.map(|either| match either {
             EitherOrBoth::Left((key, value)) => (key, vec![Some(value)]),
             EitherOrBoth::Right(edited) | EitherOrBoth::Both(_, edited) => {

@@ -1,6 +1,7 @@
 //! What each host saw in a night, and the verdict on all hosts' reports together.
 
 mod audit;
+mod devices;
 mod summary;
 mod table;
 mod waste;
@@ -61,10 +62,12 @@ struct Account {
     collections: usize,
     strikes: usize,
     problems: Vec<String>,
+    device: devices::DeviceAccount,
 }
 
 impl Host {
     /// Sums up the log of `night`, reads every replica's root, and on the founder's host compares contents with the model.
+    /// Every host compares its devices with it.
     pub async fn report(self: &Arc<Host>, night: usize) -> Result<Report> {
         let replicas = self.present(night).into_iter().map(|member| (member, Account::default())).collect();
         let mut report = Report {
@@ -94,9 +97,17 @@ impl Host {
         };
         for_each(&mut report.replicas, read_roots).await?;
 
-        // Equal roots carry these verdicts to every other replica, so one host's work is enough.
+        let host = self.clone();
+        let judge_devices = move || {
+            let devices = report.replicas.iter_mut().filter(|(member, _)| member.is_device());
+            host.judge_devices(night, devices.map(|(member, account)| (*member, account)).collect())?;
+            anyhow::Ok(report)
+        };
+        let mut report = tokio::task::spawn_blocking(judge_devices).await??;
+
+        // Equal roots carry these verdicts to every other full replica, so one host's work is enough.
         if self.holds(Member::FOUNDER) {
-            let van = self.present(night).pop().filter(|member| member.is_van());
+            let van = self.present(night).into_iter().rfind(|member| member.is_van());
             let (host, audited) = (self.clone(), Vec::from_iter([Member::FOUNDER].into_iter().chain(van)));
             let judge = move || {
                 let model = Model::new(host.scenario(), &host.source, night, None);
@@ -120,12 +131,13 @@ impl Report {
             if let Event::Lagged(seconds) = entry.event {
                 self.lag_seconds += seconds;
             }
+            let is_device = entry.member.is_some_and(Member::is_device);
             let Some(account) = self.account(entry.member) else { continue };
             match entry.event {
                 Event::Said(event) if event["event"] == "mainline" => {
                     account.mainline_id = event["id"].as_str().unwrap_or_default().to_owned();
                 }
-                Event::Whole { since, mainline } if account.seconds.is_none() => {
+                Event::Whole { since, mainline } if account.seconds.is_none() || is_device => {
                     account.timed_mainline_id = mainline;
                     account.seconds = opened.map(|opened| (since - opened).max(0.0));
                     account.traffic_until_whole = account.traffic;
@@ -139,7 +151,9 @@ impl Report {
                 Event::Collected => account.collections += 1,
                 Event::Struck(_) => account.strikes += 1,
                 Event::Problem(problem) => account.problems.push(problem),
+                Event::Joined(seconds) => account.device.joined_in = Some(seconds),
                 Event::Worked
+                | Event::NotJoined(_)
                 | Event::Opened(_)
                 | Event::Said(_)
                 | Event::Whole { .. }

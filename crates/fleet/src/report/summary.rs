@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
 use serde::Serialize;
 
-use super::{Account, Report, audit::Audit, waste};
+use super::{Account, Report, audit::Audit, devices::DeviceFigures, waste};
 use crate::{
     link::payload_per_second,
     notes,
@@ -15,7 +15,7 @@ use crate::{
     topology::Member,
 };
 
-type Accounts<'a> = BTreeMap<Member, &'a Account>;
+pub(super) type Accounts<'a> = BTreeMap<Member, &'a Account>;
 
 /// One night of the whole fleet.
 #[derive(Serialize)]
@@ -37,6 +37,7 @@ pub struct Summary {
     pub(super) bytes_between_depots: u64,
     pub(super) van: Cost,
     pub(super) depot: Cost,
+    pub(super) devices: Option<DeviceFigures>,
     pub(super) root: String,
     pub(super) keys: u64,
     pub(super) conflicts: usize,
@@ -99,7 +100,9 @@ impl Summary {
             accounts.keys().copied().eq(scenario.present(night)) && audit.raw_bytes.len() == scenario.vans;
         ensure!(same_fleet, "the reports are of another plan");
 
-        let (vans, depots): (Accounts, Accounts) = accounts.iter().partition(|(member, _)| member.is_van());
+        let [vans, depots, devices] = [Member::is_van, Member::is_depot, Member::is_device]
+            .map(|is_one| Accounts::from_iter(accounts.clone().into_iter().filter(|it| is_one(it.0))));
+        let last_edit_in_mainline = depots.values().filter_map(|depot| depot.seconds).min_by(f64::total_cmp);
         let over_need = |(&van, account): (&Member, &&Account)| {
             let bytes = account.traffic_until_whole.up.max(account.traffic_until_whole.down);
             let rate = scenario.rate_of(van);
@@ -132,7 +135,7 @@ impl Summary {
             fault: scenario.fault(night),
             vans: vans.len(),
             night_time: spread(vans.values().filter_map(|van| van.seconds)),
-            last_edit_in_mainline: depots.values().filter_map(|depot| depot.seconds).min_by(f64::total_cmp),
+            last_edit_in_mainline,
             night_over_need: spread(vans.iter().filter_map(over_need)),
             wire_ratio: ratios(scenario, &vans, audit),
             over_direct: spread(over_direct.iter().map(|&(_, ratio)| ratio)),
@@ -142,6 +145,7 @@ impl Summary {
             bytes_between_depots: depots.values().map(|depot| depot.traffic.up + depot.traffic.down).sum(),
             van: cost(&vans),
             depot: cost(&depots),
+            devices: DeviceFigures::of(scenario, &devices, last_edit_in_mainline),
             root: accounts[&Member::FOUNDER].mainline_root.clone(),
             keys: audit.keys,
             conflicts: audit.conflicts,
@@ -157,30 +161,31 @@ impl Summary {
 fn problems(scenario: &Scenario, accounts: &Accounts, audits: &[&Audit]) -> Vec<String> {
     let founder = accounts[&Member::FOUNDER];
     let mut problems = Vec::new();
-    let mut require = |what: &str, holds: &dyn Fn(&Account) -> bool| {
+    let full: Accounts = accounts.clone().into_iter().filter(|(member, _)| !member.is_device()).collect();
+    let mut require = |among: &Accounts, what: &str, holds: &dyn Fn(&Account) -> bool| {
         let failed: Vec<_> =
-            accounts.iter().filter(|(_, account)| !holds(account)).map(|(member, _)| member).collect();
+            among.iter().filter(|(_, account)| !holds(account)).map(|(member, _)| member).collect();
         if !failed.is_empty() {
             problems.push(format!("{} replicas {what}: {}", failed.len(), failed.iter().take(8).join(", ")));
         }
     };
-    require("never held the whole day", &|account| account.seconds.is_some());
-    require("were timed at a mainline that was not the night's last", &|account| {
+    require(accounts, "never held the whole day", &|account| account.seconds.is_some());
+    require(&full, "were timed at a mainline that was not the night's last", &|account| {
         scenario.save_every.is_some()
             || account.seconds.is_none()
             || account.timed_mainline_id == account.mainline_id
     });
-    require("ended on another mainline than the founder's", &|account| {
+    require(&full, "ended on another mainline than the founder's", &|account| {
         (&account.mainline_root, &account.mainline_id) == (&founder.mainline_root, &founder.mainline_id)
     });
-    require("have a branch that differs from their mainline", &|account| {
+    require(accounts, "have a branch that differs from their mainline", &|account| {
         account.branch_root == account.mainline_root
     });
     for audit in audits {
-        require(&format!("had saves acknowledged that {} lacks", audit.member), &|account| {
+        require(accounts, &format!("had saves acknowledged that {} lacks", audit.member), &|account| {
             account.saves.iter().chain(&account.earlier_saves).all(|key| audit.notes.contains(key))
         });
-        require("do not have the root of a fresh import", &|account| {
+        require(&full, "do not have the root of a fresh import", &|account| {
             audit.expected_root.as_ref().is_none_or(|root| *root == account.mainline_root)
         });
     }
@@ -210,7 +215,7 @@ fn ratios(scenario: &Scenario, vans: &Accounts, audit: &Audit) -> Ratios {
     Ratios { both: (up + down) / (sent + learned), upload: up / sent, download: down / learned }
 }
 
-fn cost(accounts: &Accounts) -> Cost {
+pub(super) fn cost(accounts: &Accounts) -> Cost {
     let usages = || accounts.values().map(|account| account.usage.values());
     Cost {
         cpu_seconds: spread(usages().map(|usages| usages.map(|usage| usage.cpu_seconds).sum())),
@@ -222,7 +227,7 @@ fn cost(accounts: &Accounts) -> Cost {
 }
 
 /// Percentiles by nearest rank, so with under 100 values the 99th is the worst.
-fn spread(values: impl Iterator<Item = f64>) -> Spread {
+pub(super) fn spread(values: impl Iterator<Item = f64>) -> Spread {
     let sorted: Vec<_> = values.sorted_by(f64::total_cmp).collect();
     let at = |percent: usize| {
         sorted.get((sorted.len() * percent).div_ceil(100).wrapping_sub(1)).copied().unwrap_or(f64::NAN)

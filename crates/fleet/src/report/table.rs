@@ -2,7 +2,7 @@
 
 use clap::ValueEnum;
 
-use super::Summary;
+use super::{Summary, devices::DeviceFigures, summary::Spread};
 
 type Cell = fn(&Summary) -> String;
 
@@ -36,16 +36,41 @@ const ROWS: [(&str, Cell); 23] = [
     ("checked against the model", |s| if s.problems.is_empty() { "passed" } else { "FAILED" }.to_owned()),
 ];
 
+type DeviceCell = fn(&DeviceFigures) -> String;
+
+const DEVICE_ROWS: [(&str, DeviceCell); 11] = [
+    ("devices present / new", |d| format!("{} / {}", d.count, d.joined)),
+    ("  keys, median / most", |d| pair(d.keys.median, d.keys.worst, 0)),
+    ("  night (s), median / p99", |d| median_and_p99(&d.night_time)),
+    ("  after last edit (s), p99 / worst", |d| pair(d.after_last_edit.p99, d.after_last_edit.worst, 2)),
+    ("  median's KB, up / down", |d| pair(d.up_bytes.median / 1e3, d.down_bytes.median / 1e3, 1)),
+    ("  over direct, median / p99", |d| median_and_p99(&d.over_direct)),
+    ("  CPU (s), median / p99", |d| median_and_p99(&d.cost.cpu_seconds)),
+    ("  peak MB, median / worst", |d| {
+        pair(d.cost.peak_memory_bytes.median / 1e6, d.cost.peak_memory_bytes.worst / 1e6, 0)
+    }),
+    ("  median's MB written to disk", |d| figure(d.cost.written_bytes.median / 1e6, 1)),
+    ("  first work (s), median / p99", |d| median_and_p99(&d.first_work)),
+    ("    beyond what its bytes need", |d| median_and_p99(&d.first_work_beyond_need)),
+];
+
 /// The table, and under it whatever went wrong.
 pub fn table(nights: &[Summary]) -> String {
-    let row = |(label, cell): (&str, Cell)| {
+    let row = |label: &str, cell: &dyn Fn(&Summary) -> String| {
         let cells: String = nights.iter().map(|night| format!(" {:>17}", cell(night))).collect();
         format!("{label:<36}{cells}\n")
     };
     let problems = nights.iter().flat_map(|night| {
         night.problems.iter().take(20).map(|problem| format!("night {}: {problem}\n", night.night))
     });
-    ROWS.into_iter().map(row).chain(problems).collect()
+    let of_devices = DEVICE_ROWS.into_iter().filter(|_| nights.iter().any(|night| night.devices.is_some()));
+    let of_devices =
+        of_devices.map(|(label, cell)| row(label, &|night| night.devices.as_ref().map_or("-".into(), cell)));
+    ROWS.into_iter().map(|(label, cell)| row(label, &cell)).chain(of_devices).chain(problems).collect()
+}
+
+fn median_and_p99(spread: &Spread) -> String {
+    pair(spread.median, spread.p99, 2)
 }
 
 fn figure(value: f64, decimals: usize) -> String {
