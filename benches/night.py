@@ -28,6 +28,7 @@ from pathlib import Path
 
 CREWS_DAY, FLEETS_DAY, KEYS_PER_EDIT = 10_000, 8_000_000, 250
 VAN_CORES, VAN_MEMORY, VAN_READS, VAN_BYTES = 4, 1280 << 20, 80_000, 500_000_000
+TICK = 0.5
 BUILT = Path(__file__).resolve().parent.parent / "target/release"
 Server = subprocess.Popen[str]
 
@@ -39,7 +40,7 @@ def run(replica: Path, *words: str | Path) -> str:
 
 
 @contextmanager
-def serving(replica: Path, *words: str, wrapper: str = "") -> Iterator[tuple[Server, str]]:
+def serving(replica: Path, *words: str, wrapper: str = "", log: str = "error") -> Iterator[tuple[Server, str]]:
     command = [
         given.larch,
         "-C",
@@ -47,7 +48,7 @@ def serving(replica: Path, *words: str, wrapper: str = "") -> Iterator[tuple[Ser
         "serve",
         "--json",
         "--log",
-        "error",
+        log,
         "--listen",
         "127.0.0.1:0",
         *words,
@@ -82,6 +83,17 @@ def wait_until_idle(server: Server) -> None:
     while (spent := processor_seconds(server)) - before > 0.1:
         before = spent
         time.sleep(1)
+
+
+def show_load(server: Server, started: float) -> None:
+    """Prints what the server uses, between the lines of its log."""
+    before = [0.0] * 3
+    while time.sleep(TICK) or server.poll() is None:
+        moved = [figure_of(server, "io", name) / 1e6 for name in ("read_bytes", "write_bytes")]
+        now = [processor_seconds(server), *moved]
+        cores, read, written = ((new - old) / TICK for new, old in zip(now, before, strict=True))
+        print(f"{time.time() - started:.1f} s: {cores:.1f} cores, MB/s {read:.0f} in, {written:.0f} out", flush=True)
+        before = now
 
 
 def crews() -> list[Path]:
@@ -169,7 +181,10 @@ def time_depot() -> None:
         for sender, _ in senders:
             stack.callback(sender.kill)
         size, started = evict(depot), time.time()
-        server, _ = stack.enter_context(serving(depot, *(f"--peer={address}" for _, address in senders)))
+        peers = [f"--peer={address}" for _, address in senders]
+        server, _ = stack.enter_context(serving(depot, *peers, log="debug" if given.timeline else "error"))
+        if given.timeline:
+            threading.Thread(target=show_load, args=[server, started], daemon=True).start()
         first, steps = int(event_with("commits", server)), 1
         while int(event_with("commits", server)) < first + len(senders):
             steps += 1
@@ -255,6 +270,7 @@ parser.add_argument(
 parser.add_argument("--kind", default="scattered", help="the workload, such as text or wkb")
 parser.add_argument("--keys", type=int, default=300_000_000)
 parser.add_argument("--age", type=int, default=0, help="how many earlier nights the store has been through")
+parser.add_argument("--timeline", action="store_true", help="print the depot's log, and its load twice a second")
 given = parser.parse_args()
 for action in given.actions:
     ACTIONS[action]()

@@ -45,8 +45,8 @@ pub struct Copies {
 pub async fn play(seed: u64) {
     let mut random = Random::new(seed);
     let limits = Limits {
-        // Parts are cut on a thread of their own, which would not replay.
-        fewest_streamed_edits: u64::MAX,
+        fewest_streamed_edits: Limits::REAL.fewest_streamed_edits,
+        small_streams: None,
         keys_per_parent: Limits::REAL.keys_per_parent,
         small_van: 0,
         small_depot: 0,

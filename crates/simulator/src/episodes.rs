@@ -30,6 +30,8 @@ pub enum Episode {
     SmallDisk,
     /// A user holds a depot's default branch.
     HeldBranch,
+    /// A step is [streamed](crate::streams). Few seeds have it, so it is not among [`Episode::ALL`].
+    Stream,
 }
 
 impl Episode {
@@ -46,6 +48,7 @@ impl Episode {
             Episode::FullVan => full_van(world, van).await,
             Episode::SmallDisk => small_disk(world, van, depot).await,
             Episode::HeldBranch => held_branch(world, van, depot).await,
+            Episode::Stream => crate::streams::begin(world, van, depot).await,
         }
     }
 }
@@ -122,7 +125,7 @@ async fn until(world: &Shared, otherwise: &str, has_ended: impl Fn(&World) -> bo
 
 impl World {
     /// Gives their keys.
-    fn save_photos(&mut self, index: usize, count: usize, bytes: usize) -> Option<Vec<String>> {
+    pub fn save_photos(&mut self, index: usize, count: usize, bytes: usize) -> Option<Vec<String>> {
         let keys = Vec::from_iter((0..count).map(|number| format!("photo-{index}-{number}")));
         let mut photo = || Vec::from_iter((0..bytes / 8).flat_map(|_| self.random.bits().to_le_bytes()));
         let edits = keys.iter().map(|key| Edit::put(key.clone(), photo())).collect();
@@ -143,7 +146,7 @@ impl World {
     }
 
     /// Whether the mainline at `index` has all that `author`'s default branch holds.
-    fn has_work_of(&self, index: usize, author: usize) -> bool {
+    pub fn has_work_of(&self, index: usize, author: usize) -> bool {
         let Machine { replica, known, .. } = &self.machines[author];
         let branch = replica.as_ref().and_then(|replica| known.branches.get(replica.default_branch()));
         branch.is_some_and(|branch| {

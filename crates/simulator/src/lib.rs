@@ -32,6 +32,7 @@ mod salvage;
 mod scenario;
 mod settle;
 mod sick_disks;
+mod streams;
 mod trace;
 mod violation;
 mod waits;

@@ -50,11 +50,14 @@ impl World {
     fn is_a_side_worked_out_here(&self, index: usize, name: &str, (key, value): &(Bytes, Value)) -> bool {
         self.machines[index].known.branches.get(name).is_some_and(|model| {
             let shown = sides(&model.sealed.contents, key);
+            // A pending write makes it another conflict than mainline's, even if the values come out the same.
+            let writes_it = |&id: &CommitId| self.history.oracle.writes_of(id).any(|it| it.key == key);
             self.history.grain != Grain::Whole
                 && matches!(value, Value::Record(_))
                 && shown.0.len() > 1
                 && shown.0.contains(value)
-                && shown != self.history.sides_on(model.sealed.origin.mainline, key)
+                && (shown != self.history.sides_on(model.sealed.origin.mainline, key)
+                    || model.sealed.sight.pending.iter().any(writes_it))
         })
     }
 

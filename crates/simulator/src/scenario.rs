@@ -136,7 +136,8 @@ impl Plan {
         let draw = lot.below(16);
         plan.is_episode_slow = draw == 1 && lot.below(2) == 0;
         let has_episode = draw == 0 || plan.is_episode_slow;
-        plan.beginning_with(has_episode.then(|| lot.pick(&Episode::ALL)))
+        let stream = (draw == 2 && lot.below(2) == 0).then_some(Episode::Stream);
+        plan.beginning_with(has_episode.then(|| lot.pick(&Episode::ALL)).or(stream))
     }
 
     /// In bytes a second.

@@ -97,6 +97,10 @@ impl Exchange {
         if matches!(cause, Error::Malformed(_)) {
             self.shelf.remove(parcel.id)?;
         }
+        self.forget_partial_step()
+    }
+
+    pub fn forget_partial_step(&self) -> Result<()> {
         let mut batch = Batch::default();
         forget_partial_step(&mut batch);
         Ok(self.replica.session()?.commit(batch)?)

@@ -111,6 +111,9 @@ impl Cutting {
 }
 
 fn is_worth_streaming(commits: &[HeldCommit]) -> bool {
+    if limits().small_streams.is_some() {
+        return true;
+    }
     let edits = HeldCommit::edits_in(commits);
     let by_author = commits.iter().map(|held| (held.author(), held.commit.summary.edits)).into_grouping_map();
     edits >= limits().fewest_streamed_edits

@@ -13,17 +13,30 @@ use crate::{Error, Result};
 
 pub const LOOK_EVERY: Duration = Duration::from_millis(100);
 const REPORT_EVERY: Duration = Duration::from_millis(500);
+
+pub enum Ended {
+    Applied,
+    /// A later mainline came meanwhile, by a bundle or through another process.
+    Outrun,
+}
+
 impl Follower {
     pub(in crate::sync) async fn download_and_apply(
         &self,
         step: Step,
         parcel: Parcel,
         mut fetch: Fetch,
-    ) -> Result<()> {
+        outrun_past: u64,
+    ) -> Result<Ended> {
         let (mut looked_at, mut reported, mut pause) = (0, Instant::now(), LOOK_EVERY);
         // A peer may have lost the parcel, so after a failure each is asked for a route.
         let doubt = |_: &_| self.peers().iter().for_each(|peer| peer.state().has_parcel = false);
         while timeout(pause, &mut fetch).await.ok().transpose().inspect_err(doubt)?.is_none() {
+            if self.view().commits > outrun_past {
+                tracing::debug!(to = ?step.claim.to, "mainline has passed a step, so its download is given up");
+                self.write(|node| node.forget_partial_step()).await?;
+                return Ok(Ended::Outrun);
+            }
             if reported.elapsed() >= REPORT_EVERY {
                 let (done, total) = self.swarm.progress();
                 self.report(Event::Downloading { done, total });
@@ -36,7 +49,7 @@ impl Follower {
                 match self.apply_run(step, parcel, arrived).await {
                     Ok(Outcome::Advanced) => pause = Duration::ZERO,
                     Ok(Outcome::NeedsBytes) => looked_at = arrived,
-                    Ok(Outcome::Finished) => return Ok(()),
+                    Ok(Outcome::Finished) => return Ok(Ended::Applied),
                     // Ending the fetch would waste what is in flight, and there may be room when it is done.
                     Err(Error::Store(larch_store::Error::Full)) => looked_at = parcel.bytes,
                     Err(error) => return Err(error),
@@ -44,7 +57,7 @@ impl Follower {
             }
         }
         while self.apply_run(step, parcel, parcel.bytes).await? != Outcome::Finished {}
-        Ok(())
+        Ok(Ended::Applied)
     }
 
     async fn apply_run(&self, step: Step, parcel: Parcel, arrived: u64) -> Result<Outcome> {

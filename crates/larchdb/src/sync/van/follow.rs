@@ -26,7 +26,7 @@ use crate::sync::link::peer::Peer;
 use crate::sync::link::pulse::BEAT;
 use crate::sync::role::NodeWith;
 use crate::sync::room::fitting::Tried;
-use crate::sync::van::apply::LOOK_EVERY;
+use crate::sync::van::apply::{Ended, LOOK_EVERY};
 use crate::sync::van::ask_the_way::Way;
 use crate::sync::van::pace::Pace;
 use crate::sync::van::stream::Taking;
@@ -76,6 +76,7 @@ struct Queued {
     source: String,
     /// Of the stream that came before it.
     parts: Vec<Parcel>,
+    outrun_past: u64,
 }
 
 /// What a peer has for this van, from the best to the least.
@@ -153,7 +154,8 @@ impl Follower {
 
     async fn apply_steps(&self, mut queued: mpsc::Receiver<Queued>) -> Result<Option<Failed>> {
         let mut reached = None;
-        while let Some(Queued { step, parcel, fetch, source, parts }) = self.next_queued(&mut queued).await {
+        while let Some(next) = self.next_queued(&mut queued).await {
+            let Queued { step, parcel, fetch, source, parts, outrun_past } = next;
             let mut room = self.room().await?;
             // The crew's branch keeps the mainline that it rests on, and a one-off sync moves it only at the end.
             let view = self.view();
@@ -170,8 +172,10 @@ impl Follower {
             {
                 room = self.room().await?;
             }
-            if let Err(error) = self.download_and_apply(step, parcel, fetch).await {
-                return Ok(Some((error, Tried::Step(step.claim), room, source)));
+            match self.download_and_apply(step, parcel, fetch, outrun_past).await {
+                Ok(Ended::Applied) => {}
+                Ok(Ended::Outrun) => return Ok(None),
+                Err(error) => return Ok(Some((error, Tried::Step(step.claim), room, source))),
             }
             reached = Some(step.claim.to);
             self.state.unapplied.lock().pop_front();
@@ -256,8 +260,10 @@ impl Follower {
             } else if !peer.is_depot() && !self.is_last_resort(&peer).await {
                 self.give_up_on(&peer, head);
             } else if unapplied.lock().is_empty() && (last.is_none() || reason == NoDelta::NoRoom) {
-                let fetched =
-                    self.unless_outdone(&peer, head, self.fetch_mainline(&peer, head, reason)).await;
+                let fetched = tokio::select! { biased;
+                    it = self.unless_outdone(&peer, head, self.fetch_mainline(&peer, head, reason)) => it,
+                    () = self.until_outrun(head.claim) => None,
+                };
                 return Ok(fetched
                     .and_then(Result::err)
                     .map(|error| (error, Tried::Trees(head.claim.to), room, peer.name().into())));
@@ -266,6 +272,16 @@ impl Follower {
                 self.until(None, |_| unapplied.lock().is_empty().then_some(())).await;
             }
         }
+    }
+
+    /// A mainline with more commits than this has come another way, and makes `step` needless.
+    fn outrun_past(&self, step: Claim) -> u64 {
+        self.view().commits.max(step.commits)
+    }
+
+    async fn until_outrun(&self, step: Claim) {
+        let past = self.outrun_past(step);
+        self.until(None, |view| (view.commits > past || view.mainline == step.to).then_some(())).await;
     }
 
     /// Stops at a step that does not fit.
@@ -288,7 +304,8 @@ impl Follower {
             tracing::debug!(?from, ?to, parcel.bytes, holder = holder.name(), "a step is queued");
             let parts = self.hand_over_to(step.claim, parcel).await;
             let (fetch, source) = (self.swarm.fetch(parcel, holder.name()), holder.name().into());
-            place.send(Queued { step, parcel, fetch, source, parts });
+            let outrun_past = self.outrun_past(step.claim);
+            place.send(Queued { step, parcel, fetch, source, parts, outrun_past });
             self.state.unapplied.lock().push_back(step);
             self.wake();
         }
