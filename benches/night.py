@@ -40,7 +40,9 @@ def run(replica: Path, *words: str | Path) -> str:
 
 
 @contextmanager
-def serving(replica: Path, *words: str, wrapper: str = "", log: str = "error") -> Iterator[tuple[Server, str]]:
+def serving(
+    replica: Path, *words: str, wrapper: str = "", log: str = "error"
+) -> Iterator[tuple[Server, str]]:
     command = [
         given.larch,
         "-C",
@@ -88,12 +90,14 @@ def wait_until_idle(server: Server) -> None:
 def show_load(server: Server, started: float) -> None:
     """Prints what the server uses, between the lines of its log."""
     before = [0.0] * 3
-    while time.sleep(TICK) or server.poll() is None:
+    while server.poll() is None:
         moved = [figure_of(server, "io", name) / 1e6 for name in ("read_bytes", "write_bytes")]
         now = [processor_seconds(server), *moved]
         cores, read, written = ((new - old) / TICK for new, old in zip(now, before, strict=True))
-        print(f"{time.time() - started:.1f} s: {cores:.1f} cores, MB/s {read:.0f} in, {written:.0f} out", flush=True)
+        at = time.time() - started
+        print(f"{at:.1f} s: {cores:.1f} cores, MB/s {read:.0f} in, {written:.0f} out", flush=True)
         before = now
+        time.sleep(TICK)
 
 
 def crews() -> list[Path]:
@@ -270,7 +274,7 @@ parser.add_argument(
 parser.add_argument("--kind", default="scattered", help="the workload, such as text or wkb")
 parser.add_argument("--keys", type=int, default=300_000_000)
 parser.add_argument("--age", type=int, default=0, help="how many earlier nights the store has been through")
-parser.add_argument("--timeline", action="store_true", help="print the depot's log, and its load twice a second")
+parser.add_argument("--timeline", action="store_true", help="print the depot's log and its load")
 given = parser.parse_args()
 for action in given.actions:
     ACTIONS[action]()
