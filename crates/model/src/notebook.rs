@@ -40,8 +40,8 @@ pub struct Notebook {
     pub made: Commits,
     /// The crew's last export. It lies on the machine's disk, so it is copied and lost with that.
     pub file: Option<File>,
-    /// How the branch last spelt each value that a save then replaced.
-    pub texts: BTreeMap<(&'static str, Value), Option<Bytes>>,
+    /// How the branch spelt each key's value under its saves.
+    pub sealed_texts: BTreeMap<&'static str, Option<Bytes>>,
 }
 
 pub type Rows = BTreeMap<&'static str, Value>;
@@ -107,7 +107,7 @@ impl Notebook {
             moves: Vec::new(),
             made: Commits::new(),
             file: None,
-            texts: BTreeMap::new(),
+            sealed_texts: BTreeMap::new(),
         }
     }
 
@@ -165,6 +165,7 @@ impl Notebook {
                 *seal = Seal::Done(commit);
             }
         }
+        self.sealed_texts.clear();
         let intent = if std::mem::take(&mut self.is_copied) { Intent::Join } else { Intent::Put };
         let changes =
             std::mem::take(&mut self.saves).into_iter().filter(|(key, saved)| *saved != self.sealed[key]);

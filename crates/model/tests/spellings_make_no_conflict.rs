@@ -21,9 +21,21 @@ fn a_joined_record_is_no_side_beside_another_spelling_of_itself() {
     ends("k=Cyp", "spellings; v2 put k .y.; v2 image; v2 restore; d1 put k .y.; v2 sync d1; d1 put k C..");
 }
 
-/// Expected to fail: S87.
 #[test]
-#[should_panic(expected = "where only B.. can stand")]
+fn going_back_to_a_record_in_another_spelling_is_a_put_back() {
+    ends("k=Cxp", "spellings; v2 put k B..; v2 commit; v2 put k A..; v1 put k C..");
+    let idle = "v2 set j A..; v2 commit; v2 set j B..; v2 commit; ".repeat(9);
+    ends("k=Cxp", &format!("spellings; v2 put k B..; v2 commit; {idle}v2 put k A..; v1 put k C.."));
+}
+
+#[test]
+fn a_pick_goes_by_the_value_that_it_finds() {
+    let agreed = "spellings; v2 set k .y.; v1 set k .y.; v1 sync d1; v2 sync d1";
+    ends("k=Byp", &format!("{agreed}; v2 set k B..; d1 pick 0"));
+    ends("k=Ayp", "spellings; v1 set k .y.; v1 sync d1; v2 sync d1; v2 set k .x.; v2 sync d1; d1 pick 1");
+}
+
+#[test]
 fn importing_another_spelling_of_a_side_adds_nothing() {
     let disputed = "spellings; d1 set j ..q; v2 set j A..; d2 sync d1; v2 sync d2; v1 load d2";
     ends("j=Byp", &format!("{disputed}; v1 set j Byp; d2 import j ..q"));

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::branch::beyond;
-use super::{BranchHead, CommitId, Sight, State, Update, plain_record};
+use super::{BranchHead, CommitId, Sameness, Sight, State, Update, plain_record};
 use crate::Result;
 
 /// The record is rewritten whole, so it takes in commits this many at a time.
@@ -38,6 +38,7 @@ impl FormerStates {
         self,
         sight: &Sight,
         head: &BranchHead,
+        sameness: Sameness,
     ) -> Result<(FormerStates, BTreeSet<CommitId>)> {
         let ledger = Some(head.mainline.ledger.hash());
         let mut former = if self.ledger == ledger { self } else { FormerStates::default() };
@@ -52,7 +53,7 @@ impl FormerStates {
                 }
                 for update in held.change.updates(sight.session) {
                     let Update { key, old, .. } = update?;
-                    new.extend(fingerprint(&key, &old));
+                    new.extend(fingerprints(&key, &old, sameness));
                 }
             }
             let all = new.iter().sorted().merge(former.fingerprints.as_chunks().0).dedup();
@@ -71,15 +72,18 @@ impl FormerStates {
         self.tips.is_empty()
     }
 
-    pub(super) fn may_hold(&self, key: &[u8], state: &State) -> bool {
+    pub(super) fn may_hold(&self, key: &[u8], state: &State, sameness: Sameness) -> bool {
         let known = self.fingerprints.as_chunks().0;
-        !known.is_empty() && fingerprint(key, state).is_some_and(|it| known.binary_search(&it).is_ok())
+        !known.is_empty() && fingerprints(key, state, sameness).any(|it| known.binary_search(&it).is_ok())
     }
 }
 
 /// A conflict has none, since a save that leaves one is never a put-back.
-fn fingerprint(key: &[u8], state: &State) -> Option<Fingerprint> {
-    let State::Settled(value) = state else { return None };
-    let hash = value.as_ref().map_or(xxh3_64(key), |value| xxh3_64_with_seed(value, xxh3_64(key)));
-    Some((hash as u32).to_le_bytes())
+/// A record also has one by text, since the fleet's setting may change.
+fn fingerprints(key: &[u8], state: &State, sameness: Sameness) -> impl Iterator<Item = Fingerprint> {
+    let values = state.values().filter(|_| !state.is_conflict());
+    values.flat_map(move |value| [value.clone(), sameness.name_of(value)]).dedup().map(|name| {
+        let hash = name.map_or(xxh3_64(key), |name| xxh3_64_with_seed(&name, xxh3_64(key)));
+        (hash as u32).to_le_bytes()
+    })
 }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::{Lock, Replica, commit_if_any};
 use crate::Result;
 use crate::encoding::encode;
-use crate::history::plain_record;
+use crate::history::{Sameness, plain_record};
 use crate::replica::steps::step::check_depots_word;
 use crate::tables::{POLICY, POLICY_WORD};
 
@@ -31,6 +31,16 @@ pub struct Policy {
 impl Policy {
     pub fn read(session: &Session) -> Result<Policy> {
         Ok(POLICY.get(session, &())?.unwrap_or_default())
+    }
+
+    /// Whether any commit may merge by field. Those go on doing so once the fleet has opted out.
+    pub fn may_have_merged_fields(self) -> bool {
+        self != Policy::default()
+    }
+
+    /// When a save counts as giving a key a value that it has, or had.
+    pub fn sameness(self) -> Sameness {
+        if self.merges_fields { Sameness::ByValue } else { Sameness::ByText }
     }
 }
 

@@ -76,19 +76,18 @@ impl<'f, 's> Scene<'f, 's> {
         Value::spelled(word, self.notebook().shows(key).last())
     }
 
-    /// The edit that saves the value. A crew that goes back to a value restores its text too, as a put-back must.
+    /// The edit that saves the value. A save that changes nothing, or cancels the saves before it, keeps the text too.
     pub fn edit(&mut self, key: &'static str, value: &Value) -> Checked<larchdb::Edit> {
         let state = self.handle()?.snapshot()?.state(key)?;
         let respells = self.fleet.start == Start::Spellings && self.name.contains(['2', '4']);
-        let texts = &mut self.notebook().texts;
-        if !state.is_conflict() {
-            texts.insert((key, Value::read(state.value())), state.value().cloned());
+        let sealed = self.notebook().sealed_texts.get(key).cloned();
+        let shown = (!state.is_conflict()).then(|| state.value().cloned());
+        let known = shown.into_iter().chain(sealed).find(|text| Value::read(text.as_ref()) == *value);
+        if self.notebook().shows(key).clone() == self.notebook().sealed[key] && !state.is_conflict() {
+            self.notebook().sealed_texts.insert(key, state.value().cloned());
         }
         let fresh = || if respells { value.respelt() } else { value.stored() };
-        Ok(larchdb::Edit {
-            key: key.into(),
-            value: texts.get(&(key, value.clone())).cloned().unwrap_or_else(fresh),
-        })
+        Ok(larchdb::Edit { key: key.into(), value: known.unwrap_or_else(fresh) })
     }
 
     /// A value for each key.

@@ -346,6 +346,16 @@ impl Entry {
                 }
             }
         }
+        // A resolution that chooses a record over its absence does say so. The absence is one write, and goes whole.
+        if self.may_be_by_field() && !has_room(&self.deed.shown) && has_room(&self.deed.written) {
+            for made in self.knew.iter().map(|&at| &earlier[at]).filter(|it| it.is_doubted.may) {
+                let is_shown =
+                    |at: usize| !made.fields[at].values.0.is_disjoint(&self.deed.shown.field(at).0);
+                if made.creation_around(field).is_some_and(|mut object| object.any(is_shown)) {
+                    replaces.may.extend(made.fields[field].replaces.may.iter().cloned());
+                }
+            }
+        }
         replaces
     }
 }
@@ -359,6 +369,8 @@ pub fn under<'a>(entries: &'a [Entry], doubts: &Doubts) -> Cow<'a, [Entry]> {
         if !matches!(entry.deed.intent, Intent::Join | Intent::Revert(_)) {
             (entry.is_doubted, entry.is_unmerged) = (doubts.writes.has(at), doubts.unmerged.has(at));
         }
+        // A side that a pick or an import has added goes with the resolution that was unmerged along with it.
+        entry.is_unmerged.may |= entry.deed.intent == Intent::Join && doubts.unmerged.has(at).may;
         if entry.is_doubted.may && !entry.takes_back.may.is_empty() {
             (entry.was_put_back, entry.may_restate) = (true, [true; FIELDS + 1]);
             entry.takes_back.must.clear();

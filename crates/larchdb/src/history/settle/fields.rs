@@ -40,6 +40,29 @@ pub enum Sameness {
     ByValue,
 }
 
+impl Sameness {
+    /// Bytes that only the values which count as this one share. Only records are ever compared by value.
+    pub fn name_of(self, value: &Option<Bytes>) -> Option<Bytes> {
+        let is_by_value = |text: &Bytes| self == Sameness::ByValue && may_be_object(text);
+        value.clone().map(|text| if is_by_value(&text) { name_of_value(text) } else { text })
+    }
+
+    /// Whether the two have the same values.
+    pub fn equates(self, one: &State, other: &State) -> bool {
+        let names = |state: &State| HashSet::<_>::from_iter(state.values().map(|it| self.name_of(it)));
+        one.reads_like(other) || self == Sameness::ByValue && names(one) == names(other)
+    }
+
+    /// `value` as `state` spells it, if it has that value.
+    pub fn as_spelt_in(self, state: &State, value: &Option<Bytes>) -> Option<Bytes> {
+        if self == Sameness::ByText || state.holds(value) {
+            return value.clone();
+        }
+        let name = self.name_of(value);
+        state.values().find(|side| self.name_of(side) == name).unwrap_or(value).clone()
+    }
+}
+
 /// A value's part at each field.
 pub type Parts = Vec<Part>;
 

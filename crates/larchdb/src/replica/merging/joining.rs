@@ -8,7 +8,7 @@ use super::restating::Restated;
 use crate::Result;
 use crate::history::{Change, CommitId, State, Update, Version};
 use crate::replica::superseding::{Settled, with_rulings};
-use crate::replica::{Branch, HeadEdit, Snapshot};
+use crate::replica::{Branch, HeadEdit, Policy, Snapshot};
 use crate::streams::batches;
 
 /// What a write does to the values that its key has.
@@ -32,15 +32,21 @@ impl HeadEdit<'_> {
     pub(in crate::replica) fn pick(&mut self, updates: impl Iterator<Item = Result<Update>>) -> Result<()> {
         let (ours, nodes) = (self.head.working, &self.session);
         let (mut restated, bounds) = (self.restated()?, self.bounds());
+        let sameness = Policy::read(nodes)?.sameness();
         let mut pick = |(Update { key, old, new }, state): (Update, Result<State>)| {
             bounds.require_key(&key)?;
             let state = state?;
-            let written = || new.values().filter(|value| !new.is_conflict() || !old.holds(value));
-            written().try_for_each(|value| restated.note(&key, value))?;
-            if state == old && !old.is_conflict() && !new.is_conflict() {
-                return Ok((key, new));
+            if !old.is_conflict()
+                && !new.is_conflict()
+                && !state.is_conflict()
+                && sameness.equates(&state, &old)
+            {
+                return restated.note(&key, &new.value().cloned()).map(|()| (key, new));
             }
-            Ok((key, written().fold(state, |state, value| state.joined(value, self.replica.name()))))
+            let written = new.values().filter(|value| !new.is_conflict() || !old.holds(value));
+            let written = written.map(|value| sameness.as_spelt_in(&state, value)).collect_vec();
+            written.iter().try_for_each(|value| restated.note(&key, value))?;
+            Ok((key, written.iter().fold(state, |state, value| state.joined(value, self.replica.name()))))
         };
         let mut picked = ours;
         for batch in batches(updates, Update::weight) {
@@ -56,15 +62,17 @@ impl HeadEdit<'_> {
         let (before, nodes) = (self.head.working, &self.session);
         let is_open = |key: &Bytes| before.conflicts.get_unloaded(nodes, key).map(|entry| entry.is_some());
         let (mut restated, bounds) = (self.restated()?, self.bounds());
+        let sameness = Policy::read(nodes)?.sameness();
         let states = sorted.map(|edit| {
             let (Edit { key, value }, effect) = edit?;
             bounds.require_key(&key)?;
-            restated.note(&key, &value)?;
             if let Effect::Joins(made_from) = effect {
                 let found = before.state(nodes, &key)?;
-                let base = made_from.or(found.base());
+                let (value, base) = (sameness.as_spelt_in(&found, &value), made_from.or(found.base()));
+                restated.note(&key, &value)?;
                 return Ok((key, found.joined(&value, self.replica.name()).with_base(base)));
             }
+            restated.note(&key, &value)?;
             if !self.resolves && !before.conflicts.is_empty() && is_open(&key)? {
                 return Err(crate::Error::InConflict { key });
             }
