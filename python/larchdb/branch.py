@@ -12,7 +12,7 @@ from ._mapping import Entries, Writable, pairs, to_json, updates
 from ._native import to_bytes
 from .errors import InvalidError
 from .records import CheckedIn, CheckedOut, Data, Imported, Reverted
-from .snapshot import Snapshot, Version
+from .snapshot import Snapshot, Version, date_text
 from .transaction import Transaction
 from .watch import Watch
 
@@ -199,17 +199,27 @@ class Branch(Version, Writable):
         start: Data | None = None,
         stop: Data | None = None,
         author: str | None = None,
+        field: str | None = None,
+        since: date | str | None = None,
+        until: date | str | None = None,
         side: int | None = None,
+        newest: bool = False,
+        provisional: bool = False,
     ) -> int:
-        """Resolves the conflicts in a range, and says how many. To keep some other value, `put` it.
+        """Resolves the conflicts that `conflicts` would list, and says how many. For another value, `put` it.
 
-        It keeps the side that `author` wrote, or the one at index `side`, or else the provisional value.
-        A conflict that has no such side stays open.
+        It keeps the `newest` side, the `provisional` value, or the side at index `side`. With none of those,
+        it keeps the side that `author` wrote, or else the provisional value. A side is kept whole, and
+        a conflict that has no such side stays open.
         """
         if side is not None and (author is not None or side < 0):
             raise InvalidError("give either an author, or a side counted from 0")
+        if (side is not None) + newest + provisional > 1:
+            raise InvalidError("give only one of side, newest and provisional")
         _check_bounds("resolve every conflict", prefix, start, stop)
-        return self._writer().resolve((prefix, start, stop), side if author is None else author)
+        chosen = author if author is not None and not (newest or provisional) else bool(newest)
+        tests = [author, field, date_text(since), date_text(until)]
+        return self._writer().resolve((prefix, start, stop), tests, chosen if side is None else int(side))
 
     def commit(self, message: str = "") -> str | None:
         """Folds the saves since the last commit into one, and returns its id. None if they change nothing."""
@@ -244,7 +254,7 @@ class Branch(Version, Writable):
         A date means its start in UTC, and a `datetime` needs a time zone. `until` is not included.
         """
         _check_bounds("revert every edit", prefix, start, stop)
-        times = [it.isoformat() if isinstance(it, date) else it for it in (since, until)]
+        times = [date_text(since), date_text(until)]
         return self._writer().revert_some([commit, author, *times], (prefix, start, stop), dry_run)
 
     def undo(self) -> Snapshot:

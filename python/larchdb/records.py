@@ -19,6 +19,10 @@ class Side(_Side):
 
     commits: tuple[str, ...] = ()
     """The commits known to have written it, oldest first."""
+    time: int | None = None
+    """When it was saved, if that is known. Only `conflicts` fills this in."""
+    lineage: str | None = None
+    """The split or join that it made, in words, if the key is one of lineage. The same holds."""
 
 
 class Sides(tuple[Side, ...]):
@@ -58,6 +62,15 @@ class Conflict(NamedTuple):
 
     key: bytes
     sides: Sides
+
+
+class ConflictSummary(NamedTuple):
+    """How many conflicts there are. Each counts under all of its authors and fields, and its date in UTC."""
+
+    conflicts: int
+    authors: dict[str, int]
+    fields: dict[str, int]
+    dates: dict[str, int]
 
 
 class _Change(NamedTuple):

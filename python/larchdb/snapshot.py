@@ -7,10 +7,14 @@ from datetime import date
 from . import _native
 from ._mapping import Ordered
 from .errors import InvalidError
-from .records import Change, Commit, Conflict, Data, History
+from .records import Change, Commit, Conflict, ConflictSummary, Data, History
 from .writes import Writes
 
 _ALL = (None, None, None)
+
+
+def date_text(time: date | str | None) -> str | None:
+    return time.isoformat() if isinstance(time, date) else time
 
 
 class Version(Ordered):
@@ -111,10 +115,38 @@ class Version(Ordered):
         return self._now().count((prefix, start, stop))
 
     def conflicts(
-        self, prefix: Data | None = None, *, start: Data | None = None, stop: Data | None = None
+        self,
+        prefix: Data | None = None,
+        *,
+        start: Data | None = None,
+        stop: Data | None = None,
+        author: str | None = None,
+        field: str | None = None,
+        since: date | str | None = None,
+        until: date | str | None = None,
+        after: Data | None = None,
     ) -> Iterator[Conflict]:
-        """The open conflicts, ascending."""
-        return self._now().conflicts((prefix, start, stop))
+        """The open conflicts, ascending, or those `after` the last key of the page before.
+
+        `author` wrote a side, the sides differ in `field`, and the newest side was saved within the dates.
+        """
+        tests = [author, field, date_text(since), date_text(until)]
+        return self._now().conflicts((prefix, start, stop), tests, after)
+
+    def conflict_summary(
+        self,
+        prefix: Data | None = None,
+        *,
+        start: Data | None = None,
+        stop: Data | None = None,
+        author: str | None = None,
+        field: str | None = None,
+        since: date | str | None = None,
+        until: date | str | None = None,
+    ) -> ConflictSummary:
+        """Counts what `conflicts` would list, by author, field and date."""
+        tests = [author, field, date_text(since), date_text(until)]
+        return self._now().conflict_summary((prefix, start, stop), tests)
 
     def diff(
         self,
@@ -136,8 +168,7 @@ class Version(Ordered):
 
         A date means its start in UTC, and a `datetime` needs a time zone. `until` is not included.
         """
-        first, end = (it.isoformat() if isinstance(it, date) else it for it in (since, until))
-        return self._now().log(after, first, end)
+        return self._now().log(after, date_text(since), date_text(until))
 
     def writes(self, key: Data, *, after: str | None = None) -> Writes:
         """The same as `history`, but read as it is needed, so that it may have any length."""

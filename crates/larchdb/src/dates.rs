@@ -20,3 +20,9 @@ pub fn parse_time(text: &str) -> Result<u64> {
         ))),
     }
 }
+
+/// The date of a time in Unix seconds, as [`parse_time`] takes it. One past the year 9999 is given as its number.
+pub fn date_in_utc(seconds: u64) -> String {
+    let time = seconds.try_into().ok().and_then(|seconds| Timestamp::from_second(seconds).ok());
+    time.map_or_else(|| seconds.to_string(), |time| time.strftime("%F").to_string())
+}

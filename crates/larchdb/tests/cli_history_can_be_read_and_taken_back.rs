@@ -77,7 +77,13 @@ fn every_read_of_a_conflicted_key_says_so() {
     assert_eq!(larch.ok("scan -r --keys"), "c\nb2\t(conflict)\nb1\t(conflict)\na\t(conflict)");
     assert!(larch.exits(0, "export").1.contains("provisional"));
     assert_eq!(larch.exits(0, "export --prefix c").1, "");
-    let sides = json!([{"value": "L", "authors": ["depot-1"]}, {"value": "R", "authors": ["depot-1"]}]);
+    let commit = |side: usize| larch.json("conflicts --origins")[0]["sides"][side]["commits"][0].clone();
+    let time =
+        |side| larch.json(&format!("show {}", commit(side).as_str().unwrap()))[0]["time"].as_u64().unwrap();
+    let sides = json!([
+        {"value": "L", "authors": ["depot-1"], "time": time(0)},
+        {"value": "R", "authors": ["depot-1"], "time": time(1)},
+    ]);
     assert_eq!(larch.json("conflicts")[0], json!({"key": "a", "sides": sides}));
 }
 

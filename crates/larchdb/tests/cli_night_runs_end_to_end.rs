@@ -60,7 +60,11 @@ fn two_crews_conflict_and_one_resolves_it_for_all() {
         }
     };
     night();
-    let sides = json!([{"delete": true, "authors": ["van-2"]}, {"value": "orchard", "authors": ["van-1"]}]);
+    let time = |van| larch.json(&format!("log --author {van}"))[0]["time"].as_u64().unwrap();
+    let sides = json!([
+        {"delete": true, "authors": ["van-2"], "time": time("van-2")},
+        {"value": "orchard", "authors": ["van-1"], "time": time("van-1")},
+    ]);
     assert_eq!(larch.json("-C van-2 conflicts main"), [json!({"key": "lot", "sides": sides})]);
     larch.ok("-C van-1 resolve --all --author van-2");
     night();

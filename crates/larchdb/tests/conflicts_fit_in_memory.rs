@@ -19,7 +19,7 @@ fn peaks_with_large_sides(sides: u8) -> [u64; READS.len()] {
         all.merge(&name).unwrap();
     }
     depot.branch("main").unwrap().merge("all").unwrap();
-    assert_eq!(scratch.ok("conflicts").lines().count(), 1 + usize::from(sides));
+    assert_eq!(scratch.ok("conflicts").lines().count(), 2 + usize::from(sides));
     READS.map(|line| scratch.peak_mib(line))
 }
 

@@ -60,6 +60,7 @@ mod cli_vans_in_a_yard_find_each_other;
 mod cli_work_that_waits_is_not_called_done;
 mod clients_cannot_exhaust_a_server;
 mod commits_cost_one_delta;
+mod conflicts_can_be_counted_and_filtered;
 mod conflicts_fit_in_memory;
 mod copies_drop_nothing_on_a_guess;
 mod disk_errors_tell_the_truth;

@@ -12,6 +12,7 @@ use pyo3::types::PyList;
 
 use crate::arguments::{Data, Keys, parse, to_edit};
 use crate::calling::{call, call_named};
+use crate::conflicts::{self, Tests};
 use crate::errors::{Result, invalid};
 use crate::fork::Unforked;
 use crate::records::Record;
@@ -41,6 +42,11 @@ pub struct Branch {
 
 #[derive(FromPyObject)]
 enum Chosen {
+    /// It comes first, since a `bool` is also an `int`.
+    #[pyo3(transparent)]
+    Rule {
+        newest: bool,
+    },
     Side(usize),
     Author(String),
 }
@@ -231,14 +237,15 @@ impl Branch {
         Ok(Transaction::new(self.branch.get()?.clone(), self.folder.clone(), wrap))
     }
 
-    fn resolve(&self, py: Python, keys: Keys, chosen: Option<Chosen>) -> Result<u64> {
+    fn resolve(&self, py: Python, keys: Keys, tests: Tests, chosen: Chosen) -> Result<u64> {
         let choice = match chosen {
-            None => Choice::Provisional,
-            Some(Chosen::Side(position)) => Choice::Side(position),
-            Some(Chosen::Author(name)) => Choice::Author(name),
+            Chosen::Rule { newest: true } => Choice::Newest,
+            Chosen::Rule { newest: false } => Choice::Provisional,
+            Chosen::Side(position) => Choice::Side(position),
+            Chosen::Author(name) => Choice::Author(name),
         };
-        let branch = self.branch.get()?.clone();
-        interruptibly(py, move |_| Ok(branch.resolve(keys.0, &choice)?.0))
+        let (branch, filter) = (self.branch.get()?.clone(), conflicts::filter(keys, tests)?);
+        interruptibly(py, move |_| Ok(branch.resolve_matching(&filter, &choice)?.0))
     }
 
     fn commit(&self, py: Python, message: String) -> Result<Option<String>> {

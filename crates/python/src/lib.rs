@@ -4,6 +4,7 @@
 mod arguments;
 mod branch;
 mod calling;
+mod conflicts;
 mod errors;
 mod fork;
 mod handover;

@@ -5,6 +5,7 @@ use pyo3::prelude::*;
 
 use crate::arguments::{Data, Keys, Spans, parse, spans};
 use crate::calling::call_named;
+use crate::conflicts::{self, Listed, Tests};
 use crate::errors::{Result, invalid};
 use crate::fork::Unforked;
 use crate::records::Record;
@@ -130,8 +131,17 @@ impl Snapshot {
         self.scan(keys, reverse, Parts::Items)
     }
 
-    fn conflicts(&self, keys: Keys) -> Result<Stream> {
-        Stream::new(self.0.get()?.clone(), |snapshot| Ok(Box::new(snapshot.conflicts(keys.0))))
+    fn conflicts(&self, keys: Keys, tests: Tests, after: Option<Data>) -> Result<Stream> {
+        let (mut snapshot, mut filter) = (self.0.get()?.clone(), conflicts::filter(keys, tests)?);
+        if let Some(after) = after {
+            (snapshot, filter) = filter.page_after(&snapshot, &after.0);
+        }
+        Stream::new(snapshot, |it| Ok(Box::new(it.find_conflicts(&filter).map(Listed::read))))
+    }
+
+    fn conflict_summary<'py>(&self, py: Python<'py>, keys: Keys, tests: Tests) -> Result<Bound<'py, PyAny>> {
+        let (snapshot, filter) = (self.0.get()?.clone(), conflicts::filter(keys, tests)?);
+        Ok(interruptibly(py, move |_| Ok(snapshot.conflict_summary(&filter)?))?.to_python(py)?)
     }
 
     fn diff(&self, new: &Snapshot, keys: Keys) -> Result<Stream> {

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
 
-use larchdb::{Bytes, Conflict, KeyWrite, LogEntry, State, Update};
+use larchdb::{Bytes, KeyWrite, LogEntry, State, Update};
 use parking_lot::Mutex;
 use pyo3::prelude::*;
 
@@ -79,12 +79,6 @@ pub trait Item: Record + Send + 'static {
 impl Item for (Update, bool) {
     fn bytes(&self) -> usize {
         [&self.0.old, &self.0.new].into_iter().filter_map(State::value).map(Bytes::len).sum()
-    }
-}
-
-impl Item for Conflict {
-    fn bytes(&self) -> usize {
-        self.sides.iter().filter_map(|side| side.value.as_ref()).map(Bytes::len).sum()
     }
 }
 

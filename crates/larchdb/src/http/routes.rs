@@ -1,6 +1,8 @@
 //! Every operation, with what it takes and gives.
 
-use super::api::{changes, history, links, names, read, review, scope, value, watch, working_copy, write};
+use super::api::{
+    changes, conflicts, history, links, names, read, review, scope, value, watch, working_copy, write,
+};
 use super::call::Call;
 use super::lines::Lines;
 use super::problem::Outcome;
@@ -146,12 +148,18 @@ const WATCH: &[Parameter] = &[
     BRANCH,
     parameter("since", Text, "First report what has changed since this cursor, stamp, tag or commit"),
 ];
+const CONFLICTS: &[Parameter] = &[
+    parameter("author", Text, "Only conflicts in which this member wrote a side"),
+    parameter("field", Text, "Only those whose sides differ in this field"),
+    parameter("since", Text, "Only those whose newest side was saved from this date on"),
+    parameter("until", Text, "Only those whose newest side was saved before this date"),
+];
 const RESOLVE: &[Parameter] = &[
     BRANCH,
     parameter("key", Bytes, "The one key to settle"),
     parameter("all", Flag, "Settle every conflict"),
     parameter("side", Number, "Keep this side of one key, counting from 1"),
-    parameter("author", Text, "Keep what this replica wrote"),
+    parameter("newest", Flag, "Keep the side that was saved last"),
     parameter("provisional", Flag, "Keep the value that reads return now"),
 ];
 const VANS: &[Parameter] = &[
@@ -251,10 +259,12 @@ pub const ROUTES: &[Route] = &[
         .is("diff", "Update", "List the keys that differ between two versions"),
     route("GET", "/v1/watch", Stream(watch::watch), &[WATCH, RANGE])
         .is("watch", "WatchLine", "Follow a branch's changes as they happen"),
-    route("GET", "/v1/conflicts", Stream(changes::conflicts), &[VERSION, RANGE, &[ORIGINS, LIMIT]])
-        .is("conflicts", "Conflict", "List open conflicts, with their sides and authors"),
-    route("POST", "/v1/resolve", Whole(changes::resolve), &[RESOLVE, RANGE])
-        .is("resolve", "Resolved", "Settle the conflicts of a key, a range or all, by side, author or provisional value"),
+    route("GET", "/v1/conflicts", Stream(conflicts::list), &[VERSION, RANGE, CONFLICTS, &[ORIGINS, LIMIT]])
+        .is("conflicts", "Conflict", "List open conflicts, with their sides, authors and times"),
+    route("GET", "/v1/conflicts/summary", Whole(conflicts::summary), &[VERSION, RANGE, CONFLICTS])
+        .is("conflict_summary", "ConflictSummary", "Count open conflicts by author, field and date"),
+    route("POST", "/v1/resolve", Whole(conflicts::resolve), &[RESOLVE, RANGE, CONFLICTS])
+        .is("resolve", "Resolved", "Settle one conflict or many. With no other choice, the author's side is kept"),
     route("POST", "/v1/commit", Whole(history::commit), &[&[BRANCH, MESSAGE]])
         .is("commit", "Committed", "Fold the saves since the last commit into one"),
     route("POST", "/v1/merge", Whole(history::merge), &[&[SOURCE, BRANCH]])
@@ -364,7 +374,8 @@ impl Route {
 
     /// Whether its answer holds stored values as JSON or HTML, and so may be large.
     pub fn makes_rows(&self) -> bool {
-        matches!(self.handler, Stream(_)) || matches!(self.name, "entry" | "prove" | "conflicts_page")
+        matches!(self.handler, Stream(_))
+            || matches!(self.name, "entry" | "prove" | "conflict_summary" | "conflicts_page")
     }
 
     /// Whether its answer depends on more than the version that its ETag names.

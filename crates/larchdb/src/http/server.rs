@@ -15,6 +15,7 @@ use tokio_rustls::TlsAcceptor;
 use super::connections::{Connections, MOST_CONNECTIONS, Seat, THREADS_EACH};
 use super::room::Room;
 use super::{TlsFiles, Token, api, conversation, metrics, upload};
+use crate::replica::conflicts::ConflictIndex;
 use crate::sync::{Event, Node};
 use crate::{Error, Result, descriptors, ports, threads};
 
@@ -53,6 +54,7 @@ pub(super) struct Shared {
     pub room: Room,
     pub uploads: upload::Limits,
     pub requests: metrics::Requests,
+    pub conflicts: parking_lot::Mutex<ConflictIndex>,
 }
 
 impl HttpServer {
@@ -86,6 +88,7 @@ impl HttpServer {
             watch_began: Notify::new(),
             parallel_scans: Semaphore::new(MOST_PARALLEL_SCANS),
             requests: metrics::Requests::default(),
+            conflicts: Default::default(),
             room: Room::default(),
             uploads: upload::Limits::default(),
         });

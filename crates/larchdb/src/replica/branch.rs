@@ -9,9 +9,8 @@ use larch_tree::{Edit, KeyRange, Tree};
 
 use super::group::Save;
 use super::guard::Terms;
-use super::superseding::{Settled, range_to_resolve, with_rulings};
-use super::{Conflict, HeadEdit, Replica, Snapshot};
-use crate::history::{CommitId, Side, State, Version, tables};
+use super::{HeadEdit, Replica, Snapshot};
+use crate::history::{CommitId, Version, tables};
 use crate::streams::join;
 use crate::{Error, Result, names};
 
@@ -30,30 +29,6 @@ pub struct Branch {
 impl fmt::Debug for Branch {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         write!(out, "Branch({} of {})", self.name, self.replica.name())
-    }
-}
-
-/// Which side of a conflict to keep.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Choice {
-    /// The value that reads return now.
-    Provisional,
-    /// The side that this replica wrote. A conflict with no such side, or several, stays open.
-    Author(String),
-    /// The side at this position in [`Conflict::sides`], counting from 0.
-    Side(usize),
-}
-
-impl Choice {
-    fn pick<'a>(&self, sides: &'a [Side]) -> Option<&'a Side> {
-        match self {
-            Choice::Provisional => sides.last(),
-            Choice::Author(name) => {
-                itertools::Itertools::exactly_one(sides.iter().filter(|side| side.authors.contains(name)))
-                    .ok()
-            }
-            Choice::Side(position) => sides.get(*position),
-        }
     }
 }
 
@@ -136,29 +111,6 @@ impl Branch {
             edit.check_sides(edit.head.working, version, edit.resolves)?;
             edit.save_restating(version, restated)
         })
-    }
-
-    /// Resolves the conflicts in `range` that have the chosen side, and says how many that was.
-    /// To resolve a key to some other value, put it through [`resolving`](Branch::resolving).
-    pub fn resolve(&self, range: KeyRange, choice: &Choice) -> Result<(u64, Snapshot)> {
-        let mut resolved = 0;
-        let snapshot = self.update(|edit| {
-            let before = Snapshot::new(edit.session.clone(), edit.head.clone());
-            let range = range_to_resolve(&before, range)?;
-            let choose = |Conflict { key, sides }| Some((key, choice.pick(&sides)?.value.clone()));
-            let mut restated = edit.restated()?;
-            let chosen = before.conflicts(range).filter_map(|conflict| conflict.map(choose).transpose());
-            let states = chosen.map(|chosen| {
-                let (key, value) = chosen?;
-                resolved += 1;
-                restated.note(&key, &value).map(|()| (key, State::Settled(value)))
-            });
-            let version = edit.head.working.apply(&edit.session, states)?;
-            let version = with_rulings(edit, version, Settled::ByRule)?;
-            edit.check_sides(edit.head.working, version, true)?;
-            edit.save_with_joins(version, restated)
-        })?;
-        Ok((resolved, snapshot))
     }
 
     /// Folds the saves since the last commit into one, with `message`. `None` if they change nothing.

@@ -1,17 +1,17 @@
 //! The JSON that `larch --json` and the HTTP API both give, so that the two cannot drift apart.
 
+mod conflicts;
 mod links;
 mod review;
 mod row;
 
+pub use conflicts::{Detail, conflict_row, conflict_summary_row, listed_conflict_row, write_sides};
 use larch_formats::json::{FieldChange, changed_fields};
 pub use links::{link_settings_row, transfers_row};
 pub use review::{fate_row, held_row, policy_row, rejected_row, reverted_row};
 pub use row::Row;
 
-use crate::{
-    Bytes, Conflict, KeyWrite, LocalWork, LogEntry, Replica, Side, Snapshot, State, Status, Update, Waiting,
-};
+use crate::{Bytes, KeyWrite, LocalWork, LogEntry, Replica, Side, Snapshot, State, Status, Update, Waiting};
 
 /// Who a replica is.
 pub fn replica_row(replica: &Replica) -> Row {
@@ -215,36 +215,4 @@ pub fn entry_row(key: &[u8], value: Option<&[u8]>, in_conflict: bool) -> Row {
 /// A key whose conflict a commit joined, or whose earlier writes it withdrew.
 pub fn mark_row(key: &[u8], mark: &crate::Mark) -> Row {
     Row::new().bytes("key", key).with("mark", mark.name()).texts("commits", mark.targets())
-}
-
-/// An open conflict.
-pub fn conflict_row(conflict: &Conflict) -> Row {
-    sides_row(Row::new().bytes("key", &conflict.key), &conflict.sides)
-}
-
-/// An open conflict, with its base and the commits behind its sides.
-pub fn conflict_row_with_origins(conflict: &Conflict) -> Row {
-    let sides = conflict.sides.iter().map(|side| side_row(side).with("commits", &side.commits));
-    let row = Row::new().bytes("key", &conflict.key).rows("sides", sides);
-    conflict
-        .sides
-        .base()
-        .into_iter()
-        .fold(row, |row, base| row.row("base", value_row(Row::new(), base.as_ref())))
-}
-
-/// Adds a conflict's sides to `row` one at a time, as [`Row::write_rows`] does, with its origins if they are wanted.
-pub fn write_sides<E: From<crate::Error>>(
-    row: Row,
-    conflict: &crate::StoredConflict,
-    with_origins: bool,
-    write: impl FnMut(Vec<u8>) -> Result<(), E>,
-) -> Result<Row, E> {
-    let sides = conflict.sides().map(|side| {
-        let side = side?;
-        Ok(if with_origins { side_row(&side).with("commits", &side.commits) } else { side_row(&side) })
-    });
-    let row = row.write_rows("sides", sides, write)?;
-    let base = if with_origins { conflict.base()? } else { None };
-    Ok(base.into_iter().fold(row, |row, base| row.row("base", value_row(Row::new(), base.as_ref()))))
 }

@@ -82,9 +82,18 @@ impl Fleet {
     /// A van on a disk in memory.
     pub fn van_on(&self, name: &str, disk: &larch_store::MemoryDisk) -> Replica {
         let environment = larchdb::Environment { disk: Arc::new(disk.clone()), ..Default::default() };
+        self.van_at(name, environment, "/van".as_ref())
+    }
+
+    /// A van with a clock or other surroundings of its own.
+    pub fn van_in(&self, name: &str, environment: larchdb::Environment) -> Replica {
+        self.van_at(name, environment, &self.dir.path().join(name))
+    }
+
+    fn van_at(&self, name: &str, environment: larchdb::Environment, dir: &std::path::Path) -> Replica {
         let invitation = self.depot.invite(name, Role::Van).unwrap();
         let connect = async |key| Ok(larch_net::dial(&self.served.address, &key).await?);
-        let cloning = clone_over(environment, "/van".as_ref(), &invitation, CloneOptions::default(), connect);
+        let cloning = clone_over(environment, dir, &invitation, CloneOptions::default(), connect);
         tokio::runtime::Runtime::new().unwrap().block_on(cloning).unwrap()
     }
 

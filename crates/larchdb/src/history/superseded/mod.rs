@@ -3,6 +3,7 @@
 
 mod family;
 mod ruling;
+mod words;
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -1,6 +1,7 @@
 //! The handlers. Each is a call or two on [`Replica`](crate::Replica).
 
 pub mod changes;
+pub mod conflicts;
 pub mod history;
 pub mod links;
 pub mod names;

@@ -82,7 +82,7 @@ pub enum Command {
     Revert(branches::Revert),
     /// Save a commit's change on this branch
     CherryPick(branches::Pick),
-    /// List open conflicts, with their sides and authors
+    /// List or count open conflicts, with their sides, authors and times
     Conflicts(conflicts::List),
     /// Settle one conflict, or many
     Resolve(conflicts::Resolve),

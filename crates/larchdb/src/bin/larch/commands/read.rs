@@ -37,7 +37,8 @@ pub fn get(context: &mut Context, Get { key, revision }: Get) -> Result<()> {
         let mut row =
             show::marked(show::value_row(Row::new().bytes("key", &key), Some(&value)), conflict.is_some());
         if let Some(conflict) = &conflict {
-            row = show::write_sides(row, conflict, false, |piece| anyhow::Ok(out.raw().write_all(&piece)?))?;
+            let write = |piece: Vec<u8>| anyhow::Ok(out.raw().write_all(&piece)?);
+            row = show::write_sides(row, conflict, show::Detail::Plain, write)?;
         }
         return out.emit(|| show::source_row(show::provisional(row, is_provisional), &snapshot), || "");
     }

@@ -53,6 +53,13 @@ pub fn value(value: Option<&Bytes>) -> OneLine<&[u8]> {
     OneLine(value.map_or(b"(deleted)", |value| value))
 }
 
+/// A line with the times of a conflict's sides, if any is known.
+pub fn write_times(out: &mut impl Write, conflict: &StoredConflict) -> Result<()> {
+    let known = (1..).zip(conflict.times()?).filter_map(|(number, saved)| Some((number, time(saved?))));
+    let times = known.map(|(number, time)| format!("side {number} at {time}")).join(", ");
+    Ok(if times.is_empty() { Ok(()) } else { write!(out, "\n    saved: {times}") }?)
+}
+
 /// Lines that say where a conflict came from: its base, and the commits behind each side.
 pub fn write_origins(out: &mut impl Write, conflict: &StoredConflict) -> Result<()> {
     if let Some(base) = conflict.base()? {
@@ -68,6 +75,7 @@ pub fn write_origins(out: &mut impl Write, conflict: &StoredConflict) -> Result<
 /// the `longest` bytes of a value are given.
 pub fn write_side_lines(
     out: &mut impl Write,
+    key: &[u8],
     sides: impl Iterator<Item = larchdb::Result<Side>>,
     longest: usize,
 ) -> Result<()> {
@@ -76,11 +84,12 @@ pub fn write_side_lines(
         let side = side?;
         let authors = if side.authors.is_empty() { "unknown".into() } else { side.authors.join(", ") };
         write!(out, "\n    side {number} ({}): ", OneLine(authors))?;
-        match &side.value {
-            Some(long) if long.len() > longest => {
+        match (side.in_words(key), &side.value) {
+            (Some(words), _) => write!(out, "{}", OneLine(words))?,
+            (_, Some(long)) if long.len() > longest => {
                 write!(out, "{}... ({})", OneLine(&long[..longest]), count(long.len() as u64, "byte"))?
             }
-            short => write!(out, "{}", value(short.as_ref()))?,
+            (_, short) => write!(out, "{}", value(short.as_ref()))?,
         }
         let changed = last.as_ref().zip(side.value.as_ref()).and_then(|(a, b)| changed_fields(a, b));
         fields.extend(changed.into_iter().flatten().map(|field| field.path));
@@ -94,12 +103,16 @@ pub fn write_side_lines(
 
 /// The same lines for a message, where a long value would help nobody.
 pub fn sides_in_brief(conflict: &StoredConflict) -> Result<String> {
-    side_lines(conflict.sides(), 1024)
+    side_lines(&conflict.key, conflict.sides(), 1024)
 }
 
-fn side_lines(sides: impl Iterator<Item = larchdb::Result<Side>>, longest: usize) -> Result<String> {
+fn side_lines(
+    key: &[u8],
+    sides: impl Iterator<Item = larchdb::Result<Side>>,
+    longest: usize,
+) -> Result<String> {
     let mut text = Vec::new();
-    write_side_lines(&mut text, sides, longest)?;
+    write_side_lines(&mut text, key, sides, longest)?;
     Ok(String::from_utf8(text)?)
 }
 
@@ -138,7 +151,8 @@ pub fn update(update: &Update) -> impl Display {
     fmt::from_fn(move |out| {
         let key = OneLine(&update.key);
         if let State::Conflict(conflict) = &update.new {
-            let sides = side_lines(conflict.iter().cloned().map(Ok), usize::MAX).map_err(|_| fmt::Error)?;
+            let sides = side_lines(&update.key, conflict.iter().cloned().map(Ok), usize::MAX)
+                .map_err(|_| fmt::Error)?;
             return write!(out, "! {key}\t(conflict){sides}");
         }
         let resolved = if update.old.is_conflict() { "\t(conflict resolved)" } else { "" };

@@ -1,0 +1,43 @@
+//! Lineage, for people.
+
+use itertools::Itertools;
+
+use super::{Entries, Lineage, Succession};
+
+const MOST_NAMED: usize = 12;
+
+impl Lineage {
+    pub fn in_words(&self, parent: &str) -> String {
+        let standing = match &self.changes[..] {
+            [] => format!("{parent} stays as it is"),
+            changes => changes.iter().map(Succession::in_words).join("; then "),
+        };
+        match &self.overruled[..] {
+            [] => standing,
+            all => format!("{standing} (overruled: {})", all.iter().map(Succession::in_words).join("; ")),
+        }
+    }
+}
+
+impl Succession {
+    fn in_words(&self) -> String {
+        let verb = match (self.from.0.len(), self.into.0.len()) {
+            (1, 1) => "was replaced by",
+            (1, _) => "was split into",
+            (_, 1) => "were joined into",
+            _ => "were divided anew into",
+        };
+        format!("{} {verb} {}", self.from.in_words(), self.into.in_words())
+    }
+}
+
+impl Entries {
+    fn in_words(&self) -> String {
+        let mut names = self.0.keys().take(MOST_NAMED).cloned().collect_vec();
+        names.extend((self.0.len() > MOST_NAMED).then(|| format!("{} more", self.0.len() - MOST_NAMED)));
+        match names.split_last() {
+            Some((last, rest @ [_, ..])) => format!("{} and {last}", rest.join(", ")),
+            _ => names.concat(),
+        }
+    }
+}

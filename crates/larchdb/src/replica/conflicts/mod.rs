@@ -1,0 +1,14 @@
+//! Working through open conflicts: reading, filtering, counting and resolving them.
+
+mod dating;
+mod filter;
+mod index;
+mod resolving;
+mod stored;
+
+pub use filter::ConflictFilter;
+#[cfg(feature = "http")]
+pub(crate) use index::ConflictIndex;
+pub use index::ConflictSummary;
+pub use resolving::Choice;
+pub use stored::StoredConflict;

@@ -1,0 +1,128 @@
+//! Reading conflicts one side at a time. Each may be as large as any value, and there is one for each crew.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use larch_formats::json::changed_fields;
+use larch_tree::{KeyRange, Tree};
+
+use super::dating::Dating;
+use crate::history::conflict_entry::{SideValue, Unloaded};
+use crate::history::superseded::{Lineage, parent_of};
+use crate::{Conflict, Error, Result, Side, Snapshot, State};
+
+/// An open conflict whose long values are read only when they are asked for.
+pub struct StoredConflict<'a> {
+    /// The key.
+    pub key: Bytes,
+    version: &'a Snapshot,
+    entry: Unloaded,
+    dating: Arc<Dating>,
+}
+
+impl Snapshot {
+    /// [`conflicts`](Snapshot::conflicts), for those whose sides may not fit in memory together.
+    pub fn stored_conflicts(
+        &self,
+        range: KeyRange,
+    ) -> impl Iterator<Item = Result<StoredConflict<'_>>> + Send {
+        self.bounds.reading(range, |range| StoredConflict::all_in(self, self.version().conflicts, range))
+    }
+
+    /// The key's conflict, if it has one.
+    pub fn stored_conflict(&self, key: &[u8]) -> Result<Option<StoredConflict<'_>>> {
+        self.bounds.require_key(key)?;
+        self.stored_conflicts(KeyRange::from(key..=key)).next().transpose()
+    }
+}
+
+impl<'a> StoredConflict<'a> {
+    /// `conflicts` is the version's tree of them, or a subtree.
+    pub(super) fn all_in(
+        version: &'a Snapshot,
+        conflicts: Tree,
+        range: KeyRange,
+    ) -> impl Iterator<Item = Result<StoredConflict<'a>>> + Send {
+        let dating = Arc::<Dating>::default();
+        conflicts.range(version.nodes(), range).map(move |found| {
+            let (key, entry) = found?;
+            let entry = Unloaded::read(version.nodes(), version.version().long_sides, &entry)?;
+            Ok(StoredConflict { key, version, entry, dating: dating.clone() })
+        })
+    }
+
+    /// In ascending order of value, with a deletion first. Reads return the last.
+    pub fn sides(&self) -> impl Iterator<Item = Result<Side>> {
+        self.entry.sides.iter().map(|(side, value)| Ok(Side { value: self.load(value)?, ..side.clone() }))
+    }
+
+    /// The replicas that wrote each side, where known.
+    pub fn authors(&self) -> impl Iterator<Item = &[String]> {
+        self.entry.sides.iter().map(|(side, _)| &side.authors[..])
+    }
+
+    /// The commits that wrote each side, where known.
+    pub fn commits(&self) -> impl Iterator<Item = &[String]> {
+        self.entry.sides.iter().map(|(side, _)| &side.commits[..])
+    }
+
+    /// When each side was saved: the [time](crate::Summary::time) of the last commit that wrote it. A device does not
+    /// know other members' commits, and a conflict of Larch 0.1 names none.
+    pub fn times(&self) -> Result<Vec<Option<u64>>> {
+        self.commits().map(|commits| self.dating.latest(self.version.nodes(), commits)).collect()
+    }
+
+    /// The latest of the sides' known [times](StoredConflict::times).
+    pub fn time(&self) -> Result<Option<u64>> {
+        Ok(self.times()?.into_iter().flatten().max())
+    }
+
+    /// The fields in which those of its sides that are JSON objects differ.
+    pub fn fields(&self) -> Result<BTreeSet<String>> {
+        let (mut fields, mut last) = (BTreeSet::new(), None::<Bytes>);
+        for (_, value) in &self.entry.sides {
+            let Some(value) = self.load(value)? else { continue };
+            match last.as_ref().map(|last| (last, changed_fields(last, &value))) {
+                Some((_, Some(changed))) => fields.extend(changed.into_iter().map(|field| field.path)),
+                Some((last, None)) if changed_fields(last, last).is_some() => continue,
+                _ => {}
+            }
+            last = Some(value);
+        }
+        Ok(fields)
+    }
+
+    /// If this is a conflict between [splits or joins](crate::Branch::supersede), the key that they replace.
+    pub fn parent(&self) -> Option<&str> {
+        parent_of(&self.key)
+    }
+
+    /// As [`Sides::base`](crate::Sides::base).
+    pub fn base(&self) -> Result<Option<Option<Bytes>>> {
+        self.entry.base.as_ref().map(|base| self.load(base)).transpose()
+    }
+
+    /// The conflict with all of its values read.
+    pub fn whole(&self) -> Result<Conflict> {
+        match State::from_sides(self.sides().collect::<Result<Vec<_>>>()?).with_base(self.base()?) {
+            State::Conflict(sides) => Ok(Conflict { key: self.key.clone(), sides }),
+            State::Settled(_) => Err(Error::Malformed("conflict: it has only one side".into())),
+        }
+    }
+
+    pub(crate) fn value_of(&self, position: usize) -> Result<Option<Bytes>> {
+        self.load(&self.entry.sides[position].1)
+    }
+
+    fn load(&self, value: &SideValue) -> Result<Option<Bytes>> {
+        value.clone().load(self.version.nodes(), self.version.version().long_sides)
+    }
+}
+
+impl Side {
+    /// If `key` is one of lineage, what this side did to its parent, such as "7 was split into 7E and 7W".
+    pub fn in_words(&self, key: &[u8]) -> Option<String> {
+        parent_of(key).map(|parent| Lineage::read(self.value.as_ref()).in_words(parent))
+    }
+}
