@@ -216,6 +216,8 @@ impl Fleet {
         let stranded = barred.filter(|it| has_spent_key(it.author.clone()) && !is_carried(it.id));
         let stranded = stranded.map(|it| it.id).collect_vec();
         if !stranded.is_empty() {
+            // A date names one mainline, so no two steps share a second.
+            self.clock.tick(1);
             depot.replica.accept(&stranded)?;
             self.say("d1 integrate")?;
         }

@@ -226,7 +226,7 @@ impl Witness {
                 format!("depots with one mainline differ on the history of {key}")
             })?;
             let Some(newest) = writes.first() else { continue };
-            self.judge_merged(depot, key, &writes, &held)?;
+            self.judge_merged((depot, mainline), key, &writes, &held)?;
             let told = Sides::from(&newest.update.new);
             // An ordinary write may have met others, or have been merged with them by field.
             let is_whole = !told.is_conflict() && !told.last().is_record() && self.written_off.is_empty();
@@ -243,20 +243,25 @@ impl Witness {
     /// Wherever a mainline was seen with just the writes up to some line, that line gives what it held.
     fn judge_merged(
         &mut self,
-        depot: &mut Machine,
+        (depot, mainline): (&mut Machine, &Snapshot),
         key: &'static str,
         writes: &[KeyWrite],
         held: &Sides,
     ) -> Checked {
         judge_newest(key, &writes[0], held)?;
-        // Earlier lines are settled afresh, with the doubts and the lost commits that are known by now.
+        // With doubts or lost commits, the same writers can leave two states.
         let commits = &self.mainline(depot)?.0;
         if !self.written_off.is_empty() || self.oracle.has_doubts(key.as_bytes(), commits) {
             return Ok(());
         }
         // A revert that changes nothing has no line, though it may have been the last write of its step.
         let has_every_line = self.oracle.writers(key.as_bytes(), commits.iter()).len() == writes.len();
-        let up_to = |line: usize| (key, Commits::from_iter(writes[line..].iter().map(|it| it.entry.id)));
+        // It may still change what a later write leaves, so states are compared by their writers and not by their lines.
+        let log: Vec<_> = mainline.log()?.map_ok(|it| it.id).try_collect()?;
+        let up_to = |line: usize| {
+            let earlier = log.iter().skip_while(|id| line > 0 && **id != writes[line].entry.id);
+            (key, self.oracle.writers(key.as_bytes(), earlier))
+        };
         self.held_after.entry(up_to(0)).or_default().push(held.clone());
         depot.has_ended_with.extend(has_every_line.then_some((key, writes[0].entry.id)));
         for (line, write) in writes.iter().enumerate().filter(|(_, it)| !it.is_provisional) {

@@ -373,9 +373,7 @@ fn an_undone_merge_leaves_its_resolution_and_not_the_pick_that_it_resolved() {
     ends("k=-|C", &format!("{resolved}; v1 mirror; v1 undo; v1 sync d1"));
 }
 
-/// Expected to fail: S93.
 #[test]
-#[should_panic(expected = "d1 misreads")]
 fn dates_are_read_rightly_around_a_write_off() {
     let steps = "records; v2 backup; d2 backup; d2 set j Byp; v2 sync d2; d2 restore; v2 set j .~~; \
          v2 send v1; v2 restore; v1 set k Byp; v2 rekey d1";

@@ -1,6 +1,7 @@
 //! Every test of this crate, as one program.
 
 mod a_file_is_known_again;
+mod a_keys_history_is_true;
 mod a_late_commit_stays_settled;
 mod a_late_commit_stays_withdrawn;
 mod a_sample_of_histories_passes;

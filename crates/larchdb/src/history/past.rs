@@ -82,6 +82,18 @@ pub fn settled(sight: &Sight, key: &Bytes, writers: &BTreeSet<CommitId>) -> Resu
     reader.restore(window.settle()?)
 }
 
+/// Whether `commit` changes `key` after just those of its `writers` that have lower ids. Two reverts of one write each
+/// change nothing after the other, and one of them must account for the change on every depot.
+pub fn changes_in_turn(
+    sight: &Sight,
+    key: &Bytes,
+    writers: &BTreeSet<CommitId>,
+    commit: CommitId,
+) -> Result<bool> {
+    let [before, after] = [writers.range(..commit), writers.range(..=commit)].map(|it| it.copied().collect());
+    Ok(settled(sight, key, &before)? != settled(sight, key, &after)?)
+}
+
 /// What `commit` does to `key` after all those of its `writers` that had not seen it. Depots merge in different
 /// orders, and this is the same on each. The flag is set if those are not just the `earlier` ones, which this depot
 /// merged before it, so that its mainline need not have had these states.

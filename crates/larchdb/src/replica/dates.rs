@@ -94,33 +94,38 @@ impl Dated {
         Ok(part)
     }
 
-    /// It starts from the last one before it that some commit has named, since a depot keeps those.
     fn ledger(&self, session: &Session) -> Result<Ledger> {
         if !is_on_a_depot(session)? {
             return Err(Error::NotRetained("the mainline of that date".into()));
         }
-        let order = Order::read(session)?;
-        let (mut start, mut ledger) = (0, order.undated());
-        for item in ARRIVAL_LEDGERS.from(session, &!self.number) {
-            let (key, root) = item?;
-            if let Some(kept) = LEDGERS.get(session, &root)? {
-                (start, ledger) = (!key, kept.ledger);
-                break;
-            }
-        }
-        if start < self.number && order.taken_by(session, self.number..=self.number).next().is_none() {
-            return Err(self.cannot_be_made());
-        }
-        for ids in &order.taken_by(session, start + 1..=self.number).chunks(COMMITS_PER_WRITE) {
-            ledger = ledger.with(session, &ids.map(|id| held(session, id?)).collect::<Result<Vec<_>>>()?)?;
-        }
-        let is_right = ARRIVAL_LEDGERS.get(session, &!self.number)?.is_none_or(|root| root == ledger.hash());
-        if is_right { Ok(ledger) } else { Err(self.cannot_be_made()) }
+        ledger_of_arrival(session, self.number)?.ok_or_else(|| self.cannot_be_made())
     }
 
     fn cannot_be_made(&self) -> Error {
         Error::NotRetained(format!("mainline {:?}, which this depot cannot make again,", self.id))
     }
+}
+
+/// The ledger that a depot had after the arrival of that `number`, if it can be made again. It starts from the last one
+/// up to there that is kept.
+pub(super) fn ledger_of_arrival(session: &Session, number: u64) -> Result<Option<Ledger>> {
+    let order = Order::read(session)?;
+    let (mut start, mut ledger) = (0, order.undated());
+    for item in ARRIVAL_LEDGERS.from(session, &!number) {
+        let (key, root) = item?;
+        if let Some(kept) = LEDGERS.get(session, &root)? {
+            (start, ledger) = (!key, kept.ledger);
+            break;
+        }
+    }
+    if start < number && order.taken_by(session, number..=number).next().is_none() {
+        return Ok(None);
+    }
+    for ids in &order.taken_by(session, start + 1..=number).chunks(COMMITS_PER_WRITE) {
+        ledger = ledger.with(session, &ids.map(|id| held(session, id?)).collect::<Result<Vec<_>>>()?)?;
+    }
+    let is_right = ARRIVAL_LEDGERS.get(session, &!number)?.is_none_or(|root| root == ledger.hash());
+    Ok(is_right.then_some(ledger))
 }
 
 /// The earliest retained mainline that has all of `ledger`.

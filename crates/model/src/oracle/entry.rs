@@ -242,15 +242,17 @@ impl Entry {
                 .all(|&at| is_plain(&earlier[at]) && (at == start || earlier[at].knew.contains(&start)));
             let is_undisturbed = &self.knew ^ &first.knew == run && self.pending.is_superset(&first.pending);
             let is_clear = may.is_empty() && first.takes_back.may.is_empty() && !gone.may.contains(&start);
+            // With no other pending write under the first, only mainline's value can be left. A twin's commit can
+            // change that without writing the key.
+            let rests_on_pending = !first.pending.is_disjoint(&self.pending);
+            if !rests_on_pending && on_mainline.is_some_and(|held| *held != self.deed.written) {
+                continue;
+            }
             if is_one_line && is_undisturbed && is_clear && is_typed && !self.may_be_on_a_guess(earlier) {
                 return Bounds { may: run.clone(), must: run };
             }
-            // With no other pending write under the first, only mainline's value can be left.
-            let rests_on_pending = !first.pending.is_disjoint(&self.pending);
-            if rests_on_pending || on_mainline.is_none_or(|held| *held == self.deed.written) {
-                // The crew's writes on another branch are in no order with these, and so may be among its last.
-                may.extend(self.own(earlier).filter(|at| !first.knew.contains(at)).chain(run));
-            }
+            // The crew's writes on another branch are in no order with these, and so may be among its last.
+            may.extend(self.own(earlier).filter(|at| !first.knew.contains(at)).chain(run));
         }
         Bounds { may, must: Positions::new() }
     }

@@ -10,6 +10,7 @@ use crate::Result;
 use crate::history::past::{self, Past};
 use crate::history::{CommitId, Ledger, Sight, State};
 use crate::replica::arrivals::{Order, Place};
+use crate::replica::dates::ledger_of_arrival;
 
 /// Each state is worked out from all earlier writers, so a whole history would cost their square or more.
 const MOST_TO_SETTLE: usize = 128;
@@ -72,6 +73,15 @@ impl Merges {
         let Some(place) = self.writers.iter().take(MOST_TO_SETTLE).position(|id| *id == writer) else {
             return Ok(After::Unknown);
         };
-        past::settled(sight, key, &self.writers[..=place].iter().copied().collect()).map(After::Settled)
+        let writers = self.writers[..=place].iter().copied().collect();
+        let Some(arrival) = self.placed[place].0.arrival else {
+            return past::settled(sight, key, &writers).map(After::Settled);
+        };
+        // A commit that came later may doubt one of these, or may be one that was written off then.
+        match ledger_of_arrival(sight.session, arrival)? {
+            Some(then) => past::settled(&Sight::new(sight.session, &[]).within(then), key, &writers),
+            None => return Ok(After::Unknown),
+        }
+        .map(After::Settled)
     }
 }

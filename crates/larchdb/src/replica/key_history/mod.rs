@@ -209,7 +209,10 @@ impl Writes<'_> {
                 (&merges.all(), &merges.before(session, id)?.iter().copied().collect()),
                 id,
             )?;
-            ((made.is_some() || update.old != update.new).then_some(update), is_reordered)
+            let has_line = made.is_some()
+                || update.old != update.new
+                || past::changes_in_turn(&sight, key, &merges.all(), id)?;
+            (has_line.then_some(update), is_reordered)
         } else {
             (made, mark.is_some_and(|mark| !mark.targets().is_empty()))
         };

@@ -1,0 +1,31 @@
+//! Each line of a key's history says what mainline held, whatever came later.
+
+use crate::support::ends;
+
+#[test]
+fn one_of_two_reverts_of_the_same_write_has_a_line() {
+    let steps = "records; v2 set j C..; d3 set j .y.; v2 sync d3; v2 keep j 0; d3 keep j 1; v2 load d3; \
+         v2 sync d2; v2 revert 1; v2/t revert 0; v2 revert 0; v2 merge t";
+    ends("j=Ayp|Cxp", steps);
+}
+
+#[test]
+fn a_later_doubt_leaves_older_lines_as_they_were() {
+    let steps = "records; v1 rekey d1; v2 set j T; v2 sync d2; v2 set j ..q; v2 mirror; v2 set j -; \
+         v2+ sync d2; d1 set j A..";
+    ends("j=-|Axp|Axq", steps);
+}
+
+#[test]
+fn a_revert_with_no_line_still_counts_for_later_ones() {
+    let steps = "fields; v1 set j .x.; v1 send d2; d2 set j ..q; d1 set j .y.; v1 set j .~~; v1 sync d2; \
+         v1 revert 1; d2 sync d1; v1 sync d2; v2 sync d1; v2 set j -";
+    ends("j=-", steps);
+}
+
+#[test]
+fn a_save_is_no_put_back_once_a_twin_has_changed_what_lay_under_it() {
+    let steps = "v2 set k B; v2 sync d2; v2 set k A; v2 snapshot; v2 set k B; v2 sync d2; v2 restore; \
+         v2 sync d1; v2 save A B; v1 set k B; d1 sync d2; v2 get d2; v2 put k A";
+    ends("k=A|B", steps);
+}
