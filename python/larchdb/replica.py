@@ -200,9 +200,12 @@ class Replica:
             partial.replace(target)
         return Exported(*report)
 
-    def backup(self, path: StrPath) -> None:
-        """Makes a verified copy in an empty folder. It has this replica's key, to take its place."""
-        self._writer().backup(os.fspath(path))
+    def backup(self, path: StrPath, *, update: bool = False) -> None:
+        """Makes a verified copy in an empty folder. It has this replica's key, to take its place.
+
+        With `update`, an earlier backup in the folder is brought up to date, and only what is new is copied.
+        """
+        self._writer().backup(os.fspath(path), update)
 
     def watch(
         self,

@@ -41,6 +41,9 @@ def test_an_export_and_a_backup_hold_the_data(depot: Replica, main: Branch, tmp_
     assert main.import_file(file, key="lot").changed == 1
     depot.backup(tmp_path / "copy")
     assert larchdb.open(tmp_path / "copy").snapshot().root == main.root
+    main.update(c1="later")
+    depot.backup(tmp_path / "copy", update=True)
+    assert larchdb.open(tmp_path / "copy").snapshot().root == main.root
 
 
 def test_a_watch_on_a_range_passes_over_other_keys(main: Branch) -> None:

@@ -137,7 +137,7 @@ impl Error {
     /// The broad cause.
     pub fn kind(&self) -> ErrorKind {
         use larch_store::Error::{
-            Changed, Exists, InUse, NewerFormat, NotAStore, NotEmpty, TooLarge, UpgradeBlocked,
+            Changed, Exists, InUse, NewerFormat, NotAStore, NotEmpty, OtherBackup, TooLarge, UpgradeBlocked,
         };
         match self {
             Error::Transfer(larch_transfer::Error::Shelf(_)) => ErrorKind::Disk,
@@ -175,7 +175,13 @@ impl Error {
             Error::Store(error) if error.is_damage() => ErrorKind::Damaged,
             Error::Store(NotAStore(_)) => ErrorKind::NotFound,
             Error::Store(
-                Exists(_) | InUse(_) | UpgradeBlocked(_) | NotEmpty(_) | NewerFormat(_) | TooLarge { .. },
+                Exists(_)
+                | InUse(_)
+                | UpgradeBlocked(_)
+                | NotEmpty(_)
+                | OtherBackup(_)
+                | NewerFormat(_)
+                | TooLarge { .. },
             ) => ErrorKind::Invalid,
             Error::Store(Changed { .. }) => ErrorKind::HeadMoved,
             Error::Store(_) | Error::Io(_) => ErrorKind::Disk,

@@ -112,3 +112,45 @@ fn a_backup_of_two_busy_branches_is_of_one_moment() {
         assert!(first == second || first == second + 1, "{first} {second}");
     }
 }
+
+#[test]
+fn an_updated_backup_is_the_newest_moment_and_can_take_over() {
+    let fleet = Fleet::with_keys(2000);
+    let (van, dir) = (fleet.van("van-1"), fleet.dir.path().join("nightly"));
+    for night in 0..3 {
+        home(&van).put(key(night), "surveyed").unwrap();
+        fleet.sync(&van);
+        fleet.depot.gc().unwrap();
+        fleet.depot.update_backup(&dir).unwrap();
+        let backup = Replica::open(&dir).unwrap();
+        assert_eq!(states(&main_of(&backup)), states(&main_of(&fleet.depot)));
+        assert!(backup.verify().unwrap().damaged.is_empty());
+    }
+    drop(fleet.served);
+    let restored = serve(&Replica::open(&dir).unwrap(), &[]);
+    home(&van).put("after", "the restore").unwrap();
+    assert_eq!(van.sync(&restored.address).unwrap().commits_gained, 1);
+}
+
+#[test]
+fn no_update_overwrites_work_that_the_replica_may_lack() {
+    let fleet = Fleet::with_keys(10);
+    let [old, new, used] = ["old", "new", "used"].map(|name| fleet.dir.path().join(name));
+    let restored = fleet.depot.back_up(&old).unwrap();
+    home(&fleet.depot).put("later", "work").unwrap();
+    fleet.depot.back_up(&new).unwrap();
+    home(&fleet.depot.back_up(&used).unwrap()).put("saved", "in the backup").unwrap();
+    let van = fleet.van("van-1");
+    let refuses = |replica: &Replica, dir: &std::path::Path| {
+        let before = states(&main_of(&Replica::open(dir).unwrap()));
+        let refusal = replica.update_backup(dir).map(drop).unwrap_err();
+        assert_eq!(refusal.kind(), larchdb::ErrorKind::Invalid, "{refusal}");
+        assert_eq!(states(&main_of(&Replica::open(dir).unwrap())), before);
+    };
+    refuses(&van, &new);
+    refuses(&fleet.depot, &used);
+    refuses(&fleet.depot, fleet.depot.dir());
+    refuses(&restored, &new);
+    (0..20).for_each(|number| drop(home(&restored).put(key(number), "since the restore").unwrap()));
+    refuses(&restored, &new);
+}

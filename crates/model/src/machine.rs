@@ -157,9 +157,16 @@ impl Machine {
         Image { disk: self.disk.raw_copy(), ..self.image() }
     }
 
+    /// Updates its last backup, unless that is from before a restore.
     pub fn back_up(&self) -> Result<Image> {
-        let dir = PathBuf::from(format!("/backup-{}", self.disk.operations()));
-        self.replica.back_up(&dir)?;
+        let mut dir = PathBuf::from(format!("{}-backup", self.replica.dir().display()));
+        match self.replica.update_backup(&dir) {
+            Err(Error::Store(larch_store::Error::OtherBackup(_))) => {
+                dir = format!("/backup-{}", self.disk.operations()).into();
+                self.replica.back_up(&dir)?
+            }
+            updated => updated?,
+        };
         Ok(Image { dir, ..self.raw_copy() })
     }
 

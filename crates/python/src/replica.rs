@@ -211,8 +211,11 @@ impl Replica {
         })
     }
 
-    fn backup(&self, py: Python, path: PathBuf) -> Result<()> {
-        self.run(py, move |replica| replica.back_up(path).and_then(|_| replica.name_lost_edits()))
+    fn backup(&self, py: Python, path: PathBuf, update: bool) -> Result<()> {
+        self.run(py, move |replica| {
+            if update { replica.update_backup(path) } else { replica.back_up(path) }?;
+            replica.name_lost_edits()
+        })
     }
 
     fn watch(&self, py: Python, branch: String, since: Option<String>) -> Result<Watch> {

@@ -31,8 +31,25 @@ impl Ordinals {
         (0..self.0.len() * 64).filter(|ordinal| self.0[ordinal / 64] & (1 << (ordinal % 64)) != 0)
     }
 
+    /// Returns whether the ordinal is new.
+    fn insert(&mut self, ordinal: usize) -> bool {
+        let (words, bit) = (&mut self.0, 1 << (ordinal % 64));
+        words.resize(words.len().max(ordinal / 64 + 1), 0);
+        let is_new = words[ordinal / 64] & bit == 0;
+        words[ordinal / 64] |= bit;
+        is_new
+    }
+
     pub fn count(&self) -> usize {
         self.0.iter().map(|word| word.count_ones() as usize).sum()
+    }
+}
+
+impl FromIterator<usize> for Ordinals {
+    fn from_iter<All: IntoIterator<Item = usize>>(all: All) -> Ordinals {
+        let mut ordinals = Ordinals::default();
+        all.into_iter().for_each(|ordinal| _ = ordinals.insert(ordinal));
+        ordinals
     }
 }
 
@@ -41,7 +58,7 @@ impl Ordinals {
 pub(crate) struct Marks(pub HashMap<SegmentId, Ordinals, foldhash::fast::FixedState>);
 
 impl Marks {
-    fn contains(&self, place: Place) -> bool {
+    pub fn contains(&self, place: Place) -> bool {
         let (segment, ordinal) = split(place);
         let word = self.0.get(&segment).and_then(|ordinals| ordinals.0.get(ordinal / 64));
         word.is_some_and(|word| word & (1 << (ordinal % 64)) != 0)
@@ -57,11 +74,7 @@ impl Marks {
     /// Returns whether the place is new.
     fn insert(&mut self, place: Place) -> bool {
         let (segment, ordinal) = split(place);
-        let (words, bit) = (&mut self.0.entry(segment).or_default().0, 1 << (ordinal % 64));
-        words.resize(words.len().max(ordinal / 64 + 1), 0);
-        let is_new = words[ordinal / 64] & bit == 0;
-        words[ordinal / 64] |= bit;
-        is_new
+        self.0.entry(segment).or_default().insert(ordinal)
     }
 }
 

@@ -9,7 +9,7 @@ use larch_tree::Hash;
 use super::rescue::salvage::identity::replace_lost_identity;
 use super::{Replica, copies, rescue};
 use crate::tables::{HEADS_ASIDE, IDENTITY, INBOX_ASIDE, TAGS_ASIDE, UNFINISHED_BACKUP, if_damaged};
-use crate::{Environment, Error, Result};
+use crate::{Environment, Result};
 
 /// What [`Replica::verify`] found.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -51,12 +51,16 @@ impl Replica {
 
     /// Copies the store as of a moment that suits a backup.
     pub(super) fn copy_store(&self, dir: &Path) -> Result<Store> {
-        self.take_back_readable_commits();
-        let copy = || {
+        self.despite_deleted_damage(|| {
             let mut unfinished = Batch::default();
             UNFINISHED_BACKUP.set(&mut unfinished, &(), &());
-            Ok::<_, Error>(self.store().back_up_as_of(self.moment_for_backup()?, dir, unfinished)?)
-        };
+            Ok(self.store().back_up_as_of(self.moment_for_backup()?, dir, unfinished)?)
+        })
+    }
+
+    /// Makes a `copy`, and tries once more if it met damage that lay only in deleted work.
+    pub(super) fn despite_deleted_damage<T>(&self, copy: impl Fn() -> Result<T>) -> Result<T> {
+        self.take_back_readable_commits();
         let can_do_without = || self.store().verify().is_ok_and(|it| self.gets_round(&it.damaged));
         copy().or_else(|error| if error.is_on_this_disk() && can_do_without() { copy() } else { Err(error) })
     }

@@ -44,13 +44,24 @@ pub(crate) fn copy_live(
     live: &Ordinals,
     haste: Haste,
 ) -> Result<bool> {
+    copy_from(&[(from, live)], to, id, haste)
+}
+
+/// The same, where each of several stores gives some of the nodes.
+pub(crate) fn copy_from(
+    parts: &[(&Core, &Ordinals)],
+    to: &Directory,
+    id: SegmentId,
+    haste: Haste,
+) -> Result<bool> {
     let (mut rewrite, mut is_intact) = (Rewrite::begin(to, id)?, true);
     rewrite.is_gentle = haste == Haste::Gentle;
     let (mut ends, mut twins) = (HashMap::new(), Vec::new());
-    let ordinals = live.iter().collect_vec();
-    let reads = ordinals.chunks(COPIES_PER_READ).collect_vec();
+    let parts = parts.iter().map(|(from, live)| (*from, live.iter().collect_vec())).collect_vec();
+    let reads = parts.iter().flat_map(|(from, live)| live.chunks(COPIES_PER_READ).map(|some| (*from, some)));
+    let reads = reads.collect_vec();
     for reads in reads.chunks(if haste == Haste::Full { READS_AT_ONCE } else { 1 }) {
-        for entry in map_batch(reads, |ordinals| read(from, id, ordinals)).into_iter().flatten_ok() {
+        for entry in map_batch(reads, |(from, ordinals)| read(from, id, ordinals)).into_iter().flatten_ok() {
             let entry = entry?;
             is_intact &= entry.is_intact;
             if id.is_log() && ends.contains_key(&entry.fingerprint) {

@@ -6,7 +6,7 @@ mod sweep;
 
 use std::collections::BTreeSet;
 
-pub(crate) use copy::{Haste, copy_live};
+pub(crate) use copy::{Haste, copy_from, copy_live};
 
 use crate::log::Position;
 use crate::processes::Word;

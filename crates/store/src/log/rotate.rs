@@ -63,14 +63,24 @@ impl Appender<'_> {
         if self.log.tail.lock().is_fresh() { Ok(()) } else { self.rotate() }
     }
 
+    /// Starts a log that has other records. Their nodes must be in sealed segments, and durable.
+    pub fn restart_with(&self, catalog: &Catalog) -> Result<()> {
+        self.forget_spare()?;
+        self.rotate_to(catalog)
+    }
+
     fn rotate(&self) -> Result<()> {
+        self.rotate_to(&self.newest())
+    }
+
+    fn rotate_to(&self, catalog: &Catalog) -> Result<()> {
         let Log { directory, options, shared, .. } = self.log;
         self.log.check_in_place()?;
         self.check_last_frame()?;
         let spare = self.take_spare()?;
         let has_durable_name = spare.is_some();
         let (id, file) = spare.map_or_else(|| SegmentId::create_log(directory, shared), Ok)?;
-        let prepared = begin(directory, &*file, id, shared.get(Word::NextSegment), &self.newest(), options)
+        let prepared = begin(directory, &*file, id, shared.get(Word::NextSegment), catalog, options)
             .and_then(|start| {
                 if !has_durable_name {
                     directory.sync_segments()?;

@@ -95,6 +95,9 @@ pub fn gc(context: &mut Context) -> Result<()> {
 pub struct Backup {
     /// A new or empty directory. The copy holds this replica's secret key
     dir: PathBuf,
+    /// If the directory has an earlier backup of this replica, bring that up to date by copying only what is new
+    #[arg(long)]
+    update: bool,
     /// Copy even onto a file system, such as exFAT, that lets other users read that key
     #[arg(long)]
     // Off by default, because whoever reads the key can act as this replica. It only lets a backup go onto such a disk, so
@@ -102,10 +105,13 @@ pub struct Backup {
     expose_key: bool,
 }
 
-pub fn backup(context: &mut Context, Backup { dir, expose_key }: Backup) -> Result<()> {
+pub fn backup(context: &mut Context, Backup { dir, update, expose_key }: Backup) -> Result<()> {
     let replica = context.replica()?;
-    let copy = progress::busy("Copying", || {
-        if expose_key { replica.back_up_anywhere(&dir) } else { replica.back_up(&dir) }
+    let copy = progress::busy("Copying", || match (update, expose_key) {
+        (false, false) => replica.back_up(&dir),
+        (false, true) => replica.back_up_anywhere(&dir),
+        (true, false) => replica.update_backup(&dir),
+        (true, true) => replica.update_backup_anywhere(&dir),
     });
     let copy = copy.map_err(|error| match error {
         // A backup needs no room on the replica's own disk.

@@ -1,13 +1,17 @@
 //! A copy of a store as it stood at one moment, made while it is in use.
 
+mod update;
+
 use std::path::Path;
 
+use crate::catalog::Catalog;
 use crate::collect::{Haste, copy_live};
 use crate::directory::Directory;
 use crate::processes::Word;
 use crate::record::SetAside;
+use crate::segment::SegmentId;
 use crate::walk::Walk;
-use crate::{Batch, Options, Result, Session, Store};
+use crate::{Batch, Error, Options, Result, Session, Store};
 
 impl Store {
     /// Copies every record, and the nodes that they reach, into a new store in `dir`.
@@ -23,26 +27,37 @@ impl Store {
         let log = &self.core.log;
         Store::build(Directory::new(log.directory.disk.clone(), dir), Options::default(), |directory| {
             let mut walk = Walk::marking(&self.core);
-            walk.mark(&session.catalog().fold.trees())?;
-            let aside = SetAside::read(&session)?;
-            for item in session.scan(&[]) {
-                let (name, record) = item?;
-                if aside.holds(&name, &record) { changes.remove(name) } else { walk.mark(&record.trees)? }
-            }
+            mark_records(&mut walk, &session, &mut changes)?;
             for (&id, live) in &walk.into_marks()?.0 {
                 if !copy_live(&self.core, directory, id, live, Haste::Full)? {
-                    return Err(log.directory.corrupt(
-                        &id.name(),
-                        "a node fails its checksum, and `larch verify --repair-from` may mend it",
-                    ));
+                    return Err(damaged_node(&log.directory, id));
                 }
             }
             crate::usage::record_baseline(directory)?;
-            let mut catalog = session.catalog().clone();
-            if !changes.is_empty() {
-                catalog.apply(catalog.admit(&session, changes)?);
-            }
-            Ok((log.shared.get(Word::NextSegment), catalog))
+            Ok((log.shared.get(Word::NextSegment), catalog_with(&session, changes)?))
         })
     }
+}
+
+/// Walks the records that a backup has. It adds the removal of the others to `changes`.
+fn mark_records(walk: &mut Walk, session: &Session, changes: &mut Batch) -> Result<()> {
+    walk.mark(&session.catalog().fold.trees())?;
+    let aside = SetAside::read(session)?;
+    for item in session.scan(&[]) {
+        let (name, record) = item?;
+        if aside.holds(&name, &record) { changes.remove(name) } else { walk.mark(&record.trees)? }
+    }
+    Ok(())
+}
+
+fn catalog_with(session: &Session, changes: Batch) -> Result<Catalog> {
+    let mut catalog = session.catalog().clone();
+    if !changes.is_empty() {
+        catalog.apply(catalog.admit(session, changes)?);
+    }
+    Ok(catalog)
+}
+
+fn damaged_node(directory: &Directory, id: SegmentId) -> Error {
+    directory.corrupt(&id.name(), "a node fails its checksum, and `larch verify --repair-from` may mend it")
 }

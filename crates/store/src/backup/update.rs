@@ -1,0 +1,120 @@
+//! Bringing an earlier backup up to date.
+//!
+//! A backup has each node at the place where its original has it, so only the places that it lacks are copied. Its
+//! records change last, in the one step that starts a new log. Until then it is the earlier backup, whole.
+
+use std::collections::BTreeMap;
+
+use itertools::Itertools;
+use larch_tree::Link;
+
+use super::damaged_node;
+use crate::collect::{Haste, copy_from, copy_live};
+use crate::processes::Word;
+use crate::segment::{REWRITE, SegmentId};
+use crate::store::Core;
+use crate::walk::{Marks, Ordinals, Walk};
+use crate::{Batch, Error, Result, Session, Store};
+
+/// An update rewrites one byte to free room for so many that it has copied, unless over half of the backup is dead.
+const COPIED_PER_REWRITTEN: u64 = 8;
+
+impl Store {
+    /// Makes `backup` what [`back_up_as_of`](Store::back_up_as_of) would make now. It copies and rehashes only the nodes
+    /// that are new. If it fails or is cut short, `backup` is the earlier backup or else the new one.
+    pub fn update_backup(&self, session: Session, backup: &Store, mut changes: Batch) -> Result<()> {
+        let (source, target) = (&*self.core, &*backup.core);
+        let _rewriting = target.rewrite_lock.lock()?;
+        let wanted = marks_of(Walk::marking(source), &session, &mut changes)?;
+        let had = marks_of(Walk::marking(target), &backup.session()?, &mut Batch::default())?;
+        // The backup's own log must have a number that none of the original's segments has.
+        let next = source.log.shared.get(Word::NextSegment);
+        target.log.shared.update(Word::NextSegment, |own| own.max(next))?;
+        backup.amend_backup(Batch::default())?;
+
+        let mut update = || {
+            let copied = copy_new(source, target, &wanted, &had)?;
+            let is_new = |link: &Link| !had.contains(link.place);
+            let live = marks_of(Walk::inspecting(target, &is_new), &session, &mut changes)?;
+            Ok::<_, Error>((copied, live))
+        };
+        let (copied, live) = update().inspect_err(|_| _ = tidy(backup, &had, 0))?;
+        backup.restart_with(&session, changes)?;
+        // The update is done, and the next one tries again.
+        _ = tidy(backup, &live, copied / COPIED_PER_REWRITTEN).inspect_err(
+            |error| tracing::warn!(%error, "the backup keeps some files that it no longer needs"),
+        );
+        Ok(())
+    }
+
+    /// Changes a backup's records. A commit might fold them into nodes, at places which the original will come to use.
+    pub fn amend_backup(&self, changes: Batch) -> Result<()> {
+        self.restart_with(&self.session()?, changes)
+    }
+
+    fn restart_with(&self, session: &Session, changes: Batch) -> Result<()> {
+        let catalog = super::catalog_with(session, changes)?;
+        self.core.log.appender()?.restart_with(&catalog)
+    }
+}
+
+fn marks_of(mut walk: Walk, session: &Session, changes: &mut Batch) -> Result<Marks> {
+    super::mark_records(&mut walk, session, changes)?;
+    walk.into_marks()
+}
+
+/// Returns the bytes that it wrote.
+fn copy_new(source: &Core, target: &Core, wanted: &Marks, had: &Marks) -> Result<u64> {
+    let (none, mut new) = (Ordinals::default(), BTreeMap::new());
+    for (&id, wanted) in &wanted.0 {
+        let (shared, lacking): (Vec<_>, Vec<_>) = wanted.iter().partition(|it| had.contains(id.place(*it)));
+        for place in shared.into_iter().map(|ordinal| id.place(ordinal)) {
+            if source.locate(place)?.1.fingerprint != target.locate(place)?.1.fingerprint {
+                return Err(Error::OtherBackup(target.log.directory.root.clone()));
+            }
+        }
+        new.extend((!lacking.is_empty()).then(|| (id, Ordinals::from_iter(lacking))));
+    }
+    let (directory, mut bytes) = (&target.log.directory, 0);
+    for (id, lacking) in new {
+        let parts = [(target, had.0.get(&id).unwrap_or(&none)), (source, &lacking)];
+        if !copy_from(&parts, directory, id, Haste::Full)? {
+            return Err(damaged_node(&source.log.directory, id));
+        }
+        bytes += directory.size(&id.name())?.unwrap_or(0);
+    }
+    target.segments.announce_rewrite();
+    Ok(bytes)
+}
+
+/// Removes the segments that have nothing `live`, and rewrites the emptiest of the rest within a `budget` of bytes.
+fn tidy(backup: &Store, live: &Marks, mut budget: u64) -> Result<()> {
+    let (core, directory) = (&*backup.core, &backup.core.log.directory);
+    directory.remove(REWRITE)?;
+    // Somebody is still reading the earlier backup.
+    if backup.open_sessions()?.is_some() {
+        return Ok(());
+    }
+    let (log, mut sizes) = (core.log.rows().0, Vec::<(SegmentId, u64, u64)>::new());
+    for id in directory.segments()?.into_iter().filter(|id| *id != log) {
+        let Some(ordinals) = live.0.get(&id) else {
+            directory.remove(&id.name())?;
+            continue;
+        };
+        let rows = ordinals.iter().map(|ordinal| core.locate(id.place(ordinal)));
+        let kept = rows.map_ok(|(_, row)| u64::from(row.len)).sum::<Result<u64>>()?;
+        sizes.push((id, kept, directory.size(&id.name())?.unwrap_or(0).saturating_sub(kept)));
+    }
+    let (all_kept, mut all_dead) = sizes.iter().fold((0, 0), |sum, it| (sum.0 + it.1, sum.1 + it.2));
+    sizes.sort_by_key(|(_, kept, dead)| kept * 1024 / (kept + dead).max(1));
+    for (id, kept, dead) in sizes {
+        if dead < kept / 4 || kept > budget && all_dead <= all_kept {
+            break;
+        }
+        copy_live(core, directory, id, &live.0[&id], Haste::Full)?;
+        (budget, all_dead) = (budget.saturating_sub(kept), all_dead - dead);
+    }
+    core.segments.announce_rewrite();
+    directory.sync_segments()?;
+    crate::usage::record_baseline(directory)
+}
