@@ -3,13 +3,13 @@
 use std::path::Path;
 
 use itertools::Itertools;
+use larch_geometry::{self as geometry, Blob};
 use rusqlite::config::DbConfig;
 use rusqlite::functions::{Context, FunctionFlags};
 use rusqlite::types::Value;
 use rusqlite::{Connection, OpenFlags, params, params_from_iter};
 
 use crate::columns::Kind;
-use crate::geometry::{self, Blob};
 use crate::schema::{Row, Schema, UNDEFINED, WGS_84};
 use crate::{Bounds, Result, rtree};
 

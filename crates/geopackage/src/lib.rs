@@ -4,7 +4,6 @@
 
 mod columns;
 mod error;
-mod geometry;
 mod layer;
 mod read;
 mod rtree;
@@ -13,7 +12,7 @@ mod working_copy;
 mod write;
 
 pub use error::{Error, Result};
-pub use geometry::Bounds;
+pub use larch_geometry::Bounds;
 pub use read::{Features, MAGIC};
 pub use working_copy::{Choice, Conflict, Edit, Edits, Extent, Origin, Side, Token, WorkingCopy};
 pub use write::export;

@@ -14,7 +14,7 @@ use crate::error::refusal;
 use crate::layer::{self, quote};
 use crate::schema::{UNDEFINED, WGS_84};
 use crate::write::field_of;
-use crate::{Result, geometry, working_copy};
+use crate::{Result, working_copy};
 
 /// How every GeoPackage starts.
 pub const MAGIC: &[u8] = b"SQLite format 3\0";
@@ -89,7 +89,7 @@ impl Table {
 pub(crate) fn geometry_in(cell: ValueRef) -> Result<String, String> {
     match cell {
         ValueRef::Null => Ok("null".into()),
-        other => geometry::to_json(other.as_blob().unwrap_or_default())
+        other => larch_geometry::to_json(other.as_blob().unwrap_or_default())
             .map_err(|problem| format!("its geometry is broken: {problem}")),
     }
 }

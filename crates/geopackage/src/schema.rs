@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 
 use larch_formats::feature::{Record, system, text_of};
 use larch_formats::{Source, fold_parts};
+use larch_geometry::{self as geometry, Blob};
 use rusqlite::types::Value;
 use serde::{Deserialize, Serialize};
 
 use crate::columns::Kind;
 use crate::error::refusal;
-use crate::geometry::{self, Blob};
 use crate::{Bounds, Result};
 
 /// SQLite allows 2,000, and the layer has some of its own.

@@ -7,10 +7,10 @@ use larch_formats::feature::{
     Fields, KeyPattern, Record, check_geometry, has_broken_outline, has_lost_a_dimension, is_same_geometry,
     text_of, unwrapped, with_stored_digits,
 };
+use larch_geometry::Blob;
 use rusqlite::types::ValueRef;
 
 use crate::columns::{Kind, means};
-use crate::geometry::Blob;
 use crate::read::{Table, geometry_in};
 use crate::schema::Schema;
 

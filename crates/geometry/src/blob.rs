@@ -1,9 +1,7 @@
 //! Geometries as GeoJSON text, and as a GeoPackage holds them: a short header, and well-known binary.
 
 use std::fmt::Write;
-use std::str::FromStr;
 
-use geo::Intersects;
 use geo_traits::to_geo::ToGeoGeometry;
 use geo_traits::{
     CoordTrait, Dimensions, GeometryCollectionTrait, GeometryTrait, GeometryType, LineStringTrait,
@@ -11,11 +9,12 @@ use geo_traits::{
 };
 use larch_formats::feature::{check_geometry, items, text_of};
 use larch_formats::json::Object;
-use serde::{Deserialize, Serialize};
 use wkb::reader::Wkb;
 
+use crate::Bounds;
+
 /// By their numbers in well-known binary. The first stands for any.
-pub(crate) const TYPES: [&str; 8] = [
+pub const TYPES: [&str; 8] = [
     "Geometry",
     "Point",
     "LineString",
@@ -32,41 +31,11 @@ const COLLECTION: usize = 7;
 /// How far a "multi" type is from that of its parts.
 const MULTI: usize = 3;
 
-/// A box, in the coordinates of the data.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Bounds {
-    pub(crate) low: [f64; 2],
-    pub(crate) high: [f64; 2],
-}
+/// How deeply well-known text or binary may be nested.
+pub(crate) const MAX_DEPTH: usize = 12;
 
-impl Bounds {
-    /// The box with these edges, unless they are out of order or not finite.
-    pub fn new([west, south, east, north]: [f64; 4]) -> Result<Bounds, String> {
-        let is_sound = west <= east && south <= north && (east - west + north - south).is_finite();
-        let bounds = Bounds { low: [west, south], high: [east, north] };
-        is_sound.then_some(bounds).ok_or_else(|| NO_BOX.into())
-    }
-
-    pub(crate) fn union(self, other: Bounds) -> Bounds {
-        Bounds {
-            low: [0, 1].map(|axis| self.low[axis].min(other.low[axis])),
-            high: [0, 1].map(|axis| self.high[axis].max(other.high[axis])),
-        }
-    }
-}
-
-const NO_BOX: &str = "a box is four numbers, in the order west,south,east,north";
-
-impl FromStr for Bounds {
-    type Err = String;
-
-    fn from_str(text: &str) -> Result<Bounds, String> {
-        let numbers: Option<Vec<f64>> = text.split(',').map(|number| number.trim().parse().ok()).collect();
-        Bounds::new(numbers.and_then(|numbers| numbers.try_into().ok()).ok_or(NO_BOX)?)
-    }
-}
-
-pub(crate) fn type_of(json: &str) -> Option<usize> {
+/// The position in [`TYPES`] of a GeoJSON geometry's type.
+pub fn type_of(json: &str) -> Option<usize> {
     number_of(&Object::parse(json.as_bytes()).ok()?)
 }
 
@@ -76,7 +45,8 @@ fn number_of(geometry: &Object) -> Option<usize> {
 }
 
 /// A geometry that is ready for a file.
-pub(crate) struct Blob {
+pub struct Blob {
+    /// With the header.
     pub bytes: Vec<u8>,
     /// An empty geometry has none.
     pub bounds: Option<Bounds>,
@@ -113,13 +83,7 @@ impl Blob {
 
     /// Whether the geometry itself touches the box.
     pub fn touches(&self, area: Bounds) -> bool {
-        let Some(own) = self.bounds else { return false };
-        let exactly = || {
-            let geometry = parse(&self.bytes).ok()?.try_to_geometry()?;
-            Some(geometry.intersects(&geo::Rect::new(area.low, area.high)))
-        };
-        (0..2).all(|axis| own.low[axis] <= area.high[axis] && area.low[axis] <= own.high[axis])
-            && (area.union(own) == area || exactly().unwrap_or(true))
+        self.bounds.is_some_and(|own| own.touches(area, || read_binary(&self.bytes)?.try_to_geometry()))
     }
 }
 
@@ -210,36 +174,53 @@ impl Writer {
     }
 }
 
-fn parse(blob: &[u8]) -> Result<Wkb<'_>, &'static str> {
-    let unreadable = "it has curves, or is no geometry at all";
-    let [b'G', b'P', 0, flags, ..] = blob else { return Err(unreadable) };
-    let envelope = [0, 32, 48, 48, 64].get(usize::from(flags >> 1 & 7)).ok_or(unreadable)?;
-    Wkb::try_new(blob.get(8 + envelope..).ok_or(unreadable)?)
-        .ok()
-        .filter(has_matching_points)
-        .ok_or(unreadable)
+/// Well-known binary, with or without a GeoPackage's header.
+pub(crate) fn read_binary(mut bytes: &[u8]) -> Option<Wkb<'_>> {
+    if let [b'G', b'P', 0, flags, ..] = bytes {
+        bytes = bytes.get(8 + [0, 32, 48, 48, 64].get(usize::from(flags >> 1 & 7))?..)?;
+    }
+    skip(&mut &*bytes, MAX_DEPTH, None)?;
+    Wkb::try_new(bytes).ok()
 }
 
-/// The reader assumes that a multipoint's points have its own byte order and dimensions, and panics on some that do not.
-fn has_matching_points(geometry: &Wkb) -> bool {
-    let header = |bytes: &[u8]| {
-        let [order, kind @ ..] = *bytes.first_chunk::<5>()?;
-        Some((order, if order == 0 { u32::from_be_bytes(kind) } else { u32::from_le_bytes(kind) }))
+/// Passes over one geometry, if it is whole. The reader recurses without limit, and panics unless the parts of a "multi"
+/// geometry have the byte order and type that are `due`.
+fn skip(bytes: &mut &[u8], depth: usize, due: Option<(u8, u32)>) -> Option<()> {
+    // PostGIS's flags.
+    let (has_z, has_m, has_system) = (1 << 31, 1 << 30, 1 << 29);
+    let order = *bytes.split_off_first().filter(|order| **order < 2)?;
+    let number = |bytes: &mut &[u8]| {
+        let four = bytes.split_off(..4)?.try_into().ok()?;
+        Some(if order == 0 { u32::from_be_bytes(four) } else { u32::from_le_bytes(four) })
     };
-    match geometry.as_type() {
-        GeometryType::MultiPoint(it) => {
-            let due = header(it.buf()).map(|(order, kind)| (order, kind - MULTI as u32));
-            (0..it.num_points() as u64).all(|at| header(&it.buf()[it.point_offset(at) as usize..]) == due)
+    let code = number(bytes).filter(|code| due.is_none_or(|due| due == (order, *code)))?;
+    if code & has_system != 0 {
+        number(bytes)?;
+    }
+    let plain = (code & !(has_z | has_m | has_system)) as usize;
+    let flagged = (code & (has_z | has_m)).count_ones() as usize;
+    let size = 8 * ([2, 3, 3, 4].get(plain / 1000).filter(|it| **it == 2 || flagged == 0)? + flagged);
+    let line = |bytes: &mut &[u8]| {
+        let count = number(bytes)? as usize;
+        bytes.split_off(..count.checked_mul(size)?).map(drop)
+    };
+    match plain % 1000 {
+        POINT => bytes.split_off(..size).map(drop),
+        LINE => line(bytes),
+        POLYGON => (0..number(bytes)?).try_for_each(|_| line(bytes)),
+        kind @ 4..=COLLECTION => {
+            let due = (kind != COLLECTION).then(|| (order, (code & !has_system) - MULTI as u32));
+            (0..number(bytes)?).try_for_each(|_| skip(bytes, depth.checked_sub(1)?, due))
         }
-        GeometryType::GeometryCollection(it) => it.geometries().all(has_matching_points),
-        _ => true,
+        _ => None,
     }
 }
 
 /// The GeoJSON for a file's geometry, or why there is none.
-pub(crate) fn to_json(blob: &[u8]) -> Result<String, &'static str> {
+pub fn to_json(blob: &[u8]) -> Result<String, &'static str> {
     let mut json = String::with_capacity(2 * blob.len());
-    write_geometry(&mut json, &parse(blob)?).map(|()| json)
+    let geometry = read_binary(blob).filter(|_| blob.starts_with(b"GP"));
+    write_geometry(&mut json, &geometry.ok_or("it has curves, or is no geometry at all")?).map(|()| json)
 }
 
 type Written = Result<(), &'static str>;

@@ -1,0 +1,171 @@
+//! Finding the geometry in a stored value.
+
+use geo::CoordsIter;
+use geo_traits::to_geo::ToGeoGeometry;
+use larch_formats::json::{Object, text_of};
+
+use crate::Bounds;
+use crate::blob::{Blob, MAX_DEPTH, read_binary};
+
+/// What programs call a table's column of geometries, in any case.
+const COLUMNS: [&str; 8] = ["geometry", "geom", "the_geom", "wkt", "wkb", "wkb_geometry", "shape", "outline"];
+
+/// The part of a value that may be its geometry, not yet read. Equal ones lie in the same place.
+///
+/// ```
+/// use larch_geometry::{Bounds, Place};
+///
+/// let lot = Place::of(br#"{"lot":7,"WKT":"POLYGON ((0 0, 9 0, 9 9, 0 0))"}"#).unwrap();
+/// assert!(lot.touches(Bounds::point([8.0, 1.0])?) && !lot.touches(Bounds::point([1.0, 8.0])?));
+/// # Ok::<(), String>(())
+/// ```
+#[derive(Clone, Copy, PartialEq)]
+pub struct Place<'a>(Written<'a>);
+
+#[derive(Clone, Copy, PartialEq)]
+enum Written<'a> {
+    /// A GeoJSON geometry, or a string that has one of the other forms.
+    Json(&'a str),
+    /// Well-known text, or well-known binary as bytes or in hex.
+    Plain(&'a [u8]),
+}
+
+impl<'a> Place<'a> {
+    /// A feature's geometry, a record's column of geometries, or else the whole value.
+    pub fn of(value: &'a [u8]) -> Option<Place<'a>> {
+        if !value.trim_ascii_start().starts_with(b"{") {
+            return Some(Place(Written::Plain(value)));
+        }
+        let object = Object::parse(value).ok()?;
+        let column = |wanted: &&str| {
+            let mut members = object.0.iter().map(|(name, json)| (name, json.get()));
+            members.find(|(name, json)| name.eq_ignore_ascii_case(wanted) && json.starts_with(['{', '"']))
+        };
+        let is_geometry = || object.get("coordinates").or(object.get("geometries")).is_some();
+        let whole = || is_geometry().then(|| str::from_utf8(value).ok())?;
+        Some(Place(Written::Json(COLUMNS.iter().find_map(column).map(|it| it.1).or_else(whole)?)))
+    }
+
+    /// `None` if it is empty, or no geometry.
+    pub fn bounds(self) -> Option<Bounds> {
+        match self.0 {
+            Written::Json(json) if !json.starts_with('"') => Blob::of(json, 0)?.bounds,
+            _ => bounds_of(&self.well_known()?),
+        }
+    }
+
+    /// Whether the geometry itself has a point in `area`, whose edges count.
+    pub fn touches(self, area: Bounds) -> bool {
+        match self.0 {
+            Written::Json(json) if !json.starts_with('"') => {
+                Blob::of(json, 0).is_some_and(|it| it.touches(area))
+            }
+            _ => self
+                .well_known()
+                .is_some_and(|it| bounds_of(&it).is_some_and(|own| own.touches(area, || Some(it)))),
+        }
+    }
+
+    fn well_known(self) -> Option<geo::Geometry> {
+        match self.0 {
+            Written::Json(string) => read(text_of(string).ok()?.as_bytes()),
+            Written::Plain(bytes) => read(bytes),
+        }
+    }
+}
+
+fn read(bytes: &[u8]) -> Option<geo::Geometry> {
+    match bytes {
+        [0 | 1, ..] | [b'G', b'P', 0, ..] => read_binary(bytes)?.try_to_geometry(),
+        [b'0', b'0' | b'1', ..] => read_binary(&hex::decode(bytes.trim_ascii()).ok()?)?.try_to_geometry(),
+        text => read_text(str::from_utf8(text).ok()?.trim()),
+    }
+}
+
+fn read_text(text: &str) -> Option<geo::Geometry> {
+    // PostGIS writes the coordinate system first.
+    let has_system = text.get(..5).is_some_and(|start| start.eq_ignore_ascii_case("SRID="));
+    let text = if has_system { text.split_once(';')?.1 } else { text };
+    // The reader recurses, and reads no further than the first geometry.
+    let mut depth = 0usize;
+    let is_shallow = |byte| {
+        depth = (depth + usize::from(byte == b'(')).saturating_sub(usize::from(byte == b')'));
+        depth <= MAX_DEPTH
+    };
+    let is_whole = text.ends_with(')') && text.bytes().all(is_shallow);
+    is_whole.then(|| text.parse::<wkt::Wkt<f64>>().ok()?.try_into().ok())?
+}
+
+fn bounds_of(geometry: &geo::Geometry) -> Option<Bounds> {
+    let mut corners = geometry.coords_iter().map(|it| Bounds::point(it.into()).ok());
+    let first = corners.next()??;
+    corners.try_fold(first, |all, corner| Some(all.union(corner?)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const JSON: &str = r#"{"type":"Polygon","coordinates":[[[0,0],[9,0],[9,9],[0,9],[0,0]],[[4,4],[6,4],[6,6],[4,6],[4,4]]]}"#;
+    const TEXT: &str = "POLYGON ((0 0, 9 0, 9 9, 0 9, 0 0), (4 4, 6 4, 6 6, 4 6, 4 4))";
+
+    fn touches(value: &[u8], area: &str) -> bool {
+        Place::of(value).is_some_and(|place| place.touches(area.parse().expect("it is a box")))
+    }
+
+    #[test]
+    fn every_form_of_a_yard_with_a_hole_lies_in_the_same_place() {
+        let blob = Blob::of(JSON, 4326).expect("it is a geometry").bytes;
+        let binary = &blob[40..];
+        let with_system = [&[1, 3, 0, 0, 0x20], &4326u32.to_le_bytes()[..], &binary[5..]].concat();
+        let texts = [
+            JSON.into(),
+            format!(r#"{{"type":"Feature","properties":{{"shape":"round"}},"geometry":{JSON}}}"#),
+            TEXT.to_lowercase(),
+            format!(" SRID=4326;GEOMETRYCOLLECTION({TEXT})\n"),
+            "POLYGON Z ((0 0 1, 9 0 1, 9 9 1, 0 9 1), (4 4 1, 6 4 1, 6 6 1, 4 6 1))".into(),
+            format!(r#"{{"geom":null,"WKT":"{TEXT}"}}"#),
+            format!(r#"{{"the_geom":"{}"}}"#, hex::encode_upper(&with_system)),
+        ];
+        for value in texts.iter().map(String::as_bytes).chain([&blob[..], binary, &with_system]) {
+            let name = value.escape_ascii();
+            assert_eq!(Place::of(value).and_then(Place::bounds), "0,0,9,9".parse().ok(), "{name}");
+            let areas =
+                ["1,1,1,1", "9,9,9,9", "4,5,4,5", "-1,3,10,3", "5,5,5,5", "4.5,4.5,5,5", "9.1,0,10,9"];
+            assert_eq!(
+                areas.map(|it| touches(value, it)),
+                [true, true, true, true, false, false, false],
+                "{name}"
+            );
+        }
+    }
+
+    #[test]
+    fn other_values_lie_nowhere_and_none_panics() {
+        let deep_text = "GEOMETRYCOLLECTION(".repeat(100_000) + &")".repeat(100_000);
+        let deep_binary = [1, 7, 0, 0, 0, 1, 0, 0, 0].repeat(100_000);
+        let texts =
+            ["", "orchard", "POINT EMPTY", "POINT (1 2) of sale", "POINT (nan 1)", "[1,2]", "01", &deep_text];
+        for value in texts
+            .map(str::as_bytes)
+            .into_iter()
+            .chain([&deep_binary[..], &[1, 3, 0, 0, 0, 255, 255, 255, 255]])
+        {
+            assert!(!touches(value, "-9,-9,9,9"));
+        }
+        let many = r#"{"type":"GeometryCollection","geometries":[{"type":"MultiPoint","coordinates":[[1,2],[7,1]]},
+            {"type":"MultiLineString","coordinates":[[[1,1],[8,8]],[]]},{"type":"MultiPolygon","coordinates":[[],[[[0,0],[9,0],[9,9]]]]}]}"#;
+        for sound in [Blob::of(many, 0).expect("it is a geometry").bytes, TEXT.into(), many.into()] {
+            for (at, flip) in
+                (0..sound.len()).flat_map(|at| [1, 2, 0x10, 0x20, 0x40, 0x80, 0xff].map(|it| (at, it)))
+            {
+                let mut flipped = sound.clone();
+                flipped[at] ^= flip;
+                for value in [&flipped[..], &flipped[..=at]] {
+                    let has_bounds = Place::of(value).and_then(Place::bounds).is_some();
+                    assert!(has_bounds || !(touches(value, "3,3,3,3") | touches(value, "2,3,4,5")));
+                }
+            }
+        }
+    }
+}

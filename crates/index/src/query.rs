@@ -1,0 +1,79 @@
+//! What is indexed, and what is asked.
+
+use std::borrow::Cow;
+use std::fmt;
+
+use larch_formats::json::{Record, text_of};
+use larch_geometry::{Bounds, Place};
+use serde::{Deserialize, Serialize};
+
+use crate::Rect;
+
+/// What an index is of.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Subject {
+    /// Where each record's geometry lies.
+    Place,
+    /// The field of this name, in JSON records and in the properties of features.
+    Field(String),
+}
+
+impl fmt::Display for Subject {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Subject::Place => out.write_str("place"),
+            Subject::Field(name) => write!(out, "field {name}"),
+        }
+    }
+}
+
+/// What a row of a table would show.
+fn cell<'a>(record: &'a Record, name: &str) -> Option<Cow<'a, str>> {
+    text_of(record.fields.get(name).map(|json| &json[..]).or_else(|| record.member(name))?).ok()
+}
+
+impl Subject {
+    /// What an entry must cover for `value` to be found, unless no query can match it.
+    pub(crate) fn rect(&self, value: &[u8]) -> Option<Rect> {
+        match self {
+            Subject::Place => Some(Rect::from(Place::of(value)?.bounds()?).widened()),
+            Subject::Field(name) => Some(Rect::of_text(&cell(&Record::parse(value)?, name)?)),
+        }
+    }
+
+    /// The entry that a key needs for its `new` value, unless the one for its `old` value serves.
+    pub fn stray(&self, old: Option<&[u8]>, new: Option<&[u8]>) -> Option<Rect> {
+        if *self == Subject::Place && old.and_then(Place::of) == Place::of(new?) {
+            return None;
+        }
+        let new = self.rect(new?)?;
+        old.and_then(|old| self.rect(old)).is_none_or(|old| old.union(new) != old).then_some(new)
+    }
+}
+
+/// Which records to find. They must meet every condition.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Query {
+    /// A box or a point that the record's geometry must touch.
+    pub area: Option<Bounds>,
+    /// Fields, each with the text that it must have. A number or a truth is its JSON text, and null is empty.
+    pub fields: Vec<(String, String)>,
+}
+
+impl Query {
+    /// Whether a value meets it.
+    pub fn matches(&self, value: &[u8]) -> bool {
+        let has_fields = |record: Record| {
+            self.fields.iter().all(|(name, text)| cell(&record, name).is_some_and(|cell| cell == *text))
+        };
+        (self.fields.is_empty() || Record::parse(value).is_some_and(has_fields))
+            && self.area.is_none_or(|area| Place::of(value).is_some_and(|place| place.touches(area)))
+    }
+
+    /// For each condition, the index that can help, and what to look for in it.
+    pub fn conditions(&self) -> impl Iterator<Item = (Subject, Rect)> {
+        let fields =
+            self.fields.iter().map(|(name, text)| (Subject::Field(name.clone()), Rect::of_text(text)));
+        self.area.map(|area| (Subject::Place, area.into())).into_iter().chain(fields)
+    }
+}
