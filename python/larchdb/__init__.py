@@ -19,6 +19,7 @@ from .errors import (
     NotHeldError,
     PeerError,
     RefusedError,
+    ScanWarning,
 )
 from .records import (
     Change,
@@ -35,6 +36,7 @@ from .records import (
     History,
     Hold,
     Imported,
+    Index,
     Links,
     Mark,
     Member,
@@ -86,6 +88,7 @@ __all__ = [
     "History",
     "Hold",
     "Imported",
+    "Index",
     "InvalidError",
     "LarchError",
     "Links",
@@ -105,6 +108,7 @@ __all__ = [
     "Remaining",
     "Replica",
     "Reverted",
+    "ScanWarning",
     "Scope",
     "Server",
     "Side",

@@ -47,3 +47,7 @@ class DiskError(LarchError):
 
 class ForkError(LarchError):
     """This process was forked from one that had opened a replica."""
+
+
+class ScanWarning(UserWarning):
+    """A search has to read every record of some keys. Its answer is right, but an index would be quicker."""

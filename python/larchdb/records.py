@@ -390,6 +390,15 @@ class Status(NamedTuple):
     taken_back: tuple[TakenBack, ...]
 
 
+class Index(NamedTuple):
+    """An index of a field, or of places if `field` is None. Searches scan while it is not `built`."""
+
+    field: str | None
+    keys: list[tuple[bytes, bytes | None]]
+    built: bool
+    bytes: int
+
+
 class Collected(NamedTuple):
     """What a collection freed and kept."""
 

@@ -19,6 +19,7 @@ from .records import (
     Exported,
     Held,
     History,
+    Index,
     Mark,
     Member,
     Membership,
@@ -185,13 +186,17 @@ class Replica:
         start: Data | None = None,
         stop: Data | None = None,
         format: Literal["jsonl", "csv", "geojson", "geojsonl", "geojsons", "gpkg"] | None = None,
+        bbox: Sequence[float] | None = None,
     ) -> Exported:
-        """Writes a range as a file, whole or not at all. Without `format`, the file's extension decides."""
+        """Writes a range as a file, whole or not at all. Without `format`, the file's extension decides.
+
+        With `bbox`, which is west, south, east and north, only the records that touch it are written.
+        """
         target = Path(path).resolve()
         if target.exists() and not target.is_file():
             raise InvalidError(f"{path} is not an ordinary file")
         with tempfile.TemporaryDirectory(prefix="larch-export-", dir=target.parent) as folder:
-            partial, keys = Path(folder, target.name), (prefix, start, stop)
+            partial, keys = Path(folder, target.name), ((prefix, start, stop), bbox)
             report = self._replica.export(self._name(revision), str(partial), Path(path).name, format, keys)
             with partial.open("rb") as file:
                 os.fsync(file)
@@ -199,6 +204,25 @@ class Replica:
                 shutil.copymode(target, partial)
             partial.replace(target)
         return Exported(*report)
+
+    def indexes(self) -> tuple[Index, ...]:
+        """This replica's indexes, which make `find` quick."""
+        return self._replica.indexes()
+
+    def add_index(
+        self,
+        field: str | None = None,
+        *,
+        prefix: Data | None = None,
+        start: Data | None = None,
+        stop: Data | None = None,
+    ) -> Index:
+        """Makes or widens the index of a field, or with no field that of places. It reads the whole range."""
+        return self._writer().add_index(field, (prefix, start, stop))
+
+    def drop_index(self, field: str | None = None) -> None:
+        """Drops the index of a field, or with no field that of places."""
+        self._writer().drop_index(field)
 
     def backup(self, path: StrPath, *, update: bool = False) -> None:
         """Makes a verified copy in an empty folder. It has this replica's key, to take its place.

@@ -1,12 +1,14 @@
 """Reading a version."""
 
+import json
+import warnings
 from abc import abstractmethod
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping, Sequence
 from datetime import date
 
 from . import _native
 from ._mapping import Ordered
-from .errors import InvalidError
+from .errors import InvalidError, ScanWarning
 from .records import Change, Commit, Conflict, ConflictSummary, Data, History
 from .writes import Writes
 
@@ -96,6 +98,27 @@ class Version(Ordered):
     ) -> Iterator[tuple[bytes, bytes]]:
         """The items whose keys begin with `prefix` and have `start <= key < stop`, where those are given."""
         return self._now().items((prefix, start, stop), reverse)
+
+    def find(
+        self,
+        *,
+        at: Sequence[float] | None = None,
+        bbox: Sequence[float] | None = None,
+        where: Mapping[str, str | int | float | bool | None] | None = None,
+        prefix: Data | None = None,
+        start: Data | None = None,
+        stop: Data | None = None,
+    ) -> Iterator[tuple[bytes, bytes]]:
+        """The items that `scan` would give, and that meet every condition.
+
+        A geometry must touch the point `at` (x, y) or the `bbox` (west, south, east, north). Each field in
+        `where` must have just that text. If no index helps, it scans and gives a `ScanWarning`.
+        """
+        fields = json.dumps(dict(where or {}), separators=(",", ":"))
+        items, reason = self._replica.find(self._now(), (at, bbox, fields), (prefix, start, stop))
+        if reason is not None:
+            warnings.warn(reason, ScanWarning, stacklevel=2)
+        return items
 
     def scan_keys(
         self,

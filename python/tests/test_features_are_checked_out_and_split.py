@@ -17,7 +17,7 @@ def lot(key: str, x: int) -> str:
 def test_a_working_copy_is_checked_in(main: Branch, tmp_path: Path) -> None:
     file = tmp_path / "work.gpkg"
     main.update(a1=lot("a1", 1), a2=lot("a2", 2), a3=lot("a3", 9), a4="no feature", b=lot("b", 1))
-    assert main.checkout(file, prefix="a", bbox=(0, -1, 3, 1)) == (2, 1)
+    assert main.checkout(file, prefix="a", bbox=(0, -1, 3, 1)) == (2, 0)
     with pytest.raises(InvalidError, match="exists"):
         main.checkout(file)
     with pytest.raises(InvalidError, match="checkin"):

@@ -17,11 +17,26 @@ pub fn apply(
     tree: Tree,
     blocks: impl Iterator<Item = Result<Bytes>>,
 ) -> Result<Tree> {
+    apply_observed(nodes, base, tree, blocks, &|_| ())
+}
+
+/// It is shown some edits, each with the value that it replaces.
+pub type Observer<'a> = &'a (dyn Fn(&[Difference]) + Sync);
+
+/// [`apply`], which shows every edit to `observer`, in any order and on any thread.
+pub fn apply_observed(
+    nodes: &dyn Nodes,
+    base: Tree,
+    tree: Tree,
+    blocks: impl Iterator<Item = Result<Bytes>>,
+    observer: Observer,
+) -> Result<Tree> {
     let mut earlier = Vec::new();
-    let ranges = chain::all_parts(blocks).map_ok(|part| Encoded { base, part });
+    let ranges = chain::all_parts(blocks).map_ok(|part| Encoded { base, part, observer });
     let applied = tree.apply_by_ranges(nodes, ranges, |nodes, (part, mut changes)| {
         if part.is_linked() {
             changes = block::decode(nodes, base, &part.bytes, &earlier)?;
+            observer(&changes);
         }
         earlier = part.text_for_next(&earlier, &changes);
         Ok(if part.is_linked() { edits_of(changes) } else { Vec::new() })
@@ -32,12 +47,13 @@ pub fn apply(
     })
 }
 
-struct Encoded {
+struct Encoded<'a> {
+    observer: Observer<'a>,
     base: Tree,
     part: Part,
 }
 
-impl RangeOfEdits for Encoded {
+impl RangeOfEdits for Encoded<'_> {
     /// The part, and its changes if the next part may need them.
     type Notes = (Part, Vec<Difference>);
     type Error = Error;
@@ -47,9 +63,10 @@ impl RangeOfEdits for Encoded {
     }
 
     fn edits(self, nodes: &dyn Nodes) -> Result<(Vec<Edit>, Self::Notes)> {
-        let Encoded { base, part } = self;
+        let Encoded { base, part, observer } = self;
         let changes =
             if part.is_linked() { Vec::new() } else { block::decode(nodes, base, &part.bytes, &[])? };
+        observer(&changes);
         let for_next = if part.is_followed { changes.clone() } else { Vec::new() };
         Ok((edits_of(changes), (part, for_next)))
     }

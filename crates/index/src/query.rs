@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::fmt;
 
-use larch_formats::json::{Record, text_of};
+use larch_formats::json::{Object, Record, text_of};
 use larch_geometry::{Bounds, Place};
 use serde::{Deserialize, Serialize};
 
@@ -33,6 +33,15 @@ fn cell<'a>(record: &'a Record, name: &str) -> Option<Cow<'a, str>> {
 }
 
 impl Subject {
+    /// The one that a command names: `place` alone, or `field` with a name.
+    pub fn named(kind: &str, field: Option<String>) -> Result<Subject, &'static str> {
+        match (kind, field) {
+            ("place", None) => Ok(Subject::Place),
+            ("field", Some(name)) => Ok(Subject::Field(name)),
+            _ => Err("an index is of `place`, with no name, or of a `field`, with its name"),
+        }
+    }
+
     /// What an entry must cover for `value` to be found, unless no query can match it.
     pub(crate) fn rect(&self, value: &[u8]) -> Option<Rect> {
         match self {
@@ -61,6 +70,21 @@ pub struct Query {
 }
 
 impl Query {
+    /// One of its [`fields`](Query::fields), from text such as `owner=Ines`.
+    pub fn parse_field(text: &str) -> Result<(String, String), String> {
+        let (name, text) = text.split_once('=').ok_or("give a field and its text, such as owner=Ines")?;
+        Ok((name.into(), text.into()))
+    }
+
+    /// All of them, from a JSON object.
+    pub fn parse_fields(json: &str) -> Result<Vec<(String, String)>, String> {
+        let unreadable = |error| format!("the fields to find are no JSON object: {error}");
+        let fields = Object::parse(json.as_bytes()).map_err(unreadable)?.0.into_iter();
+        fields
+            .map(|(name, json)| Ok((name.into(), text_of(json.get()).map_err(unreadable)?.into())))
+            .collect()
+    }
+
     /// Whether a value meets it.
     pub fn matches(&self, value: &[u8]) -> bool {
         let has_fields = |record: Record| {

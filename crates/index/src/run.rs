@@ -15,7 +15,7 @@ use crate::page::{Entry, Page};
 use crate::spans::{PER_PAGE, Span, SpanPage, after};
 
 /// A page of these is small enough to lie in a leaf.
-const ENTRIES_PER_PAGE: usize = 96;
+const ENTRIES_PER_PAGE: usize = 128;
 /// The bits of a coordinate where a page's entries lie side by side, and where they may be scattered.
 pub(crate) const DENSE: u32 = 10;
 const SPARSE: u32 = 22;

@@ -14,6 +14,7 @@ mod a_guess_is_never_taken_for_a_fact;
 mod a_message_decides_nothing;
 mod a_name_never_shadows_an_id;
 mod a_restored_depot_forgets_no_revocation;
+mod a_search_equals_a_scan;
 mod a_slip_waits_for_an_operator;
 mod a_slow_download_outlasts_collections;
 mod a_transaction_cannot_wait_for_itself;

@@ -6,6 +6,7 @@ mod branch;
 mod calling;
 mod conflicts;
 mod errors;
+mod find;
 mod fork;
 mod handover;
 mod marks;

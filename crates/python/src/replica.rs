@@ -13,6 +13,7 @@ use crate::arguments::{Data, Keys, Spans, coverage, parse, spans};
 use crate::branch::Branch;
 use crate::calling::call_named;
 use crate::errors::{Result, invalid};
+use crate::find;
 use crate::fork::{Unforked, watch_for_forks};
 use crate::records::Record;
 use crate::server::Server;
@@ -198,17 +199,55 @@ impl Replica {
         path: PathBuf,
         name: String,
         format: Option<&str>,
-        keys: Keys,
+        part: (Keys, Option<[f64; 4]>),
     ) -> Result<(u64, u64, Vec<String>)> {
+        let (keys, bbox) = part;
+        let area = bbox.map(larchdb::Bounds::new).transpose().map_err(invalid)?;
         let by_name = Format::of_path(name.as_ref()).filter(|_| !name.to_ascii_lowercase().ends_with(".tsv"));
         let format = format.map(parse).transpose()?.or(by_name);
         let format = format
             .ok_or_else(|| invalid("name the file .jsonl, .csv, .geojson or .gpkg, or give a format"))?;
         let options = ExportOptions { format, range: keys.0, name: Some(name) };
         self.run(py, move |replica| {
-            let done = replica.export(&revision, &options, std::fs::File::create(path)?, |_| ())?;
+            let done =
+                replica.export_within(&revision, &options, area, std::fs::File::create(path)?, |_| ())?;
             Ok((done.keys, done.left_out_count, done.notes))
         })
+    }
+
+    /// Also gives the reason, if it scans.
+    fn find(
+        &self,
+        py: Python,
+        version: &Snapshot,
+        conditions: find::Conditions,
+        keys: Keys,
+    ) -> Result<(Stream, Option<String>)> {
+        let (version, query) = (version.0.get()?.clone(), find::query(conditions)?);
+        let found = self.run(py, move |replica| replica.find(&version, query, keys.0))?;
+        let reason = found.unindexed().map(|reason| reason.to_string());
+        Ok((find::matches(found)?, reason))
+    }
+
+    fn indexes<'py>(&self, py: Python<'py>) -> Result<Bound<'py, PyAny>> {
+        self.report(py, |replica| replica.indexes().list())
+    }
+
+    fn add_index<'py>(
+        &self,
+        py: Python<'py>,
+        field: Option<String>,
+        keys: Keys,
+    ) -> Result<Bound<'py, PyAny>> {
+        let (replica, subject) = (self.0.get()?.clone(), find::subject(field));
+        let added = interruptibly(py, move |abandoned| {
+            Ok(replica.indexes().add(subject, keys.0, |_| abandoned.check())?)
+        })?;
+        Ok(added.to_python(py)?)
+    }
+
+    fn drop_index(&self, py: Python, field: Option<String>) -> Result<()> {
+        self.run(py, |replica| replica.indexes().remove(&find::subject(field)))
     }
 
     fn backup(&self, py: Python, path: PathBuf, update: bool) -> Result<()> {

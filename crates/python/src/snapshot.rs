@@ -14,7 +14,7 @@ use crate::stream::{Stream, Unsearched};
 use crate::waiting::interruptibly;
 
 #[pyclass(frozen, module = "larchdb._native")]
-pub struct Snapshot(Unforked<larchdb::Snapshot>);
+pub struct Snapshot(pub Unforked<larchdb::Snapshot>);
 
 impl From<larchdb::Snapshot> for Snapshot {
     fn from(snapshot: larchdb::Snapshot) -> Snapshot {

@@ -192,7 +192,11 @@ impl Stream {
         std::thread::Builder::new()
             .spawn(move || _ = items.try_for_each(|item| send.send(item)))
             .map_err(no_thread)?;
-        Ok(Stream(Ending::new(Reading::new(Box::new(()), |_| Box::new(fetched)))))
+        Ok(Stream::received(fetched))
+    }
+
+    pub fn received<T: Item>(items: mpsc::Receiver<larchdb::Result<T>>) -> Stream {
+        Stream(Ending::new(Reading::new(Box::new(()), |_| Box::new(items))))
     }
 }
 

@@ -67,12 +67,15 @@ impl Exchange {
 
         let mut blocks = self.shelf.blocks_within(parcel, start..arrived)?;
         let run = std::iter::from_fn(|| (blocks.position() - start < LONGEST_RUN).then(|| blocks.next())?);
-        let (blend, so_far) = self.code(|| {
+        let (blend, strays, so_far) = self.code(|| {
             let mut run = run.peekable();
             let (blend, so_far) =
                 bases.read_picks(&session, &mut run, blend)?.map_or((blend, so_far), |it| (it, it));
-            Ok::<_, Error>((blend, Reader::new(run).apply_part(&session, blend, so_far)?))
+            let strays = self.replica.indexes().strays_from(&session, [blend, so_far]);
+            let so_far = Reader::new(run).apply_part(&session, blend, so_far, &|it| strays.see(it))?;
+            Ok::<_, Error>((blend, strays, so_far))
         })?;
+        strays.reach(so_far);
         let position = blocks.position();
         if position == parcel.bytes {
             self.arrive(bases.start, checked(so_far, claim.to)?, step, true)?;

@@ -3,6 +3,7 @@
 use std::io::Write;
 
 use larch_formats::{ExportId, Format, LeftOut, WriteOptions, short_hash};
+use larch_tree::{Edit, Tree};
 
 use super::geopackage::Spool;
 use super::rows::NAMED_KEYS;
@@ -11,7 +12,7 @@ use crate::encoding::encode;
 use crate::history::exports::{Shown, view_of};
 use crate::history::imports::Imports;
 use crate::history::tables;
-use crate::{Replica, Result, Snapshot, names};
+use crate::{Bounds, Found, Replica, Result, Snapshot, names};
 
 impl Replica {
     /// Writes a range of `revision` to `out`. Each row has a stamp of what it showed, so that importing the
@@ -36,18 +37,32 @@ impl Replica {
         out: impl Write + Send,
         progress: impl Fn(u64) + Sync,
     ) -> Result<Exported> {
+        self.export_within(revision, options, None, out, progress)
+    }
+
+    /// [`export`](Replica::export), of only the records that touch `area`, if there is one. Importing that file never
+    /// deletes a record that lay outside.
+    pub fn export_within(
+        &self,
+        revision: &str,
+        options: &ExportOptions,
+        area: Option<Bounds>,
+        out: impl Write + Send,
+        progress: impl Fn(u64) + Sync,
+    ) -> Result<Exported> {
         let (from, range) = (self.snapshot_of(revision, options.range.clone())?, &options.range);
         let has_conflicts = from.stored_conflicts(range.clone()).next().transpose()?.is_some();
         let guess = from.guesses()?.keys(range.clone()).next().transpose()?;
         let mut source = Selection::new(&from, range.clone());
         (source.has_conflicts, source.progress) = (has_conflicts, &progress);
         source.omits_lineage = options.format != Format::JsonLines;
+        let scan_note = source.keep_within(self, area)?;
         let (mut left_out, mut left_out_count) = (Vec::new(), 0);
         let mut leave_out = |entry: LeftOut| {
             left_out_count += 1;
             left_out.extend((left_out.len() < NAMED_KEYS).then_some(entry));
         };
-        let export = self.name_export(&from, options)?;
+        let export = self.name_export(&from, options, area)?;
         let how = WriteOptions { export, layout: layouts::find(from.nodes(), range)? };
         let keys = if options.format == Format::GeoPackage {
             let spool = Spool::new(self.dir())?;
@@ -62,11 +77,12 @@ impl Replica {
             })?
         };
         // A replica on a full or read-only disk must still give up its data.
-        let failure = self.note_export(&from, revision, export, options).err();
+        let failure = self.note_export(&from, source.found.as_ref(), revision, export, options).err();
         let mut notes = Vec::from_iter(failure.map(|error| {
             let file = options.name.as_deref().unwrap_or("this file");
             format!("the export could not be noted, so an import of {file} may refuse rows that other work has changed: {error}")
         }));
+        notes.extend(scan_note);
         notes.extend(guess.map(|key| {
             format!(
                 "the key \"{}\", and perhaps others, is provisional until a depot has merged a withdrawal; for a file that is certain, sync and export again",
@@ -91,8 +107,11 @@ impl Replica {
         &self,
         from: &Snapshot,
         ExportOptions { format, range, .. }: &ExportOptions,
+        area: Option<Bounds>,
     ) -> Result<ExportId> {
         let (session, view) = (from.nodes(), view_of(from.version().contents, range));
+        // No replica may take it for an export of the whole range.
+        let view = area.map_or(view, |area| short_hash(&encode(&(view, area))));
         let plain = ExportId { format: *format, fleet: origins::fleet_of(self), view, turn: [0; 2] };
         if *format == Format::JsonLines {
             let last =
@@ -111,13 +130,19 @@ impl Replica {
     fn note_export(
         &self,
         from: &Snapshot,
+        found: Option<&Found>,
         revision: &str,
         id: ExportId,
         options: &ExportOptions,
     ) -> Result<()> {
         let is_local = !names::is_shared(revision) && tables::BRANCHES.has(from.nodes(), &revision.into())?;
+        let mut head = from.head().clone();
+        if let Some(found) = found {
+            let shown = found.matches().map(|record| Ok(record.map(|it| Edit::put(it.key, it.value))?));
+            head.working.contents = Tree::EMPTY.apply(from.nodes(), shown)?;
+        }
         let (session, branch) = (self.session()?, is_local.then(|| revision.into()));
-        let note = Shown::note((from.nodes(), &session), id, from.head(), branch, options.range.clone())?;
+        let note = Shown::note((from.nodes(), &session), id, &head, branch, options.range.clone())?;
         Ok(from.nodes().commit(note)?)
     }
 }

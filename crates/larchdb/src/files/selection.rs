@@ -1,18 +1,20 @@
 //! A range of one version, as the writers of files read it.
 
 use bytes::Bytes;
-use itertools::Itertools;
+use itertools::{Either, Itertools};
 use larch_formats::{Entry, SidesDigest, Source, short_hash};
 use larch_tree::{Hash, KeyRange};
 
-use crate::Snapshot;
 use crate::encoding::encode;
 use crate::history::superseded::parent_of;
+use crate::{Bounds, Found, Query, Replica, Result, Snapshot};
 
 /// A range of one version, which all cores can read at once through [`larch_formats::fold_parts`].
 pub struct Selection<'a> {
     snapshot: &'a Snapshot,
     range: KeyRange,
+    /// A search of that range, whose matches are the only entries.
+    pub(super) found: Option<Found>,
     pub(super) has_conflicts: bool,
     pub(super) omits_lineage: bool,
     /// It is told how many more keys have been read.
@@ -22,18 +24,39 @@ pub struct Selection<'a> {
 impl<'a> Selection<'a> {
     /// The entries in `range`, with none marked as provisional.
     pub fn new(snapshot: &'a Snapshot, range: KeyRange) -> Selection<'a> {
-        Selection { snapshot, range, has_conflicts: false, omits_lineage: false, progress: &|_| () }
+        Selection {
+            snapshot,
+            range,
+            found: None,
+            has_conflicts: false,
+            omits_lineage: false,
+            progress: &|_| (),
+        }
+    }
+
+    /// Only those that touch `area`, if there is one. It gives a note if that takes a scan.
+    pub(super) fn keep_within(&mut self, replica: &Replica, area: Option<Bounds>) -> Result<Option<String>> {
+        let find = |_| replica.find(self.snapshot, Query { area, ..Query::default() }, self.range.clone());
+        self.found = area.map(find).transpose()?;
+        Ok(self.found.as_ref().and_then(Found::unindexed).map(|reason| reason.to_string()))
     }
 }
 
 impl Source for Selection<'_> {
     fn parts(&self, keys: u64) -> impl Iterator<Item = larch_tree::Result<KeyRange>> {
-        let parts = std::iter::once(self.snapshot.split(self.range.clone(), keys)).flatten_ok();
-        parts.map(|part| Ok(part??)).inspect(move |_| (self.progress)(keys))
+        let all = || std::iter::once(self.snapshot.split(self.range.clone(), keys)).flatten_ok();
+        let parts = match &self.found {
+            Some(found) => Either::Left(found.parts(keys)),
+            None => Either::Right(all().map(|part| Ok(part??))),
+        };
+        parts.inspect(move |_| (self.progress)(keys))
     }
 
     fn entries(&self, range: KeyRange) -> impl Iterator<Item = Entry> {
-        let entries = self.snapshot.range(range).map(|entry| Ok(entry?));
+        let entries = match &self.found {
+            Some(found) => Either::Left(found.entries(range)),
+            None => Either::Right(self.snapshot.range(range).map(|entry| Ok(entry?))),
+        };
         entries.filter_ok(|(key, _)| !self.omits_lineage || parent_of(key).is_none())
     }
 

@@ -277,7 +277,14 @@ pub fn trim(session: &Session, default_branch: &str) -> Result<Batch> {
         let head = tables::BRANCHES.get(session, &branch)?.filter(|_| ExportId::parse(&id).is_some());
         let moved = head.map(|head| head.working.contents).map(|version| {
             let allowance = (version.len() / KEYS_PER_OVERRIDE).max(LEAST_ALLOWANCE).saturating_sub(kept);
-            shown.clone().moved_to(session, versions.base_for(session, &shown, version)?, allowance)
+            let moved =
+                shown.clone().moved_to(session, versions.base_for(session, &shown, version)?, allowance)?;
+            // An export of a box is far from every version, and small.
+            let size = shown.version.len() + shown.overrides.len();
+            let stays =
+                moved.is_none() && size <= allowance && !versions.roots.contains(&shown.version.hash());
+            kept += if stays { shown.version.len() } else { 0 };
+            Ok::<_, crate::Error>(if stays { Some(shown.clone()) } else { moved })
         });
         let moved = match moved {
             Some(Err(error)) if error.is_failing_disk() => Some(shown.clone()),

@@ -71,6 +71,10 @@ impl Lines {
         reply::mark_provisional(&mut self.headers);
     }
 
+    pub fn set_header(&mut self, name: &'static str, value: &str) {
+        reply::set(&mut self.headers, hyper::header::HeaderName::from_static(name), value);
+    }
+
     /// Sends an answer that has an end. `write` may be called twice, and must write the same each time.
     pub fn whole(&mut self, write: impl Fn(&mut Writer) -> Outcome<()>) -> Outcome<()> {
         if self.needs_length {

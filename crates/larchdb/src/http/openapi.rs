@@ -104,6 +104,8 @@ fn responses(route: &Route) -> Value {
         let reads_a_key = route.is_for_one_key() && route.method == "GET";
         let names = names.chain(["Larch-Conflict", "Larch-Provisional"].into_iter().filter(|_| reads_a_key));
         let names = names.chain(route.path.ends_with("/scan").then_some("Larch-Provisional"));
+        let names =
+            names.chain(["Larch-Provisional", "Larch-Scanned"].into_iter().filter(|_| route.name == "find"));
         responses["200"]["headers"] = names.map(|name| (name, component("headers", name))).collect();
     }
     if may_be_known(route) {

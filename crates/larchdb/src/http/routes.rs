@@ -1,7 +1,7 @@
 //! Every operation, with what it takes and gives.
 
 use super::api::{
-    changes, conflicts, history, links, names, read, review, scope, value, watch, working_copy, write,
+    changes, conflicts, find, history, links, names, read, review, scope, value, watch, working_copy, write,
 };
 use super::call::Call;
 use super::lines::Lines;
@@ -67,6 +67,21 @@ const SCAN: &[Parameter] = &[
     LIMIT,
     parameter("reverse", Flag, "Start from the last key"),
     parameter("keys", Flag, "Leave out the values"),
+];
+const FIND: &[Parameter] = &[
+    parameter("point", Text, "The records that this point lies in or on: x,y"),
+    parameter("bbox", Text, "The records that touch this box: west,south,east,north"),
+    parameter(
+        "where",
+        Text,
+        "The records whose field has just this text, as owner=Ines, or several as a JSON object",
+    ),
+    LIMIT,
+    SCAN[2],
+];
+const INDEX: &[Parameter] = &[
+    parameter("index", RequiredText, "What it is of: place or field"),
+    parameter("field", Text, "The name of the field"),
 ];
 const FORMAT: Parameter = parameter(
     "format",
@@ -241,6 +256,14 @@ pub const ROUTES: &[Route] = &[
         .is("prove", "Proof", "Prove a key's value or absence, and whether it is in conflict"),
     route("GET", "/v1/scan", Stream(read::scan), &[VERSION, RANGE, SCAN])
         .is("scan", "Entry", "List keys and values, in order"),
+    route("GET", "/v1/find", Stream(find::find), &[VERSION, RANGE, FIND])
+        .is("find", "Entry", "List the records at a point, in a box, or with a field's value"),
+    route("GET", "/v1/indexes", Stream(find::indexes), &[])
+        .is("indexes", "Index", "List this replica's indexes of places and fields"),
+    route("POST", "/v1/indexes", Whole(find::add_index), &[INDEX, SCOPE])
+        .is("add_index", "Index", "Make an index, widen it to more keys, or build a lost one again"),
+    route("DELETE", "/v1/indexes", Whole(find::drop_index), &[INDEX])
+        .is("drop_index", "IndexName", "Drop an index"),
     route("GET", "/v1/count", Whole(read::count), &[VERSION, RANGE])
         .is("count", "Count", "Count keys, without reading them"),
     route("GET", "/v1/root", Whole(read::root), &[VERSION])

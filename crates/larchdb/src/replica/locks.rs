@@ -27,6 +27,8 @@ pub enum Lock<'a> {
     WaitingTransaction,
     /// A transaction runs the caller's code under this, and that code may call anything.
     Branch(&'a str),
+    /// Held while an index of places or fields is worked on. Only the adding of one waits for it.
+    Indexes,
     Migration,
     /// Held while a depot encodes and signs a step.
     Publish,

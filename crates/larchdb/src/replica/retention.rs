@@ -73,6 +73,7 @@ impl Replica {
         let is_tight = is_full || space.is_nearly_full();
         undo::trim(self, change_days > 0 && !is_tight, past(version_days.min(change_days)))?;
         self.drop_old_set_aside(is_tight)?;
+        self.indexes().release_old_versions(is_tight)?;
         trim_exports(&self.session()?, self.default_branch())?;
         self.holdings().tidy()?;
         super::steps::parcels::drop_old_parcels(self, past(change_days), space)

@@ -1,11 +1,13 @@
 //! The JSON that `larch --json` and the HTTP API both give, so that the two cannot drift apart.
 
 mod conflicts;
+mod indexes;
 mod links;
 mod review;
 mod row;
 
 pub use conflicts::{Detail, conflict_row, conflict_summary_row, listed_conflict_row, write_sides};
+pub use indexes::{index_row, subject_row};
 use larch_formats::json::{FieldChange, changed_fields};
 pub use links::{link_settings_row, transfers_row};
 pub use review::{fate_row, held_row, policy_row, rejected_row, reverted_row};
@@ -31,12 +33,15 @@ fn partial(row: Row, version: &Snapshot) -> Row {
 
 /// The ranges that a replica holds, and those that it has been told to.
 pub fn scope_row(scope: &crate::Scope) -> crate::Result<Row> {
+    let row = with_ranges(Row::new().with("partial", scope.is_partial()?), "held", &scope.held()?);
+    Ok(with_ranges(row, "wanted", &scope.wanted()?))
+}
+
+fn with_ranges(row: Row, name: &str, keys: &crate::Coverage) -> Row {
     let range = |(from, to): &(Bytes, Option<Bytes>)| {
         to.iter().fold(Row::new().bytes("from", from), |row, to| row.bytes("to", to))
     };
-    let row =
-        Row::new().with("partial", scope.is_partial()?).rows("held", scope.held()?.spans().iter().map(range));
-    Ok(row.rows("wanted", scope.wanted()?.spans().iter().map(range)))
+    row.rows(name, keys.spans().iter().map(range))
 }
 
 /// Adds which version a read came from.

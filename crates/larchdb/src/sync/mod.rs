@@ -14,6 +14,7 @@ pub(crate) mod commits;
 pub(crate) mod depot;
 mod device;
 mod housekeeping;
+mod indexes;
 pub(crate) mod link;
 mod node;
 mod peer_history;

@@ -48,8 +48,11 @@ impl Streamed {
         if blocks.is_empty() {
             return Ok(false);
         }
-        let so_far =
-            van.code(|| Reader::new(blocks.into_iter().map(Ok)).apply_part(&session, base, so_far))?;
+        let strays = van.replica.indexes().strays_from(&session, [base, so_far]);
+        let so_far = van.code(|| {
+            Reader::new(blocks.into_iter().map(Ok)).apply_part(&session, base, so_far, &|it| strays.see(it))
+        })?;
+        strays.reach(so_far);
         tracing::debug!(stream.commits, position, "part of a stream is applied");
         STREAMED.set(&mut batch, &(), &Streamed { stream, parts, position, so_far });
         session.commit(batch)?;

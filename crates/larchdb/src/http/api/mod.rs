@@ -2,6 +2,7 @@
 
 pub mod changes;
 pub mod conflicts;
+pub mod find;
 pub mod history;
 pub mod links;
 pub mod names;

@@ -5,6 +5,7 @@ mod bundle;
 mod changes;
 mod conflicts;
 mod files;
+mod find;
 mod fleet;
 mod history;
 mod links;
@@ -54,6 +55,10 @@ pub enum Command {
     Delete(write::Delete),
     /// List keys and values, in order
     Scan(read::Scan),
+    /// List the records at a point, in a box, or with a field's value
+    Find(find::Find),
+    /// List, add or drop the indexes that make `find` quick
+    Index(find::Index),
     /// Count keys, without reading them
     Count(read::Count),
     /// Print a version's root hash. Equal contents have equal roots
@@ -161,6 +166,8 @@ impl Command {
             Command::Put(it) => write::put(context, it),
             Command::Delete(it) => write::delete(context, it),
             Command::Scan(it) => read::scan(context, it),
+            Command::Find(it) => find::find(context, it),
+            Command::Index(it) => find::index(context, it),
             Command::Count(it) => read::count(context, it),
             Command::Root(it) => read::root(context, it),
             Command::Commit(it) => write::commit(context, it),

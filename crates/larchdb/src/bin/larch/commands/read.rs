@@ -90,21 +90,28 @@ pub fn scan(context: &mut Context, scan: Scan) -> Result<()> {
         && snapshot.stored_conflicts(range.clone()).next().is_none()
     {
         let source = Selection::new(&snapshot, range);
-        let line =
-            |text: &mut Vec<u8>, key: &[u8], value: &[u8]| Ok(scan.line(text, json, key, value, [false; 2])?);
+        let line = |text: &mut Vec<u8>, key: &[u8], value: &[u8]| {
+            Ok(write_line(text, json, key, (!scan.keys).then_some(value), [false; 2])?)
+        };
         return fold_parts(&source, line, |text| Ok(out.write_all(&text)?)).map(drop).map_err(from_formats);
     }
     let mut cursor = snapshot.cursor(range, scan.reverse);
     for _ in 0..scan.limit.unwrap_or(usize::MAX) {
         let Some(entry) = cursor.advance()? else { break };
         let is_provisional = guesses.contains(entry.key)? || snapshot.may_lack_save_of(entry.key)?;
-        scan.line(out, json, entry.key, entry.value, [entry.in_conflict, is_provisional])?;
+        write_line(
+            out,
+            json,
+            entry.key,
+            (!scan.keys).then_some(entry.value),
+            [entry.in_conflict, is_provisional],
+        )?;
     }
     Ok(())
 }
 
 /// A key whose first save was lost has no row to mark.
-fn note_lost_saves(context: &mut Context, snapshot: &Snapshot, range: &KeyRange) -> bool {
+pub fn note_lost_saves(context: &mut Context, snapshot: &Snapshot, range: &KeyRange) -> bool {
     let may_lack_saves = snapshot.may_lack_saves(range);
     if may_lack_saves {
         context.out.note("this is provisional: damage on this disk may have taken saves in that range");
@@ -112,28 +119,24 @@ fn note_lost_saves(context: &mut Context, snapshot: &Snapshot, range: &KeyRange)
     may_lack_saves
 }
 
-impl Scan {
-    fn line(
-        &self,
-        out: &mut impl Write,
-        json: bool,
-        key: &[u8],
-        value: &[u8],
-        [in_conflict, is_provisional]: [bool; 2],
-    ) -> io::Result<()> {
-        if json {
-            let row = show::entry_row(key, (!self.keys).then_some(value), in_conflict);
-            out.write_all(&show::provisional(row, is_provisional).finish())?;
-        } else {
-            write!(out, "{}", OneLine(key))?;
-            if !self.keys {
-                write!(out, "\t{}", OneLine(value))?;
-            }
-            out.write_all(if in_conflict { b"\t(conflict)" } else { b"" })?;
-            out.write_all(if is_provisional { b"\t(provisional)" } else { b"" })?;
+pub fn write_line(
+    out: &mut impl Write,
+    json: bool,
+    key: &[u8],
+    value: Option<&[u8]>,
+    [in_conflict, is_provisional]: [bool; 2],
+) -> io::Result<()> {
+    if json {
+        out.write_all(&show::provisional(show::entry_row(key, value, in_conflict), is_provisional).finish())?;
+    } else {
+        write!(out, "{}", OneLine(key))?;
+        if let Some(value) = value {
+            write!(out, "\t{}", OneLine(value))?;
         }
-        out.write_all(b"\n")
+        out.write_all(if in_conflict { b"\t(conflict)" } else { b"" })?;
+        out.write_all(if is_provisional { b"\t(provisional)" } else { b"" })?;
     }
+    out.write_all(b"\n")
 }
 
 #[derive(Args)]

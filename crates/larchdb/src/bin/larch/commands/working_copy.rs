@@ -44,6 +44,7 @@ pub fn checkout(context: &mut Context, Checkout { file, range, bbox, key }: Chec
         .out
         .emit(row, || format!("Checked out {} to {}", show::count(done.keys, "feature"), file.display()))?;
     note_left_out(context, &done);
+    done.notes.iter().for_each(|note| context.out.note(note));
     context.out.note_if_partial(&done.from, &extent.range);
     if done.has_conflicts {
         context

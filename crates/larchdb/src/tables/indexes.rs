@@ -1,0 +1,11 @@
+//! Indexes of places and fields. They are local, and never travel.
+
+use super::{Table, schema};
+use crate::replica::indexes::{Built, Wanted};
+
+schema! {
+    /// The indexes that have been asked for, by what they are of.
+    INDEXES_WANTED = "search-wanted/", String => Wanted;
+    /// Their entries.
+    INDEXES_BUILT = "search-built/", String => Built, Drop;
+}
