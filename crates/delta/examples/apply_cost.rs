@@ -67,7 +67,8 @@ fn import(directory: &Path, workload: Workload) -> Result<()> {
     const AT_ONCE: u64 = 200_000;
     let session = Store::create(Arc::new(OsDisk), directory)?.session()?;
     let edits = (0..workload.keys).step_by(AT_ONCE as usize).flat_map(|first| {
-        let records = (first..workload.keys.min(first + AT_ONCE)).into_par_iter().map(|it| workload.record(it));
+        let records =
+            (first..workload.keys.min(first + AT_ONCE)).into_par_iter().map(|it| workload.record(it));
         records.map(|(key, value)| Ok(Edit::put(key, value))).collect::<Vec<_>>()
     });
     keep(&session, "base", Tree::EMPTY.apply(&session, edits)?)
@@ -77,10 +78,8 @@ fn encode(session: &Session, workload: Workload, edits: u64, steps: u64) -> Resu
     let mut tree = base(session)?;
     let step = |number| {
         let old = |key: &[u8]| tree.get(session, key).expect("the store is sound").map(Vec::from);
-        let changes = workload.day(0, number, (edits / steps) as usize, old).into_iter().map(|it| Difference {
-            key: it.key.into(),
-            old: it.old.map(Bytes::from),
-            new: it.new.map(Bytes::from),
+        let changes = workload.day(0, number, (edits / steps) as usize, old).into_iter().map(|it| {
+            Difference { key: it.key.into(), old: it.old.map(Bytes::from), new: it.new.map(Bytes::from) }
         });
         let changes = changes.collect_vec();
         let blocks = larch_delta::encode(session, tree, changes.iter().cloned().map(Ok), Effort::Strong);

@@ -21,7 +21,7 @@ impl Core {
         self.visit_stored(links, |index, stored| {
             let link = &links[index];
             if Entry::is_intact(stored, fingerprint(link.hash), link.place) {
-                picks[index] = Entry::pick_intact(stored, link, ranks[index]).map(|(picks, _)| picks);
+                picks[index] = Entry::pick_intact(stored, link, ranks[index]);
             }
         });
         picks

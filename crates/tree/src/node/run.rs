@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use super::{ENTRY_OVERHEAD, Entry, IS_LINK, Node};
-use crate::Place;
+use crate::{Kept, Place};
 
 /// One or more entries. Most of a new node is a few runs of an old one, each of which is copied whole.
 #[derive(Clone, Copy)]
@@ -47,6 +47,21 @@ impl<'a> Run<'a> {
             }
             _ => (self, None),
         }
+    }
+
+    /// The old node that has the longest of `runs`, and all that they keep of it.
+    pub fn main_source(runs: &[Run<'a>]) -> Option<(&'a Node, Vec<Kept>)> {
+        let Run::Old { node: source, .. } = *runs.iter().max_by_key(|run| run.len())? else { return None };
+        let (mut kept, mut at) = (Vec::with_capacity(runs.len()), 0);
+        for run in runs {
+            if let Run::Old { node, start, end } = *run
+                && std::ptr::eq(node, source)
+            {
+                kept.push(Kept { old: start.into()..end.into(), at });
+            }
+            at += run.len();
+        }
+        Some((source, kept))
     }
 
     pub fn last_key(self) -> &'a [u8] {

@@ -55,7 +55,8 @@ pub(super) fn write_all(
         // Most values are one piece or two, so the pieces of many are written together.
         let values = Vec::from_iter(edits.iter().flat_map(|edit| &edit.value).map(|value| pieces(value)));
         let mut links =
-            save(nodes, threads, &values.concat(), |piece| Draft::piece(piece), sound_piece)?.into_iter();
+            save(nodes, threads, &values.concat(), |piece| Draft::piece(piece), sound_piece, |_| None)?
+                .into_iter();
         let mut damage = damage.into_inner();
         let is_sound = damage.is_none();
         let existing = |node: &Node| old.get(&node.hash()).copied().filter(|_| is_sound);
@@ -106,7 +107,7 @@ fn join(
         let cuts = boundary::cuts(&boundary::marks(sizes));
         let groups: Vec<&[Run]> =
             cuts.iter().map(|cut| &runs[std::mem::replace(&mut start, cut.after)..cut.after]).collect();
-        links = save(nodes, threads, &groups, |group| Draft::of(first.level + 1, group), existing)?;
+        links = save(nodes, threads, &groups, |group| Draft::of(first.level + 1, group), existing, |_| None)?;
     }
     Ok(links[0])
 }

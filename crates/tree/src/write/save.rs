@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use crate::{
-    Link, Node, Nodes, Place, Result,
+    Link, Node, Nodes, Place, Result, Revision,
     link::LinkBytes,
     node::{Draft, Entry},
     threads::Threads,
@@ -34,6 +34,7 @@ pub(super) fn save<P: Sync>(
     plans: &[P],
     make: impl Fn(&P) -> Draft + Sync,
     existing: impl Fn(&Node) -> Option<Place> + Sync,
+    revision: impl Fn(&P) -> Option<Revision> + Sync,
 ) -> Result<Vec<Link>> {
     threads.flat_map(plans, WRITES_PER_TASK, |plans| {
         let (mut links, mut fresh, mut positions) = (Vec::with_capacity(plans.len()), Vec::new(), Vec::new());
@@ -46,7 +47,8 @@ pub(super) fn save<P: Sync>(
                 fresh.push(Arc::new(node));
             }
         }
-        let places = if fresh.is_empty() { Vec::new() } else { nodes.write(&fresh)? };
+        let revisions = Vec::from_iter(positions.iter().map(|&position| revision(&plans[position])));
+        let places = if fresh.is_empty() { Vec::new() } else { nodes.write_revised(&fresh, &revisions)? };
         assert_eq!(places.len(), fresh.len(), "a store returns one place for each node");
         positions.into_iter().zip(places).for_each(|(position, place)| links[position].place = place);
         Ok(links)
