@@ -31,7 +31,6 @@ const GUIDE_LINES: usize = 22;
 /// - for each child, its place and the start of its hash.
 ///
 /// Fences and heads are padded with the highest word, so every search makes the same comparisons.
-#[derive(Default)]
 pub(super) struct Guide {
     words: Box<[AtomicU64]>,
     groups_at: u16,
@@ -56,9 +55,8 @@ impl Guide {
     /// The node's links and places must be known to be sound.
     pub fn of(node: &Node) -> Guide {
         let (count, (whole, last)) = (node.entry_count(), prefix_of(node.key(0), node.shared.into()));
-        let groups_at = FENCES + 1 + usize::from(node.shared) / WORD;
-        let places_at = groups_at + 2 * (count + 1).next_multiple_of(GROUP);
-        let mut words = Vec::with_capacity(places_at + 2 * count);
+        let [groups_at, places_at, end] = Guide::layout(node);
+        let mut words = Vec::with_capacity(end);
         words.extend([u64::MAX; FENCES].into_iter().chain([last]).chain(whole));
         words.resize(places_at, u64::MAX);
         for index in 0..count {
@@ -75,8 +73,15 @@ impl Guide {
         Guide { words, groups_at: groups_at as u16, places_at: places_at as u16 }
     }
 
-    pub fn heap_size(&self) -> usize {
-        size_of_val(&*self.words)
+    /// Where the groups and the places begin, and where they end.
+    fn layout(node: &Node) -> [usize; 3] {
+        let groups_at = FENCES + 1 + usize::from(node.shared) / WORD;
+        let places_at = groups_at + 2 * (node.entry_count() + 1).next_multiple_of(GROUP);
+        [groups_at, places_at, places_at + 2 * node.entry_count()]
+    }
+
+    pub fn heap_size_for(node: &Node) -> usize {
+        if node.level > 0 { WORD * Guide::layout(node)[2] } else { 0 }
     }
 
     /// Whether `key` begins with the prefix, which is `shared` bytes long.
@@ -145,7 +150,7 @@ impl Hint<'_> {
             u64::from((address / CACHE_LINE).wrapping_sub(self.0.as_ptr().addr() / CACHE_LINE) as u32)
         };
         let searched =
-            if child.level > 0 { child.guide.words.as_ptr().addr() } else { child.bytes.as_ptr().addr() };
+            if child.level > 0 { child.guide().words.as_ptr().addr() } else { child.bytes.as_ptr().addr() };
         self.set(distance(std::ptr::from_ref(child).addr()) << 32 | distance(searched));
     }
 

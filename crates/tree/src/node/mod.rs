@@ -57,9 +57,8 @@ pub struct Node {
     count: u64,
     hash: Hash,
     places: Box<[Place]>,
-    /// Empty in a leaf.
-    guide: Guide,
-    /// Worked out at a leaf's first lookup, so that bulk work never pays for them.
+    /// These are worked out at the first lookup in an inner node or a leaf, so that bulk work never pays for them.
+    guide: OnceLock<Guide>,
     tags: OnceLock<Tags>,
 }
 
@@ -74,7 +73,6 @@ impl Node {
         let bytes = canonical.into();
         let mut node = Node::frame(Hash::of(&bytes), bytes)?;
         node.places = vec![Place::default(); node.child_count()].into();
-        node.prepare_guide();
         node.check_entries()?;
         Ok(node)
     }
@@ -95,7 +93,6 @@ impl Node {
         if self.places.len() != self.child_count() {
             return Err(self.damaged("it needs one place for each child"));
         }
-        self.prepare_guide();
         Ok(self)
     }
 
@@ -117,9 +114,9 @@ impl Node {
         &self.places
     }
 
-    /// The memory that it holds, apart from its own fields.
+    /// The memory that it holds once it has been searched, apart from its own fields.
     pub fn heap_size(&self) -> usize {
-        self.bytes.len() + size_of_val(&*self.places) + self.guide.heap_size()
+        self.bytes.len() + size_of_val(&*self.places) + Guide::heap_size_for(self)
     }
 
     /// Its height: 0 for a leaf, or for a piece of a large value.

@@ -23,11 +23,10 @@ impl Node {
         self.shared = self.key(0).iter().zip(self.last_key()).take_while(|(a, b)| a == b).count() as u16;
     }
 
-    /// Works out the guide of an inner node, once its links and places are known to be sound.
-    pub(super) fn prepare_guide(&mut self) {
-        if self.level > 0 {
-            self.guide = Guide::of(self);
-        }
+    /// Only an inner node has one.
+    #[inline(always)]
+    pub(super) fn guide(&self) -> &Guide {
+        self.guide.get_or_init(|| Guide::of(self))
     }
 
     /// The word of a key that follows what all keys here share. It nearly always decides a comparison.
@@ -41,8 +40,8 @@ impl Node {
     /// The first entry whose key is not below `key`.
     #[inline]
     pub(crate) fn lower_bound(&self, key: &[u8]) -> usize {
-        if self.level > 0 {
-            return self.child_for(key);
+        if let Some(guide) = self.guide.get() {
+            return self.child_for(guide, key);
         }
         let count = self.entry_count();
         let prefix = &self.bytes[HEADER + ENTRY_OVERHEAD * count..][..self.shared.into()];
@@ -60,13 +59,13 @@ impl Node {
 
     /// [`lower_bound`](Self::lower_bound) in an inner node.
     #[inline(always)]
-    fn child_for(&self, key: &[u8]) -> usize {
+    fn child_for(&self, guide: &Guide, key: &[u8]) -> usize {
         let shared = usize::from(self.shared);
-        if !self.guide.covers(key, shared) {
+        if !guide.covers(key, shared) {
             return if key < self.key(0) { 0 } else { self.entry_count() };
         }
         let sought = word_at(key, shared);
-        let (first, head) = self.guide.seek(sought);
+        let (first, head) = guide.seek(sought);
         // Of the keys with one head, none is below one that ends inside the head, unless it ends as padding does.
         let may_follow_others = key.len() > shared + WORD || key.last() == Some(&0);
         if may_follow_others && head == sought { self.break_tie(first, key) } else { first }
@@ -91,13 +90,14 @@ impl Node {
     ) -> ControlFlow<Found, Link> {
         let mut node = self;
         while node.level > 0 {
-            let index = node.child_for(key);
-            let hint = node.guide.hint(index);
+            let guide = node.guide();
+            let index = node.child_for(guide, key);
+            let hint = guide.hint(index);
             // Higher nodes are few, and so are in the processor's own cache.
             if node.level <= 2 {
                 hint.prefetch(node.level == 1);
             }
-            let Some((place, hash)) = node.guide.route(index) else { return Break(Found::Absent) };
+            let Some((place, hash)) = guide.route(index) else { return Break(Found::Absent) };
             // The whole link is in other pages of memory. This much is what a store's checksum goes by too.
             let is_right = |child: &&Node| {
                 child.hash.0.starts_with(&hash) && child.level + 1 == node.level && child.kind != Kind::Value
