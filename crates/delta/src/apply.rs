@@ -70,6 +70,22 @@ impl RangeOfEdits for Encoded<'_> {
         let for_next = if part.is_followed { changes.clone() } else { Vec::new() };
         Ok((edits_of(changes), (part, for_next)))
     }
+
+    fn edits_as_they_come(
+        self,
+        nodes: &dyn Nodes,
+        early: &mut dyn FnMut(Edit),
+    ) -> Result<(Vec<Edit>, Self::Notes)> {
+        if self.part.is_linked() || self.part.is_followed {
+            return self.edits(nodes);
+        }
+        block::decode_each(nodes, self.base, &self.part.bytes, &[], &mut |change| early(change.into()))?;
+        Ok((Vec::new(), (self.part, Vec::new())))
+    }
+
+    fn is_slow(&self) -> bool {
+        Header::of(&self.part.bytes).is_ok_and(|header| header.weight_limit() >= BLOCK_WEIGHT / 2)
+    }
 }
 
 fn edits_of(changes: Vec<Difference>) -> Vec<Edit> {

@@ -101,6 +101,18 @@ pub fn recalled(earlier: &[u8], sites: &[Site]) -> Vec<u8> {
 
 /// `earlier` is the text of the parts before it in its chain.
 pub fn decode(nodes: &dyn Nodes, base: Tree, block: &[u8], earlier: &[u8]) -> Result<Vec<Difference>> {
+    let mut changes = Vec::new();
+    decode_each(nodes, base, block, earlier, &mut |change| changes.push(change)).map(|()| changes)
+}
+
+/// As [`decode`], but `take` gets each change as soon as it is known, and may get some of a block that then fails.
+pub fn decode_each(
+    nodes: &dyn Nodes,
+    base: Tree,
+    block: &[u8],
+    earlier: &[u8],
+    take: &mut dyn FnMut(Difference),
+) -> Result<()> {
     let header = Header::of(block)?;
     let prefix = |streams: &Streams| match header.method {
         Method::RecalledRows => {
@@ -116,9 +128,16 @@ pub fn decode(nodes: &dyn Nodes, base: Tree, block: &[u8], earlier: &[u8]) -> Re
         Method::Columns => Layout::Columns,
         Method::Rows | Method::LinkedRows | Method::RecalledRows => Layout::Rows,
         Method::Chain => return Err(Error::Malformed("a chain is empty, or inside another")),
-        Method::FirstModel => return model::read(nodes, base, &streams, coded, header.scale, Edition::First),
-        Method::Model => return model::read(nodes, base, &streams, coded, header.scale, Edition::Second),
+        Method::FirstModel => {
+            return model::read(nodes, base, &streams, coded, header.scale, Edition::First, take);
+        }
+        Method::Model => {
+            return model::read(nodes, base, &streams, coded, header.scale, Edition::Second, take);
+        }
     };
     require(coded.is_empty(), "a block has bytes left over")?;
-    streams::read(nodes, base, &streams, layout, &mut Budget::new(header.weight_limit()))
+    streams::read(nodes, base, &streams, layout, &mut Budget::new(header.weight_limit()))?
+        .into_iter()
+        .for_each(take);
+    Ok(())
 }

@@ -40,7 +40,7 @@ impl Options {
 
     /// The most memory for the nodes of one range of keys, between being read and being replaced.
     pub(crate) fn room_for_a_range(&self) -> usize {
-        (self.cache_bytes / 16 * 5) as usize
+        (self.cache_bytes / 16 * 7) as usize
     }
 
     /// The unit in which the log grows, and the room in it that only commits may use.

@@ -20,6 +20,19 @@ impl RangeOfEdits for Given {
     fn edits(self, _: &dyn Nodes) -> Result<(Vec<Edit>, Vec<Edit>)> {
         Ok((self.0, self.1))
     }
+
+    fn edits_as_they_come(
+        mut self,
+        _: &dyn Nodes,
+        early: &mut dyn FnMut(Edit),
+    ) -> Result<(Vec<Edit>, Vec<Edit>)> {
+        self.0.drain(..self.0.len() * (self.0.len() % 3) / 2).for_each(early);
+        Ok((self.0, self.1))
+    }
+
+    fn is_slow(&self) -> bool {
+        self.0.len().is_multiple_of(2)
+    }
 }
 
 fn apply(nodes: &dyn Nodes, tree: Tree, ranges: Vec<Given>) -> Result<Tree> {

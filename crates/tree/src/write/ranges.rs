@@ -1,16 +1,16 @@
-//! One pass in which each thread takes a range of keys from the disk to the disk.
+//! One pass over ranges of keys, each of which goes from the disk to the disk with no regard to the others.
 //!
-//! A thread works out a range's edits from the old leaves, and writes the new ones while it still holds those. So it
-//! waits for no other. The caller's thread hands the ranges out, and closes the [seams](super::seams) between them.
+//! One thread works out a range's edits from the old leaves. It and any idle threads write them in batches, while those
+//! leaves are still held. The caller's thread hands the ranges out, and closes the [seams](super::seams) between them.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::mpsc::{Receiver, SyncSender, channel, sync_channel};
 
 use parking_lot::Mutex;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
-use super::seams::Seams;
+use super::seams::{EDITS_AT_ONCE, Seams};
 use crate::{Edit, Error, Nodes, Tree};
 
 /// The most that the ranges under way may weigh together, unless there is only one.
@@ -18,6 +18,8 @@ const MOST_WEIGHT: usize = 64 << 20;
 /// While some threads wait for the disk, the others have the cores.
 const THREADS_PER_CORE: usize = 2;
 const MOST_THREADS: usize = 48;
+/// So many of every eight threads take ranges. The others only write, so that memory is soon free again.
+const TAKERS_IN_EIGHT: usize = 5;
 /// Seams are closed once they hold this much. Edits that all fall in one place are nothing but seams.
 const MOST_SEAM_BYTES: usize = 2 << 20;
 
@@ -33,6 +35,23 @@ pub trait RangeOfEdits: Send {
 
     /// Its edits, in ascending order. What it reads in bulk from `nodes` need not be read again to write them.
     fn edits(self, nodes: &dyn Nodes) -> Result<(Vec<Edit>, Self::Notes), Self::Error>;
+
+    /// As [`edits`](Self::edits), but it may give the first of them to `early`, to be written while it goes on.
+    fn edits_as_they_come(
+        self,
+        nodes: &dyn Nodes,
+        _early: &mut dyn FnMut(Edit),
+    ) -> Result<(Vec<Edit>, Self::Notes), Self::Error>
+    where
+        Self: Sized,
+    {
+        self.edits(nodes)
+    }
+
+    /// Whether its edits take so long to come that threads should write them meanwhile, even if it is the only range.
+    fn is_slow(&self) -> bool {
+        false
+    }
 }
 
 type Written<R> = Result<(Seams, <R as RangeOfEdits>::Notes), <R as RangeOfEdits>::Error>;
@@ -54,7 +73,7 @@ impl Tree {
         let Some(first) = ranges.next().transpose()? else { return Ok(self) };
         let holding = nodes.for_one_pass();
         let own = holding.as_deref().unwrap_or(nodes);
-        if ranges.peek().is_none() {
+        if ranges.peek().is_none() && !first.is_slow() {
             let (edits, notes) = first.edits(own)?;
             return Ok(self.apply(own, edits.into_iter().chain(in_turn(own, notes)?).map(Ok))?);
         }
@@ -75,14 +94,40 @@ impl Tree {
         // In the shared pool, a thread that waits for a short job would take a whole range meanwhile.
         match ThreadPoolBuilder::new().num_threads(threads).build() {
             Ok(pool) => self.write_on(&pool, own, ranges, take)?,
-            Err(_) => ranges.try_for_each(|range| take(self.write_range(own, range?)))?,
+            Err(_) => ranges.try_for_each(|range| {
+                let (edits, notes) = range?.edits(own)?;
+                take(Ok((Seams::left_by(self, own, edits)?, notes)))
+            })?,
         }
         Ok(open.close(tree, own)?)
     }
 
     fn write_range<R: RangeOfEdits>(self, nodes: &dyn Nodes, range: R) -> Written<R> {
-        let (edits, notes) = range.edits(nodes)?;
-        Ok((Seams::left_by(self, nodes, edits)?, notes))
+        let (written, count) = (&Mutex::new(BTreeMap::new()), &mut 0);
+        let notes = rayon::in_place_scope_fifo(|scope| {
+            let mut write = |edits: Vec<Edit>| {
+                let number = *count;
+                *count += 1;
+                scope.spawn_fifo(move |_| {
+                    let seams = Seams::left_by(self, nodes, edits);
+                    written.lock().insert(number, seams);
+                });
+            };
+            let mut batch = Vec::new();
+            let mut add = |edit| {
+                batch.push(edit);
+                if batch.len() == EDITS_AT_ONCE {
+                    write(std::mem::replace(&mut batch, Vec::with_capacity(EDITS_AT_ONCE)));
+                }
+            };
+            let (rest, notes) = range.edits_as_they_come(nodes, &mut add)?;
+            rest.into_iter().for_each(add);
+            write(batch);
+            Ok::<_, R::Error>(notes)
+        })?;
+        let mut seams = Seams::default();
+        std::mem::take(&mut *written.lock()).into_values().try_for_each(|later| seams.append(later?))?;
+        Ok((seams, notes))
     }
 
     /// Once no range is left to hand out, the threads that have none help with those of the others.
@@ -110,7 +155,8 @@ impl Tree {
             take(reply.recv().expect("every range is answered").unwrap_or_else(|panic| resume_unwind(panic)))
         };
         pool.in_place_scope(|scope| {
-            scope.spawn_broadcast(|_, _| work());
+            let takers = (pool.current_num_threads() * TAKERS_IN_EIGHT).div_ceil(8);
+            scope.spawn_broadcast(move |_, thread| _ = (thread.index() < takers).then(work));
             let (mut under_way, mut total) = (VecDeque::new(), 0);
             for range in ranges {
                 let range = range?;

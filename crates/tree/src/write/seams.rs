@@ -19,7 +19,7 @@ use super::{
 use crate::{Edit, Error, Nodes, Result, Tree, threads::Threads};
 
 /// So many edits are written together. The parents of their leaves are held meanwhile.
-const EDITS_AT_ONCE: usize = 1024;
+pub(super) const EDITS_AT_ONCE: usize = 1024;
 /// A cut is sought among so many touched nodes at a time, from each end inwards.
 const NODES_PER_SEARCH: usize = 3;
 
@@ -40,7 +40,8 @@ impl Seams {
             (Seams { levels: Vec::new(), ends }, Input::new(edits.into_iter().map(Ok)));
         while !input.has_ended {
             let batch = input.read(EDITS_AT_ONCE)?;
-            let threads = Threads::for_job(batch.len(), batch.bytes);
+            // Threads share a range by its batches, so they need share a batch only if its values are large.
+            let threads = Threads::for_job(0, batch.bytes);
             let large_values = large_value::write_all(tree, nodes, &batch.large, threads)?;
             let mut old = OldTree::new(tree, nodes, threads);
             let mut children = seams.write_middle(&mut old, 0, &batch.changes(&large_values))?;

@@ -8,7 +8,7 @@ use super::{
 use crate::Result;
 
 /// A task takes about this many touched nodes, and reads them as one batch.
-const NODES_PER_TASK: usize = 48;
+const NODES_PER_TASK: usize = 96;
 const FEWEST_PER_TASK: usize = 4;
 const SEARCHES_PER_TASK: usize = 8;
 /// Testing whether a cut survives reads the nodes on both sides of it. If this many fail, most will.

@@ -1,21 +1,26 @@
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
-use larch_tree::{Edit, MAX_NODE, MemoryNodes, Node, Nodes, Tree};
+use larch_tree::{Edit, Link, MAX_NODE, MemoryNodes, Node, Nodes, Place, Result, Revision, Tree};
 use larch_workload::{Kind, Workload};
+use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
-use super::{find, pack, unpack};
+use super::{find, pack, revise, unpack};
 
 fn leaves(records: impl IntoIterator<Item = (Vec<u8>, Vec<u8>)>) -> Vec<Arc<Node>> {
     let nodes = MemoryNodes::default();
     let edits = records.into_iter().map(|(key, value)| Ok(Edit::put(key, value)));
-    let mut level = Vec::from_iter(Tree::EMPTY.apply(&nodes, edits).unwrap().root());
+    nodes.read_many(&leaf_links(&nodes, Tree::EMPTY.apply(&nodes, edits).unwrap())).unwrap()
+}
+
+fn leaf_links(nodes: &dyn Nodes, tree: Tree) -> Vec<Link> {
+    let mut level = Vec::from_iter(tree.root());
     while level[0].level > 0 {
         level = nodes.read_many(&level).unwrap().iter().flat_map(|node| node.children()).collect();
     }
-    nodes.read_many(&level).unwrap()
+    level
 }
 
 /// Makes strings of one random shape, with gaps from empty to long, and texts that also occur in gaps.
@@ -64,6 +69,86 @@ fn any_leaf_comes_back_and_any_damage_is_survived() {
         }
     }
     assert!(packed_leaves > 1000);
+}
+
+/// Keeps each leaf's template, which is revised from the last whenever that can be done, and checks it.
+#[derive(Default)]
+struct Revising {
+    nodes: MemoryNodes,
+    templates: Mutex<HashMap<Place, Vec<u8>>>,
+    /// How many leaves were packed afresh in spite of a revision, and how many were revised.
+    counts: Mutex<[usize; 2]>,
+}
+
+impl Nodes for Revising {
+    fn read(&self, link: &Link) -> Result<Arc<Node>> {
+        self.nodes.read(link)
+    }
+
+    fn write(&self, nodes: &[Arc<Node>]) -> Result<Vec<Place>> {
+        self.write_revised(nodes, &vec![None; nodes.len()])
+    }
+
+    fn write_revised(&self, nodes: &[Arc<Node>], revisions: &[Option<Revision>]) -> Result<Vec<Place>> {
+        let (places, mut templates) = (self.nodes.write(nodes)?, self.templates.lock());
+        for (leaf, revision, place) in itertools::izip!(nodes, revisions, &places) {
+            let old = revision.as_ref().and_then(|it| Some((templates.get(&it.of.place)?, &it.kept)));
+            let revised = old.and_then(|(old, kept)| revise(old, leaf, kept));
+            self.counts.lock()[usize::from(revised.is_some())] += usize::from(old.is_some());
+            if let Some(template) = revised.or_else(|| pack(leaf)) {
+                assert_eq!(unpack(&template).unwrap(), leaf.canonical()[..]);
+                assert_eq!(find(&template, leaf.key(1)).unwrap().unwrap(), leaf.payload(1));
+                templates.insert(*place, template);
+            }
+        }
+        Ok(places)
+    }
+}
+
+impl Revising {
+    fn apply(&self, tree: Tree, edits: impl IntoIterator<Item = (Vec<u8>, Option<Vec<u8>>)>) -> Tree {
+        let edits = BTreeMap::from_iter(edits).into_iter();
+        tree.apply(self, edits.map(|(key, value)| Ok(Edit { key: key.into(), value: value.map(Into::into) })))
+            .unwrap()
+    }
+}
+
+#[test]
+fn any_edited_leaf_comes_back_from_a_revised_template() {
+    let (rng, nodes) = (&mut rand_chacha::ChaCha8Rng::seed_from_u64(0), Revising::default());
+    for _ in 0..400 {
+        let (key, value, odd) = (shape(rng, 500), shape(rng, 1500), shape(rng, 3000));
+        let mut keys = Vec::from_iter((0..rng.random_range(2..90)).map(|_| key(rng)));
+        let mut tree = nodes.apply(Tree::EMPTY, keys.iter().map(|key| (key.clone(), Some(value(rng)))));
+        for _ in 0..20 {
+            keys.push(key(rng));
+            let edits = (0..rng.random_range(1..5)).map(|_| {
+                let new = [None, Some(odd(rng)), Some(value(rng)), Some(value(rng)), Some(value(rng))];
+                (keys.choose(rng).unwrap().clone(), new.choose(rng).unwrap().clone())
+            });
+            tree = nodes.apply(tree, edits);
+        }
+    }
+    assert!(nodes.counts.lock().iter().all(|&count| count > 2000), "{:?}", nodes.counts);
+}
+
+#[test]
+fn templates_do_not_decay_while_every_record_is_edited() {
+    for kind in [Kind::Scattered, Kind::Text, Kind::Wkb] {
+        let (workload, nodes) = (Workload::new(kind, 4000, 1), Revising::default());
+        let mut tree =
+            nodes.apply(Tree::EMPTY, workload.records(0..4000).map(|(key, value)| (key, Some(value))));
+        for night in 0..200 {
+            let day = workload.day(0, night, 40, |key| tree.get(&nodes, key).unwrap().map(Vec::from));
+            tree = nodes.apply(tree, day.into_iter().map(|change| (change.key, change.new)));
+        }
+        let (links, templates) = (leaf_links(&nodes, tree), nodes.templates.lock());
+        let kept: usize = links.iter().map(|link| templates[&link.place].len()).sum();
+        let fresh: usize = links.iter().map(|link| pack(&nodes.read(link).unwrap()).unwrap().len()).sum();
+        let [afresh, revised] = *nodes.counts.lock();
+        println!("{kind}: {kept} against {fresh}; {revised} revised, {afresh} not");
+        assert!(kept * 200 <= fresh * 201 && revised > 2 * afresh);
+    }
 }
 
 #[test]
