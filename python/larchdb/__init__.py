@@ -5,6 +5,7 @@ Start with `init`, `open` or `clone`. A `Replica` is written through a `Branch` 
 
 from ._native import MAX_KEY, MAX_VALUE
 from ._native import VERSION as __version__
+from .attachments import Attachments
 from .branch import Branch
 from .errors import (
     ConflictError,
@@ -22,6 +23,8 @@ from .errors import (
     ScanWarning,
 )
 from .records import (
+    Amount,
+    AttachmentStatus,
     Change,
     CheckedIn,
     CheckedOut,
@@ -32,6 +35,7 @@ from .records import (
     ConflictSummary,
     Counts,
     Exported,
+    Fetched,
     Held,
     History,
     Hold,
@@ -67,6 +71,9 @@ from .writes import Writes
 __all__ = [
     "MAX_KEY",
     "MAX_VALUE",
+    "Amount",
+    "AttachmentStatus",
+    "Attachments",
     "Branch",
     "Change",
     "CheckedIn",
@@ -82,6 +89,7 @@ __all__ = [
     "DiskError",
     "ExpiredError",
     "Exported",
+    "Fetched",
     "ForkError",
     "HeadMovedError",
     "Held",

@@ -10,6 +10,7 @@ from typing import Literal
 from . import _native
 from ._mapping import Entries, Writable, pairs, to_json, updates
 from ._native import to_bytes
+from .attachments import Readable, attach
 from .errors import InvalidError
 from .records import CheckedIn, CheckedOut, Data, Imported, Reverted
 from .snapshot import Snapshot, Version, date_text
@@ -53,6 +54,13 @@ class Branch(Version, Writable):
     def put(self, key: Data, value: Data, *, resolve: bool = False) -> Snapshot:
         """Sets the key, as assigning does, and returns the version that it made."""
         return Snapshot(self._replica, self._writer(resolve).put(key, value))
+
+    def attach(self, key: Data, file: Readable | str | os.PathLike[str], *, resolve: bool = False) -> str:
+        """Stores a file outside the tree, and saves a reference to it as the key's value, which it returns.
+
+        `file` is a path, or an object that is open for reading bytes. It is never held in memory.
+        """
+        return attach(self._writer(resolve), key, file)
 
     def patch(self, key: Data, fields: Mapping[str, object], *, resolve: bool = False) -> Snapshot:
         """Changes some fields of a JSON record. Nested dicts are merged, and None removes a field."""

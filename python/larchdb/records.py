@@ -407,8 +407,39 @@ class Collected(NamedTuple):
 
 
 class Verified(NamedTuple):
-    """How many sound nodes were read, their size uncompressed, and how many nodes or deltas are damaged."""
+    """How many sound nodes were read, their size uncompressed, and how many things are damaged."""
 
     nodes: int
     bytes: int
     damaged: int
+
+
+class Amount(NamedTuple):
+    """A number of attachments, and their size in all."""
+
+    files: int
+    bytes: int
+
+
+class Fetched(NamedTuple):
+    """The attachments that were fetched, those that were here already, and how many are purged."""
+
+    fetched: Amount
+    here: Amount
+    purged: int
+
+
+class AttachmentStatus(NamedTuple):
+    """Where a replica's attachments are, when it last heard from a depot.
+
+    No depot has those that are `undelivered`, or `carried` for other crews. Those `on_one_depot` stay here
+    until a second has them. `obstacle` says why the last try to pass some on failed.
+    """
+
+    undelivered: Amount
+    carried: Amount
+    on_one_depot: Amount
+    kept: Amount
+    cached: Amount
+    damaged: int
+    obstacle: str | None

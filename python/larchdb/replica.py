@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import Literal, TypeAlias
 
 from . import _native
+from .attachments import Attachments
 from .branch import Branch, _check_bounds, revision_name
 from .errors import InvalidError
 from .records import (
@@ -107,6 +108,11 @@ class Replica:
 
     def __repr__(self) -> str:
         return f"<Replica {self.name} in {self.path}>"
+
+    @property
+    def attachments(self) -> Attachments:
+        """Its attachments, by their references."""
+        return Attachments(self._replica)
 
     @property
     def scope(self) -> Scope:

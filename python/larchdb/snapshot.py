@@ -1,5 +1,6 @@
 """Reading a version."""
 
+import io
 import json
 import warnings
 from abc import abstractmethod
@@ -8,6 +9,7 @@ from datetime import date
 
 from . import _native
 from ._mapping import Ordered
+from .attachments import Attachments
 from .errors import InvalidError, ScanWarning
 from .records import Change, Commit, Conflict, ConflictSummary, Data, History
 from .writes import Writes
@@ -200,6 +202,19 @@ class Version(Ordered):
     def history(self, key: Data) -> History:
         """The commits in this version that wrote `key`. A van keeps few changes; a depot keeps them all."""
         return self._now().history(key)
+
+    def attachment(self, key: Data, *, address: str | None = None) -> io.BufferedReader:
+        """Opens the attachment that the key refers to, as `Attachments.open` does."""
+        reference = self._now().attachment(key)
+        if reference is None:
+            raise KeyError(key)
+        return Attachments(self._replica).open(reference, address=address)
+
+    def attachments(
+        self, *, prefix: Data | None = None, start: Data | None = None, stop: Data | None = None
+    ) -> dict[bytes, str]:
+        """The references to attachments in a range, by key."""
+        return dict(self._now().attachments((prefix, start, stop)))
 
     def prove(self, key: Data) -> bytes:
         """Evidence of the key's value or absence, and of whether it is in conflict, for `check_proof`."""

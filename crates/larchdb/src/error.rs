@@ -39,6 +39,10 @@ pub enum Error {
     Expired,
     #[error("this replica holds only some ranges of keys, and not {0}")]
     NotHeld(String),
+    #[error("attachment {id} is not here, and no peer in reach has it: {reason}")]
+    Unavailable { id: crate::AttachmentId, reason: String },
+    #[error("attachment {id} was purged by {by}, so its bytes are gone for good")]
+    Purged { id: crate::AttachmentId, by: String },
     #[error("no {kind} is called {name:?}")]
     NotFound { kind: &'static str, name: String },
     #[error("a {kind} called {name:?} already exists")]
@@ -84,6 +88,8 @@ pub enum Error {
     Delta(larch_delta::Error),
     #[error(transparent)]
     Transfer(larch_transfer::Error),
+    #[error(transparent)]
+    Attachment(larch_attachments::Error),
     #[error(transparent)]
     Io(std::io::Error),
     /// One failure that several callers were waiting on.
@@ -148,6 +154,12 @@ impl Error {
             }
             Error::NotHeld(_) => ErrorKind::NotHeld,
             Error::Expired => ErrorKind::Expired,
+            Error::Purged { .. } => ErrorKind::NotFound,
+            Error::Unavailable { .. } | Error::Attachment(larch_attachments::Error::WrongPiece(_)) => {
+                ErrorKind::Peer
+            }
+            Error::Attachment(larch_attachments::Error::TooLarge) => ErrorKind::Invalid,
+            Error::Attachment(_) => ErrorKind::Damaged,
             Error::UnfinishedClone(_)
             | Error::NotFound { .. }
             | Error::NotRetained(_)
@@ -229,6 +241,15 @@ impl From<larch_formats::Error> for Error {
             larch_formats::Error::Spill(_) => std::io::Error::other(error).into(),
             larch_formats::Error::Tree(error) => error.into(),
             error => Error::Invalid(error.to_string()),
+        }
+    }
+}
+
+impl From<larch_attachments::Error> for Error {
+    fn from(error: larch_attachments::Error) -> Error {
+        match error {
+            larch_attachments::Error::Io(error) => error.into(),
+            error => Error::Attachment(error),
         }
     }
 }

@@ -28,6 +28,8 @@ mod an_heir_stays_out_without_its_depot;
 mod an_upgrade_keeps_the_members;
 mod an_upgrade_loses_nothing;
 mod any_night_on_every_shape;
+mod attachments_are_kept_until_purged;
+mod attachments_work_in_every_interface;
 mod backups_are_whole_while_serving;
 mod backups_keep_the_key_private;
 mod bundles_carry_work_both_ways;

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 
+use crate::BACKGROUND;
 use crate::frame::{Header, Kind, Lane, MAX_OVERHEAD, RECORD};
 
 /// A message up to this size goes ahead of the bulk in other lanes.
@@ -13,6 +14,8 @@ const BOOKKEEPING: usize = 64;
 /// A cut loses the record that was arriving. So records start at this size, and are at most an eighth of what the
 /// link has carried, and a link that is always cut early still gets somewhere.
 const FIRST_RECORD: usize = 2048;
+/// Bulk in the background gets one frame in so many while other lanes are busy, so that its calls do not go unanswered.
+const BACKGROUND_EVERY: u64 = 64;
 
 #[derive(Default)]
 pub struct Outbox {
@@ -48,7 +51,7 @@ impl Outbox {
         while let Some(room @ 1..) = size.checked_sub(record.len() + MAX_OVERHEAD) {
             self.frames_sent += 1;
             let turn = self.frames_sent;
-            let Some(queue) = Outbox::most_urgent(&mut self.lanes) else { return };
+            let Some(queue) = Outbox::most_urgent(&mut self.lanes, turn) else { return };
             let Some((header, mut body)) = queue.messages.pop_front() else { return };
             let part = body.split_to(room.min(body.len()));
             Header { ends_message: body.is_empty(), ..header }.write(&part, record);
@@ -69,11 +72,12 @@ impl Outbox {
         }
     }
 
-    /// Channel 0 first, then small messages, then the lane that has waited longest.
-    fn most_urgent(lanes: &mut BTreeMap<Lane, Queue>) -> Option<&mut Queue> {
+    /// Channel 0 first, then small messages, then the lane that has waited longest, and last the background.
+    fn most_urgent(lanes: &mut BTreeMap<Lane, Queue>, turn: u64) -> Option<&mut Queue> {
         let waiting = lanes.iter_mut().filter_map(|(&(channel, _), queue)| {
             let bulky = queue.messages.front()?.1.len() > SMALL;
-            Some(((channel != 0, bulky, queue.last_turn), queue))
+            let gives_way = bulky && channel == BACKGROUND && turn - queue.last_turn < BACKGROUND_EVERY;
+            Some(((channel != 0, bulky, gives_way, queue.last_turn), queue))
         });
         waiting.min_by_key(|(urgency, _)| *urgency).map(|(_, queue)| queue)
     }

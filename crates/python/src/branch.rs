@@ -218,6 +218,10 @@ impl Branch {
         interruptibly(py, move |_| Ok(branch.supersede(old, new)?.into()))
     }
 
+    fn attach(&self, key: Data) -> Result<crate::attachments::Upload> {
+        crate::attachments::Upload::start(self.branch.get()?.clone(), key.0)
+    }
+
     fn patch(&self, py: Python, key: Data, patch: String) -> Result<Snapshot> {
         let branch = self.branch.get()?.clone();
         interruptibly(py, move |_| Ok(branch.patch(key.0, patch)?.into()))

@@ -2,6 +2,7 @@
 //! python/larchdb, and `_native.pyi` there gives this module's types.
 
 mod arguments;
+mod attachments;
 mod branch;
 mod calling;
 mod conflicts;
@@ -26,6 +27,7 @@ mod _native {
     #[pymodule_export]
     use crate::{
         arguments::to_bytes,
+        attachments::{Download, Upload},
         branch::Branch,
         handover::{Handover, Tracer},
         replica::{Replica, Wait, Watch},

@@ -171,7 +171,14 @@ impl Record for Synced {
 
 impl Record for Verified {
     fn to_python(self, py: Python<'_>) -> Made<'_> {
-        record!(py, Verified(self.nodes, self.bytes, self.damaged.len() + self.damaged_deltas.len()))
+        record!(
+            py,
+            Verified(
+                self.nodes,
+                self.bytes,
+                self.damaged.len() + self.damaged_deltas.len() + self.attachments.damaged.len()
+            )
+        )
     }
 }
 

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use pyo3::prelude::*;
 
 use crate::arguments::{Data, Keys, Spans, coverage, parse, spans};
+use crate::attachments::{Download, reference};
 use crate::branch::Branch;
 use crate::calling::call_named;
 use crate::errors::{Result, invalid};
@@ -440,6 +441,39 @@ impl Replica {
 
     fn gc<'py>(&self, py: Python<'py>) -> Result<Bound<'py, PyAny>> {
         self.report(py, |replica| replica.gc())
+    }
+
+    fn open_attachment(&self, py: Python, text: &str, address: Option<String>) -> Result<(Download, u64)> {
+        let reference = reference(text)?;
+        let reader =
+            self.run(py, move |replica| replica.attachments().open(&reference, address.as_deref()))?;
+        Ok((reader.into(), reference.bytes))
+    }
+
+    fn fetch_attachments<'py>(
+        &self,
+        py: Python<'py>,
+        texts: Vec<String>,
+        address: Option<String>,
+    ) -> Result<Bound<'py, PyAny>> {
+        let references = texts.iter().map(|it| reference(it)).collect::<Result<Vec<_>>>()?;
+        self.report(py, move |replica| replica.attachments().fetch(&references, address.as_deref()))
+    }
+
+    fn purge_attachment(&self, py: Python, text: &str) -> Result<()> {
+        let reference = reference(text)?;
+        self.run(py, move |replica| replica.attachments().purge(&reference))
+    }
+
+    fn attachment_status<'py>(&self, py: Python<'py>) -> Result<Bound<'py, PyAny>> {
+        self.report(py, |replica| replica.attachments().status())
+    }
+
+    fn attachment_cache(&self, py: Python, limit: Option<u64>) -> Result<u64> {
+        self.run(py, move |replica| {
+            limit.map(|limit| replica.attachments().set_cache_limit(limit)).transpose()?;
+            replica.attachments().cache_limit()
+        })
     }
 
     fn verify<'py>(&self, py: Python<'py>) -> Result<Bound<'py, PyAny>> {

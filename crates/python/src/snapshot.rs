@@ -58,6 +58,16 @@ impl Snapshot {
         Ok(self.0.get()?.root().to_string())
     }
 
+    fn attachment(&self, py: Python, key: Data) -> Result<Option<String>> {
+        Ok(self.look_up(py, |it| it.attachment(&key.0))?.map(|it| it.to_string()))
+    }
+
+    fn attachments(&self, py: Python, keys: Keys) -> Result<Vec<(Vec<u8>, String)>> {
+        let snapshot = self.0.get()?.clone();
+        let found = interruptibly(py, move |_| Ok(snapshot.attachments(keys.0)?))?;
+        Ok(found.into_iter().map(|(key, reference)| (key.into(), reference.to_string())).collect())
+    }
+
     fn stamp(&self) -> Result<String> {
         Ok(self.0.get()?.stamp().to_string())
     }

@@ -133,6 +133,7 @@ async fn run(
     // took for the thread that made it, which must not be one that a connection keeps alive.
     let needs_thread = is_stream
         || route.takes == Takes::File
+        || route.path.starts_with("/v1/attachment")
         || route.gives == reply::GEOPACKAGE
         || (route.makes_rows() && !is_for_a_small_value(&call));
     let (done, answered) = oneshot::channel();

@@ -56,8 +56,7 @@ fn operation(route: &Route) -> Value {
         Takes::Nothing => {}
         Takes::Value => operation["requestBody"] = json!({ "content": { OCTETS: bytes } }),
         Takes::File => {
-            operation["requestBody"] =
-                json!({ "description": "A file of rows", "content": { OCTETS: bytes } })
+            operation["requestBody"] = json!({ "description": "A file", "content": { OCTETS: bytes } })
         }
     }
     operation
@@ -108,6 +107,11 @@ fn responses(route: &Route) -> Value {
             names.chain(["Larch-Provisional", "Larch-Scanned"].into_iter().filter(|_| route.name == "find"));
         responses["200"]["headers"] = names.map(|name| (name, component("headers", name))).collect();
     }
+    if route.name == "attachment" {
+        responses["206"] = json!({ "description": "The bytes that Range asked for", "content": content });
+        failures.push("416");
+    }
+    failures.extend(matches!(route.name, "attachment" | "fetch_attachments").then_some("502"));
     if may_be_known(route) {
         responses["304"] = json!({ "description": "The answer is as If-None-Match says" });
     }

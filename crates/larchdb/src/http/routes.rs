@@ -1,7 +1,8 @@
 //! Every operation, with what it takes and gives.
 
 use super::api::{
-    changes, conflicts, find, history, links, names, read, review, scope, value, watch, working_copy, write,
+    attachments, changes, conflicts, find, history, links, names, read, review, scope, value, watch,
+    working_copy, write,
 };
 use super::call::Call;
 use super::lines::Lines;
@@ -53,6 +54,9 @@ const KEY: Parameter =
     parameter("key", Bytes, "The key, of up to 1,024 bytes. Either this or key_base64 is required");
 const SETTLES: Parameter =
     parameter("resolve", Flag, "Settle the conflict of a key that this writes, replacing all of its sides");
+const REFERENCE: Parameter = parameter("reference", RequiredText, "The value of the attachment's key");
+const FETCH_AT: Parameter =
+    parameter("at", Text, "The version whose references count. The default is the branch");
 const LIMIT: Parameter = parameter("limit", Number, "Stop after this many");
 const NAME: Parameter = parameter("name", RequiredText, "The name");
 const COMMIT: Parameter = parameter("commit", RequiredText, "A commit, such as 17-9f3a");
@@ -254,6 +258,14 @@ pub const ROUTES: &[Route] = &[
         .is("entry", "State", "Read a key as JSON, with its sides if it is in conflict"),
     route("GET", "/v1/proof", Whole(value::prove), &[&[KEY], VERSION])
         .is("prove", "Proof", "Prove a key's value or absence, and whether it is in conflict"),
+    route("GET", "/v1/attachment", Whole(attachments::get), &[&[KEY], VERSION])
+        .is("attachment", "application/octet-stream", "Read an attachment, or one Range of its bytes. It is fetched if it is not here"),
+    route("PUT", "/v1/attachment", Whole(attachments::put), &[&[KEY, BRANCH, SETTLES]]).taking(Takes::File)
+        .is("attach", "Attached", "Store the body outside the tree, and save a reference to it as a key's value"),
+    route("POST", "/v1/attachments/fetch", Whole(attachments::fetch), &[&[FETCH_AT], SCOPE])
+        .is("fetch_attachments", "Fetched", "Bring the attachments of a range into the cache"),
+    route("POST", "/v1/attachments/purge", Whole(attachments::purge), &[&[REFERENCE]])
+        .is("purge_attachment", "Purged", "On a depot: destroy an attachment's bytes on every replica, for good"),
     route("GET", "/v1/scan", Stream(read::scan), &[VERSION, RANGE, SCAN])
         .is("scan", "Entry", "List keys and values, in order"),
     route("GET", "/v1/find", Stream(find::find), &[VERSION, RANGE, FIND])
@@ -392,7 +404,7 @@ impl Route {
     }
 
     pub fn is_for_one_key(&self) -> bool {
-        matches!(self.path, "/v1/value" | "/v1/entry")
+        matches!(self.path, "/v1/value" | "/v1/entry" | "/v1/attachment")
     }
 
     /// Whether its answer holds stored values as JSON or HTML, and so may be large.

@@ -41,6 +41,8 @@ pub enum Lock<'a> {
     Policy,
     /// Held while the small records about links change.
     Links,
+    /// Held while an attachment's record changes, or its file is moved.
+    Attachments,
 }
 
 /// A lock that is held.
@@ -115,6 +117,7 @@ impl Lock<'_> {
             Lock::Members,
             Lock::Policy,
             Lock::Links,
+            Lock::Attachments,
         ];
         let noted = ordered.into_iter().find(|it| cfg!(debug_assertions) && *it == self).map(|lock| {
             let held = HELD.with(Arc::clone);

@@ -59,6 +59,8 @@ pub struct Status {
     pub transfers: Option<Transfers>,
     /// Whether its links are paused or limited.
     pub links: LinkSettings,
+    /// Where its attachments are.
+    pub attachments: super::AttachmentStatus,
     /// Disk use.
     pub usage: Usage,
 }
@@ -135,6 +137,7 @@ impl Replica {
             branch,
             inbox,
             waiting: waiting.collect(),
+            attachments: self.attachments().status()?,
             usage: self.store().usage()?,
         })
     }

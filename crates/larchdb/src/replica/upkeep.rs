@@ -26,6 +26,8 @@ pub struct Verified {
     pub damaged_deltas: Vec<Hash>,
     /// Whether any of those nodes and deltas is wrong or missing. If not, reads failed, and they may all be sound.
     pub has_wrong_bytes: bool,
+    /// What was found of the attachments.
+    pub attachments: super::VerifiedAttachments,
 }
 
 impl Replica {
@@ -46,7 +48,16 @@ impl Replica {
         let (damaged_deltas, flaws): (_, Vec<_>) =
             super::steps::parcels::set_aside_damaged_parcels(self)?.into_iter().unzip();
         let has_wrong_bytes = has_wrong_bytes || flaws.contains(&Flaw::WrongBytes);
-        Ok(Verified { nodes, bytes, damaged, only_in_deleted_work, damaged_deltas, has_wrong_bytes })
+        let attachments = self.attachments().verify(self.may_tidy(), on_progress)?;
+        Ok(Verified {
+            attachments,
+            nodes,
+            bytes,
+            damaged,
+            only_in_deleted_work,
+            damaged_deltas,
+            has_wrong_bytes,
+        })
     }
 
     /// Copies the store as of a moment that suits a backup.

@@ -49,7 +49,7 @@ impl Tickets {
 /// What to wait for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Goal {
-    /// At some moment during the wait, a depot held all the work of the default branch.
+    /// At some moment during the wait, a depot held all the work of the default branch, and all that was attached here.
     Delivered,
     /// That work is in mainline too, and the default branch has all the mainline that a depot had at some
     /// moment during the wait. If the depot holds some of the work for review, the wait ends with [`Error::Held`]
@@ -74,6 +74,8 @@ pub struct Wait {
     replica: Replica,
     goal: Goal,
     ticket: u64,
+    /// How many waits for any goal had begun, with this one.
+    number: u64,
 }
 
 impl Wait {
@@ -93,7 +95,8 @@ impl Wait {
     }
 
     fn is_over(&self) -> Result<bool> {
-        let is_closed = Tickets::read(&self.replica.session()?)?.0[self.goal as usize].closed >= self.ticket;
+        let is_closed = Tickets::read(&self.replica.session()?)?.0[self.goal as usize].closed >= self.ticket
+            && self.replica.attachments().are_delivered(self.number)?;
         if is_closed {
             // The receipt is for what a rescue left on the branch.
             self.replica.report_lost_edits()?;
@@ -122,7 +125,12 @@ impl Replica {
         }
         let take = |tickets: &mut Tickets| tickets.0[goal as usize].taken += 1;
         let tickets = self.despite_full_disk(|| self.update_record(&TICKETS, take))?;
-        Ok(Wait { replica: self.clone(), goal, ticket: tickets.0[goal as usize].taken })
+        Ok(Wait {
+            replica: self.clone(),
+            goal,
+            ticket: tickets.0[goal as usize].taken,
+            number: tickets.taken(),
+        })
     }
 
     /// Ends the waits up to `ticket`, given a receipt for `delivered` from a depot whose mainline was `depots`.

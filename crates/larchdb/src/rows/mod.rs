@@ -1,15 +1,17 @@
 //! The JSON that `larch --json` and the HTTP API both give, so that the two cannot drift apart.
 
+mod attachments;
 mod conflicts;
 mod indexes;
 mod links;
 mod review;
 mod row;
 
+pub use self::attachments::{attachment_row, attachments_row, fetched_row};
+pub use self::links::{link_settings_row, transfers_row};
 pub use conflicts::{Detail, conflict_row, conflict_summary_row, listed_conflict_row, write_sides};
 pub use indexes::{index_row, subject_row};
 use larch_formats::json::{FieldChange, changed_fields};
-pub use links::{link_settings_row, transfers_row};
 pub use review::{fate_row, held_row, policy_row, rejected_row, reverted_row};
 pub use row::Row;
 
@@ -196,6 +198,7 @@ pub fn status_row(status: &Status, membership: &crate::Membership, replica: &Rep
         mainline.row("compared_trees", last.with("count", it.counts.values().sum::<u64>()))
     });
     let row = fate_row(replica_row(replica), &status.held, &status.taken_back);
+    let row = attachments_row(row, &status.attachments);
     transfers_row(link_settings_row(row, &status.links), status.transfers.as_ref())
         .row("mainline", mainline)
         .row("branch", branch.with("uncommitted_edits", status.unsealed_edits))

@@ -7,6 +7,7 @@
 //! do one exchange. A [`Node`] keeps a replica in sync for as long as it runs. It takes links from
 //! sockets or from a simulator, and reads the time only from Tokio.
 
+mod attachments;
 mod branch_turn;
 mod budget;
 mod clone;
@@ -32,6 +33,7 @@ mod waiting;
 
 use crate::exchange::step;
 
+pub use self::attachments::FetchedAttachments;
 pub use self::link::peer::PeerStatus;
 pub use self::link::sockets::{ServeLock, ServeOptions};
 pub use self::report::event::{Event, Observer};

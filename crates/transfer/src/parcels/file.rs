@@ -88,10 +88,12 @@ pub struct Writer<'a> {
 }
 
 impl<'a> Writer<'a> {
+    /// Starts at the beginning of `file`.
     pub fn new(file: &'a dyn DiskFile) -> Self {
         Writer { file, written: 0, piece: Vec::with_capacity(PIECE), hashes: Vec::new() }
     }
 
+    /// Adds to the data.
     pub fn append(&mut self, mut bytes: &[u8]) -> Result<()> {
         while !bytes.is_empty() {
             // A full piece waits for more bytes, because a level's only piece is the root.

@@ -15,6 +15,7 @@ use crate::{Error, Result};
 pub const HASH: usize = 32;
 const FAN_OUT: u32 = (PIECE / HASH) as u32;
 
+/// The places of a parcel's pieces.
 #[derive(Clone, Debug)]
 pub struct Layout {
     /// The root first, the data last.
@@ -28,6 +29,7 @@ struct Level {
 }
 
 impl Layout {
+    /// That of a parcel of so many bytes.
     pub fn of(bytes: u64) -> Result<Layout> {
         if bytes > MAX_PARCEL {
             return Err(Error::TooLarge { what: "parcel", limit: MAX_PARCEL });
@@ -45,10 +47,12 @@ impl Layout {
         Ok(Layout { levels: levels.collect() })
     }
 
+    /// The bytes of the data and the manifest.
     pub fn file_len(&self) -> u64 {
         self.levels[0].bytes.end
     }
 
+    /// The numbers of all pieces.
     pub fn pieces(&self) -> Range<u32> {
         0..self.data().end
     }
@@ -83,6 +87,7 @@ impl Layout {
         })
     }
 
+    /// The pieces whose hashes this one holds.
     pub fn children(&self, piece: u32) -> Range<u32> {
         let (depth, rank) = self.locate(piece);
         self.levels.get(depth + 1).map_or(0..0, |below| {

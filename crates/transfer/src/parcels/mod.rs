@@ -16,7 +16,9 @@ mod shelf;
 mod swarm;
 
 pub use blocks::Blocks;
+pub use file::Writer;
 use larch_tree::Hash;
+pub use layout::{Layout, parcel_id};
 pub use parts::{PART, PartCutter};
 use serde::{Deserialize, Serialize};
 pub use shelf::{Flaw, Shelf};

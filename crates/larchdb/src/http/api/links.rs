@@ -10,7 +10,7 @@ use crate::http::lines::Lines;
 use crate::http::problem::Outcome;
 use crate::http::reply;
 use crate::http::routes::Audience;
-use crate::rows::{Row, link_settings_row, transfers_row};
+use crate::rows::{Row, attachments_row, link_settings_row, transfers_row};
 
 const LINE_EVERY: Duration = Duration::from_secs(1);
 
@@ -23,8 +23,8 @@ pub fn wait(call: &Call, lines: &mut Lines) -> Outcome<()> {
     loop {
         let is_reached = wait.at_most(pause)?;
         let transfers = replica.transfers()?;
-        lines
-            .part(|out| out.row(transfers_row(Row::new().with("reached", is_reached), transfers.as_ref())))?;
+        let row = attachments_row(Row::new().with("reached", is_reached), &replica.attachments().status()?);
+        lines.part(|out| out.row(transfers_row(row, transfers.as_ref())))?;
         pause = timeout.saturating_sub(started.elapsed()).min(LINE_EVERY);
         let is_unwanted = call.shared.stopped().now_or_never().or(lines.abandoned().now_or_never()).is_some();
         if is_reached || pause.is_zero() || is_unwanted {

@@ -1,5 +1,6 @@
 //! The handlers. Each is a call or two on [`Replica`](crate::Replica).
 
+pub mod attachments;
 pub mod changes;
 pub mod conflicts;
 pub mod find;

@@ -49,7 +49,7 @@ pub fn is_for_a_small_value(call: &Call) -> bool {
 }
 
 /// Absence is an answer too, so it names its version.
-fn read(call: &Call, show: impl FnOnce(&Snapshot, &[u8], StoredKey) -> Outcome) -> Outcome {
+pub(super) fn read(call: &Call, show: impl FnOnce(&Snapshot, &[u8], StoredKey) -> Outcome) -> Outcome {
     let key = call.query.key()?;
     let version = call.replica().snapshot_of(call.revision(), (&key[..]..=&key[..]).into())?;
     let stored = version.stored(&key)?;
@@ -94,7 +94,7 @@ fn write(call: &Call, value: Option<Bytes>) -> Outcome {
     Ok(tagged(saved(Row::new(), &branch, &version), tag_of(&version, &key)?))
 }
 
-fn tagged(mut reply: Reply, tag: Option<Hash>) -> Reply {
+pub(super) fn tagged(mut reply: Reply, tag: Option<Hash>) -> Reply {
     match tag {
         Some(tag) => reply::set_tag(reply.headers_mut(), tag),
         None => _ = reply.headers_mut().remove(ETAG),

@@ -89,6 +89,8 @@ impl DiskBudget<'_> {
 
     /// Gives up what must go for `need`, in order. Says whether the least that it needs is then free.
     pub fn make_room(self, need: Need) -> Result<bool> {
+        let short = need.most.saturating_add(OVERHEAD).saturating_sub(self.unreserved()?);
+        self.0.despite_full_disk(|| self.0.attachments().give_way(short))?;
         if self.unreserved()? < need.most && is_any_to_spare(&self.0.holdings().measure()?) {
             if self.unreserved()? < need.least {
                 self.wait_for_readers()?;

@@ -21,7 +21,7 @@ use self::reservations::Reservations;
 use self::shares::Shares;
 pub use self::shares::{Day, Share};
 pub use self::space::Space;
-use self::space::WORKING_ROOM;
+use self::space::{OVERHEAD, WORKING_ROOM};
 use crate::{Environment, Replica, Result};
 
 /// What one process remembers of the budget.
@@ -97,6 +97,20 @@ impl<'a> DiskBudget<'a> {
     /// The bytes that new second copies may take.
     pub fn for_copies(self) -> Result<u64> {
         Ok(self.unreserved_space()?.room_for_copies(self.0.holdings().bytes_of_copies()?))
+    }
+
+    /// Whether `folder` is on the store's own disk.
+    pub fn is_shared_with(self, folder: &Path) -> bool {
+        let device = |path| self.0.environment().disk.identity(path).ok().map(|it| it.device);
+        device(folder).is_none_or(|it| Some(it) == device(self.0.dir()))
+    }
+
+    /// The bytes that new attachments may take in `folder`, which may be a volume of its own.
+    pub fn for_attachments(self, folder: &Path) -> Result<u64> {
+        Ok(match self.is_shared_with(folder) {
+            true => self.unreserved_space()?.room_for_attachments(self.0.duties().merges),
+            false => self.0.environment().disk.free_bytes(folder)?.saturating_sub(OVERHEAD),
+        })
     }
 
     /// Whether a copy may be taken whose size is not known.

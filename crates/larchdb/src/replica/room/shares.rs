@@ -128,6 +128,26 @@ impl DiskBudget<'_> {
         if fits { Ok(share) } else { Err(self.refusal(commit, needed, free)) }
     }
 
+    /// The same for an attachment, of which `free` bytes would fit. They have a count of their own, so that a day's
+    /// photos never keep the same crew's edits out.
+    pub fn reserve_for_attachment(self, author: &str, bytes: u64, free: u64) -> Result<Share> {
+        // No name has a space.
+        let count = format!("{author} attachments");
+        self.read_count(&count)?;
+        let fits = self.with_count(&count, |it| {
+            it.arriving = it.arriving.saturating_add(bytes);
+            it.day.add(bytes, bytes, free)
+        });
+        let share = Share { replica: self.0.clone(), author: count, bytes, _reservation: self.set_aside(0) };
+        let reason = || {
+            format!(
+                "{author}'s attachments of the last day have had their share of the room on {}",
+                self.0.name()
+            )
+        };
+        if fits { Ok(share) } else { Err(Error::Io(io::Error::new(StorageFull, reason()))) }
+    }
+
     /// Counts bytes that have just come of a commit's trees. They stay even if it is refused, to resume from.
     pub fn count_trees(self, commit: &Commit, received: u64) -> Result<()> {
         // Mainline shares a bulk commit's trees.

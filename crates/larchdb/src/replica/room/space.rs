@@ -64,6 +64,11 @@ impl Space {
         self.free / 8
     }
 
+    /// Attachments leave the store its usual room, and a replica that `merges` room for a night's work besides.
+    pub(super) fn room_for_attachments(self, merges: bool) -> u64 {
+        self.less(self.usual_room() + if merges { WORKING_ROOM } else { OVERHEAD }).free
+    }
+
     /// Giving up fewer bytes of copies than this is not worth a collection.
     pub(super) fn negligible(self) -> u64 {
         limits().negligible_copies.max(self.stored / 64)

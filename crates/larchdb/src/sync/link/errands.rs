@@ -55,7 +55,7 @@ impl Node {
     pub(in crate::sync) async fn visit<T>(
         &self,
         mut link: Link,
-        errand: impl AsyncFnOnce(&Peer) -> Result<T>,
+        errand: impl AsyncFnOnce(&std::sync::Arc<Peer>) -> Result<T>,
     ) -> Result<T> {
         let caller = link.caller.clone();
         let visit = async move {

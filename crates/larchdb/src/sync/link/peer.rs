@@ -39,6 +39,7 @@ pub struct Peer {
     pub changed: Notify,
     pub mainlines: HeldByPeer,
     pub last_ledger: LastLedger,
+    pub attachments: crate::sync::attachments::AttachmentLink,
     /// Cloned by each answer that is being made for the peer.
     answering: Arc<()>,
     state: Mutex<PeerState>,
@@ -188,6 +189,7 @@ impl Peer {
             abilities,
             mainlines: HeldByPeer::default(),
             last_ledger: LastLedger::default(),
+            attachments: Default::default(),
             answering: Arc::default(),
             since: Instant::now(),
             told: Mutex::new(told),

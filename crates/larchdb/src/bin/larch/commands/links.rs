@@ -18,7 +18,7 @@ const SHOW_EVERY: Duration = Duration::from_secs(1);
 #[derive(Args)]
 #[command(group(ArgGroup::new("goal").required(true).multiple(true)))]
 pub struct Wait {
-    /// Until a depot holds all of this van's work
+    /// Until a depot holds all of this van's work, with its attachments
     #[arg(long, group = "goal")]
     delivered: bool,
     /// Until that work is in mainline too, and this van has the depot's mainline
@@ -73,7 +73,14 @@ pub fn wait(context: &mut Context, Wait { current, timeout, .. }: Wait) -> Resul
 }
 
 fn standing(replica: &Replica) -> Result<String> {
-    Ok(replica.transfers()?.iter().flat_map(transfer_lines).map(|line| line.trim().to_owned()).join(". "))
+    let attachments = super::attachments::undelivered_line(&replica.attachments().status()?);
+    Ok(replica
+        .transfers()?
+        .iter()
+        .flat_map(transfer_lines)
+        .chain(attachments)
+        .map(|line| line.trim().to_owned())
+        .join(". "))
 }
 
 fn obstacle(replica: &Replica) -> Result<Option<&'static str>> {

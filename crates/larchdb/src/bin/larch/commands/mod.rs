@@ -1,5 +1,6 @@
 //! The commands, a file for each group. The comments on [`Command`] are the program's help.
 
+mod attachments;
 mod branches;
 mod bundle;
 mod changes;
@@ -53,6 +54,10 @@ pub enum Command {
     Put(write::Put),
     /// Delete one key
     Delete(write::Delete),
+    /// Store a large file outside the tree, and save a reference to it as a key's value
+    Attach(attachments::Attach),
+    /// Read such a file, fetching it if it is not here. Also fetch many, or purge one
+    Attachment(attachments::Attachment),
     /// List keys and values, in order
     Scan(read::Scan),
     /// List the records at a point, in a box, or with a field's value
@@ -165,6 +170,8 @@ impl Command {
             Command::Get(it) => read::get(context, it),
             Command::Put(it) => write::put(context, it),
             Command::Delete(it) => write::delete(context, it),
+            Command::Attach(it) => attachments::attach(context, it),
+            Command::Attachment(it) => attachments::attachment(context, it),
             Command::Scan(it) => read::scan(context, it),
             Command::Find(it) => find::find(context, it),
             Command::Index(it) => find::index(context, it),

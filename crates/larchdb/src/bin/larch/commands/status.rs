@@ -91,6 +91,7 @@ fn lines(status: &Status, branch: &str) -> Vec<String> {
             "Gave up the second copy of {commits} that only one depot may have; back up that depot"
         ));
     }
+    lines.extend(super::attachments::status_lines(&status.attachments));
     let [used, free] = [status.usage.disk_bytes, status.usage.free_bytes].map(DecimalBytes);
     lines.push(format!("Disk: {used} used, {free} free"));
     lines

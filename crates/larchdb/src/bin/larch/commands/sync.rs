@@ -85,7 +85,8 @@ pub fn sync(context: &mut Context, Exchange { address }: Exchange) -> Result<()>
     let row = row.with("commits_stuck", commits_stuck).texts("write_off_tags", &write_off_tags);
     let row = row.with("sent", traffic.sent).with("received", traffic.received);
     let news = Vec::from_iter(taken_back().into_iter().filter(|it| !told_before.contains(it)));
-    let row = show::fate_row(row, &held, &news);
+    let attachments = replica.attachments().status()?;
+    let row = larchdb::rows::attachments_row(show::fate_row(row, &held, &news), &attachments);
     let (sent, received) = (DecimalBytes(traffic.sent), DecimalBytes(traffic.received));
     let gained = show::count(commits_gained, "commit");
     let outcome = if commits_stuck == 0 { "Synced" } else { "Only partly synced" };
@@ -121,6 +122,10 @@ pub fn sync(context: &mut Context, Exchange { address }: Exchange) -> Result<()>
                 show::count(commits_stuck as u64, "commit")
             ),
         ).into());
+    }
+    match super::attachments::undelivered_line(&attachments) {
+        Some(line) if attachments.obstacle.is_some() => return Err(Waiting(line).into()),
+        line => line.into_iter().for_each(|line| context.out.note(line)),
     }
     if commits_waiting > 0 && !context.out.json {
         let waiting = show::count(commits_waiting as u64, "commit");

@@ -54,14 +54,22 @@ pub struct Settings {
     /// On a depot: the host:port at which other depots' vans can reach it, or `auto` for where it listens
     #[arg(long, value_name = "ADDRESS")]
     public_address: Option<String>,
+    /// The most that the cache of attachments keeps, in megabytes
+    #[arg(long, value_name = "MB")]
+    attachment_cache: Option<u32>,
 }
 
 pub fn settings(context: &mut Context, changes: Settings) -> Result<()> {
-    let Settings { version_days, change_days, merge_fields, link_rate, public_address } = changes;
+    let Settings { version_days, change_days, merge_fields, attachment_cache, link_rate, public_address } =
+        changes;
     let replica = context.replica()?;
     public_address.map(|address| replica.set_public_address(Some(&address))).transpose()?;
     merge_fields.map(|merges| replica.set_merges_fields(merges)).transpose()?;
     link_rate.map(|rate| replica.set_link_rate(rate)).transpose()?;
+    attachment_cache
+        .map(|it| replica.attachments().set_cache_limit(u64::from(it) * 1_000_000))
+        .transpose()?;
+    let cache = replica.attachments().cache_limit()? / 1_000_000;
     let mut settings = replica.settings()?;
     settings.version_days = version_days.unwrap_or(settings.version_days);
     settings.change_days = change_days.unwrap_or(settings.change_days);
@@ -72,7 +80,7 @@ pub fn settings(context: &mut Context, changes: Settings) -> Result<()> {
     let links = replica.link_settings()?;
     let row = || {
         let row = Row::new().with("version_days", versions).with("change_days", changes);
-        show::link_settings_row(row.with("merge_fields", merges), &links)
+        show::link_settings_row(row.with("merge_fields", merges).with("attachment_cache", cache), &links)
     };
     context.out.emit(row, || {
         let address = links.public_address.as_deref().unwrap_or("auto");
@@ -80,7 +88,7 @@ pub fn settings(context: &mut Context, changes: Settings) -> Result<()> {
             if replica.role() == Role::Depot { format!("\npublic-address {address}") } else { String::new() };
         let rate = links.rate;
         format!(
-            "version-days {versions}\nchange-days {changes}\nmerge-fields {merges}\nlink-rate {rate}{address}"
+            "version-days {versions}\nchange-days {changes}\nmerge-fields {merges}\nlink-rate {rate}{address}\nattachment-cache {cache}"
         )
     })
 }
@@ -139,6 +147,7 @@ pub fn verify(context: &mut Context, Verify { repair_from }: Verify) -> Result<(
         None => replica.verify_observed(on_progress),
     })?;
     let (nodes, bytes, damaged) = (verified.nodes, verified.bytes, &verified.damaged);
+    let attachments = &verified.attachments;
     let land = damaged.is_empty().then(|| replica.snapshot(replica.default_branch())?.land());
     let larchdb::Land { leftovers, holes } = land.transpose()?.unwrap_or_default();
     let row = || {
@@ -147,16 +156,21 @@ pub fn verify(context: &mut Context, Verify { repair_from }: Verify) -> Result<(
             .with("bytes", bytes)
             .texts("damaged", damaged.iter().map(|it| it.link.hash))
             .texts("damaged_deltas", verified.damaged_deltas.iter().copied())
+            .with("attachments", attachments.sound.count + attachments.damaged.len() as u64)
+            .texts("damaged_attachments", &attachments.damaged)
             .texts("leftovers", &leftovers)
             .texts("holes", &holes)
     };
-    let finding = match damaged.len() + verified.damaged_deltas.len() {
+    let finding = match damaged.len() + verified.damaged_deltas.len() + attachments.damaged.len() {
         0 => "all sound".into(),
-        count if verified.has_wrong_bytes => format!("{count} damaged"),
+        count if verified.has_wrong_bytes || !attachments.damaged.is_empty() => format!("{count} damaged"),
         count => format!("{count} unreadable"),
     };
     context.out.emit(row, || {
-        format!("Checked {}, {}: {finding}", show::count(nodes, "node"), DecimalBytes(bytes))
+        let files = attachments.sound.count + attachments.damaged.len() as u64;
+        let files =
+            if files > 0 { format!(", and {}", show::count(files, "attachment")) } else { String::new() };
+        format!("Checked {}, {}{files}: {finding}", show::count(nodes, "node"), DecimalBytes(bytes))
     })?;
     for key in &leftovers {
         context.out.note(format_args!(
@@ -170,6 +184,9 @@ pub fn verify(context: &mut Context, Verify { repair_from }: Verify) -> Result<(
     }
     replica.report_lost_edits()?;
     let advice = match (damaged.len(), verified.damaged_deltas.len()) {
+        (0, 0) if !attachments.damaged.is_empty() => {
+            "attachments are damaged or missing, and are not given out. `serve`, or `larch verify --repair-from ADDRESS`, mends them from a peer that has them"
+        }
         (0, 0) => return Ok(()),
         _ if !verified.has_wrong_bytes => {
             return Err(failure(

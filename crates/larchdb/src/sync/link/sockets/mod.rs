@@ -163,9 +163,14 @@ impl Replica {
         self.sync_despite_disk(address, &observer)
     }
 
-    /// Mends damaged nodes from the replica that serves at `address`, and reports what is still damaged.
+    /// Mends damaged nodes and attachments from the replica that serves at `address`, and reports what is still damaged.
     pub fn repair(&self, address: &str) -> Result<Verified> {
-        self.call_on(address, Arc::new(drop), async |node, link| node.repair(link).await)
+        let verified = self.call_on(address, Arc::new(drop), async |node, link| node.repair(link).await)?;
+        if verified.attachments.damaged.is_empty() {
+            return Ok(verified);
+        }
+        let attachments = self.attachments().mend_from(address, verified.attachments)?;
+        Ok(Verified { attachments, ..verified })
     }
 
     /// Who wrote `key` on the mainline of the replica that serves at `address`, all at once. A depot knows it

@@ -1,0 +1,118 @@
+//! The attachments that may be dropped, and the room that all of them may take.
+
+use std::io::{self, ErrorKind::StorageFull};
+
+use itertools::Itertools;
+use larch_attachments::{Id, Reference};
+
+use super::{Attachments, Holding, Place, Summary};
+use crate::tables::CACHED_ATTACHMENTS;
+use crate::{Error, Result};
+
+const DEFAULT_LIMIT: u64 = 2_000_000_000;
+const DEFAULT_ON_A_DEVICE: u64 = 200_000_000;
+
+impl Attachments<'_> {
+    /// The most bytes that the cache keeps. The default is 2 GB, and 200 MB on a device.
+    pub fn cache_limit(self) -> Result<u64> {
+        let default = if self.0.scope().is_partial()? { DEFAULT_ON_A_DEVICE } else { DEFAULT_LIMIT };
+        Ok(Summary::read(&self.0.session()?)?.cache_limit.unwrap_or(default))
+    }
+
+    /// Changes that. Attachments that too few depots have are not in the cache, and stay whatever the limit is.
+    pub fn set_cache_limit(self, bytes: u64) -> Result<()> {
+        self.edit(|register| Ok(register.summary.cache_limit.replace(bytes)))?;
+        let cached = Summary::read(&self.0.session()?)?.total(Place::Cached).bytes;
+        self.drop_cached(cached.saturating_sub(bytes), 0)
+    }
+
+    /// The newest stays, so that one which is larger than the cache can be read.
+    pub(crate) fn trim_cache(self) -> Result<()> {
+        let cached = Summary::read(&self.0.session()?)?.total(Place::Cached).bytes;
+        self.drop_cached(cached.saturating_sub(self.cache_limit()?), 1)
+    }
+
+    /// Drops at least so many bytes if it can, from those that were used longest ago, and spares the `newest`.
+    fn drop_cached(self, bytes: u64, newest: usize) -> Result<()> {
+        if bytes == 0 || Summary::read(&self.0.session()?)?.total(Place::Cached).count <= newest as u64 {
+            return Ok(());
+        }
+        self.edit(|register| {
+            let all: Vec<_> = CACHED_ATTACHMENTS.all(&register.session).try_collect()?;
+            let (droppable, mut freed) = (all.len().saturating_sub(newest), 0);
+            for (id, holding) in all.into_iter().sorted_by_key(|(_, it)| it.used).take(droppable) {
+                if freed >= bytes {
+                    break;
+                }
+                freed += holding.bytes;
+                register.remove(id)?;
+            }
+            Ok(())
+        })
+    }
+
+    /// Gives up so many bytes of the cache to the store, if the two share a disk.
+    pub(in crate::replica) fn give_way(self, bytes: u64) -> Result<()> {
+        let is_any = Summary::read(&self.0.session()?)?.total(Place::Cached).count > 0;
+        match is_any && self.0.room().is_shared_with(self.folder().root()) {
+            true => self.drop_cached(bytes, 0),
+            false => Ok(()),
+        }
+    }
+
+    /// Sees to it that `bytes` more fit, and says how many do.
+    pub(super) fn make_room(self, bytes: u64) -> Result<u64> {
+        let room = || self.0.room().for_attachments(self.folder().root());
+        let mut free = room()?;
+        if free < bytes {
+            self.sweep(true)?;
+            let cached = Summary::read(&self.0.session()?)?.total(Place::Cached).bytes;
+            let short = bytes.saturating_sub(room()?);
+            self.drop_cached(if short <= cached { short } else { 0 }, 0)?;
+            free = room()?;
+        }
+        if free < bytes {
+            let (name, needed, free) = (self.0.name(), bytes.div_ceil(1 << 20), free >> 20);
+            let reason = format!(
+                "{name} has no room for the attachment: it needs {needed} MiB more, and {free} MiB are free beyond what \
+                is kept for edits"
+            );
+            return Err(Error::Io(io::Error::new(StorageFull, reason)));
+        }
+        Ok(free)
+    }
+
+    pub(crate) fn cached_bytes_among(self, references: &[Reference]) -> Result<u64> {
+        let session = self.0.session()?;
+        references
+            .iter()
+            .map(|it| Ok(if CACHED_ATTACHMENTS.has(&session, &it.id)? { it.bytes } else { 0 }))
+            .sum()
+    }
+
+    /// Keeps these in the cache for longest.
+    pub(crate) fn renew(self, ids: &[Id]) -> Result<()> {
+        self.edit(|register| {
+            for &id in ids.iter().unique() {
+                let used = register.next_use();
+                register.update(id, |it| it.used = used)?;
+            }
+            Ok(())
+        })
+    }
+
+    /// That costs a commit, so it is done only for those in the older half.
+    pub(super) fn note_use(self, id: Id) {
+        let note = || -> Result<()> {
+            let session = self.0.session()?;
+            let summary = Summary::read(&session)?;
+            let is_old = |it: Holding| summary.uses - it.used > summary.total(Place::Cached).count / 2;
+            if CACHED_ATTACHMENTS.get(&session, &id)?.is_some_and(is_old) {
+                self.renew(&[id])
+            } else {
+                Ok(())
+            }
+        };
+        _ = note().inspect_err(|error| tracing::debug!(%error, "the use of an attachment is not noted"));
+    }
+}

@@ -1,0 +1,140 @@
+//! Letting an attachment onto this disk: from a user, from a peer that offers it, or because it was asked for.
+
+use std::io::Read;
+
+use bytes::Bytes;
+use larch_attachments::{Incoming, Label, Purge, Reference};
+use larch_trust::{Certificate, PublicKey, Refusal, Role};
+
+use super::{Attachments, Source, require_access};
+use crate::replica::room::Share;
+use crate::tables::PURGES;
+use crate::{Access, Replica, Result};
+
+/// The room is looked at again after so many pieces, since others take it too.
+const LOOK_EVERY: u32 = 32;
+
+/// What becomes of an offer.
+pub enum Offered {
+    Here,
+    Purged(Box<Purge>),
+    Wanted(Box<Arriving>),
+}
+
+/// An attachment that is on its way here.
+pub struct Arriving {
+    replica: Replica,
+    pub incoming: Incoming,
+    source: Source,
+    also_at: Option<PublicKey>,
+    share: Option<Share>,
+}
+
+impl Attachments<'_> {
+    /// Stores a user's file, which is then owed to the depots.
+    pub(super) fn store(self, key: Bytes, source: impl Read) -> Result<Reference> {
+        self.0.store().check_in_place()?;
+        self.sweep(false)?;
+        let (identity, random) = (self.0.identity(&self.0.session()?)?, (self.0.environment().random)());
+        // A simulated source of randomness may repeat itself.
+        let nonce = crate::encoding::digest("larch attachment nonce", &(random, self.0.store().sequence()?));
+        let signing = (&identity, key, std::array::from_fn(|at| nonce.0[at]));
+        let mut room = 0;
+        let staged = self.folder().stage(signing, source, |bytes| -> Result<()> {
+            if room < bytes {
+                // The floor changes slowly, and others may take what is above it.
+                room = bytes.max(self.make_room(bytes)? / 8);
+            }
+            room -= bytes;
+            Ok(())
+        })?;
+        let reference = staged.label().reference();
+        self.edit(|register| register.add(staged, Source::Own, None)).map(|()| reference)
+    }
+
+    /// Answers `sender`, a member in good standing, who wants this replica to keep an attachment.
+    pub(crate) fn consider(self, label: Label, sender: &Certificate) -> Result<Offered> {
+        self.recall_purges()?;
+        self.require_allowed(&label, sender)?;
+        let Reference { id, bytes, .. } = label.reference();
+        if let Some(purge) = self.purge_to_tell(&self.0.session()?, id)? {
+            return Ok(Offered::Purged(purge.into()));
+        }
+        let also_at = (sender.role() == Role::Depot).then(|| sender.key());
+        let is_here = self.edit(|register| {
+            let is_here = register.folder.has(id)? && !PURGES.has(&register.session, &id)?;
+            is_here.then(|| register.record(id, bytes, Source::Taken, also_at)).transpose()
+        })?;
+        if is_here.is_some() {
+            return Ok(Offered::Here);
+        }
+        let author = label.author().name().to_owned();
+        let (mut arriving, room) = self.begin(label, Source::Taken, also_at)?;
+        // The first depot has counted what it passes on.
+        if also_at.is_none() {
+            let room = room + (bytes - arriving.incoming.missing_bytes());
+            arriving.share = Some(self.0.room().reserve_for_attachment(&author, bytes, room)?);
+        }
+        match arriving.incoming.is_whole() {
+            true => arriving.finish().map(|()| Offered::Here),
+            false => Ok(Offered::Wanted(arriving.into())),
+        }
+    }
+
+    /// A member's own word counts for what it attached under an earlier key, and a depot's for anything.
+    fn require_allowed(self, label: &Label, sender: &Certificate) -> Result<()> {
+        label.check(self.0.fleet())?;
+        require_access(sender, label.key())?;
+        let author = label.author();
+        if sender.role() == Role::Depot || sender.name() == author.name() {
+            return Ok(Access::require_writer(sender)?);
+        }
+        let roster = self.0.roster(&self.0.session()?)?;
+        // A member that has only replaced its key is no thief.
+        let is_replaced =
+            |_: &Refusal| roster.is_retired(author.key()) && !roster.is_firmly_revoked(author.key());
+        roster.vet(author).or_else(|refusal| if is_replaced(&refusal) { Ok(()) } else { Err(refusal) })?;
+        author.require_enforced()?;
+        Access::require_writer(author)?;
+        require_access(author, label.key())
+    }
+
+    /// Begins to take one that this replica has asked for.
+    pub(crate) fn expect(self, label: Label) -> Result<Arriving> {
+        label.check(self.0.fleet())?;
+        self.require_unpurged(&self.0.session()?, label.id())?;
+        self.begin(label, Source::Fetched, None).map(|(arriving, _)| arriving)
+    }
+
+    /// Also says how much room there is.
+    fn begin(self, label: Label, source: Source, also_at: Option<PublicKey>) -> Result<(Arriving, u64)> {
+        self.edit(|register| {
+            register.summary.signals.has_had_bytes = true;
+            Ok(())
+        })?;
+        let incoming = self.folder().receive(label)?;
+        let room = self.make_room(incoming.missing_bytes())?;
+        Ok((Arriving { replica: self.0.clone(), incoming, source, also_at, share: None }, room))
+    }
+}
+
+impl Arriving {
+    /// Checks a piece, and writes it.
+    pub fn put(&mut self, piece: u32, bytes: &[u8]) -> Result<()> {
+        if piece % LOOK_EVERY == LOOK_EVERY - 1 {
+            let attachments = self.replica.attachments();
+            attachments.require_unpurged(&self.replica.session()?, self.incoming.label().id())?;
+            attachments.make_room(bytes.len() as u64)?;
+        }
+        Ok(self.incoming.put(piece, bytes)?)
+    }
+
+    /// Durably keeps one that is whole.
+    pub fn finish(self) -> Result<()> {
+        let Arriving { replica, incoming, source, also_at, share } = self;
+        let (staged, attachments) = (incoming.finish()?, replica.attachments());
+        attachments.edit(|register| register.add(staged, source, also_at))?;
+        share.into_iter().for_each(Share::keep);
+        attachments.trim_cache()
+    }
+}

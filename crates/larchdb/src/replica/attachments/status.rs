@@ -1,0 +1,84 @@
+//! Where a replica's attachments are.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Attachments, Place, Source, Summary};
+use crate::Result;
+use crate::tables::{DAMAGED_ATTACHMENTS, OWED_ATTACHMENTS};
+
+/// Some attachments.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AttachmentCount {
+    /// How many.
+    pub count: u64,
+    /// Their size in all.
+    pub bytes: u64,
+}
+
+impl AttachmentCount {
+    pub(crate) fn add(&mut self, bytes: u64) {
+        (self.count, self.bytes) = (self.count + 1, self.bytes + bytes);
+    }
+
+    pub(super) fn take(&mut self, bytes: u64) {
+        (self.count, self.bytes) = (self.count.saturating_sub(1), self.bytes.saturating_sub(bytes));
+    }
+}
+
+/// How a replica's attachments stand, when it last heard from a depot. None is in two of the counts.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct AttachmentStatus {
+    /// On a van: those that were attached here, and that no depot has.
+    pub undelivered: AttachmentCount,
+    /// On a van: those of other crews that it carries, and that no depot has.
+    pub carried: AttachmentCount,
+    /// Those that just one of the fleet's several depots has. They stay here until a second has them.
+    pub on_one_depot: AttachmentCount,
+    /// On a depot: those that it keeps, and that another depot has too, if the fleet has another.
+    pub kept: AttachmentCount,
+    /// Those that may be dropped, and fetched again.
+    pub cached: AttachmentCount,
+    /// How many of all those are damaged or missing here, and wait for a peer that has them.
+    pub damaged: u64,
+    /// Why the last try to pass some on failed.
+    pub obstacle: Option<String>,
+}
+
+impl Attachments<'_> {
+    /// How they stand.
+    pub fn status(self) -> Result<AttachmentStatus> {
+        let session = self.0.session()?;
+        let (summary, depots) = (Summary::read(&session)?, self.depots(&session)?);
+        let [owed, kept, cached] = Place::ALL.map(|place| summary.total(place));
+        let mut status = AttachmentStatus {
+            kept,
+            cached,
+            damaged: DAMAGED_ATTACHMENTS.all(&session).count() as u64,
+            obstacle: summary.obstacle.filter(|_| owed.count > 0),
+            ..AttachmentStatus::default()
+        };
+        if !self.0.duties().keeps_history {
+            for record in OWED_ATTACHMENTS.all(&session) {
+                let (_, holding) = record?;
+                let count = match (holding.depots.is_disjoint(&depots), holding.source) {
+                    (true, Source::Own) => &mut status.undelivered,
+                    (true, _) => &mut status.carried,
+                    (false, _) => &mut status.on_one_depot,
+                };
+                count.add(holding.bytes);
+            }
+        } else if depots.len() > 1 {
+            status.on_one_depot = owed;
+        } else {
+            status.kept = AttachmentCount { count: kept.count + owed.count, bytes: kept.bytes + owed.bytes };
+        }
+        Ok(status)
+    }
+
+    /// Whether a depot has said, since so many waits had begun, that it has all that was attached here.
+    pub(in crate::replica) fn are_delivered(self, waits: u64) -> Result<bool> {
+        let summary = Summary::read(&self.0.session()?)?;
+        Ok(summary.signals.owed == 0
+            || summary.asked_after_waits >= waits && self.status()?.undelivered.count == 0)
+    }
+}

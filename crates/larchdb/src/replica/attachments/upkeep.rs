@@ -1,0 +1,183 @@
+//! Keeping the files and their records true to each other: tidying, verifying and backing up.
+
+use larch_attachments::{Error::Damaged, Id};
+use larch_store::{OnProgress, Progress, Stage, is_bad_sector};
+
+use super::{AttachmentCount, Attachments, Holding, Place, Source, Summary};
+use crate::replica::days;
+use crate::tables::{DAMAGED_ATTACHMENTS, PURGES};
+use crate::{Error, Result};
+
+const PAGE: usize = 1024;
+/// For how long a transfer that has stopped can resume.
+const UNFINISHED_DAYS: u32 = 7;
+
+/// What [`verify`](crate::Replica::verify) found of the attachments.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct VerifiedAttachments {
+    /// Those that were read whole.
+    pub sound: AttachmentCount,
+    /// Those that are damaged or missing. None of their bytes is given out until a peer has mended them.
+    pub damaged: Vec<Id>,
+}
+
+impl Attachments<'_> {
+    /// Calls `visit` for the records of a place, a page at a time, so that no session stays open for long.
+    fn each_page(self, place: Place, mut visit: impl FnMut(&[(Id, Holding)]) -> Result<()>) -> Result<()> {
+        let mut page = self.page(place, None, PAGE)?;
+        while let Some(&(last, _)) = page.last() {
+            visit(&page)?;
+            page = self.page(place, Some(last), PAGE)?;
+        }
+        Ok(())
+    }
+
+    /// Removes what killed processes and abandoned transfers have left. If room `is_short`, it does not wait for their time.
+    pub(super) fn sweep(self, is_short: bool) -> Result<()> {
+        let (session, now) = (self.0.session()?, self.0.now());
+        self.folder().sweep(|file| {
+            let Some(id) = file.id else { return Ok(true) };
+            let is_old =
+                file.written.is_some_and(|written| now.saturating_sub(written) > days(UNFINISHED_DAYS));
+            let is_needed =
+                || Holding::find(&session, id).map(|it| it.is_some_and(|it| it.0 != Place::Cached));
+            Ok(PURGES.has(&session, &id)? || (is_short || is_old) && !is_needed()?)
+        })
+    }
+
+    /// Takes in files that have no record, as after a crash, or after a restore that left their volume as it was.
+    pub(crate) fn tidy(self) -> Result<()> {
+        self.recall_purges()?;
+        self.sweep(false)?;
+        self.forget_failed_wants()?;
+        for first in 0..=u8::MAX {
+            let (ids, session) = (self.folder().list(first)?, self.0.session()?);
+            for id in ids {
+                if Holding::find(&session, id)?.is_none() || DAMAGED_ATTACHMENTS.has(&session, &id)? {
+                    self.adopt(id)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn adopt(self, id: Id) -> Result<()> {
+        self.edit(|register| match register.folder.open_labelled(id) {
+            _ if PURGES.has(&register.session, &id)? => register.remove(id),
+            Ok(Some((label, _))) => {
+                let source = if label.author().name() == self.0.name() { Source::Own } else { Source::Taken };
+                register.record(id, label.reference().bytes, source, None)
+            }
+            Err(Damaged(_)) => register.set_aside(id),
+            other => other.map(drop).map_err(Error::from),
+        })
+    }
+
+    /// After a depot has joined or been revoked, gives each record the place that it now has.
+    pub(crate) fn place_again(self) -> Result<()> {
+        let session = self.0.session()?;
+        let (summary, depots) = (Summary::read(&session)?, self.depots(&session)?);
+        if summary.placed_among == depots || summary.uses == 0 {
+            return Ok(());
+        }
+        drop(session);
+        // What a depot owes, it owes whoever joins or leaves.
+        let places =
+            if self.0.duties().keeps_history { &[Place::Kept][..] } else { &[Place::Owed, Place::Cached] };
+        for &place in places {
+            self.each_page(place, |page| {
+                self.edit(|register| page.iter().try_for_each(|(id, _)| register.update(*id, |_| ())))
+            })?;
+        }
+        self.edit(|register| {
+            register.summary.placed_among = depots;
+            Ok(())
+        })
+    }
+
+    /// Rehashes every file. A damaged one is set aside, if the replica `may_change`.
+    pub(in crate::replica) fn verify(
+        self,
+        may_change: bool,
+        on_progress: OnProgress,
+    ) -> Result<VerifiedAttachments> {
+        let total = Summary::read(&self.0.session()?)?.totals.iter().map(|it| it.bytes).sum();
+        let (mut found, mut done) = (VerifiedAttachments::default(), 0);
+        for place in Place::ALL {
+            self.each_page(place, |page| {
+                for (id, holding) in page {
+                    let is_sound = self.is_sound(*id, |bytes| {
+                        done += bytes;
+                        on_progress.inspect(|tell| {
+                            tell(Progress { stage: Stage::Verifying, done: done.min(total), total })
+                        });
+                    })?;
+                    match is_sound {
+                        Some(true) => found.sound.add(holding.bytes),
+                        // It has been dropped or purged meanwhile, or this is a backup, which has no cache.
+                        None if !matches!(
+                            Holding::find(&self.0.session()?, *id)?,
+                            Some((Place::Owed | Place::Kept, _))
+                        ) => {}
+                        _ => {
+                            found.damaged.push(*id);
+                            if may_change {
+                                _ = self.noting_damage(*id, Damaged(*id));
+                            }
+                        }
+                    }
+                }
+                Ok(())
+            })?;
+        }
+        Ok(found)
+    }
+
+    /// `None` if its file is not there.
+    fn is_sound(self, id: Id, mut on_read: impl FnMut(u64)) -> Result<Option<bool>> {
+        let mut read = || {
+            let Some((label, mut pieces)) = self.folder().open_labelled(id)? else { return Ok(None) };
+            pieces.all().try_for_each(|piece| pieces.read(piece).map(|it| on_read(it.len() as u64)))?;
+            Ok(Some(label.check(self.0.fleet()).is_ok()))
+        };
+        match read() {
+            Err(Damaged(_)) => Ok(Some(false)),
+            Err(larch_attachments::Error::Io(error)) if is_bad_sector(&error) => Ok(Some(false)),
+            outcome => Ok(outcome?),
+        }
+    }
+
+    /// Gives `backup` the file of each attachment that is owed or kept by the records of `listed`.
+    pub(in crate::replica) fn copy_into(self, backup: Attachments, listed: Attachments) -> Result<()> {
+        let (from, to) = (self.folder(), backup.folder());
+        let copy = |&(id, _): &(Id, Holding)| {
+            match to.has(id).and_then(|is_there| Ok(is_there || from.copy_to(id, &to)?)) {
+                // One that no peer can mend must not stop every backup.
+                Ok(false) | Err(Damaged(_)) => {
+                    tracing::warn!(
+                        "the backup lacks attachment {id}, which is damaged or has just been dropped"
+                    );
+                    _ = self.noting_damage(id, Damaged(id));
+                }
+                copied => _ = copied?,
+            }
+            Ok(())
+        };
+        [Place::Owed, Place::Kept]
+            .into_iter()
+            .try_for_each(|place| listed.each_page(place, |page| page.iter().try_for_each(copy)))
+    }
+
+    /// On a backup that has been updated: removes the files of those that its original has purged or dropped.
+    pub(in crate::replica) fn remove_unlisted(self) -> Result<()> {
+        let (folder, session) = (self.folder(), self.0.session()?);
+        for first in (0..=u8::MAX).filter(|_| self.has_folder()) {
+            for id in folder.list(first)? {
+                if Holding::find(&session, id)?.is_none() {
+                    folder.remove(id)?;
+                }
+            }
+        }
+        folder.sweep(|_| Ok(true))
+    }
+}

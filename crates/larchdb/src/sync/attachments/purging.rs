@@ -1,0 +1,68 @@
+//! Bringing two replicas' purges level. One end does it for both.
+
+use std::collections::BTreeSet;
+
+use itertools::Itertools;
+use larch_attachments::{Id, Purge};
+
+use super::Porter;
+use super::message::{Call, PAGE};
+use crate::Result;
+use crate::replica::attachments::{Attachments, PurgeSums};
+use crate::sync::link::peer::Peer;
+
+fn to_tell(attachments: Attachments, ids: impl Iterator<Item = Id>) -> Result<Vec<Purge>> {
+    let session = attachments.0.session()?;
+    ids.take(PAGE).map(|id| attachments.purge_to_tell(&session, id)).flatten_ok().collect()
+}
+
+impl Porter<'_> {
+    /// An end that knows of no purge leaves this to the other.
+    pub(super) async fn keep_purges_level(self, peer: &Peer) -> Result<()> {
+        let mut told = 0;
+        loop {
+            told = self.0.until(None, |view| Some(view.attachments.purges).filter(|&it| it != told)).await;
+            self.level_purges(peer).await?;
+        }
+    }
+
+    pub(super) async fn level_purges(self, peer: &Peer) -> Result<()> {
+        let theirs: PurgeSums = Call::PurgeSums.to(peer).await?;
+        let ours =
+            self.write(|it| it.recall_purges().and_then(|()| PurgeSums::read(&it.0.session()?))).await?;
+        for group in ours.groups_unlike(&theirs) {
+            let ids = BTreeSet::from_iter(self.read(move |it| it.purged_in(&it.0.session()?, group)).await?);
+            let mut after = None;
+            let lacked = loop {
+                let (purges, lacked): (Vec<Purge>, Vec<Id>) =
+                    Call::Purged { group, ids: ids.clone(), after }.to(peer).await?;
+                let last =
+                    purges.last().map(|it| it.id).filter(|&last| purges.len() == PAGE && Some(last) > after);
+                self.write(|it| it.hear_purges(purges)).await?;
+                after = last;
+                if after.is_none() {
+                    break lacked;
+                }
+            };
+            for some in lacked.chunks(PAGE).map(Vec::from).collect_vec() {
+                let purges = self.read(|it| to_tell(it, some.into_iter())).await?;
+                Call::Purge { purges }.to::<()>(peer).await?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) async fn compare_purges(
+        self,
+        group: u8,
+        theirs: BTreeSet<Id>,
+        after: Option<Id>,
+    ) -> Result<(Vec<Purge>, Vec<Id>)> {
+        self.read(move |it| {
+            let ours = BTreeSet::from_iter(it.purged_in(&it.0.session()?, group)?);
+            let news = ours.difference(&theirs).copied().filter(|&id| Some(id) > after);
+            Ok((to_tell(it, news)?, theirs.difference(&ours).copied().collect()))
+        })
+        .await
+    }
+}

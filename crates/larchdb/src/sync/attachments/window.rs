@@ -1,0 +1,154 @@
+//! How many pieces to keep under way on a link: enough to fill it, and so few that an edit never queues for long.
+
+use std::collections::VecDeque;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesOrdered;
+use larch_net::{BACKGROUND, Caller};
+use larch_transfer::parcels::PIECE;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use crate::Result;
+use crate::sync::waiting::answers::cargo_from;
+
+const FEWEST: usize = 3;
+const MOST: usize = 192;
+/// A window covers this many round trips, and this much time for the disks at both ends.
+const ROUND_TRIPS: f64 = 2.0;
+const SLACK: Duration = Duration::from_millis(100);
+/// The best of so many rates counts, so that a lost packet does not shrink it.
+const SAMPLES: usize = 32;
+/// Edits are arriving while more than this comes between two looks.
+const TRICKLE: u64 = 8 << 10;
+const LOOK_EVERY: Duration = Duration::from_millis(500);
+/// One piece goes in this time whatever else does. That is 1% of a 2 Mbit/s link.
+const LONGEST_YIELD: Duration = Duration::from_secs(12);
+
+/// One direction of one link.
+#[derive(Default)]
+pub struct Window {
+    state: Mutex<State>,
+    /// Held by the attachment whose pieces are being started. The next begins while its last are still under way.
+    turn: tokio::sync::Mutex<()>,
+    has_room: tokio::sync::Notify,
+}
+
+#[derive(Default)]
+struct State {
+    under_way: usize,
+    arrived: u64,
+    /// In pieces a second.
+    rates: VecDeque<f64>,
+    /// When the link's other cargo was last looked at, how much had come, and whether it was coming.
+    edits: Option<(Instant, u64, bool)>,
+}
+
+/// A piece that is under way.
+struct Slot<'a> {
+    window: &'a Window,
+    began: (Instant, u64),
+}
+
+impl Drop for Slot<'_> {
+    fn drop(&mut self) {
+        self.window.state.lock().under_way -= 1;
+        self.window.has_room.notify_waiters();
+    }
+}
+
+impl Slot<'_> {
+    fn arrive(self) {
+        let (mut state, (began, arrived)) = (self.window.state.lock(), self.began);
+        state.arrived += 1;
+        let rate = (state.arrived - arrived) as f64 / began.elapsed().as_secs_f64().max(1e-6);
+        state.rates.push_front(rate);
+        state.rates.truncate(SAMPLES);
+    }
+}
+
+fn size(rate: f64, round_trip: Duration) -> usize {
+    let covered = rate * (ROUND_TRIPS * round_trip.as_secs_f64() + SLACK.as_secs_f64());
+    (covered as usize).saturating_add(FEWEST).min(MOST)
+}
+
+impl Window {
+    async fn slot(&self, link: &Caller, gives_way: bool) -> Slot<'_> {
+        let (started, round_trip) = (Instant::now(), link.round_trip());
+        while gives_way && self.are_edits_arriving(link) && started.elapsed() < LONGEST_YIELD {
+            sleep(LOOK_EVERY).await;
+        }
+        loop {
+            let has_room = self.has_room.notified();
+            {
+                let mut state = self.state.lock();
+                if state.under_way < size(state.rates.iter().copied().fold(0.0, f64::max), round_trip) {
+                    state.under_way += 1;
+                    return Slot { window: self, began: (Instant::now(), state.arrived) };
+                }
+            }
+            has_room.await;
+        }
+    }
+
+    /// The link sends edits first by itself. But a full uplink would also hold up the requests for those that come down.
+    fn are_edits_arriving(&self, link: &Caller) -> bool {
+        let (mut state, cargo) = (self.state.lock(), cargo_from(link) - link.answered_bytes(BACKGROUND));
+        let (looked, before, were_arriving) = *state.edits.get_or_insert((Instant::now(), cargo, false));
+        if looked.elapsed() < LOOK_EVERY {
+            return were_arriving;
+        }
+        let are_arriving = cargo > before + TRICKLE.max(PIECE as u64 * looked.elapsed().as_secs() / 4);
+        state.edits = Some((Instant::now(), cargo, are_arriving));
+        are_arriving
+    }
+
+    /// Moves `pieces`. Each is made `ready` in turn, then crosses the link in the call that this gives, and is then
+    /// `done` in turn. If it `gives_way`, it nearly stops while edits are arriving.
+    pub async fn convey<Call: Future<Output = Result<T>>, T, Ready, Done>(
+        &self,
+        (link, gives_way): (&Caller, bool),
+        pieces: impl Iterator<Item = u32>,
+        ready: impl Fn(u32) -> Ready,
+        done: impl Fn(u32, T) -> Done,
+    ) -> Result<()>
+    where
+        Ready: Future<Output = Result<Call>>,
+        Done: Future<Output = Result<()>>,
+    {
+        let (start, mut started) = tokio::sync::mpsc::unbounded_channel();
+        let has_failed = &AtomicBool::new(false);
+        let starting = async move {
+            let _turn = self.turn.lock().await;
+            for piece in pieces.take_while(|_| !has_failed.load(Relaxed)) {
+                let slot = self.slot(link, gives_way).await;
+                _ = start.send((piece, slot, ready(piece).await?));
+            }
+            Ok(())
+        };
+        let (arrive, mut arrived) = tokio::sync::mpsc::unbounded_channel();
+        let crossing = async move {
+            let mut calls = FuturesOrdered::new();
+            loop {
+                tokio::select! { biased;
+                    Some(outcome) = calls.next() => drop(arrive.send(outcome)),
+                    Some((piece, slot, call)) = started.recv() => calls.push_back(async move { (piece, slot, call.await) }),
+                    else => return Ok(()),
+                }
+            }
+        };
+        // Answers overtake each other, so some that follow a failure may have come whole before a cut.
+        let ending = async move {
+            let mut outcome = Ok(());
+            while let Some((piece, slot, answer)) = arrived.recv().await {
+                let ended = async { done(piece, answer?).await }.await.map(|()| slot.arrive());
+                outcome = outcome.and(ended);
+                has_failed.store(outcome.is_err(), Relaxed);
+            }
+            outcome
+        };
+        futures::try_join!(starting, crossing, ending).map(drop)
+    }
+}

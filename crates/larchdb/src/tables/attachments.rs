@@ -1,0 +1,34 @@
+//! Attachments. Their bytes are files, and each has a record in just one of the first three tables.
+
+use larch_attachments::{Id, Purge};
+
+use super::{Key, Table, plain_record, schema};
+use crate::replica::attachments::{Holding, PurgeSums, Summary, Want};
+
+plain_record!(Holding, Purge, PurgeSums, Summary, Want);
+
+impl Key for Id {
+    fn to_name(&self) -> Vec<u8> {
+        self.0.into()
+    }
+
+    fn from_name(name: &[u8]) -> Option<Id> {
+        name.try_into().ok().map(Id)
+    }
+}
+
+schema! {
+    /// Those that must stay here, and be passed on, because too few depots have them.
+    OWED_ATTACHMENTS = "attachments/owed/", Id => Holding;
+    /// On a depot: those that another depot has too.
+    KEPT_ATTACHMENTS = "attachments/kept/", Id => Holding;
+    /// Those that may be dropped.
+    CACHED_ATTACHMENTS = "attachments/cached/", Id => Holding;
+    /// Owed and kept ones whose files are damaged or missing.
+    DAMAGED_ATTACHMENTS = "attachments/damaged/", Id => ();
+    /// What readers have asked the serving process to fetch.
+    WANTED_ATTACHMENTS = "attachments/wanted/", Id => Want;
+    PURGES = "attachments/purged/", Id => Purge;
+    PURGE_SUMS = "attachments/purge-sums", () => PurgeSums;
+    ATTACHMENT_SUMMARY = "attachments/summary", () => Summary;
+}
