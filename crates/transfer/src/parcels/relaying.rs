@@ -35,6 +35,10 @@ const REGROWTH: f64 = (16 * PIECE) as f64;
 const REGROWING: f64 = 1.05;
 /// After a failed trial the depot sends so many times its bytes before the next, and more after each further one.
 const RESPITE: f64 = 100.0;
+/// It sends only this much if the trial left room for doubt.
+const PAUSE: f64 = HEARING / 2.0;
+/// On a long, lossy link a trial or two can fail by chance. So a download of a hundred times their cost gets this many.
+const LONG_DOWNLOAD: (u64, i32) = (2000 * PIECE as u64, 3);
 /// Links that add speed are tested again this seldom, since they stand idle meanwhile.
 const TERM: Duration = Duration::from_secs(600);
 
@@ -44,6 +48,8 @@ pub struct Reading {
     pub at: Instant,
     pub from_depot: u64,
     pub from_vans: u64,
+    /// The bytes that are known to be still to come.
+    pub missing: u64,
 }
 
 /// That vans added no speed, and for how long that stands.
@@ -73,6 +79,8 @@ pub struct Relaying {
     relayed: f64,
     /// Whether they clearly added speed at some time in it.
     had_gained: bool,
+    /// The most that all links carried together in it. One radio never passes its own rate.
+    fullest: f64,
     failures: i32,
 }
 
@@ -161,6 +169,10 @@ impl Relaying {
         let span = Span { seconds: took.as_secs_f64(), from_depot: bytes as f64, from_vans };
         self.recent.push_front(span);
         self.recent.truncate(MEMORY as usize);
+        if from_vans > 0.0 {
+            self.fullest = self.runs(round_trip).map(Span::whole_rate).fold(self.fullest, f64::max);
+        }
+        let wants_another = now.missing >= LONG_DOWNLOAD.0 && self.failures < LONG_DOWNLOAD.1;
         match self.phase {
             Phase::Measuring { .. } if 2.0 * from_vans > span.from_depot => {}
             Phase::Measuring { peak } => self.measure(span, peak, round_trip),
@@ -170,8 +182,10 @@ impl Relaying {
                 self.judge(span, credit, until);
             }
             Phase::Draining { credit } => self.drain(span, credit),
-            Phase::Off { sent } => self.wait(span, sent),
-            Phase::Settled { respite } if respite < span.from_depot => self.phase = Phase::default(),
+            Phase::Off { sent } => self.wait(span, sent, wants_another),
+            Phase::Settled { respite } if respite < span.from_depot || wants_another => {
+                self.phase = Phase::default();
+            }
             Phase::Settled { respite } => self.phase = Phase::Settled { respite: respite - span.from_depot },
         }
     }
@@ -188,18 +202,22 @@ impl Relaying {
     }
 
     /// A lost packet can end the measure early, and low. What the depot goes on to send beside the vans, it could
-    /// also send alone. A run of spans may begin with a round trip's bytes that a loss had held up.
+    /// also send alone.
     fn raise_measure(&mut self, round_trip: Duration) {
         if self.relayed >= HEARING {
             return;
         }
-        let mut run = Span { seconds: round_trip.as_secs_f64(), ..Span::default() };
-        for span in &self.recent {
-            (run.seconds, run.from_depot) = (run.seconds + span.seconds, run.from_depot + span.from_depot);
-            if run.depots_rate() > self.alone.depots_rate() {
-                self.alone = run;
-            }
-        }
+        let quicker = |best: Span, run: Span| if run.depots_rate() > best.depots_rate() { run } else { best };
+        self.alone = self.runs(round_trip).fold(self.alone, quicker);
+    }
+
+    /// Each run of spans that ends now. It may begin with a round trip's bytes that a loss had held up.
+    fn runs(&self, round_trip: Duration) -> impl Iterator<Item = Span> {
+        let start = Span { seconds: round_trip.as_secs_f64(), ..Span::default() };
+        self.recent.iter().scan(start, |run, &span| {
+            *run = run.plus(span);
+            Some(*run)
+        })
     }
 
     fn judge(&mut self, span: Span, credit: f64, until: Instant) {
@@ -248,23 +266,24 @@ impl Relaying {
         (self.alone, self.is_hasty, self.phase) = (Span::default(), false, Phase::Off { sent: 0.0 });
     }
 
-    fn wait(&mut self, span: Span, sent: f64) {
+    fn wait(&mut self, span: Span, sent: f64, wants_another: bool) {
         let sent = sent + span.from_depot;
         self.phase = Phase::Off { sent };
         if span.from_vans == 0.0 {
             self.alone = self.alone.and(span);
             let were_misjudged = self.alone.depots_rate() * (1.0 + REGROWTH / sent) < self.together.worth();
-            // Either the first measure was low, or something slowed every link for a while.
-            let respite = if self.had_gained { HEARING / 2.0 } else { self.relayed.min(HEARING) * RESPITE };
+            let keeps_up = self.alone.depots_rate() >= FULL * self.together.whole_rate().max(self.fullest);
+            // Otherwise the first measure may have been low, or something slowed a link for a while.
+            let is_one_radio = keeps_up && !self.had_gained && !wants_another;
+            let respite = if is_one_radio { self.relayed.min(HEARING) * RESPITE } else { PAUSE };
             let respite = respite * 2f64.powi(self.failures.min(4) - 1) - sent;
-            let keeps_up = self.alone.depots_rate() >= FULL * self.together.whole_rate();
             let is_regrowing =
                 self.doubted.is_some() && self.alone.depots_rate() > REGROWING * self.regrown_to;
             if respite <= 0.0 && is_regrowing && !were_misjudged {
                 (self.regrown_to, self.phase) = (self.alone.depots_rate(), Phase::Off { sent: 0.0 });
             } else if were_misjudged || respite <= 0.0 {
                 self.try_vans();
-            } else if sent >= HEARING && keeps_up && !self.had_gained {
+            } else if sent >= HEARING && is_one_radio {
                 (self.doubted, self.phase) = (None, Phase::Settled { respite });
             }
         } else if span.worth() > self.together.worth() {
@@ -279,7 +298,7 @@ impl Relaying {
         }
         let rate = self.alone.depots_rate();
         tracing::debug!("the depot alone gives {rate:.0} bytes a second; trying other vans");
-        (self.relayed, self.had_gained) = (0.0, false);
+        (self.relayed, self.had_gained, self.fullest) = (0.0, false, 0.0);
         (self.together, self.phase) =
             (Span::default(), Phase::On { credit: 0.0, until: Instant::now() + TERM });
     }

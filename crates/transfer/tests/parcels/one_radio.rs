@@ -2,8 +2,10 @@
 #![allow(clippy::unwrap_used)]
 
 use std::path::Path;
+use std::time::Duration;
 
 use larch_store::{Access, Disk, MemoryDisk};
+use tokio::time::{Instant, sleep};
 
 use crate::rig::night::{Links, Night};
 use crate::rig::wire::Way;
@@ -87,4 +89,24 @@ async fn a_damaged_verdict_is_forgotten() {
     let disk = van_that_has_had_its_trial().await;
     disk.open(Path::new("/parcels/relaying"), Access::Write).unwrap().write_at(&[0x7f], 32).unwrap();
     assert!(relayed(&disk, "van-2", false, 6).await > 2 * MB);
+}
+
+/// For its first seconds the depot's link slows by just what the neighbour sends, as one radio would.
+#[tokio::test(start_paused = true)]
+async fn one_unlucky_trial_does_not_cost_a_long_night_its_neighbours() {
+    let (depot, neighbour, van) = (Replica::new("depot"), Replica::new("van-2"), Replica::new("van-1"));
+    let (parcel, _) = (depot.put(70 * MB, 1), neighbour.put(70 * MB, 1));
+    let down = Way::new(2.0, 50);
+    van.dial(&depot, Way::new(2.0, 50), down.clone()).await;
+    van.dial_at(&neighbour, 1.0, 50).await;
+    let start = Instant::now();
+    let slowing = async {
+        sleep(Duration::from_millis(1100)).await;
+        down.channels[0].set_rate(1.0);
+        sleep(Duration::from_secs(4)).await;
+        down.channels[0].set_rate(2.0);
+    };
+    tokio::join!(van.swarm.fetch(parcel, "depot"), slowing).0.unwrap();
+    // Both links need 187 s, and the depot's alone 280.
+    assert!(start.elapsed().as_secs() < 196, "{:?}", start.elapsed());
 }

@@ -170,7 +170,8 @@ impl Plan {
         } else if peer.is_sending() && peer.caller.traffic().received > PIECE as u64 {
             // A second depot may share the first one's link.
             let from_depot = self.peers.values().filter(|it| it.is_depot).map(|it| it.caller.arrived()).sum();
-            let reading = Reading { at: Instant::now(), from_depot, from_vans: self.relayed };
+            let missing = (self.missing() * PIECE) as u64;
+            let reading = Reading { at: Instant::now(), from_depot, from_vans: self.relayed, missing };
             let was_on = self.relaying.is_on();
             self.relaying.observe(reading, peer.caller.round_trip());
             if was_on && !self.relaying.is_on() {

@@ -72,7 +72,7 @@ impl Plan {
         }
     }
 
-    fn missing(&self) -> usize {
+    pub(super) fn missing(&self) -> usize {
         self.wants.values().map(Want::missing).sum::<u64>() as usize
     }
 

@@ -35,13 +35,19 @@ impl Span {
         (self.from_depot + WORTH * self.from_vans) / self.seconds
     }
 
+    pub fn plus(self, other: Span) -> Span {
+        Span {
+            seconds: self.seconds + other.seconds,
+            from_depot: self.from_depot + other.from_depot,
+            from_vans: self.from_vans + other.from_vans,
+        }
+    }
+
     /// Adds `next`, and forgets what is more than [`MEMORY`] such spans old.
     pub fn and(self, next: Span) -> Span {
         let kept = (MEMORY * next.seconds / self.seconds).min(1.0);
-        Span {
-            seconds: self.seconds * kept + next.seconds,
-            from_depot: self.from_depot * kept + next.from_depot,
-            from_vans: self.from_vans * kept + next.from_vans,
-        }
+        let Span { seconds, from_depot, from_vans } = self;
+        Span { seconds: seconds * kept, from_depot: from_depot * kept, from_vans: from_vans * kept }
+            .plus(next)
     }
 }
