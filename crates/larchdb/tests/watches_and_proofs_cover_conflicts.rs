@@ -60,6 +60,33 @@ fn every_cursor_of_a_busy_van_resumes_exactly_or_expires() {
 }
 
 #[test]
+fn a_depots_cursors_outlast_its_mainlines() {
+    let fleet = Fleet::with_keys(3);
+    let (vans, mut seen) = ([fleet.van("van-1"), fleet.van("van-2")], Vec::new());
+    for round in 0..4 {
+        for van in &vans {
+            home(van).resolving().put(key(round % 2), format!("{} {round}", van.name())).unwrap();
+        }
+        for van in &vans {
+            fleet.sync(van);
+            seen.push(fleet.depot.integrate().unwrap().main);
+        }
+    }
+    let now = home(&fleet.depot).snapshot().unwrap();
+    let seen =
+        Vec::from_iter(seen.into_iter().map(|old| (old.watch_cursor(), old.stamp(), updates(&old, &now))));
+    fleet.depot.set_settings(&Settings { version_days: 0, change_days: 0 }).unwrap();
+    fleet.depot.gc().unwrap();
+    assert!(
+        matches!(resumed(&fleet.depot, &seen[0].1.to_string()), Err(Error::Expired)),
+        "a stamp is no cursor"
+    );
+    for (cursor, _, changes) in seen {
+        assert_eq!(resumed(&fleet.depot, &cursor).unwrap(), changes);
+    }
+}
+
+#[test]
 fn a_cursor_at_the_days_last_save_outlasts_the_night_and_a_collection() {
     let fleet = Fleet::with_keys(3);
     let (van, rival) = (fleet.van("van-1"), fleet.van("van-2"));

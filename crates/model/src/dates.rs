@@ -6,15 +6,15 @@ use larchdb::{Hash, KeyRange, Replica, Settings};
 use crate::Fault;
 use crate::violation::Checked;
 
-/// The stamp of each of a depot's mainlines, with a time at which it was current.
+/// The stamp of each of a depot's mainlines, with a time at which it was current and its cursor.
 #[derive(Default)]
-pub struct Diary(Vec<(u64, Hash)>);
+pub struct Diary(Vec<(u64, Hash, String)>);
 
 impl Diary {
     pub fn note(&mut self, depot: &Replica, now: u64) -> Checked {
-        let stamp = depot.status()?.mainline.stamp();
-        if self.0.last().is_none_or(|(_, last)| *last != stamp) {
-            self.0.push((now, stamp));
+        let mainline = depot.status()?.mainline;
+        if self.0.last().is_none_or(|(_, last, _)| *last != mainline.stamp()) {
+            self.0.push((now, mainline.stamp(), mainline.watch_cursor()));
         }
         Ok(())
     }
@@ -25,7 +25,11 @@ impl Diary {
         }
         depot.set_settings(&Settings { version_days: 0, change_days: 0 })?;
         depot.gc()?;
-        for &(time, stamp) in &self.0 {
+        for &(time, stamp, ref cursor) in &self.0 {
+            let watch = depot.watch_since("main", cursor).map_err(|error| Fault::FalseHistory.with(error));
+            let resumed = watch?.poll()?.map_or_else(|| depot.snapshot("main"), |it| Ok(it.old))?;
+            Fault::FalseHistory
+                .unless(resumed.stamp() == stamp, || format!("a watch resumes elsewhere than {cursor}"))?;
             let revision = format!("main@{}", Timestamp::from_second(time as i64).expect("it is a date"));
             let found = depot.snapshot(&revision).map_err(|error| Fault::FalseHistory.with(error))?;
             Fault::FalseHistory

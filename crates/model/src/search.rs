@@ -42,7 +42,14 @@ pub fn play(history: &History, is_verbose: bool) -> Played {
 /// No history is long enough for a depot's index to have tiers, so two in three get them after a few commits.
 fn limits_for(history: &History) -> Limits {
     let commits_in_a_tier = [1, 40, Limits::REAL.commits_in_a_tier][history.steps.len() % 3];
-    Limits { commits_in_a_tier, indexed_in_a_round: 8, ..Limits::REAL }
+    let unpacked_commits = [0, Limits::REAL.unpacked_commits, 0, 2][history.steps.len() % 4];
+    Limits {
+        commits_in_a_tier,
+        indexed_in_a_round: 8,
+        unpacked_commits,
+        commits_packed_at_once: 1,
+        ..Limits::REAL
+    }
 }
 
 /// A history that goes wrong in the same way, and from which no step and no two neighbours can be left out.

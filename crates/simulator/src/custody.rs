@@ -62,6 +62,9 @@ pub async fn play(seed: u64) {
         fewest_bulk_edits: random.pick(&[1, 2, Limits::REAL.fewest_bulk_edits]),
         commits_in_a_tier: 2,
         indexed_in_a_round: 256,
+        unpacked_commits: [0, 2, Limits::REAL.unpacked_commits][seed as usize % 3],
+        commits_packed_at_once: 2,
+        placed_commits: 4,
     };
     trace::note("phase: the limits are scaled down", format_args!("{limits:?}"));
     limits.simulate();

@@ -164,6 +164,8 @@ pub fn finish_clone(replica: &Replica, invitation: &Invitation) -> Result<()> {
             return Err(Error::Peer("mainline moved as the clone ended; run it again to finish".into()));
         }
         while index::tend(&replica.session()?, index::Urgency::Now)? {}
+    } else {
+        crate::replica::old_places::forget_all_places(&session, &mut batch)?;
     }
     JOINING.remove(&mut batch, &());
     LIKENESS.remove(&mut batch, &());

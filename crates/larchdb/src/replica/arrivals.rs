@@ -1,4 +1,4 @@
-//! When this replica took each mainline, and so each commit. Retention drops none of it.
+//! When this replica took each mainline, and so each commit. Only a van in a large fleet [forgets](super::old_places) any of it.
 //!
 //! A ledger cannot say this, because it must be the same whatever the order of merging.
 
@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::{Lock, Replica, current};
 use crate::Result;
 use crate::history::{CommitId, Ledger, MainlineId, Retained, Stored, plain_record};
-use crate::tables::{ARRIVALS, ORDER, ORDERS_ASIDE};
+use crate::tables::{ARRIVALS, NEXT_FORGOTTEN, ORDER, ORDERS_ASIDE, UNDATED_UNTIL};
 
 /// A new replica's first mainline brings every commit at once.
 const COMMITS_PER_WRITE: usize = 1 << 16;
@@ -41,7 +41,7 @@ pub struct Order {
     /// Each commit's place: the number of its arrival, and then when it was sealed.
     #[serde(skip)]
     places: Tree,
-    /// Commits that came so long before the upgrade from 0.1 that nothing says when. They go by height.
+    /// Commits of which nothing says when they came, unless they have places too. They go by height.
     #[serde(skip)]
     undated: Ledger,
 }
@@ -76,11 +76,31 @@ impl Order {
     /// Starts a new order after the current mainline, and keeps the one that cannot be read.
     pub fn set_aside(session: &Session, batch: &mut Batch) -> Result<()> {
         let unread = Order::read(session)?;
-        let Order { arrivals, last_sealed, .. } = unread;
-        let new = Order::starting_after(current(session)?.mainline.ledger);
-        ORDERS_ASIDE.set(batch, &arrivals, &unread);
-        ORDER.set(batch, &(), &Order { arrivals, last_sealed, ..new });
+        ORDERS_ASIDE.set(batch, &unread.arrivals, &unread);
+        UNDATED_UNTIL.remove(batch, &());
+        NEXT_FORGOTTEN.remove(batch, &());
+        ORDER.set(batch, &(), &unread.restarted_after(current(session)?.mainline.ledger));
         Ok(())
+    }
+
+    /// This order with no places. The `ledger` has all of its commits.
+    pub fn restarted_after(&self, ledger: Ledger) -> Order {
+        Order { arrivals: self.arrivals, last_sealed: self.last_sealed, ..Order::starting_after(ledger) }
+    }
+
+    /// How many commits have places.
+    pub fn placed(&self) -> u64 {
+        self.places.len()
+    }
+
+    /// This order without some of its oldest places, up to the arrival of that `number`, which brought `ledger`.
+    pub fn without_oldest(mut self, session: &Session, number: u64, ledger: Ledger) -> Result<Order> {
+        let old = self.by_place.range(session, (..&(number + 1).to_be_bytes()[..]).into());
+        let keys: Vec<_> = old.take(COMMITS_PER_WRITE).map_ok(|(key, _)| key).try_collect()?;
+        let ids = keys.iter().map(|key| key.slice(PLACE_BYTES.min(key.len())..)).sorted();
+        self.places = self.places.apply(session, ids.map(|id| Ok(Edit::delete(id))))?;
+        self.by_place = self.by_place.apply(session, keys.into_iter().map(|key| Ok(Edit::delete(key))))?;
+        Ok(Order { undated: std::cmp::max_by_key(self.undated, ledger, Ledger::len), ..self })
     }
 
     /// This order, continued by the one that was started in its place.

@@ -14,6 +14,7 @@ use crate::tables::{ARRIVAL_LEDGERS, ARRIVALS, DATES, FIRST_DATED, IDENTITY, LED
 use crate::{Error, Result, parse_time};
 
 const COMMITS_PER_WRITE: usize = 1 << 14;
+const ARRIVALS_PER_SEARCH: u64 = 4096;
 
 /// Files the arrivals of `mainlines` under their dates. They are numbered from `first`.
 pub(super) fn note(session: &Session, batch: &mut Batch, first: u64, mainlines: &[Retained]) -> Result<()> {
@@ -49,6 +50,28 @@ pub(super) fn arrival_at(session: &Session, time: u64) -> Result<Option<(u64, Ar
         }
     }
     Ok(found)
+}
+
+/// A mainline that is kept, or that this depot has ever had and can make again.
+pub(super) fn any_mainline(session: &Session, id: MainlineId) -> Result<Option<Mainline>> {
+    let kept = retained(session, id)?;
+    if kept.is_some() || !is_on_a_depot(session)? {
+        return Ok(kept);
+    }
+    // Newest first, so the search takes far less than making that mainline does.
+    for first in (0..=Order::read(session)?.arrivals() / ARRIVALS_PER_SEARCH).rev() {
+        for item in ARRIVALS.from(session, &(first * ARRIVALS_PER_SEARCH)).take(ARRIVALS_PER_SEARCH as usize)
+        {
+            let (number, arrival) = item?;
+            if arrival.mainline == id {
+                return match (Dated { number, id }).whole(session) {
+                    Err(Error::NotRetained(_)) => Ok(None),
+                    made => made.map(Some),
+                };
+            }
+        }
+    }
+    Ok(None)
 }
 
 /// The mainline that was current at some date.

@@ -43,6 +43,8 @@ pub enum Lock<'a> {
     Links,
     /// Held while an attachment's record changes, or its file is moved.
     Attachments,
+    /// Held while packs of old commits change.
+    Packs,
 }
 
 /// A lock that is held.
@@ -118,6 +120,7 @@ impl Lock<'_> {
             Lock::Policy,
             Lock::Links,
             Lock::Attachments,
+            Lock::Packs,
         ];
         let noted = ordered.into_iter().find(|it| cfg!(debug_assertions) && *it == self).map(|lock| {
             let held = HELD.with(Arc::clone);

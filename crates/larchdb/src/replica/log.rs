@@ -290,7 +290,8 @@ impl<'a> Log<'a> {
         });
         // A clone's first mainline has no commit that was made after it came.
         let began = tables::ARRIVALS.get(session, &1)?.filter(|_| self.order.undated().len() == 0);
-        let undated = began.is_none_or(|it| times.start <= it.time).then_some(undated).into_iter().flatten();
+        let latest = tables::UNDATED_UNTIL.get(session, &())?.or(began.map(|it| it.time));
+        let undated = latest.is_none_or(|time| times.start <= time).then_some(undated).into_iter().flatten();
         let taken = dated.take_while(|it| !matches!(it, Ok((_, false)))).chain(undated).map(move |commit| {
             let (id, is_within) = commit?;
             Ok(ledger.has_merged(session, id)?.then_some((id, is_within)))

@@ -76,6 +76,9 @@ impl Replica {
         self.indexes().release_old_versions(is_tight)?;
         trim_exports(&self.session()?, self.default_branch())?;
         self.holdings().tidy()?;
+        if !is_tight && !self.duties().keeps_history {
+            super::rescue::unless_damaged(super::old_places::forget_old_places(self))?;
+        }
         super::steps::parcels::drop_old_parcels(self, past(change_days), space)
     }
 

@@ -8,7 +8,9 @@ use larch_tree::Hash;
 
 use super::rescue::salvage::identity::replace_lost_identity;
 use super::{Replica, copies, rescue};
-use crate::tables::{HEADS_ASIDE, IDENTITY, INBOX_ASIDE, TAGS_ASIDE, UNFINISHED_BACKUP, if_damaged};
+use crate::tables::{
+    HEADS_ASIDE, IDENTITY, INBOX_ASIDE, PACKS_ASIDE, TAGS_ASIDE, UNFINISHED_BACKUP, if_damaged,
+};
 use crate::{Environment, Result};
 
 /// What [`Replica::verify`] found.
@@ -39,12 +41,18 @@ impl Replica {
     /// [`verify`](Replica::verify), telling how far it has come.
     pub fn verify_observed(&self, on_progress: OnProgress) -> Result<Verified> {
         self.take_back_readable_commits();
-        let larch_store::Verified { nodes, bytes, damaged, has_wrong_bytes, .. } =
+        let larch_store::Verified { nodes, bytes, mut damaged, mut has_wrong_bytes, mut set_aside } =
             self.store().verify_observed(on_progress)?;
         let only_in_deleted_work = !damaged.is_empty()
             && self.may_tidy()
             && self.gets_round(&damaged)
             && self.store().verify_observed(on_progress)?.damaged.is_empty();
+        // A pack stays aside only while some commit of it is nowhere else here.
+        set_aside.retain(|it| PACKS_ASIDE.key_in(&it.record).is_some());
+        has_wrong_bytes |=
+            set_aside.iter().any(|it| self.store().check_node(&it.link).is_err_and(|it| it.is_damage()));
+        let only_in_deleted_work = only_in_deleted_work && set_aside.is_empty();
+        damaged.append(&mut set_aside);
         let (damaged_deltas, flaws): (_, Vec<_>) =
             super::steps::parcels::set_aside_damaged_parcels(self)?.into_iter().unzip();
         let has_wrong_bytes = has_wrong_bytes || flaws.contains(&Flaw::WrongBytes);

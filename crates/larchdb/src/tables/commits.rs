@@ -4,14 +4,18 @@ use bytes::Bytes;
 use larch_trust::PublicKey;
 
 use super::{Table, schema};
+use crate::history::packs::HeldCommits;
 use crate::history::{CommitId, HeldCommit};
 use crate::replica::commits::{Author, Owner};
 use crate::replica::review::Hold;
 
+/// The commits whose changes are here, packed or not.
+pub const COMMITS: HeldCommits = HeldCommits;
+
 schema! {
     written by Owner;
-    /// The commits whose changes are here.
-    COMMITS = "commit/", CommitId => HeldCommit, Rescue;
+    /// The commits that have records of their own. Read them through [`COMMITS`].
+    UNPACKED = "commit/", CommitId => HeldCommit, Rescue;
     /// Held commits whose changes are whole trees.
     BULK = "bulk/", CommitId => ();
     /// Held commits that are bound for mainline and not yet in this replica's.

@@ -5,7 +5,7 @@ use larch_tree::Hash;
 use super::{Table, schema};
 use crate::history::index::{Tier, TierMerge};
 use crate::history::{CommitId, ForksIndexed, KeptLedger, MainlineId, Pair, Retained, Run, SlimJoins};
-use crate::replica::{arrivals, overnight};
+use crate::replica::{arrivals, old_places, overnight};
 
 schema! {
     /// The replica's current mainline.
@@ -30,6 +30,10 @@ schema! {
     ARRIVAL_LEDGERS = "arrival-ledger/", u64 => Hash;
     /// The order in which mainline took its commits here.
     ORDER = "commit-order", () => arrivals::Order, SetAside;
+    /// On a van: how far it will next forget that order.
+    NEXT_FORGOTTEN = "next-forgotten", () => old_places::Milestone, Drop;
+    /// No commit that has lost its place there came later than this.
+    UNDATED_UNTIL = "undated-until", () => u64;
     /// Ledgers by root. They outlive their mainlines, because late commits name them.
     LEDGERS = "ledger/", Hash => KeptLedger, Drop;
     /// A depot's index of who wrote each key, under the complement of the mainline's number so

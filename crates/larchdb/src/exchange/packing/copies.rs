@@ -94,6 +94,6 @@ pub fn read<'a>(
 
 /// The new values of the commits that a van holds, oldest first.
 pub fn written_by_held_commits(session: &Session) -> Result<Vec<Tree>> {
-    let sparse = tables::COMMITS.all(session).filter_ok(|(_, held)| !held.commit.bulk);
+    let sparse = tables::UNPACKED.all(session).filter_ok(|(_, held)| !held.commit.bulk);
     sparse.map_ok(|(_, held)| held.change.after.contents).collect()
 }

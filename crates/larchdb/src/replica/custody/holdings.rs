@@ -119,7 +119,7 @@ impl Holdings<'_> {
         let commits = if (look == Look::Unfiled || keeps_history) && TALLY.has(session, &())? {
             Either::Left(UNFILED.all(session).map(|item| COMMITS.get(session, &item?.0)))
         } else {
-            Either::Right(COMMITS.all(session).map(|item| Ok(Some(item?.1))))
+            Either::Right(crate::tables::UNPACKED.all(session).map(|item| Ok(Some(item?.1))))
         };
         let mut found = Vec::new();
         for held in commits {

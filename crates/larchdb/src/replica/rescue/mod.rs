@@ -6,6 +6,7 @@
 
 mod asking;
 mod commits;
+mod packs;
 mod ranges;
 mod remaking;
 pub(crate) mod salvage;

@@ -245,6 +245,7 @@ impl Replica {
             unless_damaged(self.finish_replacing(id))?;
         }
         unless_damaged(self.take_back_order())?;
+        unless_damaged(self.take_back_packs())?;
         self.review_unread_records()
     }
 

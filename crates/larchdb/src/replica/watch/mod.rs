@@ -114,7 +114,7 @@ impl Replica {
         Ok(Watch {
             replica: self.clone(),
             branch: branch.into(),
-            last: self.resume_point(branch, since)?,
+            last: self.resume_point_at_any_age(branch, since)?,
             read_at: None,
         })
     }

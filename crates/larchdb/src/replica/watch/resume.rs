@@ -12,12 +12,14 @@ use super::passed;
 use crate::history::{BranchHead, Change, CommitId, Mainline, MainlineId, Version, tables};
 use crate::proof::stamp_of;
 use crate::replica::revision::{find_commit, retained};
-use crate::replica::{Replica, Snapshot, undo};
+use crate::replica::{Replica, Snapshot, dates, undo};
 use crate::{Error, ErrorKind, Result};
 
 /// Needs no escaping in a URL or a shell.
 const SEPARATOR: &str = ".";
 const HAS_GUESSES: &str = ".guess";
+
+type FindMainline = fn(&Session, MainlineId) -> Result<Option<Mainline>>;
 
 impl Snapshot {
     /// Text for [`Replica::watch_since`], to resume a watch from this version.
@@ -33,14 +35,15 @@ impl Snapshot {
     }
 
     /// This version with the provisional keys that it had for the maker of `cursor`. Others may have had its stamp too.
-    fn marked_as_in(mut self, cursor: &str) -> Result<Snapshot> {
+    fn marked_as_in(mut self, cursor: &str, find: FindMainline) -> Result<Snapshot> {
         let Some(cursor) = cursor.strip_suffix(HAS_GUESSES) else {
             if cursor.contains(SEPARATOR) && self.has_guesses()? {
                 self.head.tips.clear();
             }
             return Ok(self);
         };
-        (self.head.mainline, self.head.tips) = origin_in(&self.session, cursor)?.ok_or(Error::Expired)?;
+        (self.head.mainline, self.head.tips) =
+            origin_by(&self.session, cursor, find)?.ok_or(Error::Expired)?;
         match self.guesses() {
             Err(Error::MissingChange(_)) => Err(Error::Expired),
             guesses => guesses.map(|_| self),
@@ -50,30 +53,47 @@ impl Snapshot {
 
 /// The mainline and the commits that a cursor names, if they are known here.
 pub(crate) fn origin_in(session: &Session, cursor: &str) -> Result<Option<(Mainline, Vec<CommitId>)>> {
+    origin_by(session, cursor, retained)
+}
+
+fn origin_by(
+    session: &Session,
+    cursor: &str,
+    find: FindMainline,
+) -> Result<Option<(Mainline, Vec<CommitId>)>> {
     let mut hints = cursor.trim_end_matches(HAS_GUESSES).split(SEPARATOR).skip(1);
     let Some(Ok(id)) = hints.next().map(str::parse) else { return Ok(None) };
-    let Some(mainline) = retained(session, MainlineId(id))? else { return Ok(None) };
+    let Some(mainline) = find(session, MainlineId(id))? else { return Ok(None) };
     let tips = hints.map(|commit| find_commit(session, commit)).collect::<Result<Option<Vec<_>>>>()?;
     Ok(tips.map(|tips| (mainline, tips)))
 }
 
 impl Replica {
-    /// The version that `since` names, for a watch of `branch`.
+    /// The version that `since` names, for a watch of `branch`. A depot makes its mainline again if need be.
+    pub(super) fn resume_point_at_any_age(&self, branch: &str, since: &str) -> Result<Snapshot> {
+        self.resume_point_by(branch, since, dates::any_mainline)
+    }
+
+    /// The same, if its mainline is still kept.
     pub(crate) fn resume_point(&self, branch: &str, since: &str) -> Result<Snapshot> {
+        self.resume_point_by(branch, since, retained)
+    }
+
+    fn resume_point_by(&self, branch: &str, since: &str, find: FindMainline) -> Result<Snapshot> {
         let now = self.snapshot(branch)?;
         let session = &now.session;
         if let Some(Ok(stamp)) = since.split(SEPARATOR).next().map(str::parse) {
             let is_it = |version: &Version| stamp_of(&version.roots()) == stamp;
             let head = match self.kept(&now, is_it)? {
-                None if since.contains(SEPARATOR) => self.rebuilt(session, since, is_it)?,
+                None if since.contains(SEPARATOR) => self.rebuilt(session, (since, find), is_it)?,
                 None => match passed::cursor_of_crew(session, stamp)? {
-                    Some(cursor) => self.rebuilt(session, &cursor, is_it)?,
+                    Some(cursor) => self.rebuilt(session, (&cursor, find), is_it)?,
                     None => None,
                 },
                 found => found,
             };
             if let Some(head) = head {
-                return Snapshot::new(now.session, head).marked_as_in(since);
+                return Snapshot::new(now.session, head).marked_as_in(since, find);
             }
         }
         let name = since.to_owned();
@@ -112,10 +132,10 @@ impl Replica {
     fn rebuilt(
         &self,
         session: &Session,
-        cursor: &str,
+        (cursor, find): (&str, FindMainline),
         is_it: impl Fn(&Version) -> bool,
     ) -> Result<Option<BranchHead>> {
-        let Some((mainline, tips)) = origin_in(session, cursor)? else { return Ok(None) };
+        let Some((mainline, tips)) = origin_by(session, cursor, find)? else { return Ok(None) };
         let height = mainline.ledger.next_height(session, &tips)?.to_be_bytes();
         let sealing = tables::COMMITS.starting_with(session, &height).filter_map_ok(|(id, held)| {
             (held.author() == self.name() && held.commit.parents == tips).then(|| vec![id])

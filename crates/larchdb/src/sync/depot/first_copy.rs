@@ -43,6 +43,14 @@ impl Depot {
 
     /// A depot holds the change of every commit in its mainline. False if the peer does not have them all.
     async fn fetch_history(&self, depot: &Peer) -> Result<bool> {
+        let lacking = self.work(|node| lacking_changes(&node.replica.session()?)).await?;
+        match self.take_old_commits(depot, &lacking).await {
+            // Larch 0.2 does not know the request, and gives commits one at a time.
+            Err(error @ Error::Net(larch_net::Error::Refused(_))) => {
+                tracing::debug!(%error, "history does not come in batches")
+            }
+            taken => taken?,
+        }
         let mut asked = BTreeSet::new();
         // A step that was being stored may still move mainline.
         loop {

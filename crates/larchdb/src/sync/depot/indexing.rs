@@ -1,4 +1,4 @@
-//! Keeping the index of writers in tiers, in the background.
+//! Keeping the index of writers in tiers, and old commits in packs, in the background.
 
 use std::time::Duration;
 

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use crate::encoding::encode;
 use crate::exchange::no_delta::NoDelta;
 use crate::exchange::route::{Holdings, MOST_HOLDINGS};
+use crate::history::packs::OldCommits;
 use crate::sync::Node;
 use crate::sync::commits::receive::Form;
 use crate::sync::depot::plan::plan_from;
@@ -60,6 +61,14 @@ impl Node {
             Request::Plan { from } => {
                 peer.certificate.require_depot()?;
                 encode(&self.work(move |node| plan_from(&node.replica.session()?, from)).await?)
+            }
+            Request::OldCommits { after, through } => {
+                peer.certificate.require_depot()?;
+                let gather = move |node: &Node| {
+                    OldCommits::gather(&node.replica.session()?, after, through)?.to_bytes()
+                };
+                let _turn = self.coders.turn(0, || false).await;
+                encode(&self.work(gather).await?)
             }
             Request::Roots { is_for_ledger } => {
                 let name = peer.name().to_owned();

@@ -9,6 +9,7 @@ use larch_net::Link;
 use tokio::time::timeout;
 
 use crate::Result;
+use crate::replica::rescue::unless_damaged;
 use crate::sync::Node;
 use crate::sync::link::conversation::closed;
 use crate::sync::link::message::CONTROL;
@@ -20,7 +21,12 @@ impl Node {
     /// Mends this replica's damaged nodes from the peer on `link`, gets round those in unsent work, and reports
     /// what is still damaged.
     pub async fn repair(&self, link: Link) -> Result<Verified> {
-        let mending = async |peer: &Peer| self.repair_from(peer, self.find_damage().await?).await;
+        let mending = async |peer: &Peer| {
+            let left = self.repair_from(peer, self.find_damage().await?).await?;
+            let damaged = left.clone();
+            self.work(move |node| unless_damaged(node.replica.set_damaged_packs_aside(&damaged))).await?;
+            self.ask_for_packed_commits(peer).await.map(|()| left)
+        };
         self.rescue(self.visit_to_mend(link, mending).await?).await?;
         self.work(|node| node.replica.verify()).await
     }

@@ -11,6 +11,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::replica::rescue::unless_damaged;
 use crate::sync::Node;
+use crate::sync::commits::receive::Form;
 use crate::sync::link::peer::{Failure, Peer};
 use crate::{Error, Result};
 
@@ -119,6 +120,7 @@ impl Node {
             if damaged.is_empty() {
                 return node.replica.take_back_set_aside().map(|()| damaged);
             }
+            unless_damaged(node.replica.set_damaged_packs_aside(&damaged))?;
             unless_damaged(node.replica.rescue_every_branch())?;
             unless_damaged(node.replica.drop_damaged_spares(&damaged)).map(|_| damaged)
         };
@@ -138,6 +140,7 @@ impl Node {
 
     /// Fetches what `peer` has of the work that was set aside, so that it is neither lost nor saved again.
     pub(super) async fn ask_for_set_aside(&self, peer: &Peer) -> Result<()> {
+        self.ask_for_packed_commits(peer).await?;
         let (mut rounds, mut has_asked) = (Rounds::default(), false);
         loop {
             let damaged = self.work(|node| node.replica.unasked_damage()).await?;
@@ -152,6 +155,16 @@ impl Node {
         } else {
             Ok(())
         }
+    }
+
+    /// Fetches those that `peer` has of the commits that damaged packs have lost.
+    pub(super) async fn ask_for_packed_commits(&self, peer: &Peer) -> Result<()> {
+        for id in self.work(|node| node.replica.commits_lost_from_packs()).await? {
+            if let Err(error) = self.fetch_commit(peer, id, Form::Trees, None).await {
+                tracing::debug!(?id, peer = peer.name(), %error, "a lost commit was not fetched");
+            }
+        }
+        Ok(())
     }
 
     /// Returns the damage that is left. A damaged node hides any below it, so this goes round until nothing more mends.

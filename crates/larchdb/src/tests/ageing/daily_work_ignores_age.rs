@@ -26,7 +26,7 @@ fn sixteen_times_the_commits_cost_under_twice_the_work() {
     let (disk, clock) = (Arc::new(MemoryDisk::new()), Arc::new(|| CLOCK.load(Relaxed)));
     let environment = Environment { disk, clock, ..Environment::default() };
     let depot = Replica::init_in(environment, "/depot".as_ref(), "depot-1").unwrap();
-    let ager = Ager::new(&depot, Shape { vans: 200, keys_per_van: 50, commits_per_step: 32 }, 2);
+    let ager = Ager::new(&depot, Shape::new(200, 50, 32), 2);
     let [young, old] = [(0, 400), (1, 6400)].map(|(turn, commits)| {
         ager.age(&depot, commits, || _ = CLOCK.fetch_add(1, Relaxed));
         depot.gc().unwrap();
@@ -65,7 +65,7 @@ fn assert_index_is_right(depot: &Replica) {
 /// Each key is written 100 times, so its list is cut into pages.
 fn with_busy_keys(disk: &MemoryDisk) -> (Replica, Ager) {
     let depot = in_memory(disk);
-    let ager = Ager::new(&depot, Shape { vans: 5, keys_per_van: 4, commits_per_step: 5 }, 1);
+    let ager = Ager::new(&depot, Shape::new(5, 4, 5), 1);
     ager.age(&depot, 500, || ());
     (depot, ager)
 }
@@ -122,7 +122,7 @@ fn a_lost_tier_costs_no_answer_and_is_made_again() {
 #[test]
 fn a_second_look_at_the_fleet_reads_only_new_commits_and_agrees_with_a_first() {
     let depot = in_memory(&MemoryDisk::new());
-    let ager = Ager::new(&depot, Shape { vans: 200, keys_per_van: 50, commits_per_step: 32 }, 1);
+    let ager = Ager::new(&depot, Shape::new(200, 50, 32), 1);
     let serve = || Node::brief(&depot, Arc::new(drop)).unwrap();
     ager.age(&depot, 2000, || ());
     let node = serve();

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use larch_store::{Batch, MemoryDisk};
 
-use super::{Ager, Shape, parcel};
+use super::{Ager, Shape};
 use crate::tables::{ARRIVAL_LEDGERS, DATES, FIRST_DATED};
 use crate::{Environment, KeyRange, Limits, Replica, Result, Snapshot};
 
@@ -17,8 +17,9 @@ fn every_date_reads_as_it_did_in_whole_and_in_part() {
     let environment = Environment { disk, clock, ..Environment::default() };
     let depot = Replica::init_in(environment, "/depot".as_ref(), "depot-1").unwrap();
     // A van comes back to its keys before it has seen its last writes merged, so there are conflicts too.
-    let ager = Ager::new(&depot, Shape { vans: 4, keys_per_van: 20, commits_per_step: 4 }, 1);
-    let range = KeyRange::from(&parcel(15)[..]..&parcel(45)[..]);
+    let ager = Ager::new(&depot, Shape::new(4, 20, 4), 1);
+    let [first, last] = [15, 45].map(|number| ager.shape.workload().key(number));
+    let range = KeyRange::from(&first[..]..&last[..]);
     let read = |version: &Snapshot| {
         let conflicts = version.conflicts(range.clone()).collect::<Result<Vec<_>>>().unwrap();
         (version.range(range.clone()).collect::<Result<Vec<_>>>().unwrap(), conflicts, version.origin())

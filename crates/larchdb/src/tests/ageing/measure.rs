@@ -9,13 +9,15 @@ use std::time::Instant;
 use itertools::Itertools;
 
 use super::{Ager, DAILY_WORK, Shape};
-use crate::sync::Node;
-use crate::{Environment, Replica};
+use crate::sync::{CloneOptions, Node, clone_over};
+use crate::tests::support::{home, serve};
+use crate::{Environment, Limits, Replica, Role};
 
-const FLEET: Shape = Shape { vans: 2000, keys_per_van: 200, commits_per_step: 100 };
+const FLEET: Shape = Shape::new(2000, 200, 100);
 /// That makes about a million commits a day.
 const SECONDS_PER_STEP: u64 = 9;
 const STEPS_PER_COLLECTION: u64 = 1000;
+const COMMITS_BETWEEN_BACKUPS: u64 = 3000;
 const REPEATS: usize = 3;
 
 fn milliseconds(job: impl FnOnce()) -> f64 {
@@ -36,21 +38,93 @@ fn file_sizes(dir: &Path) -> Vec<u64> {
     fs::read_dir(dir).unwrap().flat_map(|entry| sizes(&entry.unwrap().path())).collect()
 }
 
+fn seconds(job: impl FnOnce()) -> String {
+    format!("{:.2} s", milliseconds(job) / 1e3)
+}
+
+/// The bytes of its files, once nothing is left to collect.
+fn settled_size(replica: &Replica) -> u64 {
+    replica.gc().unwrap();
+    file_sizes(replica.dir()).iter().sum()
+}
+
+type Row = (&'static str, String);
+
+/// A first backup, and an update after more commits.
+fn backups(ager: &Ager, depot: &Replica, scratch: &Path, clock: &AtomicU64) -> [Row; 3] {
+    let dir = scratch.join("backup");
+    let first = seconds(|| drop(depot.update_backup(&dir).unwrap()));
+    let commits = depot.status().unwrap().mainline_commits + COMMITS_BETWEEN_BACKUPS;
+    ager.age(depot, commits, || _ = clock.fetch_add(SECONDS_PER_STEP, Relaxed));
+    depot.gc().unwrap();
+    let before = bytes_written();
+    let update = seconds(|| drop(depot.update_backup(&dir).unwrap()));
+    let written = (bytes_written() - before) / 1_000_000;
+    fs::remove_dir_all(dir).unwrap();
+    [
+        ("A first `backup`", first),
+        ("`backup --update` after 3,000 more commits", update),
+        ("What that writes", format!("{written} MB")),
+    ]
+}
+
+fn bytes_written() -> u64 {
+    let counts = fs::read_to_string("/proc/self/io").unwrap();
+    counts.lines().find_map(|line| line.strip_prefix("wchar: ")).unwrap().parse().unwrap()
+}
+
+/// Over loopback, with both ends in this process.
+fn clones(depot: &Replica, environment: &Environment, scratch: &Path, turn: usize) -> [Row; 4] {
+    let served = serve(depot, &[]);
+    let join = |name: &str, role| {
+        let (dir, invitation) = (scratch.join(name), depot.invite(&format!("{name}-{turn}"), role).unwrap());
+        let connect = async |key| Ok(larch_net::dial(&served.address, &key).await?);
+        let runtime = tokio::runtime::Builder::new_multi_thread().enable_all().build().unwrap();
+        let cloning = clone_over(environment.clone(), &dir, &invitation, CloneOptions::default(), connect);
+        runtime.block_on(cloning).unwrap()
+    };
+    let (mut van, mut second) = (None, None);
+    let times = [
+        seconds(|| van = Some(join("new-van", Role::Van))),
+        seconds(|| second = Some(join("new-depot", Role::Depot))),
+    ];
+    let ([van_time, depot_time], second) = (times, second.unwrap());
+    let step = seconds(|| {
+        home(&second).put("first", "step").unwrap();
+        assert_eq!(second.integrate().unwrap().commits, 1);
+    });
+    [
+        ("A van's clone", van_time),
+        ("Its disk, with the data", format!("{} MB", settled_size(&van.unwrap()) / 1_000_000)),
+        ("A depot's clone", depot_time),
+        ("Its first step", step),
+    ]
+}
+
 #[test]
 #[ignore = "a measurement, which benches/age runs"]
 fn print_the_costs_of_age() {
     let sizes = std::env::var("LARCH_AGES").expect("LARCH_AGES lists numbers of commits");
     let sizes = sizes.split_whitespace().map(|it| it.parse::<u64>().unwrap()).collect_vec();
+    let setting = |name| std::env::var(name).ok();
+    let shape = Shape {
+        edits_per_commit: setting("LARCH_EDITS").map_or(FLEET.edits_per_commit, |it| it.parse().unwrap()),
+        records: setting("LARCH_RECORDS").map_or(FLEET.records, |it| it.parse().unwrap()),
+        ..FLEET
+    };
+    let packs = setting("LARCH_NO_PACKS").is_none();
+    Limits { unpacked_commits: if packs { Limits::REAL.unpacked_commits } else { u64::MAX }, ..Limits::REAL }
+        .simulate();
     let (dir, clock) = (tempfile::tempdir().unwrap(), Arc::new(AtomicU64::new(1_800_000_000)));
     let (path, time) = (dir.path().join("depot"), clock.clone());
     let environment = Environment { clock: Arc::new(move || time.load(Relaxed)), ..Environment::default() };
     let open = || Replica::open_in(environment.clone(), &path).unwrap();
     let ager = Ager::new(
         &Replica::init_in(environment.clone(), &path, "depot-1").unwrap(),
-        FLEET,
+        shape,
         sizes.len() * REPEATS,
     );
-    let mut columns = Vec::new();
+    let (mut columns, mut last) = (Vec::new(), (0, settled_size(&open())));
     for (turn, &size) in sizes.iter().enumerate() {
         let (depot, mut rows, mut steps) = (open(), Vec::new(), 0);
         ager.age(&depot, size, || {
@@ -62,6 +136,13 @@ fn print_the_costs_of_age() {
             }
         });
         rows.push(("`gc`", format!("{:.0} ms", milliseconds(|| _ = depot.gc().unwrap()))));
+        let now = (size, settled_size(&depot));
+        rows.push((
+            "Disk for each commit since the last column",
+            format!("{} B", (now.1 - last.1) / (now.0 - last.0)),
+        ));
+        last = now;
+        rows.push(("`verify`", seconds(|| assert_eq!(depot.verify().unwrap().damaged, []))));
         drop(depot);
         for (name, job) in DAILY_WORK {
             let cold = |again| {
@@ -77,6 +158,12 @@ fn print_the_costs_of_age() {
         let files = file_sizes(&path);
         rows.push(("Files", files.len().to_string()));
         rows.push(("Disk, with the data", format!("{} MB", files.iter().sum::<u64>() / 1_000_000)));
+        let scratch = tempfile::tempdir().unwrap();
+        rows.extend(backups(&ager, &open(), scratch.path(), &clock));
+        // A server's threads would pack.
+        if packs {
+            rows.extend(clones(&open(), &environment, scratch.path(), turn));
+        }
         let status = fs::read_to_string("/proc/self/status").unwrap();
         let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
         rows.push(("Peak memory of the whole run", peak.trim().into()));

@@ -1,8 +1,10 @@
 //! Makes a depot old quickly, with the real code for sealing, merging, publishing and indexing.
 
+mod a_van_forgets_old_places;
 mod daily_work_ignores_age;
 mod dates_from_before_the_upgrade;
 mod measure;
+mod old_commits_are_packed;
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -10,6 +12,7 @@ use bytes::Bytes;
 use larch_store::{Batch, Session};
 use larch_tree::Tree;
 use larch_trust::{Fact, Identity, Role, SecretKey};
+use larch_workload::{Kind, Workload};
 
 use super::support::{home, main_of, text};
 use crate::exchange::Exchange;
@@ -19,7 +22,6 @@ use crate::replica::indexing::index_some;
 use crate::replica::{current, next_step, retained};
 use crate::{CommitId, Edit, Replica, Settings, State, Summary, Update};
 
-const EDITS_PER_COMMIT: u64 = 4;
 /// A working van's commit rests on the mainline of so many steps before.
 const STEPS_BEHIND: usize = 5;
 /// No van writes these, so a step that does finds their writers at the very start.
@@ -32,6 +34,18 @@ struct Shape {
     vans: u64,
     keys_per_van: u64,
     commits_per_step: u64,
+    edits_per_commit: u64,
+    records: Kind,
+}
+
+impl Shape {
+    const fn new(vans: u64, keys_per_van: u64, commits_per_step: u64) -> Shape {
+        Shape { vans, keys_per_van, commits_per_step, edits_per_commit: 4, records: Kind::Scattered }
+    }
+
+    fn workload(self) -> Workload {
+        Workload::new(self.records, self.vans * self.keys_per_van, 1)
+    }
 }
 
 struct Ager {
@@ -81,17 +95,6 @@ const DAILY_WORK: &[(&str, Job)] = &[
     ("`status`", |_, depot, _| assert!(depot.status().unwrap().inbox.is_empty())),
 ];
 
-fn parcel(number: u64) -> Bytes {
-    format!("parcel/{number:09}").into()
-}
-
-/// About 200 bytes, of which an edit changes the owner.
-fn record(number: u64, edition: u64) -> Bytes {
-    let noise = |seed: u64| blake3::hash(&seed.to_le_bytes()).to_hex();
-    let (owner, ring) = (noise(number ^ edition << 32), noise(!number));
-    format!(r#"{{"owner":"{}","use":"residential","ring":"{ring}{ring}"}}"#, &owner[..12]).into()
-}
-
 impl Ager {
     /// Loads a new depot, for `turns` of the daily work.
     fn new(depot: &Replica, shape: Shape, turns: usize) -> Ager {
@@ -104,7 +107,8 @@ impl Ager {
         };
         let vans = Vec::from_iter((0..shape.vans).map(van));
         depot.learn(vans.iter().map(|it| Fact::Admitted(it.certificate.clone())).collect()).unwrap();
-        let parcels = (0..shape.vans * shape.keys_per_van).map(|it| Edit::put(parcel(it), record(it, 0)));
+        let parcels =
+            shape.workload().records(0..shape.workload().keys).map(|(key, value)| Edit::put(key, value));
         home(depot).save(parcels.chain([Edit::put(FLAG, "idle")])).unwrap();
         depot.integrate().unwrap();
         depot.tag("first", "main").unwrap();
@@ -123,7 +127,8 @@ impl Ager {
 
     /// Goes on until mainline has so many `commits`. It calls `before_step` before each step.
     fn age(&self, depot: &Replica, commits: u64, mut before_step: impl FnMut()) {
-        let Shape { vans, keys_per_van, commits_per_step } = self.shape;
+        let (Shape { vans, keys_per_van, commits_per_step, edits_per_commit, .. }, workload) =
+            (self.shape, self.shape.workload());
         let (exchange, mut recent) = (Exchange::open(depot).unwrap(), VecDeque::new());
         exchange.publish_all().unwrap();
         loop {
@@ -138,10 +143,18 @@ impl Ager {
             // A collection drops them.
             let base = recent.iter().rev().find_map(|&id| retained(&session, id).unwrap()).unwrap();
             for number in newest.ledger.len()..newest.ledger.len() + commits_per_step {
-                let (van, edits_so_far) = (number % vans, number / vans * EDITS_PER_COMMIT);
-                let places = (0..EDITS_PER_COMMIT)
+                let (van, edits_so_far) = (number % vans, number / vans * edits_per_commit);
+                let places = (0..edits_per_commit)
                     .map(|it| van * keys_per_van + (edits_so_far + it) * 7 % keys_per_van);
-                let writes = places.map(|it| (parcel(it), record(it, number))).collect();
+                let edit = |place| {
+                    let key = workload.key(place);
+                    let old = base.version.contents.get(&session, &key).unwrap();
+                    // It deletes nothing, and changes every key that it writes.
+                    let edits = (number..).filter_map(|draw| workload.edit(van, draw, &key, old.as_deref()));
+                    let new = edits.map(Bytes::from).find(|new| Some(new) != old.as_ref()).unwrap();
+                    (key.into(), new)
+                };
+                let writes = places.map(edit).collect();
                 self.commit((depot, &session, &mut batch), van as usize, base, writes);
             }
             session.commit(batch).unwrap();

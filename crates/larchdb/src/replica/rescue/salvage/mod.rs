@@ -13,9 +13,9 @@ use larch_store::{Batch, Later, Record, SET_ASIDE};
 use super::unless_damaged;
 use crate::replica::commit_if_any;
 use crate::tables::{
-    BARRED, BRANCHES, COMMITS, COMMITS_ASIDE, EXPORTS, FACTS, FACTS_ASIDE, HEAD, HEAD_STEP_ASIDE,
-    HEADS_ASIDE, IDENTITY, IDENTITY_ASIDE, INBOX, INBOX_ASIDE, Key, LINKS, LOST, MAINLINE, MAINLINE_ASIDE,
-    POLICY, RECOVERY, REPLACED, SETTINGS, Stored, TAGS, TAGS_ASIDE, Table, UNSURE,
+    BARRED, BRANCHES, COMMITS_ASIDE, EXPORTS, FACTS, FACTS_ASIDE, HEAD, HEAD_STEP_ASIDE, HEADS_ASIDE,
+    IDENTITY, IDENTITY_ASIDE, INBOX, INBOX_ASIDE, Key, LINKS, LOST, MAINLINE, MAINLINE_ASIDE, POLICY,
+    RECOVERY, REPLACED, SETTINGS, Stored, TAGS, TAGS_ASIDE, Table, UNSURE,
 };
 use crate::{Replica, Result};
 
@@ -36,7 +36,7 @@ fn keep(name: &[u8], record: Record, batch: &mut Batch) {
     let places = [
         moved(name, BRANCHES, HEADS_ASIDE),
         moved(name, TAGS, TAGS_ASIDE),
-        moved(name, COMMITS, COMMITS_ASIDE),
+        moved(name, crate::tables::UNPACKED, COMMITS_ASIDE),
         moved(name, INBOX, INBOX_ASIDE),
         moved(name, MAINLINE, MAINLINE_ASIDE),
         moved(name, HEAD, HEAD_STEP_ASIDE),

@@ -1,0 +1,216 @@
+//! A packed commit is the same commit, through crashes, damage and clones.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use itertools::Itertools;
+use larch_net::Link;
+use larch_store::{Disk, MemoryDisk, Options};
+use larch_trust::{PublicKey, SecretKey};
+use tokio::io::duplex;
+
+use super::{Ager, DAILY_WORK, Shape};
+use crate::encoding::encode;
+use crate::history::held;
+use crate::replica::current;
+use crate::replica::indexing::index_some;
+use crate::sync::{CloneOptions, Node, clone_over};
+use crate::tables::{PACKS_ASIDE, UNPACKED};
+use crate::tests::support::{home, in_memory, main_of};
+use crate::{CommitId, Edit, Environment, Limits, Replica, Result, Role, Update};
+
+const NO_PACKS: Limits = Limits { commits_in_a_tier: 64, ..Limits::REAL };
+const PACKS: Limits = Limits { unpacked_commits: 20, commits_packed_at_once: 24, ..NO_PACKS };
+const COMMITS: u64 = 300;
+
+/// Each commit's signed bytes, the root of its ledger, and its edits.
+type History = BTreeMap<CommitId, (Bytes, Vec<Update>)>;
+
+fn history(depot: &Replica) -> Result<History> {
+    let session = depot.session()?;
+    let ids: Vec<_> =
+        current(&session)?.mainline.ledger.commits(&session, &[]).map_ok(|it| it.0).try_collect()?;
+    let commits: Vec<_> = ids.into_iter().map(|id| held(&session, id)).try_collect()?;
+    // Their trees must outlast the session and the cache.
+    drop(session);
+    depot.store().release_memory();
+    let session = depot.session()?;
+    let read = commits.into_iter().map(|held| {
+        held.commit.check(depot.fleet(), &held.signature)?;
+        let signed = encode(&(&held.commit, &held.signature, held.ledger.hash(), held.marks.hash()));
+        Ok((held.id, (signed, held.change.updates(&session).try_collect()?)))
+    });
+    read.collect()
+}
+
+/// With nothing packed. It has reverts, conflicts, a large commit and a large value.
+fn aged(disk: &MemoryDisk) -> (Replica, Ager) {
+    NO_PACKS.simulate();
+    let depot = in_memory(disk);
+    let ager = Ager::new(&depot, Shape::new(40, 20, 10), 2);
+    ager.age(&depot, 40, || ());
+    DAILY_WORK[..4].iter().for_each(|(_, job)| job(&ager, &depot, 0));
+    home(&depot).save([Edit::put("photo", vec![7; 10_000])]).unwrap();
+    ager.age(&depot, COMMITS, || ());
+    (depot, ager)
+}
+
+fn pack_all(depot: &Replica) {
+    while index_some(depot).unwrap() {}
+    depot.gc().unwrap();
+}
+
+fn unpacked(depot: &Replica) -> usize {
+    UNPACKED.keys(&depot.session().unwrap()).unwrap().len()
+}
+
+/// Runs `visit` on this thread, which has the small limits. It can dial `server`, given its own key.
+pub fn serving<T>(
+    server: &Replica,
+    visit: impl AsyncFnOnce(&dyn Fn(PublicKey) -> Link) -> Result<T>,
+) -> Result<T> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build()?;
+    tokio::task::LocalSet::new().block_on(&runtime, async {
+        let node = Node::new(server, Arc::new(drop))?;
+        let dial = |visitor| {
+            let ((near, far), node) = (duplex(1 << 16), node.clone());
+            tokio::task::spawn_local(async move { node.converse(Link::over(far, visitor)).await });
+            Link::over(near, server.key())
+        };
+        tokio::select! { biased; never = node.run() => match never {}, outcome = visit(&dial) => outcome }
+    })
+}
+
+fn clone_onto(disk: &MemoryDisk, source: &Replica, invitation: &crate::Invitation) -> Result<Replica> {
+    let environment =
+        Environment { disk: Arc::new(disk.clone()), clock: Arc::new(|| 1 << 30), ..Environment::default() };
+    serving(source, async |dial| {
+        let connect = async |secret: SecretKey| Ok(dial(secret.public()));
+        clone_over(environment, "/second".as_ref(), invitation, CloneOptions::default(), connect).await
+    })
+}
+
+fn second_depot(source: &Replica) -> Replica {
+    clone_onto(&MemoryDisk::new(), source, &source.invite("depot-2", Role::Depot).unwrap()).unwrap()
+}
+
+fn repair(depot: &Replica, from: &Replica) -> crate::Verified {
+    serving(from, async |dial| Node::brief(depot, Arc::new(drop))?.repair(dial(depot.key())).await).unwrap()
+}
+
+#[test]
+fn a_depot_packs_its_history_through_power_cuts_and_its_work_goes_on() {
+    let disk = MemoryDisk::new();
+    let (depot, ager) = aged(&disk);
+    depot.gc().unwrap();
+    let (before, nodes) = (history(&depot).unwrap(), depot.gc().unwrap().live_nodes);
+    drop(depot);
+    PACKS.simulate();
+    for seed in 0.. {
+        disk.crash(seed);
+        let depot = in_memory(&disk);
+        assert!(seed % 8 > 0 || history(&depot).unwrap() == before, "after {seed} cuts");
+        disk.power_off_after(seed % 12);
+        if index_some(&depot).is_ok_and(|was_due| !was_due) {
+            break;
+        }
+    }
+    disk.crash(0);
+    let depot = in_memory(&disk);
+    pack_all(&depot);
+    assert_eq!(history(&depot).unwrap(), before);
+    assert!((2..120).contains(&unpacked(&depot)), "{}", unpacked(&depot));
+    assert!(depot.session().unwrap().packs().unwrap().len() > 2);
+    assert!(depot.gc().unwrap().live_nodes < nodes * 3 / 4);
+    DAILY_WORK[..5].iter().for_each(|(_, job)| job(&ager, &depot, 1));
+
+    let everything = history(&depot).unwrap();
+    assert_eq!(history(&depot.back_up("/backup").unwrap()).unwrap(), everything);
+    assert_eq!(depot.verify().unwrap().damaged, []);
+}
+
+#[test]
+fn a_new_depot_takes_history_into_packs_and_goes_on_after_a_power_cut() {
+    let (source, _) = aged(&MemoryDisk::new());
+    Limits { unpacked_commits: COMMITS / 2, ..PACKS }.simulate();
+    pack_all(&source);
+    let (disk, invitation) = (MemoryDisk::new(), source.invite("depot-2", Role::Depot).unwrap());
+    let attempts = (1..).map(|attempt| {
+        disk.crash(attempt);
+        disk.power_off_after(60 + 30 * attempt);
+        clone_onto(&disk, &source, &invitation).is_ok()
+    });
+    assert!(attempts.take(100).position(|is_done| is_done).unwrap() > 1);
+    disk.crash(0);
+    let new = clone_onto(&disk, &source, &invitation).unwrap();
+    assert_eq!(history(&new).unwrap(), history(&source).unwrap());
+    assert_eq!(unpacked(&new), 2, "the first load and the large value");
+
+    let first = *history(&new).unwrap().keys().nth(100).unwrap();
+    home(&new).revert(&first.to_string()).unwrap();
+    assert_eq!(history(&new).unwrap().len(), history(&source).unwrap().len() + 1);
+    assert_eq!(main_of(&new).history(super::FLAG).unwrap().commits_not_here, 0);
+}
+
+/// Spoils the stored bytes of one node of a pack: the root, or else a leaf.
+fn ruin(disk: &MemoryDisk, depot: &Replica, pack: usize, is_root: bool) -> Replica {
+    let session = depot.session().unwrap();
+    let mut link = session.packs().unwrap()[pack].tree.root().unwrap();
+    while !is_root && link.level > 0 {
+        link = larch_tree::Nodes::read(&session, &link).unwrap().children().last().unwrap();
+    }
+    let file = depot.dir().join(format!("segments/{:010}", link.place.0 >> 20));
+    let is_hit = |offset: &u64| {
+        disk.flip(&file, *offset).unwrap();
+        let store = larch_store::Store::open_with(Arc::new(disk.copy()), depot.dir(), Options::default());
+        let is_hit = store.is_ok_and(|store| store.check_node(&link).is_err());
+        disk.flip(&file, *offset).unwrap();
+        is_hit
+    };
+    let offset = (0..disk.file_len(&file).unwrap()).step_by(40).find(is_hit).unwrap();
+    // One wrong byte would be mended with no peer.
+    (offset + 8..offset + 24).for_each(|offset| disk.flip(&file, offset).unwrap());
+    in_memory(&disk.copy())
+}
+
+#[test]
+fn a_damaged_pack_gives_no_wrong_answer_and_is_mended_from_any_depot() {
+    let disk = MemoryDisk::new();
+    let (depot, _) = aged(&disk);
+    let with_no_packs = second_depot(&depot);
+    PACKS.simulate();
+    pack_all(&depot);
+    let with_packs =
+        clone_onto(&MemoryDisk::new(), &depot, &depot.invite("depot-3", Role::Depot).unwrap()).unwrap();
+    let (whole, last) = (history(&depot).unwrap(), depot.session().unwrap().packs().unwrap().len() - 1);
+    NO_PACKS.simulate();
+    for (peer, pack, is_root) in
+        [(&with_packs, 1, true), (&with_packs, last, false), (&with_no_packs, 0, false)]
+    {
+        let damaged = ruin(&disk.copy(), &depot, pack, is_root);
+        assert!(history(&damaged).unwrap_err().is_on_this_disk());
+        assert_eq!(damaged.verify().unwrap().damaged.len(), 1);
+        assert_eq!(repair(&damaged, peer).damaged, []);
+        assert_eq!(history(&damaged).unwrap(), whole);
+        assert_eq!(PACKS_ASIDE.keys(&damaged.session().unwrap()).unwrap(), []);
+    }
+}
+
+#[test]
+fn a_lone_depot_works_on_with_a_damaged_pack_and_says_so() {
+    let disk = MemoryDisk::new();
+    let (depot, _) = aged(&disk);
+    PACKS.simulate();
+    pack_all(&depot);
+    let damaged = ruin(&disk.copy(), &depot, 1, false);
+    damaged.set_damaged_packs_aside(&damaged.verify().unwrap().damaged).unwrap();
+    let lost = damaged.commits_lost_from_packs().unwrap();
+    assert!((1..12).contains(&lost.len()), "{lost:?}");
+    home(&damaged).put("new", "work").unwrap();
+    assert_eq!(damaged.integrate().unwrap().commits, 1);
+    damaged.gc().unwrap();
+    damaged.back_up("/backup").unwrap();
+    assert_eq!(damaged.verify().unwrap().damaged.len(), 1);
+    assert!(home(&damaged).revert(&lost[0].to_string()).is_err());
+}
