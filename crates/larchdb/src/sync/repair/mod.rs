@@ -13,6 +13,7 @@ use crate::replica::rescue::unless_damaged;
 use crate::sync::Node;
 use crate::sync::commits::receive::Form;
 use crate::sync::link::peer::{Failure, Peer};
+use crate::tables::PACKS_ASIDE;
 use crate::{Error, Result};
 
 const SCRUB_EVERY: Duration = Duration::from_secs(60);
@@ -159,6 +160,9 @@ impl Node {
 
     /// Fetches those that `peer` has of the commits that damaged packs have lost.
     pub(super) async fn ask_for_packed_commits(&self, peer: &Peer) -> Result<()> {
+        if PACKS_ASIDE.all(&self.replica.session()?).next().is_none() {
+            return Ok(());
+        }
         for id in self.work(|node| node.replica.commits_lost_from_packs()).await? {
             if let Err(error) = self.fetch_commit(peer, id, Form::Trees, None).await {
                 tracing::debug!(?id, peer = peer.name(), %error, "a lost commit was not fetched");
