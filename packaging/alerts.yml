@@ -24,7 +24,17 @@ groups:
       - alert: LarchWorkHeld
         expr: larch_held_commits > 0 and on (instance) larch_info{role="depot"}
         for: 5m
-        annotations: { summary: "A crew's work waits for review; `larch held` lists it" }
+        annotations: { summary: "A crew's work waits for review; the status page shows it" }
+      - alert: LarchManyDeletions
+        expr: larch_member_tonight_deleted_keys > 5000 and on (instance) larch_info{role="depot"}
+        annotations: { summary: "{{ $labels.member }} has deleted {{ $value }} keys tonight, and they are in mainline" }
+      - alert: LarchConflictsPilingUp
+        expr: delta(larch_conflicts[1d]) > 10000 and on (instance) larch_info{role="depot"}
+        annotations: { summary: "A day has brought many conflicts; the status page counts them by author and field" }
+      - alert: LarchDepotPaused
+        expr: larch_links_paused == 1 and on (instance) larch_info{role="depot"}
+        for: 30m
+        annotations: { summary: "The depot's links are paused, so no van can sync with it; `larch resume` ends that" }
       - alert: LarchNotMerging
         expr: larch_inbox_commits > larch_waiting_commits + larch_held_commits and changes(larch_mainline_commits[15m]) == 0 and on (instance) larch_info{role="depot"}
         for: 15m

@@ -2,9 +2,13 @@
 #![allow(clippy::unwrap_used)]
 
 use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use larchdb::bundle::{Bundle, Scope};
-use larchdb::{CommitId, Edit, Error, Goal, HoldReason, KeyRange, PolicyChange, Replica, ReviewPolicy, Role};
+use larchdb::{
+    CommitId, Edit, Environment, Error, Goal, HoldReason, KeyRange, PolicyChange, Replica, ReviewPolicy, Role,
+};
 use serde_json::json;
 
 use crate::cli_support::Scratch;
@@ -302,4 +306,42 @@ fn http_reviews_a_named_members_work() {
     client.call("POST /v1/revert").is(400);
     assert_eq!(client.ok("POST /v1/revert?author=van").json()["withdrawn"], 1);
     assert_eq!(scratch.ok("count"), "6");
+}
+
+/// R1. The crew changed 50 keys on each of ten days, but a commit has only one date.
+#[test]
+#[should_panic(expected = "ordinary days are held")]
+fn ordinary_days_that_are_sealed_together_are_not_held() {
+    let fleet = Fleet::with_keys(500);
+    fleet.depot.review().set_policy(PolicyChange { edits: Some(100), ..PolicyChange::default() }).unwrap();
+    let (today, real) = (Arc::new(AtomicU64::new(0)), Environment::default().clock);
+    let days = today.clone();
+    let clock = Arc::new(move || real() + 86_400 * days.load(SeqCst));
+    let van = fleet.van_in("van", Environment { clock, ..Environment::default() });
+    for day in 0..10 {
+        today.store(day as u64, SeqCst);
+        edit(&van, 50 * day..50 * (day + 1), "surveyed");
+    }
+    assert!(fleet.sync(&van).held.is_empty(), "ordinary days are held");
+}
+
+/// R2. The second depot learns that the wipe has merged, and not that totals started afresh after it.
+#[test]
+#[should_panic(expected = "later work is held")]
+fn an_accepted_wipe_of_small_commits_starts_the_totals_afresh_at_every_depot() {
+    let fleet = Fleet::with_keys(100);
+    fleet.depot.review().set_policy(PolicyChange { deletes: Some(10), ..PolicyChange::default() }).unwrap();
+    let (now, second) = ((Environment::default().clock)(), fleet.join("depot-2", Role::Depot));
+    let van = fleet.van_in("van", Environment { clock: Arc::new(move || now), ..Environment::default() });
+    for first in [0, 6] {
+        delete(&van, first..first + 6);
+        home(&van).commit("").unwrap();
+    }
+    let held = fleet.sync(&van).held[0].commit;
+    fleet.depot.accept(&[held]).unwrap();
+    fleet.sync(&second);
+    assert_eq!(second.integrate().unwrap().main.len(), 88);
+    fleet.sync(&van);
+    delete(&van, 50..51);
+    assert!(van.sync(&serve(&second, &[]).address).unwrap().held.is_empty(), "later work is held");
 }

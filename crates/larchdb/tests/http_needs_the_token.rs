@@ -27,9 +27,11 @@ fn every_described_operation_checks_the_credential() {
                 client.authorized_by(authorization).call(&line).is(refused);
             }
             reader.call(&line).is(if method == "get" { 400 } else { 403 });
-            // A browser sends its password from any site, so that must never reach a write.
+            // A browser sends its password from any site, so that alone must never reach a write.
             let is_page = operation["security"][1].is_object();
-            assert!(!is_page || method == "get");
+            if is_page && method != "get" {
+                browser.call(&format!("{} {path}", method.to_uppercase())).is(403);
+            }
             browser.call(&line).is(if is_page { 400 } else { refused });
         }
     }

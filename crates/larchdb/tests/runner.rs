@@ -110,6 +110,7 @@ mod story;
 mod support;
 mod the_last_copy_is_never_dropped;
 mod the_layers_are_as_documented;
+mod the_night_is_run_from_the_page;
 mod the_page_is_green_only_when_all_is_in;
 mod transfers_fit_the_disk;
 mod trust;

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use cli_support::{Running, Scratch};
-use http_support::{Client, Served};
+use http_support::{Client, Served, words_of};
 use itertools::Itertools;
 use larchdb::bundle::{Bundle, Scope};
 use larchdb::sync::CloneOptions;
@@ -31,9 +31,7 @@ fn fleet_with_no_warning() -> Fleet {
 }
 
 fn words(client: &Client, path: &str) -> String {
-    let page = client.ok(&format!("GET {path}")).text();
-    let body = page.split_once("<body>").unwrap().1;
-    body.split('<').flat_map(|part| part.split_once('>')).flat_map(|it| it.1.split_whitespace()).join(" ")
+    words_of(&client.ok(&format!("GET {path}")).text())
 }
 
 fn says(replica: &Replica, wanted: &[&str]) -> bool {
@@ -108,8 +106,10 @@ fn every_warning_of_status_needs_attention() {
     for replica in [&fleet.depot, &carrier, &restored] {
         let (warnings, served) = (replica.membership().unwrap().warnings, fresh(replica));
         for page in ["/", "/vans", "/conflicts"].map(|path| words(&served.client, path)) {
+            let has =
+                |warning: &String| page.replace(' ', "").contains(&warning.replace([' ', '`'], "")[1..]);
             assert!(
-                page.contains("Needs attention") && warnings.iter().all(|it| page.contains(it)),
+                page.contains("Needs attention") && warnings.iter().all(has) && !page.contains('`'),
                 "{page}"
             );
         }
@@ -304,7 +304,7 @@ fn a_van_that_went_on_by_bundles_is_not_called_behind() {
     for line in ["-C van put a 1", "-C van bundle create day", "bundle apply day"] {
         scratch.ok(line);
     }
-    assert!(says(&Replica::open(scratch.path("depot")).unwrap(), &["1 syncing elsewhere"]));
+    assert!(says(&Replica::open(scratch.path("depot")).unwrap(), &["1 syncing by bundle"]));
 }
 
 #[test]
@@ -316,10 +316,10 @@ fn sides_that_differ_never_look_the_same() {
     let cases = [
         (vec![long(b"orchard"), long(b"meadow"), long(b"meadows")], "meadows"),
         (vec![long(b"\xff\x01"), long(b"\xff\x02")], "at byte 401: 02"),
-        (vec![outline(7), outline(8)], "1.5,8]"),
-        (vec![br#"{"a":0,"b":0,"c":0,"d":0,"e":0,"f":0}"#.to_vec(), fields(2), fields(3)], "g&quot;:3"),
-        (texts(&[r#"{"a":{"b":1}}"#, r#"{"a":{"b":2}}"#, r#"{"z":7}"#]), "z&quot;:7"),
-        (texts(&["a", "a ", "a\u{feff}", "a\u{200f}", "a\n", "a\\n", "a⟨U+000A⟩"]), "a⟨U+0020⟩"),
+        (vec![outline(7), outline(8)], "1.5, 8 ]"),
+        (vec![br#"{"a":0,"b":0,"c":0,"d":0,"e":0,"f":0}"#.to_vec(), fields(2), fields(3)], "g 3"),
+        (texts(&[r#"{"a":{"b":1}}"#, r#"{"a":{"b":2}}"#, r#"{"z":7}"#]), "z 7"),
+        (texts(&["a", "a ", "a\u{feff}", "a\u{200f}", "a\n", "a\\n", "a⟨U+000A⟩"]), "a ⟨U+0020⟩"),
         (texts(&["caf\u{e9}", "cafe\u{301}", "cafe", "c\u{430}fe"]), "⟨U+0430⟩"),
     ];
     for (values, telling) in cases {
@@ -332,8 +332,12 @@ fn sides_that_differ_never_look_the_same() {
         }
         served.replica.integrate().unwrap();
         let page = served.client.ok("GET /conflicts").text();
-        let sides = page.split(r#"<span class="text">"#).skip(1).map(|it| it.split_once("</div>").unwrap().0);
-        assert_eq!(sides.unique().count(), values.len(), "{page}");
-        assert!(page.contains(telling) && !page.contains(['\u{feff}', '\u{200f}', '\u{fffd}']), "{page}");
+        let sides = page.split(r#"<div class="says">"#).skip(1).map(|it| it.split_once("</div>").unwrap().0);
+        // Marks and other tags do not count.
+        let letters =
+            |side: &str| String::from_iter(side.split('<').flat_map(|it| Some(it.split_once('>')?.1)));
+        assert_eq!(sides.map(letters).unique().count(), values.len(), "{page}");
+        assert!(words_of(&page).contains(telling), "{telling}: {page}");
+        assert!(!page.contains(['\u{feff}', '\u{200f}', '\u{fffd}']), "{page}");
     }
 }

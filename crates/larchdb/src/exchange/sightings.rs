@@ -2,16 +2,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use itertools::Itertools;
 use larch_store::{Batch, Session};
 use serde::{Deserialize, Serialize};
 
-use crate::history::{CommitId, MainlineId, plain_record, tables};
+use crate::history::{CommitId, Ledger, MainlineId, plain_record, tables};
 use crate::replica::arrivals::Order;
-use crate::replica::{commit_if_any, current};
-use crate::tables::{BUNDLED, OFFERED, SIGHTINGS};
+use crate::replica::commit_if_any;
+use crate::tables::{BUNDLE_TIMES, BUNDLED, OFFERED, SIGHTINGS, VERSIONS};
 use crate::{Replica, Result};
 
-plain_record!(Sighting, Offered, Bundled);
+plain_record!(Sighting, Offered, Bundled, BundleTime, LarchVersion);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Sighting {
@@ -22,7 +23,15 @@ pub struct Sighting {
     pub hours: BTreeMap<u64, (u64, u64)>,
     #[serde(skip)]
     pub offered: Offered,
+    #[serde(skip)]
+    pub version: Option<LarchVersion>,
 }
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct LarchVersion(pub String);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct BundleTime(pub u64);
 
 /// The commits that a member offered, on the last link on which it offered any.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -38,6 +47,7 @@ pub struct Bundled {
 
 pub fn note_bundle(depot: &Replica, van: &str, commits: u64) -> Result<()> {
     let (session, mut batch, van) = (depot.session()?, Batch::default(), van.to_owned());
+    BUNDLE_TIMES.set(&mut batch, &van, &BundleTime(depot.now()));
     if BUNDLED.get(&session, &van)?.is_none_or(|known| known.commits < commits) {
         BUNDLED.set(&mut batch, &van, &Bundled { applied: depot.now(), commits });
     }
@@ -47,10 +57,20 @@ pub fn note_bundle(depot: &Replica, van: &str, commits: u64) -> Result<()> {
 impl Sighting {
     /// The offers of the member `name` that have not come here by any way, unless a later bundle shows that it has
     /// them no more. A bundle is known to be later if its mainline is larger than either end's was on the link.
-    pub fn undelivered(&self, session: &Session, name: &str) -> Result<Vec<CommitId>> {
-        let (ledger, mut left) = (current(session)?.mainline.ledger, Vec::new());
-        for &id in &self.offered.0 {
-            if !ledger.lists(session, id)? && !tables::COMMITS.has(session, &id)? {
+    ///
+    /// It also gives the offers that `ledger` lists, but for the one that is `known` to be there.
+    pub fn undelivered(
+        &self,
+        session: &Session,
+        ledger: Ledger,
+        name: &str,
+        known: Option<CommitId>,
+    ) -> Result<[Vec<CommitId>; 2]> {
+        let (mut left, mut merged) = (Vec::new(), Vec::new());
+        for &id in self.offered.0.iter().filter(|id| Some(**id) != known) {
+            if ledger.lists(session, id)? {
+                merged.push(id);
+            } else if !tables::COMMITS.has(session, &id)? {
                 left.push(id);
             }
         }
@@ -60,16 +80,21 @@ impl Sighting {
             let own = ledger.len().saturating_sub(Order::read(session)?.taken_since(session, self.time)?);
             left.retain(|_| bundle.commits <= self.commits.max(own));
         }
-        Ok(left)
+        Ok([left, merged])
     }
 }
 
-pub fn read_sightings(replica: &Replica) -> Result<BTreeMap<String, Sighting>> {
+/// Those that are `wanted`, which sees each without its offers and its version.
+pub fn read_sightings(
+    replica: &Replica,
+    mut is_wanted: impl FnMut(&str, &Sighting) -> bool,
+) -> Result<BTreeMap<String, Sighting>> {
     let session = replica.session()?;
-    let all = SIGHTINGS.all(&session).map(|stored| {
+    let all = SIGHTINGS.all(&session).filter_ok(|(name, sighting)| is_wanted(name, sighting)).map(|stored| {
         let (name, sighting) = stored?;
-        let offered = OFFERED.get(&session, &name)?.unwrap_or_default();
-        Ok((name, Sighting { offered, ..sighting }))
+        let (offered, version) =
+            (OFFERED.get(&session, &name)?.unwrap_or_default(), VERSIONS.get(&session, &name)?);
+        Ok((name, Sighting { offered, version, ..sighting }))
     });
     all.collect()
 }
@@ -79,6 +104,7 @@ pub fn store_sightings(replica: &Replica, sightings: &[(String, Sighting)]) -> R
     for (name, sighting) in sightings {
         SIGHTINGS.set(&mut batch, name, sighting);
         OFFERED.set(&mut batch, name, &sighting.offered);
+        sighting.version.iter().for_each(|version| VERSIONS.set(&mut batch, name, version));
     }
     commit_if_any(&replica.session()?, batch)
 }

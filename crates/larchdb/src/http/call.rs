@@ -9,11 +9,13 @@ use super::conditions::{Conditions, tag_of};
 use super::problem::{Outcome, Problem};
 use super::query::Query;
 use super::server::Shared;
+use super::token::Access;
 use super::upload::Upload;
 use crate::{Branch, Error, Replica, Snapshot};
 
 pub struct Call {
     pub shared: Arc<Shared>,
+    pub access: Access,
     pub query: Query,
     pub headers: HeaderMap,
     pub conditions: Conditions,

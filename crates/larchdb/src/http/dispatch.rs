@@ -17,6 +17,7 @@ use super::call::Call;
 use super::conditions::Conditions;
 use super::connections::Seat;
 use super::lines::Lines;
+use super::page::errors::Reader;
 use super::problem::{Outcome, Problem, TASK};
 use super::query::Query;
 use super::reply::{self, Reply};
@@ -36,17 +37,20 @@ pub async fn answer(shared: Arc<Shared>, seat: Arc<Seat>, request: Request<Incom
     let method = if head.method == Method::HEAD { "GET" } else { head.method.as_str() };
     let at_path = || ROUTES.iter().filter(|route| route.path == head.uri.path());
     let route = at_path().find(|route| route.method == method);
-    let audience = at_path().next().map_or(Audience::Programs, |route| route.audience);
+    let reader = Reader::of(&head);
+    let stray = if matches!(reader, Reader::Program) { Audience::Programs } else { Audience::Browsers };
+    let audience = at_path().next().map_or(stray, |route| route.audience);
 
     let mut reply = match (admit(shared.node.replica(), &head.headers, audience), route) {
-        (Err(problem), _) => challenge(&problem, audience),
+        (Err(problem), _) => challenge(reader.tell(&problem), audience),
         (Ok(Access::Read), Some(route)) if route.method != "GET" => {
-            Problem::new(StatusCode::FORBIDDEN, "refused", "this token may only read").reply()
+            reader.tell(&Problem::new(StatusCode::FORBIDDEN, "refused", "this token may only read"))
         }
-        (Ok(_), Some(route)) => {
-            attend(shared.clone(), &seat, route, head, upload).await.unwrap_or_else(|it| it.reply())
-        }
-        (Ok(_), None) => no_route(&at_path().map(|route| route.method).join(", ")),
+        (Ok(access), Some(route)) => attend(shared.clone(), &seat, route, (head, access), upload)
+            .await
+            .unwrap_or_else(|it| reader.tell(&it)),
+        (Ok(_), None) if at_path().next().is_none() => reader.not_found(head.uri.path()),
+        (Ok(_), None) => wrong_method(&at_path().map(|route| route.method).join(", ")),
     };
     reply.headers_mut().extend(ON_EVERY_REPLY.map(|(name, value)| (name, HeaderValue::from_static(value))));
     // The operation's name stands for the URL, which may hold keys or a misplaced token.
@@ -56,7 +60,7 @@ pub async fn answer(shared: Arc<Shared>, seat: Arc<Seat>, request: Request<Incom
     reply
 }
 
-/// A browser resends a Basic password unasked, from any site, so only pages take one, and they change nothing.
+/// A browser resends a Basic password unasked, from any site, so only pages take one, and their forms need a seal too.
 pub fn admit(replica: &Replica, headers: &HeaderMap, audience: Audience) -> Outcome<Access> {
     if audience == Audience::Anyone {
         return Ok(Access::Read);
@@ -78,17 +82,13 @@ pub fn admit(replica: &Replica, headers: &HeaderMap, audience: Audience) -> Outc
     })
 }
 
-fn challenge(problem: &Problem, audience: Audience) -> Reply {
-    let (mut reply, scheme) =
-        (problem.reply(), if audience == Audience::Browsers { "Basic" } else { "Bearer" });
+fn challenge(mut reply: Reply, audience: Audience) -> Reply {
+    let scheme = if audience == Audience::Browsers { "Basic" } else { "Bearer" };
     reply::set(reply.headers_mut(), header::WWW_AUTHENTICATE, format_args!("{scheme} realm=\"larch\""));
     reply
 }
 
-fn no_route(methods: &str) -> Reply {
-    if methods.is_empty() {
-        return Problem::not_found("there is no such operation; /v1/openapi.json lists them").reply();
-    }
+fn wrong_method(methods: &str) -> Reply {
     let mut reply = Problem::new(StatusCode::METHOD_NOT_ALLOWED, "invalid", format!("use {methods}")).reply();
     reply::set(reply.headers_mut(), header::ALLOW, methods);
     reply
@@ -98,7 +98,7 @@ async fn attend(
     shared: Arc<Shared>,
     seat: &Arc<Seat>,
     route: &'static Route,
-    head: Parts,
+    (head, access): (Parts, Access),
     upload: Upload,
 ) -> Outcome {
     // Whoever has no token gains no hold on a connection.
@@ -110,7 +110,7 @@ async fn attend(
         return Err(Problem::invalid("this answer can change under one ETag, so If-None-Match is refused"));
     }
     check_plain(&head.headers)?;
-    let reply = run(shared, &seat.room, route, head, conditions.clone(), upload).await?;
+    let reply = run(shared, &seat.room, route, (head, access), conditions.clone(), upload).await?;
     let is_judged = route.method != "GET" || route.is_for_one_key();
     Ok(reply::keeping(at_work, if is_judged { reply } else { conditions.judge(reply) }))
 }
@@ -119,7 +119,7 @@ async fn run(
     shared: Arc<Shared>,
     room: &Share,
     route: &'static Route,
-    head: Parts,
+    (head, access): (Parts, Access),
     conditions: Conditions,
     mut upload: Upload,
 ) -> Outcome {
@@ -128,7 +128,8 @@ async fn run(
     upload.receive(route.takes, &shared.uploads).await?;
     let turn = if route.makes_rows() { shared.room.turn().await } else { None };
     let (lines_turn, _whole_turn) = if is_stream { (turn, None) } else { (None, turn) };
-    let mut call = Call { shared: shared.clone(), query, headers: head.headers, conditions, upload };
+    let reader = Reader::of(&head);
+    let mut call = Call { shared: shared.clone(), access, query, headers: head.headers, conditions, upload };
     // Streams and files need the connection to keep moving. And the allocator keeps what a large row
     // took for the thread that made it, which must not be one that a connection keeps alive.
     let needs_thread = is_stream
@@ -143,7 +144,7 @@ async fn run(
             Handler::Whole(handle) => match handle(&mut call) {
                 Ok(reply) => return drop(done.send(reply)),
                 Err(problem) => {
-                    _ = done.send(problem.reply());
+                    _ = done.send(reader.tell(&problem));
                     problem
                 }
             },

@@ -1,6 +1,6 @@
 //! Metrics in Prometheus's text format. Labels hold only members' names, which are plain ASCII, and our own words.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
 use std::time::Duration;
 
@@ -10,8 +10,8 @@ use parking_lot::Mutex;
 use super::call::Call;
 use super::problem::Outcome;
 use super::reply;
-use crate::Role;
 use crate::sync::{MemberStatus, Overview, Standing};
+use crate::{FieldCounts, Role, Status};
 
 const SECONDS: [f64; 8] = [0.0002, 0.001, 0.005, 0.025, 0.1, 0.5, 2.5, 10.0];
 
@@ -49,16 +49,16 @@ impl Exposition {
         _ = writeln!(self.0, "larch_{name}{open}{labels}{close} {value}");
     }
 
-    fn family(&mut self, name: &str, help: &str, samples: impl IntoIterator<Item = (String, u64)>) {
+    fn family(&mut self, name: &str, help: &str, samples: impl IntoIterator<Item = (impl AsRef<str>, u64)>) {
         self.declare(name, if name.ends_with("_total") { "counter" } else { "gauge" }, help);
-        samples.into_iter().for_each(|(labels, value)| self.sample(name, &labels, value));
+        samples.into_iter().for_each(|(labels, value)| self.sample(name, labels.as_ref(), value));
     }
 }
 
 pub fn serve(call: &mut Call) -> Outcome {
     let (node, mut out) = (&call.shared.node, Exposition::default());
     let (status, health, overview) = (call.replica().status()?, node.health()?, node.overview()?);
-    let version = env!("CARGO_PKG_VERSION");
+    let (policy, version) = (call.replica().review().policy()?, env!("CARGO_PKG_VERSION"));
     let who = format!("name={:?},role=\"{}\",version={version:?}", status.name, status.role);
     out.family("info", "This replica", [(who, 1)]);
     for (name, help, value) in [
@@ -79,6 +79,13 @@ pub fn serve(call: &mut Call) -> Outcome {
             "Commits that are held for an operator's review, or behind one that is",
             status.commits_held_up,
         ),
+        ("held_deleted_keys", "Keys that the held commits would delete", held_deletions(&status)),
+        ("review_policy_on", "1 unless the fleet's policy holds nothing", (!policy.is_off()).into()),
+        ("links_paused", "1 if an operator has paused the links", status.links.is_paused.into()),
+        ("tonight_commits", "Commits that mainline has taken tonight", overview.recent_commits),
+        ("tonight_added_keys", "Keys that they added", overview.recent_counts.added),
+        ("tonight_changed_keys", "Keys that they changed", overview.recent_counts.changed),
+        ("tonight_deleted_keys", "Keys that they deleted", overview.recent_counts.deleted),
         ("waiting_commits", "Commits that cannot merge until others arrive", status.waiting.len() as u64),
         (
             "undelivered_commits",
@@ -91,7 +98,7 @@ pub fn serve(call: &mut Call) -> Outcome {
         ("link_sent_bytes_total", "Bytes sent to peers", overview.traffic.sent),
         ("link_received_bytes_total", "Bytes received from peers", overview.traffic.received),
     ] {
-        out.family(name, help, [(String::new(), value)]);
+        out.family(name, help, [("", value)]);
     }
     let failures = health.failures.iter().map(|it| (format!("task={:?}", it.task), it.count));
     out.family("failures_total", "Failures of work that is then retried, and refusals of peers", failures);
@@ -107,6 +114,17 @@ pub fn serve(call: &mut Call) -> Outcome {
     Ok(reply::whole("text/plain; version=0.0.4; charset=utf-8", out.0))
 }
 
+fn held_deletions(status: &Status) -> u64 {
+    let held: BTreeSet<_> = status.held.iter().map(|hold| hold.commit).collect();
+    status
+        .inbox
+        .iter()
+        .filter(|it| held.contains(&it.id))
+        .map(|it| it.summary.counts())
+        .sum::<FieldCounts>()
+        .deleted
+}
+
 fn add_members(out: &mut Exposition, overview: &Overview) {
     let kinds = [Role::Depot, Role::Van].into_iter().cartesian_product(Standing::ALL);
     let counts = kinds.map(|(role, standing)| {
@@ -114,15 +132,26 @@ fn add_members(out: &mut Exposition, overview: &Overview) {
         (format!("role=\"{role}\",standing={:?}", standing.name()), alike.count() as u64)
     });
     out.family("members", "Other members, by how they compare with this replica", counts);
+    let members = overview.members.iter().filter(|it| it.standing != Standing::Revoked);
+    let versions = members.clone().flat_map(|it| &it.version).counts().into_iter().sorted();
+    let versions = versions.map(|(version, count)| (format!("version={version:?}"), count as u64));
+    out.family(
+        "members_by_version",
+        "Other members, by the version of Larch that they last linked here with",
+        versions,
+    );
+    let labelled =
+        members.map(|it| (format!("member=\"{}\",role=\"{}\"", it.name, it.role), it)).collect_vec();
     let mut each = |name, help, value: fn(&MemberStatus) -> Option<u64>| {
-        let members = overview.members.iter().filter(|it| it.standing != Standing::Revoked);
-        let labels = |it: &MemberStatus| format!("member={:?},role=\"{}\"", it.name, it.role);
-        out.family(name, help, members.filter_map(|it| Some((labels(it), value(it)?))));
+        out.family(name, help, labelled.iter().filter_map(|(labels, it)| Some((labels, value(it)?))));
     };
     each("member_connected", "1 if it is linked to this replica", |it| Some(it.is_connected.into()));
     each("member_seen_timestamp_seconds", "When it last was", |it| it.seen);
     each("member_behind_commits", "Commits of this mainline that it lacked then", |it| {
-        (!matches!(it.standing, Standing::Unseen | Standing::Elsewhere)).then_some(it.commits_behind)
+        it.is_compared.then_some(it.commits_behind)
+    });
+    each("member_tonight_deleted_keys", "Keys that its work has deleted tonight, if any", |it| {
+        Some(it.recent_deleted).filter(|keys| *keys > 0)
     });
 }
 

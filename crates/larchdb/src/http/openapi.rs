@@ -55,6 +55,12 @@ fn operation(route: &Route) -> Value {
     match route.takes {
         Takes::Nothing => {}
         Takes::Value => operation["requestBody"] = json!({ "content": { OCTETS: bytes } }),
+        Takes::Form => {
+            let form = json!({ "application/x-www-form-urlencoded": { "schema": { "type": "object" } } });
+            operation["requestBody"] =
+                json!({ "description": "A form that the page has served", "content": form });
+            operation["responses"]["303"] = json!({ "description": "The page that says what came of it" });
+        }
         Takes::File => {
             operation["requestBody"] = json!({ "description": "A file", "content": { OCTETS: bytes } })
         }

@@ -184,7 +184,20 @@ const RESOLVE: &[Parameter] = &[
 const VANS: &[Parameter] = &[
     parameter("name", Text, "Only vans whose names hold this"),
     parameter("standing", Text, "Only vans that stand so"),
-    parameter("skip", Number, "Leave out this many"),
+    parameter("version", Text, "Only vans that run this version of Larch"),
+    parameter("order", Text, "Those first that deleted, changed or added most, or that are silent longest"),
+    SKIP,
+];
+const SKIP: Parameter = parameter("skip", Number, "Leave out this many");
+const NOTICE: Parameter = parameter("notice", Number, "Say what came of the decision that has this number");
+const PAGE_RANGE: &[Parameter] = &[RANGE[0], RANGE[1]];
+const HELD_PAGE: &[Parameter] =
+    &[parameter("commit", Text, "Show this commit, with its edits"), RANGE[1], SKIP, NOTICE];
+const CONFLICT_PAGE: &[Parameter] = &[
+    KEY,
+    SKIP,
+    parameter("side", Number, "In place of the page, give this side's value, counting from 1"),
+    parameter("seen", Text, "But only if the sides are still those of the page that had this link"),
 ];
 const TAKEN_WITHIN: &[Parameter] = &[
     parameter("since", Text, "Only commits that mainline took from this date on"),
@@ -366,8 +379,16 @@ pub const ROUTES: &[Route] = &[
         .is("status_page", "text/html", "The status page"),
     route("GET", "/vans", Whole(page::members::serve), &[VANS]).open_to(Audience::Browsers)
         .is("vans_page", "text/html", "The status page's list of vans"),
-    route("GET", "/conflicts", Whole(page::conflicts::serve), &[RANGE]).open_to(Audience::Browsers)
+    route("GET", "/held", Whole(page::held::serve), &[HELD_PAGE]).open_to(Audience::Browsers)
+        .is("held_page", "text/html", "The status page's list of held work, or one held commit"),
+    route("POST", "/held", Whole(page::held::decide), &[]).open_to(Audience::Browsers).taking(Takes::Form)
+        .is("held_form", "text/html", "Accept or reject from the status page"),
+    route("GET", "/conflicts", Whole(page::conflicts::list), &[PAGE_RANGE, CONFLICTS, &[NOTICE]]).open_to(Audience::Browsers)
         .is("conflicts_page", "text/html", "The status page's list of conflicts"),
+    route("POST", "/conflicts", Whole(page::conflicts::resolve), &[PAGE_RANGE, CONFLICTS]).open_to(Audience::Browsers).taking(Takes::Form)
+        .is("conflicts_form", "text/html", "Resolve from the status page"),
+    route("GET", "/conflict", Whole(page::conflicts::one), &[CONFLICT_PAGE]).open_to(Audience::Browsers)
+        .is("conflict_page", "text/html", "The status page of one conflict"),
     route("GET", "/metrics", Whole(metrics::serve), &[])
         .is("metrics", "text/plain", "Metrics for Prometheus"),
     route("GET", "/health", Whole(read::health), &[]).open_to(Audience::Anyone)
@@ -410,7 +431,10 @@ impl Route {
     /// Whether its answer holds stored values as JSON or HTML, and so may be large.
     pub fn makes_rows(&self) -> bool {
         matches!(self.handler, Stream(_))
-            || matches!(self.name, "entry" | "prove" | "conflict_summary" | "conflicts_page")
+            || matches!(
+                self.name,
+                "entry" | "prove" | "conflict_summary" | "conflicts_page" | "conflict_page" | "held_page"
+            )
     }
 
     /// Whether its answer depends on more than the version that its ETag names.

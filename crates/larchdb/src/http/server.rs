@@ -54,6 +54,7 @@ pub(super) struct Shared {
     pub room: Room,
     pub uploads: upload::Limits,
     pub requests: metrics::Requests,
+    pub notices: super::page::forms::Notices,
     pub conflicts: parking_lot::Mutex<ConflictIndex>,
 }
 
@@ -89,6 +90,7 @@ impl HttpServer {
             parallel_scans: Semaphore::new(MOST_PARALLEL_SCANS),
             requests: metrics::Requests::default(),
             conflicts: Default::default(),
+            notices: Default::default(),
             room: Room::default(),
             uploads: upload::Limits::default(),
         });

@@ -65,6 +65,20 @@ impl Token {
         }
     }
 
+    /// What a form of the status page carries, to show that it was served to the full token. Any `salt` gives a good one.
+    pub(super) fn seal(&self, salt: [u8; 32]) -> String {
+        format!("{}{}", hex::encode(salt), self.mark_of(&salt).to_hex())
+    }
+
+    pub(super) fn has_sealed(&self, seal: &str) -> bool {
+        let bytes = hex::decode(seal).unwrap_or_default();
+        bytes.split_first_chunk().is_some_and(|(salt, mark)| self.mark_of(salt) == *mark)
+    }
+
+    fn mark_of(&self, salt: &[u8; 32]) -> blake3::Hash {
+        blake3::keyed_hash(&blake3::derive_key("larch page forms", &self.0), salt)
+    }
+
     fn read_secret(&self) -> [u8; 32] {
         blake3::derive_key("larch read-only token", &self.0)
     }

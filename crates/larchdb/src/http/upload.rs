@@ -32,6 +32,8 @@ const DRAIN_FOR: Duration = Duration::from_secs(5);
 pub enum Takes {
     Nothing,
     Value,
+    /// The fields of one of the status page's forms.
+    Form,
     File,
 }
 
@@ -100,11 +102,12 @@ impl Upload {
                 return Err(Problem::invalid("this operation takes no body; its parameters go in the URL"));
             }
             Takes::Value if length > Some(MAX_VALUE) => return Err(too_long()),
+            Takes::Form if length > Some(SMALL) => return Err(Problem::invalid("the form is too long")),
             Takes::File if length > Some(LARGEST_HELD_FILE) => {
                 self.turn = Some(limits.streamed_files.take(1).await);
                 return Ok(());
             }
-            Takes::Value | Takes::File => {}
+            Takes::Value | Takes::Form | Takes::File => {}
         }
         let mut held = Vec::new();
         while let Some(piece) = self.next().await? {

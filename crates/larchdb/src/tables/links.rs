@@ -19,4 +19,8 @@ schema! {
     OFFERED = "last-offers/", String => sightings::Offered;
     /// On a depot: each van's last bundle, which may show that those offers are gone.
     BUNDLED = "last-bundle/", String => sightings::Bundled;
+    /// On a depot: when it last applied a bundle of each van's.
+    BUNDLE_TIMES = "last-bundle-time/", String => sightings::BundleTime;
+    /// The version of Larch that each member ran when it was last linked.
+    VERSIONS = "last-version/", String => sightings::LarchVersion;
 }

@@ -5,6 +5,7 @@ use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
 use std::sync::Arc;
 
+use itertools::Itertools;
 use larchdb::http::{HttpOptions, HttpServer, Token};
 use larchdb::sync::Node;
 use larchdb::{Edit, Replica};
@@ -63,7 +64,9 @@ impl Served {
 
 impl Client {
     pub fn new(url: &str, token: &str) -> Client {
-        let agent = ureq::Agent::config_builder().http_status_as_error(false).proxy(None).build().into();
+        let config =
+            ureq::Agent::config_builder().redirect_auth_headers(ureq::config::RedirectAuthHeaders::SameHost);
+        let agent = config.http_status_as_error(false).proxy(None).build().into();
         Client { url: url.into(), authorization: format!("Bearer {token}"), agent }
     }
 
@@ -123,6 +126,12 @@ impl Client {
         .unwrap();
         socket
     }
+}
+
+/// The text of a page, with one space for each run of spaces and tags.
+pub fn words_of(page: &str) -> String {
+    let body = page.split_once("<body>").unwrap().1;
+    body.split('<').flat_map(|part| part.split_once('>')).flat_map(|it| it.1.split_whitespace()).join(" ")
 }
 
 pub fn status_line(socket: &TcpStream) -> String {

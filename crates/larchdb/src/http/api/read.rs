@@ -93,7 +93,8 @@ pub fn members(call: &Call, lines: &mut Lines) -> Outcome<()> {
                 .with("commits_to_fetch", it.commits_to_fetch)
                 .with("last_work", it.last_work);
             let row = row.with("recent_edits", it.recent_edits).with("recent_sent", it.recent_traffic.sent);
-            Ok(row.with("recent_received", it.recent_traffic.received))
+            let row = row.with("recent_added", it.recent_added).with("recent_deleted", it.recent_deleted);
+            Ok(row.with("recent_received", it.recent_traffic.received).with("version", &it.version))
         })
     })
 }

@@ -1,150 +1,243 @@
-//! Open conflicts, with their sides.
+//! Open conflicts: the list, one conflict whole, and resolving them.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use itertools::Itertools;
-use larch_formats::json::{FieldChange, changed_fields};
 use maud::{Markup, html};
 
-use super::stored::{Partings, whole};
-use super::words::{bytes, count};
-use super::{Facts, frame, link};
+use super::forms::{self, Seal};
+use super::search::{Found, PER_PAGE, Search};
+use super::sides::{MOST_SIDES, Sides};
+use super::words::{count, number, sentence};
+use super::{Facts, deadline, frame, link, text};
+use crate::encoding::digest;
 use crate::http::call::Call;
-use crate::http::problem::Outcome;
-use crate::{Conflict, KeyRange, Side, Snapshot};
+use crate::http::conditions::tag_of;
+use crate::http::problem::{Outcome, Problem};
+use crate::http::reply;
+use crate::{
+    Choice, ConflictFilter, Error, ErrorKind, Hash, KeyRange, Snapshot, StoredConflict, date_in_utc,
+};
 
-const PER_PAGE: usize = 50;
+const TAB: &str = "Conflicts";
 /// A page ends early once it has had to read this much.
 const MOST_BYTES_READ: usize = 32 << 20;
-const LONGEST_COMPARED: usize = 256 << 10;
-const MOST_SIDES: usize = 8;
-const MOST_FIELDS: usize = 6;
-const MOST_AUTHORS: usize = 3;
+const MOST_FACETS: usize = 6;
 
-pub fn serve(call: &mut Call) -> Outcome {
-    let facts = Facts::of(call)?;
-    let mainline = &facts.status.mainline;
-    let prefix = call.query.bytes("prefix").cloned().unwrap_or_default();
-    let (conflicts, next) = list(mainline, call.query.range(), PER_PAGE)?;
+pub fn list(call: &mut Call) -> Outcome {
+    let (facts, seal) = (Facts::of(call)?, Seal::for_page(call)?);
+    let version = &facts.status.branch.skipping_gaps();
+    let (search, from) = (Search::of(call).respelt(version)?, call.query.bytes("from"));
+    let Found { summary, mut keys, skipped, neighbours: [previous, mut next] } =
+        search.run(call, version, from)?;
+    let back = search.link(from);
+    let articles = in_brief(version, &keys, seal.as_ref().map(|seal| (seal, &back[..])))?;
+    next = keys.split_off(articles.len()).into_iter().next().or(next);
+    let field = |name, kind, label| html! { label { (label) input type=(kind) name=(name) value=(search.text(name)); } };
+    let days = summary.days.iter().rev().take(MOST_FACETS).map(|(&day, &count)| {
+        let [since, until] = [day, day.saturating_add(86_400)].map(date_in_utc);
+        (search.with(&[("since", &since), ("until", &until)]), since, count)
+    });
+    let largest = |name, counts: &BTreeMap<String, u64>| {
+        let largest = counts.iter().k_smallest_by_key(MOST_FACETS, |(name, count)| (Reverse(**count), *name));
+        largest.map(|(it, count)| (search.with(&[(name, it)]), it.clone(), *count)).collect_vec()
+    };
     let content = html! {
         section {
-            h2 { (count(mainline.conflict_count(), "open conflict")) small { "on mainline" } }
-            form action="conflicts" {
-                input type="search" name="prefix" value=(String::from_utf8_lossy(&prefix)) placeholder="Key starts with" aria-label="Key starts with";
+            h2 {
+                @if search.is_empty() { (count(summary.conflicts, "open conflict")) } @else {
+                    (number(summary.conflicts)) " of " (count(version.conflict_count(), "open conflict")) a href="conflicts" { "Show all" }
+                }
+            }
+            form.filter action="conflicts" {
+                (field("prefix", "search", "Key starts with")) (field("author", "search", "Author")) (field("field", "search", "Field"))
+                (field("since", "date", "From")) (field("until", "date", "Before"))
                 button { "Filter" }
             }
-            @if conflicts.0.is_empty() { p.hint { "None here." } } @else {
-                (conflicts)
-                p.hint { "Reads return the last side until you settle it, with " code { "larch resolve KEY --side N" } "." }
+            @if summary.conflicts > 0 {
+                .facets {
+                    (facet("By author", largest("author", &summary.authors), summary.authors.len()))
+                    (facet("By field", largest("field", &summary.fields), summary.fields.len()))
+                    (facet("By date, in UTC", days.collect(), summary.days.len()))
+                }
             }
-            p.pages {
-                @if call.query.bytes("from").is_some() { a href=(link("conflicts", &[("prefix", &prefix)])) { "First" } }
-                @if let Some(key) = next { a href=(link("conflicts", &[("prefix", &prefix), ("from", &key)])) { "Next" } }
+        }
+        @if let (Some(first), Some(last)) = (keys.first(), keys.last()) {
+            section {
+                h2 { (number(skipped as u64 + 1)) " to " (number((skipped + keys.len()) as u64)) small { "by key" } }
+                @for article in articles { (article) }
+                .pages {
+                    @if let Some(key) = &previous { a href=(search.link(Some(key))) { "Previous" } }
+                    @if let Some(key) = &next { a href=(search.link(Some(key))) { "Next" } }
+                }
+                @if let Some(seal) = &seal {
+                    @if keys.len() > 1 {
+                        form.decide method="post" action=(back) {
+                            (seal.fields(seen(version, &keys)?, &[("first", first), ("last", last)]))
+                            button name="choice" value="newest" { "Keep the newest side of these " (keys.len()) }
+                            span.hint { code { "larch resolve" } " takes the same filters, and settles any number." }
+                        }
+                    }
+                } @else { (forms::read_only_hint()) }
             }
         }
     };
-    frame(call, &facts, "Conflicts", content)
+    frame(call, &facts, TAB, content)
 }
 
-/// Up to `most` conflicts, and the key of the next.
-pub fn list(version: &Snapshot, range: KeyRange, most: usize) -> Outcome<(Markup, Option<Bytes>)> {
-    let (mut shown, mut bytes_read, mut next) = (Vec::new(), 0, None);
-    for conflict in version.conflicts(range) {
-        let conflict = conflict?;
-        if shown.len() == most || bytes_read > MOST_BYTES_READ {
-            next = Some(conflict.key);
-            break;
-        }
-        bytes_read += conflict.sides.iter().flat_map(|side| &side.value).map(Bytes::len).sum::<usize>();
-        shown.push(one(&conflict));
-    }
-    Ok((html! { @for conflict in shown { (conflict) } }, next))
-}
-
-fn one(Conflict { key, sides }: &Conflict) -> Markup {
-    let left_out = sides.len().saturating_sub(MOST_SIDES);
-    let shown = &sides[left_out..];
-    let values = shown.iter().filter_map(|side| side.value.as_ref()).collect_vec();
-    let (fields, partings) = (Fields::telling_apart(&values), Partings::of(values.iter().map(|it| &it[..])));
+fn facet(title: &str, counts: Vec<(Search, String, u64)>, all: usize) -> Markup {
     html! {
-        article {
-            h3.text { @if key.is_empty() { i { "the empty key" } } @else { code { (whole(key)) } } }
-            div {
-                @if left_out > 0 { p.hint { (count(left_out as u64, "earlier side")) " not shown" } }
-                @for (number, side) in (left_out + 1..).zip(shown) {
-                    .side {
-                        span.who { b { (number) } (authors(side)) }
-                        span.text {
-                            @match (&side.value, &fields) {
-                                (None, _) => i { "deleted" },
-                                (Some(value), _) if value.is_empty() => i { "empty" },
-                                (Some(value), None) => @match str::from_utf8(value) {
-                                    Ok(text) => code { (partings.excerpt(text)) },
-                                    Err(_) => { i { (bytes(value.len() as u64)) " of binary, from " } code { (partings.binary(value)) } }
-                                },
-                                (Some(value), Some(fields)) => (fields.of(value)),
-                            }
-                        }
-                    }
-                }
-            }
+        div {
+            h3 { (title) }
+            @for (search, name, count) in &counts { a href=(search.link(None)) { span.text { (text::alone(name, text::Room::BRIEF)) } b { (number(*count)) } } }
+            @if all > counts.len() { p.hint { "and " (number((all - counts.len()) as u64)) " more" } } @else if all == 0 { p.hint { "None" } }
         }
     }
 }
 
-fn authors(side: &Side) -> String {
-    match side.authors.len() {
-        0 => "unknown".into(),
-        1..=MOST_AUTHORS => side.authors.join(", "),
-        all => format!("{} and {} more", side.authors[0], all - 1),
-    }
-}
-
-/// The first fields in which some JSON objects differ.
-struct Fields<'a> {
-    paths: Vec<String>,
-    left_out: usize,
-    /// Each object, with its text at each path.
-    texts: Vec<(&'a Bytes, Vec<Option<&'a str>>)>,
-}
-
-impl<'a> Fields<'a> {
-    /// `None` unless all are JSON objects, and the fields that would be shown tell each from every other.
-    fn telling_apart(values: &[&'a Bytes]) -> Option<Fields<'a>> {
-        let first = values.first().filter(|_| values.iter().all(|it| it.len() <= LONGEST_COMPARED))?;
-        let changes: Vec<_> =
-            values.iter().map(|value| changed_fields(first, value)).collect::<Option<_>>()?;
-        let all = changes.iter().flatten().unique_by(|field| &field.path).collect_vec();
-        let shown = &all[..all.len().min(MOST_FIELDS)];
-        // Where one object changed a part of a field and another all of it, the first has no text to lend.
-        let is_within = |inner: &FieldChange, outer: &FieldChange| {
-            inner.path.strip_prefix(&outer.path).is_some_and(|rest| rest.starts_with('.'))
+/// The conflicts of the first few `keys`. With a seal, each has buttons, which lead back to the given page.
+pub fn in_brief(version: &Snapshot, keys: &[Bytes], form: Option<(&Seal, &str)>) -> Outcome<Vec<Markup>> {
+    let (mut articles, mut bytes_read, deadline) = (Vec::new(), 0, deadline());
+    for key in keys {
+        let Some(conflict) = version.stored_conflict(key)?.filter(|_| bytes_read <= MOST_BYTES_READ) else {
+            break;
         };
-        let do_overlap =
-            shown.iter().cartesian_product(&all).any(|(a, b)| is_within(a, b) || is_within(b, a));
-        let texts = values.iter().zip(&changes).map(|(&value, own)| {
-            let text = |field: &&FieldChange<'a>| {
-                own.iter().find(|it| it.path == field.path).map_or(field.old, |it| it.new)
-            };
-            (value, shown.iter().map(text).collect_vec())
-        });
-        let texts = texts.collect_vec();
-        let paths = shown.iter().map(|field| field.path.clone()).collect();
-        (!shown.is_empty() && !do_overlap && texts.iter().map(|(_, texts)| texts).all_unique())
-            .then(|| Fields { paths, left_out: all.len() - shown.len(), texts })
-    }
-
-    fn of(&self, value: &Bytes) -> Markup {
-        let own = self.texts.iter().filter(|(it, _)| *it == value).flat_map(|(_, texts)| texts);
-        let names = Partings::of([]);
-        html! {
-            @for (index, (path, text)) in self.paths.iter().zip(own).enumerate() {
-                @let rivals = self.texts.iter().filter_map(|(_, texts)| texts[index]).map(str::as_bytes);
-                span.field {
-                    span { (names.excerpt(path)) }
-                    @match text { Some(text) => code { (Partings::of(rivals).excerpt(text)) }, None => i { "absent" } }
-                }
+        let (sides, seen) = (Sides::read(&conflict, None)?, seen(version, [key])?);
+        bytes_read += sides.bytes_read();
+        let keep = |position| html! { @if let Some((seal, back)) = form { (keep(seal, back, key, seen, position)) } };
+        articles.push(html! {
+            article {
+                h3.text { a href=(link("conflict", &[("key", key)])) { (title(&conflict)) } }
+                (sides.show(true, deadline, keep))
             }
-            @if self.left_out > 0 { i { "and " (count(self.left_out as u64, "more field")) } }
+        });
+    }
+    Ok(articles)
+}
+
+fn title(conflict: &StoredConflict) -> Markup {
+    match conflict.parent() {
+        Some(parent) => {
+            html! { (text::key(parent.as_bytes())) " " small { "split or joined in different ways" } }
+        }
+        None => text::key(&conflict.key),
+    }
+}
+
+fn keep(seal: &Seal, back: &str, key: &[u8], seen: Hash, position: usize) -> Markup {
+    html! {
+        form.decide method="post" action=(back) {
+            (seal.fields(seen, &[("first", key)]))
+            button name="choice" value=(position + 1) { "Keep side " (position + 1) }
         }
     }
+}
+
+/// Changes with any side of these keys' conflicts.
+fn seen<'a>(version: &Snapshot, keys: impl IntoIterator<Item = &'a Bytes>) -> crate::Result<Hash> {
+    let tags: Vec<_> =
+        keys.into_iter().map(|key| Ok::<_, Error>((key, tag_of(version, key)?))).try_collect()?;
+    Ok(digest("larch conflicts seen", &tags))
+}
+
+pub fn one(call: &mut Call) -> Outcome {
+    let (facts, seal) = (Facts::of(call)?, Seal::for_page(call)?);
+    let (version, key) = (&facts.status.branch, call.query.bytes("key").cloned().unwrap_or_default());
+    let Some(conflict) = version.stored_conflict(&key)? else {
+        let content = html! { section { h2.text { (text::key(&key)) } p { "This key is not in conflict. " a href="conflicts" { "See those that are" } } } };
+        return frame(call, &facts, TAB, content);
+    };
+    let seen = seen(version, [&key])?;
+    if let Some(side) = call.query.parsed::<usize>("side") {
+        return download(call, &conflict, side, seen);
+    }
+    let sides = Sides::read(&conflict, Some(call.query.parsed("skip").unwrap_or(0)))?;
+    let ([before, after], back) = (sides.left_out(), link("conflicts", &[("from", &key)]));
+    let with = |name, value: usize| {
+        link(
+            "conflict",
+            &[("key", &key), (name, value.to_string().as_bytes()), ("seen", seen.to_string().as_bytes())],
+        )
+    };
+    let actions = |position| {
+        html! {
+            .actions {
+                @if let Some(seal) = &seal { (keep(seal, &back, &key, seen, position)) }
+                @if position > 0 || conflict.value_of(0).is_ok_and(|it| it.is_some()) { a href=(with("side", position + 1)) download { "Download" } }
+            }
+        }
+    };
+    let content = html! {
+        section {
+            h2.text { (title(&conflict)) a href=(back) { "Back to the list" } }
+            (sides.show(false, deadline(), actions))
+            .pages {
+                @if before > 0 { a href=(with("skip", before.saturating_sub(MOST_SIDES))) { (count(before as u64, "earlier side")) } }
+                @if after > 0 { a href=(with("skip", before + MOST_SIDES)) { (count(after as u64, "later side")) } }
+            }
+            @if seal.is_none() { (forms::read_only_hint()) } @else if conflict.parent().is_some() {
+                p.hint { "Keeping one side takes the other splits and joins back." }
+            } @else {
+                p.hint { "A side is kept whole. To save a value of your own, use " code { "larch put KEY VALUE --resolve" } "." }
+            }
+        }
+    };
+    frame(call, &facts, TAB, content)
+}
+
+/// One side's value, byte for byte. A browser saves it, and never runs it.
+fn download(call: &Call, conflict: &StoredConflict, side: usize, seen: Hash) -> Outcome {
+    let is_current = call.query.parsed("seen").is_none_or(|it: Hash| it == seen);
+    let position = side.checked_sub(1).filter(|it| is_current && *it < conflict.authors().count());
+    let value = position.map(|position| conflict.value_of(position)).transpose()?.flatten();
+    let value =
+        value.ok_or_else(|| Problem::not_found("that side is a deletion, or the sides have changed"))?;
+    let mut reply = reply::whole(reply::OCTETS, value);
+    reply::set(
+        reply.headers_mut(),
+        hyper::header::CONTENT_DISPOSITION,
+        format_args!("attachment; filename=side-{side}"),
+    );
+    Ok(reply)
+}
+
+/// Keeps one side of one conflict, or the newest of each that a page listed. They must be as the page showed them.
+pub fn resolve(call: &mut Call) -> Outcome {
+    let (form, search) = (forms::read(call)?, Search::of(call));
+    let first = form.bytes("first").ok_or_else(|| Problem::invalid("the form names no conflict"))?;
+    let (choice, filter) =
+        match (form.required("choice")?, form.parsed::<usize>("choice"), form.bytes("last")) {
+            (_, Some(side @ 1..), None) => (Choice::Side(side - 1), KeyRange::from(first..=first).into()),
+            ("newest", _, Some(last)) => {
+                (Choice::Newest, ConflictFilter { range: (first..=last).into(), ..search.filter()? })
+            }
+            _ => return Err(Problem::invalid("the form chooses no side")),
+        };
+    let (shown, listed) = (form.parsed::<Hash>("seen"), filter.clone());
+    let is_as_shown = move |now: &Snapshot| {
+        let keys: Vec<_> = now
+            .skipping_gaps()
+            .find_conflicts(&listed)
+            .take(PER_PAGE + 1)
+            .map_ok(|it| it.key)
+            .try_collect()?;
+        Ok(Some(seen(now, &keys)?) == shown)
+    };
+    let branch = call.replica().branch(call.replica().default_branch())?.provided(is_as_shown);
+    let notice = match branch.resolve_matching(&filter, &choice) {
+        Err(Error::Unmet) => forms::not_done(
+            html! { "The sides changed after the page showed them, or somebody else settled them. This is how they stand now." },
+        ),
+        Err(error) if error.kind() == ErrorKind::Invalid => forms::not_done(sentence(&error.to_string())),
+        Err(error) => return Err(error.into()),
+        Ok((0, _)) => forms::not_done(html! { "No side fits that choice." }),
+        Ok((resolved, after)) => forms::done(html! {
+            b { "Resolved " (count(resolved, "conflict")) "." }
+            @if let Choice::Side(position) = choice { " Side " (position + 1) " of " (text::key(first.strip_suffix(crate::LINEAGE_SUFFIX.as_bytes()).unwrap_or(first))) " was kept." }
+            @else if after.find_conflicts(&filter).next().is_some() { " The others stay open, because their newest side cannot be told." }
+        }),
+    };
+    forms::go_on(call, &search.link(call.query.bytes("from")), notice)
 }

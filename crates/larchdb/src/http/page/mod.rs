@@ -1,26 +1,42 @@
 //! The status page. It is plain HTML with no script, and its templates escape all text.
 
 pub mod conflicts;
+pub mod errors;
+mod fields;
+pub mod forms;
+pub mod held;
 pub mod members;
-mod stored;
+mod outlines;
+mod search;
+mod sides;
 pub mod summary;
+mod text;
 mod words;
 
+use std::time::{Duration, Instant};
+
 use hyper::header::{CONTENT_SECURITY_POLICY, REFERRER_POLICY};
+use itertools::Itertools;
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 
-use self::words::{count, number};
+use self::words::{count, number, sentence};
 use super::call::Call;
 use super::problem::Outcome;
-use super::reply;
+use super::reply::{self, Reply};
 use crate::sync::{Health, MemberStatus, Overview, Standing};
-use crate::{Membership, Status, Whereabouts};
+use crate::{Membership, Role, Status, Whereabouts};
 
 const POLICY: &str = "default-src 'none'; style-src 'unsafe-inline'; img-src data:; form-action 'self'; \
                       base-uri 'none'; frame-ancestors 'none'";
-/// Links are relative, so that a proxy can serve the pages under any prefix.
-const TABS: [(&str, &str); 3] = [("Overview", "./"), ("Vans", "vans"), ("Conflicts", "conflicts")];
+/// Links are relative, and all pages are in one folder, so that a proxy can serve them under any prefix.
+const TABS: [(&str, &str); 4] =
+    [("Overview", ""), ("Vans", "vans"), ("Held work", "held"), ("Conflicts", "conflicts")];
 const REFRESH_SECONDS: u32 = 10;
+
+/// When a page stops looking for the smallest way to mark differences.
+fn deadline() -> Instant {
+    Instant::now() + Duration::from_millis(200)
+}
 
 /// What every page is made from.
 struct Facts {
@@ -69,43 +85,57 @@ impl Facts {
 }
 
 fn frame(call: &Call, facts: &Facts, tab: &str, content: Markup) -> Outcome {
-    let (replica, health) = (call.replica(), call.shared.node.health()?);
+    let (replica, health, status) = (call.replica(), call.shared.node.health()?, &facts.status);
     let warnings = &facts.membership.warnings;
     let is_healthy = health.problems().is_empty() && warnings.is_empty();
-    let is_all_in = facts.status.inbox.is_empty() && facts.work_outstanding().is_empty();
+    let is_all_in = status.inbox.is_empty() && facts.work_outstanding().is_empty();
     // The other pages have forms, which a refresh would empty.
     let refreshes = tab == TABS[0].0;
+    let head = html! { @if refreshes { meta http-equiv="refresh" content=(REFRESH_SECONDS); } };
+    let body = html! {
+        header {
+            h1 { (replica.name()) }
+            @if !is_healthy { span.pill.bad { "Needs attention" } }
+            @else if !is_all_in { span.pill.behind { "Work outstanding" } }
+            @else if !status.links.is_paused { span.pill.current { "Healthy" } }
+            @if status.links.is_paused { span.pill.bad { "Links paused" } }
+            @if status.role == Role::Depot && !status.held.is_empty() {
+                a.pill.bad href="held" { (count(status.held.len() as u64, "commit")) " to review" }
+            }
+            nav { @for (name, page) in TABS { a href={ "./" (page) } aria-current=[(name == tab).then_some("page")] { (name) } } }
+        }
+        main {
+            @if let Some(notice) = forms::notice(call) { (notice) }
+            @if !is_healthy { (troubles(&health, warnings)) }
+            (content)
+        }
+        footer {
+            "Larch " (env!("CARGO_PKG_VERSION")) " · as of " (words::instant(replica.now()))
+            @if refreshes { " · refreshes every " (REFRESH_SECONDS) " seconds" }
+        }
+    };
+    Ok(document(&format!("{tab} · {}", replica.name()), head, body))
+}
+
+fn document(title: &str, head: Markup, body: Markup) -> Reply {
     let page = html! {
         (DOCTYPE)
         html lang="en" {
             head {
                 meta charset="utf-8";
                 meta name="viewport" content="width=device-width, initial-scale=1";
-                @if refreshes { meta http-equiv="refresh" content=(REFRESH_SECONDS); }
+                (head)
                 link rel="icon" href="data:,";
-                title { (tab) " · " (replica.name()) " · Larch" }
+                title { (title) " · Larch" }
                 style { (PreEscaped(include_str!("style.css"))) }
             }
-            body {
-                header {
-                    h1 { (replica.name()) }
-                    @if !is_healthy { span.pill.bad { "Needs attention" } }
-                    @else if !is_all_in { span.pill.waiting { "Work outstanding" } }
-                    @else { span.pill.current { "Healthy" } }
-                    nav { @for (name, link) in TABS { a href=(link) aria-current=[(name == tab).then_some("page")] { (name) } } }
-                }
-                main { @if !is_healthy { (troubles(&health, warnings)) } (content) }
-                footer {
-                    "Larch " (env!("CARGO_PKG_VERSION")) " · as of " (words::instant(replica.now()))
-                    @if refreshes { " · refreshes every " (REFRESH_SECONDS) " seconds" }
-                }
-            }
+            body { (body) }
         }
     };
     let mut reply = reply::whole("text/html; charset=utf-8", page.into_string());
     reply::set(reply.headers_mut(), CONTENT_SECURITY_POLICY, POLICY);
     reply::set(reply.headers_mut(), REFERRER_POLICY, "no-referrer");
-    Ok(reply)
+    reply
 }
 
 /// The `warnings` are those of `status`, which cover the problems of health that concern membership.
@@ -113,7 +143,7 @@ fn troubles(health: &Health, warnings: &[String]) -> Markup {
     html! {
         section.alarm role="alert" {
             @if health.has_stuck_work { p { b { "Commits are waiting for others that no depot in reach can merge." } " " code { "larch status" } " on a depot says which, and what to do." } }
-            @for warning in warnings { p { b { "Warning:" } " " (warning) } }
+            @for warning in warnings { p { b { "Warning:" } " " (sentence(warning)) } }
             @if health.is_stalled { p { b { "The disk has stopped working." } " Peers are told to go elsewhere meanwhile." } }
             @if health.is_blocked { p { b { "A transaction or an import is holding the default branch." } " Its saves and mainline wait until that ends." } }
             @if health.is_disk_full { p { b { "The disk is nearly full." } " Free some room, and run " code { "larch gc" } "." } }
@@ -121,14 +151,32 @@ fn troubles(health: &Health, warnings: &[String]) -> Markup {
                 p { b { "Damage: " (words::count(health.damaged_nodes as u64, "node")) "." } " It is mended as soon as a peer that has the data is linked." }
             }
             @for failures in health.failures.iter().filter(|it| it.is_failing()) {
-                p { b { "Failing at " (failures.task) ":" } " " (failures.reason) }
+                p { b { "Failing at " (failures.task) ":" } " " (sentence(&failures.reason)) }
             }
         }
     }
 }
 
+/// Empty parameters are left out.
 fn link(path: &str, parameters: &[(&str, &[u8])]) -> String {
     let encode = |bytes| percent_encoding::percent_encode(bytes, percent_encoding::NON_ALPHANUMERIC);
-    let pairs: Vec<_> = parameters.iter().map(|(name, value)| format!("{name}={}", encode(value))).collect();
-    format!("{path}?{}", pairs.join("&"))
+    let given = parameters.iter().filter(|(_, value)| !value.is_empty());
+    match given.map(|(name, value)| format!("{name}={}", encode(value))).join("&") {
+        query if query.is_empty() => path.into(),
+        query => format!("{path}?{query}"),
+    }
+}
+
+/// Links to the pages around the one that starts at the row `start`, if there are several.
+fn pages(start: usize, per_page: usize, rows: usize, page: impl Fn(usize) -> String) -> Markup {
+    let end = rows.min(start + per_page);
+    html! {
+        @if rows > per_page {
+            p.pages {
+                @if start > 0 { a href=(page(start.saturating_sub(per_page))) { "Previous" } }
+                span { (number(start as u64 + 1)) " to " (number(end as u64)) }
+                @if end < rows { a href=(page(end)) { "Next" } }
+            }
+        }
+    }
 }

@@ -1,43 +1,60 @@
 //! The first page: is the night going well, and if not, where to look.
 
+use std::cmp::Reverse;
+
 use itertools::Itertools;
 use maud::{Markup, html};
 
 use super::words::{ago, bytes, count, number, time_of_day};
-use super::{Facts, conflicts, frame, members};
+use super::{Facts, conflicts, frame, held, link, members};
 use crate::http::call::Call;
 use crate::http::problem::Outcome;
 use crate::sync::{MemberStatus, Overview, Standing};
 use crate::{Barred, KeyRange, Role, Status};
 
-const MOST_VANS: usize = 8;
-const MOST_WAITING: usize = 5;
-const MOST_CONFLICTS: usize = 3;
+const MOST_ROWS: usize = 5;
+const MOST_CONFLICTS: usize = 2;
 
 pub fn serve(call: &mut Call) -> Outcome {
     let facts = Facts::of(call)?;
     let Facts { status, membership, overview } = &facts;
     let members = overview.members.iter().filter(|it| it.standing != Standing::Revoked);
     let (vans, depots): (Vec<_>, Vec<_>) = members.partition(|it| it.role == Role::Van);
-    let behind = vans.iter().copied().filter(|van| van.standing == Standing::Behind).collect_vec();
-    let open = status.mainline.conflict_count();
+    let standing = |standing| vans.iter().copied().filter(|van| van.standing == standing).collect_vec();
+    let deleters = overview.members.iter().filter(|it| it.role == Role::Van && it.recent_deleted > 0);
+    let deleters = deleters.sorted_by_key(|it| Reverse(it.recent_deleted)).collect_vec();
+    let first_few = |title, all: &[&MemberStatus], query| {
+        html! {
+            @if !all.is_empty() {
+                section {
+                    h2 { (title) a href={ "vans?" (query) } { "All " (number(all.len() as u64)) } }
+                    (members::table(&all[..all.len().min(MOST_ROWS)], "Van", overview.time))
+                }
+            }
+        }
+    };
+    let conflicts = status.branch.stored_conflicts(KeyRange::ALL).take(MOST_CONFLICTS);
+    let conflicts: Vec<_> = conflicts.map_ok(|it| it.key).try_collect()?;
     let content = html! {
+        @if !status.held.is_empty() {
+            section.urgent.bad {
+                h2 { "Held for review" a href="held" { "All " (number(status.held.len() as u64)) } }
+                (held::table(status, &status.held[..status.held.len().min(MOST_ROWS)]))
+            }
+        }
         @if status.role == Role::Depot { (tonight(overview, &vans)) }
         (tiles(&facts))
         @if !status.waiting.is_empty() { (waiting(status, &membership.barred)) }
-        @if !behind.is_empty() {
-            section {
-                h2 { "Furthest behind" a href="vans?standing=behind" { "All " (number(behind.len() as u64)) } }
-                (members::table(&behind[..behind.len().min(MOST_VANS)], "Van", overview.time))
-            }
-        }
+        (first_few("Most deleted tonight", &deleters, "order=deleted"))
+        (first_few("Not heard from tonight", &standing(Standing::Absent), "standing=absent"))
+        (first_few("Furthest behind", &standing(Standing::Behind), "standing=behind"))
         @if !depots.is_empty() {
             section { h2 { @if status.role == Role::Depot { "Other depots" } @else { "Depots" } } (members::table(&depots, "Depot", overview.time)) }
         }
-        @if open > 0 {
+        @if !conflicts.is_empty() {
             section {
-                h2 { "Open conflicts" a href="conflicts" { "All " (number(open)) } }
-                (conflicts::list(&status.mainline, KeyRange::ALL, MOST_CONFLICTS)?.0)
+                h2 { "Open conflicts" a href="conflicts" { "All " (number(status.branch.conflict_count())) } }
+                @for article in conflicts::in_brief(&status.branch, &conflicts, None)? { (article) }
             }
         }
     };
@@ -47,7 +64,10 @@ pub fn serve(call: &mut Call) -> Outcome {
 fn tonight(overview: &Overview, vans: &[&MemberStatus]) -> Markup {
     let how_many = |test: &dyn Fn(&MemberStatus) -> bool| vans.iter().filter(|van| test(van)).count() as u64;
     let sum = |value: fn(&MemberStatus) -> u64| overview.members.iter().map(value).sum::<u64>();
-    let merged = overview.members.iter().filter(|it| it.role == Role::Van && it.recent_commits > 0).count();
+    let merged =
+        overview.members.iter().filter(|it| it.role == Role::Van && it.recent_commits > 0).count() as u64;
+    let (revoked, keys) = (merged - how_many(&|van| van.recent_commits > 0), overview.recent_counts);
+    let versions = vans.iter().flat_map(|van| van.version.as_deref()).counts();
     let shares =
         Standing::ALL.into_iter().rev().map(|it| (it, how_many(&|van| van.standing == it))).collect_vec();
     let current = how_many(&|van| van.standing == Standing::Current);
@@ -74,11 +94,27 @@ fn tonight(overview: &Overview, vans: &[&MemberStatus]) -> Markup {
             }
             h2 { "Tonight" small { "since " (time_of_day(overview.night_began)) } }
             dl {
-                div { dt { "Vans merged" } dd { (number(merged as u64)) } }
+                div { dt { "Vans merged" } dd { (number(merged)) } }
                 div { dt { "Commits" } dd { (number(overview.recent_commits)) } }
                 div { dt { "Edits" } dd { (number(overview.recent_edits)) } }
+                div { dt { "Added" } dd { (number(keys.added)) } }
+                div { dt { "Changed" } dd { (number(keys.changed)) } }
+                div { dt { "Deleted" } dd { (number(keys.deleted)) } }
                 div { dt { "Received" } dd { (bytes(sum(|it| it.recent_traffic.received))) } }
                 div { dt { "Sent" } dd { (bytes(sum(|it| it.recent_traffic.sent))) } }
+            }
+            @if revoked > 0 { p.hint { "That includes the work of " (count(revoked, "revoked van")) "." } }
+            @if let Some(time) = overview.cloned.filter(|time| *time >= overview.night_began) {
+                p.hint { "This depot was cloned at " (time_of_day(time)) ". Work that merged before then counts only if it was also committed tonight." }
+            }
+            @if versions.len() > 1 {
+                p.hint {
+                    "Versions of Larch: "
+                    @for (index, (version, vans)) in versions.into_iter().sorted().enumerate() {
+                        @if index > 0 { ", " }
+                        a href=(link("vans", &[("version", version.as_bytes())])) { (version) " on " (count(vans as u64, "van")) }
+                    }
+                }
             }
         }
     }
@@ -98,8 +134,8 @@ fn tiles(facts: &Facts) -> Markup {
                 p { (unmerged(facts)) }
             }
             section {
-                h2 { "Conflicts" } b { (number(mainline.conflict_count())) " open" }
-                p { "at root " code title=(mainline.root()) { (mainline.root().to_string()[..12]) } }
+                h2 { "Conflicts" } b { (number(status.branch.conflict_count())) " open" }
+                p { @if status.branch.conflict_count() != mainline.conflict_count() { (number(mainline.conflict_count())) " in mainline " } "at root " code title=(mainline.root()) { (mainline.root().to_string()[..12]) } }
             }
             section { h2 { "Disk" } b { (bytes(status.usage.disk_bytes)) " used" } p { (bytes(status.usage.free_bytes)) " free" } }
         }
@@ -123,7 +159,7 @@ fn waiting(status: &Status, barred: &[Barred]) -> Markup {
     html! {
         section {
             h2 { "Waiting commits" small { (number(status.waiting.len() as u64)) } }
-            @for waiting in status.waiting.iter().take(MOST_WAITING) {
+            @for waiting in status.waiting.iter().take(MOST_ROWS) {
                 p.text {
                     code { (waiting.id.short()) }
                     @if let Some(entry) = status.inbox.iter().find(|entry| entry.id == waiting.id) { " of " b { (entry.summary.author) } }

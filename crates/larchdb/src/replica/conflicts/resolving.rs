@@ -29,11 +29,15 @@ impl Choice {
             Choice::Provisional => sides.checked_sub(1),
             Choice::Author(name) => conflict.authors().positions(|it| it.contains(name)).exactly_one().ok(),
             Choice::Side(position) => Some(*position).filter(|position| *position < sides),
-            Choice::Newest => conflict.times()?.into_iter().collect::<Option<Vec<_>>>().and_then(|times| {
-                times.iter().positions(|time| Some(time) == times.iter().max()).exactly_one().ok()
-            }),
+            Choice::Newest => newest(&conflict.times()?),
         })
     }
+}
+
+/// Which of those times is later than all the others, if all are known.
+pub fn newest(times: &[Option<u64>]) -> Option<usize> {
+    let latest = times.iter().max().filter(|_| !times.contains(&None))?;
+    times.iter().positions(|time| time == latest).exactly_one().ok()
 }
 
 impl Branch {

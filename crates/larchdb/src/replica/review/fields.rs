@@ -6,7 +6,7 @@ use larch_formats::json::{FieldChange, changed_fields};
 use larch_tree::Nodes;
 
 use crate::Result;
-use crate::history::Change;
+use crate::history::{Change, Summary, Tally};
 
 /// Records whose field names are data would otherwise give a line for each.
 const MOST_FIELDS: usize = 200;
@@ -18,6 +18,34 @@ pub struct FieldCounts {
     pub added: u64,
     pub deleted: u64,
     pub changed: u64,
+}
+
+impl FieldCounts {
+    pub(crate) fn total(self) -> u64 {
+        self.added.saturating_add(self.deleted).saturating_add(self.changed)
+    }
+
+    pub(crate) fn plus(self, other: FieldCounts) -> FieldCounts {
+        FieldCounts {
+            added: self.added.saturating_add(other.added),
+            deleted: self.deleted.saturating_add(other.deleted),
+            changed: self.changed.saturating_add(other.changed),
+        }
+    }
+}
+
+impl std::iter::Sum for FieldCounts {
+    fn sum<I: Iterator<Item = FieldCounts>>(all: I) -> FieldCounts {
+        all.fold(FieldCounts::default(), FieldCounts::plus)
+    }
+}
+
+impl Summary {
+    /// Larch 0.1 did not tell its edits apart, so they all count as changes.
+    pub(crate) fn counts(&self) -> FieldCounts {
+        let Tally { added, deleted } = self.tally.unwrap_or_default();
+        FieldCounts { added, deleted, changed: self.edits.saturating_sub(added).saturating_sub(deleted) }
+    }
 }
 
 /// Only keys that hold a JSON object both before and after are counted.

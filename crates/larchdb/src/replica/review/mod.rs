@@ -29,7 +29,6 @@ pub use self::edition::PolicyChange;
 pub(crate) use self::evidence::Findings;
 pub use self::fields::FieldCounts;
 pub(crate) use self::holding::{Reviewer, Verdict};
-use self::limits::Load;
 pub use self::limits::{HoldReason, ReviewPolicy};
 pub use self::telling::TakenBack;
 pub(crate) use self::telling::{HeardHolds, Notices};
@@ -116,6 +115,15 @@ impl Review<'_> {
 
     /// The commits that this depot holds, oldest first. [`Replica::accept`] lets one through.
     pub fn held(self) -> Result<Vec<HeldWork>> {
+        self.held_among(|_| true)
+    }
+
+    /// What [`held`](Review::held) says of one commit, if that is held in its own right.
+    pub fn held_commit(self, commit: CommitId) -> Result<Option<HeldWork>> {
+        Ok(self.held_among(|it| it == commit)?.pop())
+    }
+
+    fn held_among(self, is_wanted: impl Fn(CommitId) -> bool) -> Result<Vec<HeldWork>> {
         self.0.require_depot()?;
         let session = self.0.session()?;
         let verdict = Reviewer::new(self.0, &session)?.verdict()?;
@@ -127,17 +135,20 @@ impl Review<'_> {
                 .summary
                 .tally
                 .map_or_else(|| held.change.counts(&session).map(|it| it.tally), Ok)?;
-            let Load { added, deleted, overwritten } =
-                Load::at_most(&Summary { tally: Some(counts), ..held.commit.summary.clone() });
+            let keys = Summary { tally: Some(counts), ..held.commit.summary.clone() }.counts();
             Ok(HeldWork {
                 hold: hold.clone(),
-                keys: FieldCounts { added, deleted, changed: overwritten },
-                fields: if overwritten > 0 { fields::count(&session, held.change)? } else { BTreeMap::new() },
+                keys,
+                fields: if keys.changed > 0 {
+                    fields::count(&session, held.change)?
+                } else {
+                    BTreeMap::new()
+                },
                 summary: held.commit.summary,
                 waiting: under[&hold.commit] as u64 - 1,
             })
         };
-        verdict.causes().map(describe).collect()
+        verdict.causes().filter(|hold| is_wanted(hold.commit)).map(describe).collect()
     }
 
     /// Withdraws the writes in `range` for which `commit` is held, and those of its author's commits that wait behind

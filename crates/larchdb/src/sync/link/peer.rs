@@ -207,6 +207,16 @@ impl Peer {
         self.abilities.contains(ability)
     }
 
+    /// The version of Larch that it says it runs, fit for a metric's label. Larch 0.2 does not say.
+    pub fn version(&self) -> String {
+        let said = self.abilities.iter().find_map(|it| it.strip_prefix(crate::sync::link::message::VERSION));
+        said.unwrap_or("0.2")
+            .chars()
+            .filter(|it| it.is_ascii_alphanumeric() || ".+-".contains(*it))
+            .take(32)
+            .collect()
+    }
+
     pub fn is_device(&self) -> bool {
         self.can(crate::sync::link::message::IS_DEVICE) || self.is_limited()
     }

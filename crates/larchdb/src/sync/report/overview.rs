@@ -8,14 +8,15 @@ use larch_net::Traffic;
 use larch_store::Session;
 use larch_trust::Role;
 
-use crate::Result;
 use crate::exchange::sightings::Sighting;
-use crate::history::{MainlineId, held, tables};
+use crate::history::{Ledger, MainlineId, held, tables};
 use crate::replica::current;
 use crate::sync::Node;
-use crate::sync::report::recent_work::Work;
+use crate::sync::report::recent_work::{Work, first_copy};
 use crate::sync::report::tonight::tonight_began;
 use crate::sync::step::steps_from;
+use crate::tables::BUNDLE_TIMES;
+use crate::{FieldCounts, Result};
 
 /// The fleet as one replica sees it. "Recent" is since [`night_began`](Overview::night_began).
 #[derive(Clone, Debug)]
@@ -31,6 +32,10 @@ pub struct Overview {
     pub recent_commits: u64,
     /// The edits in them.
     pub recent_edits: u64,
+    /// The same, as keys added, changed and deleted.
+    pub recent_counts: FieldCounts,
+    /// When this replica was cloned, if it was. It cannot tell when the commits that came then had merged.
+    pub cloned: Option<u64>,
     /// Bytes on all links since the node started.
     pub traffic: Traffic,
 }
@@ -44,12 +49,14 @@ pub enum Standing {
     Sending,
     /// This depot has commits by it that have not merged.
     Waiting,
-    /// It lacked nothing when last seen, but it may since have made a day's work to deliver.
+    /// There has been no recent link, bundle or work from it, so it may have a day's work to deliver.
     Absent,
     /// It has never been linked to this replica, and has no recent work in mainline.
     Unseen,
     /// Its work shows that it has moved on through other replicas, so this one cannot tell.
     Elsewhere,
+    /// A recent bundle is the last that this depot had from it.
+    Bundled,
     /// When last seen, its mainline had more commits than this replica's has now.
     Ahead,
     /// It has this replica's mainline, and was seen recently.
@@ -71,6 +78,10 @@ pub struct MemberStatus {
     pub is_connected: bool,
     /// When it last was, in Unix seconds.
     pub seen: Option<u64>,
+    /// The version of Larch that it ran then.
+    pub version: Option<String>,
+    /// Whether it is known to have the mainline that it had then, so that the next three can be relied on.
+    pub is_compared: bool,
     /// The commits that it lacks, if it is behind.
     pub commits_behind: u64,
     /// The commits that this replica lacks, if the member is ahead.
@@ -85,8 +96,24 @@ pub struct MemberStatus {
     pub recent_commits: u64,
     /// The edits in them.
     pub recent_edits: u64,
+    /// How many of those added a key.
+    pub recent_added: u64,
+    /// How many deleted one.
+    pub recent_deleted: u64,
     /// The bytes that this replica has recently sent to it and received from it.
     pub recent_traffic: Traffic,
+}
+
+impl MemberStatus {
+    /// Its recent edits, as keys added, changed and deleted.
+    pub fn recent_counts(&self) -> FieldCounts {
+        let (added, deleted) = (self.recent_added, self.recent_deleted);
+        FieldCounts {
+            added,
+            deleted,
+            changed: self.recent_edits.saturating_sub(added).saturating_sub(deleted),
+        }
+    }
 }
 
 impl Overview {
@@ -99,15 +126,25 @@ impl Overview {
 
 impl Standing {
     /// All of them, worst first.
-    pub const ALL: [Standing; 9] = {
+    pub const ALL: [Standing; 10] = {
         use Standing::*;
-        [Behind, Sending, Waiting, Absent, Unseen, Elsewhere, Ahead, Current, Revoked]
+        [Behind, Sending, Waiting, Absent, Unseen, Elsewhere, Bundled, Ahead, Current, Revoked]
     };
 
     /// The word for it.
     pub fn name(self) -> &'static str {
-        ["behind", "sending", "waiting", "absent", "unseen", "elsewhere", "ahead", "current", "revoked"]
-            [self as usize]
+        [
+            "behind",
+            "sending",
+            "waiting",
+            "absent",
+            "unseen",
+            "elsewhere",
+            "bundled",
+            "ahead",
+            "current",
+            "revoked",
+        ][self as usize]
     }
 }
 
@@ -118,80 +155,121 @@ impl Node {
         self.refresh_sightings()?;
         peers.iter().for_each(|peer| self.sight(peer));
         let linked: BTreeMap<_, _> = peers.iter().map(|peer| (peer.name(), peer.status().pulling)).collect();
-        let (sightings, traffic) = {
-            let sightings = self.sightings.lock();
-            (sightings.by_name.clone(), sightings.total)
-        };
         let session = self.replica.session()?;
         let (mainline, night_began) = (current(&session)?.mainline, tonight_began(time));
-        let work = self.recent_work.lock().look(&session, mainline.ledger, night_began, time)?;
+        let mut recent_work = self.recent_work.lock();
+        recent_work.look(&session, mainline.ledger, night_began, time)?;
         let unmerged = tables::INBOX.keys(&session)?.into_iter().filter(|_| self.replica.duties().merges);
         let unmerged = unmerged.map(|id| Ok(held(&session, id)?.author().to_owned()));
         let unmerged: BTreeSet<_> = unmerged.collect::<Result<_>>()?;
+        let bundles: BTreeMap<_, _> = BUNDLE_TIMES.all(&session).try_collect()?;
         let mut distances = BTreeMap::from([(mainline.id(), Some(0))]);
+        let (id, commits) = (mainline.id(), mainline.ledger.len());
 
         // A replica that replaced another has its name, and stands for both.
-        let everyone = self.replica.members()?.into_iter().sorted_by_key(|member| member.revoked);
+        let roster = self.replica.roster_once_recalled()?;
+        let everyone = roster.members().map(|it| (it.certificate.name(), it.revoked, it.certificate.role()));
+        let everyone =
+            everyone.sorted_by_key(|&(name, revoked, _)| (name, revoked)).dedup_by(|a, b| a.0 == b.0);
         let mut members = Vec::new();
-        for member in everyone.unique_by(|it| it.name.clone()).filter(|it| it.name != self.replica.name()) {
-            let (sighting, work, link) =
-                (sightings.get(&member.name), work.get(&member.name), linked.get(&*member.name));
+        for (name, is_revoked, role) in everyone.filter(|it| it.0 != self.replica.name()) {
+            let sighting = self.sightings.lock().by_name.get(name).cloned();
+            let (sighting, work, link) = (sighting.as_ref(), recent_work.of(name), linked.get(name));
+            let (seen, bundled) = (sighting.map(|seen| seen.time), bundles.get(name).map(|it| it.0));
             let compared = match sighting {
+                None if bundled.is_some() => Standing::Bundled,
                 None if work.is_some() => Standing::Elsewhere,
                 None => Standing::Unseen,
-                Some(seen) if seen.commits > mainline.ledger.len() => Standing::Ahead,
-                Some(seen) if seen.mainline == mainline.id() => {
-                    let is_due = link.is_none() && seen.time < night_began;
-                    if is_due { Standing::Absent } else { Standing::Current }
-                }
-                Some(seen) => match work.filter(|_| link.is_none()) {
-                    Some(work) if work.has_moved_past(&session, seen)? => Standing::Elsewhere,
-                    _ => Standing::Behind,
-                },
+                Some(seen) if seen.commits > commits => Standing::Ahead,
+                Some(seen) if seen.mainline == id => Standing::Current,
+                Some(_) if link.is_some() => Standing::Behind,
+                Some(_) if bundled >= seen => Standing::Bundled,
+                Some(seen) if work.is_some_and(|work| work.has_moved_past(seen)) => Standing::Elsewhere,
+                Some(_) => Standing::Behind,
             };
-            let undelivered = sighting.map(|seen| seen.undelivered(&session, &member.name)).transpose()?;
-            let commits_to_fetch = undelivered.map_or(0, |ids| ids.len()).max(link.copied().unwrap_or(0));
+            let has_called = link.is_some() || seen.max(bundled) >= Some(night_began);
+            let is_silent = !has_called && work.is_none_or(|work| work.recent_commits == 0);
+            let undelivered =
+                sighting.map(|seen| self.count_undelivered(&session, mainline.ledger, (name, seen), work));
+            let commits_to_fetch = undelivered.unwrap_or(Ok(0))?.max(link.copied().unwrap_or(0));
             let standing = match compared {
-                _ if member.revoked => Standing::Revoked,
+                _ if is_revoked => Standing::Revoked,
                 // To a van, what matters of a depot is its mainline.
                 Standing::Ahead | Standing::Behind if !self.replica.duties().merges => compared,
                 _ if commits_to_fetch > 0 => Standing::Sending,
-                _ if unmerged.contains(&member.name) => Standing::Waiting,
+                _ if unmerged.contains(name) => Standing::Waiting,
+                Standing::Ahead | Standing::Unseen => compared,
+                _ if is_silent => Standing::Absent,
+                Standing::Current if !has_called => Standing::Absent,
+                Standing::Bundled if !has_called => Standing::Elsewhere,
                 _ => compared,
             };
-            let behind = sighting.filter(|_| compared == Standing::Behind && !member.revoked);
+            let behind = sighting.filter(|_| compared == Standing::Behind && !is_revoked);
+            let recent = work.map(|work| work.recent).unwrap_or_default();
             members.push(MemberStatus {
                 standing,
                 is_connected: link.is_some(),
-                seen: sighting.map(|seen| seen.time),
+                seen,
+                version: sighting.and_then(|seen| Some(seen.version.clone()?.0)),
+                is_compared: matches!(compared, Standing::Behind | Standing::Ahead | Standing::Current),
                 // Another mainline of the same length lacks at least one.
-                commits_behind: behind.map_or(0, |seen| (mainline.ledger.len() - seen.commits).max(1)),
-                commits_ahead: sighting.map_or(0, |seen| seen.commits.saturating_sub(mainline.ledger.len())),
+                commits_behind: behind.map_or(0, |seen| (commits - seen.commits).max(1)),
+                commits_ahead: sighting.map_or(0, |seen| seen.commits.saturating_sub(commits)),
                 bytes_behind: behind
                     .map_or(Ok(Some(0)), |seen| bytes_from(&session, seen.mainline, &mut distances))?,
                 commits_to_fetch,
                 last_work: work.map(|work| work.made.min(work.taken.unwrap_or(u64::MAX))),
                 recent_commits: work.map_or(0, |work| work.recent_commits),
-                recent_edits: work.map_or(0, |work| work.recent_edits),
+                recent_edits: recent.total(),
+                recent_added: recent.added,
+                recent_deleted: recent.deleted,
                 recent_traffic: sighting.map(|seen| seen.traffic_since(night_began)).unwrap_or_default(),
-                name: member.name,
-                role: member.role,
+                name: name.into(),
+                role,
             });
         }
-        members.sort_by_key(|member| (member.standing, Reverse(member.commits_behind)));
-        let recent_commits = work.values().map(|work| work.recent_commits).sum();
-        let recent_edits = work.values().map(|work| work.recent_edits).fold(0, u64::saturating_add);
-        Ok(Overview { time, night_began, members, recent_commits, recent_edits, traffic })
+        members.sort_by_cached_key(|member| (member.standing, Reverse(member.commits_behind)));
+        let recent_commits = recent_work.all().iter().map(|work| work.recent_commits).sum();
+        let recent_counts: FieldCounts = recent_work.all().iter().map(|work| work.recent).sum();
+        let (recent_edits, traffic) = (recent_counts.total(), self.sightings.lock().total);
+        let cloned = first_copy(&session)?.map(|it| it.time);
+        Ok(Overview {
+            time,
+            night_began,
+            members,
+            recent_commits,
+            recent_edits,
+            recent_counts,
+            cloned,
+            traffic,
+        })
+    }
+
+    /// Offers that have merged are forgotten, so that each is looked up once. The member's newest commit stays, since
+    /// it tells whether that work came over a link to here.
+    fn count_undelivered(
+        &self,
+        session: &Session,
+        ledger: Ledger,
+        (name, seen): (&str, &Sighting),
+        work: Option<&Work>,
+    ) -> Result<usize> {
+        let [left, merged] = seen.undelivered(session, ledger, name, work.map(|work| work.newest))?;
+        if !merged.is_empty()
+            && let Some(seen) = self.sightings.lock().by_name.get_mut(name)
+        {
+            merged.iter().for_each(|id| _ = seen.offered.0.remove(id));
+        }
+        Ok(left.len())
     }
 }
 
 impl Work {
     /// Whether it shows that its author has dealt with another replica, or a bundle, since it was `seen`.
-    fn has_moved_past(&self, session: &Session, seen: &Sighting) -> Result<bool> {
+    fn has_moved_past(&self, seen: &Sighting) -> bool {
         let came_another_way =
             self.taken.is_some_and(|taken| taken >= seen.time) && !seen.offered.0.contains(&self.newest);
-        let held = tables::COMMITS.get(session, &self.newest)?;
-        Ok(came_another_way || held.is_some_and(|held| held.ledger.len() > seen.commits))
+        came_another_way || self.had_commits > Some(seen.commits)
     }
 }
 

@@ -6,10 +6,10 @@ use larch_store::Session;
 use larch_tree::Hash;
 
 use super::tonight::HOUR;
-use crate::Result;
 use crate::history::{CommitId, Ledger, Summary};
 use crate::replica::arrivals::Order;
-use crate::tables::{ARRIVALS, JOINED_WITH, LEDGERS};
+use crate::tables::{ARRIVALS, COMMITS, JOINED_WITH, LEDGERS};
+use crate::{Arrival, FieldCounts, Result};
 
 /// How far the first look goes back for a member's last work, if it has no recent work.
 const MOST_COMMITS_READ: usize = 20_000;
@@ -21,14 +21,16 @@ pub struct Work {
     pub made: u64,
     /// When this replica's mainline took the newest, if that is known.
     pub taken: Option<u64>,
+    /// The size of the mainline that the newest was made on, if that commit is here.
+    pub had_commits: Option<u64>,
     pub recent_commits: u64,
-    pub recent_edits: u64,
+    pub recent: FieldCounts,
 }
 
 struct Taken {
     time: u64,
     author: usize,
-    edits: u64,
+    counts: FieldCounts,
 }
 
 #[derive(Default)]
@@ -38,39 +40,61 @@ pub struct RecentWork {
     authors: BTreeMap<String, usize>,
     /// Each author's highest commit, and when it was made.
     newest: Vec<(CommitId, u64)>,
+    /// Each author's work as of the last look.
+    work: Vec<Work>,
     /// Newest first.
     taken: VecDeque<Taken>,
 }
 
+/// The mainline that this replica was cloned with, if it is a clone.
+pub fn first_copy(session: &Session) -> Result<Option<Arrival>> {
+    let is_clone = JOINED_WITH.has(session, &())?;
+    Ok(ARRIVALS.get(session, &1)?.filter(|_| is_clone))
+}
+
 impl RecentWork {
-    /// By author. Recent work is what mainline took from `since` on, so vans' clocks have no say in it.
-    pub fn look(
-        &mut self,
-        session: &Session,
-        ledger: Ledger,
-        since: u64,
-        now: u64,
-    ) -> Result<BTreeMap<String, Work>> {
+    /// Recent work is what mainline took from `since` on, so vans' clocks have no say in it.
+    pub fn look(&mut self, session: &Session, ledger: Ledger, since: u64, now: u64) -> Result<()> {
         let order = Order::read(session)?;
         match self.continues(session, ledger, since)? {
             Some(last) => self.read_since(session, &order, last, ledger)?,
             None => *self = RecentWork::read(session, &order, ledger, since)?,
         }
-        self.last = Some((ledger.hash(), since));
         self.taken.truncate(self.taken.iter().take_while(|it| it.time >= since).count());
-
-        let mut all = Vec::new();
+        let mut known = std::mem::take(&mut self.work).into_iter();
         for &(newest, made) in &self.newest {
-            let taken = order.arrival_of(session, newest)?.map(|arrival| arrival.time);
-            all.push(Work { newest, made, taken, recent_commits: 0, recent_edits: 0 });
+            let (taken, had_commits) = match known.next().filter(|it| it.newest == newest) {
+                Some(known) => (known.taken, known.had_commits),
+                None => (
+                    order.arrival_of(session, newest)?.map(|arrival| arrival.time),
+                    COMMITS.get(session, &newest)?.map(|held| held.ledger.len()),
+                ),
+            };
+            self.work.push(Work {
+                newest,
+                made,
+                taken,
+                had_commits,
+                recent_commits: 0,
+                recent: FieldCounts::default(),
+            });
         }
         // This replica's own clock may have been set back since.
         for commit in self.taken.iter().filter(|it| it.time <= now.saturating_add(HOUR)) {
-            let work = &mut all[commit.author];
+            let work = &mut self.work[commit.author];
             work.recent_commits += 1;
-            work.recent_edits = work.recent_edits.saturating_add(commit.edits);
+            work.recent = work.recent.plus(commit.counts);
         }
-        Ok(self.authors.iter().map(|(name, &author)| (name.clone(), all[author])).collect())
+        self.last = Some((ledger.hash(), since));
+        Ok(())
+    }
+
+    pub fn of(&self, author: &str) -> Option<&Work> {
+        self.work.get(*self.authors.get(author)?)
+    }
+
+    pub fn all(&self) -> &[Work] {
+        &self.work
     }
 
     /// The ledger of the last look, if all that was read then still holds. A look that fails leaves none.
@@ -91,8 +115,7 @@ impl RecentWork {
             let (id, summary) = commit?;
             work.note(id, summary);
         }
-        let is_clone = JOINED_WITH.has(session, &())?;
-        let first_copy = ARRIVALS.get(session, &1)?.filter(|_| is_clone);
+        let first_copy = first_copy(session)?;
         for id in order.newest_first(session, None)? {
             let id = id?;
             let Some(arrival) = order.arrival_of(session, id)? else { break };
@@ -103,7 +126,7 @@ impl RecentWork {
             if time < since {
                 break;
             }
-            let taken = Taken { time, edits: summary.edits, author: work.note(id, summary) };
+            let taken = Taken { time, counts: summary.counts(), author: work.note(id, summary) };
             work.taken.push_back(taken);
         }
         Ok(work)
@@ -113,9 +136,9 @@ impl RecentWork {
         let mut new = BTreeMap::new();
         for commit in ledger.gained_since(session, last) {
             let (id, summary) = commit?;
-            let (edits, author) = (summary.edits, self.note(id, summary));
+            let (counts, author) = (summary.counts(), self.note(id, summary));
             if let Some(arrival) = order.arrival_of(session, id)? {
-                new.insert((order.place_of(session, id)?, id), Taken { time: arrival.time, author, edits });
+                new.insert((order.place_of(session, id)?, id), Taken { time: arrival.time, author, counts });
             }
         }
         new.into_values().for_each(|taken| self.taken.push_front(taken));

@@ -9,7 +9,7 @@ use larch_net::Traffic;
 use tokio::sync::Notify;
 use tokio::time::sleep;
 
-use crate::exchange::sightings::{Offered, Sighting, read_sightings, store_sightings};
+use crate::exchange::sightings::{LarchVersion, Offered, Sighting, read_sightings, store_sightings};
 use crate::history::CommitId;
 use crate::sync::Node;
 use crate::sync::depot::Depot;
@@ -50,7 +50,7 @@ impl Sighting {
 
 impl Sightings {
     pub fn read(replica: &Replica) -> Result<Sightings> {
-        Ok(Sightings { by_name: read_sightings(replica)?, ..Sightings::default() })
+        Ok(Sightings { by_name: read_sightings(replica, |_, _| true)?, ..Sightings::default() })
     }
 }
 
@@ -75,7 +75,9 @@ impl Node {
         sightings.total.sent += sent;
         sightings.total.received += received;
         sightings.unsaved.insert(status.name.clone());
-        let sighting = Sighting { time, mainline: status.mainline, commits: status.commits, hours, offered };
+        let (mainline, commits, version) =
+            (status.mainline, status.commits, Some(LarchVersion(peer.version())));
+        let sighting = Sighting { time, mainline, commits, hours, offered, version };
         sightings.by_name.insert(status.name, sighting);
     }
 
@@ -95,11 +97,15 @@ impl Node {
 
     /// Takes in what other processes have seen since, such as a `sync` beside this server.
     pub(in crate::sync) fn refresh_sightings(&self) -> Result<()> {
-        let stored = read_sightings(&self.replica)?;
+        let is_newer = |by_name: &BTreeMap<String, Sighting>, name: &str, stored: &Sighting| {
+            by_name.get(name).is_none_or(|own| (stored.time, stored.commits) > (own.time, own.commits))
+        };
+        // The lock is not held while the disk is read, since every link needs it.
+        let newer =
+            read_sightings(&self.replica, |name, it| is_newer(&self.sightings.lock().by_name, name, it))?;
         let by_name = &mut self.sightings.lock().by_name;
-        for (name, stored) in stored {
-            let is_newer = |own: &Sighting| (stored.time, stored.commits) > (own.time, own.commits);
-            if by_name.get(&name).is_none_or(is_newer) {
+        for (name, stored) in newer {
+            if is_newer(by_name, &name, &stored) {
                 by_name.insert(name, stored);
             }
         }
@@ -136,7 +142,8 @@ impl Node {
     /// [`save_sightings`](Node::save_sightings) for a node that made one visit, and began knowing nothing.
     /// A failure, as on a full disk, must not fail the visit.
     pub(in crate::sync) fn note_visit(&self) {
-        let noted = read_sightings(&self.replica).and_then(|stored| {
+        let is_met = |name: &str, _: &Sighting| self.sightings.lock().by_name.contains_key(name);
+        let noted = read_sightings(&self.replica, is_met).and_then(|stored| {
             let mut sightings = self.sightings.lock();
             let Sightings { by_name, have_offered, .. } = &mut *sightings;
             for (name, seen) in by_name {
