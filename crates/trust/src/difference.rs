@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::Arc;
 
 use crate::keys::{digest, shorten};
 use crate::{Fact, FactId, Roster};
@@ -12,13 +13,21 @@ use crate::{Fact, FactId, Roster};
 /// For each open range, how many facts are in it and a digest of them.
 pub type Outline = Vec<(u32, [u8; 16])>;
 
+const ALL_IDS: Range<u64> = 0..1 << 32;
 const PARTS: u64 = 16;
 /// Sending this many costs less than another round trip.
 const FEW: u32 = 4;
 
+/// All the facts that are compared.
+#[derive(Clone, Debug)]
+pub(crate) struct Listing {
+    ascending: Arc<[FactId]>,
+    described: (u32, [u8; 16]),
+}
+
 /// One end of a comparison of two rosters.
 pub struct Comparison {
-    ascending: Vec<FactId>,
+    all: Listing,
     /// Of the first four bytes of ids.
     open: Vec<Range<u64>>,
     lacking: BTreeSet<FactId>,
@@ -27,14 +36,19 @@ pub struct Comparison {
 impl Comparison {
     /// Compares all the facts `between_depots`, and otherwise those that vans need.
     pub fn new(roster: &Roster, between_depots: bool) -> Comparison {
-        let facts = roster.facts_by_id().filter(|(_, fact)| between_depots || fact.for_vans());
-        let (ascending, all) = (facts.map(|(id, _)| *id).collect(), 0..1 << 32);
-        Comparison { ascending, open: vec![all], lacking: BTreeSet::new() }
+        let all = roster.listings[usize::from(between_depots)].get_or_init(|| {
+            let facts = roster.facts_by_id().filter(|(_, fact)| between_depots || fact.for_vans());
+            let ascending: Arc<[FactId]> = facts.map(|(id, _)| *id).collect();
+            Listing { described: describe(&ascending), ascending }
+        });
+        Comparison { all: all.clone(), open: vec![ALL_IDS], lacking: BTreeSet::new() }
     }
 
     /// What to tell the peer next. It is empty at both ends once the comparison is over.
     pub fn outline(&self) -> Outline {
-        self.open.iter().map(|range| describe(self.within(range))).collect()
+        let describe =
+            |range| if range == &ALL_IDS { self.all.described } else { describe(self.within(range)) };
+        self.open.iter().map(describe).collect()
     }
 
     /// Takes the peer's outline of the same ranges.
@@ -59,9 +73,10 @@ impl Comparison {
     }
 
     fn within(&self, range: &Range<u64>) -> &[FactId] {
-        let first_from =
-            |start| self.ascending.partition_point(|id| u64::from(u32::from_be_bytes(shorten(*id))) < start);
-        &self.ascending[first_from(range.start)..first_from(range.end)]
+        let first_from = |start| {
+            self.all.ascending.partition_point(|id| u64::from(u32::from_be_bytes(shorten(*id))) < start)
+        };
+        &self.all.ascending[first_from(range.start)..first_from(range.end)]
     }
 }
 

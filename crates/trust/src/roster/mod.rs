@@ -4,10 +4,11 @@ mod heirs;
 mod settling;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 pub use self::heirs::Heir;
 use crate::certificate::Mark;
+use crate::difference::Listing;
 use crate::keys::shorten;
 use crate::verdicts::{Marked, Verdicts};
 use crate::{Certificate, Fact, FactId, FleetId, PublicKey, Refusal, Revocation, Role, Ruling};
@@ -30,6 +31,10 @@ pub struct Roster {
     places: BTreeMap<FactId, usize>,
     /// The admissions and revocations of each key.
     about: BTreeMap<PublicKey, Vec<usize>>,
+    /// The keys that any fact calls a depot's. They are few among tens of thousands.
+    depot_keys: BTreeSet<PublicKey>,
+    /// The first step of a [comparison](crate::Comparison) with a van, and with a depot. Every greeting needs both.
+    pub(crate) listings: [OnceLock<Listing>; 2],
     /// The adoptions by each name.
     adopted: BTreeMap<String, Vec<usize>>,
     vouchers: Vec<usize>,
@@ -50,6 +55,8 @@ impl Roster {
             log: Vec::new(),
             places: BTreeMap::new(),
             about: BTreeMap::new(),
+            depot_keys: BTreeSet::new(),
+            listings: Default::default(),
             adopted: BTreeMap::new(),
             vouchers: Vec::new(),
             revocations: Vec::new(),
@@ -103,6 +110,7 @@ impl Roster {
     pub fn recall(&mut self, fact: Fact) {
         let (id, place, fact) = (fact.id(), self.log.len(), Arc::new(fact));
         self.log.push(fact.clone());
+        self.listings = Default::default();
         if self.void.0.contains(&id) {
             self.void.1.insert(place);
             return;
@@ -110,6 +118,7 @@ impl Roster {
         self.places.extend((!fact.is_too_long()).then_some((id, place)));
         if let Some(subject) = fact.subject() {
             self.about.entry(subject.key()).or_default().push(place);
+            self.depot_keys.extend((subject.role() == Role::Depot).then(|| subject.key()));
             self.founded = self.founded.min(subject.issued());
         }
         let mut has_fallen = fact.subject().is_some_and(|subject| self.verdicts.strand(subject));
@@ -168,6 +177,14 @@ impl Roster {
         self.about.keys().filter_map(|key| self.member(key))
     }
 
+    /// Those that have this name, in key order.
+    pub fn called(&self, name: &str) -> impl Iterator<Item = Member<'_>> {
+        let keys = self.log.iter().filter_map(|fact| fact.subject()).filter(|it| it.name() == name);
+        let members =
+            BTreeSet::from_iter(keys.map(Certificate::key)).into_iter().filter_map(|key| self.member(&key));
+        members.filter(move |it| it.certificate.name() == name)
+    }
+
     /// What is known of one key.
     pub fn member(&self, key: &PublicKey) -> Option<Member<'_>> {
         self.certificates(key)
@@ -177,7 +194,8 @@ impl Roster {
 
     /// The depots in good standing.
     pub fn depots(&self) -> impl Iterator<Item = &Certificate> {
-        self.members().filter(|m| !m.revoked && m.certificate.role() == Role::Depot).map(|m| m.certificate)
+        let known = self.depot_keys.iter().filter_map(|key| self.member(key));
+        known.filter(|m| !m.revoked && m.certificate.role() == Role::Depot).map(|m| m.certificate)
     }
 
     /// The members in good standing whose first known grant rests on one of the `depots`, in the order of learning.
