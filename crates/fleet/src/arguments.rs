@@ -45,7 +45,7 @@ pub enum Phase {
     Plan(Box<Layout>),
     /// On every host: import the base. The host of depot-1 also founds the fleet and writes the invitations
     Found(OnHost),
-    /// On every host: clone its replicas. The host of depot-1 serves the others until you stop it
+    /// On every host: clone its replicas. The host of depot-1, and with devices that of each depot, serves the others until you stop it
     Prepare(OnHost),
     /// On every host: make its crews' day
     Day(OnNight),

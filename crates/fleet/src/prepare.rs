@@ -2,7 +2,7 @@
 
 use std::{
     collections::BTreeMap, ffi::OsStr, fs, net::SocketAddr, os::unix::ffi::OsStrExt, path::PathBuf,
-    time::Duration,
+    sync::Arc, time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
@@ -11,6 +11,8 @@ use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
 use tokio::{
     net::TcpStream,
+    sync::SetOnce,
+    task::JoinSet,
     time::{sleep, timeout},
 };
 
@@ -18,12 +20,15 @@ use crate::{
     files,
     host::{Host, for_each},
     larch::Larch,
-    model::Source,
+    model::{Source, Span},
     plan::LOOPBACK,
     rows,
-    server::Server,
     topology::Member,
 };
+
+/// Hosts start `prepare` at about the same time, so a depot may not be listening yet.
+const FOUNDER_LISTENS_WITHIN: Duration = Duration::from_secs(60);
+const DEPOT_IS_CLONED_WITHIN: Duration = Duration::from_secs(900);
 
 /// What the founder hands to the other hosts.
 #[derive(Serialize, Deserialize)]
@@ -74,7 +79,7 @@ impl Host {
         };
         let by_name = for_each(invited, invite).await?.into_iter().collect();
 
-        let mut server = self.serve_founder(LOOPBACK)?;
+        let mut server = self.serve(Member::FOUNDER, LOOPBACK, &[], None)?;
         let (_, mainline) = server.ready().await?;
         server.end(Signal::TERM).await?;
         files::write_json(&self.invitations, &Invitations { base_commits: mainline.commits, by_name })?;
@@ -82,48 +87,62 @@ impl Host {
     }
 
     /// Clones this host's replicas: as hard links to its own import of the base. Devices fetch their areas.
-    /// The founder's host of a plan with several hosts then serves the others until it is stopped.
+    /// In a plan with several hosts, one whose depot has first copies to give then serves until it is stopped.
     pub async fn prepare(&self) -> Result<()> {
-        let invitations = self.read_invitations()?;
-        let Some(first) = self.members().next() else { return Ok(()) };
-        let mut address = self.plan.address(Member::FOUNDER).unwrap_or_default().to_owned();
-        let mut founder = None;
-        if first == Member::FOUNDER {
-            let server = founder.insert(self.serve_founder(self.plan.bind_address(first))?);
-            let (listening, _) = server.ready().await?;
-            if address.is_empty() {
-                address = listening.to_string();
-            }
+        let mut servers = FirstServers::default();
+        if self.holds(Member::FOUNDER) {
+            servers.start(self, Member::FOUNDER).await?;
         }
-        let join_all = async {
-            wait_for_listener(&address).await?;
-            let join = async |member: Member, seed| {
-                self.join(member, &member.to_string(), &address, &invitations, seed).await
-            };
-            if !self.has_joined(first) && !first.is_device() {
+        let (invitations, founder) = (self.read_invitations()?, servers.address(self, Member::FOUNDER));
+        let (devices, full): (Vec<_>, Vec<_>) = self.members().partition(|member| member.is_device());
+        wait_for_listener(&founder, FOUNDER_LISTENS_WITHIN).await?;
+        let join = async |member: Member, seed| {
+            self.join(member, &member.to_string(), &founder, &invitations, seed).await
+        };
+        if let Some((&first, rest)) = full.split_first() {
+            if !self.has_joined(first) {
                 self.import_likeness().await?;
                 join(first, Some(self.likeness().dir)).await?;
             }
             files::remove_dir(&self.likeness().dir).await?;
-            let due = self.members().filter(|&member| self.scenario().joins_at(member).is_none());
-            let seed = |member: Member| (!member.is_device()).then(|| self.larch(first).dir);
-            for_each(due, |member| join(member, seed(member))).await?;
-            if first == Member::FOUNDER && self.plan.hosts.len() > 1 {
-                eprintln!("serving first copies: stop this once `prepare` has ended on every other host");
-                std::future::pending::<()>().await;
-            }
-            Ok(())
-        };
-        let Some(mut founder) = founder else { return join_all.await };
-        let keep_reading = async {
-            while founder.next().await?.is_some() {}
-            anyhow::bail!("the founder stopped: see {}", self.stderr_path(first).display())
-        };
-        tokio::select! {
-            joined = join_all => joined?,
-            stopped = keep_reading => return stopped,
+            for_each(rest, |&member| join(member, Some(self.larch(first).dir))).await?;
         }
-        founder.end(Signal::TERM).await.map(drop)
+        let has_devices = |member: &&Member| member.is_depot() && self.scenario().devices.count > 0;
+        for &depot in full.iter().filter(has_devices).filter(|&&depot| depot != Member::FOUNDER) {
+            servers.start(self, depot).await?;
+        }
+        let due =
+            devices.into_iter().filter(|&it| self.scenario().joins_at(it).is_none() && !self.has_joined(it));
+        let equip = async |device: Member| {
+            let home = servers.address(self, self.scenario().dials(device)[0]);
+            self.equip(device, &founder, &home, &invitations).await
+        };
+        for_each(due, equip).await?;
+        servers.finish(self.plan.hosts.len() > 1).await
+    }
+
+    /// Only the founder can admit a device, but each takes its area from its own depot, so that all share that work.
+    async fn equip(
+        &self,
+        device: Member,
+        founder: &str,
+        home: &str,
+        invitations: &Invitations,
+    ) -> Result<()> {
+        let (name, area, larch) = (device.to_string(), self.scenario().area(device), self.larch(device));
+        let first_key = area.first().and_then(|span| span.from.as_deref()).unwrap_or_default();
+        self.clone_as(
+            device,
+            &name,
+            founder,
+            invitations,
+            vec!["--only".as_ref(), OsStr::from_bytes(first_key)],
+        )
+        .await?;
+        larch.run(["scope", "set"].map(OsStr::new).into_iter().chain(range_options(&area))).await?;
+        wait_for_listener(home, DEPOT_IS_CLONED_WITHIN).await?;
+        larch.run(["sync", home]).await?;
+        self.mark_joined(device, &name)
     }
 
     /// A replica of no fleet that holds the base, so that a hundred hosts need not each fetch it from the founder.
@@ -159,18 +178,26 @@ impl Host {
         if self.has_joined(member) {
             return Ok(());
         }
+        let area = self.scenario().area(member);
+        let seed = seed.iter().flat_map(|seed| ["--seed".as_ref(), seed.as_os_str()]);
+        self.clone_as(member, name, founder, invitations, seed.chain(range_options(&area)).collect()).await?;
+        self.mark_joined(member, name)
+    }
+
+    async fn clone_as(
+        &self,
+        member: Member,
+        name: &str,
+        founder: &str,
+        invitations: &Invitations,
+        options: Vec<&OsStr>,
+    ) -> Result<()> {
         let invitation =
             invitations.by_name.get(name).with_context(|| format!("there is no invitation for {name}"))?;
         let file = tempfile::NamedTempFile::new_in(&self.own.dir)?;
         fs::write(&file, invitation)?;
-        let mut options = vec!["--invite".as_ref(), file.path().as_os_str()];
-        options.extend(seed.iter().flat_map(|seed| ["--seed".as_ref(), seed.as_os_str()]));
-        let area = self.scenario().area(member);
-        for (from, to) in area.iter().filter_map(|span| span.from.as_ref().zip(span.to.as_ref())) {
-            options.extend([b"--only-range", &from[..], &to[..]].map(OsStr::from_bytes));
-        }
-        self.larch(member).create(&["clone", founder], &options).await?;
-        self.mark_joined(member, name)
+        let options = [vec!["--invite".as_ref(), file.path().as_os_str()], options].concat();
+        self.larch(member).create(&["clone", founder], &options).await
     }
 
     pub(crate) fn has_joined(&self, member: Member) -> bool {
@@ -190,21 +217,63 @@ impl Host {
     fn joined_path(&self, member: Member) -> PathBuf {
         self.own.dir.join(format!("logs/{member}.joined"))
     }
+}
 
-    fn serve_founder(&self, listen: SocketAddr) -> Result<Server> {
-        self.serve(Member::FOUNDER, listen, &[], None)
+fn range_options(area: &[Span]) -> impl Iterator<Item = &OsStr> {
+    let bounds = area.iter().filter_map(|span| span.from.as_ref().zip(span.to.as_ref()));
+    bounds.flat_map(|(from, to)| [b"--only-range", &from[..], &to[..]].map(OsStr::from_bytes))
+}
+
+/// This host's depots, while they give first copies.
+#[derive(Default)]
+struct FirstServers {
+    listening: BTreeMap<Member, SocketAddr>,
+    readers: JoinSet<Result<()>>,
+    stop: Arc<SetOnce<()>>,
+}
+
+impl FirstServers {
+    async fn start(&mut self, host: &Host, depot: Member) -> Result<()> {
+        let mut server = host.serve(depot, host.plan.bind_address(depot), &[], None)?;
+        self.listening.insert(depot, server.ready().await?.0);
+        let (stop, log) = (self.stop.clone(), host.stderr_path(depot));
+        self.readers.spawn(async move {
+            loop {
+                tokio::select! {
+                    _ = stop.wait() => return server.end(Signal::TERM).await.map(drop),
+                    next = server.next() => ensure!(next?.is_some(), "{depot} stopped: see {}", log.display()),
+                }
+            }
+        });
+        Ok(())
+    }
+
+    fn address(&self, host: &Host, depot: Member) -> String {
+        let local = || self.listening.get(&depot).map(SocketAddr::to_string);
+        host.plan.address(depot).map(str::to_owned).or_else(local).unwrap_or_default()
+    }
+
+    async fn finish(mut self, has_other_hosts: bool) -> Result<()> {
+        if !has_other_hosts {
+            self.stop.set(())?;
+        } else if !self.readers.is_empty() {
+            eprintln!("serving first copies: stop this once `prepare` has ended on every other host");
+        }
+        while let Some(ended) = self.readers.join_next().await {
+            ended??;
+        }
+        Ok(())
     }
 }
 
-/// Hosts start `prepare` at about the same time, so the founder may not be listening yet.
-async fn wait_for_listener(address: &str) -> Result<()> {
+async fn wait_for_listener(address: &str, patience: Duration) -> Result<()> {
     let reached = async {
         while TcpStream::connect(address).await.is_err() {
             sleep(Duration::from_millis(200)).await;
         }
     };
-    let reached = timeout(Duration::from_secs(60), reached).await.ok();
-    reached.with_context(|| format!("nothing answers at {address}: run `prepare` on the founder's host too"))
+    let reached = timeout(patience, reached).await.ok();
+    reached.with_context(|| format!("nothing answers at {address}: run `prepare` on that depot's host too"))
 }
 
 /// The base as JSON Lines, made on all cores a few megabytes at a time.
