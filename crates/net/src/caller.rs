@@ -171,6 +171,16 @@ impl Caller {
         self.0.is_hushed.store(true, Relaxed);
     }
 
+    /// Sends heartbeats only this often. The peer must already [expect](Caller::expect_beats_every) that.
+    pub fn beat_every(&self, gap: Duration) {
+        self.0.own_slack.store(gap.saturating_sub(crate::link::HEARTBEAT).as_secs() as u32, Relaxed);
+    }
+
+    /// Allows for a peer whose heartbeats come only this often.
+    pub fn expect_beats_every(&self, gap: Duration) {
+        self.0.peers_slack.store(gap.saturating_sub(crate::link::HEARTBEAT).as_secs() as u32, Relaxed);
+    }
+
     /// How many bytes of answers have come on `channel`, counting those that are not whole yet.
     pub fn answered_bytes(&self, channel: u8) -> u64 {
         self.0.state.lock().answered[channel as usize]

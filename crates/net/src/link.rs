@@ -21,7 +21,7 @@ use crate::state::Shared;
 use crate::throttle::Throttle;
 use crate::{Caller, Incoming, MAX_CALLS};
 
-const HEARTBEAT: Duration = Duration::from_secs(5);
+pub(crate) const HEARTBEAT: Duration = Duration::from_secs(5);
 
 /// An open connection to one peer.
 #[derive(Debug)]
@@ -106,6 +106,7 @@ async fn write(mut output: impl AsyncWrite + Unpin, link: &Shared) -> io::Result
     let (mut record, mut throttle) = (Vec::with_capacity(RECORD), Throttle::new());
     loop {
         let closing = next_record(link, &mut record);
+        let beat = HEARTBEAT + Duration::from_secs(link.own_slack.load(Relaxed).into());
         if !record.is_empty() {
             link.wrote.notify_waiters();
             output.write_all(&record).await?;
@@ -113,9 +114,7 @@ async fn write(mut output: impl AsyncWrite + Unpin, link: &Shared) -> io::Result
             throttle.pay(record.len(), link.rate_limit.load(Relaxed)).await;
         } else if closing {
             return output.shutdown().await;
-        } else if timeout(HEARTBEAT, link.has_output.notified()).await.is_err()
-            && !link.is_hushed.load(Relaxed)
-        {
+        } else if timeout(beat, link.has_output.notified()).await.is_err() && !link.is_hushed.load(Relaxed) {
             link.send(&mut link.state.lock(), Kind::Heartbeat, 0, Bytes::new());
         }
     }

@@ -96,7 +96,10 @@ impl<R: AsyncRead + Unpin> Reader<R> {
             }
             Some(Some(Err(error))) => Err(error.to_string()),
             Some(None) => Err("closed by the peer".into()),
-            None => Err(format!("the peer was silent for {SILENT_SECONDS} s")),
+            None => Err(format!(
+                "the peer was silent for {} s",
+                SILENT_SECONDS + self.link.peers_slack.load(Relaxed)
+            )),
         }
     }
 
@@ -180,14 +183,15 @@ async fn unless_silent<T>(link: &Arc<Shared>, future: impl Future<Output = T>) -
     let watch = async {
         let caller = Caller(link.clone());
         let mut silence = Silence::since_last_read(&caller);
-        while !silence.has_lasted(SILENT_SECONDS) {
+        while !silence.has_lasted(SILENT_SECONDS + link.peers_slack.load(Relaxed)) {
             sleep(SECOND).await;
             if link.is_hushed.load(Relaxed) {
                 return std::future::pending().await;
             }
             link.meter.probe.get().inspect(|probe| probe.wake_for_any_byte());
             silence.look_at(&caller);
-            link.silent_seconds.store(silence.seconds(), Relaxed);
+            link.silent_seconds
+                .store(silence.seconds().saturating_sub(link.peers_slack.load(Relaxed)), Relaxed);
         }
     };
     link.silent_seconds.store(0, Relaxed);

@@ -40,6 +40,10 @@ pub struct Shared {
     pub rate_limit: AtomicU64,
     /// Whether it neither sends heartbeats nor expects them.
     pub is_hushed: AtomicBool,
+    /// By how many seconds this end's heartbeats, and the peer's, are further apart than usual.
+    pub own_slack: AtomicU32,
+    pub peers_slack: AtomicU32,
+    /// Beyond the peer's slack.
     pub silent_seconds: AtomicU32,
     pub has_output: Notify,
     pub wrote: Notify,
@@ -91,6 +95,8 @@ impl Shared {
             ration: watch::Sender::new(u64::MAX),
             rate_limit: AtomicU64::new(0),
             is_hushed: false.into(),
+            own_slack: 0.into(),
+            peers_slack: 0.into(),
             silent_seconds: 0.into(),
             has_output: Notify::new(),
             wrote: Notify::new(),

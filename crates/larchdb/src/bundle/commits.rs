@@ -9,7 +9,7 @@ use larch_trust::Signature;
 
 use super::apply::wrong_base;
 use super::header::Header;
-use super::stream::Reader;
+use super::stream::{DEVICES_FORMAT, Reader};
 use crate::encoding::decode;
 use crate::exchange::{packing::unpack, sections};
 use crate::history::{Change, Commit, CommitId, HeldCommit, Ledger, Version, tables};
@@ -20,7 +20,7 @@ use crate::{Error, Replica, Result};
 pub struct Carried {
     pub commits: Vec<HeldCommit>,
     pub merged_by_maker: Vec<CommitId>,
-    /// How many bulk commits are needed here, and cannot be read for want of their base.
+    /// How many commits are needed here, and cannot be read for want of a bulk load's base or a device's ledger.
     pub left_out: u64,
     /// Every commit in the bundle, whether or not it could be read.
     pub named: BTreeSet<CommitId>,
@@ -33,6 +33,9 @@ impl Replica {
         reader: &mut Reader<impl Read>,
         session: &Session,
     ) -> Result<Carried> {
+        if reader.format == DEVICES_FORMAT {
+            return super::devices::read_commits(self, header, reader, session);
+        }
         let ours = current(session)?.mainline;
         let mut ledger = match tables::LEDGERS.get(session, &header.ledger_base)? {
             Some(kept) => kept.ledger,

@@ -7,7 +7,7 @@ use larch_store::Session;
 use larch_trust::{Fact, FleetId, Roster};
 
 use super::header::{Header, Leg};
-use super::stream::Reader;
+use super::stream::{DEVICES_FORMAT, Reader};
 use crate::exchange::sections;
 use crate::exchange::step::Step;
 use crate::history::Mainline;
@@ -31,7 +31,10 @@ impl Seed {
         }
         header.check_legs(&header.check(&reader.maker, roster, None)?)?;
         let leg = header.legs.pop();
-        if header.commits > 0 || leg.as_ref().is_some_and(|leg| leg.from != Mainline::default().id()) {
+        if header.commits > 0
+            || reader.format == DEVICES_FORMAT
+            || leg.as_ref().is_some_and(|leg| leg.from != Mainline::default().id())
+        {
             let advice = "make one with `larch bundle create FILE --whole`";
             return Err(Error::Invalid(format!("{} holds only changes; {advice}", path.display())));
         }

@@ -20,7 +20,9 @@ use crate::{Error, Result};
 
 const MAGIC: &[u8; 13] = b"larch bundle\n";
 /// Format 2 can hold newer commits, conflicts and certificates, and ends with commits for safekeeping.
-const FORMAT: u8 = 2;
+pub const FORMAT: u8 = 2;
+/// From or for a device. It has a number apart, so that a build which knows no devices refuses it.
+pub const DEVICES_FORMAT: u8 = 128;
 const SIGNED_AS: &str = "larch bundle chunk";
 const CHUNK: usize = 1 << 20;
 const LAST: u32 = 1 << 31;
@@ -37,10 +39,10 @@ pub struct Writer<W> {
 }
 
 impl<W: Write> Writer<W> {
-    pub fn begin(mut out: W, maker: Identity) -> Result<Writer<W>> {
+    pub fn begin(mut out: W, maker: Identity, format: u8) -> Result<Writer<W>> {
         let certificate = encode(&maker.certificate);
         out.write_all(
-            &[MAGIC, &[FORMAT][..], &(certificate.len() as u32).to_le_bytes(), &certificate].concat(),
+            &[MAGIC, &[format][..], &(certificate.len() as u32).to_le_bytes(), &certificate].concat(),
         )?;
         Ok(Writer { out, maker, chain: Hash::of(&certificate), chunk: Vec::new() })
     }
@@ -94,7 +96,7 @@ impl<R: Read> Reader<R> {
             return Err(Error::Invalid("that is not a bundle; `larch bundle create` makes one".into()));
         }
         let [format, length @ ..] = read_array::<5>(&mut input)?;
-        if !(1..=FORMAT).contains(&format) {
+        if !(1..=FORMAT).contains(&format) && format != DEVICES_FORMAT {
             return Err(Error::Invalid(format!("the bundle has format {format}; upgrade Larch to read it")));
         }
         let certificate = read_bytes(&mut input, u32::from_le_bytes(length) as usize, LONGEST_CERTIFICATE)?;

@@ -48,7 +48,19 @@ pub async fn clone_only_over(
     clone_holding((Some(only.clone()), false), environment, dir, invitation, options, connect).await
 }
 
-pub(super) async fn clone_holding(
+/// The same for [`Replica::clone_first`].
+pub async fn clone_first_over(
+    environment: Environment,
+    dir: &Path,
+    invitation: &Invitation,
+    first: &Coverage,
+    options: CloneOptions,
+    connect: impl AsyncFnOnce(SecretKey) -> Result<Link>,
+) -> Result<Replica> {
+    clone_holding((Some(first.clone()), true), environment, dir, invitation, options, connect).await
+}
+
+async fn clone_holding(
     (only, widens): (Option<Coverage>, bool),
     environment: Environment,
     dir: &Path,

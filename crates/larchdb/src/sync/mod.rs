@@ -43,7 +43,7 @@ pub use self::report::tonight::RECENT_HOURS;
 pub use crate::exchange::no_delta::{NoDelta, TreeComparisons};
 pub use crate::replica::{Barred, Membership, Recovered};
 pub use crate::threads::{expect_little_work, start_runtime};
-pub use clone::{CloneOptions, clone_only_over, clone_over};
+pub use clone::{CloneOptions, clone_first_over, clone_only_over, clone_over};
 pub use larch_net::{Link, Traffic};
 pub use node::Node;
 pub use peer_history::PeerWrites;

@@ -80,6 +80,7 @@ pub fn samples(Thawed { depot, van, .. }: &Thawed, blocks: Vec<Bytes>) -> Vec<(&
         is_busy: false,
         cannot_store: false,
         has_slice_news: false,
+        is_cut_off: None,
         intents: vec![Intent { from, commits: vec![id], commits_after: 9 }],
         coming: Some(vec![head]),
         vouchers: Vec::new(),

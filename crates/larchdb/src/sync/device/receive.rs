@@ -5,9 +5,8 @@ use std::sync::Arc;
 use larch_store::Session;
 
 use super::Device;
-use super::evidence::unproven;
 use super::message::{Ask, Load, Offer};
-use crate::history::{Slice, Version};
+use crate::history::Version;
 use crate::replica::coverage::{DeviceStanding, SliceArrival};
 use crate::sync::link::peer::Peer;
 use crate::{Error, Result};
@@ -32,15 +31,9 @@ impl Device {
             Some(version) => version,
             None => self.fetch_version(server, offer.roots, base, &mut sessions).await?,
         };
-        let (is_from_depot, after) = (server.is_depot(), standing.mainline.ledger);
+        let (from, standing) = (server.certificate.role(), standing.clone());
         self.work(move |device| {
-            if !is_from_depot {
-                let evidence = offer.evidence.as_ref().ok_or_else(unproven)?;
-                evidence.check(&device.replica.session()?, &device.view().roster, version, &ask, &offer)?;
-            }
-            crate::replica::review::Notices::hear(&device.replica, offer.taken_back)?;
-            let slice = Slice { of: offer.of, coverage: ask.keys() };
-            Ok((SliceArrival { after, slice, version, entries: offer.entries }, sessions))
+            Ok((offer.accept((&device.replica, &standing), from, &ask, version)?, sessions))
         })
         .await
     }

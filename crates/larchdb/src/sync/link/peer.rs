@@ -76,6 +76,8 @@ pub struct PeerState {
     pub sliced_at: Option<(MainlineId, u64)>,
     /// Whether it has something new for this device.
     pub has_slice_news: bool,
+    /// Whether it has told this device that it has lost touch with the other depots.
+    pub is_cut_off: bool,
     pub conduct: Conduct,
     pub steps: TheirSteps,
     pub source: Source,

@@ -26,7 +26,9 @@ use self::visits::Visits;
 use crate::replica::{Lock, Locked};
 use crate::sync::PeerWrites;
 use crate::sync::link::addresses::Listening;
-use crate::sync::{CloneOptions, Event, Node, Observer, Synced, clone_only_over, clone_over, rekey_over};
+use crate::sync::{
+    CloneOptions, Event, Node, Observer, Synced, clone_first_over, clone_only_over, clone_over, rekey_over,
+};
 use crate::{Environment, Error, KeyHistory, Replica, Result, Verified, descriptors, ports, threads};
 
 const SHORT_PAUSE: Duration = Duration::from_millis(100);
@@ -286,17 +288,8 @@ impl Replica {
     ) -> Result<Replica> {
         let dir = absolute(dir)?;
         block_on(Visits::make(address, async |visits| {
-            let (holding, connect) =
-                ((Some(first.clone()), true), async |key: SecretKey| visits.link_patiently(&key).await);
-            crate::sync::clone::clone_holding(
-                holding,
-                Environment::default(),
-                &dir,
-                invitation,
-                options.clone(),
-                connect,
-            )
-            .await
+            let connect = async |key: SecretKey| visits.link_patiently(&key).await;
+            clone_first_over(Environment::default(), &dir, invitation, first, options.clone(), connect).await
         }))
     }
 
