@@ -214,6 +214,7 @@ impl World {
         self.after(duration, move |_| disk.set_capacity(None));
         // The log has room in hand, which small saves would take a long time to use up.
         if self.one_in(3)
+            && self.among_devices.is_none()
             && let Some(replica) = self.machines[index].replica.clone()
         {
             let value = Vec::from_iter((0..10_000).flat_map(|_| self.random.bits().to_le_bytes()));

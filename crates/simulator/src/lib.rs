@@ -11,6 +11,7 @@ mod crew;
 mod custody;
 #[cfg(test)]
 mod deadlines;
+mod devices;
 mod episodes;
 mod errands;
 mod faults;
@@ -60,6 +61,11 @@ pub fn run_custody(seed: u64, verbosity: Verbosity) -> Outcome {
 /// Runs one seed's night, which must end although a fault lasts.
 pub fn run_outage(seed: u64, verbosity: Verbosity) -> Outcome {
     on_a_new_thread(|| simulate(verbosity, || outages::play(seed)))
+}
+
+/// Runs one seed of a fleet that has devices.
+pub fn run_devices(seed: u64, verbosity: Verbosity) -> Outcome {
+    on_a_new_thread(|| simulate(verbosity, || devices::play(seed)))
 }
 
 fn on_a_new_thread(run: impl FnOnce() -> Outcome + Send) -> Outcome {

@@ -33,6 +33,7 @@ pub struct Machine {
     pub serves: bool,
     /// A van that reaches only other vans.
     pub is_remote: bool,
+    pub device: Option<crate::devices::Device>,
     pub disk: MemoryDisk,
     pub clock_error: Arc<AtomicI64>,
     pub key: PublicKey,
@@ -78,6 +79,7 @@ impl Machine {
             role,
             serves,
             is_remote,
+            device: None,
             disk: MemoryDisk::new(),
             clock_error: Arc::default(),
             key: PublicKey([0; 32]),
@@ -244,6 +246,9 @@ impl World {
         machine.audited_syncs = machine.lasting_syncs();
         let earlier = machine.known.commits.clone();
         let audited = revoked_keys(&replica).and_then(|revoked| {
+            if self.among_devices.is_some() {
+                return self.audit_among_devices(index, &replica);
+            }
             let has_moved = self.machines[index].known.audit(&replica, index, &mut self.history)?;
             self.audit_copies(index, &replica)?;
             self.audit_revoked(index, revoked, &earlier).map(|()| has_moved)

@@ -8,7 +8,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use clap::Parser;
-use larch_simulator::{Cost, Outcome, Verbosity, run, run_custody, run_nights, run_outage};
+use larch_simulator::{Cost, Outcome, Verbosity, run, run_custody, run_devices, run_nights, run_outage};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -42,6 +42,9 @@ struct Arguments {
     /// Runs nights that must end while a disk hangs or fails, or the depots are cut off from each other.
     #[arg(long, conflicts_with_all = ["nights", "custody"])]
     outages: bool,
+    /// Runs fleets with devices, whose ranges change.
+    #[arg(long, conflicts_with_all = ["nights", "custody", "outages"])]
+    devices: bool,
     /// Runs bad nights with real amounts of data, and compares each van's bytes with one direct delta.
     #[arg(long)]
     nights: bool,
@@ -56,6 +59,7 @@ impl Arguments {
             (true, _) => run_nights,
             (_, true) => run_custody,
             _ if self.outages => run_outage,
+            _ if self.devices => run_devices,
             _ => run,
         }
     }

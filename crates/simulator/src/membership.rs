@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use larch_store::MemoryDisk;
 use larch_trust::SecretKey;
-use larchdb::sync::{CloneOptions, clone_over};
+use larchdb::sync::{CloneOptions, clone_first_over, clone_only_over, clone_over};
 use larchdb::{Error, Invitation, Refusal, Replica, Role};
 use tokio::time::sleep;
 
@@ -60,8 +60,14 @@ impl World {
     fn invitation_for(&mut self, index: usize) -> Option<(usize, Invitation)> {
         if self.machines[index].invitation.is_none() {
             let depot = self.any_working_depot()?;
-            let Machine { name, role, .. } = &self.machines[index];
-            let invited = self.machines[depot].replica.as_ref()?.invite_keeping_old_key(name, *role);
+            let (Machine { name, role, device, .. }, issuer) =
+                (&self.machines[index], self.machines[depot].replica.as_ref()?);
+            let invited = match device.as_ref().filter(|it| it.access.only.is_some()) {
+                Some(limited) if !issuer.members().ok()?.iter().any(|it| it.name == *name) => {
+                    issuer.invite_limited(name, &limited.access)
+                }
+                _ => issuer.invite_keeping_old_key(name, *role),
+            };
             let invitation = self.judge(depot, invited.map_err(Problem::from));
             self.end_turn(depot, "inviting");
             self.machines[index].invitation = invitation.map(|invitation| (depot, invitation));
@@ -157,7 +163,14 @@ async fn clone(world: &Shared, index: usize, depot: usize, invitation: &Invitati
     };
     let seed = world.borrow_mut().some_seed();
     let options = CloneOptions { observer: Some(observer()), seed: seed.as_ref().map(|it| it.path().into()) };
-    let replica = clone_over(environment, Path::new(DIR), invitation, options, connect).await?;
+    let (dir, device) = (Path::new(DIR), world.borrow().machines[index].device.clone());
+    let replica = match device {
+        None => clone_over(environment, dir, invitation, options, connect).await,
+        Some(it) if it.widens => {
+            clone_first_over(environment, dir, invitation, &it.first_keys, options, connect).await
+        }
+        Some(it) => clone_only_over(environment, dir, invitation, &it.first_keys, options, connect).await,
+    }?;
     let world = &mut *world.borrow_mut();
     world.start_replica(index, replica).map(|()| world.verify(index))
 }

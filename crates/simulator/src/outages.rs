@@ -127,7 +127,10 @@ impl World {
     /// For each of the machine's links, the alternatives in order. A van has every depot, or else two earlier vans.
     pub fn addresses(&mut self, index: usize) -> Vec<Vec<usize>> {
         let mut earlier = |role| {
-            let found = self.all(|it| it.role == role).into_iter().filter(|&other| other < index);
+            let found = self
+                .all(|it| it.role == role && it.device.is_none())
+                .into_iter()
+                .filter(|&other| other < index);
             found.sorted_by_cached_key(|_| self.random.bits()).collect_vec()
         };
         let (depots, vans) = (earlier(Role::Depot), earlier(Role::Van));

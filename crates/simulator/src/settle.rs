@@ -66,6 +66,15 @@ async fn converge(world: &Shared, healed: Instant, owed: &mut BTreeSet<CommitId>
 
 /// A fleet may turn out to be unsettled again, as when word of a revocation has only now reached its member.
 async fn go_quiet(world: &Shared, owed: &mut BTreeSet<CommitId>) {
+    if let Some(detail) = stays_busy(world).await
+        && world.borrow_mut().look(owed).is_none()
+    {
+        trace::violate(Violation { check: Check::GoesQuiet, detail });
+    }
+}
+
+/// Waits for the fleet to go quiet, and says what it does if it will not.
+pub async fn stays_busy(world: &Shared) -> Option<String> {
     let mut detail = String::new();
     for _ in 0..QUIET_ATTEMPTS {
         let (before, carried) = world.borrow().activity();
@@ -78,16 +87,14 @@ async fn go_quiet(world: &Shared, owed: &mut BTreeSet<CommitId>) {
             && !probes_often
             && carried_since <= carried + IDLE_BYTES * world.connections.len() as u64
         {
-            return;
+            return None;
         }
         let (events, operations) = (after.0 - before.0, after.1 - before.1);
         let bytes = carried_since.saturating_sub(carried);
         detail =
             format!("the fleet keeps working: {events} events, {operations} disk operations, {bytes} bytes");
     }
-    if world.borrow_mut().look(owed).is_none() {
-        trace::violate(Violation { check: Check::GoesQuiet, detail });
-    }
+    Some(detail)
 }
 
 impl World {

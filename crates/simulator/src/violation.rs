@@ -31,6 +31,10 @@ pub enum Check {
     Converges,
     /// After that nothing is written, sent or retried, and no task ever spins.
     GoesQuiet,
+    /// A device equals its ranges of the mainline that it names, and answers for no other key.
+    SlicesAreTrue,
+    /// A limited member holds no key beyond its limits.
+    LimitsHold,
     /// Nothing panics.
     NoPanic,
 }

@@ -34,6 +34,8 @@ pub struct World {
     pub connections: Vec<Connection>,
     pub bundles: Vec<Rc<Carried>>,
     pub history: History,
+    /// In a run with devices, this takes the place of `history`.
+    pub among_devices: Option<crate::devices::Record>,
     pub started: Instant,
     /// When a head last moved anywhere.
     pub progressed: Instant,
@@ -70,6 +72,7 @@ impl World {
                 connections: Vec::new(),
                 bundles: Vec::new(),
                 history: History::default(),
+                among_devices: None,
                 started: now,
                 progressed: now,
                 split_until: now,

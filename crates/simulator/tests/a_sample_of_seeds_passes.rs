@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use larch_simulator::{Outcome, Verbosity, run, run_custody, run_outage};
+use larch_simulator::{Outcome, Verbosity, run, run_custody, run_devices, run_outage};
 
 use crate::parts::in_parts;
 
@@ -46,6 +46,15 @@ const MUST_HAPPEN_IN_OUTAGES: [&str; 6] = [
     "phase: a night ends in Disk(Van, SyncsHang)",
 ];
 
+const MUST_HAPPEN_TO_DEVICES: [&str; 6] = [
+    "check: a device equals its ranges of its mainline",
+    "crew: drops a range",
+    "crew: is refused a range beyond its limits",
+    "bundle: moves a device",
+    "fault: a depot is restored from a copy",
+    "fault: power is lost while syncing",
+];
+
 fn playing(run: fn(u64, Verbosity) -> Outcome, option: &str) -> impl Fn(u64) -> Vec<String> {
     move |seed| {
         let outcome = run(seed, Verbosity::Silent);
@@ -67,6 +76,10 @@ in_parts!(
 in_parts!(
     a_night_ends_while_a_sound_route_is_left,
     0..48, playing(run_outage, "--outages"), all_of(&MUST_HAPPEN_IN_OUTAGES), a b c d e f
+);
+in_parts!(
+    devices_equal_their_ranges_and_lose_no_write,
+    0..40, playing(run_devices, "--devices"), all_of(&MUST_HAPPEN_TO_DEVICES), a b c d
 );
 
 /// In each, a crew has merged a revoked crew's commit, so its wait can never end.

@@ -1,0 +1,84 @@
+//! The rule that no write is lost. It needs no commits, because each value is written only once.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use larchdb::Bytes;
+
+use crate::Check;
+use crate::violation::Checked;
+
+/// A key's value, or the sides of its conflict. `None` is absent.
+pub type Values = BTreeSet<Option<Bytes>>;
+/// Every key that is not simply absent.
+pub type Contents = BTreeMap<Bytes, Values>;
+
+pub struct Write {
+    pub machine: usize,
+    pub key: Bytes,
+    pub value: Option<Bytes>,
+    /// What its branch showed.
+    pub replaces: Values,
+    pub is_acknowledged: bool,
+}
+
+#[derive(Default)]
+pub struct Writes(pub Vec<Write>);
+
+impl Writes {
+    /// Judges the last mainline. Only the writes of machines that `kept_its_disk` are sure to be there.
+    /// With `were_saved_again`, a value that was replaced may be back as a side, which is the price of never guessing.
+    pub fn judge(
+        &self,
+        last: &Contents,
+        kept_its_disk: impl Fn(usize) -> bool,
+        were_saved_again: bool,
+    ) -> Checked {
+        let holds = |key: &Bytes, value: &Option<Bytes>| last.get(key).is_some_and(|it| it.contains(value));
+        for write in &self.0 {
+            let Write { key, value, replaces, .. } = write;
+            if !write.is_acknowledged || !kept_its_disk(write.machine) {
+                continue;
+            }
+            let is_replaced = self.0.iter().any(|it| it.key == *key && it.replaces.contains(value));
+            // A deletion may only have put the key back as it was, so it is judged by what it replaced.
+            let stands = value.is_none() || is_replaced || holds(key, value);
+            Check::WritesStand
+                .require(stands, || format!("{key:?} has lost {value:?}: {:?}", last.get(key)))?;
+            // A restored copy cannot tell which of its saves were sent, so it sends them as joins.
+            let is_sent_once = |value: &Option<Bytes>| {
+                self.0.iter().all(|it| it.value != *value || kept_its_disk(it.machine))
+            };
+            let is_back = |it: &&Option<Bytes>| it.is_some() && holds(key, it) && is_sent_once(it);
+            let back = replaces.iter().find(is_back).filter(|_| !were_saved_again);
+            Check::WritesStand
+                .require(back.is_none(), || format!("{key:?} has {back:?}, which {value:?} replaced"))?;
+        }
+        // A join leaves the key's absence beside it.
+        let may_be_joined = |key: &Bytes| self.0.iter().any(|it| it.key == key && !kept_its_disk(it.machine));
+        let held = last.iter().flat_map(|(key, values)| values.iter().map(move |value| (key, value)));
+        let mut held = held.filter(|(key, value)| value.is_some() || !may_be_joined(key));
+        let stray = held.find(|(key, value)| !self.0.iter().any(|it| (&it.key, &it.value) == (key, value)));
+        Check::WritesStand.require(stray.is_none(), || format!("nobody wrote {stray:?}"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lost_write_a_replaced_one_and_a_stray_one_each_fail() {
+        let values = |all: &[&'static str]| Values::from_iter(all.iter().map(|&it| Some(it.into())));
+        let write = |value: &'static str, replaces| Write {
+            machine: 0,
+            key: "key".into(),
+            value: Some(value.into()),
+            replaces: values(replaces),
+            is_acknowledged: true,
+        };
+        let writes = Writes(vec![write("old", &[]), write("a", &["old"]), write("b", &["old"])]);
+        let passes = |held| writes.judge(&[("key".into(), values(held))].into(), |_| true, false).is_ok();
+        let ends: [&[_]; 4] = [&["a", "b"], &["a"], &["a", "b", "old"], &["a", "b", "c"]];
+        assert_eq!(ends.map(passes), [true, false, false, false]);
+    }
+}
