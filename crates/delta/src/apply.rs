@@ -1,4 +1,4 @@
-//! Decodes blocks and writes their edits, each block on one thread.
+//! Decodes blocks and writes their edits, while each block is still being decoded.
 
 use bytes::Bytes;
 use itertools::Itertools;
@@ -7,6 +7,8 @@ use larch_tree::{Difference, Edit, Nodes, RangeOfEdits, Tree};
 use crate::block::{self, BLOCK_WEIGHT, Header};
 use crate::chain::{self, Part};
 use crate::{Error, Result};
+
+const SHOWN_AT_ONCE: usize = 256;
 
 /// `tree` with the edits that [`decode`](crate::decode) gives for `base` and `blocks`, in one visit to each leaf.
 ///
@@ -63,12 +65,10 @@ impl RangeOfEdits for Encoded<'_> {
     }
 
     fn edits(self, nodes: &dyn Nodes) -> Result<(Vec<Edit>, Self::Notes)> {
-        let Encoded { base, part, observer } = self;
-        let changes =
-            if part.is_linked() { Vec::new() } else { block::decode(nodes, base, &part.bytes, &[])? };
-        observer(&changes);
-        let for_next = if part.is_followed { changes.clone() } else { Vec::new() };
-        Ok((edits_of(changes), (part, for_next)))
+        let mut edits = Vec::new();
+        let (rest, notes) = self.edits_as_they_come(nodes, &mut |edit| edits.push(edit))?;
+        edits.extend(rest);
+        Ok((edits, notes))
     }
 
     fn edits_as_they_come(
@@ -76,11 +76,19 @@ impl RangeOfEdits for Encoded<'_> {
         nodes: &dyn Nodes,
         early: &mut dyn FnMut(Edit),
     ) -> Result<(Vec<Edit>, Self::Notes)> {
-        if self.part.is_linked() || self.part.is_followed {
-            return self.edits(nodes);
+        let (Encoded { base, part, observer }, mut changes) = (self, Vec::new());
+        if !part.is_linked() {
+            block::decode_each(nodes, base, &part.bytes, &[], &mut |change| {
+                changes.push(change);
+                if changes.len() == SHOWN_AT_ONCE && !part.is_followed {
+                    observer(&changes);
+                    changes.drain(..).for_each(|change| early(change.into()));
+                }
+            })?;
         }
-        block::decode_each(nodes, self.base, &self.part.bytes, &[], &mut |change| early(change.into()))?;
-        Ok((Vec::new(), (self.part, Vec::new())))
+        observer(&changes);
+        let for_next = if part.is_followed { changes.clone() } else { Vec::new() };
+        Ok((edits_of(changes), (part, for_next)))
     }
 
     fn is_slow(&self) -> bool {
