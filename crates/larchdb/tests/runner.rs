@@ -23,6 +23,7 @@ mod a_transaction_never_deadlocks;
 mod a_van_can_say_what_changed_overnight;
 mod a_van_stops_carrying_what_has_merged;
 mod a_working_copy_saves_just_its_edits;
+mod a_working_crew_sees_its_colleagues;
 mod a_write_replaces_only_what_it_saw;
 mod a_wrong_clock_expires_nothing;
 mod an_heir_stays_out_without_its_depot;

@@ -49,6 +49,8 @@ pub enum Theme {
     Recovery,
     /// Snapshots of a whole disk, which are restored or used beside the original.
     Snapshots,
+    /// Mainline reaches a van that has saves, and does not seal them.
+    Serving,
 }
 
 impl Theme {
@@ -57,6 +59,9 @@ impl Theme {
         Theme::value_variants()
     }
 }
+
+/// Lower seeds have that theme only if it is required, and so stand for the histories that the journal cites them for.
+const FIRST_SERVING_SEED: u64 = 111_000_000;
 
 /// Sequences that chance alone would seldom put together. Their steps are spread among the others, in order.
 /// `V` and `W` are vans, `D` and `E` depots, `K` is a key, each `X` is some value, and every `Y` is the same one.
@@ -131,6 +136,24 @@ const MOTIFS: &[(&[Theme], &str)] = &[
         "V/t set K X; V merge t; V mirror; V undo; V+ set K X",
     ),
     (&[Theme::Files], "V set K Y; V sync D; V export; V reimport K X; V set K Y; D set K X"),
+    (&[Theme::Serving], "V set j X; D set k X; D integrate; V hear D; V set K X"),
+    (&[Theme::Serving], "V set k Y; V send D; V set j X; V hear D; V set K X; V set K Y"),
+    (
+        &[Theme::Serving],
+        "D set K Y; V sync D; V set K X; D set K X; D integrate; D set K Y; D integrate; V hear D",
+    ),
+    (
+        &[Theme::Serving, Theme::Undo],
+        "V set k X; V commit; V set j X; D set k X; D integrate; V hear D; V undo; V undo",
+    ),
+    (
+        &[Theme::Serving, Theme::Snapshots],
+        "V set j X; D set k X; D integrate; V hear D; V mirror; V set j X; V+ set K X",
+    ),
+    (
+        &[Theme::Serving, Theme::Images],
+        "V set k X; D set j X; D integrate; V hear D; V image; V set K X; V restore",
+    ),
 ];
 
 /// The words that one history draws from.
@@ -146,8 +169,8 @@ struct Cast {
 pub fn invent(seed: u64, themes: &[Theme], required: &[Theme]) -> History {
     let random = &mut Random::new(seed);
     let in_twenty = random.pick(&[4, 7, 7, 12]);
-    let themes =
-        Theme::all().iter().filter(|it| random.below(20) < in_twenty && themes.contains(it)).collect_vec();
+    let drawn = Theme::all().iter().filter(|it| **it != Theme::Serving || seed >= FIRST_SERVING_SEED);
+    let themes = drawn.filter(|it| random.below(20) < in_twenty && themes.contains(it)).collect_vec();
     let has = |theme| themes.contains(&&theme) || required.contains(&theme);
     let start = match (has(Theme::Fields), has(Theme::Switches)) {
         // Whole values are compared byte for byte, and the model's files have one spelling.
@@ -159,6 +182,9 @@ pub fn invent(seed: u64, themes: &[Theme], required: &[Theme]) -> History {
     let mut cast = Cast::new(random, start, has(Theme::Branches));
     if has(Theme::Nesting) && start != Start::Letters {
         cast.values.extend([".~~", ".~~", ".y."]);
+    }
+    if has(Theme::Serving) {
+        cast.keys = &["k", "j"];
     }
     if has(Theme::WriteOffs) && cast.depots.len() == 1 {
         cast.depots.push(DEPOTS[1].into());

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use larchdb::{Bytes, CommitId, Origin};
+use larchdb::{Bytes, CommitId, MainlineId, Origin};
 
 use crate::oracle::{Commits, Deed, Intent, Sight, Stint};
 use crate::{Sides, Value};
@@ -16,10 +16,12 @@ pub type Notebooks = BTreeMap<String, Notebook>;
 
 #[derive(Clone)]
 pub struct Notebook {
-    /// The branch as it last stood with no saves.
+    /// The branch beneath its saves.
     pub origin: Origin,
     pub sight: Sight,
     pub sealed: Contents,
+    /// What it was at the first of those saves, if it has followed mainline since.
+    pub start: Option<Start>,
     /// Whether the replica merged by field when it was last read.
     pub merges_fields: bool,
     saves: Contents,
@@ -42,6 +44,13 @@ pub struct Notebook {
     pub file: Option<File>,
     /// How the branch spelt each key's value under its saves.
     pub sealed_texts: BTreeMap<&'static str, Option<Bytes>>,
+}
+
+#[derive(Clone)]
+pub struct Start {
+    pub mainline: MainlineId,
+    pub sight: Sight,
+    pub sealed: Contents,
 }
 
 pub type Rows = BTreeMap<&'static str, Value>;
@@ -96,6 +105,7 @@ impl Notebook {
             origin,
             sight,
             sealed,
+            start: None,
             merges_fields,
             saves: BTreeMap::new(),
             errand: Vec::new(),
@@ -113,6 +123,11 @@ impl Notebook {
 
     pub fn shows(&self, key: &str) -> &Sides {
         self.saves.get(key).unwrap_or(&self.sealed[key])
+    }
+
+    /// The keys that have been saved since the last commit, even if they are back where they began.
+    pub fn saved_keys(&self) -> impl Iterator<Item = &'static str> {
+        self.saves.keys().copied()
     }
 
     pub fn contents(&self) -> Contents {
@@ -181,6 +196,7 @@ impl Notebook {
     /// The replica is in another place than before, and so can tell that it is a copy.
     pub fn notice_copy(&mut self) {
         self.is_copied = self.stint.is_open();
+        self.stint.is_copied = self.is_copied;
         if self.is_copied {
             self.moves.clear();
         }

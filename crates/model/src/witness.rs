@@ -4,12 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 use larch_trust::PublicKey;
-use larchdb::{CommitId, KeyWrite, MainlineId, Replica, Snapshot};
+use larchdb::{CommitId, KeyWrite, MainlineId, Origin, Replica, Snapshot};
 
 use crate::actions::known_key;
 use crate::keys::Keys;
 use crate::machine::Machine;
-use crate::notebook::{Contents, KEYS, Notebook};
+use crate::notebook::{Contents, KEYS, Notebook, Start};
 use crate::oracle::{Commits, Deed, Grain, Intent, Occasion, Oracle, Sight};
 use crate::value::FIELDS;
 use crate::violation::Checked;
@@ -86,6 +86,13 @@ impl Witness {
 
         let (sight, own) = sight_of(&snapshot, replica.name(), name)?;
         let mut made = own.into_iter().filter(|id| !self.commits.contains(id)).collect_vec();
+        if made.is_empty() && origin.has_saves && origin.mainline != notebook.origin.mainline {
+            return follow_beneath(notebook, origin, sight, found);
+        }
+        self.require_saves_unmoved(notebook)?;
+        // The saves have seen only what the branch held when they began.
+        let start = notebook.start.take();
+        let first_sight = start.as_ref().map_or(&notebook.sight, |start| &start.sight).clone();
         self.commits.extend(&made);
         notebook.made.extend(&made);
         // A van may report its mainline beside the branch, which then meets that commit only in mainline.
@@ -95,14 +102,14 @@ impl Witness {
             })
         };
         made.retain(|id| !(sight.merged.contains(id) && is_report(id)));
-        let mut under = notebook.sight.pending.clone();
+        let mut under = first_sight.pending.clone();
         for &id in &made {
             self.origins.insert(id, (replica.key(), under.clone()));
             under.insert(id);
         }
         if let Some(&first) = made.first() {
             notebook.unmerged.extend(notebook.stint.undone());
-            self.oracle.record_stint(first, std::mem::take(&mut notebook.stint), &notebook.sight);
+            self.oracle.record_stint(first, std::mem::take(&mut notebook.stint), &first_sight);
         }
         let imported = std::mem::take(&mut notebook.imported);
         let committed = std::mem::take(&mut notebook.committed);
@@ -136,9 +143,12 @@ impl Witness {
                 self.oracle.judge_unsealed(&deeds, &notebook.sight)?;
                 continue;
             };
-            let occasion = Occasion { commit, author: replica.name(), sight: &notebook.sight, grain };
+            let start = start.as_ref().filter(|_| made.first() == Some(&commit));
+            let (made_on, sight) =
+                start.map_or((notebook.origin.mainline, &notebook.sight), |it| (it.mainline, &it.sight));
+            let occasion = Occasion { commit, author: replica.name(), sight, grain };
             for deed in deeds {
-                let mainline = self.mainlines.get(&notebook.origin.mainline);
+                let mainline = self.mainlines.get(&made_on);
                 let held = mainline.and_then(|(_, contents)| contents.get(str::from_utf8(&deed.key).ok()?));
                 let mut edits = imported.iter().filter(|it| it.key == deed.key).flat_map(Deed::cells);
                 let (key, is_imported) =
@@ -151,6 +161,17 @@ impl Witness {
         Fault::WrongView.unless(!origin.has_saves, || format!("{name} has saves that nobody made"))?;
         (notebook.origin, notebook.sight, notebook.sealed) = (origin, sight, found);
         Ok(())
+    }
+
+    /// A save that is still to be committed on an older mainline must have found its key as it was there.
+    fn require_saves_unmoved(&self, notebook: &Notebook) -> Checked {
+        let Some(start) = &notebook.start else { return Ok(()) };
+        notebook.saved_keys().try_for_each(|key| {
+            let [then, now] = [start.mainline, notebook.origin.mainline]
+                .map(|id| self.mainlines.get(&id).map(|it| &it.1[key]));
+            let is_unmoved = start.sealed[key] == notebook.sealed[key] && then == now;
+            Fault::Lost.unless(is_unmoved, || format!("{key} has moved beneath a save that is not sealed"))
+        })
     }
 
     /// Whether a branch of this replica may let go of the commit. Writing off another member's barred commit takes
@@ -183,6 +204,7 @@ impl Witness {
             }
         }
         for (name, notebook) in &machine.notebooks {
+            self.require_saves_unmoved(notebook)?;
             let mainline = self.mainlines.get(&notebook.origin.mainline);
             for (key, found) in &notebook.sealed {
                 let held = mainline.map(|(_, held)| &held[key]);
@@ -301,6 +323,26 @@ impl Witness {
     pub fn mainline(&self, machine: &Machine) -> Checked<&(Commits, Contents)> {
         Ok(&self.mainlines[&mainline_of(machine)?.origin().mainline])
     }
+}
+
+/// Notes that a branch has taken a newer mainline, and has sealed nothing.
+fn follow_beneath(notebook: &mut Notebook, origin: Origin, sight: Sight, found: Contents) -> Checked {
+    let keeps_all = notebook.sight.all().all(|id| sight.holds(id));
+    Fault::Lost.unless(keeps_all, || "a branch has dropped a commit from beneath its saves".into())?;
+    let (mainline, sealed) = (notebook.origin.mainline, notebook.sealed.clone());
+    notebook.start.get_or_insert(Start { mainline, sight: notebook.sight.clone(), sealed });
+    (notebook.origin, notebook.sight) = (Origin { has_saves: false, ..origin }, sight);
+    for (key, shown) in found {
+        if notebook.saved_keys().contains(&key) {
+            let saved = notebook.shows(key);
+            Fault::WrongView
+                .unless(shown == *saved, || format!("{key}={shown}, but was saved as {saved}"))?;
+        } else {
+            notebook.sealed_texts.remove(key);
+            notebook.sealed.insert(key, shown);
+        }
+    }
+    Ok(())
 }
 
 /// What a line of history says that mainline held.

@@ -368,6 +368,38 @@ fn a_row_that_repeats_a_worked_out_side_arrives_after_merging_by_field_is_turned
 }
 
 #[test]
+fn a_text_in_place_of_a_new_record_returns_none_of_its_fields() {
+    ends("j=Byp|T", "records; v1 set j Axp; v1 set j T; v1 image; v1 set j Byp; v1 sync d2; v1 restore");
+}
+
+#[test]
+fn a_resolution_of_the_conflict_that_a_doubt_made_is_no_put_back() {
+    let doubted =
+        "v3 set j B; v3 mirror; v3 undo; v3+ send d1; v4 load d1; v4 set j C; v1 sync d1; v3 sync d1";
+    ends("j=-|B", &format!("{doubted}; v4 load d1; v1 set j -; v4 set j B"));
+}
+
+#[test]
+fn an_images_save_does_not_settle_the_conflict_that_its_original_made_of_it() {
+    let imaged = "records; v3 export; v3 set k ..q; v3 sync d1; v3 set k .~~; v3 snapshot";
+    ends("k=Axq|A~~", &format!("{imaged}; v3 set k ..q; v3 reimport k .~~; v3 sync d1; v3 restore"));
+}
+
+#[test]
+fn undoing_a_merge_casts_no_doubt_on_another_crews_commit_in_it() {
+    let resolved = "v2 set j B; v1 set j C; v1 send v2; v2 adopt v1; v2/t set j D; v2 undo; d1 revoke v1";
+    ends("j=B|C|D", &format!("{resolved}; v2 sync d1; v2 merge t; v2 mirror; v2 undo"));
+}
+
+/// Expected to fail: S111.
+#[test]
+#[should_panic(expected = "to Axq|Byq|Cxq")]
+fn a_row_that_repeats_a_side_leaves_the_other_sides_as_they_showed() {
+    let disputed = "records; v1 set k Byp; v2 put k ..q; d1 set k ..q; v2 get d1; d1 fields on; d1 set k C..";
+    ends("k=Axq|Byp|Cxq", &format!("{disputed}; v1 send d1; v2 load d1; v2 import k ..q"));
+}
+
+#[test]
 fn an_undone_merge_leaves_its_resolution_and_not_the_pick_that_it_resolved() {
     let resolved = "d1 set k B; v1 sync d1; v1 set k -; v1/t pick 1; v1/t set k C; v1 merge t";
     ends("k=-|C", &format!("{resolved}; v1 mirror; v1 undo; v1 sync d1"));

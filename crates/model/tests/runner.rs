@@ -14,6 +14,7 @@ mod known_histories_end_right;
 mod parts;
 mod rare_meetings_end_right;
 mod rulings_made_apart_cost_no_write;
+mod saves_stay_open_while_mainline_moves;
 mod slips_are_reviewed_at_depots_apart;
 mod spellings_make_no_conflict;
 mod support;

@@ -122,6 +122,10 @@ impl Known {
             let mut made: Vec<_> = new.map(|id| read_made(replica, id)).try_collect()?;
             // A write-off is made on mainline alone, after the saves are sealed, and so may be lower than their commit.
             made.sort_by_key(|it| (it.purpose == Purpose::WritesOff, it.id));
+            if made.is_empty() && origin.has_saves && origin.mainline != branch.sealed.origin.mainline {
+                let found = Seen { origin, sight: Sight { merged, pending }, commits, contents };
+                return branch.followed_beneath(history, found, replica.status()?.unsealed_edits).map(Some);
+            }
             let is_home = name == replica.default_branch();
             if !branch.may_shrink {
                 history.check_covers(&branch.sealed.commits, &commits)?;

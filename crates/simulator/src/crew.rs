@@ -197,8 +197,12 @@ impl World {
         let branch = replica.branch(name)?;
         let meant: BTreeMap<_, _> =
             edits.iter().map(|it| (it.key.clone(), Value::read(it.value.as_ref()))).collect();
-        // Restating seals earlier saves, and one audit cannot follow both that and this save.
-        if !self.restatable(index, &branch, meant.clone())?.is_empty() {
+        // Restating seals earlier saves, as does a save to a moved key. One audit cannot follow both that and this save.
+        let model = self.machines[index].known.branches.get(name).filter(|it| it.start.is_some());
+        let seals = model.is_some_and(|it| {
+            meant.len() > 100 || meant.keys().any(|key| it.may_have_moved(&self.history, key))
+        });
+        if seals || !self.restatable(index, &branch, meant.clone())?.is_empty() {
             branch.commit("")?;
             if !self.audit(index) {
                 return Ok(String::new());

@@ -90,7 +90,7 @@ impl Node {
         }
     }
 
-    /// Merges mainline into the default branch. If it has saves, that takes `may_seal`.
+    /// Merges mainline into the default branch. Without `may_seal`, it goes beneath any saves, or waits.
     pub(super) async fn update_branch(&self, may_seal: bool) -> Result<()> {
         self.write_branch(move |node, turn| node.update_branch_under(turn, may_seal)).await
     }

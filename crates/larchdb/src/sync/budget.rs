@@ -27,7 +27,13 @@ impl Budget {
     }
 
     pub fn spend(&mut self) {
+        self.spend_part(1.0);
+    }
+
+    /// For something that counts as that `share` of one.
+    pub fn spend_part(&mut self, share: f64) {
         let now = Instant::now();
-        self.paid_up_at = (self.paid_up_at.max(now) + self.every).min(now + self.slack + self.every);
+        self.paid_up_at =
+            (self.paid_up_at.max(now) + self.every.mul_f64(share)).min(now + self.slack + self.every);
     }
 }

@@ -19,6 +19,9 @@ schema! {
     DOUBTED = "doubted/", String => ();
     /// For each branch that has saved since its last commit.
     STINTS = "stint/", String => Stint;
+    /// For a branch that has followed mainline beneath its saves: the head that they will be committed on. Without it
+    /// they are committed on the newer one, which has the same states for their keys.
+    STINT_STARTS = "stint-start/", String => BranchHead, Drop;
     /// Local commits whose merge into the default branch is undone, by the last word that a commit gave on them.
     UNMERGED = "unmerged/", CommitId => ();
     /// The words that the default branch's next commit will give.

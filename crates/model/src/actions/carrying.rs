@@ -48,27 +48,32 @@ pub fn sync(scene: &mut Scene) -> Checked<bool> {
 
 /// The peer is given a bundle of the commits that mainline lacks. Nothing comes back.
 pub fn send(scene: &mut Scene) -> Checked<bool> {
-    ends(scene).map_or(Ok(false), |[near, far]| carry(scene, &near, &Scope::Commits, &far))
+    ends(scene).map_or(Ok(false), |[near, far]| carry(scene, &near, &Scope::Commits, &far, true))
 }
 
 /// The peer makes a bundle of whatever this machine lacks. Nothing goes the other way.
 pub fn get(scene: &mut Scene) -> Checked<bool> {
     let Some([near, far]) = ends(scene) else { return Ok(false) };
     let request = near.write_bundle(&Scope::Commits, std::io::sink())?;
-    carry(scene, &far, &Scope::Reply(Box::new(request)), &near)
+    carry(scene, &far, &Scope::Reply(Box::new(request)), &near, true)
 }
 
 /// The peer's whole mainline arrives in a bundle.
 pub fn load(scene: &mut Scene) -> Checked<bool> {
-    ends(scene).map_or(Ok(false), |[near, far]| carry(scene, &far, &Scope::Whole, &near))
+    ends(scene).map_or(Ok(false), |[near, far]| carry(scene, &far, &Scope::Whole, &near, true))
 }
 
-fn carry(scene: &mut Scene, from: &Replica, scope: &Scope, to: &Replica) -> Checked<bool> {
+/// The same, but the van keeps its saves open, as one that is served does between two seals.
+pub fn hear(scene: &mut Scene) -> Checked<bool> {
+    ends(scene).map_or(Ok(false), |[near, far]| carry(scene, &far, &Scope::Whole, &near, false))
+}
+
+fn carry(scene: &mut Scene, from: &Replica, scope: &Scope, to: &Replica, may_seal: bool) -> Checked<bool> {
     let mut bytes = Vec::new();
     if unless_shut_out(scene, from.write_bundle(scope, &mut bytes))?.is_none() {
         return Ok(false);
     }
-    let applied = match to.apply_bundle(&bytes[..]) {
+    let applied = match to.apply_bundle_sealing(&bytes[..], may_seal) {
         // A mainline counts only on the word of a key in good standing, and a bundle cannot ask for a new word.
         Err(Error::Refused(_)) if knows_of_a_lost_depot_key(from)? || knows_of_a_lost_depot_key(to)? => None,
         // The bundle's ruling may replace one that had undone a revocation, of which its own depot had not heard.

@@ -115,7 +115,7 @@ pub fn reimport(scene: &mut Scene) -> Checked<bool> {
         let change = Deed { key: key.into(), intent: Intent::Put, shown: old, written: new };
         deeds.extend(repeat(&change, shown, found, file.is_table)?);
         let replica = scene.replica();
-        scene.fleet.witness.oracle.note_import(replica.name(), change, shown);
+        scene.fleet.witness.oracle.note_import(replica.name(), change, file.is_table, shown);
     }
     let has_stamps = file.stamps.keys().any(|key| !file.is_table || file.rows[key].is_record());
     scene

@@ -79,6 +79,7 @@ pub const ACTIONS: &[Action] = {
         action(Machine, "send",      &[Machine],     3,  &[],                carrying::send),
         action(Van,     "get",       &[Machine],     2,  &[],                carrying::get),
         action(Van,     "load",      &[Depot],       2,  &[],                carrying::load),
+        action(Van,     "hear",      &[Depot],       7,  &[Serving],         carrying::hear),
         action(Depot,   "integrate", &[],            1,  &[],                upkeep::integrate),
         action(Depot,   "fields",    &[Switch],      2,  &[Switches],        upkeep::fields),
         action(Depot,   "write-off", &[],            1,  &[WriteOffs],       upkeep::write_off),

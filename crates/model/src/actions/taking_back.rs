@@ -40,10 +40,16 @@ pub fn undo(scene: &mut Scene) -> Checked<bool> {
             let is_gone = sight.pending.is_disjoint(&brought);
             Fault::WrongView
                 .unless(is_gone, || "the branch still holds the commits of an undone merge".into())?;
+            let replica = scene.replica();
+            let is_own = |id: &CommitId| {
+                replica.show(&id.to_string()).is_ok_and(|it| it.entry.summary.author == replica.name())
+            };
+            let (own, others): (Vec<_>, Vec<_>) = shared.into_iter().partition(is_own);
             let notebook = scene.notebook();
             notebook.sight.pending.retain(|id| !brought.contains(id));
             notebook.sight.merged.retain(|id| !brought.contains(id));
-            notebook.stint.tell(shared, Merge::Undone);
+            notebook.stint.tell(own, Merge::Undone);
+            notebook.stint.tell(others, Merge::Declined);
             let witness = &mut scene.fleet.witness;
             witness.undone.extend(&offered - &witness.offered_twice);
             witness.offered.retain(|id| !witness.undone.contains(id));

@@ -77,7 +77,7 @@ pub struct Entry {
     /// Even a doubted write replaces one whose merge was undone.
     pub is_unmerged: Whether,
     /// Whether it may have been a put-back until it was doubted. Crews may then have been shown neither it nor its targets.
-    was_put_back: bool,
+    pub was_put_back: bool,
 }
 
 impl Entry {
@@ -341,10 +341,17 @@ impl Entry {
         // An edit of fields does not say that their object is there, so it leaves a doubted creation in doubt.
         let has_room = |state: &Sides| state.0.iter().all(|it| it.has_room_for(field));
         if self.may_be_by_field() && has_room(&self.deed.shown) && has_room(&self.deed.written) {
-            let doubted = self.knew.iter().map(|&at| &earlier[at]).filter(|it| it.is_doubted.may);
-            for claim in doubted.flat_map(|it| &it.fields[field].replaces.may) {
+            let known = || self.knew.iter().map(|&at| &earlier[at]);
+            for claim in known().filter(|it| it.is_doubted.may).flat_map(|it| &it.fields[field].replaces.may)
+            {
                 if !has_room(&earlier[claim.0].deed.written) {
                     replaces.must.remove(claim);
+                    // It surely leaves the absence, unless it rests on a write that has done away with that.
+                    let mut others = known().filter(|it| !it.is_doubted.must);
+                    if self.edits_fields() && !others.any(|it| it.fields[field].replaces.may.contains(claim))
+                    {
+                        replaces.may.remove(claim);
+                    }
                 }
             }
         }

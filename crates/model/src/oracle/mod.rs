@@ -112,8 +112,17 @@ pub struct Oracle {
     /// For each key, in the order in which they were done. The first is the key's absence at the start.
     entries: BTreeMap<Bytes, Vec<Entry>>,
     stints: Stints,
-    /// For each author, the edits that its files have brought. Each has whether its receipt may stand for any value.
-    imports: BTreeMap<String, Vec<(Deed, bool)>>,
+    /// For each author, the edits that its files have brought.
+    imports: BTreeMap<String, Vec<Import>>,
+}
+
+#[derive(Clone)]
+struct Import {
+    edit: Deed,
+    /// Whether it changed only cells of a table's row, and so says nothing of the record's other fields.
+    is_of_cells: bool,
+    /// Whether its receipt may stand for any value.
+    is_vague: bool,
 }
 
 impl Oracle {
@@ -121,9 +130,11 @@ impl Oracle {
     pub fn record(&mut self, occasion: Occasion, deed: Deed, on_mainline: Option<&Sides>) {
         let entries = self.entries.entry(deed.key.clone()).or_insert_with(|| vec![Entry::absence()]);
         let imports =
-            self.imports.get(occasion.author).into_iter().flatten().filter(|it| it.0.key == deed.key);
-        let cells = imports.flat_map(|(edit, is_vague)| {
-            edit.cells().map(|(field, value)| (field, Some(value).filter(|_| !*is_vague)))
+            self.imports.get(occasion.author).into_iter().flatten().filter(|it| it.edit.key == deed.key);
+        let cells = imports.flat_map(|Import { edit, is_of_cells, is_vague }| {
+            edit.cells()
+                .filter(|(field, _)| *field < FIELDS || !*is_of_cells)
+                .map(|(field, value)| (field, Some(value).filter(|_| !*is_vague)))
         });
         let cells = Vec::from_iter(cells);
         for entry in entries.iter_mut().filter(|_| !cells.is_empty()) {
@@ -148,10 +159,11 @@ impl Oracle {
 
     /// Notes an edit in a file that `author` has imported. A write of the same cell cannot be told from it.
     /// Nor can any write there, once an import has found that its edit may have been made before.
-    pub(crate) fn note_import(&mut self, author: &str, edit: Deed, shown: &Sides) {
+    pub(crate) fn note_import(&mut self, author: &str, edit: Deed, is_table: bool, shown: &Sides) {
         let (key, imports) = (edit.key.clone(), self.imports.entry(author.into()).or_default());
-        imports.push((edit, false));
-        for (edit, is_vague) in imports.iter_mut().filter(|it| it.0.key == key) {
+        let is_of_cells = is_table && edit.shown.0.iter().chain(&edit.written.0).all(Value::is_record);
+        imports.push(Import { edit, is_of_cells, is_vague: false });
+        for Import { edit, is_vague, .. } in imports.iter_mut().filter(|it| it.edit.key == key) {
             let is_added = edit.shown == Value::Absent.into();
             let has_it = |state: &Sides| {
                 (is_added && state.0.iter().any(|it| *it != Value::Absent))

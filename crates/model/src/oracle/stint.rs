@@ -20,6 +20,8 @@ pub struct Stint {
     returned: Bounds<Bytes>,
     merges: BTreeMap<CommitId, Merge>,
     is_blurred: bool,
+    /// Whether its saves were found on a copy that can tell what it is, and so are joins.
+    pub is_copied: bool,
 }
 
 /// What has become of the merge of a local commit into the default branch.
@@ -31,6 +33,8 @@ pub enum Merge {
     Redone,
     /// A copy of the disk found it there, and the original could still have undone it.
     Copied,
+    /// The crew undid it, but the commit is another member's. That casts no doubt on it.
+    Declined,
 }
 
 impl Stint {
@@ -83,7 +87,10 @@ impl Stint {
 
     /// The commits whose merge it has undone.
     pub fn undone(&self) -> impl Iterator<Item = CommitId> {
-        self.merges.iter().filter(|(_, word)| **word == Merge::Undone).map(|(id, _)| *id)
+        self.merges
+            .iter()
+            .filter(|(_, word)| matches!(word, Merge::Undone | Merge::Declined))
+            .map(|(id, _)| *id)
     }
 
     /// Notes that a command failed with the disk, so that any of what is noted here may not have happened.
@@ -205,7 +212,11 @@ impl Stints {
             let has_taken_back = bound.of(&stint.returned).contains(&deed.key)
                 || writes.iter().map(|&it| &entries[it]).any(is_put_back);
             let agrees = writes.iter().map(|&it| &entries[it].deed).any(|its| {
+                // A row or a pick that adds a side saves the whole conflict.
+                let opens_a_conflict =
+                    its.intent == Intent::Join && !stint.is_copied && !its.written.0.is_subset(&its.shown.0);
                 its.written == deed.written
+                    && !opens_a_conflict
                     && (bound == Bound::Must || !matches!(its.intent, Intent::Unknown(_)))
             });
             // A revert that ends the twin's stint goes back to what its target had replaced.

@@ -50,13 +50,20 @@ pub fn of_branch(entries: &[Entry], sight: &Sight, found: &Sides, on_mainline: O
     claims
         .iter()
         .try_for_each(|(field, claims)| require_all(found, *field, claims.must.iter().filter(is_own)))?;
-    // Only a depot can work out a withdrawal or a doubt, or tell which fields of mainline's value anybody changed.
+    // Only a depot can work out a withdrawal, doubted or not, or tell which fields of mainline's value anybody changed.
     let is_settled = on_mainline.is_some_and(|held| !held.is_conflict());
     let mut pending = entries.iter().filter(|it| it.commit.is_some_and(|id| sight.pending.contains(&id)));
     let is_plain = case.gone.may.is_empty()
-        && !entries.iter().any(|it| it.is_doubted.may)
+        && !entries.iter().any(|it| it.was_put_back)
         && (case.fields().start == WHOLE || (is_settled && pending.all(Entry::edits_fields)));
-    if is_plain && !case.has_holes { case.allow_only(found, &claims) } else { Ok(()) }
+    if !is_plain || case.has_holes {
+        return Ok(());
+    } else if !entries.iter().any(|it| it.is_doubted.may) {
+        return case.allow_only(found, &claims);
+    }
+    // Nor can a branch tell which of mainline's sides a doubted write was keeping, and will take along.
+    let own = on_mainline.map(|held| if held.is_conflict() { &found.0 - &held.0 } else { found.0.clone() });
+    own.map_or(Ok(()), |own| case.allow_only(&Sides(own), &claims))
 }
 
 /// The fields in which a branch with that `sight` may be wrong to show what it does.

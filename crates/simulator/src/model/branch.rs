@@ -53,8 +53,10 @@ pub enum Purpose {
 
 #[derive(Clone)]
 pub struct BranchModel {
-    /// The branch when it last had no saves.
+    /// The branch beneath its saves.
     pub sealed: Seen,
+    /// What that was at the first of them, if it has followed mainline since.
+    pub start: Option<Seen>,
     /// That, with the acknowledged saves since.
     pub working: Contents,
     pub doubts: Vec<Doubt>,
@@ -76,6 +78,7 @@ impl BranchModel {
         let (working, doubts, errand) = (sealed.contents.clone(), Vec::new(), Vec::new());
         BranchModel {
             sealed,
+            start: None,
             working,
             doubts,
             stint: Stint::default(),
@@ -89,6 +92,40 @@ impl BranchModel {
 
     pub fn has_moved(&self, origin: &Origin) -> bool {
         (origin.mainline, &origin.commits) != (self.sealed.origin.mainline, &self.sealed.origin.commits)
+    }
+
+    /// The branch has moved to a newer mainline, on which it was `found` with so many `edits` still unsealed.
+    pub fn followed_beneath(&self, history: &History, found: Seen, edits: u64) -> Checked<BranchModel> {
+        history.check_covers(&self.sealed.commits, &found.commits)?;
+        let all = self.candidates().map(|contents| difference(&self.sealed.contents, contents));
+        let is_shown =
+            |saves: &Change| saves.iter().all(|(key, (_, new))| sides(&found.contents, key) == new);
+        // Mainline may have brought the very value of a save that failed.
+        let saves = all.filter(is_shown).find(|saves| saves.len() as u64 == edits);
+        let saves = saves
+            .ok_or_else(|| Problem::of(Check::SavesSurvive, "it follows without its saves".to_owned()))?;
+        let mut moved = self.clone();
+        moved.blur_if_a_save_failed();
+        moved.doubts.clear();
+        moved.start.get_or_insert_with(|| self.sealed.clone());
+        (moved.working, moved.sealed) = (found.contents.clone(), found);
+        for (key, (old, _)) in saves {
+            moved.sealed.contents.insert(key, old);
+        }
+        moved.sealed.contents.retain(|_, state| *state != Value::Absent.into());
+        trace::note("work: a branch follows beneath its saves", "");
+        Ok(moved)
+    }
+
+    /// Whether the key may have another state than when the saves began, in mainline or beneath them. The sides of a
+    /// conflict may have gained authors.
+    pub fn may_have_moved(&self, history: &History, key: &[u8]) -> bool {
+        self.start.as_ref().is_some_and(|start| {
+            let states = |it: &Seen| {
+                [sides(&it.contents, key), history.sides_on(it.origin.mainline, key)].map(Sides::clone)
+            };
+            states(start) != states(&self.sealed) || states(start).iter().any(Sides::is_conflict)
+        })
     }
 
     /// The acknowledged saves, and those with each one that is in doubt.
@@ -172,6 +209,16 @@ impl BranchModel {
         keeps_saves: bool,
         now: &Commits,
     ) -> Checked {
+        // The saves have seen only what the branch held when they began.
+        let start = self.start.take().unwrap_or_else(|| self.sealed.clone());
+        let saved = difference(&self.sealed.contents, &self.working);
+        let is_moved = |key: &&Bytes| {
+            start.origin.mainline != self.sealed.origin.mainline
+                && history.sides_on(start.origin.mainline, key)
+                    != history.sides_on(self.sealed.origin.mainline, key)
+        };
+        let moved = saved.keys().find(is_moved);
+        Check::SavesSurvive.require(moved.is_none(), || format!("{moved:?} has moved beneath its save"))?;
         // An image of a disk that seals the same saves as its original makes the very same commit.
         let is_repeat = |id: &CommitId| {
             let Some(commit) = history.commits.get(id) else { return false };
@@ -181,19 +228,21 @@ impl BranchModel {
                 .map(|it| (it.key.clone(), (it.shown.clone(), it.written.clone())));
             let written: Change = written.collect();
             commit.author == author
-                && commit.saw == self.sealed.commits
+                && commit.saw == start.commits
                 && self.candidates().any(|saves| difference(&self.sealed.contents, saves) == written)
         };
         let has_repeated = is_copy && now.difference(&self.sealed.commits).any(is_repeat);
         self.blur_if_a_save_failed();
+        self.stint.is_copied = self.is_copied;
         match made.first() {
             Some(first) => {
-                history.oracle.record_stint(first.id, std::mem::take(&mut self.stint), &self.sealed.sight)
+                history.oracle.record_stint(first.id, std::mem::take(&mut self.stint), &start.sight)
             }
             None if has_repeated => self.stint = Stint::default(),
             None => {}
         }
-        let (mut sight, mut saw) = (self.sealed.sight.clone(), self.sealed.commits.clone());
+        let mut under = if has_repeated { &self.sealed } else { &start };
+        let (mut sight, mut saw) = (under.sight.clone(), under.commits.clone());
         let mut shown = self.sealed.contents.clone();
         let sealing = made.iter().find(|it| it.purpose == Purpose::Seals).map(|it| it.id);
         if sealing.is_none() && !has_repeated && !keeps_saves && self.unpredicted().next().is_none() {
@@ -221,7 +270,7 @@ impl BranchModel {
                     .map(|()| Vec::new())?,
             };
             let occasion = Occasion { commit: id, author, sight: &sight, grain: history.grain };
-            let mainline = history.mainlines.get(&self.sealed.origin.mainline);
+            let mainline = history.mainlines.get(&under.origin.mainline);
             for deed in deeds {
                 let held = mainline.map(|it| sides(&it.contents, &deed.key));
                 history.oracle.record(occasion, deed, held);
@@ -237,6 +286,10 @@ impl BranchModel {
                 follows.extend(history.commits[lost].follows.iter().chain([lost]));
             }
             history.commits.insert(id, Commit { author: author.into(), saw: saw.clone(), follows });
+            if under.origin.mainline != self.sealed.origin.mainline {
+                under = &self.sealed;
+                (sight, saw) = (under.sight.clone(), under.commits.clone());
+            }
             Rc::make_mut(&mut saw).insert(id);
             sight.pending.insert(id);
             if purpose == Purpose::Seals {

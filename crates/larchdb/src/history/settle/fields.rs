@@ -110,6 +110,15 @@ pub fn guessed_fields(mainline: &State, save: &Update, sameness: Sameness) -> Ve
     outermost.map(|field| fields.path(field)).collect()
 }
 
+/// Whether some field that `net` leaves alone had another value `meanwhile`. One that has no object to be in does not count.
+pub fn returns_a_field(meanwhile: &State, net: &Update) -> bool {
+    let values = [meanwhile, &net.old, &net.new].map(|state| state.values().cloned().collect_vec());
+    let mut fields = Fields::of(values.iter().flatten(), Sameness::ByValue);
+    let [meanwhile, old, new] = values.map(|values| fields.distinct_parts(&values));
+    itertools::izip!(meanwhile, old, new)
+        .any(|(other, old, new)| other != old && old == new && old != [Part::Outside])
+}
+
 /// `record` with the edit that made `to` of `from`, in each field that it has as `from` had it.
 pub fn with_edit(record: &Option<Bytes>, from: &Option<Bytes>, to: &Option<Bytes>) -> Option<Bytes> {
     let mut fields = Fields::of([record, from, to].into_iter(), Sameness::ByValue);

@@ -16,7 +16,7 @@ use crate::limits::limits;
 use crate::replica::commits::Commits;
 use crate::replica::room::{Holding, Use};
 use crate::replica::{Lock, commit_if_any, current, days, undo};
-use crate::tables::{BARRED, OVERNIGHT, TALLY};
+use crate::tables::{BARRED, OVERNIGHT, STINT_STARTS, TALLY};
 
 /// Of the commits of deleted branches, a van keeps one edit for so many keys however old they are.
 /// With its old value, that is a thirtieth of the data.
@@ -137,7 +137,9 @@ impl Holdings<'_> {
 /// The commits that a branch, a tag, undo or the inbox names. Those that have merged leave the inbox and the bar.
 fn needed_commits(session: &Session, batch: &mut Batch) -> Result<BTreeSet<CommitId>> {
     let mut needed = BTreeSet::from_iter(undo::commits_of_earlier_heads(session)?);
-    for item in tables::BRANCHES.all(session).chain(tables::TAGS.all(session)) {
+    for item in
+        tables::BRANCHES.all(session).chain(tables::TAGS.all(session)).chain(STINT_STARTS.all(session))
+    {
         needed.extend(item?.1.pending(session, &[])?);
     }
     let commits = Commits::read(session)?;

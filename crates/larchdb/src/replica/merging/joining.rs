@@ -83,7 +83,11 @@ impl HeadEdit<'_> {
     }
 
     /// A join is a write of its own, so an earlier save to its key is sealed first.
-    pub(in crate::replica) fn save_with_joins(&mut self, after: Version, restated: Restated) -> Result<()> {
+    pub(in crate::replica) fn save_with_joins(
+        &mut self,
+        mut after: Version,
+        restated: Restated,
+    ) -> Result<()> {
         let saves = Change { before: self.head.sealed, after: self.head.working };
         self.check_sides(saves.after, after, true)?;
         let mut follows_a_save = false;
@@ -93,7 +97,7 @@ impl HeadEdit<'_> {
                 follows_a_save || new.is_some() && saves.touches(&self.session, &[key])? == [true];
         }
         if follows_a_save {
-            self.seal("")?;
+            after = self.seal_before(after)?;
         }
         self.save_restating(after, restated)
     }
@@ -103,14 +107,18 @@ impl HeadEdit<'_> {
         if !self.head.has_saves() {
             return Ok(None);
         }
+        self.at_stint_start(|edit| edit.commit_joins(message)).map(Some)
+    }
+
+    fn commit_joins(&mut self, message: &str) -> Result<CommitId> {
         let marks = self.draft().joins()?;
         if self.may_copy_saves {
-            return self.commit_marked(message, Vec::new(), marks).map(Some);
+            return self.commit_marked(message, Vec::new(), marks);
         }
         // Conflicts hold copies of their sides, so the branch shows them only once it follows mainline. A write
         // meanwhile replaces only the side that it saw.
         let whole = Change { before: self.head.sealed, after: self.head.working };
         let saves = whole.measure(&self.session, false, |_| Ok(()))?;
-        self.commit_as_saved(message, Vec::new(), saves, marks).map(Some)
+        self.commit_as_saved(message, Vec::new(), saves, marks)
     }
 }

@@ -38,7 +38,7 @@ impl Van {
         }
     }
 
-    /// Saves are otherwise sealed only about once a minute.
+    /// Saves are otherwise sealed only every few seconds.
     pub(in crate::sync) async fn seal_for_waiters(&self) -> Result<()> {
         let mut done = self.view().tickets.taken();
         loop {

@@ -34,7 +34,7 @@ const STEADY_WORK: Duration = Duration::from_secs(10);
 const IDLE: Duration = Duration::from_secs(10);
 /// Small steps beyond a night's worth come no closer than this, so that a trickle of commits all
 /// day does not make a mainline a second.
-const SMALL_STEP_EVERY: Duration = Duration::from_secs(10);
+const SMALL_STEP_EVERY: Duration = Duration::from_secs(3);
 const SMALL_STEP_BURST: u32 = 40;
 const MOST_AHEAD: usize = 256;
 /// How often a depot looks at how far its vans have come, while they are busy.
