@@ -180,3 +180,17 @@ That is right. The checker let an ordinary write replace the deletion, but did n
 and its commit must have replaced just that one value. Five doctored records show what it still refuses.
 
 That the lost run had this cause is an inference. A report now prints the writes, withdrawals and picks of the key, so that the next such breach can be read from the log alone.
+
+## The crew model's oracle around doubts and imports
+
+The author of the fixes made these changes, and they have had no second reader.
+
+| Change | Verdict |
+|---|---|
+| A branch's sides on a doubted key were not judged. Now only a side that its mainline has may be extra | Stricter. A doubted put-back is still a withdrawal that only a depot can work out |
+| An edit of fields on a doubted creation could keep or drop the absence under it. It must now keep it | Stricter |
+| A table's row that changes one cell let any later write of an equal record, or any write at all after two such rows, be an ordinary write in place of a put-back. Now only that cell counts | Stricter. An import that was undone still counts, since a copy of the disk may have it |
+| Crews respell a record that they go back to | Stricter |
+| A resolution may replace the deletion under a doubted creation, and an undone merge may drop a side that it had resolved | Looser, each for one case that the oracle had wrong: [S92](bugs/S92-a-conflict-lacks-a-side.md). Histories pin both ends |
+| A row that opens a conflict does not agree with its twin, and another crew's commit is not doubted by an undone merge | As strict, for the opposite end: [S110](bugs/S110-needless-sides-around-doubts.md) |
+| The unit test of a resting van moves the paused clock, and one of its routes grows | As strict. A van now finds a fleet quiet by its edits, and no longer by its head |

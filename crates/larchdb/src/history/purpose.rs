@@ -124,6 +124,7 @@ impl Purpose {
 }
 
 /// Why a commit is made, for people and for Larch.
+#[derive(Clone)]
 pub struct Reason {
     pub message: String,
     pub purpose: Purpose,

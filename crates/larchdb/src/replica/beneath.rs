@@ -10,8 +10,8 @@ use larch_store::Session;
 
 use super::HeadEdit;
 use super::save_times::SaveTimes;
-use crate::Result;
 use crate::history::{BranchHead, Change, Guesses, Mainline, Sight, Slice, Stint, Update, Version, held};
+use crate::{Error, Result};
 
 /// Each step rewrites the saves and the pending edits, and sealing does so again. More than this wait for the seal.
 const MOST_EDITS: usize = 256;
@@ -80,11 +80,21 @@ impl HeadEdit<'_> {
     }
 
     /// Has `seal` commit the saves on the head that their stint began on. The branch then follows as any sealed one does.
-    pub(super) fn at_stint_start<T>(&mut self, seal: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+    pub(super) fn at_stint_start<T>(&mut self, seal: impl Fn(&mut Self) -> Result<T>) -> Result<T> {
         let Some(start) = self.stint_start.take() else { return seal(self) };
         let (session, shown) = (self.session.clone(), self.head.clone());
-        self.move_saves(start, Change { before: shown.sealed, after: shown.working }.updates(&session))?;
-        let sealed = seal(self)?;
+        let saves = Change { before: shown.sealed, after: shown.working }.updates(&session);
+        let sealed = match self.move_saves(start, saves).and_then(|()| seal(self)) {
+            // No rescue mends the start, and the newer head has the same states beneath the saves.
+            Err(error)
+                if self.fresh.is_empty()
+                    && (error.is_on_this_disk() || matches!(error, Error::MissingChange(_))) =>
+            {
+                self.head = shown;
+                return seal(self);
+            }
+            sealed => sealed?,
+        };
         self.head = self.head.joined_near(Some(shown.working), &session, &self.fresh, shown.mainline, &[])?;
         Ok(sealed)
     }

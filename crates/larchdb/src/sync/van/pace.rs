@@ -24,7 +24,7 @@ const TRICKLE_SHARE: u64 = 16;
 /// So many steps of a trickle are taken at once, and then one in so long. A step with fewer edits than a quiet fleet
 /// makes in that time counts as part of one.
 const TRICKLE_BURST: u32 = 16;
-const TRICKLE_EVERY: Duration = Duration::from_secs(300);
+const TRICKLE_EVERY: Duration = Duration::from_secs(100);
 /// A van that rests judges this often whether the fleet is quiet again.
 const QUIET: Duration = Duration::from_secs(60);
 const LONGEST_REST: Duration = Duration::from_secs(1800);
