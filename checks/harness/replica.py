@@ -46,6 +46,8 @@ class Replica:
         self.directory = directory
         self.record = record
         self.life = 0
+        self.is_whole = True
+        """A device's root is that of its ranges, so it cannot be compared with another replica's."""
         self.peers: list[str] = []
         self.port: int | None = None
         self.http_port: int | None = None
@@ -197,7 +199,7 @@ class Replica:
                 if len(ports) == 2:
                     self.port, self.http_port = ports["listening"], ports["http"]
                     ready.set()
-            elif news["event"] in ("mainline", "failed", "refused"):
+            elif news["event"] in ("failed", "refused") or (news["event"] == "mainline" and self.is_whole):
                 self.record.note("serve", self.name, life, server=number, **news)
         if self.server is server:
             self.port = self.http_port = None

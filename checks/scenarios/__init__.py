@@ -7,6 +7,7 @@ from checks.cases import files, history, interfaces, links, mishaps
 from checks.cases.scene import play_cases
 from checks.harness.stage import Stage
 from checks.scenarios import (
+    attachments,
     crews,
     crowd,
     cuts,
@@ -51,6 +52,7 @@ SCENARIOS: dict[str, Callable[[Stage], None]] = {
     "delivery": delivery.run,
     "receipts": receipts.run,
     "review": review.run,
+    "attachments": attachments.run,
     "watches": watches.run,
     "manual": manual.run,
     "history": partial(play_cases, cases=history.CASES),

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use larch_store::MemoryDisk;
+use larchdb::bundle::Scope;
 use larchdb::sync::CloneOptions;
 use larchdb::{Access, Coverage, Error, ErrorKind, Goal, KeyRange, Reference, Replica, Role};
 
@@ -270,6 +271,38 @@ fn neighbours_carry_and_relay() {
     assert!(crew.wait(Goal::Delivered, Some(Duration::from_secs(90))).unwrap());
     assert!(has(&fleet.depot, &relayed));
     assert!(read(&crew, &at_depot, None).unwrap() == noise(2, PHOTO) && !has(&carrier, &at_depot));
+}
+
+#[test]
+fn bundles_carry_attachments_receipts_and_purges() {
+    let fleet = Fleet::with_keys(1);
+    let (second, crew, carrier) =
+        (fleet.join("depot-2", Role::Depot), fleet.van("van-1"), fleet.van("van-2"));
+    let carry = |from: &Replica, scope, to: &Replica| {
+        let mut file = Vec::new();
+        from.write_bundle(&scope, &mut file).unwrap();
+        (to.apply_bundle(&file[..]).unwrap().bundle, file.len())
+    };
+    let round = |first: &Replica, other: &Replica| {
+        let (request, out) = carry(first, Scope::Commits, other);
+        out + carry(other, Scope::Reply(request.into()), first).1
+    };
+    let (photo, damaged) = (attach(&crew, "photo", 1), attach(&crew, "damaged", 2));
+    let (empty, _) = home(&crew).attach("empty", &b""[..]).unwrap();
+    flip(&file_of(&crew, &damaged), 100_000);
+    round(&crew, &carrier);
+    round(&carrier, &fleet.depot);
+    assert!(has(&fleet.depot, &photo) && has(&fleet.depot, &empty) && !has(&fleet.depot, &damaged));
+    round(&crew, &fleet.depot);
+    assert_eq!([status(&crew).on_one_depot.count, status(&crew).damaged], [2, 1]);
+
+    assert!(round(&second, &fleet.depot) > PHOTO && read(&second, &photo, None).unwrap() == noise(1, PHOTO));
+    assert!(round(&second, &fleet.depot) < PHOTO && round(&crew, &fleet.depot) < PHOTO);
+    assert_eq!([status(&fleet.depot).kept.count, status(&crew).cached.count], [2, 2]);
+
+    second.attachments().purge(&photo).unwrap();
+    _ = [&second, &crew, &carrier].map(|it| round(it, &fleet.depot));
+    assert!(!any_file_holds(fleet.dir.path(), &noise(1, PHOTO)));
 }
 
 #[test]

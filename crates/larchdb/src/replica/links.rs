@@ -123,7 +123,7 @@ impl Replica {
     }
 
     /// Changes a small record that several processes write, and gives its new value.
-    pub(super) fn update_record<T>(&self, table: &Table<(), T>, update: impl FnOnce(&mut T)) -> Result<T>
+    pub(crate) fn update_record<T>(&self, table: &Table<(), T>, update: impl FnOnce(&mut T)) -> Result<T>
     where
         T: crate::tables::Stored + Clone + Default + PartialEq,
     {

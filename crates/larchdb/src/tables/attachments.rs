@@ -5,7 +5,7 @@ use larch_attachments::{Id, Purge};
 use super::{Key, Table, plain_record, schema};
 use crate::replica::attachments::{Holding, PurgeSums, Summary, Want};
 
-plain_record!(Holding, Purge, PurgeSums, Summary, Want);
+plain_record!(Holding, Purge, PurgeSums, Summary, Want, Vec<Id>);
 
 impl Key for Id {
     fn to_name(&self) -> Vec<u8> {
@@ -28,6 +28,8 @@ schema! {
     DAMAGED_ATTACHMENTS = "attachments/damaged/", Id => ();
     /// What readers have asked the serving process to fetch.
     WANTED_ATTACHMENTS = "attachments/wanted/", Id => Want;
+    /// On a depot: the last that other depots' bundles brought. Its own bundles say that it has them.
+    ATTACHMENTS_BY_BUNDLE = "attachments/by-bundle", () => Vec<Id>;
     PURGES = "attachments/purged/", Id => Purge;
     PURGE_SUMS = "attachments/purge-sums", () => PurgeSums;
     ATTACHMENT_SUMMARY = "attachments/summary", () => Summary;

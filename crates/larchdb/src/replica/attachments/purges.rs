@@ -20,7 +20,7 @@ const GROUPS: usize = 16;
 const LONGEST_RECORD: u64 = 1 << 30;
 
 /// A sum of the purged ids in each group. Two replicas compare only the groups whose sums differ.
-#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct PurgeSums([u64; GROUPS]);
 
 fn group_of(id: Id) -> u8 {
