@@ -45,6 +45,8 @@ pub struct Unfinished {
     pub id: Option<Id>,
     /// When it was last written, in Unix seconds, if the disk says.
     pub written: Option<u64>,
+    /// Such a file may have just been made, and be about to be locked.
+    pub is_empty: bool,
     path: PathBuf,
 }
 
@@ -196,12 +198,11 @@ impl Folder {
 
     fn unused(&self, path: PathBuf, name: &str) -> io::Result<Option<(Unfinished, Box<dyn DiskFile>)>> {
         let Some(file) = unless_missing(self.disk.open(&path, Access::Write))? else { return Ok(None) };
-        // An empty file may be one that is about to be locked.
-        if file.size()? == 0 || !file.try_lock(Lock::Exclusive)? {
+        if !file.try_lock(Lock::Exclusive)? {
             return Ok(None);
         }
         let written = unless_missing(self.disk.last_change(&path))?.flatten().map(|it| it.0.unsigned_abs());
-        Ok(Some((Unfinished { id: Id::parse(name), written, path }, file)))
+        Ok(Some((Unfinished { id: Id::parse(name), written, is_empty: file.size()? == 0, path }, file)))
     }
 
     /// Copies an attachment to `other`, checking each piece. False if its file is not in place here.

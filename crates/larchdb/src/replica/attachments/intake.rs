@@ -113,6 +113,9 @@ impl Attachments<'_> {
             Ok(())
         })?;
         let incoming = self.folder().receive(label)?;
+        // A purge may have come just before the file was made.
+        let id = incoming.label().id();
+        self.require_unpurged(&self.0.session()?, id).inspect_err(|_| _ = self.folder().remove(id))?;
         let room = self.make_room(incoming.missing_bytes())?;
         Ok((Arriving { replica: self.0.clone(), incoming, source, also_at, share: None }, room))
     }

@@ -1,5 +1,6 @@
 //! Keeping the files and their records true to each other: tidying, verifying and backing up.
 
+use itertools::Itertools;
 use larch_attachments::{Error::Damaged, Id};
 use larch_store::{OnProgress, Progress, Stage, is_bad_sector};
 
@@ -9,6 +10,8 @@ use crate::tables::{DAMAGED_ATTACHMENTS, PURGES};
 use crate::{Error, Result};
 
 const PAGE: usize = 1024;
+/// A server reads every attachment that it must keep once in this time. 15 TB is then 6 MB a second.
+const SCRUB_HOURS: u64 = 30 * 24;
 /// For how long a transfer that has stopped can resume.
 const UNFINISHED_DAYS: u32 = 7;
 
@@ -36,9 +39,9 @@ impl Attachments<'_> {
     pub(super) fn sweep(self, is_short: bool) -> Result<()> {
         let (session, now) = (self.0.session()?, self.0.now());
         self.folder().sweep(|file| {
-            let Some(id) = file.id else { return Ok(true) };
             let is_old =
                 file.written.is_some_and(|written| now.saturating_sub(written) > days(UNFINISHED_DAYS));
+            let Some(id) = file.id.filter(|_| !file.is_empty) else { return Ok(is_old || !file.is_empty) };
             let is_needed =
                 || Holding::find(&session, id).map(|it| it.is_some_and(|it| it.0 != Place::Cached));
             Ok(PURGES.has(&session, &id)? || (is_short || is_old) && !is_needed()?)
@@ -133,6 +136,25 @@ impl Attachments<'_> {
         Ok(found)
     }
 
+    /// Rehashes those whose turn it is in this hour, so that rot is found while the other copy is still sound.
+    pub(crate) fn scrub(self) -> Result<()> {
+        let hour = self.0.now() / 3600 % SCRUB_HOURS;
+        let start_of = |hour: u64| (u128::MAX / u128::from(SCRUB_HOURS)) * u128::from(hour);
+        let is_due = |id: &Id| hour + 1 == SCRUB_HOURS || u128::from_be_bytes(id.0) < start_of(hour + 1);
+        for place in [Place::Owed, Place::Kept] {
+            let session = self.0.session()?;
+            let ids = place.table().from(&session, &Id(start_of(hour).to_be_bytes())).map_ok(|it| it.0);
+            let due: Vec<Id> = ids.take_while(|id| id.as_ref().map_or(true, is_due)).try_collect()?;
+            drop(session);
+            for id in due {
+                if self.is_sound(id, drop)? != Some(true) {
+                    self.edit(|register| register.set_aside(id))?;
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// `None` if its file is not there.
     fn is_sound(self, id: Id, mut on_read: impl FnMut(u64)) -> Result<Option<bool>> {
         let mut read = || {
@@ -180,4 +202,26 @@ impl Attachments<'_> {
         }
         folder.sweep(|_| Ok(true))
     }
+}
+
+#[test]
+fn a_month_of_scrubbing_finds_all_damage() {
+    use std::sync::Arc;
+    use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+    let (disk, now) = (larch_store::MemoryDisk::new(), Arc::new(AtomicU64::new(1 << 30)));
+    let time = now.clone();
+    let clock = Arc::new(move || time.load(Relaxed));
+    let environment = crate::Environment { disk: Arc::new(disk.clone()), clock, ..Default::default() };
+    let depot = crate::Replica::init_in(environment, "/depot".as_ref(), "depot-1").unwrap();
+    for number in 0..40 {
+        depot.branch("main").unwrap().attach([number], &b"photo"[..]).unwrap();
+    }
+    let files = disk.files().into_iter().filter(|it| it.starts_with("/depot/attachments"));
+    files.take(30).for_each(|file| disk.flip(&file, 1).unwrap());
+    for _ in 0..SCRUB_HOURS {
+        now.fetch_add(3600, Relaxed);
+        depot.attachments().scrub().unwrap();
+    }
+    assert_eq!(depot.attachments().status().unwrap().damaged, 30);
 }
