@@ -300,8 +300,18 @@ fn bundles_carry_attachments_receipts_and_purges() {
     assert!(round(&second, &fleet.depot) < PHOTO && round(&crew, &fleet.depot) < PHOTO);
     assert_eq!([status(&fleet.depot).kept.count, status(&crew).cached.count], [2, 2]);
 
+    let (invitation, dir) =
+        (fleet.depot.invite("device", Role::Van).unwrap(), fleet.dir.path().join("device"));
+    let device =
+        Replica::clone_only(&fleet.served.address, dir, &invitation, &prefix("p"), Default::default());
+    let device = device.unwrap();
+    read(&device, &photo, None).unwrap();
+    let plan = attach(&device, "plan", 3);
+    round(&device, &fleet.depot);
+    assert!(has(&fleet.depot, &plan) && status(&device).on_one_depot.count == 1);
+
     second.attachments().purge(&photo).unwrap();
-    _ = [&second, &crew, &carrier].map(|it| round(it, &fleet.depot));
+    _ = [&second, &crew, &carrier, &device].map(|it| round(it, &fleet.depot));
     assert!(!any_file_holds(fleet.dir.path(), &noise(1, PHOTO)));
 }
 

@@ -9,13 +9,14 @@ use larch_store::Session;
 use larch_trust::{Certificate, PublicKey, Role};
 
 use super::header::Bundle;
+use super::outlook::Outlook;
 use super::stream::{Reader, Writer};
 use super::write::Scope;
 use crate::encoding::{decode, encode};
 use crate::replica::attachments::{Attachments, Offered, Place, PurgeSums};
 use crate::tables::{ATTACHMENTS_BY_BUNDLE, PURGES};
 use crate::tagged::tagged;
-use crate::{Error, Result};
+use crate::{Error, Replica, Result};
 
 /// The most attachments that one bundle carries or asks about. The next has the rest.
 const MOST: usize = 16_384;
@@ -71,7 +72,7 @@ impl Luggage {
         Ok(Some(luggage).filter(|it| *it != Luggage::default()))
     }
 
-    pub fn write_files(&self, attachments: Attachments, writer: &mut Writer<impl Write>) -> Result<()> {
+    fn write_files(&self, attachments: Attachments, writer: &mut Writer<impl Write>) -> Result<()> {
         for &id in &self.files {
             // One that is damaged must not keep the edits at home.
             let warn = |error: Error| tracing::warn!(%error, "the bundle lacks attachment {id}");
@@ -90,7 +91,7 @@ impl Luggage {
     }
 
     /// Takes it all in, as far as there is room. What is left out stays with the maker, which hears so in the reply.
-    pub fn unpack(
+    fn unpack(
         &self,
         attachments: Attachments,
         maker: &Certificate,
@@ -121,6 +122,19 @@ impl Luggage {
         }
         Ok(())
     }
+}
+
+/// Ends a bundle with its files.
+pub fn finish_writing(maker: &Replica, outlook: &Outlook, mut writer: Writer<impl Write>) -> Result<()> {
+    outlook.attachments.iter().try_for_each(|it| it.write_files(maker.attachments(), &mut writer))?;
+    writer.finish()
+}
+
+/// Takes in those, and checks that the bundle ends there.
+pub fn finish_reading(replica: &Replica, outlook: &Outlook, mut reader: Reader<impl Read>) -> Result<()> {
+    let maker = reader.maker.clone();
+    outlook.attachments.iter().try_for_each(|it| it.unpack(replica.attachments(), &maker, &mut reader))?;
+    reader.finish()
 }
 
 /// A failure to read the bundle itself is left in `blocks`.
