@@ -10,6 +10,7 @@ import statistics
 import subprocess
 import sys
 import time
+from base64 import b64encode
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
@@ -20,7 +21,7 @@ LARCH, RELAY, SCRATCH = (Path(it).resolve() for it in sys.argv[1:4])
 BYTES_A_SECOND, PHOTO, PHOTOS = 250_000, 2_000_000, 10
 PATHS = [(50, 0.0), (200, 0.5), (600, 1.0)]
 """Round trips in milliseconds, each with its loss in percent."""
-VANS, EDITS = 6, 6000
+VANS, EDITS = 6, 1000
 
 
 def photo(number: int) -> bytes:
@@ -71,6 +72,8 @@ class Fleet(ExitStack):
 
     def time_note(self, van: str, key: str) -> float:
         self.run(van, "put", key, "a note")
+        # A van that is left to seal its own saves does so ever more rarely.
+        self.run(van, "commit")
         started = time.monotonic()
         while subprocess.run(self.command("depot", "get", key), capture_output=True, check=False).returncode:
             time.sleep(0.05)
@@ -113,7 +116,10 @@ def night(has_photos: bool, seed: int) -> float:
         chance, vans = random.Random(seed), [f"van-{number}" for number in range(VANS)]
         links = [fleet.van(van, PATHS[at % 3], seed * VANS + at) for at, van in enumerate(vans)]
         for van in vans:
-            rows = ({"key": f"lot/{van}/{n:06}", "value": chance.randbytes(300).hex()} for n in range(EDITS))
+            rows = (
+                {"key": f"lot/{van}/{n:06}", "value_base64": b64encode(chance.randbytes(2000)).decode()}
+                for n in range(EDITS)
+            )
             fleet.run(van, "import", "-", data="\n".join(map(json.dumps, rows)).encode())
             if has_photos:
                 fleet.attach(van)
