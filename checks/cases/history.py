@@ -24,7 +24,7 @@ def conflicts(scene: Scene) -> None:
     vans, root, commits = scene.vans(3), one(depot, "root")["root"], []
     for van, value in zip(vans, "BCC", strict=True):
         put(van, k=value, j=van.name)
-        commits.append(one(van, "commit")["commit"][:14])
+        commits.append(one(van, "commit")["commit"])
     van, names = vans[0], [van.name for van in vans]
     sync(depot, *vans, van)
     found, now = one(van, "conflicts", "--origins", "--prefix=k"), one(van, "root")

@@ -19,7 +19,7 @@ const ENTRIES_PER_PAGE: usize = 128;
 /// The bits of a coordinate where a page's entries lie side by side, and where they may be scattered.
 pub(crate) const DENSE: u32 = 10;
 const SPARSE: u32 = 22;
-const SORT_MEMORY: usize = 96 << 20;
+const SORT_MEMORY: usize = 64 << 20;
 const BYTES_PER_WRITE: usize = 4 << 20;
 
 /// Entries that were written at one time. It never changes.

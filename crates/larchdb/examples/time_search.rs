@@ -120,14 +120,16 @@ impl Parcels {
         })
     }
 
-    /// A cold search has a newly opened replica, none of whose files is in the page cache.
-    fn time(self, dir: &Path, kind: &str, is_cold: bool) -> Result<()> {
+    /// A `cold` search has nothing in the page cache, and a `fresh` one has also just opened its replica.
+    fn time(self, dir: &Path, kind: &str, state: &str) -> Result<()> {
         let (mut times, mut matches, mut replica) = (Vec::new(), 0, Replica::open(dir)?);
-        for round in 0..QUERIES * if is_cold { 1 } else { 2 } {
+        for round in 0..QUERIES * if state == "warm" { 2 } else { 1 } {
             let rank = Random::new(round % QUERIES + kind.len() as u64 * QUERIES).below(self.count);
-            if is_cold {
+            if state == "fresh" {
                 drop(replica);
                 replica = Replica::open(dir)?;
+            }
+            if state != "warm" {
                 for file in dir.join("segments").read_dir()? {
                     rustix::fs::fadvise(File::open(file?.path())?, 0, None, rustix::fs::Advice::DontNeed)?;
                 }
@@ -144,7 +146,6 @@ impl Parcels {
         let (matches, mut times) = (matches / times.len(), times.split_off(times.len() - QUERIES as usize));
         times.sort_by(f64::total_cmp);
         let [median, slow] = [50, 99].map(|percent| times[times.len() * percent / 100]);
-        let state = if is_cold { "cold" } else { "warm" };
         println!("{kind}, {state}: median {median:.2} ms, 99th percentile {slow:.2} ms, {matches} found");
         Ok(())
     }
@@ -179,7 +180,7 @@ fn main() -> Result<()> {
         println!("{subject}: {seconds:.1} s, {each:.2} bytes a key, {} MB of memory", peak_mb()?);
     }
     for kind in ["point", "box", "field"] {
-        [true, false].into_iter().try_for_each(|is_cold| parcels.time(dir, kind, is_cold))?;
+        ["fresh", "cold", "warm"].into_iter().try_for_each(|state| parcels.time(dir, kind, state))?;
     }
     Ok(())
 }

@@ -80,6 +80,7 @@ fn every_read_of_a_conflicted_key_says_so() {
     let commit = |side: usize| larch.json("conflicts --origins")[0]["sides"][side]["commits"][0].clone();
     let time =
         |side| larch.json(&format!("show {}", commit(side).as_str().unwrap()))[0]["time"].as_u64().unwrap();
+    assert!(larch.json("log").iter().any(|line| line["commit"] == commit(0)), "ids have one form");
     let sides = json!([
         {"value": "L", "authors": ["depot-1"], "time": time(0)},
         {"value": "R", "authors": ["depot-1"], "time": time(1)},

@@ -207,7 +207,9 @@ impl WorkingCopy {
     pub fn open(path: &Path) -> Result<WorkingCopy> {
         let file = layer::open(path)?;
         // A commit is the removal of a journal, which only this setting syncs.
-        file.execute_batch("PRAGMA synchronous = EXTRA; BEGIN IMMEDIATE")?;
+        file.execute_batch("PRAGMA synchronous = EXTRA")?;
+        // Each time that changed pages overflow the cache, the journal is synced twice. This is 64 MiB.
+        file.execute_batch("PRAGMA cache_size = -65536; BEGIN IMMEDIATE")?;
         if !layer::has_table(&file, ABOUT)? {
             return Err(refusal(
                 "this is no working copy. If a program saved one under a new name, put its layer back with \

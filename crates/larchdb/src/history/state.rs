@@ -17,7 +17,8 @@ pub struct Side {
     pub value: Option<Bytes>,
     /// The replicas that wrote it, where known, in order of name.
     pub authors: Vec<String>,
-    /// The commits that wrote it, where known, oldest first. Each is a [short id](CommitId::short).
+    /// The commits that wrote it, where known, oldest first. A list of conflicts has whole ids, where the replica
+    /// knows them. The state of one key has the [short ids](CommitId::short) that are stored.
     pub commits: Vec<String>,
 }
 

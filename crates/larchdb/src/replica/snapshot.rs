@@ -325,19 +325,6 @@ impl Snapshot {
         self.head.working.conflicts.len()
     }
 
-    /// The open conflicts in `range`, ascending.
-    pub fn conflicts(&self, range: KeyRange) -> impl DoubleEndedIterator<Item = Result<Conflict>> + Send {
-        let version = self.head.working;
-        let entries = |range| version.conflicts.range(&self.session, range).map(|entry| Ok(entry?));
-        self.bounds.reading(range, entries).map(move |entry| {
-            let (key, entry) = entry?;
-            match version.conflict(&self.session, &entry)? {
-                State::Conflict(sides) => Ok(Conflict { key, sides }),
-                State::Settled(_) => Err(crate::Error::Malformed("conflict: it has only one side".into())),
-            }
-        })
-    }
-
     /// The keys in `range` that differ in `new`, a snapshot of the same replica, ascending.
     ///
     /// ```

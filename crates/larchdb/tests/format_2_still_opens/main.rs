@@ -63,7 +63,9 @@ fn apply(replica: &Replica, fleet: &str, name: &str) {
 fn describe_merged(version: &Snapshot) -> String {
     let mut text = describe_version("main", version) + &format!("stamp {}\n", version.stamp());
     for conflict in version.conflicts(KeyRange::ALL).map(Result::unwrap) {
-        let commits = conflict.sides.iter().map(|side| side.commits.join(" and ")).join(", ");
+        let short = |id: &String| id.parse::<larchdb::CommitId>().unwrap().short();
+        let commits =
+            conflict.sides.iter().map(|side| side.commits.iter().map(short).join(" and ")).join(", ");
         let base = conflict.sides.base().map(|base| base.as_ref().map(|value| value.len()));
         writeln!(text, "  origins of {}: {commits}; base {base:?}", conflict.key.escape_ascii()).unwrap();
     }

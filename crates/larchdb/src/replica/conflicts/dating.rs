@@ -1,4 +1,4 @@
-//! When the sides of conflicts were saved. A side names its commits, and their summaries have the times.
+//! The commits behind the sides of conflicts, and when they were saved. A side names its commits, and their summaries have the times.
 
 use std::collections::HashMap;
 
@@ -6,40 +6,54 @@ use itertools::Itertools;
 use larch_store::Session;
 use parking_lot::Mutex;
 
-use crate::Result;
 use crate::replica::current;
 use crate::tables::COMMITS;
+use crate::{CommitId, Result, Side};
 
 const MOST_REMEMBERED: usize = 100_000;
 
 /// Remembers the commits that it has looked up, since each is behind many conflicts.
 #[derive(Default)]
-pub struct Dating(Mutex<HashMap<String, Option<u64>>>);
+pub struct Dating(Mutex<HashMap<String, Option<(CommitId, u64)>>>);
 
 impl Dating {
-    /// The time of the last of `commits`, unless there are none, or one is not known here.
-    pub fn latest(&self, session: &Session, commits: &[String]) -> Result<Option<u64>> {
-        let (mut known, mut latest) = (self.0.lock(), None);
+    /// The id and the time of the commit that a side names, if it is known here.
+    fn find(&self, session: &Session, short_id: &String) -> Result<Option<(CommitId, u64)>> {
+        let mut known = self.0.lock();
         if known.len() > MOST_REMEMBERED {
             known.clear();
         }
-        for commit in commits {
-            if !known.contains_key(commit) {
-                known.insert(commit.clone(), time_of(session, commit)?);
-            }
-            let Some(time) = known[commit] else { return Ok(None) };
-            latest = latest.max(Some(time));
+        if !known.contains_key(short_id) {
+            known.insert(short_id.clone(), look_up(session, short_id)?);
         }
-        Ok(latest)
+        Ok(known[short_id])
+    }
+
+    /// The time of the last of `commits`, unless there are none, or one is not known here.
+    pub fn latest(&self, session: &Session, commits: &[String]) -> Result<Option<u64>> {
+        let found =
+            commits.iter().map(|commit| self.find(session, commit)).collect::<Result<Option<Vec<_>>>>()?;
+        Ok(found.into_iter().flatten().map(|(_, time)| time).max())
+    }
+
+    /// `side` with its commits named as everywhere else. A conflict stores only their starts.
+    pub fn with_whole_ids(&self, session: &Session, mut side: Side) -> Result<Side> {
+        for commit in &mut side.commits {
+            if let Some((id, _)) = self.find(session, commit)? {
+                *commit = id.to_string();
+            }
+        }
+        Ok(side)
     }
 }
 
-fn time_of(session: &Session, short_id: &str) -> Result<Option<u64>> {
+fn look_up(session: &Session, short_id: &str) -> Result<Option<(CommitId, u64)>> {
     let start = short_id.split_once('-').and_then(|(height, digits)| {
         Some([&height.parse::<u32>().ok()?.to_be_bytes()[..], &hex::decode(digits).ok()?].concat())
     });
     let Some(start) = start else { return Ok(None) };
-    let merged = current(session)?.mainline.ledger.commits(session, &start).map_ok(|(_, it)| it.time);
-    let pending = || COMMITS.starting_with(session, &start).map_ok(|(_, it)| it.commit.summary.time).next();
+    let merged = current(session)?.mainline.ledger.commits(session, &start).map_ok(|(id, it)| (id, it.time));
+    let pending =
+        || COMMITS.starting_with(session, &start).map_ok(|(id, it)| (id, it.commit.summary.time)).next();
     { merged }.next().or_else(pending).transpose()
 }

@@ -22,6 +22,12 @@ pub struct StoredConflict<'a> {
 }
 
 impl Snapshot {
+    /// The open conflicts in `range`, ascending.
+    pub fn conflicts(&self, range: KeyRange) -> impl DoubleEndedIterator<Item = Result<Conflict>> + Send {
+        let all = |range| StoredConflict::all_in(self, self.version().conflicts, range);
+        self.bounds.reading(range, all).map(|conflict| conflict?.whole())
+    }
+
     /// [`conflicts`](Snapshot::conflicts), for those whose sides may not fit in memory together.
     pub fn stored_conflicts(
         &self,
@@ -43,7 +49,7 @@ impl<'a> StoredConflict<'a> {
         version: &'a Snapshot,
         conflicts: Tree,
         range: KeyRange,
-    ) -> impl Iterator<Item = Result<StoredConflict<'a>>> + Send {
+    ) -> impl DoubleEndedIterator<Item = Result<StoredConflict<'a>>> + Send {
         let dating = Arc::<Dating>::default();
         conflicts.range(version.nodes(), range).map(move |found| {
             let (key, entry) = found?;
@@ -54,7 +60,10 @@ impl<'a> StoredConflict<'a> {
 
     /// In ascending order of value, with a deletion first. Reads return the last.
     pub fn sides(&self) -> impl Iterator<Item = Result<Side>> {
-        self.entry.sides.iter().map(|(side, value)| Ok(Side { value: self.load(value)?, ..side.clone() }))
+        self.entry.sides.iter().map(|(side, value)| {
+            self.dating
+                .with_whole_ids(self.version.nodes(), Side { value: self.load(value)?, ..side.clone() })
+        })
     }
 
     /// The replicas that wrote each side, where known.
@@ -62,7 +71,7 @@ impl<'a> StoredConflict<'a> {
         self.entry.sides.iter().map(|(side, _)| &side.authors[..])
     }
 
-    /// The commits that wrote each side, where known.
+    /// The [short ids](crate::CommitId::short) of the commits that wrote each side, where known.
     pub fn commits(&self) -> impl Iterator<Item = &[String]> {
         self.entry.sides.iter().map(|(side, _)| &side.commits[..])
     }
