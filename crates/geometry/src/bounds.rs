@@ -43,14 +43,17 @@ impl Bounds {
         }
     }
 
+    pub(crate) fn meets(self, other: Bounds) -> bool {
+        (0..2).all(|axis| self.low[axis] <= other.high[axis] && other.low[axis] <= self.high[axis])
+    }
+
     /// Whether a geometry that has these bounds touches `area`. It is made only if the boxes do not tell.
     pub(crate) fn touches(self, area: Bounds, geometry: impl FnOnce() -> Option<geo::Geometry>) -> bool {
         let exactly = |geometry: geo::Geometry| match area.low == area.high {
             true => geometry.intersects(&geo::Coord::from(area.low)),
             false => geometry.intersects(&geo::Rect::new(area.low, area.high)),
         };
-        (0..2).all(|axis| self.low[axis] <= area.high[axis] && area.low[axis] <= self.high[axis])
-            && (area.union(self) == area || geometry().is_none_or(exactly))
+        self.meets(area) && (area.union(self) == area || geometry().is_none_or(exactly))
     }
 }
 

@@ -10,7 +10,7 @@ use crate::blob::{Blob, MAX_DEPTH, read_binary};
 /// What programs call a table's column of geometries, in any case.
 const COLUMNS: [&str; 8] = ["geometry", "geom", "the_geom", "wkt", "wkb", "wkb_geometry", "shape", "outline"];
 
-/// The part of a value that may be its geometry, not yet read. Equal ones lie in the same place.
+/// The part of a value that may be its geometry, not yet read.
 ///
 /// ```
 /// use larch_geometry::{Bounds, Place};
@@ -19,11 +19,13 @@ const COLUMNS: [&str; 8] = ["geometry", "geom", "the_geom", "wkt", "wkb", "wkb_g
 /// assert!(lot.touches(Bounds::point([8.0, 1.0])?) && !lot.touches(Bounds::point([1.0, 8.0])?));
 /// # Ok::<(), String>(())
 /// ```
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy)]
 pub struct Place<'a>(Written<'a>);
 
 #[derive(Clone, Copy, PartialEq)]
 enum Written<'a> {
+    /// A feature as an import spells it. Its coordinates are found without parsing it, so it may yet prove broken.
+    Feature { coordinates: &'a [u8], value: &'a [u8] },
     /// A GeoJSON geometry, or a string that has one of the other forms.
     Json(&'a str),
     /// Well-known text, or well-known binary as bytes or in hex.
@@ -33,6 +35,18 @@ enum Written<'a> {
 impl<'a> Place<'a> {
     /// A feature's geometry, a record's column of geometries, or else the whole value.
     pub fn of(value: &'a [u8]) -> Option<Place<'a>> {
+        let coordinates = || {
+            let rest = value.strip_prefix(br#"{"geometry":{"coordinates":"#)?;
+            let (coordinates, rest) = rest.split_at(memchr::memchr(b'"', rest)?);
+            // A collection's are elsewhere.
+            matches!(rest.strip_prefix(br#""type":""#)?.first()?, b'P' | b'L' | b'M').then_some(coordinates)
+        };
+        coordinates()
+            .map(|coordinates| Place(Written::Feature { coordinates, value }))
+            .or_else(|| Place::parse(value))
+    }
+
+    fn parse(value: &'a [u8]) -> Option<Place<'a>> {
         if !value.trim_ascii_start().starts_with(b"{") {
             return Some(Place(Written::Plain(value)));
         }
@@ -43,12 +57,24 @@ impl<'a> Place<'a> {
         };
         let is_geometry = || object.get("coordinates").or(object.get("geometries")).is_some();
         let whole = || is_geometry().then(|| str::from_utf8(value).ok())?;
-        Some(Place(Written::Json(COLUMNS.iter().find_map(column).map(|it| it.1).or_else(whole)?)))
+        let own = object.get("geometry").filter(|json| json.starts_with('{'));
+        Some(Place(Written::Json(own.or_else(|| Some(COLUMNS.iter().find_map(column)?.1)).or_else(whole)?)))
     }
 
-    /// `None` if it is empty, or no geometry.
+    /// If so, they have the same [`bounds`](Place::bounds).
+    pub fn is_spelt_like(self, other: Place) -> bool {
+        match (self.0, other.0) {
+            (Written::Feature { coordinates: own, .. }, Written::Feature { coordinates, .. }) => {
+                own == coordinates
+            }
+            (own, other) => own == other,
+        }
+    }
+
+    /// A box that has all that it [`touches`](Place::touches), unless it is sure to touch nothing.
     pub fn bounds(self) -> Option<Bounds> {
         match self.0 {
+            Written::Feature { coordinates, .. } => around(positions(str::from_utf8(coordinates).ok()?)),
             Written::Json(json) if !json.starts_with('"') => Blob::of(json, 0)?.bounds,
             _ => bounds_of(&self.well_known()?),
         }
@@ -57,6 +83,10 @@ impl<'a> Place<'a> {
     /// Whether the geometry itself has a point in `area`, whose edges count.
     pub fn touches(self, area: Bounds) -> bool {
         match self.0 {
+            Written::Feature { value, .. } => {
+                self.bounds().is_some_and(|own| own.meets(area))
+                    && Place::parse(value).is_some_and(|it| it.touches(area))
+            }
             Written::Json(json) if !json.starts_with('"') => {
                 Blob::of(json, 0).is_some_and(|it| it.touches(area))
             }
@@ -70,6 +100,7 @@ impl<'a> Place<'a> {
         match self.0 {
             Written::Json(string) => read(text_of(string).ok()?.as_bytes()),
             Written::Plain(bytes) => read(bytes),
+            Written::Feature { .. } => None,
         }
     }
 }
@@ -96,8 +127,21 @@ fn read_text(text: &str) -> Option<geo::Geometry> {
     is_whole.then(|| text.parse::<wkt::Wkt<f64>>().ok()?.try_into().ok())?
 }
 
+/// The first two numbers of each innermost list.
+fn positions(coordinates: &str) -> impl Iterator<Item = [f64; 2]> {
+    coordinates.split('[').filter_map(|list| {
+        let (x, rest) = list.split_once(',')?;
+        let y = &rest[..rest.bytes().position(|byte| matches!(byte, b',' | b']'))?];
+        Some([x.trim_ascii().parse().ok()?, y.trim_ascii().parse().ok()?])
+    })
+}
+
 fn bounds_of(geometry: &geo::Geometry) -> Option<Bounds> {
-    let mut corners = geometry.coords_iter().map(|it| Bounds::point(it.into()).ok());
+    around(geometry.coords_iter().map(Into::into))
+}
+
+fn around(positions: impl Iterator<Item = [f64; 2]>) -> Option<Bounds> {
+    let mut corners = positions.map(|it| Bounds::point(it).ok());
     let first = corners.next()??;
     corners.try_fold(first, |all, corner| Some(all.union(corner?)))
 }
@@ -138,6 +182,28 @@ mod tests {
                 "{name}"
             );
         }
+    }
+
+    #[test]
+    fn a_features_box_holds_what_parsing_it_finds() {
+        let sound = br#"{"geometry":{"coordinates":[[[1,2,3],[ -4e0 , 5.5 ]],[],[[7,-8]]],"type":"MultiLineString"},"Geometry":"POINT (99 99)"}"#;
+        let mut compared = 0;
+        for (at, byte) in (0..sound.len()).flat_map(|at| br#"[],"9-e. {}G"#.map(|it| (at, it))) {
+            for replaced in [at..at, at..at + 1] {
+                let mut value = sound.to_vec();
+                value.splice(replaced, [byte]);
+                if let Some(parsed) = Place::parse(&value).and_then(Place::bounds) {
+                    assert_eq!(
+                        Place::of(&value).and_then(Place::bounds),
+                        Some(parsed),
+                        "{}",
+                        value.escape_ascii()
+                    );
+                    compared += 1;
+                }
+            }
+        }
+        assert!(compared > 500);
     }
 
     #[test]

@@ -52,10 +52,14 @@ impl Subject {
 
     /// The entry that a key needs for its `new` value, unless the one for its `old` value serves.
     pub fn stray(&self, old: Option<&[u8]>, new: Option<&[u8]>) -> Option<Rect> {
-        if *self == Subject::Place && old.and_then(Place::of) == Place::of(new?) {
+        let new = new?;
+        if *self == Subject::Place
+            && let Some(old) = old.and_then(Place::of)
+            && old.is_spelt_like(Place::of(new)?)
+        {
             return None;
         }
-        let new = self.rect(new?)?;
+        let new = self.rect(new)?;
         old.and_then(|old| self.rect(old)).is_none_or(|old| old.union(new) != old).then_some(new)
     }
 }
