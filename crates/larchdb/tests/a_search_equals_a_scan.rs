@@ -264,6 +264,20 @@ fn an_import_after_the_index_is_taken_in_by_the_next_search() {
 }
 
 #[test]
+fn a_full_disk_refuses_an_index_and_still_answers() {
+    let (disk, random) = (MemoryDisk::new(), &mut ChaCha8Rng::seed_from_u64(4));
+    let depot = in_memory(&disk);
+    depot.indexes().add(Subject::Place, KeyRange::ALL, |_| Ok(())).unwrap();
+    home(&depot).save(lots(900)).unwrap();
+    disk.set_capacity(Some(disk.used_bytes()));
+    assert_eq!(add_both(&depot, KeyRange::ALL).unwrap_err().kind(), larchdb::ErrorKind::Disk);
+    check(&depot, &main_of(&depot), random);
+    disk.set_capacity(None);
+    add_both(&depot, KeyRange::ALL).unwrap();
+    assert_eq!(check(&depot, &main_of(&depot), random), None);
+}
+
+#[test]
 fn an_export_of_a_box_deletes_nothing_outside_it() {
     let dir = tempfile::tempdir().unwrap();
     let depot = Replica::init(dir.path().join("depot"), "depot-1").unwrap();

@@ -95,7 +95,7 @@ impl Replica {
     }
 
     /// Checking a copy must change nothing in it.
-    fn may_tidy(&self) -> bool {
+    pub(super) fn may_tidy(&self) -> bool {
         self.session().and_then(|session| self.is_fresh_copy(&session)).is_ok_and(|is_copy| !is_copy)
     }
 

@@ -173,7 +173,7 @@ impl Replica {
                 // If the version itself is damaged, the scan says so.
                 Err(error) if error.is_on_this_disk() => {
                     reason = Unindexed::Lost;
-                    if !error.is_failing_disk() {
+                    if !error.is_failing_disk() && self.may_tidy() {
                         _ = discard(session, &name).inspect_err(note_failure);
                     }
                 }
@@ -186,7 +186,7 @@ impl Replica {
                 _ => effort.or(Some(Effort::Following)),
             };
         }
-        if let Some(effort) = effort {
+        if let Some(effort) = effort.filter(|_| self.may_tidy()) {
             _ = self.indexes().update_with(effort, &|_| Ok(())).inspect_err(note_failure);
         }
         let unindexed = (!ranges.scanned.is_empty()).then_some(reason);

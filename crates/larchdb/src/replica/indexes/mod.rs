@@ -5,6 +5,7 @@ mod finding;
 mod strays;
 
 use std::io;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 pub use built::Built;
 pub use finding::{Found, Match, Unindexed};
@@ -20,8 +21,9 @@ use crate::tables::{BRANCHES, INDEXES_BUILT, INDEXES_WANTED, plain_record};
 use crate::{Error, Result};
 
 const LONGEST_FIELD: usize = 256;
-/// About the most that an index takes for a key, with its temporary file.
-const BYTES_PER_KEY: u64 = 32;
+/// A scan for an index begins only with this much room for each key, and ends if the disk gets tight.
+const BYTES_PER_KEY: u64 = 4;
+const CHECK_ROOM_EVERY: u64 = 1024;
 
 /// It is told how many more keys have been read, and fails to call the work off.
 pub type Progress<'a> = &'a (dyn Fn(u64) -> io::Result<()> + Sync);
@@ -140,11 +142,14 @@ impl Indexes<'_> {
     /// An index keeps the last versions that it has seen. So before a collection it moves on, or on a disk that
     /// `is_tight` it goes.
     pub(super) fn release_old_versions(self, is_tight: bool) -> Result<()> {
-        _ = self.update_with(Effort::Following, &|_| Ok(())).inspect_err(note_failure);
+        let has_failed = self.update_with(Effort::Following, &|_| Ok(())).inspect_err(note_failure).is_err();
         let session = self.0.session()?;
         for item in INDEXES_BUILT.all(&session).filter(|_| is_tight) {
             let (name, built) = item?;
-            if !built.is_at(&self.newest(&session)?) {
+            let newest = self.newest(&session)?;
+            if !built.covers(&session, newest[0].working.contents).unwrap_or(false)
+                || has_failed && !built.is_at(&newest)
+            {
                 discard(&session, &name)?;
             }
         }
@@ -190,7 +195,17 @@ impl Indexes<'_> {
             }
             None if effort == Effort::Following || !has_room()? => return Ok(()),
             None => {
-                INDEXES_BUILT.set(&mut batch, &name, &Built::of(wanted, &version, &newest, dir, progress)?)
+                let calls = AtomicU64::new(0);
+                let is_tight = || self.0.room().is_tight_with(0).unwrap_or(true);
+                let while_there_is_room = |keys| match calls.fetch_add(1, Relaxed) % CHECK_ROOM_EVERY {
+                    0 if is_tight() => Err(io::ErrorKind::StorageFull.into()),
+                    _ => progress(keys),
+                };
+                INDEXES_BUILT.set(
+                    &mut batch,
+                    &name,
+                    &Built::of(wanted, &version, &newest, dir, &while_there_is_room)?,
+                );
             }
         }
         commit_unless_overtaken(&session, batch)
