@@ -18,7 +18,7 @@ class Side(_Side):
     """One of the values in a conflict, or None for a deletion, and the replicas known to have written it."""
 
     commits: tuple[str, ...] = ()
-    """The commits known to have written it, oldest first. `conflicts` has whole ids, and a read their starts."""
+    """The commits known to have written it, oldest first. Only `conflicts` gives whole ids."""
     time: int | None = None
     """When it was saved, if that is known. Only `conflicts` fills this in."""
     lineage: str | None = None
