@@ -54,6 +54,20 @@ alternating runs of `crates/larchdb/examples/time_upkeep.sh`. The collection had
 That is 4 times quicker on 32 cores, and not 32, and it costs more processor: 1.3 times as much to mark, 1.8 to verify and 2.4 to back up. We did not
 profile why, nor measure what that disk can do. A backup still writes and syncs one segment at a time.
 
+## Following what a pass replaced
+
+The plan was for a pass to list the nodes that it replaces, so that a collection need not mark. We measured first. These are the shares of the collections' processor time, from a profile of
+`cargo bench -p larch-store -- 4000000 nights` on a busy machine. It keeps one version, where a van keeps several.
+
+| Copying | Closing and removing files | Marking | Reading footers | Other |
+|--:|--:|--:|--:|--:|
+| 70% | 14% | 8% | 7% | 1% |
+
+So a list would save about a twelfth of the work, and none of the bytes written. It would also be a second way to decide what is dead, and a wrong one loses data: a replaced node may still be reached from a branch,
+a tag, a pin or the evening's version. **It was not built.**
+
+The aim of 4 KB written an edit is therefore set by the table above and by the count of steps. One step writes 2.2 KB, and a quarter left dead adds 2.1. Only leaving a third dead would meet it, at 7% more disk. We kept the quarter.
+
 ## When not to run
 
 A van looked idle if mainline had not moved for 10 s and nothing was downloading. That is also true of a van that is applying a large step.

@@ -51,4 +51,5 @@ need a check at every use of rayon, and one that was missed would bring back the
 | Direct writes | Writing was 2.4% of a van's profile. The next step also finds the last one's parents in the cache |
 | One sweep for all commits' old values | It needs commits to be decoded together, and they arrive apart |
 | Collection that follows what was replaced | A replaced node may still be reached from a branch or a kept version, so a list of them does not say what is dead |
-| Keeping a range's memory between steps | A van still takes 1.4 page faults an edit, against 1.2 before. That memory would add to the peak of whatever runs next |
+
+A range's memory was [later kept](closing-the-gap-to-the-prototype.md) between steps.

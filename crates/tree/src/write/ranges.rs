@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::sync::Barrier;
 use std::sync::mpsc::{Receiver, SyncSender, channel, sync_channel};
 
 use parking_lot::Mutex;
@@ -130,7 +131,7 @@ impl Tree {
         Ok((seams, notes))
     }
 
-    /// Once no range is left to hand out, the threads that have none help with those of the others.
+    /// Once no range is left to hand out, the takers that have none help with the writing too.
     fn write_on<R: RangeOfEdits>(
         self,
         pool: &ThreadPool,
@@ -140,7 +141,10 @@ impl Tree {
     ) -> Result<(), R::Error> {
         let (hand_out, handed) = channel::<(R, SyncSender<_>)>();
         let (handed, idle_views) = (Mutex::new(handed), Mutex::new(Vec::new()));
+        let takers = (pool.current_num_threads() * TAKERS_IN_EIGHT).div_ceil(8);
+        let all_ready = Barrier::new(takers + 1);
         let work = || {
+            all_ready.wait();
             for (range, reply) in std::iter::from_fn(|| handed.lock().recv().ok()) {
                 let holding = idle_views.lock().pop().or_else(|| nodes.for_one_pass());
                 let view = holding.as_deref().unwrap_or(nodes);
@@ -155,8 +159,9 @@ impl Tree {
             take(reply.recv().expect("every range is answered").unwrap_or_else(|panic| resume_unwind(panic)))
         };
         pool.in_place_scope(|scope| {
-            let takers = (pool.current_num_threads() * TAKERS_IN_EIGHT).div_ceil(8);
             scope.spawn_broadcast(move |_, thread| _ = (thread.index() < takers).then(work));
+            // A late taker could otherwise start to wait for ranges in the midst of a job that it had stolen from one.
+            all_ready.wait();
             let (mut under_way, mut total) = (VecDeque::new(), 0);
             for range in ranges {
                 let range = range?;
