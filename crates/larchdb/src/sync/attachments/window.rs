@@ -17,7 +17,7 @@ use crate::sync::waiting::answers::cargo_from;
 const FEWEST: usize = 3;
 const MOST: usize = 192;
 /// A window covers this many round trips, and this much time for the disks at both ends.
-const ROUND_TRIPS: f64 = 2.0;
+const ROUND_TRIPS: f64 = 3.0;
 const SLACK: Duration = Duration::from_millis(100);
 /// The best of so many rates counts, so that a lost packet does not shrink it.
 const SAMPLES: usize = 32;
