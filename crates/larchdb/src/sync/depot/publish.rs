@@ -18,6 +18,7 @@ impl Depot {
         let (started, _way) = (Instant::now(), self.make_way_for_a_step());
         self.write(|node| node.publish_next()).await?;
         if let Some(Claim { commits, parcel, .. }) = self.view().head.map(|head| head.claim) {
+            tracing::debug!(commits, took = ?started.elapsed(), "a step is published");
             self.state.pacing.lock().published(commits, parcel.map_or(0, |it| it.bytes), started.elapsed());
         }
         Ok(())

@@ -23,6 +23,11 @@ const GATHERING_SHARE: u32 = 4;
 const LONGEST_GATHERING: Duration = Duration::from_secs(4);
 /// Speeds that were measured on small steps say little of far larger ones.
 const MOST_GROWTH: u64 = 3;
+/// Once the vans have been busy for so long, round trips no longer hide their speed, and steps may grow faster.
+const SPEED_SHOWS_AFTER: Duration = Duration::from_secs(4);
+const GROWTH_AT_A_KNOWN_SPEED: u64 = 32;
+/// However slow the vans are, a step may have so many edits for each parent of leaves. Every step rewrites most parents.
+const EDITS_PER_PARENT: u64 = 6;
 /// While commits queue for a depot's cores, its vans are left with nothing to take for at most this long. It is less
 /// than they wait before they try another depot.
 const LONGEST_DROUGHT: Duration = Duration::from_secs(8);
@@ -53,6 +58,8 @@ struct Ahead {
 
 pub struct Pacing {
     pub small_steps: Budget,
+    /// How many keys mainline has.
+    pub keys: u64,
     last_step: u64,
     largest_tonight: u64,
     /// What an edit has lately cost.
@@ -76,6 +83,7 @@ impl Pacing {
         let (merging_seconds, encoding_seconds, bytes) = Default::default();
         Pacing {
             small_steps: Budget::new(SMALL_STEP_BURST, SMALL_STEP_EVERY),
+            keys: 0,
             last_step: 0,
             largest_tonight: 0,
             merging_seconds,
@@ -108,20 +116,23 @@ impl Pacing {
     /// What a step should have while commits queue for the depot's cores. Small steps would take the cores from them,
     /// and so keep the steps after it small too.
     pub fn step_while_swamped(&self) -> u64 {
-        self.largest_step(self.van_rate).min(LARGEST_STEP)
+        self.grown(MOST_GROWTH).min(self.taken_in_time(self.van_rate)).min(LARGEST_STEP)
     }
 
-    /// Until when `backlog` waits meanwhile. A stream need not begin until its first blocks are due.
+    /// Until when `backlog` waits meanwhile. It goes on growing for as long as the vans have steps in hand, and a stream
+    /// need not begin until its first blocks are due.
     pub fn due_while_swamped(&self, backlog: u64, can_stream: bool) -> Instant {
         let (now, dry_at) = (Instant::now(), self.done_at(self.fastest_rate()));
-        let fewest = limits().fewest_streamed_edits;
+        let ahead_by = |seconds_of_work: f64| now + (dry_at - now).saturating_sub(seconds(seconds_of_work));
+        let (each, fewest) = (self.merging_seconds + self.encoding_seconds, limits().fewest_streamed_edits);
         if backlog < self.step_while_swamped() {
             dry_at + LONGEST_DROUGHT
         } else if can_stream && (fewest..LARGEST_STEP).contains(&backlog) {
-            now + (dry_at - now)
-                .saturating_sub(seconds((self.merging_seconds + self.encoding_seconds) * fewest as f64))
-        } else {
+            ahead_by(each * fewest as f64)
+        } else if backlog >= self.largest_step(self.van_rate).min(LARGEST_STEP) {
             now
+        } else {
+            ahead_by(each * backlog as f64 / CAUTION)
         }
     }
 
@@ -139,13 +150,17 @@ impl Pacing {
     }
 
     fn taken_in_time(&self, rate: Option<f64>) -> u64 {
-        rate.map_or(u64::MAX, |rate| (LONGEST_STEP.as_secs_f64() * rate / self.bytes) as u64)
+        let dense = self.keys / limits().keys_per_parent * EDITS_PER_PARENT;
+        rate.map_or(u64::MAX, |rate| (LONGEST_STEP.as_secs_f64() * rate / self.bytes) as u64).max(dense)
+    }
+
+    fn grown(&self, times: u64) -> u64 {
+        if self.is_idle(Instant::now()) { 0 } else { self.largest_tonight.saturating_mul(times) }
     }
 
     fn largest_step(&self, rate: Option<f64>) -> u64 {
-        let grown =
-            if self.is_idle(Instant::now()) { 0 } else { self.largest_tonight.saturating_mul(MOST_GROWTH) };
-        grown.min(self.taken_in_time(rate))
+        let is_known = self.spell.0.elapsed() >= SPEED_SHOWS_AFTER;
+        self.grown(if is_known { GROWTH_AT_A_KNOWN_SPEED } else { MOST_GROWTH }).min(self.taken_in_time(rate))
     }
 
     /// The most edits that can be merged and encoded before the vans run out, or else the smallest step.

@@ -184,3 +184,25 @@ async fn a_slow_depot_streams_although_its_steps_have_stopped_growing() {
     assert!(pacing.next_step(2_000_000) <= 250_000);
     assert_eq!(pacing.next_stream(2_000_000), 2_000_000);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_swamped_depot_gathers_until_its_vans_are_about_to_run_out() {
+    // The vans have 5.4 s of this step left, and the depot needs 2.6 s for one of 1,300,000 edits.
+    let pacing = having_published(400_000, Duration::from_micros(1)).await;
+    tokio::time::advance(SPEED_SHOWS_AFTER).await;
+    let wait = pacing.due_while_swamped(1_300_000, false) - Instant::now();
+    assert!((2100..2300).contains(&wait.as_millis()), "{wait:?}");
+    tokio::time::advance(wait).await;
+    assert!(pacing.next_step(1_300_000) >= 1_290_000);
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_vans_do_not_make_a_large_stores_steps_sparse() {
+    let (mut pacing, each) = (Pacing::new(), Duration::from_micros(3));
+    pacing.keys = 2_000_000_000;
+    let night = night(&mut pacing, each, THREE_LINKS / 30.0).await;
+    assert!(
+        night.steps[night.steps.len() - 1] > DAY / 2 && night.dry < Duration::from_millis(100),
+        "{night:?}"
+    );
+}
