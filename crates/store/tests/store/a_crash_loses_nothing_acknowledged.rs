@@ -91,3 +91,26 @@ fn creation_is_all_or_nothing() {
         }
     }
 }
+
+/// Each commit seals segments that other threads are in the middle of writing.
+#[test]
+fn bulk_writers_on_many_threads_lose_nothing_that_they_committed() {
+    let (disk, store) = new_store();
+    let of = |writer: u32, round| entries(writer * 1000..writer * 1000 + 600, round);
+    let name = |writer| format!("writer-{writer}");
+    std::thread::scope(|scope| {
+        for writer in 0..12 {
+            let store = &store;
+            scope.spawn(move || {
+                (0..4).for_each(|round| _ = save(store, &name(writer), &of(writer, round)).unwrap())
+            });
+        }
+    });
+    disk.crash(0);
+    let store = open(&disk).unwrap();
+    assert_sound(&store);
+    let session = store.session().unwrap();
+    for writer in 0..12 {
+        assert!(read(&session, tree_of(&session, &name(writer)).unwrap()).unwrap() == of(writer, 3));
+    }
+}
