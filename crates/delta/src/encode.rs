@@ -1,13 +1,17 @@
 //! Cuts a change into blocks, and encodes a window of them at a time.
 
 use std::collections::VecDeque;
+use std::panic::resume_unwind;
+use std::sync::Arc;
+use std::sync::mpsc::sync_channel;
+use std::thread::Builder;
 
 use bytes::Bytes;
 use itertools::{Itertools, izip};
 use larch_tree::{Difference, Edit, Nodes, Tree, Value};
 
 use crate::block::{BLOCK_WEIGHT, Budget, weight_of};
-use crate::chain::{Chainer, REACH, recent_text};
+use crate::chain::{Chainer, Encodings, REACH, recent_text};
 use crate::contest::Contest;
 use crate::likeness::{Likeness, Traits};
 use crate::sites::{self, Action, Step};
@@ -16,7 +20,8 @@ use crate::workers::Workers;
 use crate::{Effort, Error, Result, by_windows, distant};
 
 /// Sources are found within a window, so it is fixed: the bytes must not depend on the core count.
-const WINDOW_WEIGHT: usize = 16 * BLOCK_WEIGHT;
+const WINDOW_WEIGHT: usize = BLOCKS_IN_A_WINDOW * BLOCK_WEIGHT;
+const BLOCKS_IN_A_WINDOW: usize = 16;
 
 /// Encodes `changes`, which ascend and whose `old` values are those of `base`.
 ///
@@ -28,68 +33,118 @@ pub fn encode<'a>(
     changes: impl Iterator<Item = larch_tree::Result<Difference>> + 'a,
     effort: Effort,
 ) -> impl Iterator<Item = Result<Bytes>> + 'a {
-    encode_any(nodes, base, changes.map_ok(|change| (None, change)), effort)
+    let workers = Arc::new(Workers::default());
+    let windows = windows(nodes, base, changes.map_ok(|change| (None, change)), effort, workers.clone());
+    chained(windows.map(move |window| window?.encode(nodes, base, effort, &workers)))
 }
 
-/// The same blocks as [`encode`] gives, for a caller that has just read the changed leaves of `base`, and so saves
-/// reading them again. Each change comes with the number of keys of `base` below it. Nothing checks those, or `old`.
-pub fn encode_ranked<'a>(
-    nodes: &'a dyn Nodes,
+/// Lends `take` the same blocks as [`encode`] gives, for a caller that has just read the changed leaves of `base`, and so
+/// saves reading them again. Each change comes with the number of keys of `base` below it. Nothing checks those, or `old`.
+///
+/// Several windows are under way at once, which keeps many cores busy and takes more memory.
+pub fn encode_ranked<R>(
+    nodes: &dyn Nodes,
     base: Tree,
-    changes: impl Iterator<Item = larch_tree::Result<(u64, Difference)>> + 'a,
-    effort: Effort,
-) -> impl Iterator<Item = Result<Bytes>> + 'a {
-    encode_any(nodes, base, changes.map_ok(|(rank, change)| (Some(rank), change)), effort)
+    changes: impl Iterator<Item = larch_tree::Result<(u64, Difference)>> + Send,
+    take: impl FnOnce(&mut dyn Iterator<Item = Result<Bytes>>) -> R,
+) -> Result<R> {
+    let (coders, no_thread) = (&Workers::default(), |error| Error::Other(Box::new(error)));
+    std::thread::scope(|scope| {
+        let (begun, in_order) = sync_channel((rayon::current_num_threads() - 1) / BLOCKS_IN_A_WINDOW);
+        let plan = move || {
+            let changes = changes.map_ok(|(rank, change)| (Some(rank), change));
+            // Planning has threads of its own, or it would wait behind whole blocks.
+            for window in windows(nodes, base, changes, Effort::Strong, Arc::default()) {
+                let coding = move || window?.encode(nodes, base, Effort::Strong, coders);
+                if begun.send(Builder::new().spawn_scoped(scope, coding)).is_err() {
+                    return;
+                }
+            }
+        };
+        Builder::new().spawn_scoped(scope, plan).map_err(no_thread)?;
+        let coded = in_order
+            .into_iter()
+            .map(|coding| coding.map_err(no_thread)?.join().unwrap_or_else(|panic| resume_unwind(panic)));
+        Ok(take(&mut chained(coded)))
+    })
 }
 
 /// A change, and its rank if the caller gives ranks.
 type Given = larch_tree::Result<(Option<u64>, Difference)>;
 
-fn encode_any<'a>(
+/// Blocks whose steps are known, and which can be encoded with no regard to any other window.
+struct Window {
+    blocks: Vec<Vec<Difference>>,
+    steps: Vec<Vec<Step>>,
+    /// The keys and new values that came last before it.
+    earlier: Vec<u8>,
+    may_be_linked_to: bool,
+}
+
+/// Each of a window's blocks, and whether a later window may link to them.
+type Coded = (Vec<Encodings>, bool);
+
+impl Window {
+    fn encode(self, nodes: &dyn Nodes, base: Tree, effort: Effort, workers: &Workers) -> Result<Coded> {
+        let Window { blocks, steps, earlier, may_be_linked_to } = self;
+        let encode_block = |&(index, steps): &(usize, &Vec<Step>)| {
+            let changes = &blocks[index];
+            let scale = changes.iter().map(weight_of).sum::<usize>().next_power_of_two().ilog2();
+            let sites = sites::read(nodes, base, steps, changes, &mut Budget::new(1 << scale))?;
+            Contest { steps, sites: &sites, changes, scale }
+                .run(effort, |most| recent_text(&earlier, &blocks[..index], most))
+        };
+        let numbered = steps.iter().enumerate().collect_vec();
+        let coded =
+            numbered.chunks(blocks_at_once(&blocks)).flat_map(|some| workers.each(some, encode_block));
+        Ok((coded.try_collect()?, may_be_linked_to))
+    }
+}
+
+fn windows<'a>(
     nodes: &'a dyn Nodes,
     base: Tree,
     changes: impl Iterator<Item = Given> + 'a,
     effort: Effort,
-) -> impl Iterator<Item = Result<Bytes>> + 'a {
+    workers: Arc<Workers>,
+) -> impl Iterator<Item = Result<Window>> + 'a {
     let mut cutter = Cutter { changes: changes.fuse(), held: None, last_key: None, ranks: VecDeque::new() };
-    let (mut sources, mut likeness) = (Sources::default(), Likeness::default());
-    let (mut chainer, mut earlier) = (Chainer::default(), Vec::new());
-    let workers = Workers::default();
+    let (mut sources, mut likeness, mut earlier) = (Sources::default(), Likeness::default(), Vec::new());
     by_windows(move || {
-        loop {
-            let window = cutter.window()?;
-            let ranks = match cutter.take_ranks(&window) {
-                Some(ranks) => ranks,
-                None => workers
-                    .each(&window, |changes| ranks_of(nodes, base, changes))
-                    .into_iter()
-                    .try_collect()?,
-            };
-            let mut steps = plan(&window, &ranks, &mut sources, &workers);
-            if effort == Effort::Strong {
-                distant::assign(nodes, base, steps.iter_mut().flatten().zip(window.iter().flatten()))?;
-                find_patterns(&window, &mut steps, &mut likeness, base, &workers);
+        let blocks = cutter.window()?;
+        if blocks.is_empty() {
+            return Ok(Vec::new());
+        }
+        let ranks = match cutter.take_ranks(&blocks) {
+            Some(ranks) => ranks,
+            None => {
+                workers.each(&blocks, |changes| ranks_of(nodes, base, changes)).into_iter().try_collect()?
             }
-            let encode_block = |&(index, steps): &(usize, &Vec<Step>)| {
-                let changes = &window[index];
-                let scale = changes.iter().map(weight_of).sum::<usize>().next_power_of_two().ilog2();
-                let sites = sites::read(nodes, base, steps, changes, &mut Budget::new(1 << scale))?;
-                Contest { steps, sites: &sites, changes, scale }
-                    .run(effort, |most| recent_text(&earlier, &window[..index], most))
-            };
-            for blocks in steps.iter().enumerate().collect_vec().chunks(blocks_at_once(&window)) {
-                workers
-                    .each(blocks, encode_block)
-                    .into_iter()
-                    .try_for_each(|it| it.map(|it| chainer.push(it)))?;
-            }
-            let may_link = effort == Effort::Strong && cutter.held.is_some();
-            earlier = recent_text(&earlier, &window, if may_link { REACH } else { 0 });
-            let blocks = chainer.take(!may_link);
-            if !blocks.is_empty() || !may_link {
+        };
+        let mut steps = plan(&blocks, &ranks, &mut sources, &workers);
+        if effort == Effort::Strong {
+            distant::assign(nodes, base, steps.iter_mut().flatten().zip(blocks.iter().flatten()))?;
+            find_patterns(&blocks, &mut steps, &mut likeness, base, &workers);
+        }
+        let may_be_linked_to = effort == Effort::Strong && cutter.held.is_some();
+        let for_next = recent_text(&earlier, &blocks, if may_be_linked_to { REACH } else { 0 });
+        let earlier = std::mem::replace(&mut earlier, for_next);
+        Ok(vec![Window { blocks, steps, earlier, may_be_linked_to }])
+    })
+}
+
+/// The blocks of `windows`, as soon as no later one can link to them.
+fn chained(mut windows: impl Iterator<Item = Result<Coded>>) -> impl Iterator<Item = Result<Bytes>> {
+    let mut chainer = Chainer::default();
+    by_windows(move || {
+        while let Some((encodings, may_be_linked_to)) = windows.next().transpose()? {
+            encodings.into_iter().for_each(|it| chainer.push(it));
+            let blocks = chainer.take(!may_be_linked_to);
+            if !blocks.is_empty() {
                 return Ok(blocks);
             }
         }
+        Ok(Vec::new())
     })
 }
 

@@ -1,7 +1,6 @@
 //! Finds the deleted value that an inserted one is most like, as when a record is renamed and its id with it.
 
-use std::collections::HashMap;
-
+use foldhash::HashMap;
 use itertools::Itertools;
 use larch_tree::Difference;
 

@@ -2,8 +2,7 @@
 //!
 //! Only the old values of the change itself are searched, so this reads nothing.
 
-use std::collections::HashMap;
-
+use foldhash::HashMap;
 use larch_tree::{Difference, Hash};
 
 use crate::keys::{common_prefix, common_suffix};

@@ -8,3 +8,4 @@ mod damaged_blocks_are_refused_or_harmless;
 mod outlines_travel_as_geometry;
 mod stored_blocks_still_decode;
 mod support;
+mod windows_are_encoded_side_by_side;
