@@ -28,7 +28,7 @@ from pathlib import Path
 
 CREWS_DAY, FLEETS_DAY, KEYS_PER_EDIT = 10_000, 8_000_000, 250
 VAN_CORES, VAN_MEMORY, VAN_READS, VAN_BYTES = 4, 1280 << 20, 80_000, 500_000_000
-TICK = 0.5
+TICK, LONGEST_PAUSE = 0.5, 8.0
 BUILT = Path(__file__).resolve().parent.parent / "target/release"
 Server = subprocess.Popen[str]
 
@@ -172,6 +172,15 @@ def report(label: str, seconds: float, spent: float, moved: list[int], peak_kib:
     )
 
 
+def published_at(depot: Path, merged_at: float) -> float:
+    """When the last step was stored. Small steps are joined for late vans too, but only after a longer pause."""
+    last = merged_at
+    for stored in sorted(file.stat().st_mtime for file in depot.glob("parcels/whole/*")):
+        if last < stored < last + LONGEST_PAUSE:
+            last = stored
+    return last
+
+
 def time_depot() -> None:
     with ExitStack() as stack:
         work = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=given.folder)))
@@ -192,12 +201,12 @@ def time_depot() -> None:
         first, steps = int(event_with("commits", server)), 1
         while int(event_with("commits", server)) < first + len(senders):
             steps += 1
+        merged_at = time.time()
         ignore_events(server)
         wait_until_idle(server)
-        parcels = [file.stat() for file in depot.glob("parcels/whole/*")]
         report(
             f"depot of {size / 1e9:.1f} GB, {steps} steps",
-            max(parcel.st_mtime for parcel in parcels) - started,
+            published_at(depot, merged_at) - started,
             processor_seconds(server),
             [figure_of(server, "io", name) for name in ("read_bytes", "write_bytes")],
             figure_of(server, "status", "VmHWM"),
