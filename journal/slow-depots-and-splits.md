@@ -93,3 +93,7 @@ so that lasts all night: half as long again, which is the 97 s that were measure
 | All vans change to one chain when the depots meet | Every van of the other sides throws away its download, to save a few |
 | A van fetches its neighbour's pieces too | They come down a link that its own need |
 | A depot that is cut off from most others merges only what its vans can take in the next seconds | It might cut the loss to 30 s. But it does nothing for the larger side's steps, and its small steps slow every yard |
+
+A second look found that no pacing can meet both aims, of 35 s for the vans at a seam and 5 s for the others. If the others are to lose nothing, each of three sides must merge 30 s of its own work
+during a split of 30 s. No mainline is common to them until it has all 90 s of that, and a van with two links takes it in 135 s. So it loses 45 s at the least, and only if every depot kept
+within seconds of its vans all night, since none knows of a split in its first seconds. That would undo [large steps](a-depots-timeline.md). To lose less at the seam, two sides' vans must give up their 30 s.
