@@ -173,7 +173,7 @@ def report(label: str, seconds: float, spent: float, moved: list[int], peak_kib:
 
 
 def published_at(depot: Path, merged_at: float) -> float:
-    """When the last step was stored. Small steps are joined for late vans too, but only after a longer pause."""
+    """When the last step was stored. Joined steps, for late vans, come only after a longer pause."""
     last = merged_at
     for stored in sorted(file.stat().st_mtime for file in depot.glob("parcels/whole/*")):
         if last < stored < last + LONGEST_PAUSE:
