@@ -392,6 +392,19 @@ fn a_new_van_works_at_once_and_becomes_full() {
 }
 
 #[test]
+#[should_panic(expected = "not from a seed")]
+fn a_new_van_that_has_begun_work_can_finish_from_a_seed() {
+    let fleet = Fleet::with_keys(100);
+    let (invitation, dir) = (fleet.depot.invite("van", Role::Van).unwrap(), fleet.dir.path().join("van"));
+    let clone = |seed| {
+        let options = CloneOptions { seed, ..CloneOptions::default() };
+        Replica::clone_first(&fleet.served.address, &dir, &invitation, &keys(0..10), options).unwrap()
+    };
+    drop(clone(None));
+    assert_eq!(main_of(&clone(Some(fleet.depot.dir().into()))).len(), 100);
+}
+
+#[test]
 fn an_original_comes_back_for_the_van_that_built_on_it() {
     for device_saw_the_fix in [false, true] {
         let fleet = Fleet::with_keys(100);
@@ -435,6 +448,28 @@ fn an_original_comes_back_for_the_van_that_built_on_it() {
         assert_eq!((text(&main_of(&restored), &key(150)), main_of(&restored).conflict_count()), (None, 0));
         assert_eq!(tablet.scope().held().unwrap(), keys(50..60));
     }
+}
+
+#[test]
+fn work_is_saved_again_though_a_van_shows_the_depot_the_mainline_that_it_has_lost() {
+    let fleet = Fleet::with_keys(100);
+    let tablet = device(&fleet, "tablet", &keys(0..10));
+    let restored = fleet.depot.back_up_anywhere(fleet.dir.path().join("backup")).unwrap();
+    // Their commits have one height, so the mainline between them is no lower part of a later one.
+    for (crew, number) in [(fleet.van("early"), 2), (fleet.van("late"), 3)] {
+        home(&crew).put(key(50 + number), "lost").unwrap();
+        fleet.sync(&crew);
+        fleet.sync(&tablet);
+        home(&tablet).put(key(number), "the device's").unwrap();
+    }
+    fleet.sync(&tablet);
+    let van = fleet.van("van");
+    drop(fleet.served);
+    let served = serve(&restored, &[]);
+    let _linked = serve(&van, &[&served.address]);
+    eventually("the van has linked", || restored.members().unwrap().iter().any(|it| it.name == "van"));
+    tablet.sync(&served.address).unwrap();
+    assert!(has(&restored, 2, "the device's"));
 }
 
 #[test]

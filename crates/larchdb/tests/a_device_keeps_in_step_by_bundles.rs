@@ -106,3 +106,16 @@ fn a_limited_member_gets_its_slice_from_a_depot_and_none_from_a_van() {
     round(&acme, &fleet.depot);
     assert_eq!((value(&acme, 1), main_of(&acme).len()), ("new".into(), 10));
 }
+
+#[test]
+#[should_panic(expected = "its work is stuck")]
+fn rounds_by_file_bring_its_work_back_to_a_restored_depot() {
+    let fleet = Fleet::with_keys(100);
+    let tablet = device(&fleet, "tablet", &keys(0..10));
+    let restored = fleet.depot.back_up_anywhere(fleet.dir.path().join("backup")).unwrap();
+    home(&tablet).put(key(1), "the device's").unwrap();
+    round(&tablet, &fleet.depot);
+    let stuck = [(); 3].map(|()| round(&tablet, &restored).commits_stuck);
+    assert!(stuck[0] > 0, "it was not told");
+    assert_eq!(stuck[2], 0, "its work is stuck");
+}

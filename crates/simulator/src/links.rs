@@ -33,7 +33,8 @@ impl World {
     pub fn dial(&mut self, from: usize, key: PublicKey, to: usize) -> Option<Link> {
         let far = &self.machines[to];
         let is_split = Instant::now() < self.split_until && far.side != self.machines[from].side
-            || self.are_depots_apart() && [far.role, self.machines[from].role] == [Role::Depot; 2];
+            || (self.are_depots_apart() || far.is_cut_off || self.machines[from].is_cut_off)
+                && [far.role, self.machines[from].role] == [Role::Depot; 2];
         let (node, far_key) = (far.node.clone().filter(|_| far.is_running() && !is_split)?, far.key);
         let thinnest = self.plan.thinnest_link();
         let shape = Shape {

@@ -65,6 +65,8 @@ pub struct Machine {
     pub slow_until: Instant,
     pub sick_disk: Option<Arc<SickDisk>>,
     pub side: bool,
+    /// Whether it is a depot that reaches no other.
+    pub is_cut_off: bool,
     /// Whether its disk has been made to fail since it started.
     pub is_ailing: bool,
     /// The disk operation that is planned to fail.
@@ -102,6 +104,7 @@ impl Machine {
             slow_until: Instant::now(),
             sick_disk: None,
             side: false,
+            is_cut_off: false,
             is_ailing: false,
             failing_operation: None,
             audited_syncs: 0,

@@ -51,8 +51,13 @@ impl World {
         let replica = self.machines[index].replica.clone().filter(|_| self.has_faults)?;
         trace::speak_as(replica.name());
         self.maybe_plan_disk_fault(index);
+        let is_unconfirmed = self.machines[index].known.is_unconfirmed;
+        let is_refusal = |kind| {
+            matches!(kind, ErrorKind::Invalid | ErrorKind::Refused)
+                || is_unconfirmed && kind == ErrorKind::Peer
+        };
         let done: Checked<_> = match job(&replica) {
-            Err(error) if [ErrorKind::Invalid, ErrorKind::Refused].contains(&error.kind()) => {
+            Err(error) if is_refusal(error.kind()) => {
                 trace::note("bundle: is refused", error);
                 Ok(None)
             }

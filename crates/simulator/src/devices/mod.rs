@@ -6,6 +6,8 @@
 mod audit;
 mod bundles;
 mod crew;
+#[cfg(test)]
+mod lessons;
 mod settle;
 mod writes;
 
@@ -77,12 +79,8 @@ pub async fn play(seed: u64) {
         faults,
         ..Plan::default()
     };
-    trace::note("phase: the fleet forms", format_args!("{plan:?}"));
-    jobs::set_pace(random.clone().fork(0), plan.slow_jobs_in_sixteen);
     let (actions, devices) = (plan.actions, 1 + random.below(3));
-    let world = World::new(plan, random);
-    world.borrow_mut().form_without_devices();
-    until_all_have_joined(&world).await;
+    let world = form(plan, random).await;
     (0..devices).for_each(|_| world.borrow_mut().enlist_device());
     until_all_have_joined(&world).await;
     world.borrow_mut().has_faults = true;
@@ -97,6 +95,16 @@ pub async fn play(seed: u64) {
     world.borrow_mut().heal();
     settle::settle(&world).await;
     trace::note("phase: the run ends", "");
+}
+
+/// The depots and the vans.
+async fn form(plan: Plan, random: Random) -> Shared {
+    trace::note("phase: the fleet forms", format_args!("{plan:?}"));
+    jobs::set_pace(random.clone().fork(0), plan.slow_jobs_in_sixteen);
+    let world = World::new(plan, random);
+    world.borrow_mut().form_without_devices();
+    until_all_have_joined(&world).await;
+    world
 }
 
 async fn until_all_have_joined(world: &Shared) {
@@ -122,10 +130,15 @@ impl World {
         let first_keys = self.some_ranges().union(&self.some_ranges());
         let (limit, kind) = (first_keys.union(&self.some_ranges()), self.random.below(6));
         let access = Access { only: (kind == 0).then_some(limit), is_read_only: false };
-        let name = format!("device-{}", self.all(|it| it.device.is_some()).len() + 1);
-        let mut machine = Machine::new(name, Role::Van, kind == 1 || !self.one_in(3), false);
-        let device = machine.device.insert(Device { first_keys, access, widens: kind == 1 });
+        let serves = kind == 1 || !self.one_in(3);
+        self.add_device(Device { first_keys, access, widens: kind == 1 }, serves, false);
+    }
+
+    fn add_device(&mut self, device: Device, serves: bool, is_remote: bool) {
         trace::note("machine: a device is added", format_args!("{device:?}"));
+        let name = format!("device-{}", self.all(|it| it.device.is_some()).len() + 1);
+        let mut machine = Machine::new(name, Role::Van, serves, is_remote);
+        machine.device = Some(device);
         self.machines.push(machine);
         self.boot(self.machines.len() - 1);
     }

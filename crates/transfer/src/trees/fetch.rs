@@ -50,7 +50,10 @@ pub async fn fetch_tree(
         peer,
         progress,
         session,
-        pace: Pace::new(resumed.is_some() || earlier.iter().any(|other| !other.is_finished())),
+        pace: Pace::new(
+            resumed.is_some() || earlier.iter().any(|other| !other.is_finished()),
+            store.options().cache_bytes,
+        ),
         is_pinned: resumed.is_some(),
         state: resumed.unwrap_or_else(|| Checkpoint::new(wanted, have)),
         earlier,

@@ -16,7 +16,7 @@ const CAUTIOUS_PIECE: u64 = 16 << 10;
 pub const LEAST_PIECE: u64 = 4 << 10;
 /// The most requests that are unanswered or whose entries are not yet written.
 const MAX_REQUESTS: usize = 128;
-/// The most weight that those may add up to.
+/// The most weight that those may add up to. A store with a small cache is on a small machine, and allows less.
 const MAX_WEIGHT: u64 = 48 << 20;
 /// The least traffic that is worth an fsync.
 const LEAST_SAVED: u64 = 16 << 10;
@@ -27,6 +27,7 @@ const SAVE_INTERVAL: Duration = Duration::from_secs(2);
 /// What the link has done for this transfer.
 pub struct Pace {
     is_cautious: bool,
+    most_weight: u64,
     started: Instant,
     wire_bytes: u64,
     saved: (u64, Instant),
@@ -40,9 +41,10 @@ pub struct Load {
 }
 
 impl Pace {
-    pub fn new(is_resumed: bool) -> Pace {
+    pub fn new(is_resumed: bool, cache_bytes: u64) -> Pace {
         let now = Instant::now();
-        Pace { is_cautious: is_resumed, started: now, wire_bytes: 0, saved: (0, now) }
+        let most_weight = (cache_bytes / 4).clamp(2 * MAX_BUDGET, MAX_WEIGHT);
+        Pace { is_cautious: is_resumed, most_weight, started: now, wire_bytes: 0, saved: (0, now) }
     }
 
     pub fn count(&mut self, wire_bytes: u64) {
@@ -77,7 +79,7 @@ impl Pace {
             flying.fold((0, 0), |(w, b), load| (w + load.reply_weight, b + load.request_bytes));
         // Requests that a cut leaves unanswered are wasted too.
         let may_send = !self.is_cautious || bytes < (8 << 10) + self.wire_bytes / 16;
-        requests < MAX_REQUESTS && weight < MAX_WEIGHT && may_send
+        requests < MAX_REQUESTS && weight < self.most_weight && may_send
     }
 
     /// Whether enough has arrived to save a plan of this many gaps.

@@ -26,14 +26,14 @@ impl Turns {
         self.links.push((caller, None));
     }
 
-    /// Waits for the next review, and then closes the idle links if `listener` is full. Their peers dial
+    /// Waits for the next review, and then closes an idle link for each caller that `listener` keeps waiting, oldest first. Their peers dial
     /// again, behind those who are waiting. It is safe to cancel.
     pub async fn review(&mut self, listener: &Listener) {
         sleep_until(self.next_review).await;
         self.next_review = Instant::now() + IDLE_FOR;
         self.links.retain(|(caller, _)| !caller.is_closed());
-        let is_full = listener.is_full();
-        if is_full {
+        let mut waiting = listener.callers_kept_waiting();
+        if waiting > 0 {
             tracing::warn!(links = self.links.len(), "peers must take turns; raise the limit on open files");
         }
         for (caller, bytes) in &mut self.links {
@@ -41,7 +41,8 @@ impl Turns {
             let was_idle = bytes
                 .replace(sent + received)
                 .is_some_and(|before| sent + received - before <= MOST_IDLE_BYTES);
-            if is_full && was_idle {
+            if waiting > 0 && was_idle {
+                waiting -= 1;
                 caller.close_because("other peers are waiting for a turn; try again");
             }
         }

@@ -1,0 +1,73 @@
+//! Ending a device's waits while it is linked only to a van, which passes its question on to a depot.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use tokio::time::{sleep, timeout};
+
+use super::Device;
+use crate::exchange::receipt::{Finding, Question, Receipt};
+use crate::history::Slice;
+use crate::replica::current;
+use crate::sync::link::message::{Request, ask};
+use crate::sync::link::peer::{Peer, UNREACHED};
+use crate::sync::view::View;
+use crate::{Goal, Result, Role};
+
+const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
+const LONGEST_PAUSE: Duration = Duration::from_secs(600);
+
+impl Device {
+    /// A ticket stays open after its waiter has given up. So until the device changes, questions grow ever rarer.
+    pub(super) async fn confirm_through(&self, van: &Peer) -> Result<Infallible> {
+        let open = |view: &View| {
+            let is_due = !van.is_depot() && self.linked(Role::Depot).is_empty() && !view.has_saves();
+            let goals = [Goal::Delivered, Goal::Current].into_iter().filter(|_| is_due);
+            Vec::from_iter(goals.filter_map(|goal| Some((goal, view.tickets.open(goal)?))))
+        };
+        let mut pause = ASK_AGAIN_AFTER;
+        loop {
+            let waits = self.until(None, |view| Some(open(view)).filter(|it| !it.is_empty())).await;
+            let before = self.view();
+            for (goal, ticket) in waits {
+                self.confirm(van, goal, ticket).await?;
+            }
+            sleep(ASK_AGAIN_AFTER).await;
+            let has_changed = |view: &View| (view.tickets, view.branch) != (before.tickets, before.branch);
+            pause = match timeout(pause, self.until(None, |view| has_changed(view).then_some(()))).await {
+                Ok(()) => ASK_AGAIN_AFTER,
+                Err(_) => LONGEST_PAUSE.min(pause * 2),
+            };
+        }
+    }
+
+    async fn confirm(&self, van: &Peer, goal: Goal, ticket: u64) -> Result<()> {
+        let standing = self.standing().await?;
+        let question = Question {
+            nonce: (self.replica.environment().random)().first_chunk().copied().unwrap_or_default(),
+            mainline: standing.slice.as_ref().map(|slice| slice.of.id),
+            commits: standing.outgoing.clone(),
+            wants_newest: goal == Goal::Current,
+        };
+        drop(standing);
+        let request = Request::Receipt { question: question.clone(), hops: UNREACHED };
+        let Some(receipt) = ask::<Option<Receipt>>(&van.caller, &request).await? else { return Ok(()) };
+        let Ok((Finding::HasAll { mainline, .. }, _)) = receipt.check(&question, &self.view().roster) else {
+            return Ok(());
+        };
+        // With no ledger, a device cannot tell that a later mainline has all of the depot's. It must have that very one.
+        if goal == Goal::Current {
+            Box::pin(self.catch_up(van, false)).await?;
+        }
+        self.write(move |device| {
+            let (replica, session) = (&device.replica, device.replica.session()?);
+            let own = current(&session)?.mainline;
+            if goal == Goal::Delivered || Slice::fleets_name_for(&session, own)?.0 == mainline {
+                replica
+                    .despite_full_disk(|| replica.close_wait(goal, ticket, &question.commits, own.id()))?;
+            }
+            Ok(())
+        })
+        .await
+    }
+}
