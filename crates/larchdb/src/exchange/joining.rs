@@ -2,6 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
+use itertools::{EitherOrBoth, Itertools};
 use larch_store::{Batch, Session, Store};
 use larch_tree::Tree;
 use larch_trust::{Certificate, Fact, Identity, Invitation, SecretKey};
@@ -9,9 +10,10 @@ use serde::{Deserialize, Serialize};
 
 use super::step::Step;
 use crate::encoding::digest;
-use crate::history::{CommitId, Mainline, Stored, Version, index, plain_record, tables};
+use crate::history::{CommitId, Forks, Mainline, Stored, Version, index, plain_record, tables};
 use crate::replica::commits::Commits;
 use crate::replica::{Lock, Locked, Recovery, current, inherit_recovery, migrated};
+use crate::streams::join;
 use crate::tables::{
     BEFORE_LOSS, HEAD, IDENTITY, JOINED_WITH, JOINING, LIKENESS, NEXT_KEY, SEED, SEED_STEP, STEPS,
 };
@@ -164,6 +166,7 @@ pub fn finish_clone(replica: &Replica, invitation: &Invitation) -> Result<()> {
             return Err(Error::Peer("mainline moved as the clone ended; run it again to finish".into()));
         }
         while index::tend(&replica.session()?, index::Urgency::Now)? {}
+        Forks::index_all(&session, &mut batch, current(&session)?.mainline.ledger)?;
     } else {
         crate::replica::old_places::forget_all_places(&session, &mut batch)?;
     }
@@ -176,12 +179,8 @@ pub fn finish_clone(replica: &Replica, invitation: &Invitation) -> Result<()> {
 
 /// The commits in mainline whose changes are not here. A depot must have them all.
 pub fn lacking_changes(session: &Session) -> Result<Vec<CommitId>> {
-    let merged = current(session)?.mainline.ledger.commits(session, &[]);
-    let lacking = merged.map(|entry| {
-        let (id, _) = entry?;
-        Ok((!tables::COMMITS.has(session, &id)?).then_some(id))
-    });
-    lacking.filter_map(Result::transpose).collect()
+    let merged = current(session)?.mainline.ledger.commits(session, &[]).map_ok(|(id, _)| id);
+    join(merged, tables::COMMITS.ids(session)?, Ord::cmp).filter_map_ok(EitherOrBoth::just_left).collect()
 }
 
 /// The source has been restored, and has lost part of the mainline that was copied. The next attempt

@@ -17,12 +17,15 @@ use larch_store::{Batch, Session};
 use larch_tree::Hash;
 use serde::{Deserialize, Serialize};
 
+use super::packs::read_each;
 use super::reader::KeyReader;
 use super::sight::{Answers, Listing};
 use super::twins::Twins;
 use super::{CommitId, HeldCommit, Ledger, Sight, Stint, Word, plain_record};
 use crate::tables::{COMMITS_ASIDE, DOUBTERS, FORKS_INDEXED, MAINLINE, SUSPECTS, TWIN_NAMES, TWINS, Table};
 use crate::{Error, Result, work};
+
+const COMMITS_AT_ONCE: usize = 1 << 14;
 
 plain_record!(ForksIndexed);
 
@@ -47,16 +50,22 @@ impl Found {
         commits: impl IntoIterator<Item = CommitId>,
     ) -> Result<Found> {
         let (mut found, mut stints) = (Found::default(), Vec::new());
-        for id in commits {
+        let read = |id| {
             let held = header(sight, id)?;
-            let stint = Stint::of(&held.commit)?;
-            stints.push((Twins::name(&held, &stint), id, held.commit.rules.has::<Stint>()));
+            let (stint, mut pairs) = (Stint::of(&held.commit)?, Vec::new());
             for &named in stint.words.keys() {
                 if sight.listing(ledger, named)? == Listing::Merged
                     && header(sight, named)?.author() == held.author()
                 {
-                    found.pairs.insert((named, id));
+                    pairs.push((named, id));
                 }
+            }
+            Ok(((Twins::name(&held, &stint), id, held.commit.rules.has::<Stint>()), pairs))
+        };
+        for ids in &commits.into_iter().chunks(COMMITS_AT_ONCE) {
+            for (stint, pairs) in read_each(&ids.collect_vec(), read)? {
+                stints.push(stint);
+                found.pairs.extend(pairs);
             }
         }
         stints.sort_unstable();
@@ -128,7 +137,7 @@ impl Forks {
         Forks::new(ledger, 0, Found::default())
     }
 
-    /// Those of `ledger`, which the current mainline covers. If that came by a clone or a rescue, and not by merging,
+    /// Those of `ledger`, which the current mainline covers. If that came by a rescue or an earlier release's clone, and not by merging,
     /// this reads every commit.
     pub(super) fn read(sight: &Sight, ledger: Ledger) -> Result<Forks> {
         let session = sight.session;
@@ -138,6 +147,11 @@ impl Forks {
         }
         let all = ledger.commits(session, &[]).map_ok(|(id, _)| id);
         Ok(Forks::new(ledger, 0, all.process_results(|all| Found::among(sight, ledger, all))??))
+    }
+
+    /// Completes the index for a new depot's `ledger`, so that its first step need not.
+    pub fn index_all(session: &Session, batch: &mut Batch, ledger: Ledger) -> Result<()> {
+        Forks::read(&Sight::new(session, &[]).within(ledger), ledger).map(|forks| forks.store(batch))
     }
 
     /// Those of `ledger`, which has the `new` entries as well.

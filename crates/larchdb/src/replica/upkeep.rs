@@ -9,7 +9,7 @@ use larch_tree::Hash;
 use super::rescue::salvage::identity::replace_lost_identity;
 use super::{Replica, copies, rescue};
 use crate::tables::{
-    HEADS_ASIDE, IDENTITY, INBOX_ASIDE, PACKS_ASIDE, TAGS_ASIDE, UNFINISHED_BACKUP, if_damaged,
+    COMMITS_ASIDE, HEADS_ASIDE, IDENTITY, INBOX_ASIDE, PACKS_ASIDE, TAGS_ASIDE, UNFINISHED_BACKUP, if_damaged,
 };
 use crate::{Environment, Result};
 
@@ -86,11 +86,12 @@ impl Replica {
 
     /// A fault may have passed since they were set aside, and a lone replica has no sync to notice that.
     fn take_back_readable_commits(&self) {
-        let take_back =
-            || match crate::tables::COMMITS_ASIDE.keys(&self.session()?)?.is_empty() || !self.may_tidy() {
-                true => Ok(()),
-                false => self.take_back_set_aside(),
-            };
+        let take_back = || {
+            let session = self.session()?;
+            let has_any =
+                COMMITS_ASIDE.all(&session).next().is_some() || PACKS_ASIDE.all(&session).next().is_some();
+            if has_any && self.may_tidy() { self.take_back_set_aside() } else { Ok(()) }
+        };
         _ = take_back().inspect_err(|error| tracing::debug!(%error, "commits stay set aside"));
     }
 

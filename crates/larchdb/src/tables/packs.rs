@@ -6,12 +6,13 @@ use larch_trust::Certificate;
 use super::{Table, schema};
 use crate::history::KeptLedger;
 use crate::history::packs::{PackRecord, Packing};
+use crate::replica::rescue::packs::DamagedPack;
 
 schema! {
     /// The packs, under the complement of where each starts. The store knows this prefix.
     PACKS = "pack/", u64 => PackRecord, Rescue;
-    /// Packs that could not be read whole, by their roots and those same keys.
-    PACKS_ASIDE = "aside/pack/", (Hash, u64) => PackRecord;
+    /// Packs that could not be read whole, by their roots.
+    PACKS_ASIDE = "aside/pack/", Hash => DamagedPack;
     /// The ledgers that packed commits name.
     PACKED_LEDGERS = "packed-ledger/", Hash => KeptLedger;
     /// The certificates that packed commits name.

@@ -78,10 +78,6 @@ key!((Hash, CommitId), |pair| [&pair.0.0[..], &pair.1.to_bytes()].concat(), |nam
     let (hash, id) = name.split_first_chunk()?;
     Some((Hash(*hash), CommitId::from_name(id)?))
 });
-key!((Hash, u64), |pair| [&pair.0.0[..], &pair.1.to_be_bytes()].concat(), |name| {
-    let (hash, number) = name.split_first_chunk()?;
-    Some((Hash(*hash), u64::from_name(number)?))
-});
 key!((String, u64), |pair| [pair.0.as_bytes(), &[0], &pair.1.to_be_bytes()].concat(), |name| {
     let (text, number) = name.split_last_chunk()?;
     Some((String::from_name(text.strip_suffix(&[0])?)?, u64::from_be_bytes(*number)))

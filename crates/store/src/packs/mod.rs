@@ -7,8 +7,6 @@
 mod codec;
 mod rebuilt;
 
-use std::collections::BTreeMap;
-
 use bytes::Bytes;
 use itertools::Itertools;
 use larch_tree::{Edit, KeyRange, Nodes, Tree};
@@ -18,7 +16,7 @@ use crate::catalog::Catalog;
 use crate::{Batch, Record, Result, Session};
 
 /// What the names of the records that hold packs start with.
-pub const PACKS: &str = "pack/";
+const PACKS: &str = "pack/";
 /// A record is cut into parts that stay inside a leaf, so that a collection need not read any leaf.
 const PART_BYTES: usize = 2000;
 const STEM_BYTES: usize = 7;
@@ -47,7 +45,7 @@ pub struct Pack {
 
 impl Pack {
     /// The pack that a record holds, given what follows [`PACKS`] in its name.
-    pub fn in_record(name: &[u8], record: &Record) -> Option<Pack> {
+    fn in_record(name: &[u8], record: &Record) -> Option<Pack> {
         Some(Pack { start: Stem(!u64::from_be_bytes(name.try_into().ok()?)), tree: *record.trees.first()? })
     }
 
@@ -61,6 +59,11 @@ impl Pack {
         Ok(found
             .and_then(|(name, record)| Pack::in_record(&name[PACKS.len()..], &record))
             .unwrap_or_default())
+    }
+
+    /// A pack of the same range with those records.
+    pub fn holding(self, tree: Tree) -> Pack {
+        Pack { tree, ..self }
     }
 
     /// No key of it is lower.
@@ -85,6 +88,12 @@ impl Pack {
             Ok(Some((key, bytes)))
         };
         std::iter::from_fn(move || next().transpose())
+    }
+
+    /// The key of each record.
+    pub fn keys(self, nodes: &dyn Nodes) -> impl Iterator<Item = Result<Bytes>> {
+        let first_parts = self.tree.range(nodes, KeyRange::ALL).filter_ok(|(key, _)| key.ends_with(&[0]));
+        first_parts.map(|part| Ok(part.map(|(key, _)| key.slice(..key.len() - 1))?))
     }
 
     /// The bytes of one record.
@@ -143,13 +152,19 @@ impl Session {
 
     /// Has `batch` add records, whose keys ascend. Those beyond the end of a pack of `most` parts start a new one.
     /// The caller must keep others from changing any pack, from the start of this session until the commit.
-    pub fn add_to_packs(&self, batch: &mut Batch, records: Vec<(Bytes, Vec<u8>)>, most: u64) -> Result<()> {
-        let mut by_pack = BTreeMap::<_, (Pack, Vec<_>)>::new();
-        for alike in records.into_iter().chunk_by(|(key, _)| Stem::of(key)).into_iter() {
-            let pack = Pack::covering(self.catalog(), self, alike.0)?;
-            by_pack.entry(pack.start).or_insert((pack, Vec::new())).1.extend(alike.1);
+    pub fn add_to_packs(
+        &self,
+        batch: &mut Batch,
+        mut records: Vec<(Bytes, Vec<u8>)>,
+        most: u64,
+    ) -> Result<()> {
+        let mut by_pack = Vec::new();
+        while let Some((last, _)) = records.last() {
+            let pack = self.pack_for(last)?;
+            let within = records.split_off(records.partition_point(|(key, _)| Stem::of(key) < pack.start));
+            by_pack.push((pack, within));
         }
-        for (pack, mut records) in by_pack.into_values() {
+        for (pack, mut records) in by_pack {
             if pack.tree.len() >= most
                 && let Some((last, _)) = pack.tree.range(self, KeyRange::ALL).next_back().transpose()?
             {

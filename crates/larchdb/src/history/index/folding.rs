@@ -10,6 +10,7 @@ use larch_tree::Edit;
 use super::lists::{By, WITH_A_PURPOSE, short};
 use super::{Tier, Tiers};
 use crate::Result;
+use crate::history::packs::read_each;
 use crate::history::writes::batches_of_writes;
 use crate::history::{HeldCommit, Ledger, Purpose};
 use crate::limits::limits;
@@ -40,8 +41,14 @@ pub fn fold(session: &Session, batch: &mut Batch, tiers: &Tiers, urgency: Urgenc
 
     let (mut tier, mut commits, mut entries) = (Tier::default(), Vec::new(), Vec::new());
     let (mut writes, mut is_whole) = (0u64, true);
-    for change in start.changes(session, goal) {
-        let (id, entry) = change?;
+    let changes = start.changes(session, goal).chunks(limits.commits_in_a_tier);
+    let read = changes.into_iter().map(|changes| {
+        let (ids, entries): (Vec<_>, Vec<_>) = changes.process_results(|all| all.unzip())?;
+        let held = read_each(&ids, |id| COMMITS.get(session, &id))?;
+        Ok::<_, crate::Error>(itertools::izip!(ids, entries, held))
+    });
+    for change in read.flatten_ok() {
+        let (id, entry, held) = change?;
         if commits.len() >= 4 * limits.commits_in_a_tier || writes >= limits.indexed_in_a_round as u64 {
             is_whole = false;
             break;
@@ -50,7 +57,7 @@ pub fn fold(session: &Session, batch: &mut Batch, tiers: &Tiers, urgency: Urgenc
             tier.written_off.push(id);
         } else if entry.is_some() {
             // One that damage has taken stays out until it is back, so that its run goes on speaking for it.
-            let Some(held) = COMMITS.get(session, &id)? else {
+            let Some(held) = held else {
                 is_whole = false;
                 continue;
             };

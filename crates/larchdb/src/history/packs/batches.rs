@@ -11,8 +11,8 @@ use larch_trust::Certificate;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-use super::Additions;
 use super::form::{self, signer_of};
+use super::{Additions, COMMITS_PER_TASK};
 use crate::encoding::{decode, encode};
 use crate::history::{CommitId, HeldCommit, KeptLedger, Ledger, Purpose};
 use crate::tables::{COMMITS, LEDGERS, MAINLINE};
@@ -24,7 +24,6 @@ const MOST_COMMITS: usize = 8192;
 /// Its ledgers differ in at most so many entries. Trees are compared for any more.
 const MOST_LEDGER_ENTRIES: usize = 1 << 16;
 const MOST_BYTES: usize = 64 << 20;
-const COMMITS_PER_TASK: usize = 128;
 const ZSTD_LEVEL: i32 = 3;
 
 /// The small commits of a range of ids.

@@ -7,7 +7,7 @@ mod form;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use itertools::Itertools;
+use itertools::{EitherOrBoth, Itertools};
 use larch_store::{Batch, Session};
 use larch_tree::Tree;
 use larch_trust::Certificate;
@@ -18,8 +18,11 @@ pub use self::choosing::{Packing, is_due, next_to_pack};
 use self::form::{Signer, signer_of};
 use super::{CommitId, HeldCommit, KeptLedger, Stored, plain_record};
 use crate::limits::limits;
+use crate::streams::{join, map_if_shared};
 use crate::tables::{LEDGERS, MAINLINE, PACKED_LEDGERS, SIGNERS, UNPACKED};
 use crate::{Error, Result};
+
+const COMMITS_PER_TASK: usize = 128;
 
 plain_record!(Certificate);
 
@@ -54,11 +57,14 @@ impl HeldCommits {
 
     /// Ascending.
     pub fn keys(self, session: &Session) -> Result<Vec<CommitId>> {
-        let mut ids = UNPACKED.keys(session)?;
-        for item in session.packs()?.into_iter().flat_map(|pack| pack.records(session, &[])) {
-            ids.push(CommitId::from_bytes(&item?.0)?);
-        }
-        Ok(ids.into_iter().sorted().dedup().collect())
+        self.ids(session)?.collect()
+    }
+
+    /// The same, as they are read.
+    pub fn ids(self, session: &Session) -> Result<impl Iterator<Item = Result<CommitId>>> {
+        let packed = session.packs()?.into_iter().flat_map(|pack| pack.keys(session));
+        let packed = packed.map(|key| CommitId::from_bytes(&key?));
+        Ok(join(packed, UNPACKED.all(session).map_ok(|(id, _)| id), Ord::cmp).map_ok(EitherOrBoth::into_left))
     }
 
     /// In no order. One that damage has had fetched again may come twice.
@@ -90,6 +96,14 @@ impl HeldCommits {
     pub fn key_in(self, name: &[u8]) -> Option<CommitId> {
         UNPACKED.key_in(name)
     }
+}
+
+/// Reads each of `ids`, on all cores if they are many. Making a packed commit again takes longer than finding it.
+pub fn read_each<T: Send>(ids: &[CommitId], read: impl Fn(CommitId) -> Result<T> + Sync) -> Result<Vec<T>> {
+    let task = |some: &[CommitId]| some.iter().map(|&id| read(id)).collect::<Result<Vec<_>>>();
+    let tasks =
+        map_if_shared(ids.len() > 4 * COMMITS_PER_TASK, ids.chunks(COMMITS_PER_TASK).collect(), task)?;
+    Ok(tasks.into_iter().flatten().collect())
 }
 
 /// The packs whose ranges have ids that start with `prefix`.

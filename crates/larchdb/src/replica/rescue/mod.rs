@@ -6,7 +6,7 @@
 
 mod asking;
 mod commits;
-mod packs;
+pub(crate) mod packs;
 mod ranges;
 mod remaking;
 pub(crate) mod salvage;

@@ -13,6 +13,11 @@ use crate::sync::{CloneOptions, Node, clone_over};
 use crate::tests::support::{home, serve};
 use crate::{Environment, Limits, Replica, Role};
 
+/// As in `larch`. With the system's, a clone spends a third of its time allocating.
+#[cfg(all(feature = "cli", not(debug_assertions)))]
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const FLEET: Shape = Shape::new(2000, 200, 100);
 /// That makes about a million commits a day.
 const SECONDS_PER_STEP: u64 = 9;

@@ -203,6 +203,7 @@ fn a_lone_depot_works_on_with_a_damaged_pack_and_says_so() {
     let (depot, _) = aged(&disk);
     PACKS.simulate();
     pack_all(&depot);
+    depot.back_up("/earlier").unwrap();
     let damaged = ruin(&disk.copy(), &depot, 1, false);
     damaged.set_damaged_packs_aside(&damaged.verify().unwrap().damaged).unwrap();
     let lost = damaged.commits_lost_from_packs().unwrap();
@@ -211,6 +212,8 @@ fn a_lone_depot_works_on_with_a_damaged_pack_and_says_so() {
     assert_eq!(damaged.integrate().unwrap().commits, 1);
     damaged.gc().unwrap();
     damaged.back_up("/backup").unwrap();
+    let refusal = damaged.update_backup("/earlier").map(drop).unwrap_err().to_string();
+    assert!(refusal.contains("has lost to damage"), "{refusal}");
     assert_eq!(damaged.verify().unwrap().damaged.len(), 1);
     assert!(home(&damaged).revert(&lost[0].to_string()).is_err());
 }
