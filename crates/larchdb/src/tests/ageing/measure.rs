@@ -47,10 +47,13 @@ fn seconds(job: impl FnOnce()) -> String {
     format!("{:.2} s", milliseconds(job) / 1e3)
 }
 
-/// The bytes of its files, once nothing is left to collect.
-fn settled_size(replica: &Replica) -> u64 {
+/// What its nodes and stored steps take. A collection leaves up to a quarter as much again that is dead.
+fn live_size(replica: &Replica) -> u64 {
     replica.gc().unwrap();
-    file_sizes(replica.dir()).iter().sum()
+    let (copy, steps) = (tempfile::tempdir().unwrap(), replica.dir().join("parcels"));
+    replica.store().back_up(copy.path()).unwrap();
+    let steps = if steps.exists() { file_sizes(&steps) } else { Vec::new() };
+    file_sizes(&copy.path().join("segments")).into_iter().chain(steps).sum()
 }
 
 type Row = (&'static str, String);
@@ -100,7 +103,7 @@ fn clones(depot: &Replica, environment: &Environment, scratch: &Path, turn: usiz
     });
     [
         ("A van's clone", van_time),
-        ("Its disk, with the data", format!("{} MB", settled_size(&van.unwrap()) / 1_000_000)),
+        ("Its live bytes, with the data", format!("{} MB", live_size(&van.unwrap()) / 1_000_000)),
         ("A depot's clone", depot_time),
         ("Its first step", step),
     ]
@@ -129,7 +132,7 @@ fn print_the_costs_of_age() {
         shape,
         sizes.len() * REPEATS,
     );
-    let (mut columns, mut last) = (Vec::new(), (0, settled_size(&open())));
+    let (mut columns, mut last) = (Vec::new(), (0, live_size(&open())));
     for (turn, &size) in sizes.iter().enumerate() {
         let (depot, mut rows, mut steps) = (open(), Vec::new(), 0);
         ager.age(&depot, size, || {
@@ -141,9 +144,9 @@ fn print_the_costs_of_age() {
             }
         });
         rows.push(("`gc`", format!("{:.0} ms", milliseconds(|| _ = depot.gc().unwrap()))));
-        let now = (size, settled_size(&depot));
+        let now = (depot.status().unwrap().mainline_commits, live_size(&depot));
         rows.push((
-            "Disk for each commit since the last column",
+            "Live bytes for each commit since the last column",
             format!("{} B", (now.1 - last.1) / (now.0 - last.0)),
         ));
         last = now;
