@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use itertools::Itertools;
 
@@ -23,6 +23,7 @@ const FLEET: Shape = Shape::new(2000, 200, 100);
 const SECONDS_PER_STEP: u64 = 9;
 const STEPS_PER_COLLECTION: u64 = 1000;
 const COMMITS_BETWEEN_BACKUPS: u64 = 3000;
+const IDLE_TICKS: u64 = 30;
 const REPEATS: usize = 3;
 
 fn milliseconds(job: impl FnOnce()) -> f64 {
@@ -81,9 +82,29 @@ fn bytes_written() -> u64 {
     counts.lines().find_map(|line| line.strip_prefix("wchar: ")).unwrap().parse().unwrap()
 }
 
+/// A new server first joins the steps that the ager has left.
+fn wait_until_idle() {
+    let ticks = || {
+        let stat = fs::read_to_string("/proc/self/stat").unwrap();
+        stat.rsplit_once(") ")
+            .unwrap()
+            .1
+            .split(' ')
+            .skip(11)
+            .take(2)
+            .map(|it| it.parse::<u64>().unwrap())
+            .sum::<u64>()
+    };
+    let mut last = 0;
+    while std::mem::replace(&mut last, ticks()) + IDLE_TICKS < last {
+        std::thread::sleep(Duration::from_secs(3));
+    }
+}
+
 /// Over loopback, with both ends in this process.
 fn clones(depot: &Replica, environment: &Environment, scratch: &Path, turn: usize) -> [Row; 4] {
     let served = serve(depot, &[]);
+    wait_until_idle();
     let join = |name: &str, role| {
         let (dir, invitation) = (scratch.join(name), depot.invite(&format!("{name}-{turn}"), role).unwrap());
         let connect = async |key| Ok(larch_net::dial(&served.address, &key).await?);
@@ -149,7 +170,6 @@ fn print_the_costs_of_age() {
             "Live bytes for each commit since the last column",
             format!("{} B", (now.1 - last.1) / (now.0 - last.0)),
         ));
-        last = now;
         rows.push(("`verify`", seconds(|| assert_eq!(depot.verify().unwrap().damaged, []))));
         drop(depot);
         for (name, job) in DAILY_WORK {
@@ -176,6 +196,7 @@ fn print_the_costs_of_age() {
         let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
         rows.push(("Peak memory of the whole run", peak.trim().into()));
         columns.push(rows);
+        last = (open().status().unwrap().mainline_commits, live_size(&open()));
     }
     println!("\n| Commits | {} |\n|---|{}", sizes.iter().join(" | "), "--:|".repeat(sizes.len()));
     for (row, (name, _)) in columns[0].iter().enumerate() {
