@@ -28,6 +28,7 @@ mod model;
 mod nights;
 mod outages;
 mod restating;
+mod review;
 mod revoked;
 mod salvage;
 mod scenario;
@@ -66,6 +67,11 @@ pub fn run_outage(seed: u64, verbosity: Verbosity) -> Outcome {
 /// Runs one seed of a fleet that has devices.
 pub fn run_devices(seed: u64, verbosity: Verbosity) -> Outcome {
     on_a_new_thread(|| simulate(verbosity, || devices::play(seed)))
+}
+
+/// Runs one seed's night of slips, which operators accept and reject at depots that are cut off from each other.
+pub fn run_review(seed: u64, verbosity: Verbosity) -> Outcome {
+    on_a_new_thread(|| simulate(verbosity, || review::play(seed)))
 }
 
 fn on_a_new_thread(run: impl FnOnce() -> Outcome + Send) -> Outcome {

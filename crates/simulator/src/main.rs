@@ -8,7 +8,9 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use clap::Parser;
-use larch_simulator::{Cost, Outcome, Verbosity, run, run_custody, run_devices, run_nights, run_outage};
+use larch_simulator::{
+    Cost, Outcome, Verbosity, run, run_custody, run_devices, run_nights, run_outage, run_review,
+};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -45,6 +47,9 @@ struct Arguments {
     /// Runs fleets with devices, whose ranges change.
     #[arg(long, conflicts_with_all = ["nights", "custody", "outages"])]
     devices: bool,
+    /// Runs nights of slips, which operators accept and reject at depots that are cut off from each other.
+    #[arg(long, conflicts_with_all = ["nights", "custody", "outages", "devices"])]
+    review: bool,
     /// Runs bad nights with real amounts of data, and compares each van's bytes with one direct delta.
     #[arg(long)]
     nights: bool,
@@ -60,6 +65,7 @@ impl Arguments {
             (_, true) => run_custody,
             _ if self.outages => run_outage,
             _ if self.devices => run_devices,
+            _ if self.review => run_review,
             _ => run,
         }
     }

@@ -20,7 +20,7 @@ use crate::{Check, Violation, trace};
 
 /// Several of the product's longest waits in a row, and a day's work over the thinnest link.
 const ENDS_WITHIN: Duration = Duration::from_secs(600);
-const ALL_NIGHT: Duration = Duration::from_secs(3600);
+pub const ALL_NIGHT: Duration = Duration::from_secs(3600);
 
 #[derive(Clone, Copy, Debug)]
 enum Outage {
@@ -110,7 +110,7 @@ async fn work_on(world: &Shared, sick: Option<usize>) {
     }
 }
 
-async fn until(world: &Shared, unfinished: impl Fn(&World) -> Option<String>) -> Option<()> {
+pub async fn until(world: &Shared, unfinished: impl Fn(&World) -> Option<String>) -> Option<()> {
     let started = Instant::now();
     while let Some(detail) = { unfinished(&world.borrow()) } {
         if started.elapsed() > ENDS_WITHIN {
@@ -159,7 +159,7 @@ impl World {
     }
 
     /// Whether the mainline at `index` has every commit that `author` has made.
-    fn has_day_of(&self, index: usize, author: usize) -> bool {
+    pub fn has_day_of(&self, index: usize, author: usize) -> bool {
         let mut made = self.history.commits.iter().filter(|(_, it)| it.author == self.machines[author].name);
         made.all(|(id, _)| self.machines[index].known.commits.contains(id))
     }

@@ -184,6 +184,7 @@ impl World {
             if self.progressed.elapsed() > OPERATOR_AFTER {
                 self.accept_barred(&(&needed | owed));
                 self.write_off_lost(needed);
+                self.decide();
             }
         }
         unsettled

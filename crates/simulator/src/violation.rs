@@ -25,6 +25,8 @@ pub enum Check {
     BundlesDeliver,
     /// A key that a replica knows to be revoked has no power there, unless a ruling names it.
     RevokedStayOut,
+    /// A slip is in no mainline unless it was accepted or its rejection is there too, and that spares its good edits.
+    SlipsAreHeld,
     /// While a sound route is left, work arrives: whatever else is empty, full, held, hung or cut off.
     NightsEnd,
     /// Once the faults end, everyone reaches one mainline that holds all surviving work.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use larch_simulator::{Outcome, Verbosity, run, run_custody, run_devices, run_outage};
+use larch_simulator::{Outcome, Verbosity, run, run_custody, run_devices, run_outage, run_review};
 
 use crate::parts::in_parts;
 
@@ -55,6 +55,13 @@ const MUST_HAPPEN_TO_DEVICES: [&str; 6] = [
     "fault: power is lost while syncing",
 ];
 
+const MUST_HAPPEN_IN_REVIEW: [&str; 4] = [
+    "operator: accepts held work while cut off",
+    "operator: rejects held work while cut off",
+    "review: one depot accepts what another rejects",
+    "review: a crew's work merges while another's is held",
+];
+
 fn playing(run: fn(u64, Verbosity) -> Outcome, option: &str) -> impl Fn(u64) -> Vec<String> {
     move |seed| {
         let outcome = run(seed, Verbosity::Silent);
@@ -80,6 +87,10 @@ in_parts!(
 in_parts!(
     devices_equal_their_ranges_and_lose_no_write,
     0..40, playing(run_devices, "--devices"), all_of(&MUST_HAPPEN_TO_DEVICES), a b c d
+);
+in_parts!(
+    depots_that_decide_apart_agree_and_lose_no_other_write,
+    0..12, playing(run_review, "--review"), all_of(&MUST_HAPPEN_IN_REVIEW), a b
 );
 
 /// In each, a crew has merged a revoked crew's commit, so its wait can never end.

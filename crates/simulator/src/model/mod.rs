@@ -31,7 +31,7 @@ pub struct Commit {
 
 pub struct Mainline {
     pub commits: Commits,
-    contents: Contents,
+    pub contents: Contents,
 }
 
 /// Everything that has happened anywhere in the fleet, on lost disks too.
@@ -48,12 +48,14 @@ pub struct History {
     pub written_off: BTreeSet<CommitId>,
     /// What the operator has asked each depot to write off.
     pub writing_off: BTreeMap<String, Vec<CommitId>>,
+    pub decisions: crate::review::Decisions,
 }
 
 impl History {
     /// Checks a mainline that no replica has had before.
     pub fn add_mainline(&mut self, id: MainlineId, commits: Commits, contents: Contents) -> Checked {
         self.check_closed(&commits)?;
+        self.check_reviewed(&commits)?;
         for key in self.keys(&contents) {
             self.oracle.judge_mainline(&commits, key, sides(&contents, key))?;
         }

@@ -1,0 +1,275 @@
+//! Nights in which crews make slips, and operators at depots that are cut off from each other decide about them.
+//!
+//! A rejection goes into the model as a revert of each write that it names, so every other check applies as usual.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+use itertools::Itertools;
+use larch_model::Sides;
+use larch_model::oracle::{Deed, Intent, Occasion, Sight};
+use larch_workload::Random;
+use larchdb::{CommitId, Edit, Error, KeyRange, PolicyChange, Replica, Role};
+use tokio::time::sleep;
+
+use crate::crew::Task;
+use crate::faults::Fault;
+use crate::machine::Machine;
+use crate::model::{Commit, Commits, History, sides};
+use crate::outages::{ALL_NIGHT, until};
+use crate::scenario::{Plan, stage};
+use crate::violation::{Checked, Problem};
+use crate::world::{Shared, World};
+use crate::{Check, trace};
+
+const KEYS: u64 = 120;
+/// The fleet's limit on a day's deletions.
+const MOST_DELETES: usize = 5;
+const FAULTS: [Fault; 7] =
+    [Fault::Cut, Fault::Split, Fault::Pause, Fault::Slow, Fault::Kill, Fault::Power, Fault::FailedWrite];
+
+/// What operators have decided, anywhere.
+#[derive(Default)]
+pub struct Decisions {
+    /// Whether the fleet has the policy.
+    is_in_force: bool,
+    /// Each with its author's commits that waited behind it there.
+    accepted: BTreeSet<CommitId>,
+    /// For each commit, the rejections that name it.
+    rejections: BTreeMap<CommitId, BTreeSet<CommitId>>,
+}
+
+impl History {
+    /// A mainline has no commit that passes the limit by itself, unless that was accepted or its rejection is there too.
+    pub fn check_reviewed(&self, commits: &Commits) -> Checked {
+        let Decisions { is_in_force, accepted, rejections } = &self.decisions;
+        for id in commits.iter().filter(|id| *is_in_force && !accepted.contains(id)) {
+            let is_rejected = rejections.get(id).is_some_and(|by| !by.is_disjoint(commits));
+            let is_slip =
+                self.commits[id].author.starts_with("van") && self.deletions(*id).count() > MOST_DELETES;
+            Check::SlipsAreHeld
+                .require(!is_slip || is_rejected, || format!("{id:?} merged, and nobody accepted it"))?;
+        }
+        Ok(())
+    }
+
+    fn deletions(&self, id: CommitId) -> impl Iterator<Item = &Deed> {
+        let absent = Sides::from(larch_model::Value::Absent);
+        self.oracle.writes_of(id).filter(move |deed| deed.written == absent && deed.shown != absent)
+    }
+}
+
+pub async fn play(seed: u64) {
+    let mut random = Random::new(seed);
+    let plan = Plan {
+        depots: random.pick(&[2, 2, 3]),
+        vans: random.pick(&[3, 3, 4]),
+        serving_vans_in_four: 4,
+        remote_vans_in_three: 1,
+        has_fixed_addresses: true,
+        imported_keys: KEYS,
+        hot_keys: 3,
+        slow_jobs_in_sixteen: random.pick(&[0, 0, 2]),
+        faults: FAULTS.into_iter().filter(|_| random.below(2) == 0).collect(),
+        ..Plan::default()
+    };
+    stage(plan, random, async |world| _ = night(world).await).await;
+}
+
+async fn night(world: &Shared) -> Option<()> {
+    until(world, |it| (!it.machines.iter().all(Machine::is_running)).then(|| "a clone has not ended".into()))
+        .await?;
+    world.borrow_mut().set_policy()?;
+    let lacks_it = |it: &Machine| {
+        let policy = it.replica.as_ref().and_then(|replica| replica.review().policy().ok());
+        it.role == Role::Depot && policy.is_none_or(|policy| policy.deletes != Some(MOST_DELETES as u64))
+    };
+    until(world, |it| it.all(lacks_it).pop().map(|_| "a depot has not heard of the policy".into())).await?;
+
+    // Slips that come before the cut reach every depot, so that operators may disagree about them.
+    let (careful, careless) =
+        world.borrow().all(|it| it.role == Role::Van).split_first().map(|(a, b)| (*a, b.to_vec()))?;
+    for (round, is_apart) in [false, true, true].into_iter().enumerate() {
+        if round == 1 {
+            world.borrow_mut().part_depots(ALL_NIGHT);
+        }
+        let actions = world.borrow_mut().random.below(14);
+        for _ in 0..actions {
+            world.borrow_mut().act_under_review(&careless, is_apart);
+            let gap = world.borrow_mut().some_time(20_000);
+            sleep(gap).await;
+        }
+        // Nobody decides anything meanwhile.
+        until(world, |it| (!it.machines[careful].is_running()).then(|| "a van has not started".into()))
+            .await?;
+        world
+            .borrow_mut()
+            .commit_on_default_branch(careful, vec![Edit::put(format!("careful-{round}"), "a")]);
+        until(world, |it| (!it.has_day_of(careful, careful)).then(|| "a hold delays another crew".into()))
+            .await?;
+        if world.borrow().holds().next().is_some() {
+            trace::note("review: a crew's work merges while another's is held", "");
+        }
+    }
+    Some(())
+}
+
+impl World {
+    fn set_policy(&mut self) -> Option<()> {
+        let change = PolicyChange { deletes: Some(MOST_DELETES as u64), ..PolicyChange::default() };
+        let set = self.machines[0].replica.as_ref()?.review().set_policy(change);
+        self.history.decisions.is_in_force = true;
+        self.judge(0, set.map(drop).map_err(Problem::from))
+    }
+
+    fn commit_on_default_branch(&mut self, van: usize, edits: Vec<Edit>) {
+        self.save_on_default_branch(van, edits);
+        self.work(van, Task::Commit);
+    }
+
+    fn act_under_review(&mut self, careless: &[usize], may_decide: bool) -> Option<()> {
+        let van =
+            self.choose(careless.iter().copied().filter(|&it| self.machines[it].is_running()).collect_vec())?;
+        let first = self.random.below(KEYS - 8);
+        let key = |offset: u64| format!("key-{:03}", first + offset);
+        let good = Edit::put(key(8), self.random.pick(&["good", "better"]));
+        match self.random.below(10) {
+            0..2 => {
+                self.commit_on_default_branch(van, (0..8).map(key).map(Edit::delete).chain([good]).collect())
+            }
+            2 => self.commit_on_default_branch(van, (0..3).map(key).map(Edit::delete).collect()),
+            3 => self.commit_on_default_branch(van, vec![good]),
+            4 => {
+                let task = self.random.pick(&[Task::Save, Task::Save, Task::Resolve]);
+                self.work(van, task)
+            }
+            5..7 => {
+                let fault = self.choose(self.plan.faults.clone())?;
+                self.inflict(fault)?
+            }
+            _ if may_decide => self.decide()?,
+            _ => {}
+        }
+        Some(())
+    }
+
+    /// Each held commit, with a depot that holds it.
+    fn holds(&self) -> impl Iterator<Item = (usize, CommitId)> {
+        let depots = self.all(|it| it.role == Role::Depot && it.is_running()).into_iter();
+        depots.flat_map(|depot| {
+            let holds = self.machines[depot].replica.iter().flat_map(|it| it.review().holds()).flatten();
+            holds.map(move |hold| (depot, hold.commit))
+        })
+    }
+
+    /// An operator at some depot accepts or rejects something that is held there, whatever another has done.
+    pub fn decide(&mut self) -> Option<()> {
+        self.history.decisions.is_in_force.then_some(())?;
+        // A disk that may fail could leave the decision half known.
+        let holds = self
+            .holds()
+            .filter(|(depot, _)| !self.has_faults || !self.machines[*depot].is_ailing)
+            .collect_vec();
+        let (depot, id) = self.choose(holds)?;
+        let replica = self.machines[depot].replica.clone()?;
+        trace::speak_as(replica.name());
+        // Both commands merge first, and a rejection is made on the mainline that this leaves.
+        self.judge(depot, replica.integrate().map_err(Problem::from))?;
+        self.audit(depot);
+        self.holds().contains(&(depot, id)).then_some(())?;
+        let decided = if self.one_in(2) { self.accept(&replica, id) } else { self.reject(&replica, id) };
+        self.judge(depot, decided);
+        self.end_turn(depot, "merging");
+        let Decisions { accepted, rejections, .. } = &self.history.decisions;
+        if accepted.contains(&id) && rejections.contains_key(&id) {
+            trace::note("review: one depot accepts what another rejects", id);
+        } else if rejections.get(&id).is_some_and(|by| by.len() > 1) {
+            trace::note("review: two depots reject one commit", id);
+        }
+        Some(())
+    }
+
+    fn note_decision(&self, verb: &str, id: CommitId) {
+        trace::note(
+            &format!(
+                "operator: {verb} held work{}",
+                if self.are_depots_apart() { " while cut off" } else { "" }
+            ),
+            id,
+        );
+    }
+
+    fn accept(&mut self, depot: &Replica, id: CommitId) -> Checked {
+        self.note_decision("accepts", id);
+        let History { commits, decisions, .. } = &mut self.history;
+        let is_behind =
+            |it: &CommitId| commits[it].author == commits[&id].author && commits[it].saw.contains(&id);
+        decisions.accepted.extend(depot.status()?.inbox.iter().map(|it| it.id).filter(is_behind).chain([id]));
+        Ok(depot.accept(&[id]).map(drop)?)
+    }
+
+    fn reject(&mut self, depot: &Replica, id: CommitId) -> Checked {
+        let rejection = match depot.review().reject(id, KeyRange::ALL, "") {
+            // It has just been freed, or was made on a mainline that this depot lacks.
+            Err(error @ Error::Invalid(_)) => {
+                trace::note("operator: is told no", error);
+                None
+            }
+            rejected => rejected?.rejection,
+        };
+        let Some(rejection) = rejection else { return Ok(()) };
+        self.note_decision("rejects", id);
+        self.history.add_rejection(depot, rejection, id)
+    }
+}
+
+impl History {
+    /// It must withdraw every deletion of a slip, and no write but a deletion or one that follows a rejected write.
+    fn add_rejection(&mut self, depot: &Replica, id: CommitId, held: CommitId) -> Checked {
+        let commit = depot.show(&id.to_string())?;
+        let (base, parents) = commit.base().expect("a depot keeps its own commit");
+        let mainline = self
+            .mainlines
+            .get(&base)
+            .ok_or_else(|| Problem::of(Check::CommitsStay, format!("{id:?} has no base")))?;
+        let merged = BTreeSet::clone(&mainline.commits);
+        let seen = parents.iter().flat_map(|it| self.commits[it].saw.iter().chain([it]));
+        let sight = Sight { pending: seen.filter(|it| !merged.contains(it)).copied().collect(), merged };
+        let mut withdrawn = BTreeSet::new();
+        for marked in commit.marks(KeyRange::ALL)? {
+            let (key, mark) = marked?;
+            withdrawn.extend(mark.targets().iter().map(|target| (*target, key.clone())));
+        }
+        let is_rejected = |it: &CommitId| self.decisions.rejections.contains_key(it);
+        for (target, key) in &withdrawn {
+            let writes_it = |it: &&CommitId| self.deletions(**it).any(|deed| deed.key == key);
+            let follows_one = self.commits[target].saw.iter().filter(writes_it).any(is_rejected);
+            let is_due = self.commits[target].author == self.commits[&held].author
+                && (writes_it(&target) || follows_one);
+            Check::SlipsAreHeld
+                .require(is_due, || format!("{id:?} withdraws the good edit of {key:?} in {target:?}"))?;
+        }
+        let spared = self.deletions(held).find(|deed| !withdrawn.contains(&(held, deed.key.clone())));
+        let is_whole = spared.is_none() || is_rejected(&held) || self.deletions(held).count() <= MOST_DELETES;
+        Check::SlipsAreHeld.require(is_whole, || format!("{id:?} spares {spared:?}"))?;
+
+        for (target, key) in withdrawn {
+            let shown = self.oracle.writes_of(target).find(|it| it.key == key).map(|it| it.written.clone());
+            let held = sides(&self.mainlines[&base].contents, &key).clone();
+            let deed = Deed {
+                key,
+                intent: Intent::Revert(target),
+                shown: shown.unwrap_or_default(),
+                written: Sides::default(),
+            };
+            let occasion = Occasion { commit: id, author: depot.name(), sight: &sight, grain: self.grain };
+            self.oracle.record(occasion, deed, Some(&held));
+            self.decisions.rejections.entry(target).or_default().insert(id);
+        }
+        let saw: Commits = Rc::new(sight.all().copied().collect());
+        let follows =
+            saw.iter().flat_map(|id| self.commits[id].follows.iter().chain([id])).copied().collect();
+        self.commits.insert(id, Commit { author: depot.name().into(), saw, follows });
+        Ok(())
+    }
+}
