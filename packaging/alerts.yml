@@ -35,6 +35,14 @@ groups:
         expr: larch_links_paused == 1 and on (instance) larch_info{role="depot"}
         for: 30m
         annotations: { summary: "The depot's links are paused, so no van can sync with it; `larch resume` ends that" }
+      - alert: LarchAttachmentsOnOneDepot
+        expr: larch_attachments{place="on_one_depot"} > 0 and on (instance) larch_info{role="depot"}
+        for: 24h
+        annotations: { summary: "For a day there have been attachments that only this depot has; the status page says why" }
+      - alert: LarchAttachmentsDamaged
+        expr: larch_damaged_attachments > 0
+        for: 1h
+        annotations: { summary: "Attachments are damaged or missing, and no peer has mended them" }
       - alert: LarchNotMerging
         expr: larch_inbox_commits > larch_waiting_commits + larch_held_commits and changes(larch_mainline_commits[15m]) == 0 and on (instance) larch_info{role="depot"}
         for: 15m

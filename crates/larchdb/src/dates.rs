@@ -21,8 +21,18 @@ pub fn parse_time(text: &str) -> Result<u64> {
     }
 }
 
-/// The date of a time in Unix seconds, as [`parse_time`] takes it. One past the year 9999 is given as its number.
+/// The date of a time in Unix seconds, as [`parse_time`] takes it.
 pub fn date_in_utc(seconds: u64) -> String {
+    in_utc(seconds, "%F")
+}
+
+/// A time in Unix seconds, for people, such as `2027-03-01 17:42 UTC`.
+pub fn minute_in_utc(seconds: u64) -> String {
+    in_utc(seconds, "%F %R UTC")
+}
+
+/// One past the year 9999 is given as its number.
+fn in_utc(seconds: u64, format: &str) -> String {
     let time = seconds.try_into().ok().and_then(|seconds| Timestamp::from_second(seconds).ok());
-    time.map_or_else(|| seconds.to_string(), |time| time.strftime("%F").to_string())
+    time.map_or_else(|| seconds.to_string(), |time| time.strftime(format).to_string())
 }

@@ -121,6 +121,18 @@ fn tonights_work_is_counted_and_a_silent_van_is_named() {
 }
 
 #[test]
+fn counts_that_seem_to_disagree_are_explained() {
+    let fleet = Fleet::with_keys(1);
+    let van = fleet.van("stolen");
+    home(&van).put("a", "1").unwrap();
+    fleet.sync(&van);
+    fleet.depot.revoke("stolen").unwrap();
+    let overview = |replica| words_of(&page_of(replica).client.ok("GET /").text());
+    assert_has(&overview(&fleet.depot), &["Vans merged 1", "includes the work of 1 revoked van"]);
+    assert_has(&overview(&fleet.join("depot-2", larchdb::Role::Depot)), &["This depot was cloned at"]);
+}
+
+#[test]
 fn a_paused_depot_is_not_called_healthy() {
     let served = Served::new();
     std::fs::remove_file(served.replica.membership().unwrap().recovery_key_file.unwrap()).unwrap();

@@ -186,6 +186,20 @@ fn work_that_is_only_on_a_local_branch_is_outstanding() {
     assert!(says(&fleet.depot, &["Work outstanding", "1 saved edit"]));
 }
 
+#[test]
+fn an_attachment_is_outstanding_until_two_depots_have_it() {
+    let fleet = fleet_with_no_warning();
+    let (van, _second) = (fleet.van("van-1"), fleet.join("depot-2", Role::Depot));
+    for replica in [&van, &fleet.depot] {
+        home(replica).attach("photo", &noise(1, 5000)[..]).unwrap();
+    }
+    fleet.depot.integrate().unwrap();
+    assert!(says(&van, &["On no depot yet, so do not switch off 1 5.0 kB"]));
+    assert!(says(&fleet.depot, &["Work outstanding", "None is held up", "waiting for a second 1 5.0 kB"]));
+    let metrics = fresh(&fleet.depot).client.ok("GET /metrics").text();
+    assert!(metrics.contains("larch_attachment_bytes{place=\"on_one_depot\"} 5000\n"), "{metrics}");
+}
+
 /// A fleet whose depot's clock is set by hours and minutes since `hours_ago`, which is the time that is returned.
 fn fleet_with_a_clock(hours_ago: u64) -> (Fleet, impl Fn(u64, u64), u64) {
     let (dir, minutes) = (tempfile::tempdir().unwrap(), Arc::new(AtomicU64::new(0)));

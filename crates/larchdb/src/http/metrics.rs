@@ -11,7 +11,7 @@ use super::call::Call;
 use super::problem::Outcome;
 use super::reply;
 use crate::sync::{MemberStatus, Overview, Standing};
-use crate::{FieldCounts, Role, Status};
+use crate::{AttachmentStatus, FieldCounts, Role, Status};
 
 const SECONDS: [f64; 8] = [0.0002, 0.001, 0.005, 0.025, 0.1, 0.5, 2.5, 10.0];
 
@@ -69,6 +69,7 @@ pub fn serve(call: &mut Call) -> Outcome {
             call.replica().membership()?.warnings.len() as u64,
         ),
         ("damaged_nodes", "Nodes found damaged and not yet mended", health.damaged_nodes as u64),
+        ("damaged_attachments", "Attachments that are damaged or missing here", status.attachments.damaged),
         ("keys", "Keys in mainline", status.mainline.len()),
         ("conflicts", "Open conflicts in mainline", status.mainline.conflict_count()),
         ("mainline_commits", "Commits in mainline", status.mainline_commits),
@@ -109,6 +110,7 @@ pub fn serve(call: &mut Call) -> Outcome {
         "Times that mainline came by comparing trees, for want of a delta",
         counts,
     );
+    add_attachments(&mut out, &status.attachments);
     add_members(&mut out, &overview);
     add_requests(&mut out, &call.shared.requests.0.lock().clone());
     Ok(reply::whole("text/plain; version=0.0.4; charset=utf-8", out.0))
@@ -123,6 +125,23 @@ fn held_deletions(status: &Status) -> u64 {
         .map(|it| it.summary.counts())
         .sum::<FieldCounts>()
         .deleted
+}
+
+fn add_attachments(out: &mut Exposition, status: &AttachmentStatus) {
+    let places = [
+        ("undelivered", status.undelivered),
+        ("carried", status.carried),
+        ("on_one_depot", status.on_one_depot),
+        ("kept", status.kept),
+        ("cached", status.cached),
+    ];
+    let places = places.map(|(place, it)| (format!("place={place:?}"), it));
+    out.family(
+        "attachments",
+        "Attachments here, by how far they have got",
+        places.iter().map(|(at, it)| (at, it.count)),
+    );
+    out.family("attachment_bytes", "Their size", places.iter().map(|(at, it)| (at, it.bytes)));
 }
 
 fn add_members(out: &mut Exposition, overview: &Overview) {

@@ -24,7 +24,7 @@ use super::call::Call;
 use super::problem::Outcome;
 use super::reply::{self, Reply};
 use crate::sync::{Health, MemberStatus, Overview, Standing};
-use crate::{Membership, Role, Status, Whereabouts};
+use crate::{AttachmentStatus, Membership, Role, Status, Whereabouts};
 
 const POLICY: &str = "default-src 'none'; style-src 'unsafe-inline'; img-src data:; form-action 'self'; \
                       base-uri 'none'; frame-ancestors 'none'";
@@ -87,8 +87,10 @@ impl Facts {
 fn frame(call: &Call, facts: &Facts, tab: &str, content: Markup) -> Outcome {
     let (replica, health, status) = (call.replica(), call.shared.node.health()?, &facts.status);
     let warnings = &facts.membership.warnings;
-    let is_healthy = health.problems().is_empty() && warnings.is_empty();
-    let is_all_in = status.inbox.is_empty() && facts.work_outstanding().is_empty();
+    let is_healthy = health.problems().is_empty() && warnings.is_empty() && status.attachments.damaged == 0;
+    let AttachmentStatus { undelivered, carried, on_one_depot, .. } = status.attachments;
+    let are_attachments_in = [undelivered, carried, on_one_depot].iter().all(|it| it.count == 0);
+    let is_all_in = status.inbox.is_empty() && facts.work_outstanding().is_empty() && are_attachments_in;
     // The other pages have forms, which a refresh would empty.
     let refreshes = tab == TABS[0].0;
     let head = html! { @if refreshes { meta http-equiv="refresh" content=(REFRESH_SECONDS); } };
@@ -106,7 +108,7 @@ fn frame(call: &Call, facts: &Facts, tab: &str, content: Markup) -> Outcome {
         }
         main {
             @if let Some(notice) = forms::notice(call) { (notice) }
-            @if !is_healthy { (troubles(&health, warnings)) }
+            @if !is_healthy { (troubles(&health, warnings, status.attachments.damaged)) }
             (content)
         }
         footer {
@@ -139,7 +141,7 @@ fn document(title: &str, head: Markup, body: Markup) -> Reply {
 }
 
 /// The `warnings` are those of `status`, which cover the problems of health that concern membership.
-fn troubles(health: &Health, warnings: &[String]) -> Markup {
+fn troubles(health: &Health, warnings: &[String], damaged_attachments: u64) -> Markup {
     html! {
         section.alarm role="alert" {
             @if health.has_stuck_work { p { b { "Commits are waiting for others that no depot in reach can merge." } " " code { "larch status" } " on a depot says which, and what to do." } }
@@ -149,6 +151,9 @@ fn troubles(health: &Health, warnings: &[String]) -> Markup {
             @if health.is_disk_full { p { b { "The disk is nearly full." } " Free some room, and run " code { "larch gc" } "." } }
             @if health.damaged_nodes > 0 {
                 p { b { "Damage: " (words::count(health.damaged_nodes as u64, "node")) "." } " It is mended as soon as a peer that has the data is linked." }
+            }
+            @if damaged_attachments > 0 {
+                p { b { "Damaged or missing: " (count(damaged_attachments, "attachment")) "." } " Each is mended as soon as a peer that has it is linked." }
             }
             @for failures in health.failures.iter().filter(|it| it.is_failing()) {
                 p { b { "Failing at " (failures.task) ":" } " " (sentence(&failures.reason)) }

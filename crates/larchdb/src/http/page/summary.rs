@@ -10,7 +10,7 @@ use super::{Facts, conflicts, frame, held, link, members};
 use crate::http::call::Call;
 use crate::http::problem::Outcome;
 use crate::sync::{MemberStatus, Overview, Standing};
-use crate::{Barred, KeyRange, Role, Status};
+use crate::{AttachmentStatus, Barred, KeyRange, Role, Status};
 
 const MOST_ROWS: usize = 5;
 const MOST_CONFLICTS: usize = 2;
@@ -51,6 +51,7 @@ pub fn serve(call: &mut Call) -> Outcome {
         @if !depots.is_empty() {
             section { h2 { @if status.role == Role::Depot { "Other depots" } @else { "Depots" } } (members::table(&depots, "Depot", overview.time)) }
         }
+        (attachments(&status.attachments))
         @if !conflicts.is_empty() {
             section {
                 h2 { "Open conflicts" a href="conflicts" { "All " (number(status.branch.conflict_count())) } }
@@ -138,6 +139,26 @@ fn tiles(facts: &Facts) -> Markup {
                 p { @if status.branch.conflict_count() != mainline.conflict_count() { (number(mainline.conflict_count())) " in mainline " } "at root " code title=(mainline.root()) { (mainline.root().to_string()[..12]) } }
             }
             section { h2 { "Disk" } b { (bytes(status.usage.disk_bytes)) " used" } p { (bytes(status.usage.free_bytes)) " free" } }
+        }
+    }
+}
+
+fn attachments(status: &AttachmentStatus) -> Markup {
+    let places = [
+        ("On no depot yet, so do not switch off", status.undelivered),
+        ("Carried for other crews", status.carried),
+        ("On one depot, and waiting for a second", status.on_one_depot),
+        ("Kept here", status.kept),
+        ("In the cache", status.cached),
+    ];
+    let places = places.into_iter().filter(|(_, it)| it.count > 0).collect_vec();
+    html! {
+        @if !places.is_empty() {
+            section {
+                h2 { "Attachments" }
+                table.counts { tbody { @for (place, it) in places { tr { td.long { (place) } td.number { (number(it.count)) } td.number { (bytes(it.bytes)) } } } } }
+                @if let Some(why) = &status.obstacle { p.hint.text { "The last try to pass them on failed: " (why) } }
+            }
         }
     }
 }

@@ -3,6 +3,8 @@
 use itertools::Itertools;
 use maud::{Markup, html};
 
+pub use crate::minute_in_utc as minute;
+
 pub fn number(value: u64) -> String {
     value.to_string().as_bytes().rchunks(3).rev().map(String::from_utf8_lossy).join(",")
 }
@@ -35,11 +37,6 @@ pub fn instant(seconds: u64) -> String {
 pub fn time_of_day(seconds: u64) -> String {
     let time = jiff::Timestamp::from_second(seconds as i64).unwrap_or_default();
     time.to_zoned_datetime(jiff::tz::TimeZone::system()).strftime("%R %Z").to_string()
-}
-
-pub fn minute(seconds: u64) -> String {
-    let time = seconds.try_into().ok().and_then(|seconds| jiff::Timestamp::from_second(seconds).ok());
-    time.map_or_else(|| seconds.to_string(), |time| time.strftime("%F %R UTC").to_string())
 }
 
 /// A message of the command line's, with a capital letter, and what it has in backticks as code.

@@ -8,6 +8,7 @@ use anyhow::Result;
 use indicatif::HumanCount;
 use itertools::Itertools;
 use larch_formats::json::{FieldChange, changed_fields};
+pub use larchdb::minute_in_utc as time;
 pub use larchdb::rows::*;
 use larchdb::{Bytes, LogEntry, Side, Snapshot, State, StoredConflict, Update};
 
@@ -16,11 +17,6 @@ use super::OneLine;
 /// Such as "1 key" and "5,000 keys".
 pub fn count(number: u64, noun: &str) -> String {
     format!("{} {noun}{}", HumanCount(number), if number == 1 { "" } else { "s" })
-}
-
-pub fn time(seconds: u64) -> String {
-    let time = seconds.try_into().ok().and_then(|seconds| jiff::Timestamp::from_second(seconds).ok());
-    time.map_or_else(|| seconds.to_string(), |time| time.strftime("%F %R UTC").to_string())
 }
 
 pub fn version(version: &Snapshot) -> String {
