@@ -20,7 +20,8 @@ The machine had no instruction counters, and a load of 13 to 160, so totals move
 | Undo a leaf's compression once, for decoder and writer | About 1.3 µs on text, which then holds a third more memory |
 | Keep the memory in which leaves wait | 1.16 to 1.07 page faults an edit in one short step. It is meant for later steps, and was not timed alone there |
 | An inner node gets its guide at its first lookup | About 0.5 µs in nine steps |
-| Scratch buffers, places without serde, and wider loops in templates and inner nodes | About 0.7 µs together, which the totals did not show |
+| Scratch buffers, places without serde, and block copies in inner nodes | About 0.7 µs together, which the totals did not show |
+| A template's lengths in padded blocks of 32, so that no loop has a remainder | **A loss, and taken out.** Reading a leaf's layout took a quarter longer, and finding one key in it half as long again |
 | Huffman's loops with the newer shifts | Nothing that we could tell from the noise |
 | **Write a block's edits while it is decoded,** with five blocks under way in place of eight | No processor. Peak memory 490 to 297 MiB |
 | Read a task's neighbours together | 1.0 µs of lone reads became batches. It was not timed apart from the row above |
@@ -46,6 +47,7 @@ That van still kept only 2.7 of its four cores busy, and made 50,000 of its 80,0
 | Read the next step's leaves during this one's end | Its ranks count in a tree that does not exist yet. They could be mapped back through this step's inserts and deletions. It is the largest gain left: about 0.5 s a step |
 | Keep a leaf's Huffman code too | About 3 µs on text, but a stale code costs disk |
 | Skip the boundary rule where no key or size changes | About 0.6 µs, and only in sparse steps, for a special case in the writer |
+| More threads, more or fewer sweeps at once, or a first sweep that has the disk to itself | Five settings were tried, but only on a busy machine, where none stood out from the noise |
 | Direct writes | Writing is 2 µs of the van's own time. It needs aligned buffers, and a second way to read unsealed segments |
 | Give pages back after 1 s, not 100 ms | 0.85 to 0.65 page faults an edit, for 50 to 80 MiB more |
 
