@@ -21,7 +21,7 @@ from pathlib import Path
 from checks.harness.replica import Replica
 from checks.harness.stage import Options, Stage, for_each
 
-AREA_KEYS, CREWS_PER_AREA, CROWD_DEVICES = 5000, 5, 12
+AREA_KEYS, CREWS_PER_AREA, CROWD_DEVICES = 5000, 5, 60
 SAVE_EVERY, WARM_UP, MEASURED, WIND_DOWN = 6, 100, 120, 130
 chance = random.Random(1)
 
