@@ -150,13 +150,13 @@ def latency(stage: Stage, count: int, are_devices: bool, crowd_rate: int) -> Non
 
 
 def steps(stage: Stage, keys: int) -> None:
-    """A day is 0.4% of the keys, scattered. One linked van takes three such days."""
+    """A day is 0.4% of the keys, scattered. One linked van takes four such days."""
     areas, edits = keys // AREA_KEYS, keys // 250
     depot = found(stage, areas)
     van = join(stage, depot, "van", None)
     office = join(stage, depot, "office", None)
     van.serve()
-    for count in (1, 20, 400):
+    for count in (1, 4, 20, 400):
         before = spent(van)
         for _ in range(count):
             some = chance.sample(range(keys), edits // count)

@@ -4,3 +4,5 @@
 So a tablet that could reach only its van could lag by half an hour.
 
 **Fix.** The van asks the list of linked devices.
+
+**Test.** `a_device_that_links_ends_the_rest`.

@@ -9,15 +9,20 @@ use super::no_wait_lasts_for_ever::{running, simulate};
 use super::support::*;
 use crate::limits::Limits;
 use crate::replica::current;
-use crate::sync::Node;
-use crate::{Edit, Goal, Replica};
+use crate::sync::{CloneOptions, Node};
+use crate::{Access, Edit, Goal, KeyRange, Replica};
 
 /// Runs `after` at the end of so many commits, which come 5 s apart.
-fn trickle(commits: usize, after: impl AsyncFnOnce(&Node, &Replica)) {
+fn trickle(commits: usize, after: impl AsyncFnOnce(&Node, &Replica, &Replica)) {
     // Each step is then as sparse as a crew's day among 200 million keys.
     Limits { keys_per_parent: 1, ..Limits::REAL }.simulate();
     let fleet = Fleet::with_keys(16_100);
     let van = fleet.van("early");
+    let access = Access { only: Some(KeyRange::from(..key(10)).into()), is_read_only: false };
+    let (invitation, dir) =
+        (fleet.depot.invite_limited("tablet", &access).unwrap(), fleet.dir.path().join("tablet"));
+    let tablet =
+        Replica::clone_from(&fleet.served.address, dir, &invitation, CloneOptions::default()).unwrap();
     let Fleet { depot, served, dir: _dir } = fleet;
     drop(served);
     simulate(async {
@@ -31,14 +36,14 @@ fn trickle(commits: usize, after: impl AsyncFnOnce(&Node, &Replica)) {
             assert!(commit >= 16 || is_level(&van, &depot), "the first steps are taken at once");
         }
         assert!(!is_level(&van, &depot));
-        after(&node, &depot).await;
+        after(&node, &depot, &tablet).await;
         assert!(node.health().unwrap().failures.is_empty());
     });
 }
 
 #[test]
 fn the_van_catches_up_once_the_fleet_is_quiet() {
-    trickle(40, async |van, depot| {
+    trickle(40, async |van, depot, _| {
         sleep(Duration::from_secs(60)).await;
         until("the van caught up", || is_level(van.replica(), depot)).await;
         let steps = current(&van.replica().session().unwrap()).unwrap().number;
@@ -47,8 +52,17 @@ fn the_van_catches_up_once_the_fleet_is_quiet() {
 }
 
 #[test]
+fn a_device_that_links_ends_the_rest() {
+    trickle(20, async |van, depot, tablet| {
+        link(&running(tablet), van);
+        sleep(Duration::from_secs(16)).await;
+        assert!(is_level(van.replica(), depot));
+    });
+}
+
+#[test]
 fn a_wait_ends_the_rest_at_once() {
-    trickle(20, async |van, depot| {
+    trickle(20, async |van, depot, _| {
         let _wait = van.replica().start_wait(Goal::Current).unwrap();
         sleep(Duration::from_secs(1)).await;
         assert!(is_level(van.replica(), depot));

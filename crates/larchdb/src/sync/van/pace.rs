@@ -25,7 +25,7 @@ const TRICKLE_SHARE: u64 = 16;
 /// makes in that time counts as part of one.
 const TRICKLE_BURST: u32 = 16;
 const TRICKLE_EVERY: Duration = Duration::from_secs(100);
-/// A van that rests judges this often whether the fleet is quiet again.
+/// A van rests until the fleet has been quiet for this long.
 const QUIET: Duration = Duration::from_secs(60);
 const LONGEST_REST: Duration = Duration::from_secs(1800);
 const ASK_EVERY: Duration = Duration::from_secs(15);
@@ -38,7 +38,7 @@ pub struct Pace {
 
 struct Rest {
     since: Instant,
-    /// When the edits that wait were last counted, and how many they were.
+    /// When the fleet was last seen to be busy, and how many edits were waiting then.
     counted: (Instant, u64),
 }
 
@@ -87,13 +87,11 @@ impl Pace {
 
 impl Rest {
     fn finds_quiet(&mut self, now: Instant, waiting: u64) -> bool {
-        let (then, before) = self.counted;
-        if now - then < QUIET {
-            return false;
+        // Joining steps drops the edits that later ones replace, so a count that has fallen starts afresh too.
+        if waiting.checked_sub(self.counted.1).is_none_or(|made| made > QUIET_RATE * QUIET.as_secs()) {
+            self.counted = (now, waiting);
         }
-        self.counted = (now, waiting);
-        // Joining steps drops the edits that later ones replace, so a count that has fallen says nothing.
-        waiting.checked_sub(before).is_some_and(|made| made <= QUIET_RATE * (now - then).as_secs())
+        now - self.counted.0 >= QUIET
     }
 }
 
