@@ -32,11 +32,12 @@ pub struct Staged {
     label: Label,
 }
 
-/// An open file in `partial`, which goes with this unless it has been moved.
+/// An open file in `partial`, which goes with this unless it has been moved, or `stays`.
 struct Claimed {
     folder: Folder,
     path: PathBuf,
     file: Box<dyn DiskFile>,
+    stays: bool,
 }
 
 /// A file in `partial` that nothing is using.
@@ -94,7 +95,7 @@ impl Folder {
         mut before_writing: impl FnMut(u64) -> std::result::Result<(), E>,
     ) -> std::result::Result<Staged, E> {
         let path = self.root.join(PARTIAL).join(format!("new-{}", hex::encode(nonce)));
-        let claimed = Claimed { folder: self.clone(), file: self.open_partial(&path)?, path };
+        let claimed = Claimed { folder: self.clone(), file: self.open_partial(&path)?, path, stays: false };
         let (mut writer, mut part, mut total) = (Writer::new(&*claimed.file), Vec::with_capacity(GULP), 0);
         loop {
             part.clear();
@@ -126,6 +127,11 @@ impl Folder {
     /// Whether its file is in place.
     pub fn has(&self, id: Id) -> Result<bool> {
         Ok(unless_missing(self.disk.file_len(&self.path(id)))?.is_some())
+    }
+
+    /// Whether it has a file that is not in place.
+    pub fn has_part_of(&self, id: Id) -> Result<bool> {
+        Ok(unless_missing(self.disk.file_len(&self.partial_path(id)))?.is_some())
     }
 
     /// Its pieces, if its file is in place.
@@ -224,9 +230,13 @@ impl Staged {
         file: Box<dyn DiskFile>,
         label: Label,
     ) -> Result<Staged> {
-        let file = Claimed { folder, path, file };
+        let file = Claimed { folder, path, file, stays: false };
         file.file.sync()?;
         Ok(Staged { file, label })
+    }
+
+    pub(crate) fn kept(folder: Folder, path: PathBuf, file: Box<dyn DiskFile>, label: Label) -> Staged {
+        Staged { file: Claimed { folder, path, file, stays: true }, label }
     }
 
     /// What it is.
@@ -258,7 +268,7 @@ impl Claimed {
 
 impl Drop for Claimed {
     fn drop(&mut self) {
-        if self.has_its_name().unwrap_or(false) {
+        if !self.stays && self.has_its_name().unwrap_or(false) {
             // The next sweep tries again.
             _ = self.folder.disk.remove(&self.path);
         }

@@ -80,6 +80,16 @@ impl Incoming {
         Ok(())
     }
 
+    /// For a file that was durable when it was set aside, and has been found [whole](Incoming::is_whole). It stays if this is dropped.
+    pub fn into_staged(self) -> Staged {
+        Staged::kept(
+            self.folder.clone(),
+            self.folder.partial_path(self.label.id()),
+            self.pieces.file,
+            self.label,
+        )
+    }
+
     /// Makes a file that [is whole](Incoming::is_whole) durable.
     pub fn finish(self) -> Result<Staged> {
         assert!(self.is_whole(), "an attachment is finished only once all of it has come");

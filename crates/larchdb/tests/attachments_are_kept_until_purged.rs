@@ -195,6 +195,33 @@ fn damage_gives_no_wrong_byte_and_is_mended_and_backups_are_whole() {
 }
 
 #[test]
+fn a_fault_that_passes_does_not_cost_the_only_copy() {
+    let disk = MemoryDisk::new();
+    let depot = crate::support::in_memory(&disk);
+    let photo = attach(&depot, "photo", 1);
+    let file = || disk.files().into_iter().find(|it| it.ends_with(photo.id.to_string())).unwrap();
+    let ways: [&dyn Fn() -> bool; 2] =
+        [&|| read(&depot, &photo, None).is_ok(), &|| depot.verify().unwrap().attachments.damaged.is_empty()];
+    for is_sound in ways {
+        disk.flip(&file(), 100_000).unwrap();
+        assert!(!is_sound() && !is_sound() && status(&depot).damaged == 1);
+        disk.flip(&file(), 100_000).unwrap();
+        assert!(is_sound() && status(&depot).damaged == 0 && status(&depot).kept.count == 1);
+    }
+}
+
+#[test]
+fn the_folder_may_be_a_link_to_another_place() {
+    let fleet = Fleet::with_keys(1);
+    let (crew, volume) = (fleet.van("van-1"), tempfile::tempdir().unwrap());
+    std::os::unix::fs::symlink(volume.path(), fleet.depot.dir().join("attachments")).unwrap();
+    let photo = attach(&crew, "photo", 1);
+    fleet.sync(&crew);
+    assert!(any_file_holds(volume.path(), &noise(1, PHOTO)));
+    assert!(has(&fleet.depot.back_up(fleet.dir.path().join("backup")).unwrap(), &photo));
+}
+
+#[test]
 fn a_purge_reaches_every_copy_and_outlives_a_restore() {
     let fleet = Fleet::with_keys(1);
     let (second, crew, late) = (fleet.join("depot-2", Role::Depot), fleet.van("van-1"), fleet.van("van-2"));

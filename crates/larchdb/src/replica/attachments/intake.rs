@@ -3,13 +3,13 @@
 use std::io::Read;
 
 use bytes::Bytes;
-use larch_attachments::{Incoming, Label, Purge, Reference};
+use larch_attachments::{Id, Incoming, Label, Purge, Reference};
 use larch_trust::{Certificate, PublicKey, Refusal, Role};
 
 use super::{Attachments, Source, require_access};
 use crate::replica::room::Share;
-use crate::tables::PURGES;
-use crate::{Access, Replica, Result};
+use crate::tables::{DAMAGED_ATTACHMENTS, PURGES};
+use crate::{Access, Error, Replica, Result};
 
 /// The room is looked at again after so many pieces, since others take it too.
 const LOOK_EVERY: u32 = 32;
@@ -68,13 +68,7 @@ impl Attachments<'_> {
         if is_here.is_some() {
             return Ok(Offered::Here);
         }
-        let author = label.author().name().to_owned();
-        let (mut arriving, room) = self.begin(label, Source::Taken, also_at)?;
-        // The first depot has counted what it passes on.
-        if also_at.is_none() {
-            let room = room + (bytes - arriving.incoming.missing_bytes());
-            arriving.share = Some(self.0.room().reserve_for_attachment(&author, bytes, room)?);
-        }
+        let arriving = self.begin(label, Source::Taken, also_at)?;
         match arriving.incoming.is_whole() {
             true => arriving.finish().map(|()| Offered::Here),
             false => Ok(Offered::Wanted(arriving.into())),
@@ -103,21 +97,45 @@ impl Attachments<'_> {
     pub(crate) fn expect(self, label: Label) -> Result<Arriving> {
         label.check(self.0.fleet())?;
         self.require_unpurged(&self.0.session()?, label.id())?;
-        self.begin(label, Source::Fetched, None).map(|(arriving, _)| arriving)
+        self.begin(label, Source::Fetched, None)
     }
 
-    /// Also says how much room there is.
-    fn begin(self, label: Label, source: Source, also_at: Option<PublicKey>) -> Result<(Arriving, u64)> {
+    fn begin(self, label: Label, source: Source, also_at: Option<PublicKey>) -> Result<Arriving> {
+        let (Reference { id, bytes, .. }, folder) = (label.reference(), self.folder());
+        // One that is refused leaves no file.
+        let begun = folder.has_part_of(id)?.then(|| folder.receive(label.clone())).transpose()?;
+        let missing = begun.as_ref().map_or(bytes, Incoming::missing_bytes);
+        let room = self.make_room(missing)? + (bytes - missing);
+        // The first depot has counted what it passes on.
+        let share = (source == Source::Taken && also_at.is_none())
+            .then(|| self.0.room().reserve_for_attachment(label.author().name(), bytes, room))
+            .transpose()?;
         self.edit(|register| {
             register.summary.signals.has_had_bytes = true;
             Ok(())
         })?;
-        let incoming = self.folder().receive(label)?;
+        let incoming = begun.map_or_else(|| folder.receive(label), Ok)?;
         // A purge may have come just before the file was made.
-        let id = incoming.label().id();
-        self.require_unpurged(&self.0.session()?, id).inspect_err(|_| _ = self.folder().remove(id))?;
-        let room = self.make_room(incoming.missing_bytes())?;
-        Ok((Arriving { replica: self.0.clone(), incoming, source, also_at, share: None }, room))
+        if let Err(purged @ Error::Purged { .. }) = self.require_unpurged(&self.0.session()?, id) {
+            return folder.remove(id).map_err(Error::from).and(Err(purged));
+        }
+        Ok(Arriving { replica: self.0.clone(), incoming, source, also_at, share })
+    }
+
+    /// Puts a file that was set aside back in place, if it reads well after all. It may be the only copy, and the fault
+    /// a loose cable's.
+    pub(crate) fn take_back(self, id: Id) -> Result<bool> {
+        if !DAMAGED_ATTACHMENTS.has(&self.0.session()?, &id)? {
+            return Ok(false);
+        }
+        let label = self.folder().label_set_aside(id).ok().flatten();
+        let Some(label) = label.filter(|it| it.check(self.0.fleet()).is_ok()) else { return Ok(false) };
+        let incoming = self.folder().receive(label)?;
+        if !incoming.is_whole() {
+            return Ok(false);
+        }
+        let staged = incoming.into_staged();
+        self.edit(|register| register.add(staged, Source::Fetched, None)).map(|()| true)
     }
 }
 

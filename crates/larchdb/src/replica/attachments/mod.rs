@@ -141,6 +141,7 @@ impl Attachments<'_> {
     pub fn open_if_here(self, reference: &Reference) -> Result<Option<Reader>> {
         self.recall_purges()?;
         self.require_unpurged(&self.0.session()?, reference.id)?;
+        _ = self.take_back(reference.id);
         let pieces = match self.open_labelled(reference.id) {
             Ok(Some((label, pieces))) => require_match(&label, reference).map(|()| pieces)?,
             Ok(None) | Err(Error::Attachment(larch_attachments::Error::Damaged(_))) => return Ok(None),

@@ -109,6 +109,9 @@ impl Attachments<'_> {
         for place in Place::ALL {
             self.each_page(place, |page| {
                 for (id, holding) in page {
+                    if may_change {
+                        _ = self.take_back(*id);
+                    }
                     let is_sound = self.is_sound(*id, |bytes| {
                         done += bytes;
                         on_progress.inspect(|tell| {

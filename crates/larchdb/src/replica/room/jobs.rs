@@ -89,8 +89,7 @@ impl DiskBudget<'_> {
 
     /// Gives up what must go for `need`, in order. Says whether the least that it needs is then free.
     pub fn make_room(self, need: Need) -> Result<bool> {
-        let short = need.most.saturating_add(OVERHEAD).saturating_sub(self.unreserved()?);
-        self.0.despite_full_disk(|| self.0.attachments().give_way(short))?;
+        self.give_up_cache_for(need.most)?;
         if self.unreserved()? < need.most && is_any_to_spare(&self.0.holdings().measure()?) {
             if self.unreserved()? < need.least {
                 self.wait_for_readers()?;
@@ -99,6 +98,12 @@ impl DiskBudget<'_> {
             self.give_up_copies(need, None)?;
         }
         self.fits(need.least)
+    }
+
+    /// Drops as much of the cache of attachments as stands in the way of so many bytes.
+    pub fn give_up_cache_for(self, bytes: u64) -> Result<()> {
+        let short = bytes.saturating_add(OVERHEAD).saturating_sub(self.unreserved()?);
+        self.0.despite_full_disk(|| self.0.attachments().give_way(short))
     }
 
     /// Drops the copies that the policy names, after old versions, and returns the bytes that this has freed.
