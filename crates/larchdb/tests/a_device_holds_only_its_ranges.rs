@@ -463,7 +463,10 @@ fn work_is_saved_again_though_a_van_shows_the_depot_the_mainline_that_it_has_los
         home(&tablet).put(key(number), "the device's").unwrap();
     }
     fleet.sync(&tablet);
-    let van = fleet.van("van");
+    // With no seed it might come by steps, and so have that mainline.
+    let (invitation, dir) = (fleet.depot.invite("van", Role::Van).unwrap(), fleet.dir.path().join("van"));
+    let options = CloneOptions { seed: Some(fleet.depot.dir().into()), ..CloneOptions::default() };
+    let van = Replica::clone_from(&fleet.served.address, dir, &invitation, options).unwrap();
     drop(fleet.served);
     let served = serve(&restored, &[]);
     let _linked = serve(&van, &[&served.address]);
