@@ -29,6 +29,19 @@ impl Depot {
         (backlog >= pacing.affordable()).then(|| Rejoin { commits, edits: pacing.next_step(backlog) })
     }
 
+    /// All that a depot had merged apart, once its count of commits says that it has since merged ours. Comparing
+    /// ledgers again would take four round trips to tell the same, and a wrong guess costs only a step of our own.
+    pub(in crate::sync) fn catching_up(&self, view: &View) -> Option<Rejoin> {
+        self.depots().iter().find_map(|depot| {
+            let state = depot.state();
+            let commits = BTreeSet::from_iter(state.steps.merged_apart.iter().copied());
+            let is_all = !commits.is_empty()
+                && state.commits() == view.commits + commits.len() as u64
+                && commits.iter().all(|id| view.inbox.contains_key(id));
+            is_all.then(|| Rejoin { edits: view.edits_in(&commits).max(1), commits })
+        })
+    }
+
     pub(in crate::sync) async fn rejoin(&self, Rejoin { commits, edits }: Rejoin) -> Result<usize> {
         tracing::debug!(edits, "commits that other depots merged apart are taken");
         self.make_room_for(edits).await;
