@@ -220,7 +220,10 @@ def merge_one_crew() -> None:
             b"".join((given.folder / f"crew-{it}.jsonl").read_bytes() for it in range(1, len(crews())))
         )
         run(crew, "import", days)
-        with serving(copy_of(given.folder / "depot", given.folder / "merged")) as (server, address):
+        depot = copy_of(given.folder / "depot", given.folder / "merged")
+        # So large a day would be held for review. A build that has no review refuses the command.
+        subprocess.run([given.larch, "-C", depot, "policy", "--off"], capture_output=True, check=False)
+        with serving(depot) as (server, address):
             ignore_events(server)
             run(crew, "sync", address)
             wait_until_idle(server)
