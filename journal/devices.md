@@ -82,4 +82,6 @@ The van is a full one, of a fleet that has only those keys. Bytes are counted bo
 | 20 seconds with ten steps that miss its keys | 216 B | |
 
 With a million keys on one core, a sync of 20,000 edits and an export each peaked at under 90 MiB. The clone, over loopback, peaked at
-329 MiB. A cache of 32 MiB, with freed pages returned sooner, took that to 263 and 291 MiB in two runs, which is still over the 256 MB wanted.
+329 MiB. A cache of 32 MiB, with freed pages returned sooner, took that to 263 and 291 MiB in two runs.
+The rest was the 48 MiB of entries that a fetch keeps in flight, several times over once decoded. A quarter of the cache, which is 8 MiB on a device,
+took three runs from 250, 296 and 312 MiB to 175, 179 and 173 MiB, in the same time.
