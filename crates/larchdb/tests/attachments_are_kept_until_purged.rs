@@ -301,6 +301,26 @@ fn neighbours_carry_and_relay() {
 }
 
 #[test]
+fn a_new_key_delivers_what_the_old_one_attached_and_a_revoked_members_is_refused() {
+    let fleet = Fleet::with_keys(1);
+    let (crew, thief, carrier) = (fleet.van("van-1"), fleet.van("van-2"), fleet.van("van-3"));
+    let (honest, stolen) = (attach(&crew, "photo", 1), attach(&thief, "junk", 2));
+    thief.sync(&serve(&carrier, &[]).address).unwrap();
+    fleet.depot.revoke("van-2").unwrap();
+    fleet.sync(&carrier);
+    assert!(has(&carrier, &stolen) && !has(&fleet.depot, &stolen));
+    fleet.depot.attachments().purge(&stolen).unwrap();
+    fleet.sync(&carrier);
+    assert_eq!(status(&carrier).carried.count, 0);
+
+    fleet.depot.revoke("van-1").unwrap();
+    let invitation = fleet.depot.invite("van-1", Role::Van).unwrap();
+    let crew = crew.rekey_from(&fleet.served.address, &invitation).unwrap();
+    fleet.sync(&crew);
+    assert!(has(&fleet.depot, &honest) && status(&crew).undelivered.count == 0);
+}
+
+#[test]
 fn bundles_carry_attachments_receipts_and_purges() {
     let fleet = Fleet::with_keys(1);
     let (second, crew, carrier) =
