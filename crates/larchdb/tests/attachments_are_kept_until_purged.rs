@@ -384,6 +384,18 @@ fn the_cache_keeps_to_its_limit_and_gives_way_to_saves() {
 }
 
 #[test]
+fn empty_files_do_not_pile_up_in_the_cache() {
+    let fleet = Fleet::with_keys(1);
+    let crew = fleet.van("van-1");
+    crew.attachments().set_cache_limit(10_000).unwrap();
+    for number in 0..5 {
+        home(&crew).attach([number], &b""[..]).unwrap();
+    }
+    fleet.sync(&crew);
+    assert_eq!([status(&fleet.depot).kept.count, status(&crew).cached.count], [5, 2]);
+}
+
+#[test]
 fn a_depot_with_no_room_for_photos_still_takes_the_edits() {
     let disk = MemoryDisk::new();
     let environment = larchdb::Environment { disk: std::sync::Arc::new(disk.clone()), ..Default::default() };

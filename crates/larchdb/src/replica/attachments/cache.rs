@@ -5,12 +5,19 @@ use std::io::{self, ErrorKind::StorageFull};
 use itertools::Itertools;
 use larch_attachments::{Id, Reference};
 
-use super::{Attachments, Holding, Place, Summary};
+use super::{AttachmentCount, Attachments, Holding, Place, Summary};
 use crate::tables::CACHED_ATTACHMENTS;
 use crate::{Error, Result};
 
 const DEFAULT_LIMIT: u64 = 2_000_000_000;
 const DEFAULT_ON_A_DEVICE: u64 = 200_000_000;
+
+impl AttachmentCount {
+    /// Every file takes at least a block, so a limit on bytes also bounds the number of tiny ones.
+    pub(crate) fn room_in_cache(self) -> u64 {
+        self.bytes.max(self.count.saturating_mul(4096))
+    }
+}
 
 impl Attachments<'_> {
     /// The most bytes that the cache keeps. The default is 2 GB, and 200 MB on a device.
@@ -22,26 +29,26 @@ impl Attachments<'_> {
     /// Changes that. Attachments that too few depots have are not in the cache, and stay whatever the limit is.
     pub fn set_cache_limit(self, bytes: u64) -> Result<()> {
         self.edit(|register| Ok(register.summary.cache_limit.replace(bytes)))?;
-        let cached = Summary::read(&self.0.session()?)?.total(Place::Cached).bytes;
-        self.drop_cached(cached.saturating_sub(bytes), 0)
+        self.drop_cached(|_, left| left.room_in_cache() <= bytes, 0)
     }
 
     /// The newest stays, so that one which is larger than the cache can be read.
     pub(crate) fn trim_cache(self) -> Result<()> {
-        let cached = Summary::read(&self.0.session()?)?.total(Place::Cached).bytes;
-        self.drop_cached(cached.saturating_sub(self.cache_limit()?), 1)
+        let limit = self.cache_limit()?;
+        self.drop_cached(|_, left| left.room_in_cache() <= limit, 1)
     }
 
-    /// Drops at least so many bytes if it can, from those that were used longest ago, and spares the `newest`.
-    fn drop_cached(self, bytes: u64, newest: usize) -> Result<()> {
-        if bytes == 0 || Summary::read(&self.0.session()?)?.total(Place::Cached).count <= newest as u64 {
+    /// Drops those that were used longest ago, but for the `newest`, until the bytes freed and what is left are `enough`.
+    fn drop_cached(self, enough: impl Fn(u64, AttachmentCount) -> bool, newest: u64) -> Result<()> {
+        let is_done = |freed, left: AttachmentCount| left.count <= newest || enough(freed, left);
+        if is_done(0, Summary::read(&self.0.session()?)?.total(Place::Cached)) {
             return Ok(());
         }
         self.edit(|register| {
             let all: Vec<_> = CACHED_ATTACHMENTS.all(&register.session).try_collect()?;
-            let (droppable, mut freed) = (all.len().saturating_sub(newest), 0);
-            for (id, holding) in all.into_iter().sorted_by_key(|(_, it)| it.used).take(droppable) {
-                if freed >= bytes {
+            let mut freed = 0;
+            for (id, holding) in all.into_iter().sorted_by_key(|(_, it)| it.used) {
+                if is_done(freed, register.summary.total(Place::Cached)) {
                     break;
                 }
                 freed += holding.bytes;
@@ -55,7 +62,7 @@ impl Attachments<'_> {
     pub(in crate::replica) fn give_way(self, bytes: u64) -> Result<()> {
         let is_any = Summary::read(&self.0.session()?)?.total(Place::Cached).count > 0;
         match is_any && self.0.room().is_shared_with(self.folder().root()) {
-            true => self.drop_cached(bytes, 0),
+            true => self.drop_cached(|freed, _| freed >= bytes, 0),
             false => Ok(()),
         }
     }
@@ -68,7 +75,7 @@ impl Attachments<'_> {
             self.sweep(true)?;
             let cached = Summary::read(&self.0.session()?)?.total(Place::Cached).bytes;
             let short = bytes.saturating_sub(room()?);
-            self.drop_cached(if short <= cached { short } else { 0 }, 0)?;
+            self.drop_cached(|freed, _| freed >= short || short > cached, 0)?;
             free = room()?;
         }
         if free < bytes {
