@@ -4,12 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 use larch_store::{Batch, Session};
+use larch_tree::Hash;
 use serde::{Deserialize, Serialize};
 
+use crate::encoding::digest;
 use crate::history::{CommitId, Ledger, MainlineId, plain_record, tables};
 use crate::replica::arrivals::Order;
 use crate::replica::commit_if_any;
-use crate::tables::{BUNDLE_TIMES, BUNDLED, OFFERED, SIGHTINGS, VERSIONS};
+use crate::tables::{BUNDLE_TIMES, BUNDLED, OFFERED, SIGHTINGS, SIGHTINGS_EDITION, VERSIONS};
 use crate::{Replica, Result};
 
 plain_record!(Sighting, Offered, Bundled, BundleTime, LarchVersion);
@@ -99,12 +101,24 @@ pub fn read_sightings(
     all.collect()
 }
 
-pub fn store_sightings(replica: &Replica, sightings: &[(String, Sighting)]) -> Result<()> {
-    let mut batch = Batch::default();
+pub fn sightings_edition(session: &Session) -> Result<Hash> {
+    Ok(SIGHTINGS_EDITION.get(session, &())?.unwrap_or(Hash::of(&[])))
+}
+
+/// Gives the edition before and after.
+pub fn store_sightings(replica: &Replica, sightings: &[(String, Sighting)]) -> Result<[Hash; 2]> {
+    let (session, mut batch) = (replica.session()?, Batch::default());
     for (name, sighting) in sightings {
         SIGHTINGS.set(&mut batch, name, sighting);
         OFFERED.set(&mut batch, name, &sighting.offered);
         sighting.version.iter().for_each(|version| VERSIONS.set(&mut batch, name, version));
     }
-    commit_if_any(&replica.session()?, batch)
+    let before = sightings_edition(&session)?;
+    if batch.is_empty() {
+        return Ok([before; 2]);
+    }
+    let after = digest("larch sightings", &(before, sightings));
+    SIGHTINGS_EDITION.set(&mut batch, &(), &after);
+    session.commit(batch)?;
+    Ok([before, after])
 }

@@ -15,6 +15,8 @@ schema! {
     TICKETS = "waits", () => Tickets;
     /// How each member stood when it was last linked.
     SIGHTINGS = "sighting/", String => sightings::Sighting;
+    /// Changes with every write of those, so that a server reads them again only after another process has written.
+    SIGHTINGS_EDITION = "sightings-edition", () => larch_tree::Hash;
     /// On a depot: what each member last offered, so that a cut upload is remembered.
     OFFERED = "last-offers/", String => sightings::Offered;
     /// On a depot: each van's last bundle, which may show that those offers are gone.

@@ -13,6 +13,7 @@ use crate::history::{Ledger, MainlineId, held, tables};
 use crate::replica::current;
 use crate::sync::Node;
 use crate::sync::report::recent_work::{Work, first_copy};
+use crate::sync::report::roll::Named;
 use crate::sync::report::tonight::tonight_began;
 use crate::sync::step::steps_from;
 use crate::tables::BUNDLE_TIMES;
@@ -166,15 +167,13 @@ impl Node {
         let mut distances = BTreeMap::from([(mainline.id(), Some(0))]);
         let (id, commits) = (mainline.id(), mainline.ledger.len());
 
-        // A replica that replaced another has its name, and stands for both.
-        let roster = self.replica.roster_once_recalled()?;
-        let everyone = roster.members().map(|it| (it.certificate.name(), it.revoked, it.certificate.role()));
-        let everyone =
-            everyone.sorted_by_key(|&(name, revoked, _)| (name, revoked)).dedup_by(|a, b| a.0 == b.0);
-        let mut members = Vec::new();
-        for (name, is_revoked, role) in everyone.filter(|it| it.0 != self.replica.name()) {
+        let everyone = self.roll.lock().of(&self.replica.roster_once_recalled()?);
+        let mut members = Vec::with_capacity(everyone.len());
+        for &Named { ref name, is_revoked, role } in
+            everyone.iter().filter(|it| it.name != self.replica.name())
+        {
             let sighting = self.sightings.lock().by_name.get(name).cloned();
-            let (sighting, work, link) = (sighting.as_ref(), recent_work.of(name), linked.get(name));
+            let (sighting, work, link) = (sighting.as_ref(), recent_work.of(name), linked.get(&name[..]));
             let (seen, bundled) = (sighting.map(|seen| seen.time), bundles.get(name).map(|it| it.0));
             let compared = match sighting {
                 None if bundled.is_some() => Standing::Bundled,

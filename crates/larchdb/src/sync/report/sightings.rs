@@ -9,13 +9,15 @@ use larch_net::Traffic;
 use tokio::sync::Notify;
 use tokio::time::sleep;
 
-use crate::exchange::sightings::{LarchVersion, Offered, Sighting, read_sightings, store_sightings};
+use crate::exchange::sightings::{
+    LarchVersion, Offered, Sighting, read_sightings, sightings_edition, store_sightings,
+};
 use crate::history::CommitId;
 use crate::sync::Node;
 use crate::sync::depot::Depot;
 use crate::sync::link::peer::Peer;
 use crate::sync::report::tonight::{HOUR, LONGEST_NIGHT};
-use crate::{Replica, Result};
+use crate::{Hash, Replica, Result};
 
 /// For a depot's links that stay up. One write covers every member.
 const SAVE_EVERY: Duration = Duration::from_secs(60);
@@ -30,6 +32,8 @@ pub struct Sightings {
     /// The members that have told this node what they have to deliver.
     have_offered: BTreeSet<String>,
     unsaved: BTreeSet<String>,
+    /// The last edition of the stored ones that holds nothing newer than these.
+    edition: Option<Hash>,
     save_soon: Arc<Notify>,
     /// On all links, since the node started.
     pub total: Traffic,
@@ -50,7 +54,8 @@ impl Sighting {
 
 impl Sightings {
     pub fn read(replica: &Replica) -> Result<Sightings> {
-        Ok(Sightings { by_name: read_sightings(replica, |_, _| true)?, ..Sightings::default() })
+        let edition = Some(sightings_edition(&replica.session()?)?);
+        Ok(Sightings { by_name: read_sightings(replica, |_, _| true)?, edition, ..Sightings::default() })
     }
 }
 
@@ -97,13 +102,18 @@ impl Node {
 
     /// Takes in what other processes have seen since, such as a `sync` beside this server.
     pub(in crate::sync) fn refresh_sightings(&self) -> Result<()> {
+        let current = Some(sightings_edition(&self.replica.session()?)?);
+        if self.sightings.lock().edition == current {
+            return Ok(());
+        }
         let is_newer = |by_name: &BTreeMap<String, Sighting>, name: &str, stored: &Sighting| {
             by_name.get(name).is_none_or(|own| (stored.time, stored.commits) > (own.time, own.commits))
         };
         // The lock is not held while the disk is read, since every link needs it.
         let newer =
             read_sightings(&self.replica, |name, it| is_newer(&self.sightings.lock().by_name, name, it))?;
-        let by_name = &mut self.sightings.lock().by_name;
+        let Sightings { by_name, edition, .. } = &mut *self.sightings.lock();
+        *edition = current;
         for (name, stored) in newer {
             if is_newer(by_name, &name, &stored) {
                 by_name.insert(name, stored);
@@ -136,7 +146,10 @@ impl Node {
             Vec::from_iter(names.iter().map(|name| (name.clone(), sightings.by_name[name].clone())));
         drop(sightings);
         let saved = store_sightings(&self.replica, &unsaved);
-        saved.inspect_err(|_| self.sightings.lock().unsaved.extend(names))
+        let [before, after] = saved.inspect_err(|_| self.sightings.lock().unsaved.extend(names))?;
+        let edition = &mut self.sightings.lock().edition;
+        *edition = (*edition == Some(before)).then_some(after);
+        Ok(())
     }
 
     /// [`save_sightings`](Node::save_sightings) for a node that made one visit, and began knowing nothing.
