@@ -220,6 +220,8 @@ fn a_damaged_index_costs_a_scan_and_is_built_again() {
         let (disk, start) = (disk.copy(), size(&file) * part / 32);
         (start..start + 8).for_each(|at| disk.flip(&file, at as u64).unwrap());
         let depot = opened(&disk, "/backup");
+        // A search changes nothing in a backup until that is in use. The damage may refuse this save.
+        _ = home(&depot).put("in use", record(2, usual_edges(0), 0));
         let search = || {
             let found = depot.find(&main_of(&depot), everywhere.clone(), KeyRange::ALL).unwrap();
             (found.matches().map_ok(|it| (it.key, it.value)).try_collect().ok(), found.unindexed())
