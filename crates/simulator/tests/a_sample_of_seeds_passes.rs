@@ -100,3 +100,9 @@ fn a_wait_for_a_barred_commit_lets_the_fleet_go_quiet() {
         assert_eq!(run(seed, Verbosity::Silent).violation, None, "see `larch-sim --replay {seed}`");
     }
 }
+
+/// A depot is fetching megabytes over a thin link when a bundle brings the same commit.
+#[test]
+fn a_fetch_that_a_bundle_has_outrun_lets_the_fleet_go_quiet() {
+    assert_eq!(run(19_001_309, Verbosity::Silent).violation, None, "see `larch-sim --replay 19001309`");
+}

@@ -6,6 +6,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::sleep;
 
+use crate::history::tables::COMMITS;
 use crate::history::{Commit, CommitId, MainlineId};
 use crate::replica::commits::{Admission, Gate};
 use crate::sync::Node;
@@ -16,6 +17,7 @@ use crate::{Error, Result};
 /// Enough small commits to fill a thin link at a long round trip, so round trips do not grow with commits.
 const AT_ONCE: usize = 192;
 const LOOK_FOR_ACCEPTED_EVERY: std::time::Duration = std::time::Duration::from_secs(3);
+const LOOK_FOR_ARRIVAL_EVERY: std::time::Duration = std::time::Duration::from_secs(10);
 
 impl Node {
     pub(in crate::sync) async fn keep_pulling(&self, peer: &Peer) -> Infallible {
@@ -97,8 +99,25 @@ impl Node {
         tracing::debug!(?id, peer = peer.name(), "a commit is fetched");
         tokio::select! { biased;
             fetched = self.fetch_in_any_form(peer, id, None) => fetched,
+            here = self.until_here(id) => here,
             // A depot keeps every commit, and has too many fetches to wake each at every change.
             needless = self.until_needless(id, mainline), if !self.replica.duties().merges => needless,
+        }
+    }
+
+    /// Ready some time after a bundle or another peer has brought the commit.
+    async fn until_here(&self, id: CommitId) -> Result<()> {
+        loop {
+            sleep(LOOK_FOR_ARRIVAL_EVERY).await;
+            if self.work(move |node| COMMITS.has(&node.replica.session()?, &id)).await? {
+                // This very fetch may have stored it, and be about to end.
+                sleep(LOOK_FOR_ARRIVAL_EVERY).await;
+                let is_sought = self.is_sought(id);
+                if !self.at_gate(move |gate| gate.hear_of(id, is_sought)).await? {
+                    tracing::debug!(?id, "a commit has come another way, so its fetch is given up");
+                    return Ok(());
+                }
+            }
         }
     }
 
