@@ -21,7 +21,7 @@ impl Porter<'_> {
     pub(super) async fn keep_purges_level(self, peer: &Peer) -> Result<()> {
         let mut told = 0;
         loop {
-            told = self.0.until(None, |view| Some(view.attachments.purges).filter(|&it| it != told)).await;
+            told = self.0.until_purges_differ(told).await;
             self.level_purges(peer).await?;
         }
     }

@@ -97,6 +97,8 @@ pub struct Told {
     /// The latest heads, newest first.
     pub heads: VecDeque<Step>,
     pub offers: BTreeSet<CommitId>,
+    /// The inbox as it was last offered whole, with the sequence of that view.
+    pub inbox: Option<(u64, Vec<CommitId>)>,
     pub intended: u64,
     pub coming: Vec<Step>,
     pub last_voucher: Option<Voucher>,
@@ -117,6 +119,11 @@ pub struct Told {
 }
 
 impl Told {
+    pub fn offer_again(&mut self, id: CommitId) {
+        self.offers.remove(&id);
+        self.inbox = None;
+    }
+
     /// False if it is the head that the peer was last told.
     pub fn note_head(&mut self, head: Step) -> bool {
         let is_new = self.heads.front() != Some(&head);

@@ -60,7 +60,7 @@ impl Host {
             _ if !self.replica.duties().merges => outlook.note(now, 0, 0, 0),
             _ => {
                 let linked = self.linked(Role::Depot).iter().filter(|depot| !depot.is_brief).count();
-                outlook.note(now, view.edits_in(view.unheld()), linked, view.roster.depots().count())
+                outlook.note(now, view.backlog, linked, view.roster.depots().count())
             }
         }
     }
