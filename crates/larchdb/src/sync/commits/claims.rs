@@ -1,6 +1,10 @@
 //! Fetching each commit from one peer only, unless that one stalls.
 
+use std::collections::btree_map::Entry;
+use std::sync::Arc;
+
 use larch_net::Caller;
+use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use crate::history::CommitId;
@@ -16,6 +20,8 @@ pub struct Source {
     is_depot: bool,
     /// If a second source is slow too, the whole fleet is busy, and a third would only add to that.
     is_second: bool,
+    /// Every other depot offers the commit too, so there are too many waiting to wake them at each change.
+    ended: Arc<Notify>,
 }
 
 impl Node {
@@ -34,10 +40,9 @@ impl Node {
                         if is_second {
                             tracing::debug!(?id, "a commit's source has stalled, so another is asked");
                         }
-                        claims.insert(
-                            id,
-                            Source { caller: caller.clone(), is_depot: peer.is_depot(), is_second },
-                        );
+                        let ended = first.map(|it| it.ended.clone()).unwrap_or_default();
+                        let is_depot = peer.is_depot();
+                        claims.insert(id, Source { caller: caller.clone(), is_depot, is_second, ended });
                         return Some(Claim { node: self, id, caller });
                     }
                 }
@@ -45,10 +50,14 @@ impl Node {
             if !source.is_depot && started.elapsed() >= Awaited::Van.limit() {
                 return None;
             }
-            let is_free = |_: &_| (!self.claims.lock().contains_key(&id)).then_some(());
+            let ended = source.ended.notified();
+            if !self.claims.lock().get(&id).is_some_and(|now| Arc::ptr_eq(&now.ended, &source.ended)) {
+                stalled = None;
+                continue;
+            }
             stalled = tokio::select! { biased;
-                () = self.until(None, is_free) => None,
-                has_stalled = has_stalled(&source.caller) => has_stalled.then_some(source.caller),
+                () = ended => None,
+                has_stalled = has_stalled(&source.caller) => has_stalled.then(|| source.caller.clone()),
             };
         }
     }
@@ -75,8 +84,10 @@ pub struct Claim<'a> {
 impl Drop for Claim<'_> {
     fn drop(&mut self) {
         let mut claims = self.node.claims.lock();
-        if claims.get(&self.id).is_some_and(|source| source.caller == self.caller) {
-            claims.remove(&self.id);
+        if let Entry::Occupied(source) = claims.entry(self.id)
+            && source.get().caller == self.caller
+        {
+            source.remove().ended.notify_waiters();
         }
         drop(claims);
         self.node.wake();

@@ -112,7 +112,7 @@ impl Follower {
     fn least_own_work(&self) -> Option<u64> {
         let peers = self.peers();
         let distances = peers.iter().filter_map(|peer| peer.state().distance).collect_vec();
-        let has_sent = self.view().inbox_of(self.replica.name()).next().is_some();
+        let has_sent = !self.view().own.is_empty();
         let least = if distances.is_empty() { LEAST_OWN_WORK } else { LEAST_OWN_WORK_AMONG_VANS };
         (has_sent && distances.iter().all(|links| *links <= 1)).then_some(least)
     }

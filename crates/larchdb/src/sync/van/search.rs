@@ -26,7 +26,7 @@ impl Van {
     pub(in crate::sync) fn has_stuck_work(&self) -> Result<bool> {
         let (view, session) = (self.view(), self.replica.session()?);
         let ledger = current(&session)?.mainline.ledger;
-        if view.inbox_of(self.replica.name()).next().is_none() || !self.is_stranded(&view) {
+        if view.own.is_empty() || !self.is_stranded(&view) {
             return Ok(false);
         }
         let was_seen = |id| ledger.lists(&session, id);

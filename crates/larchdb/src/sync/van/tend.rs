@@ -29,11 +29,10 @@ impl Van {
     /// Lets mainline run ahead of a van's branch, for as long as nothing else has changed since `tended`.
     /// Once mainline has the van's commits, following it costs nothing.
     async fn rest(&self, tended: &View) {
-        let name = self.replica.name();
-        let edits = tended.edits_in(tended.inbox_of(name));
+        let edits = tended.edits_in(&tended.own);
         let rest = REST_PER_EDIT.saturating_mul(edits.try_into().unwrap_or(u32::MAX)).min(LONGEST_REST);
         if rest >= LULL {
-            let has_news = |view: &View| view.has_saves() || !view.inbox_of(name).eq(tended.inbox_of(name));
+            let has_news = |view: &View| view.has_saves() || view.own != tended.own;
             timeout(rest, self.until(None, |view| has_news(view).then_some(()))).await.ok();
         }
     }

@@ -18,7 +18,7 @@ impl Van {
     pub(in crate::sync) async fn pack_ahead(&self) -> Infallible {
         let mut seen = BTreeSet::new();
         loop {
-            let own = |view: &View| BTreeSet::from_iter(view.inbox_of(self.replica.name()));
+            let own = |view: &View| BTreeSet::from_iter(view.own.iter().copied());
             let waiting = self.until(None, |view| Some(own(view)).filter(|it| !it.is_subset(&seen))).await;
             for &id in waiting.difference(&seen) {
                 let packing = self.work(move |node| -> Result<()> {

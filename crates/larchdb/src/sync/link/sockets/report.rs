@@ -65,7 +65,7 @@ impl Van {
             depots if depots.is_empty() => (peers.clone(), Whereabouts::WithVan),
             depots => (depots, Whereabouts::AtDepot),
         };
-        let commits = match view.inbox_of(self.replica.name()).count() {
+        let commits = match view.own.len() {
             0 => BTreeMap::new(),
             _ => self.work(move |node| node.own_commits_short_of(far_enough)).await?,
         };
