@@ -12,4 +12,4 @@ A fixed timeout on each call would also end long merges, so a replica says when 
 **Tests.** `crates/larchdb/src/tests/no_wait_lasts_for_ever.rs`.
 
 **A van's own watchdog could hang too.** With its file system frozen, a van never said `stalled`: the task that watches the disk also polled the store and wrote the report on links.
-Both are now jobs on other threads. With `fsfreeze`, `/health` then gave 503 within about 15 s. A request that comes sooner still waits for the disk. That is still open, and `checks/open_bugs/health-waits-for-a-disk-that-has-just-hung.sh` shows it.
+Both are now jobs on other threads. With `fsfreeze`, `/health` then gave 503 within about 15 s. A request that came sooner waited for the disk, and so hung one run of `hung-disk`. The check now runs on another thread, and its request is answered as soon as the node knows of the stall (`test_health_answers_on_a_hung_disk.py`).

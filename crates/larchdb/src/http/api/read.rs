@@ -1,5 +1,8 @@
 //! Ranges and whole versions.
 
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::Duration;
+
 use hyper::StatusCode;
 use larch_formats::fold_parts;
 
@@ -72,9 +75,22 @@ pub fn status(call: &mut Call) -> Outcome {
     Ok(reply::json(status_row(&call.replica().status()?, &call.replica().membership()?, call.replica())))
 }
 
+const LOOK_FOR_A_STALL_EVERY: Duration = Duration::from_millis(250);
+
 /// Anyone may ask, so the answer has no names, paths or sizes.
 pub fn health(call: &mut Call) -> Outcome {
-    let problems = call.shared.node.health().map_or(vec!["failing"], |health| health.problems());
+    let (node, (done, checked)) = (&call.shared.node, mpsc::channel());
+    // The check reads the disk, which may have hung a moment ago. Once the node knows that, it needs no disk.
+    let checking = node.clone();
+    call.shared.pool.spawn_blocking(move || done.send(checking.health()).ok());
+    let health = loop {
+        match checked.recv_timeout(LOOK_FOR_A_STALL_EVERY) {
+            Ok(health) => break health,
+            Err(RecvTimeoutError::Timeout) if !node.is_stalled() => {}
+            Err(_) => break node.health(),
+        }
+    };
+    let problems = health.map_or(vec!["failing"], |health| health.problems());
     let status = if problems.is_empty() { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
     let row = Row::new().with("healthy", problems.is_empty()).with("problems", problems);
     Ok(reply::with_status(status, reply::json(row)))

@@ -138,4 +138,8 @@ impl Node {
             is_stalled: false,
         })
     }
+
+    pub(crate) fn is_stalled(&self) -> bool {
+        self.vitals.is_disk_down()
+    }
 }

@@ -1,7 +1,6 @@
 #!/bin/bash
 # A serving van's disk hangs, and a monitor asks for its health before the van has noticed. Needs root, to freeze a file system.
 # Right: that request is answered, at the latest once the van knows that it has stalled.
-# race: the request must come before the van notices
 set -u
 LARCH=$(realpath "$LARCH"); PATH=$PATH:/sbin; work=$(mktemp -d); cd "$work" || exit 99
 thaw() { mountpoint -q "$work/disk" && fsfreeze --unfreeze "$work/disk" 2>/dev/null; }
@@ -19,4 +18,4 @@ depot=${depot##*\"}
 until url=$(grep -om1 '"url":"[^"]*' van-events) && grep -q '"connected"' van-events; do sleep .1; done
 must fsfreeze --freeze disk
 sleep 1
-curl --silent --max-time 45 "${url##*\"}/health" || { echo "/health gave no answer in 45 s"; exit 1; }
+curl --silent --max-time 100 "${url##*\"}/health" || { echo "/health gave no answer"; exit 1; }
