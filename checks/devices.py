@@ -28,6 +28,14 @@ def view(replica: Replica, revision: str) -> View | None:
     return None if outcome == "not_found" else (rows, replica.must("conflicts", revision))
 
 
+def forget_times(whole: list[Json], held: list[Json]) -> None:
+    """A device may not know when a side was saved. Any time that it does give must be the depot's."""
+    for conflict, seen in zip(whole, held, strict=False):
+        for side, seen_side in zip(conflict["sides"], seen["sides"], strict=False):
+            if seen_side["time"] is None:
+                side["time"] = None
+
+
 class Devices:
     def __init__(self, stage: Stage) -> None:
         self.stage, self.random = stage, stage.random("devices")
@@ -110,7 +118,9 @@ class Devices:
         whole = view(self.depots[0], mainline) or view(self.depots[1], mainline)
         assert whole, f"no depot has had the mainline that {device.name} names"
         expected = tuple([row for row in rows if within(held, row["key"])] for rows in whole)
-        assert view(device, "main") == expected, f"{device.name} differs from its ranges of {mainline}"
+        found = view(device, "main")
+        forget_times(expected[1], found[1] if found else [])
+        assert found == expected, f"{device.name} differs from its ranges of {mainline}"
         self.slices += 1
         if is_served:
             device.serve()
