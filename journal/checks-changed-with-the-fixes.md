@@ -194,3 +194,24 @@ The author of the fixes made these changes, and they have had no second reader.
 | A resolution may replace the deletion under a doubted creation, and an undone merge may drop a side that it had resolved | Looser, each for one case that the oracle had wrong: [S92](bugs/S92-a-conflict-lacks-a-side.md). Histories pin both ends |
 | A row that opens a conflict does not agree with its twin, and another crew's commit is not doubted by an undone merge | As strict, for the opposite end: [S110](bugs/S110-needless-sides-around-doubts.md) |
 | The unit test of a resting van moves the paused clock, and one of its routes grows | As strict. A van now finds a fleet quiet by its edits, and no longer by its head |
+
+## A second reading of the changes since `768b4df6`
+
+A model that wrote none of them read each changed or removed line, and ran nothing. None is looser than its reason calls for.
+
+| Change | Verdict |
+|---|---|
+| Turmoils: a pick counts as a write | Rightly wider. It meets an ordinary write's test of time, and replaces only the value that its commit did |
+| Crew model: a put-back needs mainline's value to be the saved one | As strict. The case now requires an ordinary write, and does not allow both |
+| Crew model: a resolution over a doubted creation, and a side in an undone merge | Rightly wider, by one case each, with the ends pinned |
+| Crew model: doubted keys on a branch, rows of cells, rows that open a conflict, another crew's undone merge | Stricter, or as strict |
+| Crew model: histories are compared by their writers, and the clock ticks after a write-off | Rightly corrected. Each had compared two things that may differ |
+| Crew model and simulator: a branch follows beneath its saves | As strict: its view is still judged, and no saved key may have moved. The simulator commits before a save to a moved key, so it never tries the seal that Larch would make there |
+| Simulator: a pending write makes a conflict the van's own | Rightly wider. The join must still be of the value that was given |
+| A device's `mainline` events stay out of the record, in `attachments` | As strict for every older scenario |
+| A device may give no time for a side | Rightly wider. It also excuses a missing time for the device's own commit |
+| Promise 31 says *served* | The same promise, with two more claims |
+| A resting van's unit test | As strict. One input grew with the rule that it tests, and a new test pins both rates |
+| Whole commit ids, a side's time, lineage keys of overruled children, the page's markup and its `POST` | Exact as before, for the new output. Splits are also checked for holes |
+| A checkout of a box does not count a value with no geometry as left out | The product changed, and promise 100 now says so |
+| The three scripts that left `checks/open_bugs` | Each is now a Rust test that must pass |
