@@ -28,6 +28,30 @@ as part of mainline. It does not check the authors' signatures: that alone would
 
 Larch 0.2 refuses the request, and the clone then goes on as before. An ability in the greeting would have cost every van's every link its bytes.
 
+## What it gained
+
+[Depot costs](../docs/depot-costs.md#as-history-grows) has a depot with and without packs. With 20 edits to a commit and 63,000 commits, these are the live bytes of each,
+found by removing one table at a time and making a backup:
+
+| Part | Bytes |
+|---|--:|
+| The commit, with a record of its own | 3,900 |
+| The commit, packed | 2,280 |
+| Either way: stored steps; old ledgers; the index; the order | 300; 190; 130; 80 |
+
+So the aim of 1,000 bytes in all is missed by three times. Twenty old parcels alone take about 1,500 bytes in mainline's own leaves.
+
+A store that Larch 0.2 had written, with 18,800 commits of one edit, had the same ids once its oldest were packed. `larch clone` made a new depot from it in 1.8 s, or 100 µs a commit.
+From a depot that ran 0.2, 2,100 such commits took 1.5 s, or 700 µs each.
+
+## Wrong guesses
+
+- **The first step after a clone seemed free.** It read every commit on one thread, to index twins, and took 6.7 s at 100,000 commits. The clone now does that on all cores, and the step takes 0.1 s at 300,000.
+- **The first timings of a clone were not the clone's.** The server had just started, and was joining the steps that the benchmark had left. The test program also lacked the allocator that `larch` has.
+- **Sizes on the disk hid the gain.** A collection leaves up to a fifth of a store dead, so the benchmark now counts live bytes.
+- **Making a commit again is not cheap.** It takes 70 to 260 µs with the system's allocator, and no one function has much of that. A clone does it four times for each commit: to send, to check, and for each of two indexes.
+  Doing all of those in one pass is the next thing to try.
+
 ## Not built
 
 - **Serving before all of history is here.** Any withdrawal or late commit may need a key's oldest writer, and the index of twins needs every header. A merge that lacks one fails

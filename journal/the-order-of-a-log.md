@@ -44,3 +44,9 @@ agree on is nearly all authors, so the page now counts encoded bytes. A single w
 two values of 64 MiB, so such a write travels alone and in parts.
 
 A search starts from the newest run of the index, so a page deep in history first passes over the runs above it.
+
+## What a van forgets
+
+The two trees cost 81 bytes a commit, which is twice the ledger. So a van that has placed 16,384 commits notes its ledger, and a week later drops the places up to there.
+Those commits join the undated ones, whose list is that ledger and shares nearly all its nodes with the current one. A count alone would not do, since a busy fleet makes that many in half an hour.
+A new van in such a fleet keeps no places from its clone. Each further commit then adds 44 bytes to it, where Larch 0.2 took 121. A van that has followed for years has not been measured.

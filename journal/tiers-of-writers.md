@@ -33,7 +33,7 @@ Tiers now also list the commits that have a purpose, and the test holds each dai
 
 ## Result
 
-At 300,000 commits. The two columns come from separate runs: 0.2's is the processor time of its program or server, and the other is [wall time within one process](../docs/depot-costs.md#as-history-grows).
+At 300,000 commits. The two columns come from separate runs: 0.2's is the processor time of its program or server, and the other is wall time within one process, from `benches/age` before there were packs.
 
 | Milliseconds | 0.2 | With tiers |
 |---|--:|--:|
