@@ -264,6 +264,36 @@ fn work_on_a_mainline_that_was_lost_is_saved_again() {
 }
 
 #[test]
+fn undo_takes_back_none_of_the_edits_that_were_saved_again() {
+    let fleet = Fleet::with_keys(100);
+    let (tablet, second) = (device(&fleet, "tablet", &keys(0..10)), fleet.join("depot-2", Role::Depot));
+    home(&fleet.depot).put(key(0), "lost with the depot").unwrap();
+    fleet.sync(&tablet);
+    commit_edit(&home(&tablet), Edit::put(key(1), "saved"));
+    (2..4).for_each(|number| drop(home(&tablet).put(key(number), "saved").unwrap()));
+    let other = serve(&second, &[]);
+    tablet.sync(&other.address).unwrap();
+    home(&tablet).put(key(4), "later").unwrap();
+    home(&tablet).undo().unwrap();
+    assert!(home(&tablet).undo().is_err());
+    tablet.sync(&other.address).unwrap();
+    assert!((1..4).all(|number| has(&second, number, "saved")) && has(&second, 4, "value 4"));
+}
+
+#[test]
+fn a_merge_that_has_been_sent_cannot_be_undone() {
+    let fleet = Fleet::with_keys(100);
+    let (tablet, van) = (device(&fleet, "tablet", &keys(0..10)), fleet.van("van"));
+    tablet.create_branch("try", "main").unwrap().put(key(1), "merged").unwrap();
+    home(&tablet).merge("try").unwrap();
+    tablet.sync(&serve(&van, &[]).address).unwrap();
+    assert!(home(&tablet).undo().is_err());
+    fleet.sync(&van);
+    fleet.sync(&tablet);
+    assert!(has(&tablet, 1, "merged"));
+}
+
+#[test]
 fn a_van_proves_its_slices_and_carries_its_commits() {
     let fleet = Fleet::with_keys(20_000);
     let (tablet, van, stale) =
