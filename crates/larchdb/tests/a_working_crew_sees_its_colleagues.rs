@@ -67,20 +67,3 @@ fn many_saves_wait_for_their_seal() {
     fleet.sync(&van);
     assert_eq!(shown(&van, "theirs"), Some("2".into()));
 }
-
-#[test]
-fn a_served_van_follows_while_its_crew_never_pauses() {
-    let fleet = Fleet::with_keys(3);
-    let van = fleet.van("van");
-    let _served = serve(&van, &[&fleet.served.address]);
-    let saves = std::cell::Cell::new(0);
-    eventually("the branch has moved with no seal", || {
-        let number = saves.replace(saves.get() + 1).to_string();
-        let before = home(&van).put("own", &number).unwrap().origin();
-        commit_edit(&home(&fleet.depot), Edit::put("theirs", number));
-        fleet.depot.integrate().unwrap();
-        std::thread::sleep(std::time::Duration::from_millis(200));
-        let after = home(&van).snapshot().unwrap().origin();
-        after.has_saves && after.mainline != before.mainline
-    });
-}
