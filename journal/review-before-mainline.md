@@ -41,7 +41,19 @@ Processor seconds for a depot with 400,000 keys to apply four vans' bundles, eac
 | The default | 1.69, 1.69, 1.71 |
 | The default, with a fifth van's 100,000 deletions held | 1.66, 1.69, 1.71 |
 
-A whole night was not timed. The running bounds are kept even when the policy is off, so their cost is not in this comparison.
+Whole nights, by `larch-fleet --vans 6 --keys 500000 --edits 2000` (2.4% of the keys a day), in an optimised build on three cores of a busy machine. A wrapper around `larch` set the policy after the import, and the two cases ran in turn.
+
+| Policy | Worst van's night, in seconds | The depot's processor seconds |
+|---|---|---|
+| Off | 3.14, 3.16, 3.30 | 1.65, 1.59, 1.60 |
+| The default | 2.90, 3.22, 3.23 | 1.53, 1.60, 1.65 |
+
+The running bounds are kept even when the policy is off, so their cost is in neither comparison.
+
+## In the simulator
+
+None of 240 seeds of `larch-sim --review`, from 100, failed. In 64 of them one depot accepted what another rejected, and in 34 two depots rejected one commit.
+The first run stalled in one seed of 60, through the simulator's own fault: its operator never decided at a depot whose disk had once been made to fail.
 
 ## Limits
 

@@ -195,6 +195,15 @@ fn every_difference_is_marked_and_outlines_are_drawn_and_measured() {
 }
 
 #[test]
+fn sides_that_differ_only_in_spelling_are_compared_as_text() {
+    let served = Served::new();
+    home(&served.replica).put("k", r#"{"a":0,"b":0}"#).unwrap();
+    served.collide("k", [r#"{"a":1,"b":2}"#, r#"{"b":2,"a":1}"#]);
+    let page = words_of(&served.client.ok("GET /conflict?key=k").text());
+    assert!(page.matches('{').count() == 3 && !page.contains("absent"), "{page}");
+}
+
+#[test]
 fn the_list_is_filtered_counted_and_paged() {
     let served = Served::new();
     let record = |side: u8, it: usize| {

@@ -137,6 +137,7 @@ fn keep(seal: &Seal, back: &str, key: &[u8], seen: Hash, position: usize) -> Mar
 
 /// Changes with any side of these keys' conflicts.
 fn seen<'a>(version: &Snapshot, keys: impl IntoIterator<Item = &'a Bytes>) -> crate::Result<Hash> {
+    let version = &version.despite_losses();
     let tags: Vec<_> =
         keys.into_iter().map(|key| Ok::<_, Error>((key, tag_of(version, key)?))).try_collect()?;
     Ok(digest("larch conflicts seen", &tags))

@@ -22,15 +22,20 @@ const MOST_FIELDS: usize = 500;
 pub struct Record(BTreeMap<Vec<String>, Bytes>);
 
 impl Record {
-    /// A deletion has no fields.
-    pub fn of(value: Option<&Bytes>) -> Record {
-        let mut record = Record::default();
-        value.into_iter().for_each(|value| record.add(Vec::new(), value.clone()));
-        record
-    }
-
-    pub fn as_text(value: Option<&Bytes>) -> Record {
-        Record(value.map(|value| (Vec::new(), value.clone())).into_iter().collect())
+    /// A deletion has no fields. Spacing and the order of fields show only in the text, so if two values differ in
+    /// nothing else, each is one field.
+    pub fn all(values: &[Option<&Bytes>]) -> Vec<Record> {
+        let by_field = |value: &Option<&Bytes>| {
+            let mut record = Record::default();
+            value.iter().for_each(|value| record.add(Vec::new(), Bytes::clone(value)));
+            record
+        };
+        let as_text =
+            |value: &Option<&Bytes>| Record(value.iter().map(|it| (Vec::new(), Bytes::clone(it))).collect());
+        let records = values.iter().map(by_field).collect_vec();
+        let mut pairs = records.iter().zip(values).tuple_combinations();
+        let look_alike = pairs.any(|((one, first), (other, second))| one.is_like(other) && first != second);
+        if look_alike { values.iter().map(as_text).collect() } else { records }
     }
 
     pub fn add(&mut self, path: Vec<String>, value: Bytes) {
@@ -46,7 +51,7 @@ impl Record {
         }
     }
 
-    pub fn is_like(&self, other: &Record) -> bool {
+    fn is_like(&self, other: &Record) -> bool {
         self.0 == other.0
     }
 }

@@ -155,7 +155,7 @@ fn edits(call: &Call, commit: CommitId) -> Outcome<Markup> {
             break;
         }
         bytes_read += update.weight();
-        let records = [&update.old, &update.new].map(|state| Record::of(state.value()));
+        let records = Record::all(&[update.old.value(), update.new.value()]);
         let change = Change::of(&update).name();
         rows.push(html! {
             article.edit {

@@ -50,7 +50,8 @@ impl<'a> Sides<'a> {
         last.into_iter().flat_map(|it| if replaced { it.from.0 } else { it.into.0 }).collect()
     }
 
-    fn records(&self) -> Vec<Record> {
+    /// The base comes first, so that each side's marks are its own changes.
+    fn records(&self, with_base: bool) -> Vec<Record> {
         let values = self.values.iter().map(Option::as_ref);
         if self.conflict.parent().is_some() {
             let children = |value| {
@@ -60,10 +61,7 @@ impl<'a> Sides<'a> {
             };
             return values.map(children).collect();
         }
-        let records = values.clone().map(Record::of).collect_vec();
-        // Spacing and the order of fields show only in the text.
-        let look_alike = records.iter().tuple_combinations().any(|(one, other)| one.is_like(other));
-        if look_alike { values.map(Record::as_text).collect() } else { records }
+        Record::all(&with_base.then_some(self.base.as_ref()).into_iter().chain(values).collect_vec())
     }
 
     fn drawing(&self) -> Option<Drawing> {
@@ -80,13 +78,10 @@ impl<'a> Sides<'a> {
 
     /// `actions` gives what can be done with the side at a position.
     pub fn show(&self, is_brief: bool, deadline: Instant, actions: impl Fn(usize) -> Markup) -> Markup {
-        let (mut records, drawing) = (self.records(), self.drawing());
-        let base = Record::of(self.base.as_ref().filter(|_| self.conflict.parent().is_none()));
         // Beside a deletion, what tells is how the other side changed the record.
         let is_alone = self.values.iter().flatten().count() == 1;
         let shows_base = self.base.is_some() && self.conflict.parent().is_none() && (!is_brief || is_alone);
-        // It comes first, so that each side's marks are its own changes.
-        records.splice(..0, shows_base.then_some(base));
+        let (records, drawing) = (self.records(shows_base), self.drawing());
         let comparison = Comparison::of(&records, deadline);
         let comparison =
             if self.conflict.parent().is_some() { comparison.ignoring_absences() } else { comparison };

@@ -187,7 +187,8 @@ pub fn resolve(context: &mut Context, it: Resolve) -> Result<()> {
         None => Choice::Author(filter.author.take().expect("some choice is required")),
     };
     let (resolved, saved) = progress::busy("Resolving", || branch.resolve_matching(&filter, &choice))?;
-    let left_open = saved.find_conflicts(&filter).next().transpose()?;
+    let left_open =
+        saved.find_conflicts(&filter).take((resolved == 0 || it.newest).into()).next().transpose()?;
     match (left_open, key) {
         (Some(conflict), _) if resolved == 0 => {
             let mut sides = show::sides_in_brief(&conflict)?.into_bytes();
