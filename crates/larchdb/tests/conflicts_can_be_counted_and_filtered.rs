@@ -194,3 +194,19 @@ fn a_conflict_of_lineage_is_in_words() {
     );
     assert_eq!(scratch.json("conflicts"), [row]);
 }
+
+#[test]
+fn a_device_refuses_to_choose_conflicts_by_date() {
+    let scratch = Scratch::with_depot();
+    let (_server, address) = scratch.serve("depot");
+    scratch.write("invitation", scratch.ok("invite tablet"));
+    scratch.ok(&format!("clone {address} tablet --invite invitation --only k"));
+    for line in ["put k theirs", "integrate", "-C tablet put k ours", &format!("-C tablet sync {address}")] {
+        scratch.ok(line);
+    }
+    for line in ["conflicts", "conflicts --summary", "resolve --author tablet"] {
+        scratch.fails(4, &format!("-C tablet {line} --until 2999-01-01"), "by date");
+    }
+    let [summary] = &scratch.json("-C tablet conflicts --summary")[..] else { panic!("it is one row") };
+    assert_eq!((&summary["conflicts"], &summary["dates"]), (&json!(1), &json!({})));
+}

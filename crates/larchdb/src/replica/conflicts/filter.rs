@@ -5,7 +5,7 @@ use std::ops::Bound;
 use larch_tree::KeyRange;
 
 use super::StoredConflict;
-use crate::{Result, Snapshot};
+use crate::{Error, Result, Snapshot};
 
 /// Which conflicts to list, count or resolve. A conflict must pass every test that is set.
 ///
@@ -70,6 +70,16 @@ impl ConflictFilter {
         self.since.is_some() || self.until.is_some()
     }
 
+    /// A device would find too few, since it does not know when other members saved.
+    pub(super) fn check_dates(&self, version: &Snapshot) -> Result<()> {
+        if self.has_dates() && version.coverage().is_some() {
+            let why =
+                "a device does not know when other members saved, so it cannot choose conflicts by date";
+            return Err(Error::Invalid(format!("{why}; use a depot or a full van")));
+        }
+        Ok(())
+    }
+
     pub(super) fn passes_time(&self, time: Option<u64>) -> bool {
         let is_within =
             |time| self.since.is_none_or(|it| it <= time) && self.until.is_none_or(|it| time < it);
@@ -98,7 +108,11 @@ impl Snapshot {
         &'a self,
         filter: &ConflictFilter,
     ) -> impl Iterator<Item = Result<StoredConflict<'a>>> + Send + use<'a> {
-        let (all, filter) = (self.stored_conflicts(filter.range.clone()), filter.clone());
-        all.filter_map(move |found| found.and_then(|it| Ok(filter.passes(&it)?.then_some(it))).transpose())
+        let (refusal, filter) = (filter.check_dates(self).err(), filter.clone());
+        let all =
+            refusal.is_none().then(|| self.stored_conflicts(filter.range.clone())).into_iter().flatten();
+        let passing =
+            move |found: Result<_>| found.and_then(|it| Ok(filter.passes(&it)?.then_some(it))).transpose();
+        refusal.map(Err).into_iter().chain(all.filter_map(passing))
     }
 }

@@ -81,6 +81,7 @@ impl ConflictIndex {
         filter: &ConflictFilter,
         mut found: impl FnMut(u64),
     ) -> Result<ConflictSummary> {
+        filter.check_dates(version)?;
         let ranks = version.conflict_ranks(&filter.range)?;
         let subtrees = self.read(version, &ranks)?;
         let by_author = filter.author.as_ref().map(|wanted| {

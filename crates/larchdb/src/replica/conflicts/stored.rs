@@ -82,9 +82,9 @@ impl<'a> StoredConflict<'a> {
         self.commits().map(|commits| self.dating.latest(self.version.nodes(), commits)).collect()
     }
 
-    /// The latest of the sides' known [times](StoredConflict::times).
+    /// The latest of the sides' [times](StoredConflict::times), if all are known.
     pub fn time(&self) -> Result<Option<u64>> {
-        Ok(self.times()?.into_iter().flatten().max())
+        Ok(self.times()?.into_iter().collect::<Option<Vec<_>>>().and_then(|times| times.into_iter().max()))
     }
 
     /// The fields in which those of its sides that are JSON objects differ.
