@@ -1,6 +1,6 @@
 # T94. Withdrawing a repeat hides a device's own save
 
-**Open.** `checks/open_bugs/withdrawn-repeat-hides-a-devices-save.sh` shows it.
+**Fixed for bundles.** A round by file no longer withdraws anything. It is still open for a link that is cut between two rounds, and that has no test.
 
 **How it showed.** In 2 of 18 random histories, a device's branch lacked one of its confirmed saves after a round of bundles. Mainline had it, and the next round brought it back.
 

@@ -119,3 +119,19 @@ fn rounds_by_file_bring_its_work_back_to_a_restored_depot() {
     assert!(stuck[0] > 0, "it was not told");
     assert_eq!(stuck[2], 0, "its work is stuck");
 }
+
+#[test]
+fn a_save_that_is_in_mainline_twice_still_shows_after_a_round() {
+    let fleet = Fleet::with_keys(100);
+    let (tablet, second) =
+        (device(&fleet, "tablet", &keys(0..200)), fleet.join("depot-2", larchdb::Role::Depot));
+    home(&fleet.depot).put(key(0), "only on the first depot").unwrap();
+    fleet.sync(&tablet);
+    home(&tablet).put(key(150), "saved").unwrap();
+    fleet.depot.apply_bundle(&file(&tablet, Scope::Commits).unwrap()[..]).unwrap();
+    tablet.sync(&serve(&second, &[]).address).unwrap();
+    second.apply_bundle(&file(&fleet.depot, Scope::Commits).unwrap()[..]).unwrap();
+    round(&tablet, &second);
+    assert_eq!(value(&tablet, 0), "only on the first depot");
+    assert_eq!(text(&home(&tablet).snapshot().unwrap(), &key(150)).unwrap(), "saved");
+}
