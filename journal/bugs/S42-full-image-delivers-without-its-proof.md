@@ -1,6 +1,6 @@
 # S42. A full disk image delivered its old saves as plain writes
 
-**Found by** the lead, by reading. A test confirmed it.
+**Found by** reading. A test confirmed it.
 
 **How it showed.** A van's image held a save that the original went on to delete. Its disk had no room for the original's next commit. `sync` said that the work was
 delivered, and mainline had the key again with no conflict.
