@@ -123,10 +123,10 @@ impl Indexes<'_> {
         self.update_with(Effort::Rebuilding, &|_| Ok(()))
     }
 
-    /// Whether an update may have work to do. It does not block.
+    /// Whether an update may have work to do. It does not block, so it says no if it cannot look just now.
     pub(crate) fn may_exist(self) -> bool {
-        let has_none = |session: Session| INDEXES_WANTED.all(&session).next().is_none();
-        !self.0.store().session_at_once().is_some_and(has_none)
+        let has_some = |session: Session| INDEXES_WANTED.all(&session).next().is_some();
+        self.0.store().session_at_once().is_some_and(has_some)
     }
 
     pub(crate) fn update_with(self, effort: Effort, progress: Progress) -> Result<()> {

@@ -139,6 +139,7 @@ impl Node {
         })
     }
 
+    #[cfg(feature = "http")]
     pub(crate) fn is_stalled(&self) -> bool {
         self.vitals.is_disk_down()
     }
