@@ -153,3 +153,18 @@ and one neighbour followed another's. We did not try moving them to one chain on
 
 The processor figures leave those collections out. During 0.1's night the machine's load passed 500, and its near vans filled only 0.8 of their links where separate machines gave 0.95. So some of the gain at 50 ms may be noise.
 At 600 ms, 0.1 filled 0.70 to 0.86, as it had there.
+
+## The nights of 745 vans, in figures
+
+Five vans shared each of 149 machines with two cores. `the-whole-fleet.md` has the runs that replaced these.
+
+| | 0.1 (cd4d6d8) | e835d0d | c7e0c41, the leader paused | 0.1, a tenth of the vans unplugged |
+|---|--:|--:|--:|--:|
+| Night: median, **99th percentile**, worst, s | 212, **275**, 293 | 237, **292**, 303 | 242, **301**, 333 | 240, **309**, 316 |
+| 99th percentile over what its bytes need | 1.51 | 1.55 | 1.59 | 1.70 |
+| Median at 50, 200 and 600 ms, s | 201, 210, 257 | 219, 224, 264 | 222, 230, 275 | 227, 233, 274 |
+| Last edit in mainline, s | 37 | 38 | 38 | 37 |
+| The median van's download, MB | 135 | 141 | 141 | 135 |
+| The worst van's bytes [over direct](night-costs.md) | not measured | 1.09 | 1.09 | 1.05 |
+| A van's processor (median), s, and peak memory (worst), MB | 46, 448 | 56, 456 | 57, 448 | 51, 427 |
+| The busiest depot's processor, s | 249 | 231 | 218 | 249 |

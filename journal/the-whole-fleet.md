@@ -7,3 +7,44 @@ One machine of 32 cores holds about 45 vans at the links' full rate, or a few th
 1. Do 800 vans on three lossy links finish within 1.1 times what their bytes need? The last run of that size gave 1.55. Long links have been mended since (`far-links.md`), but that was only shown with 45 vans,
    where each must upload 3 MB before anything comes down. That run also starved, with five vans on two cores, so this one gives them three.
 2. Do 20,000 devices on 8 depots meet their targets beside the vans, also when a depot is lost at the peak?
+
+The figures that stand are in `docs/capacity.md`. Every night below is one run, on virtual machines whose speeds differ. The builds after 768b4df6 had no link-time optimisation.
+
+## 800 vans on three lossy links
+
+| Build | Fault | Median, s | 99th percentile | Worst | Over its bytes' need |
+|---|---|--:|--:|--:|--:|
+| 768b4df6 | None | 205 | 238 | 318 | 1.26 |
+| 768b4df6, the next night | The leader killed | 202 | 307 | 6 vans unfinished at 420 | |
+| After N100, and with fewer, larger steps | The leader killed | 202 | 249 | 256 | 1.34 |
+
+**No: 1.26 at best.** From the 40th second the links of all three distances are 0.98 full. With no fault, 97% of the far vans were done by 238 s and nine in ten by 215. Three things are left.
+
+- **Vans that gave up their neighbours** were the whole tail of the first two nights: see [N100](bugs/N100-a-far-van-gives-up-its-neighbours.md). In the third, the worst far van took 231 s.
+  The night with no fault was not run again.
+- **The start.** Near vans filled 0.27, 0.62 and 0.92 of their links in the first three 10 s, and far ones 0.11, 0.48 and 0.78. In the third night that was 0.56, 0.79 and 0.91, and 0.18, 0.78 and 0.92.
+  Far vans still lose about 12 s there, and 1.1 allows 19 in all.
+- **The vans of the dead leader** were the tail of the third. They moved to another depot within a second. But those that we read kept their links full until about 170 s and then ran on one, with the step that was under way at the kill still unapplied.
+  We think that they had begun the leader's stream of that step, and so wanted pieces that their neighbours did not have. That is not traced.
+
+## 20,000 devices beside them
+
+The first night, at f7c75825 with areas of the default size, merged about 50 commits a second, and had the day after 257 s. Three depots were not level at 360 s. Most depots used three of their eight cores.
+`perf` showed both network threads full. None of this had shown with 800 devices on one machine, since it needs an inbox of thousands.
+
+| Cause | Share of a follower's processor | Change |
+|---|--:|---|
+| At every change, each link to a depot offered the whole inbox again, to a set that dropped the repeats | 42% | It looks only at what has come since |
+| At every change, the backlog was summed with a lookup for each commit | 8% | The view has the sum |
+| Every link, of 2,600, woke at every change to look for purges | 4% to 9% | Only a purge wakes them |
+| At every change, the depot looked through the inbox for its own commits | 20%, once those were gone | The view lists them |
+| Each commit is offered by seven depots, and the six that waited woke at every change | not measured alone | Only that commit's end wakes them |
+
+With the first three, and other work that had landed meanwhile, the leader had the day after 44 s and the other depots after 61 to 121. The last two were measured only with smaller areas, so their own gain is unknown:
+75 s for seven depots and 131 for the eighth, and in the next night 57 s for the first, with the leader killed. Both of those nights passed every check.
+
+**No, for time:** a device should be current 30 s after the last edit, and the 99th percentile was 79 s and 36 s. In the first of those nights, that is the one late depot. A follower that falls behind fetches commits in the order of their ids, so it can replay no step until it has
+nearly all of them. Its inbox then grows, and reading the view still costs time for every commit in it. Fetching in the order of the steps should cure both. These depots had 8 cores, and so two network threads, where the design has 32.
+
+**Two mistakes of ours.** The first night reached its limit, and we ran it on. A host that had the whole day left at once, and took with it commits that three depots still needed. That fleet could no longer be checked, and we founded another.
+And its first copies took 13 minutes, at 12 µs of a depot's processor for each key, so the second fleet's areas were smaller.
