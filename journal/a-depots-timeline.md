@@ -37,6 +37,11 @@ The first row is of 300 million keys. The others are of 160 million and 640,000 
 
 **A wrong guess.** We first let steps grow 32-fold from the start. The paced nights in the tests then left links dry for 0.8 s, because round trips make vans look slow in their first seconds. Steps now grow threefold until the vans have been busy for four.
 
+## At full size
+
+The runs above led us to expect 16 s at 300 million keys. [Three runs](../docs/depot-costs.md#a-day-on-32-cores) gave 20.0, 21.9 and 28.6, on a machine whose disk was a fifth slower, with stores that 0.2 had made.
+The slowest made ten steps, and its processors waited longest for the host. We took no timeline of it. A depot counts as swamped only while every core has a commit to decode, so commits that arrive more slowly would explain it.
+
 ## What is left
 
 Decoding is now three quarters of the night, at about 115,000 reads a second. The disk gives 140,000 to 170,000 of 4 to 8 KB, or 2.3 GB/s in long reads.
