@@ -19,7 +19,7 @@ pub async fn keep_indexes(node: &Node) -> Infallible {
     let running = Arc::new(());
     loop {
         sleep(LOOK_EVERY).await;
-        if !node.replica.indexes().may_exist() || node.has_steps_to_finish() {
+        if !node.view().may_have_indexes || node.has_steps_to_finish() {
             continue;
         }
         let running = Arc::downgrade(&running);

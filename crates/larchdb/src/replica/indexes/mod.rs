@@ -123,12 +123,6 @@ impl Indexes<'_> {
         self.update_with(Effort::Rebuilding, &|_| Ok(()))
     }
 
-    /// Whether an update may have work to do. It does not block, so it says no if it cannot look just now.
-    pub(crate) fn may_exist(self) -> bool {
-        let has_some = |session: Session| INDEXES_WANTED.all(&session).next().is_some();
-        self.0.store().session_at_once().is_some_and(has_some)
-    }
-
     pub(crate) fn update_with(self, effort: Effort, progress: Progress) -> Result<()> {
         let all: Vec<_> = INDEXES_WANTED.all(&self.0.session()?).try_collect()?;
         if all.is_empty() || self.0.store().is_read_only() {

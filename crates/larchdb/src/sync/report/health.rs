@@ -114,6 +114,8 @@ impl Node {
             let failures = self.troubles.lock().by_task.values().cloned().collect();
             return Ok(Health { failures, is_stalled: true, ..Health::default() });
         }
+        // A van tests its disk only if a job is slow, and this may be its only one.
+        let _running = self.vitals.begin_job();
         self.replica.store().check_in_place()?;
         let (is_short_of_room, has_stuck_work, has_dispute) = match self.acting() {
             Acting::Van(van) => (van.follower().is_short_of_room(), van.has_stuck_work()?, false),
