@@ -39,7 +39,7 @@ The first row is of 300 million keys. The others are of 160 million and 640,000 
 
 ## At full size
 
-The runs above led us to expect 16 s at 300 million keys. [Three runs](../docs/depot-costs.md#a-day-on-32-cores) gave 20.0, 21.9 and 28.6, on a machine whose disk was a fifth slower, with stores that 0.2 had made.
+The runs above led us to expect 16 s at 300 million keys. [Three runs](../docs/evidence/depot-costs.md#a-day-on-32-cores) gave 20.0, 21.9 and 28.6, on a machine whose disk was a fifth slower, with stores that 0.2 had made.
 The slowest made ten steps, and its processors waited longest for the host. We took no timeline of it. A depot counts as swamped only while every core has a commit to decode, so commits that arrive more slowly would explain it.
 
 ## What is left

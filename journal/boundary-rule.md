@@ -46,7 +46,7 @@ looks 2 KiB each way and no further, and needs only integers.
 ## What came of it
 
 Two billion keys streamed through the writer in 417 s and 205 MB, on a shared machine, and no node was over 8,192 bytes.
-The sizes are in [the manual](../docs/tree.md#node-sizes).
+The sizes are in [the manual](../docs/design/tree.md#node-sizes).
 
 The aim of 1.1 leaves for each edit holds for five of six kinds of data. It fails, at 1.17, for keys of 910 bytes, where a
 leaf has three or four entries and so one key in three or four is a boundary. Storing a node's common prefix once would

@@ -3,7 +3,7 @@
 ## The problem
 
 With 30 linked vans that each saved every six seconds, a save showed on a working colleague's branch after 64 s, and 116 s at the 99th percentile. Three waits made that up: the writer sealed once a minute,
-the depot made a small step every ten seconds, and the reader's branch did not move until it had sealed its own saves. [The manual](../docs/sync.md#freshness-by-day) has the figures and their method.
+the depot made a small step every ten seconds, and the reader's branch did not move until it had sealed its own saves. [The manual](../docs/design/sync.md#freshness-by-day) has the figures and their method.
 
 ## The reader
 

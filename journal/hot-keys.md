@@ -2,7 +2,7 @@
 
 **Problem.** Beside LMDB, and on other records than the reference parcels, three reads were far off. Skewed reads had a third of LMDB's rate. A scan of
 4 KB values had a third of DoltLite's. Four Python threads together made a fifth of one thread's reads.
-[Performance](../docs/performance.md#one-replica) has the result. The figures here are processor time on a very busy machine, with the builds
+[Performance](../docs/evidence/performance.md#one-replica) has the result. The figures here are processor time on a very busy machine, with the builds
 taking turns, 1.25 million keys and a 64 MiB cache.
 
 ## Skewed reads

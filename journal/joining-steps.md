@@ -16,7 +16,7 @@ Only the first and last were built. Counting in commits makes every depot join t
 steps after at most three at each level.
 
 `crates/fleet/examples/sync_in_turn.sh`, one van at a time, one run each on a busy machine, so only the bytes are firm. Before is 2d33c1c with the changes to
-reads that followed it, and after is a23024d. [The night](../docs/night.md) has the current figures.
+reads that followed it, and after is a23024d. [The night](../docs/evidence/night.md) has the current figures.
 
 | Vans × edits | Bytes a van, down: before | After | Up: before | After | Both rounds, s: before | After |
 |---|--:|--:|--:|--:|--:|--:|
@@ -48,7 +48,7 @@ The steps are counted by the test in `sync/depot/shortcuts.rs`. The nodes are wo
 The depot encodes such a day three more times, while its links are quiet, and stores it as often.
 
 **Joining alone would have hurt on thin links.** A late van's neighbours took the small steps, so they have no piece of the joined ones, which would all come down its one link to the depot.
-So a van that stays linked now [waits for the joined steps](../docs/sync.md#a-van-that-stays-linked) too. That also spares its disk. By the same sums, with 1.7 KB for a leaf and 2.9 KB for
+So a van that stays linked now [waits for the joined steps](../docs/design/sync.md#a-van-that-stays-linked) too. That also spares its disk. By the same sums, with 1.7 KB for a leaf and 2.9 KB for
 an inner node, it writes 7.4 KB an edit in 800 steps, about 3.6 KB when it waits, and 2.2 KB in one pass. The price is a mainline that lags by up to half an hour while crews keep coming.
 We first meant to have the depot hold back its word of new heads, which would work for vans of 0.2. But each arriving neighbour would tell them anyway.
 

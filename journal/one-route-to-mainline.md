@@ -7,7 +7,7 @@ the one that a van was downloading.
 
 **The choice.** Steps form a graph, and nothing in it is replaced. A van says which mainlines it holds and which bytes have arrived, and gets
 the path with the fewest bytes left. Every other feature only adds an edge or a start: joined steps, direct steps, the version before a loss,
-the van's own commits. [The manual](../docs/night-costs.md) has the figures. The options below were weighed by reasoning, and only the
+the van's own commits. [The manual](../docs/evidence/night-costs.md) has the figures. The options below were weighed by reasoning, and only the
 ones in bold were built.
 
 ## Resuming

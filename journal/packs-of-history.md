@@ -30,7 +30,7 @@ Larch 0.2 refuses the request, and the clone then goes on as before. An ability 
 
 ## What it gained
 
-[Depot costs](../docs/depot-costs.md#as-history-grows) has a depot with and without packs. With 20 edits to a commit and 63,000 commits, these are the live bytes of each,
+[Depot costs](../docs/evidence/depot-costs.md#as-history-grows) has a depot with and without packs. With 20 edits to a commit and 63,000 commits, these are the live bytes of each,
 found by removing one table at a time and making a backup:
 
 | Part | Bytes |

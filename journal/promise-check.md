@@ -83,11 +83,11 @@ Each check that changed after a failure was later compared with its original.
 | An absent key's origin | Looser, and with no root the command line never swapped on an absent key | Restored. `get` now names root and origin as a scan does. |
 | `power` | As strict | Unchanged |
 | `tests/repair.rs` | Same assertions, but 23 single bits replaced a run of 3,000 bytes | It gets both. |
-| Repair on the command line | Same assertions, narrower fault: it collects first, and so spares the log | Unchanged. The old failure was real: no peer can mend a frame of the log ([Storage](../docs/storage.md)). `rot` flips bits in any file. |
+| Repair on the command line | Same assertions, narrower fault: it collects first, and so spares the log | Unchanged. The old failure was real: no peer can mend a frame of the log ([Storage](../docs/design/storage.md)). `rot` flips bits in any file. |
 | Simulator: `HeadMoved` after a disk fault | The excuse hid a real bug | Removed with that bug in `a7b6c95` |
 | Simulator: lapsed invitations | Looser: a lapse needed no cause, and a clock fault excused any refusal | A lapse needs a clock fault or a lost disk. A clock excuses only a lapsed or forgotten invitation. |
 | Simulator: `revert` | Narrower: it skipped written-off commits | Restored |
-| Simulator: commits behind a written-off one | Looser for branches, as [History](../docs/history.md) allows; not for mainlines | Unchanged |
+| Simulator: commits behind a written-off one | Looser for branches, as [History](../docs/design/history.md) allows; not for mainlines | Unchanged |
 | Simulator: the end of a run | Looser: a save whose sync failed may surface in the quiet, and the fleet then settles again | Unchanged. It must still end settled and quiet. |
 
 The rule for imports changed nothing in the simulator, which imports no files.
@@ -193,7 +193,7 @@ No test that existed then was removed or ignored.
 | Simulator: the operator | Stricter: it no longer sends vans to a depot | Unchanged |
 | Simulator: deadlines | Those for settling and quiet are the same. The scripts' are new, and were never raised | Unchanged |
 | Simulator: the workload | Wider: slow machines, unanswered dials and bundles. In a third of seeds, bundles replace some crew work | Unchanged |
-| `steps`: `snapshot("main")` | The check was wrong, as [Python](../docs/python.md) shows | Unchanged |
+| `steps`: `snapshot("main")` | The check was wrong, as [Python](../docs/reference/python.md) shows | Unchanged |
 | `steps`: the calm van | The check was wrong. With no fault the two vans now differ by under 1% | Unchanged |
 
 ## The whole check, on `4067433` and `37ecd70`

@@ -1,7 +1,7 @@
 # Slow depots, and the end of a split
 
 On separate machines, a paused leader and a slow disk took a night from 25 s to 101 s, and a split cost 21 to 36 s beyond its end.
-Everything went by one signal, 15 s of silence, and a slow depot is not silent. The rules are in [docs/failover.md](../docs/failover.md).
+Everything went by one signal, 15 s of silence, and a slow depot is not silent. The rules are in [docs/design/failover.md](../docs/design/failover.md).
 
 ## Three things held the fleet to a slow depot
 

@@ -1,7 +1,7 @@
 # What separate machines showed
 
 On one machine every large night was bound by the processor, so nothing there said whether the links stay full. The current
-figures are in `docs/capacity.md`. These are the things that went wrong on the way to them.
+figures are in `docs/evidence/capacity.md`. These are the things that went wrong on the way to them.
 
 ## Sizing
 
@@ -140,7 +140,7 @@ For slow depots and the end of a split, see `slow-depots-and-splits.md`.
 
 ## Standing in with one machine
 
-After the work in `far-links.md` we could get no machines, so the same day's bytes went to 45 vans on one. The figures are in `docs/night.md`. They say that the links are now full. They say
+After the work in `far-links.md` we could get no machines, so the same day's bytes went to 45 vans on one. The figures are in `docs/evidence/night.md`. They say that the links are now full. They say
 nothing about 800 uploads at once, or about disks. It took three tries.
 
 - **The first ran out of memory.** The replicas were on a disk in memory that claimed all 126 GB. Each step of so dense a day rewrites the whole store, and a van with steps to apply collects only when its
@@ -165,6 +165,6 @@ Five vans shared each of 149 machines with two cores. `the-whole-fleet.md` has t
 | Median at 50, 200 and 600 ms, s | 201, 210, 257 | 219, 224, 264 | 222, 230, 275 | 227, 233, 274 |
 | Last edit in mainline, s | 37 | 38 | 38 | 37 |
 | The median van's download, MB | 135 | 141 | 141 | 135 |
-| The worst van's bytes [over direct](night-costs.md) | not measured | 1.09 | 1.09 | 1.05 |
+| The worst van's bytes [over direct](../docs/evidence/night-costs.md) | not measured | 1.09 | 1.09 | 1.05 |
 | A van's processor (median), s, and peak memory (worst), MB | 46, 448 | 56, 456 | 57, 448 | 51, 427 |
 | The busiest depot's processor, s | 249 | 231 | 218 | 249 |

@@ -28,4 +28,4 @@ The guard on held work is checked just before the decision, and not under its lo
 - A move of a few metres did not show in the drawing of a long parcel. There is now a close-up, and each move is given in words.
 - Each request decoded every stored sighting and sorted the roster. With 3,444 members the overview took 42 ms, on crowded cores. Both are now kept until they change, and it takes 43 ms with 17,181. The two changes were not timed apart.
 
-The run that was to make 20,000 members was paused on the way, and some of its joins then failed. So [the figures](../docs/status-page.md#speed) are for fewer.
+The run that was to make 20,000 members was paused on the way, and some of its joins then failed. So [the figures](../docs/reference/status-page.md#speed) are for fewer.

@@ -8,7 +8,7 @@ One machine of 32 cores holds about 45 vans at the links' full rate, or a few th
    where each must upload 3 MB before anything comes down. That run also starved, with five vans on two cores, so this one gives them three.
 2. Do 20,000 devices on 8 depots meet their targets beside the vans, also when a depot is lost at the peak?
 
-The figures that stand are in `docs/capacity.md`. Every night below is one run, on virtual machines whose speeds differ. The builds after 768b4df6 had no link-time optimisation.
+The figures that stand are in `docs/evidence/capacity.md`. Every night below is one run, on virtual machines whose speeds differ. The builds after 768b4df6 had no link-time optimisation.
 
 ## 800 vans on three lossy links
 

@@ -1,7 +1,7 @@
 # Three long links
 
 **The problem.** At 600 ms with 1% loss, three links took 0.82 of the one-link night, with runs from 34 to 40 s. We logged every
-request and piece of the nights in `docs/night.md`, and drew each link's timeline.
+request and piece of the nights in `docs/evidence/night.md`, and drew each link's timeline.
 
 | What the timelines showed | The repair |
 |---|---|

@@ -3,7 +3,7 @@
 **The problem.** After a tenth of 800 vans were cut off for 30 s, links between near vans fell from 0.95 full to 0.65, and stayed
 there. At 600 ms with 1% loss they were 0.8 full, and 0.4 for the first 20 s. And a yard of 25 vans did not share at all.
 
-Figures are simulated unless they say otherwise (`parcel_nights`, see `docs/pieces.md`). Each is one seeded run, which repeats exactly.
+Figures are simulated unless they say otherwise (`parcel_nights`, see `docs/design/pieces.md`). Each is one seeded run, which repeats exactly.
 
 ## One late van slowed the whole ring
 

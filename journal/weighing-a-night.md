@@ -1,7 +1,7 @@
 # Weighing a night
 
 Every cliff on the wire in 0.1 was a fallback that gave the right answer at 3 to 3,000 times the bytes. The simulator took those paths in tens of thousands of seeds and passed them all,
-because nothing asked what they cost. `docs/night-costs.md` describes the guard that now does.
+because nothing asked what they cost. `docs/evidence/night-costs.md` describes the guard that now does.
 
 ## Why a second kind of run
 

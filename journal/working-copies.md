@@ -49,7 +49,7 @@ for a copy that was checked in elsewhere. The notice in a commit names up to 64 
 
 All cores make rows, and one inserts them. The spatial index is packed from the bottom up, and written straight into SQLite's tables. Neither was timed by itself.
 
-[On a heavily loaded machine](../docs/working-copies.md#speed), checking out a million features was 3.8, 1.6 and 2.7 times as fast as ogr2ogr copying them from a GeoPackage, and 3.5 to 9 times as fast as
+[On a heavily loaded machine](../docs/reference/working-copies.md#speed), checking out a million features was 3.8, 1.6 and 2.7 times as fast as ogr2ogr copying them from a GeoPackage, and 3.5 to 9 times as fast as
 from GeoJSON. The aim was twice. Checking in 100 edits took 0.27 to 0.35 s there, against an aim of 0.2 s, and 0.10 to 0.14 s on a quiet machine.
 Between the two, SQLite's cache grew from 2 to 64 MiB, since a trace showed it overflowing five times with two syncs each. That was not timed by itself, and the load may explain most of the gain.
 

@@ -1,4 +1,4 @@
-"""Draws the plots of docs/performance.md: python -m suite.plot RESULTS.json FOLDER"""
+"""Draws the plots of docs/evidence/performance.md: python -m suite.plot RESULTS.json FOLDER"""
 
 import json
 import sys

@@ -39,7 +39,7 @@ def shared_keys_hold_their_latest_writes(record: Record) -> Iterator[str]:
                     yield f"{key} ends as {sides}, which never saw {dropped} of {event}"
                     break
         for side in replaced.intersection(sides):
-            # docs/history.md allows this of a save that a restored copy holds.
+            # docs/design/history.md allows this of a save that a restored copy holds.
             if side not in writes or not disks.was_copied_after(writes[side]):
                 yield f"{key} ends as {sides}, although {side} was seen and replaced"
 

@@ -28,7 +28,7 @@ def test_no_crate_that_can_be_published_needs_one_that_cannot() -> None:
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as two users")
 def test_the_manual_restores_another_users_backup(program: Path) -> None:
-    section = (ROOT / "docs/operations.md").read_text().split("\n## Restoring\n")[1]
+    section = (ROOT / "docs/reference/operations.md").read_text().split("\n## Restoring\n")[1]
     steps = section.split("```sh\n")[1].split("```")[0]
     for real, here in [
         ("/var/lib/larch/", ""),

@@ -40,7 +40,7 @@ def test_the_readmes_tour_brings_the_vans_edit_to_mainline(tmp_path: Path, progr
 
 
 def test_the_crews_guide_prints_what_it_shows(tmp_path: Path, program: Path) -> None:
-    guide = (ROOT / "docs/crews.md").read_text()
+    guide = (ROOT / "docs/reference/crews.md").read_text()
     printed = follow(guide, tmp_path, program)
     assert blocks("text", guide) in printed
     assert re.findall(r"--dry-run +# (.*)", guide)[0] in printed

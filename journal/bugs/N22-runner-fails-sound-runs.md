@@ -7,7 +7,7 @@ with "cannot resolve". Once, replacing a depot failed with "Directory not empty"
 
 **Causes and fixes.** The store was not at fault.
 
-- The model expected a conflict where Larch withdraws the crew's writes, as docs/history.md says. It now withdraws them too. So does the
+- The model expected a conflict where Larch withdraws the crew's writes, as docs/design/history.md says. It now withdraws them too. So does the
   explicit replay that the model is tested against, in its own way: the crew forgets the writes.
 - A link was laid to each peer, though an absent one has no address. It is left out.
 - By reading, the runner removed a depot's folder while its own `larch gc` wrote there. The two now take turns. This was not reproduced,

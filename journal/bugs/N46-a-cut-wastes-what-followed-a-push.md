@@ -15,4 +15,4 @@ The first test is unchanged, and passed 150 runs of 150 on the same busy machine
 
 **Cost.** The first requests wait for the pushed root, which is on its way already. A push still saves its round trip, which a test measures.
 
-**A wrong guess.** That both neighbours sent part of the day, as docs/night-costs.md supposed. The log showed one neighbour sending it all.
+**A wrong guess.** That both neighbours sent part of the day, as docs/evidence/night-costs.md supposed. The log showed one neighbour sending it all.

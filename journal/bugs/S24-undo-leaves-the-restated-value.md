@@ -13,4 +13,4 @@ reached mainline, as a side of a conflict.
 not undo a save of several keys.
 
 **Cost.** Such an undo makes a commit. A save that only repeats a guess changes nothing on the branch, so it is still no move: `undo` takes the
-save before it, and the join must be reverted. docs/history.md says so.
+save before it, and the join must be reverted. docs/design/history.md says so.

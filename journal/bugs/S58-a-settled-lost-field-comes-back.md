@@ -7,7 +7,7 @@
 **How it shows.** A van edits `use`, and then `zone`. The first commit is written off, so `use` is in dispute between the old value and the one that the second commit carries.
 Another crew settles that with some other value. When the first commit turns up, its `use` is a side again.
 
-**Cause.** A write never counts as having seen a commit that its mainline had written off, which docs/history.md has said since format 2. Rule 1 then began to show such a commit's field
+**Cause.** A write never counts as having seen a commit that its mainline had written off, which docs/design/history.md has said since format 2. Rule 1 then began to show such a commit's field
 as a side of the later edit, so a crew can now have seen one of its values.
 
 **No fix was built.** The settling write would have to replace the lost commit's claim to just those fields whose values it was shown, by way of the edit that carried them. That is a new rule of merging,
