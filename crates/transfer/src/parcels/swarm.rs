@@ -159,9 +159,8 @@ impl Swarm {
     fn step<T>(&self, change: impl FnOnce(&mut Plan) -> T) -> T {
         let mut plan = self.0.plan.lock();
         let value = change(&mut plan);
-        let jobs = std::mem::take(&mut plan.jobs);
-        drop(plan);
-        jobs.into_iter().for_each(|job| self.clone().start(job));
+        // Under the lock, or another thread's later requests could overtake these and leave a gap in the parcel.
+        std::mem::take(&mut plan.jobs).into_iter().for_each(|job| self.clone().start(job));
         value
     }
 
