@@ -1,4 +1,4 @@
-//! Prints the table of docs/night-costs.md: every kind of bad night, on every shape of record.
+//! Prints the table of docs/evidence/night-costs.md: every kind of bad night, on every shape of record.
 //!
 //! `LARCH_SHAPES` and `LARCH_NIGHTS` pick columns and rows by their first letters, with commas between.
 //! `LARCH_KEYS` sets the size of a store of short records.

@@ -1,4 +1,4 @@
-//! The uploads and relays of docs/night-costs.md that once cost the most, on small stores.
+//! The uploads and relays of docs/evidence/night-costs.md that once cost the most, on small stores.
 #![allow(clippy::unwrap_used)]
 
 use crate::support;

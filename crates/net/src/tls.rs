@@ -63,7 +63,7 @@ fn failed(error: rustls::Error) -> Error {
     Error::Handshake(io::Error::other(error))
 }
 
-#[allow(deprecated, reason = "ring has no post-quantum key exchange; docs/trust.md states that limit")]
+#[allow(deprecated, reason = "ring has no post-quantum key exchange; docs/design/trust.md states that limit")]
 fn provider() -> Arc<CryptoProvider> {
     Arc::new(ring::default_provider())
 }

@@ -1,7 +1,7 @@
 //! Review before mainline: depots hold a crew's work that looks like a slip, until an operator accepts or rejects it.
 //!
 //! A held commit stays in the inbox, so it is kept and passed between depots like any other. The
-//! [`Gate`](super::commits::Gate) asks the [`Reviewer`] before every merge. `docs/review.md` gives the rules.
+//! [`Gate`](super::commits::Gate) asks the [`Reviewer`] before every merge. `docs/reference/review.md` gives the rules.
 
 mod days;
 mod deciding;
