@@ -198,8 +198,8 @@ impl<'a> Tally<'a> {
                     "this replica cannot tell what the export showed, though the exporting one may, for"
                 }
                 Doubt::ImportedBefore => {
-                    "this export's edits have been saved before, so the file may take one back, repeat one, or be \
-                     another copy, for"
+                    "an edit from this export was saved before, and Larch cannot tell whether this file corrects it \
+                     or is another copy, for"
                 }
                 Doubt::UnseenSides => "the export did not show the sides of the conflict on",
             };

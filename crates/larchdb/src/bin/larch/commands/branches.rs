@@ -105,10 +105,10 @@ pub struct Revert {
     /// All the commits of this member
     #[arg(long, value_name = "NAME")]
     author: Option<String>,
-    /// Only commits from this date on, such as 2027-03-01 (in UTC) or 2027-03-01T18:00+01:00
+    /// Only commits saved from this date on, such as 2027-03-01 (in UTC) or 2027-03-01T18:00+01:00
     #[arg(long, value_name = "DATE", value_parser = larchdb::parse_time)]
     since: Option<u64>,
-    /// Only commits before this date
+    /// Only commits saved before this date
     #[arg(long, value_name = "DATE", value_parser = larchdb::parse_time)]
     until: Option<u64>,
     #[command(flatten)]

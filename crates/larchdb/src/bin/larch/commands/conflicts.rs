@@ -59,7 +59,7 @@ pub struct List {
     #[arg(long, conflicts_with_all = ["limit", "origins"])]
     summary: bool,
     /// Stop after this many
-    #[arg(long, value_name = "N")]
+    #[arg(short = 'n', long, value_name = "N")]
     limit: Option<usize>,
     /// Start after this key, which was the last of the page before
     #[arg(long, value_name = "KEY", allow_hyphen_values = true)]

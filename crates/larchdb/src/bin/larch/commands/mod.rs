@@ -34,7 +34,7 @@ use crate::options::{Expect, Revision};
 pub enum Command {
     /// Found a fleet, with a new replica as its first depot
     Init(fleet::Init),
-    /// Join a fleet, and copy its mainline into a new replica
+    /// Join a fleet, and copy its mainline into a new replica. Run it again to resume
     Clone(sync::Join),
     /// Say how this replica stands, and what is waiting
     Status,
@@ -44,7 +44,7 @@ pub enum Command {
     Export(files::Export),
     /// Make a GeoPackage to edit in a GIS program
     Checkout(working_copy::Checkout),
-    /// Save the edits in such a GeoPackage, and bring it up to date
+    /// Save the edits in a GeoPackage that `checkout` made, and bring it up to date
     Checkin(working_copy::Checkin),
     /// Split or join records: replace old keys with a file's records, and note their lineage
     Supersede(supersede::Supersede),
@@ -56,7 +56,7 @@ pub enum Command {
     Delete(write::Delete),
     /// Store a large file outside the tree, and save a reference to it as a key's value
     Attach(attachments::Attach),
-    /// Read such a file, fetching it if it is not here. Also fetch many, or purge one
+    /// Read an attached file, fetching it if it is not here. Also fetch many, or purge one
     Attachment(attachments::Attachment),
     /// List keys and values, in order
     Scan(read::Scan),
@@ -70,7 +70,7 @@ pub enum Command {
     Root(Revision),
     /// Fold the saves since the last commit into one, and print its id
     Commit(write::Commit),
-    /// Take back the newest save or merge, unless mainline has it
+    /// Take back the newest save or merge, unless mainline has it. Repeat it to go further back
     Undo(Expect),
     /// List commits, newest first
     Log(history::Log),
@@ -90,20 +90,20 @@ pub enum Command {
     Merge(branches::Merge),
     /// Withdraw the writes of a commit, or of one member over some days, for good
     Revert(branches::Revert),
-    /// Save a commit's change on this branch
+    /// Save a commit's change on this branch, which is how reverted or rejected work comes back
     CherryPick(branches::Pick),
     /// List or count open conflicts, with their sides, authors and times
     Conflicts(conflicts::List),
     /// Settle one conflict, or many
     Resolve(conflicts::Resolve),
-    /// Exchange work with a peer, both ways, then merge main into the crew branch
+    /// Exchange work with a peer, both ways, then merge main into the crew branch. Run it again to resume
     Sync(sync::Exchange),
     /// Print or change the ranges that a device holds
     Scope(scope::Scope),
     /// Carry work in a file, where there is no link
     #[command(subcommand)]
     Bundle(bundle::Command),
-    /// Keep in sync with peers until stopped. A depot also integrates
+    /// Keep in sync with peers until stopped. A depot also merges the crews' commits into main
     Serve(serve::Serve),
     /// Wait until this van's work is delivered, or its mainline is current. It needs `serve` to be running
     Wait(links::Wait),
@@ -115,11 +115,11 @@ pub enum Command {
     Token(token::Show),
     /// On a depot: merge the crews' commits into main now
     Integrate(upkeep::Integrate),
-    /// On a depot: print a single-use invitation for a new replica
+    /// On a depot: print an invitation for a new replica. It is a secret, and works once, within 30 days
     Invite(fleet::Invite),
     /// List the fleet's replicas
     Members(fleet::Members),
-    /// On a depot: shut a replica out of the fleet
+    /// On a depot: shut a replica out of the fleet, and cancel its invitations
     Revoke(fleet::Revoke),
     /// Print which work the depots hold for review. On a depot, also change that
     Policy(review::Policy),
@@ -145,7 +145,7 @@ pub enum Command {
     Gc,
     /// Copy the replica as it stands at one moment. It is safe while serving
     Backup(upkeep::Backup),
-    /// Read and rehash everything that is retained
+    /// Read and rehash everything that is retained. Damage exits with 8, and reads that fail with 9
     Verify(upkeep::Verify),
     /// Get back into a replica that has lost the file `head` or the end of its log
     Salvage,
