@@ -58,7 +58,7 @@ impl PolicyWord {
         let policy = Policy::read(session)?;
         if policy == Policy::default() {
             return Ok(None);
-        } else if !replica.is_depot() {
+        } else if !replica.duties().merges {
             return POLICY_WORD.get(session, &());
         }
         let own = replica.identity(session)?;
@@ -102,7 +102,7 @@ impl Replica {
         if word.policy > known {
             POLICY.set(&mut batch, &(), &word.policy);
         }
-        if !self.is_depot() && POLICY_WORD.get(&session, &())? != Some(word) {
+        if !self.duties().merges && POLICY_WORD.get(&session, &())? != Some(word) {
             POLICY_WORD.set(&mut batch, &(), &word);
         }
         commit_if_any(&session, batch)

@@ -108,10 +108,10 @@ impl Replica {
         let (session, mut batch) = (self.session()?, Batch::default());
         let (newest, calendar) = (current(&session)?, self.calendar(&session)?);
         let head = HEAD.get(&session, &())?.map(|head| tables::RETAINED.get(&session, &head.claim.to));
-        let published = head.transpose()?.flatten().filter(|_| self.is_depot());
+        let published = head.transpose()?.flatten().filter(|_| self.duties().merges);
         let mut all: Vec<Retained> = tables::RETAINED.all(&session).map_ok(|(_, it)| it).try_collect()?;
         all.sort_by_key(|retained| Reverse(retained.number));
-        let most = if self.is_depot() { usize::MAX } else { limits().van_mainlines };
+        let most = if self.duties().keeps_history { usize::MAX } else { limits().van_mainlines };
         // Whatever their cost: the bases of a depot's next step, of a van's step under way, of any restore, and of a
         // comparison with the evening.
         let mut bases = BEFORE_LOSS.keys(&session)?;

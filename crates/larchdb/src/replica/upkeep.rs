@@ -150,7 +150,7 @@ impl Replica {
     /// without. Says if that is not enough, and a part of its log is gone.
     fn still_needs_lost_nodes(&self, salvaged: &mut Salvaged) -> Result<bool> {
         if salvaged.lost_commits
-            || !self.is_depot()
+            || !self.duties().merges
             || self.roster(&self.session()?)?.depots().nth(1).is_some()
         {
             return Ok(false);

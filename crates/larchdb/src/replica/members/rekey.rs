@@ -20,7 +20,7 @@ impl Replica {
         self.recall_revocations()?;
         let session = self.session()?;
         let old = self.identity(&session)?;
-        if !self.is_depot() {
+        if !self.duties().judges_members {
             return Err(Error::Invalid(format!(
                 "a van needs an invitation for a new key: run `larch invite {} --rekey` at a depot, and \
                  `larch rekey ADDRESS --invite FILE` here",

@@ -47,7 +47,7 @@ impl Tip {
             }
             commit_if_any(&session, batch)
         };
-        if !van.is_depot() {
+        if !van.duties().merges {
             _ = note().inspect_err(|error| tracing::debug!(%error, "cannot note what became of a commit"));
         }
     }

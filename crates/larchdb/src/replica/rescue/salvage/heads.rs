@@ -165,7 +165,7 @@ impl Replica {
             let earlier_saves = Change { before: edit.head.sealed, after: shown };
             with_keys_of(&session, shown, changes.iter().copied().chain([earlier_saves]), later.working)
         };
-        let is_worth_trying = base.is_none() && ancestry.is_listed && !self.is_depot();
+        let is_worth_trying = base.is_none() && ancestry.is_listed && !self.duties().merges;
         let own = is_worth_trying.then(|| unless_damaged(own())).transpose()?.flatten();
         let found = Change { before, after: own.unwrap_or(later.working) };
         let (mut rest, gaps) = edit.take_back(found, may_be_stale, &Origin::default())?;
