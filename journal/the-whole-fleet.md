@@ -48,3 +48,8 @@ nearly all of them. Its inbox then grows, and reading the view still costs time 
 
 **Two mistakes of ours.** The first night reached its limit, and we ran it on. A host that had the whole day left at once, and took with it commits that three depots still needed. That fleet could no longer be checked, and we founded another.
 And its first copies took 13 minutes, at 12 µs of a depot's processor for each key, so the second fleet's areas were smaller.
+
+## One depot's share of the devices, with areas of full size
+
+**The question.** The checked nights above had small areas. Do 2,500 devices with 20,000 to a million keys each get through a night on one depot while 250 more join, and through the loss of that depot?
+They need about 110 GB of memory, so one machine cannot say. Thirteen small ones, with 64 cores in all, can.
