@@ -55,7 +55,7 @@ def _fill_and_free(stage: Stage, replica: Replica, depot: Replica) -> None:
             "a full replica opens after a kill", CommandLine(replica).scan("once/").outcome, equals="ok"
         )
         record.claim("it verifies", replica.run("verify").outcome, equals="ok")
-        # The way out in docs/reference/operations.md.
+        # The way out in docs/manual/runbook.md.
         for command in (["gc"], ["settings", "--version-days", "0", "--change-days", "0"], ["gc"]):
             step = replica.run(*command)
             record.claim(

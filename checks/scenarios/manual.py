@@ -112,7 +112,7 @@ def _a_stamp_covers_conflicts(stage: Stage, depot: Replica, van: Replica) -> Non
 
 
 def _an_unedited_export_changes_nothing(stage: Stage, depot: Replica, van: Replica) -> None:
-    """The round trip of docs/reference/crews.md, in which only records that differ count as edits."""
+    """The round trip of docs/manual/spreadsheets.md, in which only records that differ count as edits."""
     for replica, stamp in ((depot, "a"), (van, "b")):
         CommandLine(replica).save({"disputed": stamp})
     stage.sync(van, depot)

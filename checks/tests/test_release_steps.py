@@ -28,11 +28,11 @@ def test_no_crate_that_can_be_published_needs_one_that_cannot() -> None:
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as two users")
 def test_the_manual_restores_another_users_backup(program: Path) -> None:
-    section = (ROOT / "docs/reference/operations.md").read_text().split("\n## Restoring\n")[1]
-    steps = section.split("```sh\n")[1].split("```")[0]
+    section = (ROOT / "docs/manual/depots.md").read_text().split("\n## Restore\n")[1]
+    steps = section.split("```sh by-hand\n")[1].split("```")[0]
     for real, here in [
         ("/var/lib/larch/", ""),
-        ("/mnt/backup/depot-1-2027-01-04", "backup"),
+        ("/mnt/backup/depot-1", "backup"),
         ("larch:", "54322:54322"),
     ]:
         steps = steps.replace(real, here)

@@ -84,7 +84,10 @@ pub fn recover(context: &mut Context, Recover { file, reinstate }: Recover) -> R
         let lists = [
             ("Depots in the fleet", &depots),
             ("Let back in", &reinstated),
-            ("Still out on the word of a revoked depot (--reinstate lets one back in)", &still_revoked),
+            (
+                "A revoked depot had shut out a key of these, and it stays out unless you --reinstate it",
+                &still_revoked,
+            ),
         ];
         let lines = lists.iter().filter(|(_, names)| !names.is_empty());
         let lines = lines.map(|(title, names)| format!("\n{title}: {}", names.join(", ")));
