@@ -422,16 +422,32 @@ fn a_new_van_works_at_once_and_becomes_full() {
 }
 
 #[test]
-#[should_panic(expected = "not from a seed")]
 fn a_new_van_that_has_begun_work_can_finish_from_a_seed() {
     let fleet = Fleet::with_keys(100);
-    let (invitation, dir) = (fleet.depot.invite("van", Role::Van).unwrap(), fleet.dir.path().join("van"));
-    let clone = |seed| {
-        let options = CloneOptions { seed, ..CloneOptions::default() };
-        Replica::clone_first(&fleet.served.address, &dir, &invitation, &keys(0..10), options).unwrap()
-    };
-    drop(clone(None));
-    assert_eq!(main_of(&clone(Some(fleet.depot.dir().into()))).len(), 100);
+    home(&fleet.depot).save((100..1100).map(|it| Edit::put(key(it), noise(it, 500)))).unwrap();
+    let (disk, file) = (fleet.van("disk"), fleet.dir.path().join("bundle"));
+    disk.write_bundle(&larchdb::bundle::Scope::Whole, std::fs::File::create(&file).unwrap()).unwrap();
+    for (name, seed) in [("from-disk", disk.dir().to_owned()), ("from-file", file)] {
+        let (invitation, dir) = (fleet.depot.invite(name, Role::Van).unwrap(), fleet.dir.path().join(name));
+        let address = &fleet.served.address;
+        let van = Replica::clone_first(address, &dir, &invitation, &keys(0..10), Default::default()).unwrap();
+        home(&van).put(key(1), name).unwrap();
+        home(&fleet.depot).put(key(50), name).unwrap();
+        let finish = |address: &str, seed| {
+            Replica::clone_from(address, &dir, &invitation, CloneOptions { seed: Some(seed), observer: None })
+        };
+        assert!(finish(address, fleet.dir.path().join("nothing")).is_err());
+        assert_eq!(van.scope().wanted().unwrap(), keys(0..10));
+        // The seed stays though the sync fails.
+        van.pause().unwrap();
+        assert!(finish(address, seed).is_err());
+        van.resume().unwrap();
+        let synced = fleet.sync(&van);
+        assert!(synced.traffic.received < 50_000, "{synced:?}");
+        assert!(has(&van, 1, name) && main_of(&van).root() == main_of(&fleet.depot).root());
+        let _served = serve(&van, &[address]);
+        eventually("it is a full van", || !van.scope().is_partial().unwrap());
+    }
 }
 
 #[test]
@@ -517,4 +533,22 @@ fn it_resolves_no_split_whose_children_it_lacks() {
     home(&fleet.depot).resolve(KeyRange::ALL, &Choice::Author("a".into())).unwrap();
     fleet.sync(&tablet);
     assert!(main_of(&tablet).leftovers().unwrap().is_empty());
+}
+
+#[test]
+fn a_sync_repeats_neither_its_ranges_nor_its_own_edits() {
+    let fleet = Fleet::with_keys(1000);
+    let ranges = (0..300).fold(Coverage::default(), |so_far, it| so_far.union(&keys(3 * it..3 * it + 2)));
+    let (tablet, second) = (device(&fleet, "tablet", &ranges), fleet.join("depot-2", Role::Depot));
+    fleet.sync(&tablet);
+    home(&tablet).put(key(0), noise(1, 20_000)).unwrap();
+    let traffic = fleet.sync(&tablet).traffic;
+    assert!(traffic.sent < 23_000 && traffic.received < 3000, "{traffic:?}");
+    assert_is_a_slice(&tablet, &fleet.depot);
+
+    // A depot with no pin has the ranges spelt out.
+    fleet.sync(&second);
+    home(&tablet).put(key(1), "elsewhere").unwrap();
+    tablet.sync(&serve(&second, &[]).address).unwrap();
+    assert!(has(&second, 1, "elsewhere") && has(&tablet, 1, "elsewhere"));
 }

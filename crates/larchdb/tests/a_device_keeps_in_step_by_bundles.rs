@@ -108,7 +108,6 @@ fn a_limited_member_gets_its_slice_from_a_depot_and_none_from_a_van() {
 }
 
 #[test]
-#[should_panic(expected = "its work is stuck")]
 fn rounds_by_file_bring_its_work_back_to_a_restored_depot() {
     let fleet = Fleet::with_keys(100);
     let tablet = device(&fleet, "tablet", &keys(0..10));
@@ -118,6 +117,7 @@ fn rounds_by_file_bring_its_work_back_to_a_restored_depot() {
     let stuck = [(); 3].map(|()| round(&tablet, &restored).commits_stuck);
     assert!(stuck[0] > 0, "it was not told");
     assert_eq!(stuck[2], 0, "its work is stuck");
+    assert_eq!(value(&restored, 1), "the device's");
 }
 
 #[test]
@@ -134,4 +134,38 @@ fn a_save_that_is_in_mainline_twice_still_shows_after_a_round() {
     round(&tablet, &second);
     assert_eq!(value(&tablet, 0), "only on the first depot");
     assert_eq!(text(&home(&tablet).snapshot().unwrap(), &key(150)).unwrap(), "saved");
+}
+
+#[test]
+fn its_bundles_reach_a_depot_that_merged_apart_from_the_last() {
+    let fleet = Fleet::with_keys(100);
+    let (tablet, second) =
+        (device(&fleet, "tablet", &keys(0..10)), fleet.join("depot-2", larchdb::Role::Depot));
+    for (depot, number) in [(&fleet.depot, 1), (&second, 2)] {
+        home(depot).put(key(number), "apart").unwrap();
+        depot.integrate().unwrap();
+    }
+    round(&tablet, &second);
+    fleet
+        .depot
+        .apply_bundle(&answer(&second, &file(&fleet.depot, Scope::Commits).unwrap()).unwrap()[..])
+        .unwrap();
+    home(&tablet).put(key(2), "corrected").unwrap();
+    assert_eq!([(); 3].map(|()| round(&tablet, &fleet.depot).commits_stuck), [1, 1, 0]);
+    assert_eq!([value(&tablet, 1), value(&fleet.depot, 2)], ["apart", "corrected"]);
+    assert_eq!(main_of(&fleet.depot).conflict_count(), 0);
+}
+
+#[test]
+fn a_restored_depot_gets_back_more_commits_than_one_bundle_has() {
+    let fleet = Fleet::with_keys(100);
+    let tablet = device(&fleet, "tablet", &keys(0..100));
+    let restored = fleet.depot.back_up_anywhere(fleet.dir.path().join("backup")).unwrap();
+    (0..70).for_each(|it| _ = commit_edit(&home(&tablet), larchdb::Edit::put(key(it), "the device's")));
+    round(&tablet, &fleet.depot);
+    for is_last in [false, false, true] {
+        assert_eq!(round(&tablet, &restored).commits_stuck == 0, is_last);
+        assert_eq!(home(&tablet).snapshot().unwrap().root(), main_of(&fleet.depot).root());
+    }
+    assert_eq!(main_of(&restored).root(), main_of(&fleet.depot).root());
 }

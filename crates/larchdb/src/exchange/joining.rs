@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use itertools::{EitherOrBoth, Itertools};
 use larch_store::{Batch, Session, Store};
-use larch_tree::Tree;
+use larch_tree::{Coverage, Edit, KeyRange, Tree};
 use larch_trust::{Certificate, Fact, Identity, Invitation, SecretKey};
 use serde::{Deserialize, Serialize};
 
@@ -12,12 +12,16 @@ use super::step::Step;
 use crate::encoding::digest;
 use crate::history::{CommitId, Forks, Mainline, Stored, Version, index, plain_record, tables};
 use crate::replica::commits::Commits;
+use crate::replica::coverage::Wanted;
 use crate::replica::{Lock, Locked, Recovery, current, inherit_recovery, migrated};
 use crate::streams::join;
 use crate::tables::{
-    BEFORE_LOSS, HEAD, IDENTITY, JOINED_WITH, JOINING, LIKENESS, NEXT_KEY, SEED, SEED_STEP, STEPS,
+    BEFORE_LOSS, HEAD, IDENTITY, JOINED_WITH, JOINING, LIKENESS, NEXT_KEY, SCOPE, SEED, SEED_STEP, STEPS,
+    WIDENING,
 };
 use crate::{Environment, Error, Hash, Replica, Result, bundle, names};
+
+const KEYS_BETWEEN_REPORTS: u64 = 1 << 16;
 
 plain_record!(Joining, NextKey);
 
@@ -53,6 +57,12 @@ impl Stored for Seed {
 pub struct Likeness {
     #[serde(skip)]
     contents: Tree,
+}
+
+impl Likeness {
+    pub fn version(&self) -> Version {
+        Version { contents: self.contents, ..Version::default() }
+    }
 }
 
 impl Stored for Likeness {
@@ -223,8 +233,7 @@ fn open_or_create(
             if source.certificate.fleet() == invitation.fleet && !mainline.version.is_empty() {
                 (Store::adopt(disk, seed, dir, &mainline.trees(), &SEED.name(&()))?, HEAD.get(&session, &())?)
             } else {
-                let main = tables::BRANCHES.get(&session, &names::MAIN.into())?;
-                let contents = main.map_or(mainline.version, |main| main.working).contents;
+                let contents = contents_of_main(&session)?;
                 (Store::adopt(disk, seed, dir, &[contents], &LIKENESS.name(&()))?, None)
             }
         }
@@ -232,9 +241,42 @@ fn open_or_create(
     })
 }
 
+fn contents_of_main(session: &Session) -> Result<Tree> {
+    let main = tables::BRANCHES.get(session, &names::MAIN.into())?;
+    Ok(main.map_or(current(session)?.mainline.version, |main| main.working).contents)
+}
+
+/// Copies a seed's keys into a van that is widening. Its next sync takes every key, and fetches only what differs.
+pub fn widen_from_seed(van: &Replica, seed: &Path, progress: impl Fn(u64, u64)) -> Result<()> {
+    let (session, mut batch) = (van.session()?, Batch::default());
+    let contents = if seed.is_file() {
+        bundle::Seed::open(seed, van.fleet())?.unpack(&session)?.version.contents
+    } else {
+        let source = Store::open_as_seed(van.environment().disk.clone(), seed)?.session()?;
+        IDENTITY.get(&source, &())?.ok_or_else(|| Error::UnfinishedClone(seed.into()))?;
+        let theirs = contents_of_main(&source)?;
+        let copies = (0u64..).zip(theirs.range(&source, KeyRange::ALL)).map(|(done, entry)| {
+            if done.is_multiple_of(KEYS_BETWEEN_REPORTS) {
+                progress(done, theirs.len());
+            }
+            entry.map(|(key, value)| Edit::put(key, value))
+        });
+        Tree::EMPTY.apply(&session, copies)?
+    };
+    let now = van.session()?;
+    // Its server may have finished the job meanwhile.
+    if WIDENING.has(&now, &())? {
+        WIDENING.expect_unchanged(&mut batch, &now, &())?;
+        SCOPE.set(&mut batch, &(), &Wanted(Coverage::all()));
+        LIKENESS.set(&mut batch, &(), &Likeness { contents });
+        session.commit(batch)?;
+    }
+    Ok(())
+}
+
 /// The version that the first mainline should be compared with.
 pub fn likeness(session: &Session) -> Result<Option<Version>> {
-    Ok(LIKENESS.get(session, &())?.map(|Likeness { contents }| Version { contents, ..Version::default() }))
+    Ok(LIKENESS.get(session, &())?.map(|it| it.version()))
 }
 
 /// Makes the seed's trees this replica's mainline, if a depot in good standing signed for them. Otherwise they are

@@ -17,7 +17,7 @@ use super::settle::{Act, Case, Kind};
 use super::sight::{Answers, Listing};
 use super::version::WriteContents;
 use super::{
-    CommitId, HeldCommit, Ledger, Mainline, Mark, Purpose, Sight, State, Version, Writers, format_1,
+    CommitId, HeldCommit, Ledger, Mainline, Mark, Purpose, Sight, Slice, State, Version, Writers, format_1,
     is_on_a_depot,
 };
 use crate::Result;
@@ -102,6 +102,9 @@ pub fn state(reader: &KeyReader, mainline: Mainline, start: State, pending: Vec<
     }
     let (mut acts, mut merged_targets, mut stand_ins) = (Vec::new(), BTreeSet::new(), BTreeSet::new());
     for mut act in pending {
+        if withdraws_a_repeat(sight, mainline, &act)? {
+            continue;
+        }
         let mut lacks_a_change = false;
         for &target in &act.targets {
             if sight.listing(mainline.ledger, target)? == Listing::Merged {
@@ -143,6 +146,16 @@ pub fn state(reader: &KeyReader, mainline: Mainline, start: State, pending: Vec<
     let state = case.settle(|_| false)?.state;
     let own_base = acts.iter().rev().filter(|act| act.new.reads_like(&state)).find_map(Act::own_base);
     Ok(state.with_base(own_base.or(first_write.map_or(start, |act| &act.old).base())))
+}
+
+/// Whether a device withdraws a stand-in, which it does once mainline has the original. That holds the same edit.
+fn withdraws_a_repeat(sight: &Sight, mainline: Mainline, act: &Act) -> Result<bool> {
+    let purpose = |id| sight.find(id).map(|held| held.map(|it| Purpose::of(&it.commit)).unwrap_or_default());
+    let &[target] = &act.targets[..] else { return Ok(false) };
+    Ok(matches!(purpose(act.id)?, Purpose::WithdrawsDuplicate(_))
+        && Slice::under(sight.session, mainline.ledger)?.is_some()
+        && !purpose(target)?.originals().is_empty()
+        && sight.listing(mainline.ledger, target)? == Listing::Merged)
 }
 
 /// A branch of 0.1 merged fields only among its pending commits, and it reads the same after an upgrade.

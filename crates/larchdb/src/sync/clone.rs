@@ -7,11 +7,11 @@ use larch_net::Link;
 use larch_trust::{Invitation, Refusal, SecretKey};
 
 pub(super) use crate::exchange::joining::likeness;
-use crate::exchange::joining::{Begun, Cloning, finish_clone};
+use crate::exchange::joining::{Begun, Cloning, finish_clone, widen_from_seed};
 use crate::replica::coverage::{Wanted, store_options};
 use crate::sync::link::message::{Request, Welcome, ask};
 use crate::sync::waiting::answers::unless_unanswered;
-use crate::sync::{Node, Observer};
+use crate::sync::{Event, Node, Observer};
 use crate::{Coverage, Environment, Error, Replica, Result};
 
 /// How to clone.
@@ -19,7 +19,8 @@ use crate::{Coverage, Environment, Error, Replica, Result};
 pub struct CloneOptions {
     /// Another replica on this machine. Its `main` is hard-linked, or copied across file systems, and
     /// only what differs is fetched. It need not be of this fleet: a local import of the same data serves.
-    /// Or a file with a whole [bundle](crate::bundle) of this fleet.
+    /// Or a file with a whole [bundle](crate::bundle) of this fleet. A van that is still
+    /// [widening](Replica::clone_first) takes the rest of its keys from the seed, if it is cloned again with one.
     pub seed: Option<PathBuf>,
     /// Is told of progress.
     pub observer: Option<Observer>,
@@ -77,9 +78,17 @@ async fn clone_holding(
             return Err(Error::Invalid("a device takes its ranges from a depot, and not from a seed".into()));
         }
     }
+    let observer = options.observer.unwrap_or_else(|| Arc::new(drop));
     let sizes = store_options(only.is_some());
     let mut cloning = match Cloning::begin(environment, dir, invitation, options.seed.as_deref(), sizes)? {
-        Begun::Finished(replica) => return Ok(replica),
+        Begun::Finished(replica) => {
+            if let (Some(seed), true) = (&options.seed, replica.scope().is_widening()?) {
+                widen_from_seed(&replica, seed, |done, total| observer(Event::Copying { done, total }))?;
+                let link = connect(replica.identity(&replica.session()?)?.key).await?;
+                Node::brief(&replica, observer)?.exchange(link).await?;
+            }
+            return Ok(replica);
+        }
         Begun::Unfinished(cloning) => cloning,
     };
     let link = connect(cloning.key()).await?;
@@ -93,7 +102,7 @@ async fn clone_holding(
     };
     let replica = cloning.replica(invitation, certificate, facts)?;
     replica.scope().begin(only, widens)?;
-    let node = Node::brief(&replica, options.observer.unwrap_or_else(|| Arc::new(drop)))?;
+    let node = Node::brief(&replica, observer)?;
     let exchanged = node.exchange(link).await;
     node.note_visit();
     exchanged?;

@@ -5,11 +5,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use itertools::Itertools;
 use larch_store::Session;
-use larch_tree::Tree;
+use larch_tree::{Edit, Tree};
 use serde::{Deserialize, Serialize};
 
-use crate::history::{CommitId, Ledger, Mark, Purpose, Reason, Update, plain_record};
+use crate::history::{
+    CommitId, HeldCommit, Ledger, Mark, Purpose, Reason, Side, State, Update, held, plain_record,
+};
 use crate::replica::{HeadEdit, Locked, current};
 use crate::streams::batches;
 use crate::tables::{COMMITS, STAND_INS};
@@ -45,11 +48,53 @@ impl Originals {
         }
         Ok(found)
     }
+
+    /// Whether `held` was made on one that is unmerged, and so must be saved again too.
+    pub fn are_under(&self, held: &HeldCommit) -> bool {
+        !self.unmerged.contains(&held.id) && held.commit.parents.iter().any(|it| self.unmerged.contains(it))
+    }
 }
 
-/// Commits the edits of `original` again, as a cherry-pick would make them.
-pub(super) fn save_again(edit: &mut HeadEdit, original: CommitId) -> Result<()> {
-    edit.pick(edit.replica.show(&original.to_string())?.updates_to_repeat()?)?;
+/// Commits the edits of each `stranded` commit again.
+pub(super) fn save_again(edit: &mut HeadEdit, stranded: &BTreeSet<CommitId>) -> Result<()> {
+    let session = &edit.session.clone();
+    let marks = stranded.iter().map(|&id| held(session, id).map(|it| (id, it.marks)));
+    let marked: Vec<_> = marks.filter_ok(|(_, marks)| !marks.is_empty()).try_collect()?;
+    stranded.iter().try_for_each(|&original| {
+        // A write that the crew put back must not conflict with anyone, so both are left out.
+        let cancels_out = |key: &[u8]| {
+            for &(id, marks) in &marked {
+                if let Some(Mark::PutBack(targets)) = Mark::of(session, marks, key)?
+                    && (id == original || targets.contains(&original))
+                    && targets.iter().all(|it| stranded.contains(it))
+                {
+                    return Ok(true);
+                }
+            }
+            Ok(false)
+        };
+        stand_in_for(edit, original, cancels_out)
+    })
+}
+
+/// The edits are as a cherry-pick would make them, and also replace the sides that `original` had replaced.
+fn stand_in_for(
+    edit: &mut HeadEdit,
+    original: CommitId,
+    cancels_out: impl Fn(&[u8]) -> Result<bool>,
+) -> Result<()> {
+    let device = edit.replica;
+    // All deletions look alike, so another crew's counts as seen only by its commits.
+    let was_shown = |side: &Side, old: &State| {
+        side.value.is_some()
+            || side.authors == [device.name()]
+            || old.is_conflict() && old.sides(None).contains(side)
+    };
+    let commit = device.show(&original.to_string())?;
+    let updates = commit
+        .updates_to_repeat()?
+        .map(|update| update.and_then(|it| Ok((!cancels_out(&it.key)?).then_some(it))));
+    edit.pick_replacing(updates.flatten_ok(), was_shown)?;
     let message = format!("The edits of {}, whose mainline no depot in reach had", original.short());
     let reason = Reason { message, purpose: Purpose::standing_in_for(&[original]) };
     let stand_in = edit.head.has_saves().then(|| edit.commit(reason, Vec::new())).transpose()?;
@@ -58,14 +103,16 @@ pub(super) fn save_again(edit: &mut HeadEdit, original: CommitId) -> Result<()> 
 }
 
 /// For each original that has merged, withdraws its stand-in. On a key where a write has replaced only the stand-in, it
-/// withdraws the original instead.
+/// withdraws the original instead, and the earlier ones, which would come back.
 pub fn withdraw_repeats(device: &Replica, branch: &Locked) -> Result<()> {
     let mut edit = HeadEdit::adopting_under(branch, device, device.default_branch())?;
     let session = &edit.session.clone();
     edit.follow(current(session)?.mainline, &[])?;
     edit.seal("")?;
-    let shown = edit.head.sealed;
-    for (original, stand_in) in Originals::read(session, edit.head.mainline.ledger)?.repeated {
+    let (shown, mut replaced) = (edit.head.sealed, Tree::EMPTY);
+    for (original, stand_in) in
+        Originals::read(session, edit.head.mainline.ledger)?.repeated.into_iter().rev()
+    {
         let change = COMMITS.get(session, &stand_in)?.map(|held| held.change).unwrap_or_default();
         let mut marks = BTreeMap::from([(stand_in, Tree::EMPTY), (original, Tree::EMPTY)]);
         for batch in batches(change.updates(session), Update::weight) {
@@ -73,11 +120,12 @@ pub fn withdraw_repeats(device: &Replica, branch: &Locked) -> Result<()> {
             for Update { key, .. } in batch? {
                 let sides = shown.state(session, &key)?.sides(None);
                 let is_a_side = |id: CommitId| sides.iter().any(|side| side.commits.contains(&id.short()));
-                needless.push((
-                    key,
-                    if is_a_side(original) && !is_a_side(stand_in) { original } else { stand_in },
-                ));
+                let is_replaced =
+                    is_a_side(original) && !is_a_side(stand_in) || replaced.get(session, &key)?.is_some();
+                needless.push((key, if is_replaced { original } else { stand_in }));
             }
+            let more = needless.iter().filter(|(_, id)| *id == original);
+            replaced = replaced.apply(session, more.map(|(key, _)| Ok(Edit::put(key.clone(), ""))))?;
             for (&id, marks) in &mut marks {
                 let own = needless.iter().filter(|(_, it)| *it == id);
                 *marks =

@@ -6,7 +6,7 @@ use larch_tree::{Difference, Edit, KeyRange};
 
 use super::restating::Restated;
 use crate::Result;
-use crate::history::{Change, CommitId, State, Update, Version};
+use crate::history::{Change, CommitId, Side, State, Update, Version};
 use crate::replica::superseding::{Settled, with_rulings};
 use crate::replica::{Branch, HeadEdit, Policy, Snapshot};
 use crate::streams::batches;
@@ -30,6 +30,16 @@ impl Branch {
 
 impl HeadEdit<'_> {
     pub(in crate::replica) fn pick(&mut self, updates: impl Iterator<Item = Result<Update>>) -> Result<()> {
+        self.pick_replacing(updates, |_, _| false)
+    }
+
+    /// A pick that also takes out the sides which an update did away with, where `was_shown` says that a side of the
+    /// key is the very one that the update's old state had.
+    pub(in crate::replica) fn pick_replacing(
+        &mut self,
+        updates: impl Iterator<Item = Result<Update>>,
+        was_shown: impl Fn(&Side, &State) -> bool,
+    ) -> Result<()> {
         let (ours, nodes) = (self.head.working, &self.session);
         let (mut restated, bounds) = (self.restated()?, self.bounds());
         let sameness = Policy::read(nodes)?.sameness();
@@ -46,7 +56,15 @@ impl HeadEdit<'_> {
             let written = new.values().filter(|value| !new.is_conflict() || !old.holds(value));
             let written = written.map(|value| sameness.as_spelt_in(&state, value)).collect_vec();
             written.iter().try_for_each(|value| restated.note(&key, value))?;
-            Ok((key, written.iter().fold(state, |state, value| state.joined(value, self.replica.name()))))
+            let mut replaced = state.sides(None);
+            replaced
+                .retain(|it| old.holds(&it.value) && !new.holds(&it.value) && !written.contains(&it.value));
+            let replaced = replaced.iter().filter(|it| was_shown(it, &old)).map(|it| &it.value).collect_vec();
+            let adds_a_side = !written.iter().all(|value| state.holds(value));
+            let joined = written.iter().fold(state, |state, value| state.joined(value, self.replica.name()));
+            // A write that only takes sides out of a conflict would mean nothing to a depot.
+            let left = Some(joined.without(&replaced)).filter(|left| adds_a_side || !left.is_conflict());
+            Ok((key, left.unwrap_or(joined)))
         };
         let mut picked = ours;
         for batch in batches(updates, Update::weight) {

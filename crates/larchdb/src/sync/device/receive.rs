@@ -18,10 +18,12 @@ impl Device {
         server: &Peer,
         standing: &Arc<DeviceStanding>,
         ask: Ask,
-        mut offer: Offer,
+        offer: Offer,
     ) -> Result<(SliceArrival, Vec<Session>)> {
         let (from, keys) = (standing.clone(), ask.keys());
-        let base = self.work(move |_| from.mainline.version.slice(&from.session, &keys)).await?;
+        let basing =
+            self.work(move |_| offer.base(&from.session, from.mainline.version, &keys).map(|it| (it, offer)));
+        let (base, mut offer) = basing.await?;
         let mut sessions = vec![standing.session.clone()];
         let patched = match offer.delta.take() {
             Some(delta) => self.apply(server, standing.session.clone(), base, delta).await?,
@@ -29,7 +31,9 @@ impl Device {
         };
         let version = match patched.filter(|version| version.roots() == offer.roots) {
             Some(version) => version,
-            None => self.fetch_version(server, offer.roots, base, &mut sessions).await?,
+            None => {
+                self.fetch_version(server, offer.roots, standing.seed.unwrap_or(base), &mut sessions).await?
+            }
         };
         let (from, standing) = (server.certificate.role(), standing.clone());
         self.work(move |device| {
