@@ -6,6 +6,7 @@
 
 mod actions;
 mod dates;
+mod devices;
 mod fleet;
 mod history;
 mod invent;
@@ -21,6 +22,7 @@ mod violation;
 mod witness;
 
 pub use actions::{import_row, undo_all_merges};
+pub use devices::{invent_devices, play_devices, shrink_devices};
 pub use history::History;
 pub use invent::{Theme, invent};
 pub use office::{Errand, errands, play_errands, shrink_errands};

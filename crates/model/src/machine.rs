@@ -9,9 +9,9 @@ use std::time::Duration;
 use itertools::Itertools;
 use larch_store::MemoryDisk;
 use larch_trust::{PublicKey, RecoveryKey, SecretKey};
-use larchdb::sync::{CloneOptions, Link, Node, clone_over, rekey_over};
-use larchdb::{CommitId, Environment, Error, Hash, Member, Replica, Result, Role};
-use tokio::io::duplex;
+use larchdb::sync::{CloneOptions, Link, Node, clone_only_over, clone_over, rekey_over};
+use larchdb::{CommitId, Coverage, Environment, Error, Hash, Invitation, Member, Replica, Result, Role};
+use tokio::io::{DuplexStream, duplex};
 
 use crate::dates::Diary;
 use crate::notebook::Notebooks;
@@ -21,6 +21,7 @@ const DIR: &str = "/replica";
 const EPOCH: u64 = 1_800_000_000;
 /// In simulated time, which passes only while every task waits.
 const LONGEST_SYNC: Duration = Duration::from_secs(600);
+const SEEKS_WITHIN: Duration = Duration::from_secs(11);
 
 /// Seconds since the fleet was founded, and a count of the secrets that it has drawn.
 #[derive(Clone, Default)]
@@ -116,6 +117,17 @@ impl Machine {
         Ok(Machine::new(replica, disk))
     }
 
+    /// A new device, cloned from this depot.
+    pub fn enlist_device(&self, invitation: &Invitation, only: &Coverage, clock: &Clock) -> Result<Machine> {
+        let disk = MemoryDisk::new();
+        let replica = self.serve(async |dial| {
+            let connect = async |secret: SecretKey| Ok(dial(secret.public()));
+            let (environment, options) = (clock.environment(&disk), CloneOptions::default());
+            clone_only_over(environment, DIR.as_ref(), invitation, only, options, connect).await
+        })?;
+        Ok(Machine::new(replica, disk))
+    }
+
     /// Takes a new key by the depot's invitation. [`reopen`](Machine::reopen) then puts it to use.
     pub fn rekey_at(&self, depot: &Machine) -> Result<()> {
         let invitation = depot.replica.invite_keeping_old_key(self.replica.name(), self.replica.role())?;
@@ -191,7 +203,29 @@ impl Machine {
         server.serve(async |dial| node.exchange(dial(self.key())).await.map(drop))
     }
 
+    /// The same, over the link that `connect` makes of this machine's end. The server first begins to seek what it lacks.
+    pub fn sync_over(
+        &self,
+        server: &Machine,
+        connect: impl Fn(DuplexStream, PublicKey) -> Link,
+    ) -> Result<()> {
+        let node = Node::brief(&self.replica, Arc::new(drop))?;
+        let pause = if server.awaited()?.is_empty() { Duration::ZERO } else { SEEKS_WITHIN };
+        server.serve_over(connect, async |dial| {
+            tokio::time::sleep(pause).await;
+            node.exchange(dial(self.key())).await.map(drop)
+        })
+    }
+
     fn serve<T>(&self, visit: impl AsyncFnOnce(&dyn Fn(PublicKey) -> Link) -> Result<T>) -> Result<T> {
+        self.serve_over(Link::over, visit)
+    }
+
+    fn serve_over<T>(
+        &self,
+        connect: impl Fn(DuplexStream, PublicKey) -> Link,
+        visit: impl AsyncFnOnce(&dyn Fn(PublicKey) -> Link) -> Result<T>,
+    ) -> Result<T> {
         let runtime =
             tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build()?;
         let tasks = tokio::task::LocalSet::new();
@@ -200,7 +234,7 @@ impl Machine {
             let dial = |visitor| {
                 let ((near, far), node) = (duplex(1 << 16), node.clone());
                 tokio::task::spawn_local(async move { node.converse(Link::over(far, visitor)).await });
-                Link::over(near, self.key())
+                connect(near, self.key())
             };
             tokio::select! { biased;
                 never = node.run() => match never {},

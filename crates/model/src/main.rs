@@ -8,6 +8,7 @@ use std::time::Instant;
 
 use clap::Parser;
 use larch_model::{Fault, History, Theme, errands, invent, play, play_errands, shrink, shrink_errands};
+use larch_model::{invent_devices, play_devices, shrink_devices};
 use larch_model::{invent_review, play_review, shrink_review};
 use parking_lot::Mutex;
 
@@ -28,6 +29,9 @@ struct Arguments {
     /// Plays histories of slips, holds and operators' decisions, with an oracle of their own.
     #[arg(long, conflicts_with_all = ["history", "replay", "files"])]
     review: bool,
+    /// Plays histories of devices whose ranges change, with an oracle of their own. Given one, plays that alone.
+    #[arg(long, value_name = "HISTORY", conflicts_with_all = ["history", "replay", "files", "review"])]
+    devices: Option<Option<String>>,
     /// How many seeds to play.
     #[arg(long, default_value_t = 10_000)]
     seeds: u64,
@@ -56,6 +60,10 @@ struct Arguments {
 
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
+    if let Some(Some(history)) = &arguments.devices {
+        let violation = play_devices(history, true).err().inspect(|violation| println!("{violation}"));
+        return ExitCode::from(u8::from(violation.is_some()));
+    }
     let mut themes = arguments.only.clone().unwrap_or_else(|| Theme::all().into());
     themes.retain(|theme| !arguments.without.contains(theme));
     let is_right = match arguments
@@ -90,6 +98,19 @@ fn search(arguments: &Arguments, themes: &[Theme]) -> bool {
                 let is_wanted = arguments.faults.is_empty() || arguments.faults.contains(&fault);
                 is_wanted && shown.fetch_add(1, Relaxed) < arguments.shown
             };
+            if arguments.devices.is_some() {
+                match play_devices(&invent_devices(seed), false) {
+                    Ok(happened) => {
+                        happened.into_iter().for_each(|it| counts.lock().entry(it).or_default()[0] += 1)
+                    }
+                    Err(violation) if is_shown(violation.fault) => {
+                        let (short, violation) = shrink_devices(&invent_devices(seed), violation);
+                        println!("seed {seed}: {short}  => {violation}");
+                    }
+                    Err(_) => {}
+                }
+                continue;
+            }
             if arguments.review {
                 match play_review(&invent_review(seed)) {
                     Ok(happened) => {

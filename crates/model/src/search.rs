@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
+use itertools::Itertools;
 use larchdb::Limits;
 
 use crate::fleet::Fleet;
@@ -80,4 +81,22 @@ pub fn shrink(mut history: History, mut violation: Violation) -> (History, Viola
         }
     }
     (history, violation)
+}
+
+/// The same for a history that is only text, from which no single step can be left out.
+pub fn shrink_text(
+    history: &str,
+    mut violation: Violation,
+    play: impl Fn(&str) -> Option<Violation>,
+) -> (String, Violation) {
+    let mut steps = history.split("; ").collect_vec();
+    for at in (0..steps.len()).rev().cycle().take(2 * steps.len()) {
+        let trial = steps.iter().enumerate().filter(|it| it.0 != at).map(|it| *it.1).collect_vec();
+        if trial.len() < steps.len()
+            && let Some(again) = play(&trial.join("; ")).filter(|it| it.fault == violation.fault)
+        {
+            (steps, violation) = (trial, again);
+        }
+    }
+    (steps.join("; "), violation)
 }

@@ -74,17 +74,8 @@ pub fn play_review(history: &str) -> Checked<BTreeSet<String>> {
 }
 
 /// A history that goes wrong in the same way, and from which no step can be left out.
-pub fn shrink_review(history: &str, mut violation: Violation) -> (String, Violation) {
-    let mut steps = history.split("; ").collect_vec();
-    for at in (0..steps.len()).rev().cycle().take(2 * steps.len()) {
-        let trial = steps.iter().enumerate().filter(|it| it.0 != at).map(|it| *it.1).collect_vec();
-        if trial.len() < steps.len()
-            && let Some(again) = play_review(&trial.join("; ")).err().filter(|it| it.fault == violation.fault)
-        {
-            (steps, violation) = (trial, again);
-        }
-    }
-    (steps.join("; "), violation)
+pub fn shrink_review(history: &str, violation: Violation) -> (String, Violation) {
+    crate::search::shrink_text(history, violation, |trial| play_review(trial).err())
 }
 
 struct Yard {

@@ -1,0 +1,139 @@
+//! What each step of a history of devices does.
+
+use std::sync::Arc;
+
+use larchdb::bundle::{Bundle, Scope};
+use larchdb::sync::Link;
+use larchdb::{Edit, ErrorKind, Replica};
+
+use super::record::{label, shown};
+use super::wire::Wire;
+use super::{BEYOND_THE_LIMIT, Field, LIMITED, is_device, ranges};
+use crate::Fault;
+use crate::machine::Machine;
+use crate::violation::Checked;
+
+/// The name of a machine's local branch.
+pub fn aside(name: &str) -> String {
+    format!("aside-{name}")
+}
+
+fn bundle(maker: &Replica, scope: &Scope) -> Checked<Vec<u8>> {
+    let mut bytes = Vec::new();
+    maker.write_bundle(scope, &mut bytes)?;
+    Ok(bytes)
+}
+
+/// False if it failed with those words.
+fn unless<T>(words: &str, outcome: larchdb::Result<T>) -> Checked<bool> {
+    match outcome {
+        Err(error) if error.to_string().contains(words) => Ok(false),
+        outcome => Ok(outcome.map(|_| true)?),
+    }
+}
+
+/// Promise 10, as far as bytes show it: proofs and nodes travel plainly, and deltas are judged by what they lead to.
+fn judge_heard(name: &str, bytes: &[u8]) -> Checked {
+    let has_leaked = name == LIMITED && String::from_utf8_lossy(bytes).contains(&label(BEYOND_THE_LIMIT));
+    Fault::LetIn.unless(!has_leaked, || "a limited member was sent a value beyond its ranges".into())
+}
+
+impl Field {
+    /// Says whether the step did anything.
+    pub(super) fn act(&mut self, words: &[&str]) -> Checked<bool> {
+        let unknown = || Fault::Failed.with("there is no such step");
+        let &[name, verb, ref rest @ ..] = words else { return Err(unknown()) };
+        let machine = self.machines.get(name).ok_or_else(unknown)?;
+        let (replica, peer) = (machine.replica.clone(), rest.first().and_then(|it| self.machines.get(*it)));
+        let (home, local) = (replica.default_branch(), aside(name));
+        match (verb, rest, peer) {
+            (_, [other, ..], Some(_)) if *other == name => return Ok(false),
+            ("put" | "delete", [key], _) => return self.write(&replica, home, key, verb == "put"),
+            ("aside", [key], _) => {
+                replica.branch(&local).or_else(|_| replica.create_branch(&local, home))?;
+                return self.write(&replica, &local, key, true);
+            }
+            ("merge", [], _) if replica.branch(&local).is_err() => return Ok(false),
+            ("merge", [], _) => match replica.branch(home)?.merge(&local) {
+                Err(error) if error.kind() == ErrorKind::NotHeld => return Ok(false),
+                merged => {
+                    merged.and_then(|_| replica.delete_branch(&local))?;
+                    self.record.note_merge(&local, home);
+                }
+            },
+            ("oops", [key], _) => {
+                let branch = replica.branch(home)?.resolving();
+                if !shown(&branch.snapshot()?)?.contains_key(key) {
+                    return Ok(false);
+                }
+                branch.put(key, self.record.new_value(key))?;
+                branch.commit("").and_then(|_| branch.undo())?;
+            }
+            ("commit", [], _) => return Ok(replica.branch(home)?.commit("")?.is_some()),
+            ("add", [BEYOND_THE_LIMIT], _) if name == LIMITED => {
+                let is_refused = replica.scope().add(&ranges(rest)).is_err();
+                Fault::LetIn.unless(is_refused, || "a limited member went beyond its ranges".into())?;
+            }
+            ("add", [_], _) => replica.scope().add(&ranges(rest))?,
+            ("drop", [_], _) => replica.scope().remove(&ranges(rest))?,
+            ("gc", [], _) => _ = replica.gc()?,
+            ("backup", [], _) => _ = self.backups.insert(name.into(), machine.back_up()?),
+            ("restore", [], _) => {
+                let Some(image) = self.backups.get(name) else { return Ok(false) };
+                let restored = Machine::open(image, Default::default(), &self.clock)?;
+                restored.replica.confirm_members()?;
+                self.machines.insert(name.into(), restored);
+            }
+            ("sync", [_], Some(peer)) => return sync(machine, peer, usize::MAX),
+            ("cut", [_, bytes], Some(peer)) => {
+                return sync(machine, peer, bytes.parse().map_err(|_| unknown())?)
+                    .map(|has_ended| !has_ended);
+            }
+            ("send", [_], Some(peer)) => {
+                match peer.replica.apply_bundle(&bundle(&replica, &Scope::Commits)?[..]) {
+                    Err(error) if error.kind() == ErrorKind::Invalid && !is_device(name) => return Ok(false),
+                    applied => _ = applied?,
+                }
+            }
+            ("post" | "round", [_], Some(Machine { replica: server, .. })) => {
+                let request = bundle(&replica, &Scope::Commits)?;
+                server.apply_bundle(&request[..])?;
+                let reply = bundle(server, &Scope::Reply(Box::new(Bundle::read(&request[..])?)))?;
+                judge_heard(name, &reply)?;
+                self.replies.insert(name.into(), reply);
+                return Ok(verb == "post" || self.act(&[name, "collect"])?);
+            }
+            ("collect", [], _) => {
+                let Some(reply) = self.replies.get(name) else { return Ok(false) };
+                return unless("since it made the bundle", replica.apply_bundle(&reply[..]));
+            }
+            _ => return Err(unknown()),
+        }
+        Ok(true)
+    }
+
+    fn write(&mut self, replica: &Replica, branch: &str, key: &str, is_put: bool) -> Checked<bool> {
+        let (writer, value) =
+            (replica.branch(branch)?.resolving(), is_put.then(|| self.record.new_value(key)));
+        let seen = shown(&writer.snapshot()?)?.remove(key);
+        let saved = writer.save([Edit { key: key.to_owned().into(), value: value.clone().map(Into::into) }]);
+        let Some(seen) = seen else {
+            let is_refused = saved.is_err_and(|error| error.kind() == ErrorKind::NotHeld);
+            return Fault::WrongView
+                .unless(is_refused, || "it wrote a key that it lacks".into())
+                .map(|()| false);
+        };
+        saved?;
+        self.record.note_write(branch, key, value, &seen);
+        Ok(true)
+    }
+}
+
+/// False if it was cut, or a van could not carry the work.
+fn sync(caller: &Machine, server: &Machine, cut_after: usize) -> Checked<bool> {
+    let heard = Arc::default();
+    let connect = |stream, key| Link::over(Wire { stream, heard: Arc::clone(&heard), cut_after }, key);
+    let (outcome, heard) = (caller.sync_over(server, connect), heard.lock());
+    judge_heard(caller.replica.name(), &heard)?;
+    Ok(heard.len() <= cut_after && unless("cannot carry this device's work", outcome)?)
+}

@@ -1,0 +1,54 @@
+//! A sample of what `larch-model --devices` plays at length, and the history that calls for each rule.
+
+use std::collections::BTreeSet;
+
+use larch_model::{invent_devices, play_devices, shrink_devices};
+
+use crate::parts::in_parts;
+
+const MUST_HAPPEN: [&str; 7] = ["add", "drop", "cut", "merge", "restore", "no depot in reach", "saved twice"];
+
+fn play_seed(seed: u64) -> Vec<String> {
+    let history = invent_devices(seed);
+    let happened = play_devices(&history, false).map_err(|violation| shrink_devices(&history, violation));
+    Vec::from_iter(
+        happened.unwrap_or_else(|(short, violation)| panic!("seed {seed}: {short}  => {violation}")),
+    )
+}
+
+fn all_happened(happened: &BTreeSet<String>) {
+    MUST_HAPPEN.iter().for_each(|kind| assert!(happened.contains(*kind), "no seed led to {kind:?}"));
+}
+
+in_parts!(a_sample_passes, 0..80, play_seed, all_happened, a b c d);
+
+#[track_caller]
+fn ends_with_no_needless_side(history: &str) -> BTreeSet<String> {
+    let happened = play_devices(history, false).unwrap_or_else(|violation| panic!("{history}: {violation}"));
+    assert!(!happened.contains("a needless side"), "{history}");
+    happened
+}
+
+#[test]
+fn a_sync_that_is_cut_while_a_repeat_is_withdrawn_hides_no_save() {
+    let twice = "v1 put c; v1 sync d2; t1 sync d2; t1 put b; t1 post d2; t1 sync d1; d1 sync d2";
+    let cut = |bytes| ends_with_no_needless_side(&format!("{twice}; t1 cut d1 {bytes}")).contains("cut");
+    assert!((400..).step_by(120).take_while(|&bytes| cut(bytes)).count() > 2);
+}
+
+#[test]
+fn edits_that_are_saved_again_replace_what_they_had_replaced() {
+    let apart = "d1 put c; t1 sync d1; v1 put a; v1 sync d2";
+    ends_with_no_needless_side(&format!("{apart}; t1 put a; t1 commit; t1 put a; t1 sync d2"));
+    ends_with_no_needless_side(&format!("{apart}; t1 oops a; t1 sync d2"));
+    ends_with_no_needless_side(
+        "v1 put a; v1 sync d1; t1 put a; t1 sync d1; d1 sync d2; d1 put c; t1 sync d1; t1 put a; t1 sync d2",
+    );
+}
+
+#[test]
+fn withdrawing_an_original_does_not_bring_back_the_one_before() {
+    ends_with_no_needless_side(
+        "d2 put c; t1 sync d2; t1 put b; t1 commit; t1 put b; t1 post d2; t1 sync d1; v1 sync d1; v1 put b; v1 sync d1",
+    );
+}
