@@ -1,41 +1,46 @@
-"""A device's bytes on a 2 Mbit/s link at 200 ms: `python -m benches.devices LARCH ROWS.jsonl SCRATCH`.
+"""A device's bytes, beside SQLite and pygeodiff: `python -m benches.devices LARCH MODEL_ROWS SCRATCH [KEYS]`.
 
-The device holds the middle third of the rows. Beside it is a full van of a fleet that has only those.
+MODEL_ROWS is the example of `larch-workload` with that name. The device holds 100,000 of the parcels.
 """
 
 import json
-import random
 import re
 import sqlite3
 import subprocess
 import sys
 import time
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import closing, contextmanager
+from itertools import takewhile
 from pathlib import Path
+
+import pygeodiff
 
 from checks.harness.network import Link
 from checks.harness.replica import Replica
 from checks.harness.stage import Options, Stage
 
-Rows = list[tuple[str, str]]
-chance = random.Random(1)
+HELD = 100_000
+Rows = dict[str, str | None]
+
+
+def rows_of(lines: Iterable[bytes]) -> Rows:
+    return {row["key"]: row.get("value") for row in map(json.loads, lines)}
+
+
+def days_of(maker: Path, keys: int) -> Iterator[Rows]:
+    """Days that each edit 0.4% of the keys."""
+    command = [str(maker), "scattered", str(keys), str(keys // 250)]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as making:
+        assert making.stdout
+        while True:
+            yield rows_of(takewhile(bytes.strip, making.stdout))
 
 
 def save(depot: Replica, rows: Rows) -> None:
-    lines = (json.dumps({"key": key, "value": value}) + "\n" for key, value in rows)
-    depot.must("import", "-", data="".join(lines).encode())
+    edits = ({"key": key, **({"value": value} if value else {"delete": True})} for key, value in rows.items())
+    depot.must("import", "-", data="\n".join(map(json.dumps, edits)).encode())
     depot.must("integrate")
-
-
-def edited(rows: Rows, count: int) -> Rows:
-    """So many of the rows, each with one number changed."""
-
-    def edit(value: str) -> str:
-        number = chance.choice(list(re.finditer(r"\d+", value)))
-        return f"{value[: number.start()]}{chance.randrange(1, 10**6)}{value[number.end() :]}"
-
-    return [(key, edit(value)) for key, value in chance.sample(rows, count)]
 
 
 @contextmanager
@@ -45,47 +50,104 @@ def metered(what: str, link: Link) -> Iterator[None]:
     print(f"{what}: {link.bytes - before:,} bytes, {time.monotonic() - started:.1f} s", flush=True)
 
 
-def packed_in_sqlite(rows: Rows, path: Path) -> int:
+def in_sqlite(rows: Rows, path: Path) -> Path:
+    """Each field has a column, so that a changeset holds only those that changed."""
+    records = {key: json.loads(value) for key, value in sorted(rows.items()) if value}
+    fields = list(next(iter(records.values())))
     with closing(sqlite3.connect(path)) as database, database:
-        database.execute("create table rows (key text primary key, value text) without rowid")
-        database.executemany("insert into rows values (?, ?)", rows)
-    return len(subprocess.run(["zstd", "-19", "-c", path], capture_output=True, check=True).stdout)
+        database.execute(f"create table parcels (key text primary key, {', '.join(fields)}) without rowid")
+        for key, record in records.items():
+            cells = (record[field] for field in fields)
+            row = [
+                key,
+                *(json.dumps(it, separators=(",", ":")) if isinstance(it, list) else it for it in cells),
+            ]
+            database.execute(f"insert into parcels values ({', '.join('?' * len(row))})", row)
+    return path
 
 
-def measure(stage: Stage, rows: Rows) -> None:
-    third = len(rows) // 3
-    inside, outside = rows[third : 2 * third], rows[:third] + rows[2 * third :]
-    only = ["--only-range", rows[third][0], rows[2 * third][0]]
-    days = [edited(inside, third // 250) for _ in range(2)]
-    print(
-        f"{third:,} keys in SQLite with zstd -19: {packed_in_sqlite(inside, stage.directory / 'db'):,} bytes"
-    )
-    for name, others, options in [("van", [], []), ("device", outside, only)]:
-        depot, replica = stage.found(f"depot-of-{name}"), stage.replica(name)
-        save(depot, inside + others)
-        depot.serve()
-        link = stage.link(replica, depot, rate=250_000, delay=0.1)
-        with metered(f"{name}, first copy", link):
-            replica.must("clone", link.address, "--invite", "-", *options, data=stage.invite(depot, replica))
-        for day, elsewhere in zip(days, [len(others) // 250, len(others) // 25], strict=True):
-            save(depot, day + edited(others, elsewhere))
-            with metered(f"{name}, {len(day)} edits in its keys and {elsewhere} elsewhere", link):
-                replica.must("sync", link.address)
-        replica.peers = [link.address]
-        replica.serve()
-        time.sleep(8)
-        with metered(f"{name}, idle", link):
-            time.sleep(20)
-        if others:
-            with metered(f"{name}, ten steps that miss its keys", link):
-                until = time.monotonic() + 20
-                for _ in range(10):
-                    save(depot, edited(others, 100))
-                time.sleep(max(0, until - time.monotonic()))
+def packed(path: Path) -> str:
+    size = len(subprocess.run(["zstd", "-19", "-c", path], capture_output=True, check=True).stdout)
+    return f"{size:,} bytes with zstd -19"
+
+
+def measure_a_device(stage: Stage, depot: Replica, rows: Rows, days: Iterator[Rows]) -> None:
+    start, end = list(rows)[len(rows) // 3 :: HELD][:2]
+
+    def part(rows: Rows, is_held: bool = True) -> Rows:
+        return {key: value for key, value in rows.items() if (start <= key < end) == is_held}
+
+    device, day = stage.replica("device"), next(days)
+    link = stage.link(device, depot, rate=250_000, delay=0.1)
+    evening = in_sqlite(part(rows), stage.directory / "evening")
+    print(f"SQLite: {packed(evening)}")
+    with metered("first copy", link):
+        device.must(
+            "clone",
+            link.address,
+            "--invite",
+            "-",
+            "--only-range",
+            start,
+            end,
+            data=stage.invite(depot, device),
+        )
+
+    morning, changes = in_sqlite(part(rows | day), stage.directory / "morning"), stage.directory / "changes"
+    pygeodiff.GeoDiff().create_changeset(str(evening), str(morning), str(changes))
+    print(f"pygeodiff, a day: {packed(changes)}")
+    busy = next(days)
+    for _ in range(9):
+        busy |= part(next(days), is_held=False)
+    for what, steps in [
+        ("a day", [day]),
+        ("ten times as much elsewhere", [busy]),
+        ("30 days", [next(days) for _ in range(30)]),
+    ]:
+        for step in steps:
+            save(depot, step)
+        with metered(f"{what}, with {sum(len(part(it)) for it in steps)} edits in its keys", link):
+            device.must("sync", link.address)
+
+    device.peers = [link.address]
+    device.serve()
+    time.sleep(8)
+    for misses in [0, 10]:
+        with metered(f"a minute with {misses} steps that miss its keys", link):
+            until = time.monotonic() + 60
+            for _ in range(misses):
+                save(depot, part(next(days), is_held=False))
+            time.sleep(max(0, until - time.monotonic()))
+    device.stop()
+
+
+def bytes_written() -> int:
+    """By this process, and by those of its children that have ended."""
+    return int(re.findall(r"^write_bytes: (\d+)", Path("/proc/self/io").read_text(), re.MULTILINE)[0])
+
+
+def measure_widening(stage: Stage, depot: Replica, first: str) -> None:
+    for name, options in [("clone", []), ("widening", ["--first", first])]:
+        van = stage.replica(name)
+        link, invitation = stage.link(van, depot, rate=2_500_000, delay=0.025), stage.invite(depot, van)
+        before = bytes_written()
+        with metered(name, link):
+            van.must("clone", link.address, "--invite", "-", *options, data=invitation)
+            van.peers = [link.address]
+            van.serve()
+            while van.must("scope")[0]["partial"]:
+                time.sleep(1)
+            van.stop()
+        print(f"{name}: {bytes_written() - before:,} bytes written")
 
 
 if __name__ == "__main__":
-    program, source, scratch = map(Path, sys.argv[1:])
-    given = sorted((row["key"], row["value"]) for row in map(json.loads, source.read_text().splitlines()))
-    with closing(Stage(scratch, Options(program, 0, 0, ["cli"]))) as fleets:
-        measure(fleets, given)
+    program, model_rows, scratch = map(Path, sys.argv[1:4])
+    count = int(sys.argv[4]) if sys.argv[4:] else 2_000_000
+    base = rows_of(subprocess.check_output([model_rows, "scattered", str(count)]).splitlines())
+    with closing(Stage(scratch, Options(program, 0, 0, ["cli"]))) as fleet:
+        founder = fleet.found()
+        save(founder, base)
+        founder.serve()
+        measure_a_device(fleet, founder, base, days_of(model_rows, count))
+        measure_widening(fleet, founder, list(base)[count // 2][:-5])
