@@ -272,7 +272,7 @@ impl Witness {
     ) -> Checked {
         judge_newest(key, &writes[0], held)?;
         // With doubts or lost commits, the same writers can leave two states.
-        let commits = &self.mainline(depot)?.0;
+        let commits = &self.mainline(depot)?.0.clone();
         if !self.written_off.is_empty() || self.oracle.has_doubts(key.as_bytes(), commits) {
             return Ok(());
         }
@@ -292,10 +292,21 @@ impl Witness {
             if let Some(seen) = self.held_after.get(&up_to(line)).filter(|_| is_last_of_step) {
                 let told = after(write);
                 let detail = || format!("the history of {key} says {told} where mainline held {}", seen[0]);
-                Fault::FalseHistory.unless(seen.contains(&told), detail)?;
+                let was_held = seen.contains(&told) || self.was_held_in_doubt(up_to(line), commits, &told);
+                Fault::FalseHistory.unless(was_held, detail)?;
             }
         }
         Ok(())
+    }
+
+    /// Whether a mainline before that of `later` held `state` with just those writers, by a doubt that has been lifted.
+    fn was_held_in_doubt(&self, (key, writers): (&str, Commits), later: &Commits, state: &Sides) -> bool {
+        self.mainlines.values().any(|(commits, contents)| {
+            contents[key] == *state
+                && commits.is_subset(later)
+                && self.oracle.writers(key.as_bytes(), commits.iter()) == writers
+                && self.oracle.has_doubts(key.as_bytes(), commits)
+        })
     }
 
     /// Notes a save that seemed to change nothing, on a branch that has these commits and no other save to the key.

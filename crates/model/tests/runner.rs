@@ -9,6 +9,7 @@ mod a_withdrawn_text_is_not_taken_for_an_absence;
 mod barred_commits_return_with_their_author;
 mod copies_and_corrections_end_right;
 mod devices_keep_their_promises;
+mod doubts_end_right;
 mod files_and_keys_cost_no_write;
 mod files_change_only_what_was_typed;
 mod known_histories_end_right;

@@ -40,3 +40,12 @@ fn importing_another_spelling_of_a_side_adds_nothing() {
     let disputed = "spellings; d1 set j ..q; v2 set j A..; d2 sync d1; v2 sync d2; v1 load d2";
     ends("j=Byp", &format!("{disputed}; v1 set j Byp; d2 import j ..q"));
 }
+
+/// Both writes of the record are reverted, so the van's guess that it is still there is wrong.
+#[test]
+fn a_save_of_a_wrong_guess_is_a_side_in_any_spelling() {
+    let guessed = "d2 set j B..; v3 sync d2; v3 revert 0; d2 set j .y.; v3 sync d2; v3 revert 0";
+    for start in ["fields", "spellings"] {
+        ends("j=-|Bxp", &format!("{start}; {guessed}; v3 pick 0; v3 set j .x."));
+    }
+}

@@ -21,7 +21,7 @@ use super::packs::read_each;
 use super::reader::KeyReader;
 use super::sight::{Answers, Listing};
 use super::twins::Twins;
-use super::{CommitId, HeldCommit, Ledger, Sight, Stint, Word, plain_record};
+use super::{CommitId, HeldCommit, Ledger, Mark, Sight, Stint, Word, plain_record};
 use crate::tables::{COMMITS_ASIDE, DOUBTERS, FORKS_INDEXED, MAINLINE, SUSPECTS, TWIN_NAMES, TWINS, Table};
 use crate::{Error, Result, work};
 
@@ -307,6 +307,24 @@ impl Forks {
         }
         let (_, twins) = self.said_of(reader.sight, id)?;
         twins.map_or(Ok(false), |twins| twins.doubt(reader, id, withdrawals, earlier))
+    }
+
+    /// Whether `maker` puts a put-back of the reader's key in doubt, by clause 2. The value that was put back then stands
+    /// again, though no write that had missed `maker` was shown it.
+    pub(super) fn cancels_a_put_back(&self, reader: &KeyReader, maker: CommitId) -> Result<bool> {
+        if self.count() == 0 {
+            return Ok(false);
+        }
+        let sight = reader.sight;
+        let mark = Mark::of(sight.session, sight.commit(maker)?.marks, reader.key)?;
+        for target in self.merged_among(sight, mark.iter().flat_map(Mark::targets).copied().collect())? {
+            if let (_, Some(twins)) = self.said_of(sight, target)?
+                && twins.have_a_put_back_doubted_by(reader, [target, maker])?
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// The commits that give a word on `id`.

@@ -76,6 +76,24 @@ impl Twins {
         };
         withdrawals.iter().map(withdraws_unawares).process_results(|mut all| all.contains(&true))
     }
+
+    /// Whether the withdrawal of one twin's write, by a `maker` that had not seen another's put-back, doubts that.
+    pub fn have_a_put_back_doubted_by(
+        &self,
+        reader: &KeyReader,
+        [twin, maker]: [CommitId; 2],
+    ) -> Result<bool> {
+        for &other in &self.for_any_key {
+            work::note(1);
+            if reader.act(other)?.kind == Kind::PutBack
+                && !reader.sight.saw(maker, other)?
+                && may_doubt(reader.sight, twin, other)?
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
 }
 
 /// What is true of all honest twins is checked, so that depots agree even if a commit lies about its stint.

@@ -42,7 +42,21 @@ impl<'f, 's> Scene<'f, 's> {
             // An undone merge alone makes no commit yet.
             scene.notebook().is_copied = false;
         }
+        if step.action.place == Slot::Branch {
+            scene.note_sealed_texts()?;
+        }
         Ok(Some(scene))
+    }
+
+    /// Any step may save a key, and a later one may take that back.
+    fn note_sealed_texts(&mut self) -> Checked {
+        let (snapshot, notebook) = (self.handle()?.snapshot()?, self.notebook());
+        for key in KEYS {
+            if *notebook.shows(key) == notebook.sealed[key] && !notebook.sealed[key].is_conflict() {
+                notebook.sealed_texts.insert(key, snapshot.get(key)?);
+            }
+        }
+        Ok(())
     }
 
     pub fn machine(&mut self) -> &mut Machine {
@@ -83,9 +97,6 @@ impl<'f, 's> Scene<'f, 's> {
         let sealed = self.notebook().sealed_texts.get(key).cloned();
         let shown = (!state.is_conflict()).then(|| state.value().cloned());
         let known = shown.into_iter().chain(sealed).find(|text| Value::read(text.as_ref()) == *value);
-        if self.notebook().shows(key).clone() == self.notebook().sealed[key] && !state.is_conflict() {
-            self.notebook().sealed_texts.insert(key, state.value().cloned());
-        }
         let fresh = || if respells { value.respelt() } else { value.stored() };
         Ok(larchdb::Edit { key: key.into(), value: known.unwrap_or_else(fresh) })
     }

@@ -355,17 +355,26 @@ impl Entry {
                 }
             }
         }
-        // A resolution that chooses a record over its absence does say so. The absence is one write, and goes whole.
-        if self.may_be_by_field() && !has_room(&self.deed.shown) && has_room(&self.deed.written) {
-            for made in self.knew.iter().map(|&at| &earlier[at]).filter(|it| it.is_doubted.may) {
-                let is_shown =
-                    |at: usize| !made.fields[at].values.0.is_disjoint(&self.deed.shown.field(at).0);
-                if made.creation_around(field).is_some_and(|mut object| object.any(is_shown)) {
-                    replaces.may.extend(made.fields[field].replaces.may.iter().cloned());
+        // Removing the object does say so, as does choosing it over its absence. The absence is one write, and goes whole.
+        if self.may_be_by_field() && !(has_room(&self.deed.shown) && has_room(&self.deed.written)) {
+            for &at in self.knew.iter().filter(|&&at| earlier[at].is_doubted.may) {
+                let mut object = earlier[at].creation_around(field).unwrap_or_default();
+                if object.any(|inner| self.was_shown_work_on(earlier, at, inner)) {
+                    replaces.may.extend(earlier[at].fields[field].replaces.may.iter().cloned());
                 }
             }
         }
         replaces
+    }
+
+    /// Whether the branch showed `field` as that `creation` wrote it, or as an edit inside its object did.
+    fn was_shown_work_on(&self, earlier: &[Entry], creation: usize, field: usize) -> bool {
+        self.knew.iter().any(|&at| {
+            let (entry, write) = (&earlier[at], &earlier[at].fields[field]);
+            let edits_it = entry.deed.written.0.iter().all(|it| it.has_room_for(field))
+                && write.replaces.may.iter().any(|(by, _)| *by == creation);
+            (at == creation || edits_it) && !write.values.0.is_disjoint(&self.deed.shown.field(field).0)
+        })
     }
 }
 

@@ -1,0 +1,45 @@
+//! Writes that were made before anybody knew of a doubt.
+
+use crate::support;
+
+use support::ends;
+
+/// The original puts `C` back. The copy sends that save too, and then reverts it, to have `C` again.
+fn reverted_on_a_copy(meanwhile: &str) -> String {
+    let put_back = "v2 set k C; v2 commit; v2 set k A; v2 image; v2 sync d1; v2 restore";
+    format!("v1 set k -; {put_back}; v1 sync d1; v2 revert 0; {meanwhile}; v1 set k B")
+}
+
+/// Commits to the other key decide whether the last write is lower or higher than the revert.
+#[test]
+fn a_value_that_a_copy_brings_back_outlives_a_write_that_was_never_shown_it() {
+    for meanwhile in ["v1 commit", "v1 set j B; v1 sync d1", "v1 set j B; v1 sync d1; v1 set j C; v1 sync d1"]
+    {
+        ends("k=A|B|C", &reverted_on_a_copy(meanwhile));
+    }
+}
+
+/// The image makes `site` and removes it again, and so writes nothing. It only doubts its original's `site`.
+#[test]
+fn a_deletion_replaces_a_doubted_object_whether_or_not_its_fields_were_edited() {
+    let doubted = "fields; d1 set j .~~; v2 sync d1; v2 set j .x.; v2 snapshot; v2 set j .y.; v2 sync d1; \
+        v1 sync d1; v2 restore; v2 set j .~~";
+    for edit in ["...", ".x.", ".xq"] {
+        ends("j=-", &format!("{doubted}; v1 set j {edit}; v1 send d1; v1 set j -"));
+    }
+    ends("j=Ax_|A~~", &format!("{doubted}; v1 set j .x."));
+    ends("j=-|B~~", &format!("{doubted}; v2 set j B..; v1 set j .x.; v1 send d1; v1 set j -"));
+}
+
+#[test]
+fn so_it_does_a_doubted_record_that_was_made_over_a_text() {
+    let doubted = "fields; v3 set j T; v3 commit; v3 set j A..; v3 mirror; v3 set j T; v3+ sync d1";
+    ends("j=-", &format!("{doubted}; d1 set j B..; d1 send v2; v2 set j -"));
+}
+
+/// `d1` must wait for `v1` before it can merge the word that the merge was made again.
+#[test]
+fn history_keeps_a_conflict_that_a_doubt_made_for_a_while() {
+    let undone = "v1 set j B; v1 send d2; v2 set k -; v2/t set k C; v2 merge t; v2 undo; v2 sync d2";
+    ends("k=-", &format!("{undone}; v2 merge t; v2 sync d1; v2 set k -"));
+}
