@@ -35,6 +35,10 @@ pub struct Neighbour<'a> {
 pub struct Carriers {
     /// Since when there have been vans in reach and no depot, and when that was last seen.
     stranded: Option<(Instant, Instant)>,
+    /// The neighbours at the last review, if none of them had a way to a depot.
+    cut_off: Vec<String>,
+    /// When one of those found a way.
+    depot_returned: Option<Instant>,
     routes: BTreeMap<CommitId, Route>,
 }
 
@@ -84,7 +88,7 @@ impl Carriers {
             self.stranded.filter(|(_, seen)| now - *seen < SPREAD_EVERY).map_or(now, |(since, _)| since);
         self.stranded = (own.distance > 1).then_some((since, now));
         self.routes.retain(|id, _| inbox.contains_key(id));
-        if !self.is_stranded(now) {
+        if self.has_a_depot_just_returned(now, own, vans) || !self.is_stranded(now) {
             return;
         }
         for (id, &author) in inbox {
@@ -99,6 +103,18 @@ impl Carriers {
             };
             self.routes.entry(*id).or_insert_with(new).review(now, own, vans, author);
         }
+    }
+
+    /// This van's next dial will then probably get through too. Without a wait for it, a whole yard's work would go up
+    /// the link of the first van to dial. It waits only once a minute, since that link may keep dropping.
+    fn has_a_depot_just_returned(&mut self, now: Instant, own: &Neighbour, vans: &[Neighbour]) -> bool {
+        let has_found_one =
+            |van: &Neighbour| van.distance < own.distance && self.cut_off.iter().any(|it| it == van.name);
+        if vans.iter().any(has_found_one) && self.depot_returned.is_none_or(|at| now - at >= SPREAD_EVERY) {
+            self.depot_returned = Some(now);
+        }
+        self.cut_off = vans.iter().filter(|_| own.distance >= UNREACHED).map(|van| van.name.into()).collect();
+        self.depot_returned.is_some_and(|at| now - at < DEPOT_GRACE)
     }
 }
 
@@ -253,6 +269,16 @@ mod tests {
         assert_eq!(run(it, now, 60, "b", &yard), "");
         assert_eq!(run(it, now, 10, "b", &yard), "c");
         assert_eq!(run(it, now, 1, "b", &[("c", UNREACHED), ("d", 1)]), "cd");
+    }
+
+    #[test]
+    fn a_van_gives_its_own_dial_a_turn_when_a_neighbour_finds_the_depot_again() {
+        let (it, now) = (&mut Carriers::default(), &mut Instant::now());
+        let (apart, found) = ([("b", UNREACHED), ("c", UNREACHED)], [("b", UNREACHED), ("c", 1)]);
+        assert_eq!(run(it, now, 30, "b", &apart), "");
+        assert_eq!(run(it, now, 4, "b", &found), "");
+        run(it, now, 1, "b", &apart);
+        assert_eq!(run(it, now, 1, "b", &found), "c");
     }
 
     #[test]
