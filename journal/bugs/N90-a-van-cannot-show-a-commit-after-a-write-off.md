@@ -1,8 +1,12 @@
-# N90. A van could not find a commit after a hasty write-off
+# N90. A van denied knowing a commit that its log listed
 
-**Open.** It has no test of its own yet.
+**Found by** the simulator: `--replay 19001775`, at 42cb55ed.
 
-**Found by** the simulator: `--replay 19001775`, at a4014a3b and at 2b5b9e12.
+**How it showed.** A depot writes off commits in haste, and one is a van's own, so its branch stays on the older mainline. The crew picks another of them from the branch's log, to revert or cherry-pick.
+The van said that no commit had that name. Nothing was lost, and the night ended.
 
-**How it shows.** A depot writes off five commits that a van has in its mainline. The van takes that mainline, and takes back a commit of its own. A second later the commits merge after all,
-and a read of the van fails with "no commit is called", naming the first of them. It is not known whether Larch or the check asks for the wrong thing.
+**Cause.** A name was looked up among the merged commits and those that are held. A van holds few, and a written-off commit is not merged.
+
+**Fix.** Such a commit is refused like any other whose change is not kept, and the message says that it was written off. The seed passes with no change to the simulator.
+
+**Test.** `a_commit_that_a_branch_lists_and_mainline_has_written_off_is_called_so`.

@@ -71,6 +71,27 @@ fn so_it_does_a_save_that_had_merged_and_it_tags_the_mainline_that_had_it() {
 }
 
 #[test]
+fn a_commit_that_a_branch_lists_and_mainline_has_written_off_is_called_so() {
+    let fleet = Fleet::with_keys(1);
+    let (van, other, lost) = (fleet.van("van-1"), fleet.van("van-2"), fleet.join("depot-2", Role::Depot));
+    [&van, &other].into_iter().for_each(|van| drop(fleet.sync(van)));
+    let gone = commit_edit(&home(&other), Edit::put(key(0), "new"));
+    carry(&other, &Scope::Commits, &lost);
+    carry(&lost, &Scope::Whole, &van);
+    let draft = van.create_branch("draft", "main").unwrap();
+    home(&van).put("later", "work").unwrap();
+    carry(&van, &Scope::Commits, &fleet.depot);
+    fleet.depot.write_off(&[gone]).unwrap();
+    carry(&fleet.depot, &Scope::Whole, &van);
+
+    assert_eq!(draft.snapshot().unwrap().log().unwrap().next().unwrap().unwrap().id, gone);
+    for refusal in [draft.revert(&gone.short()), draft.cherry_pick(&gone.short())] {
+        assert!(matches!(refusal, Err(Error::NotRetained(what)) if what.contains("written off")));
+    }
+    assert!(matches!(van.show(&format!("{}-000000000000", gone.height)), Err(Error::NotFound { .. })));
+}
+
+#[test]
 fn no_merge_or_revert_hides_such_a_save() {
     for had_merged in [false, true] {
         let fleet = Fleet::with_keys(1);

@@ -63,6 +63,12 @@ impl Ledger {
         self.0.range(nodes, KeyRange::prefix(prefix)).filter_map(|entry| read_merged(entry).transpose())
     }
 
+    /// The written-off commits of that height.
+    pub fn written_off_at(self, nodes: &dyn Nodes, height: u32) -> impl Iterator<Item = Result<CommitId>> {
+        let entries = self.0.range(nodes, KeyRange::prefix(&height.to_be_bytes()[..]));
+        entries.filter_ok(|(_, entry)| entry.is_empty()).map(|entry| CommitId::from_bytes(&entry?.0))
+    }
+
     /// The merged commits of at least that height, highest first.
     pub fn purposes_down_to(
         self,

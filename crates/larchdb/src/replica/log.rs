@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::arrivals::{Arrival, Order};
 use super::dates::arrival_at;
-use super::revision::find_commit;
+use super::revision::require_commit;
 use super::{Replica, Snapshot, current};
 use crate::history::past::{self, Past};
 use crate::history::{
@@ -51,8 +51,7 @@ impl Replica {
     /// The commit called `commit`, such as `17-9f3a`.
     pub fn show(&self, commit: &str) -> Result<CommitView> {
         let session = self.session()?;
-        let id = find_commit(&session, commit)?
-            .ok_or_else(|| Error::NotFound { kind: "commit", name: commit.into() })?;
+        let id = require_commit(&session, commit)?;
         let merged = current(&session)?.mainline.ledger.summary(&session, id)?;
         let held = tables::COMMITS.get(&session, &id)?;
         let in_mainline = merged.is_some();

@@ -205,11 +205,31 @@ fn crew_commits(session: &Session, branch: &str) -> Result<Option<Vec<CommitId>>
 }
 
 /// The commit that `text`, such as `17-9f3a`, names.
+/// The height in a commit's name, and the first digits of its hash.
+fn parts_of_a_commit(text: &str) -> Option<(u32, &str)> {
+    let (height, digits) = text.split_once('-').filter(|(_, digits)| digits.len() >= SHORTEST_PREFIX)?;
+    Some((height.parse().ok()?, digits))
+}
+
+/// Like [`find_commit`], but says why there is none. A branch or a tag can still list one that mainline has written off.
+pub fn require_commit(session: &Session, text: &str) -> Result<CommitId> {
+    if let Some(id) = find_commit(session, text)? {
+        return Ok(id);
+    }
+    if let Some((height, digits)) = parts_of_a_commit(text) {
+        let lost = current(session)?.mainline.ledger.written_off_at(session, height);
+        if let Some(id) = lost.filter_ok(|id| id.hash.to_string().starts_with(digits)).next() {
+            return Err(Error::NotRetained(format!(
+                "commit {}, which mainline has written off,",
+                id?.short()
+            )));
+        }
+    }
+    Err(Error::NotFound { kind: "commit", name: text.into() })
+}
+
 pub fn find_commit(session: &Session, text: &str) -> Result<Option<CommitId>> {
-    let parts = text.split_once('-').and_then(|(height, digits)| Some((height.parse::<u32>().ok()?, digits)));
-    let Some((height, digits)) = parts.filter(|(_, digits)| digits.len() >= SHORTEST_PREFIX) else {
-        return Ok(None);
-    };
+    let Some((height, digits)) = parts_of_a_commit(text) else { return Ok(None) };
     let height = height.to_be_bytes();
     let merged = current(session)?.mainline.ledger.commits(session, &height).map_ok(|(id, _)| id);
     let here = tables::COMMITS.starting_with(session, &height).map_ok(|(id, _)| id);
