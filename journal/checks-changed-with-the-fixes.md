@@ -215,3 +215,13 @@ A model that wrote none of them read each changed or removed line, and ran nothi
 | Whole commit ids, a side's time, lineage keys of overruled children, the page's markup and its `POST` | Exact as before, for the new output. Splits are also checked for holes |
 | A checkout of a box does not count a value with no geometry as left out | The product changed, and promise 100 now says so |
 | The three scripts that left `checks/open_bugs` | Each is now a Rust test that must pass |
+
+## A branch can hide a side that its crew has kept
+
+One turmoil with few keys showed a van's branch without the side that its crew had just chosen, for some seconds. Scripts now give that picture at will, in two ways.
+The crew keeps `A` of the sides `A` and `B`, and that merges. Then it reverts the commit that first wrote `A`, or merges another crew's unsent write over both sides.
+The branch applies that pending commit by values, so it takes the kept `A` for the first one. It marks the key provisional after the revert, and not after the merge.
+The depot keeps `A` both times. In 12 histories a plain write over such a view never replaced the hidden side.
+
+That is the documented view, so `own_writes_show` was wrong, and could fail a sound run. It now excuses a kept side on a van's branch while such a commit may be pending there,
+and after a merge only if the rival's write is what shows. Reads of `main`, depots and checkpoints are judged as before. Eight doctored records show what it still refuses.

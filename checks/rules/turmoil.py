@@ -29,6 +29,7 @@ def own_writes_show(record: Record) -> Iterator[str]:
             for write in lineage.own_writes(read, register)[-1:]:
                 is_due = lineage.must_show(write, register, read.end)
                 is_due = is_due and not lineage.is_set_aside(write, register, read)
+                is_due = is_due and not lineage.may_mistake_a_kept_side(write, register, read)
                 if is_due and not lineage.accounts_for(write, register, shown, read.end, set()):
                     yield f"{register} shows {shown} on {_where(read)}, which hides {write}"
 

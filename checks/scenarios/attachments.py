@@ -158,6 +158,14 @@ def play(stage: Stage, yard: Yard) -> None:
         eventually(lambda: references().keys() >= set(yard.confirmed)),
         equals=True,
     )
+
+    def is_all_merged() -> bool:
+        """An attach that was killed may have saved its key, and that commit may be the last to arrive."""
+        references()
+        return all(crew.execute(["wait", "--current", "--timeout=5"])[0] == "ok" for crew in yard.crews)
+
+    is_level = eventually(lambda: is_all_merged() and stage.agreed([*yard.depots, yard.van, yard.held]))
+    claim("the servers bring all to one mainline", is_level, equals=True)
     merged = references()
     claim(
         "a lost depot's copies are made again",

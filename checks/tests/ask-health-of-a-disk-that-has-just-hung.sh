@@ -18,4 +18,4 @@ depot=${depot##*\"}
 until url=$(grep -om1 '"url":"[^"]*' van-events) && grep -q '"connected"' van-events; do sleep .1; done
 must fsfreeze --freeze disk
 sleep 1
-curl --silent --max-time 100 "${url##*\"}/health" || { echo "/health gave no answer"; exit 1; }
+curl --silent --noproxy '*' --max-time 100 "${url##*\"}/health" || { echo "/health gave no answer"; exit 1; }

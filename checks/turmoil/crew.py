@@ -220,7 +220,11 @@ class Crew:
     def adopt(self) -> None:
         if not self.replica.is_depot:
             other = self.chance.choice([van for van in self.fleet.vans if van is not self.replica])
-            with self.writers.held(), self.fleet.tolerating(self.replica, "invalid", "not_found", "peer"):
+            with (
+                self.writers.held(),
+                self.fleet.tolerating(self.replica, "invalid", "not_found", "peer"),
+                self.fleet.recording("adopt", self.replica),
+            ):
                 self._run("merge", f"crew/{other.name}")
 
     def export(self) -> None:
