@@ -5,13 +5,14 @@ mod common;
 
 use std::{
     fs,
-    net::{TcpListener, TcpStream},
+    net::TcpStream,
     process::{Child, Command},
     time::SystemTime,
 };
 
 use common::{fleet, larch, succeed, wait_until};
 use serde_json::Value;
+use tokio::net::TcpSocket;
 
 const HOSTS: [&str; 4] = ["yard", "east", "west", "north"];
 
@@ -30,7 +31,8 @@ impl Drop for Running {
     }
 }
 
-fn plan(dir: &std::path::Path) -> Value {
+/// The sockets never listen. They keep the system from giving the plan's ports to another test.
+fn plan(dir: &std::path::Path) -> (Value, Vec<TcpSocket>) {
     let scenario = "--vans 4 --van-links 2 --keys 5000 --edits 200 --workload opaque --night-limit 120";
     let hosts = "--depot-hosts yard --van-hosts east,west --device-hosts north,west";
     let mut command = fleet(dir, &format!("plan {hosts} --dir . {scenario} --devices 2 --device-keys 500"));
@@ -39,19 +41,22 @@ fn plan(dir: &std::path::Path) -> Value {
     for name in HOSTS {
         plan["hosts"][name]["dir"] = name.into();
         for address in plan["hosts"][name]["replicas"].as_object_mut().expect("replicas").values_mut() {
-            let port = TcpListener::bind("127.0.0.1:0").expect("a free port");
+            let port = TcpSocket::new_v4().expect("a socket");
+            port.set_reuseaddr(true).expect("a socket");
+            port.bind(([127, 0, 0, 1], 0).into()).expect("a free port");
             *address = port.local_addr().expect("an address").to_string().into();
             held.push(port);
         }
     }
-    plan
+    (plan, held)
 }
 
 #[test]
 fn a_host_that_dies_in_mid_night_carries_on_and_a_stray_write_is_caught() {
     let scratch = tempfile::tempdir().expect("a folder");
     let dir = scratch.path();
-    fs::write(dir.join("plan.json"), plan(dir).to_string()).expect("room");
+    let (plan, _ports) = plan(dir);
+    fs::write(dir.join("plan.json"), plan.to_string()).expect("room");
     let phase = |phase: &str, host: &str| fleet(dir, &format!("{phase} plan.json --host {host}"));
 
     succeed(&mut phase("found", "yard"));
@@ -85,8 +90,6 @@ fn a_host_that_dies_in_mid_night_carries_on_and_a_stray_write_is_caught() {
     };
     device(&["scope", "add", "parcel/"]);
     let depot = Running::start(phase("prepare", "yard"));
-    let plan: Value =
-        serde_json::from_slice(&fs::read(dir.join("plan.json")).expect("a plan")).expect("JSON");
     let address = plan["hosts"]["yard"]["replicas"]["depot-1"].as_str().expect("an address");
     wait_until("the depot listens", || TcpStream::connect(address).is_ok());
     device(&["sync", address]);

@@ -32,8 +32,11 @@ fn the_documented_script_brings_a_crews_edits_to_mainline() {
     let larch = Scratch::new();
     larch.write("parcels.jsonl", "{\"key\":\"b\",\"value\":\"2\"}\n{\"key\":\"a\",\"value\":\"1\"}\n");
     larch.write("edits.jsonl", "{\"key\":\"a\",\"delete\":true}\n{\"key\":\"c\",\"value\":\"\"}\n");
-    let free = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
-    let output = larch.shell(&SCRIPT.replace("127.0.0.1:7400", &free.to_string()));
+    // It never listens, and keeps the system from giving the port to another test.
+    let port = tokio::net::TcpSocket::new_v4().unwrap();
+    port.set_reuseaddr(true).unwrap();
+    port.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let output = larch.shell(&SCRIPT.replace("127.0.0.1:7400", &port.local_addr().unwrap().to_string()));
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     let read = |name| std::fs::read_to_string(larch.path(name)).unwrap();
     let exported = read("export");
