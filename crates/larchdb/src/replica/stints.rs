@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
+use itertools::Itertools;
 use larch_store::{Batch, Session};
 
 use super::rescue::unless_damaged;
@@ -26,11 +28,19 @@ impl OpenStint<'_> {
         Ok((self.head.has_saves() || SAVE_TIMES.has(self.session, self.branch)?).then(|| self.unrecorded()))
     }
 
-    /// The same, after one more save has made `working`.
-    pub fn after_save(&self, working: Version) -> Result<Option<Stint>> {
+    /// The same, after one more save has made `working`. It is quicker if the keys that were `saved_again` are known.
+    pub fn after_save(&self, working: Version, saved_again: Option<&[Bytes]>) -> Result<Option<Stint>> {
         let Some(mut stint) = self.read()? else { return Ok(None) };
+        let (session, start) = (self.session, self.head.sealed);
         let save = Change { before: self.head.working, after: working };
-        let noted = unless_damaged(stint.note(self.session, self.head.sealed, save))?;
+        let noted = unless_damaged(match saved_again {
+            _ if save.before == start => Ok(()),
+            Some([]) => Ok(()),
+            Some(keys) => {
+                save.updates_of(session, keys).and_then(|it| stint.note(session, start, it.flatten_ok()))
+            }
+            None => stint.note(session, start, save.updates(session)),
+        })?;
         Ok(Some(if noted.is_some() { stint } else { stint.with_every_key() }))
     }
 

@@ -7,6 +7,7 @@ use std::collections::HashSet;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::OnceLock;
 
+use itertools::Itertools;
 use larch_tree::{Edit, Tree};
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
@@ -41,8 +42,10 @@ impl Save {
 pub struct Rewriters(OnceLock<ThreadPool>);
 
 impl Rewriters {
-    /// Gives each save's outcome. One that fails leaves the others alone.
+    /// Gives each save's outcome. One that fails leaves the others alone. They must be all that `edit` does.
     pub fn apply(&self, edit: &mut HeadEdit, saves: &[Save]) -> Vec<Outcome> {
+        let keys = saves.iter().flat_map(|save| &save.sorted).map(|edit| edit.key.clone());
+        edit.confine_to(keys.sorted().dedup().collect());
         let mut outcomes = Vec::with_capacity(saves.len());
         // A guard is most likely to hold before the other saves are made.
         let (mut rest, guarded): (Vec<_>, Vec<_>) =

@@ -158,3 +158,28 @@ fn a_save_that_finds_its_branch_deleted_leaves_that_durable() {
     assert_eq!(branch.put("c", "2").unwrap_err().kind(), ErrorKind::NotFound);
     assert_eq!(branch.snapshot().unwrap_err().kind(), ErrorKind::NotFound);
 }
+
+#[test]
+fn a_stint_notes_the_same_keys_whether_or_not_it_is_told_which_were_saved() {
+    let (_dir, branch) = branch();
+    let groups: [(&[&str], bool); 4] = [
+        (&["a=1", "c=1", r#"d={"x":1}"#], false),
+        (&["a=2", "b=1", "b=0"], false),
+        (&["e=1", "a=0 b=2"], true),
+        (&["c=", "f=1"], true),
+    ];
+    for (group, returns_a_key) in groups {
+        let saves = Vec::from_iter(group.iter().map(|edits| save(&branch, edits)));
+        let begin = || HeadEdit::begin(&branch.replica, "survey").unwrap();
+        let mut untold = begin();
+        let before = untold.stint().unwrap();
+        saves.iter().for_each(|save| untold.write(save.sorted.iter().cloned().map(Ok)).unwrap());
+        let expected = untold.stint().unwrap();
+        drop(untold);
+        together(&saves);
+        if before.is_some() {
+            assert_eq!(begin().stint().unwrap(), expected);
+            assert_eq!(expected != before, returns_a_key);
+        }
+    }
+}
