@@ -270,6 +270,7 @@ class Held(NamedTuple):
     keys: Counts
     fields: dict[str, Counts]
     waiting: int
+    crew_is_told: bool
 
 
 class Rejected(NamedTuple):

@@ -308,31 +308,57 @@ fn http_reviews_a_named_members_work() {
     assert_eq!(scratch.ok("count"), "6");
 }
 
-/// R1. The crew changed 50 keys on each of ten days, but a commit has only one date.
-#[test]
-#[should_panic(expected = "ordinary days are held")]
-fn ordinary_days_that_are_sealed_together_are_not_held() {
-    let fleet = Fleet::with_keys(500);
-    fleet.depot.review().set_policy(PolicyChange { edits: Some(100), ..PolicyChange::default() }).unwrap();
-    let (today, real) = (Arc::new(AtomicU64::new(0)), Environment::default().clock);
+/// Its clock stands still, on the day that the function is told.
+fn van_with_a_calendar(fleet: &Fleet) -> (Replica, impl Fn(usize) + use<>) {
+    let (today, start) = (Arc::new(AtomicU64::new(0)), (Environment::default().clock)());
     let days = today.clone();
-    let clock = Arc::new(move || real() + 86_400 * days.load(SeqCst));
+    let clock = Arc::new(move || start + 86_400 * days.load(SeqCst));
     let van = fleet.van_in("van", Environment { clock, ..Environment::default() });
-    for day in 0..10 {
-        today.store(day as u64, SeqCst);
-        edit(&van, 50 * day..50 * (day + 1), "surveyed");
-    }
-    assert!(fleet.sync(&van).held.is_empty(), "ordinary days are held");
+    (van, move |day| today.store(day as u64, SeqCst))
 }
 
-/// R2. The second depot learns that the wipe has merged, and not that totals started afresh after it.
 #[test]
-#[should_panic(expected = "later work is held")]
+fn ordinary_days_out_of_touch_are_not_held_and_a_slip_after_them_is() {
+    let fleet = Fleet::with_keys(700);
+    fleet.depot.review().set_policy(PolicyChange { edits: Some(100), ..PolicyChange::default() }).unwrap();
+    let (van, begin_day) = van_with_a_calendar(&fleet);
+    for day in 0..10 {
+        begin_day(day);
+        // These take different ways to the branch.
+        let edits = (50 * day..50 * (day + 1)).map(|n| Edit::put(key(n), "surveyed"));
+        if day % 3 == 0 { home(&van).import(edits.map(Ok)) } else { home(&van).save(edits) }.unwrap();
+    }
+    begin_day(10);
+    edit(&van, 500..601, "blank");
+    let reasons = Vec::from_iter(fleet.sync(&van).held.iter().map(|it| it.reason));
+    assert_eq!(reasons, [HoldReason::Edits(101)]);
+    let merged = [0, 499, 500].map(|n| text(&main_of(&fleet.depot), &key(n)).unwrap());
+    assert_eq!(merged, ["surveyed", "surveyed", "value 500"]);
+}
+
+#[test]
+fn light_days_stay_unsealed_and_a_busy_one_can_still_be_undone() {
+    let fleet = Fleet::with_keys(100);
+    fleet.depot.review().set_policy(PolicyChange { edits: Some(100), ..PolicyChange::default() }).unwrap();
+    let (van, begin_day) = van_with_a_calendar(&fleet);
+    let commits = [0..20, 20..25, 25..26, 26..27].into_iter().enumerate().map(|(day, keys)| {
+        begin_day(day);
+        edit(&van, keys, "surveyed");
+        van.status().unwrap().inbox.len()
+    });
+    assert_eq!(Vec::from_iter(commits), [0, 0, 0, 1]);
+    (0..2).for_each(|_| _ = home(&van).undo().unwrap());
+    assert!(fleet.sync(&van).held.is_empty());
+    let merged = [24, 25, 26].map(|n| text(&main_of(&fleet.depot), &key(n)).unwrap());
+    assert_eq!(merged, ["surveyed", "value 25", "value 26"]);
+}
+
+#[test]
 fn an_accepted_wipe_of_small_commits_starts_the_totals_afresh_at_every_depot() {
     let fleet = Fleet::with_keys(100);
     fleet.depot.review().set_policy(PolicyChange { deletes: Some(10), ..PolicyChange::default() }).unwrap();
-    let (now, second) = ((Environment::default().clock)(), fleet.join("depot-2", Role::Depot));
-    let van = fleet.van_in("van", Environment { clock: Arc::new(move || now), ..Environment::default() });
+    let [second, third] = ["depot-2", "depot-3"].map(|name| fleet.join(name, Role::Depot));
+    let (van, _) = van_with_a_calendar(&fleet);
     for first in [0, 6] {
         delete(&van, first..first + 6);
         home(&van).commit("").unwrap();
@@ -341,7 +367,12 @@ fn an_accepted_wipe_of_small_commits_starts_the_totals_afresh_at_every_depot() {
     fleet.depot.accept(&[held]).unwrap();
     fleet.sync(&second);
     assert_eq!(second.integrate().unwrap().main.len(), 88);
+    round(&third, &second);
+    assert_eq!(third.integrate().unwrap().main.len(), 88);
     fleet.sync(&van);
-    delete(&van, 50..51);
-    assert!(van.sync(&serve(&second, &[]).address).unwrap().held.is_empty(), "later work is held");
+    for (keys, reasons) in [(50..60, vec![]), (60..61, vec![HoldReason::Deletes(11)])] {
+        delete(&van, keys);
+        round(&van, &third);
+        assert_eq!(Vec::from_iter(third.review().held().unwrap().iter().map(|it| it.hold.reason)), reasons);
+    }
 }

@@ -29,13 +29,25 @@ impl Record for FieldCounts {
 
 impl Record for HeldWork {
     fn to_python(self, py: Python<'_>) -> Made<'_> {
-        let HeldWork { hold: Hold { commit, author, reason }, summary, keys, fields, waiting } = self;
+        let HeldWork { hold: Hold { commit, author, reason }, summary, keys, fields, waiting, is_crew_told } =
+            self;
         let fields = fields.into_iter().map(|(name, counts)| Ok((name, counts.to_python(py)?)));
         let (fields, keys) = (fields.collect::<PyResult<BTreeMap<_, _>>>()?, keys.to_python(py)?);
         let (commit, why) = (commit.to_string(), reason.to_string());
         record!(
             py,
-            Held(commit, author, reason.name(), why, summary.time, summary.message, keys, fields, waiting)
+            Held(
+                commit,
+                author,
+                reason.name(),
+                why,
+                summary.time,
+                summary.message,
+                keys,
+                fields,
+                waiting,
+                is_crew_told
+            )
         )
     }
 }

@@ -21,7 +21,8 @@ pub fn held_row(work: &HeldWork) -> Row {
     };
     let row = hold_row(&work.hold).with("time", work.summary.time).with("message", &work.summary.message);
     let fields = work.fields.iter().map(|(name, counts)| counted(Row::new().with("field", name), counts));
-    counted(row, &work.keys).rows("fields", fields).with("waiting", work.waiting)
+    let row = counted(row, &work.keys).rows("fields", fields);
+    row.with("waiting", work.waiting).with("crew_is_told", work.is_crew_told)
 }
 
 /// Adds what has been held of a replica's work, and what has been taken back.

@@ -4,7 +4,7 @@ use bytes::Bytes;
 
 use super::{Table, schema};
 use crate::history::CommitId;
-use crate::replica::review::{Days, Edition, HeardHolds, Notices, Vouched};
+use crate::replica::review::{Days, Edition, FreshStarts, HeardHolds, Notices, Vouched};
 
 schema! {
     /// What the fleet's depots hold for an operator. With none, they hold nothing.
@@ -13,6 +13,8 @@ schema! {
     DAYS = "review/days/", String => Days;
     /// Commits that passed a limit and were let through. Their authors' totals start afresh after them.
     APPROVED = "review/approved/", CommitId => ();
+    /// On a depot: where the latest acceptances, at any depot, started totals afresh.
+    FRESH_STARTS = "review/fresh-starts", () => FreshStarts;
     /// What another depot had merged and this one had not, by that depot's key and a slot.
     VOUCHED = "review/vouched/", Bytes => Vouched, Drop;
     /// On a van: the holds that its work waits for, when a depot last said.

@@ -72,6 +72,7 @@ pub fn samples(Thawed { depot, van, .. }: &Thawed, blocks: Vec<Bytes>) -> Vec<(&
         policy_word: None,
         review_policy: crate::replica::review::Edition::read(&session).unwrap(),
         holds: None,
+        fresh_starts: Default::default(),
         keepsake: None,
         policy: Policy::read(&session).ok(),
         sought: Some([id].into()),

@@ -79,7 +79,7 @@ impl Gate<'_> {
                 )));
             }
         }
-        approve(&session, commits)?;
+        approve(depot, &session, commits)?;
         let is_kept_out = |&id: &CommitId| Ok((!gate.commits.state(id)?.is_admitted()).then_some(id));
         let barred = commits.iter().map(is_kept_out).flatten_ok().collect::<Result<Vec<_>>>()?;
         Gate::accept_on_word_of(depot, gate.own_key, &barred)

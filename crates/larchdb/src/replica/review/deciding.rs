@@ -7,10 +7,10 @@ use itertools::Itertools;
 use larch_store::{Batch, Session};
 use larch_tree::{KeyRange, Tree};
 
-use super::HoldReason;
 use super::evidence::Evidence;
 use super::holding::{Reviewer, Verdict};
 use super::limits::Effect;
+use super::{FreshStarts, HoldReason};
 use crate::history::superseded::lineage_key;
 use crate::history::{
     BranchHead, CommitId, HeldCommit, MOST_PARENTS, Mark, Purpose, Reason, Rules, Stint, Summary, Work, held,
@@ -57,7 +57,7 @@ fn with_followers(session: &Session, firsts: &[CommitId]) -> Result<Vec<HeldComm
 }
 
 /// Marks `commits` as let through. Those that have merged meanwhile are left alone.
-pub fn approve(session: &Session, commits: &[CommitId]) -> Result<()> {
+pub fn approve(depot: &Replica, session: &Session, commits: &[CommitId]) -> Result<()> {
     let (states, mut batch, mut held) = (Commits::read(session)?, Batch::default(), Vec::new());
     for &id in commits {
         match states.state(id)? {
@@ -66,10 +66,14 @@ pub fn approve(session: &Session, commits: &[CommitId]) -> Result<()> {
             _ => APPROVED.set(&mut batch, &id, &()),
         }
     }
+    let mut last = BTreeSet::new();
     for held in with_followers(session, &held)? {
         APPROVED.set(&mut batch, &held.id, &());
+        held.commit.parents.iter().for_each(|&parent| _ = last.remove(&(parent, held.author().to_owned())));
+        last.insert((held.id, held.author().to_owned()));
     }
-    commit_if_any(session, batch)
+    commit_if_any(session, batch)?;
+    FreshStarts::after(last.into_iter().map(|(id, _)| id), depot.now()).store(depot)
 }
 
 pub fn reject(depot: &Replica, id: CommitId, range: KeyRange, why: &str) -> Result<Rejected> {

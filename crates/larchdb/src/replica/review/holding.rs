@@ -10,7 +10,7 @@ use larch_trust::Role;
 use super::days::{Days, date_of};
 use super::evidence::Evidence;
 use super::limits::{Load, Totals};
-use super::{Edition, Hold, HoldReason, ReviewPolicy, Vouched};
+use super::{Edition, FreshStarts, Hold, HoldReason, ReviewPolicy, Vouched};
 use crate::history::{CommitId, HeldCommit, Inbox, Purpose, Sight};
 use crate::replica::current;
 use crate::tables::{APPROVED, INBOX};
@@ -119,6 +119,7 @@ impl<'a> Reviewer<'a> {
         let unmerged = withdrawers.iter().filter(|(id, _)| all.ids.contains(id));
         verdict.bound.extend(unmerged.filter_map(|(id, by)| Some((*id, *by.iter().max()?))));
 
+        let fresh_starts = FreshStarts::read(sight.session)?.commits();
         let mut days: BTreeMap<u64, RunningDay> = BTreeMap::new();
         for id in ids {
             let held = &*sight.commit(id)?;
@@ -149,6 +150,7 @@ impl<'a> Reviewer<'a> {
                 let is_held = verdict.holds.contains_key(&id);
                 let standing =
                     if is_held { 0 } else { self.evidence.standing(held, withdrawers, &[])?.0.deleted };
+                let is_approved = is_approved || fresh_starts.contains(&id);
                 day.add(Counted { id, load, standing, keys, is_approved }, &self.policy);
             }
         }

@@ -3,11 +3,13 @@
 //! A held commit stays in the inbox, so it is kept and passed between depots like any other. The
 //! [`Gate`](super::commits::Gate) asks the [`Reviewer`] before every merge. `docs/reference/review.md` gives the rules.
 
+mod busy_days;
 mod days;
 mod deciding;
 mod edition;
 mod evidence;
 mod fields;
+mod fresh_starts;
 mod holding;
 mod limits;
 mod telling;
@@ -28,14 +30,15 @@ pub(crate) use self::edition::Edition;
 pub use self::edition::PolicyChange;
 pub(crate) use self::evidence::Findings;
 pub use self::fields::FieldCounts;
+pub(crate) use self::fresh_starts::FreshStarts;
 pub(crate) use self::holding::{Reviewer, Verdict};
 pub use self::limits::{HoldReason, ReviewPolicy};
 pub use self::telling::TakenBack;
 pub(crate) use self::telling::{HeardHolds, Notices};
 pub(crate) use self::vouching::Vouched;
 use super::mainline::Move;
-use crate::history::{CommitId, Summary, held, plain_record};
-use crate::tables::{HOLDS, INBOX};
+use crate::history::{CommitId, Stint, Summary, held, plain_record};
+use crate::tables::{HOLDS, INBOX, VERSIONS};
 use crate::{Error, Replica, Result};
 
 plain_record!(Hold);
@@ -71,6 +74,8 @@ pub struct HeldWork {
     pub fields: BTreeMap<String, FieldCounts>,
     /// How many commits wait behind it, and are not held themselves.
     pub waiting: u64,
+    /// False if its author runs Larch 0.2 or earlier, which tells its crew nothing of holds and rejections.
+    pub is_crew_told: bool,
 }
 
 /// A replica's part in review. Any replica knows the policy, and only a depot does the rest.
@@ -136,7 +141,9 @@ impl Review<'_> {
                 .tally
                 .map_or_else(|| held.change.counts(&session).map(|it| it.tally), Ok)?;
             let keys = Summary { tally: Some(counts), ..held.commit.summary.clone() }.counts();
+            let has_upgraded = VERSIONS.get(&session, &hold.author)?.is_some_and(|it| it.was_told());
             Ok(HeldWork {
+                is_crew_told: has_upgraded || held.commit.rules.has::<Stint>(),
                 hold: hold.clone(),
                 keys,
                 fields: if keys.changed > 0 {

@@ -1,6 +1,6 @@
 //! Hearing of the fleet's policy on review, and of the work that it holds.
 
-use crate::replica::review::{Edition, HeardHolds};
+use crate::replica::review::{Edition, FreshStarts, HeardHolds};
 use crate::sync::Node;
 use crate::sync::link::peer::Peer;
 use crate::sync::role::Tie;
@@ -11,12 +11,18 @@ impl Node {
         &self,
         peer: &Peer,
         edition: Option<Edition>,
+        fresh_starts: FreshStarts,
         holds: Option<HeardHolds>,
     ) -> Result<()> {
         let (view, sender) = (self.view(), peer.certificate.role());
         if let Some(edition) = edition.filter(|it| view.review_policy.as_ref() != Some(it)) {
             self.write(move |node| node.replica.despite_full_disk(|| edition.hear(&node.replica, sender)))
                 .await?;
+        }
+        if matches!(self.tie_to(peer), Tie::DepotToDepot(_)) && !fresh_starts.are_among(&view.fresh_starts) {
+            // A full disk must not end the link.
+            let stored = self.write(move |node| fresh_starts.store(&node.replica)).await;
+            _ = stored.inspect_err(|error| tracing::debug!(%error, "word of acceptances cannot be stored"));
         }
         let holds = match self.tie_to(peer) {
             // A depot that holds nothing says nothing.

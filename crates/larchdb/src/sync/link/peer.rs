@@ -107,6 +107,7 @@ pub struct Told {
     pub policy: crate::replica::Policy,
     pub policy_word: Option<crate::replica::PolicyWord>,
     pub review_policy: Option<crate::replica::review::Edition>,
+    pub fresh_starts: crate::replica::review::FreshStarts,
     pub holds: crate::replica::review::HeardHolds,
     pub keepsake: Option<crate::replica::members::keepsake::Keepsake>,
     pub sought: BTreeSet<CommitId>,
@@ -219,7 +220,7 @@ impl Peer {
     /// The version of Larch that it says it runs, fit for a metric's label. Larch 0.2 does not say.
     pub fn version(&self) -> String {
         let said = self.abilities.iter().find_map(|it| it.strip_prefix(crate::sync::link::message::VERSION));
-        said.unwrap_or("0.2")
+        said.unwrap_or(crate::exchange::sightings::LarchVersion::UNTOLD)
             .chars()
             .filter(|it| it.is_ascii_alphanumeric() || ".+-".contains(*it))
             .take(32)

@@ -95,7 +95,7 @@ pub fn held(context: &mut Context) -> Result<()> {
     Ok(())
 }
 
-fn held_text(HeldWork { hold, summary, keys, fields, waiting }: &HeldWork) -> String {
+fn held_text(HeldWork { hold, summary, keys, fields, waiting, is_crew_told }: &HeldWork) -> String {
     let counts = |it: &FieldCounts| {
         let all = [(it.added, "added"), (it.deleted, "deleted"), (it.changed, "changed")].into_iter();
         all.filter(|(count, _)| *count > 0)
@@ -115,6 +115,11 @@ fn held_text(HeldWork { hold, summary, keys, fields, waiting }: &HeldWork) -> St
     );
     if *waiting > 0 {
         lines.push(format!("  Waiting behind it: {}", show::count(*waiting, "commit")));
+    }
+    if !is_crew_told {
+        lines.push(
+            "  Tell the crew yourself: its Larch is too old to say that work is held or rejected".into(),
+        );
     }
     lines.join("\n")
 }
