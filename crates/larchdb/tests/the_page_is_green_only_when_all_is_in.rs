@@ -2,6 +2,7 @@
 #![cfg(feature = "cli")]
 #![allow(clippy::unwrap_used)]
 
+use crate::a_device_holds_only_its_ranges::device;
 use crate::cli_support;
 use crate::http_support;
 use crate::support;
@@ -14,7 +15,7 @@ use http_support::{Client, Served, words_of};
 use itertools::Itertools;
 use larchdb::bundle::{Bundle, Scope};
 use larchdb::sync::CloneOptions;
-use larchdb::{Environment, Replica, Role};
+use larchdb::{Environment, KeyRange, Replica, Role};
 use support::members::bundle;
 use support::{Fleet, cut_after, eventually, home, noise, serve};
 
@@ -319,6 +320,18 @@ fn a_van_that_went_on_by_bundles_is_not_called_behind() {
         scratch.ok(line);
     }
     assert!(says(&Replica::open(scratch.path("depot")).unwrap(), &["1 syncing by bundle"]));
+}
+
+/// The clock stands still, so the device's work merges in the very second of its link.
+#[test]
+fn a_device_that_delivered_here_is_behind_and_not_elsewhere() {
+    let (fleet, ..) = fleet_with_a_clock(0);
+    let device = device(&fleet, "tablet", &KeyRange::prefix(b"a").into());
+    home(&device).put("a", "1").unwrap();
+    fleet.sync(&device);
+    home(&fleet.depot).put("z", "1").unwrap();
+    fleet.depot.integrate().unwrap();
+    eventually("the device reads as behind", || says(&fleet.depot, &["1 behind"]));
 }
 
 #[test]

@@ -181,7 +181,16 @@ impl Depot {
     pub(in crate::sync) fn sight_offers(&self, peer: &Peer, offers: &[CommitId]) {
         // A link's first news offers all that is left, which may be nothing.
         let is_first = peer.state().news_heard == 1;
-        if offers.is_empty() && !is_first {
+        self.note_offers(peer, offers, is_first);
+    }
+
+    /// A device sends its commits unasked, and oldest first. The last that it sent stand for its offers.
+    pub(in crate::sync) fn sight_delivery(&self, device: &Peer, commits: &[CommitId]) {
+        self.note_offers(device, commits, !commits.is_empty());
+    }
+
+    fn note_offers(&self, peer: &Peer, offers: &[CommitId], are_all: bool) {
+        if offers.is_empty() && !are_all {
             return;
         }
         self.sight(peer);
@@ -191,7 +200,7 @@ impl Depot {
         if offers.is_empty() && offered.0.is_empty() {
             return;
         }
-        if is_first {
+        if are_all {
             *offered = Offered::default();
         }
         offered.0.extend(offers);
