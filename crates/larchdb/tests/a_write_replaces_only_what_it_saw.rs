@@ -116,3 +116,30 @@ fn a_commit_that_turns_up_after_its_write_off_stays_replaced() {
     assert!(support::main_of(&depot).log().unwrap().any(|entry| entry.unwrap().id == lost));
     story.ends_as("A");
 }
+
+#[test]
+fn every_read_of_a_conflict_gives_whole_commit_ids() {
+    let fleet = support::Fleet::with_keys(1);
+    let before = support::main_of(&fleet.depot);
+    let ids = ["a", "b"].map(|name| fleet.van(name)).map(|van| {
+        let id = support::commit_edit(&support::home(&van), larchdb::Edit::put("k", van.name().to_owned()));
+        fleet.sync(&van);
+        id.to_string()
+    });
+    let after = support::main_of(&fleet.depot);
+    let resolution =
+        support::commit_edit(&support::home(&fleet.depot).resolving(), larchdb::Edit::put("k", "c"));
+    let (shown, all) = (fleet.depot.show(&resolution.to_string()).unwrap(), || larchdb::KeyRange::ALL);
+    let compared = larchdb::Comparison { old: before.clone(), new: after.clone() };
+    for state in [
+        after.state("k").unwrap(),
+        State::Conflict(after.conflicts(all()).next().unwrap().unwrap().sides),
+        before.diff(&after, all()).next().unwrap().unwrap().new,
+        compared.updates(all()).next().unwrap().unwrap().new,
+        shown.updates(all()).unwrap().next().unwrap().unwrap().old,
+        support::main_of(&fleet.depot).history("k").unwrap().writes.remove(0).update.old,
+    ] {
+        let State::Conflict(sides) = state else { panic!("no conflict") };
+        assert_eq!(Vec::from_iter(sides.into_iter().flat_map(|side| side.commits)), ids);
+    }
+}

@@ -17,8 +17,8 @@ pub struct Side {
     pub value: Option<Bytes>,
     /// The replicas that wrote it, where known, in order of name.
     pub authors: Vec<String>,
-    /// The commits that wrote it, where known, oldest first. A list of conflicts has whole ids, where the replica
-    /// knows them. The state of one key has the [short ids](CommitId::short) that are stored.
+    /// The commits that wrote it, where known, oldest first. A device knows only the [short ids](CommitId::short) of
+    /// other members' commits.
     pub commits: Vec<String>,
 }
 
@@ -182,6 +182,13 @@ impl State {
                 State::from_sides(sides).with_base(base)
             }
         }
+    }
+
+    /// This state with each side of a conflict relabelled. The values must stay.
+    pub(crate) fn try_map_sides<E>(self, map: impl FnMut(Side) -> Result<Side, E>) -> Result<State, E> {
+        let State::Conflict(sides) = self else { return Ok(self) };
+        let (sides, base) = PlainSides::from(sides);
+        Ok(State::Conflict((sides.into_iter().map(map).collect::<Result<Vec<_>, E>>()?, base).into()))
     }
 
     /// The one canonical state with these sides, whatever their order. It has no base.

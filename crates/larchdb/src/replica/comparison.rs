@@ -5,6 +5,7 @@ use std::sync::Arc;
 use larch_tree::{KeyRange, Link, Node, Nodes, Place};
 
 use super::Snapshot;
+use super::conflicts::Dating;
 use crate::Result;
 use crate::history::Update;
 
@@ -19,8 +20,11 @@ pub struct Comparison {
 impl Comparison {
     /// The keys in `range` that differ, ascending.
     pub fn updates(&self, range: KeyRange) -> impl Iterator<Item = Result<Update>> + Send {
+        let newer = std::cmp::max_by_key(&self.old.session, &self.new.session, |it| it.sequence());
         self.old.bounds.comparing(&self.new.bounds, range, move |range| {
-            self.old.head.working.diff(self, self.new.head.working, range)
+            let (updates, dating) =
+                (self.old.head.working.diff(self, self.new.head.working, range), Dating::default());
+            updates.map(move |update| dating.shown_update(newer, update?))
         })
     }
 }

@@ -11,6 +11,7 @@ use larch_tree::KeyRange;
 use serde::{Deserialize, Serialize};
 
 use super::arrivals::{Arrival, Order};
+use super::conflicts::Dating;
 use super::dates::arrival_at;
 use super::revision::require_commit;
 use super::{Replica, Snapshot, current};
@@ -83,9 +84,10 @@ impl CommitView {
     /// The [`updates`](CommitView::updates), each with whether it is provisional. On a van that is what the author
     /// expected of taking writes back. On a depot it counts a write that this depot merged after the commit.
     pub fn changes(&self, range: KeyRange) -> Result<impl Iterator<Item = Result<(Update, bool)>> + Send> {
-        let marks = self.held()?.marks;
+        let (marks, dating) = (self.held()?.marks, Dating::default());
         Ok(self.updates_working_out(range, Mark::depends_on_others)?.map(move |found| {
             let (update, is_reordered) = found?;
+            let update = dating.shown_update(&self.session, update)?;
             let mark = if self.is_known { None } else { Mark::of(&self.session, marks, &update.key)? };
             Ok((update, is_reordered || mark.is_some_and(|mark| !mark.targets().is_empty())))
         }))
@@ -93,7 +95,8 @@ impl CommitView {
 
     /// The [`updates`](CommitView::updates) as its author's branch showed them, which is what its id covers.
     pub fn updates_as_made(&self, range: KeyRange) -> Result<impl Iterator<Item = Result<Update>> + Send> {
-        Ok(self.updates_working_out(range, |_| false)?.map_ok(|(update, _)| update))
+        let (made, dating) = (self.updates_working_out(range, |_| false)?, Dating::default());
+        Ok(made.map(move |found| dating.shown_update(&self.session, found?.0)))
     }
 
     /// What a cherry-pick repeats: the values that the author saved, and the true results of its withdrawals.

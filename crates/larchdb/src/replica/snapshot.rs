@@ -10,6 +10,7 @@ use larch_store::Session;
 use larch_tree::{Coverage, Hash, KeyRange, Tree};
 
 use super::Cursor;
+use super::conflicts::Dating;
 use super::coverage::Bounds;
 use super::rescue::unsure::Unsure;
 use crate::history::{BranchHead, CommitId, Guesses, MainlineId, Sides, Sight, State, Update, Version};
@@ -179,7 +180,10 @@ impl Snapshot {
     /// The key's value, or the sides of its conflict.
     pub fn state(&self, key: impl AsRef<[u8]>) -> Result<State> {
         self.check_not_lost(key.as_ref())?;
-        self.head.working.state(&self.session, key.as_ref())
+        match self.head.working.state(&self.session, key.as_ref())? {
+            settled @ State::Settled(_) => Ok(settled),
+            conflict => Dating::default().shown(&self.session, conflict),
+        }
     }
 
     /// This version without its saves, and without the commits that this replica's mainline lacks. Its
@@ -346,7 +350,9 @@ impl Snapshot {
     ) -> impl Iterator<Item = Result<Update>> + Send {
         let newer = if new.session.sequence() >= self.session.sequence() { new } else { self };
         self.bounds.comparing(&new.bounds, range, move |range| {
-            self.head.working.diff(&newer.session, new.head.working, range)
+            let (updates, dating) =
+                (self.head.working.diff(&newer.session, new.head.working, range), Dating::default());
+            updates.map(move |update| dating.shown_update(&newer.session, update?))
         })
     }
 }

@@ -72,7 +72,7 @@ impl Story {
                     let branch = if verb == "resolve" { branch.resolving() } else { branch };
                     let edit = Edit { key: KEY.into(), value: value(word).map(Into::into) };
                     if let ["as", name] = name {
-                        self.commits.insert((*name).into(), commit_edit(&branch, edit).short());
+                        self.commits.insert((*name).into(), commit_edit(&branch, edit).to_string());
                     } else {
                         branch.save([edit]).unwrap();
                         branch.commit("").unwrap();

@@ -7,8 +7,9 @@ use larch_store::Session;
 use parking_lot::Mutex;
 
 use crate::replica::current;
+use crate::replica::rescue::unless_damaged;
 use crate::tables::COMMITS;
-use crate::{CommitId, Result, Side};
+use crate::{CommitId, Result, Side, State, Update};
 
 const MOST_REMEMBERED: usize = 100_000;
 
@@ -39,11 +40,21 @@ impl Dating {
     /// `side` with its commits named as everywhere else. A conflict stores only their starts.
     pub fn with_whole_ids(&self, session: &Session, mut side: Side) -> Result<Side> {
         for commit in &mut side.commits {
-            if let Some((id, _)) = self.find(session, commit)? {
+            if let Some((id, _)) = unless_damaged(self.find(session, commit))?.flatten() {
                 *commit = id.to_string();
             }
         }
         Ok(side)
+    }
+
+    /// The same for each side of `state`. It is only for showing: replicas must store the very same bytes.
+    pub fn shown(&self, session: &Session, state: State) -> Result<State> {
+        state.try_map_sides(|side| self.with_whole_ids(session, side))
+    }
+
+    /// The same for both states.
+    pub fn shown_update(&self, session: &Session, Update { key, old, new }: Update) -> Result<Update> {
+        Ok(Update { key, old: self.shown(session, old)?, new: self.shown(session, new)? })
     }
 }
 

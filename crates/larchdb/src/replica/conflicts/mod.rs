@@ -6,6 +6,7 @@ mod index;
 mod resolving;
 mod stored;
 
+pub(super) use dating::Dating;
 pub use filter::ConflictFilter;
 #[cfg(feature = "http")]
 pub(crate) use index::ConflictIndex;

@@ -11,6 +11,7 @@ use larch_store::Session;
 use serde::{Deserialize, Serialize};
 
 use self::merges::{After, Merges};
+use super::conflicts::Dating;
 use super::log::Log;
 use super::{LogEntry, Snapshot};
 use crate::history::{
@@ -228,6 +229,9 @@ impl Writes<'_> {
             After::Unknown => (None, true),
             _ => (None, is_provisional),
         };
+        let dating = Dating::default();
+        let update = dating.shown_update(session, update)?;
+        let merged = merged.map(|state| dating.shown(session, state)).transpose()?;
         Ok(Some(KeyWrite { entry, update, is_provisional, merged }))
     }
 
