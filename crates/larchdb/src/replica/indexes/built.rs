@@ -9,10 +9,10 @@ use std::path::Path;
 use bytes::Bytes;
 use larch_index::{Run, RunWriter, Subject, survey};
 use larch_store::Session;
-use larch_tree::{Coverage, Difference, Edit, Hash, KeyRange, Tree};
+use larch_tree::{Coverage, Difference, Edit, Hash, Tree};
 use serde::{Deserialize, Serialize};
 
-use super::finding::Ranges;
+use super::scan::Scan;
 use super::{Progress, Wanted};
 use crate::history::BranchHead;
 use crate::tables::Stored;
@@ -23,7 +23,6 @@ const KEYS_PER_STRAY: u64 = 64;
 const LEAST_STRAYS: u64 = 4096;
 /// A run of strays is merged with the one before, unless that is so many times as large. A search reads every run.
 const RUN_GROWTH: u64 = 8;
-const SAMPLED_KEYS: u64 = 1024;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Built {
@@ -62,18 +61,9 @@ impl Built {
         progress: Progress,
     ) -> Result<Built> {
         let (session, contents) = (version.nodes(), version.version().contents);
-        let mut ranks = Vec::new();
-        for range in keys.ranges() {
-            let end = contents.count(session, KeyRange { end: range.end.clone(), ..KeyRange::ALL })?;
-            ranks.push(end - contents.count(session, range)?..end);
-        }
-        let count: u64 = ranks.iter().map(|ranks| ranks.end - ranks.start).sum();
-        let step = count.div_ceil(SAMPLED_KEYS).max(1);
-        let sample = ranks.into_iter().flat_map(|ranks| ranks.step_by(step as usize));
-        let sample = sample.map(|rank| Ok(contents.select_many(session, &[rank])?.remove(0).1));
-        let (source, mut writer) =
-            (Ranges::all_of(version, keys.clone()), RunWriter::new(session, spill_dir));
-        survey(subject, &source, (sample, 1.0 / step as f64), &mut writer, progress)?;
+        let (nodes, mut writer) = (session.scanning(), RunWriter::new(session, spill_dir));
+        let scan = Scan::of(&nodes, contents, keys)?;
+        survey(subject, &scan, scan.sample(), &mut writer, progress)?;
         let mut built = Built {
             subject: subject.clone(),
             keys: keys.clone(),
@@ -86,7 +76,7 @@ impl Built {
         };
         built = built.clone().following(session, newest, spill_dir, progress)?.unwrap_or(built);
         built.note_mainline(session, built.mainline)?;
-        built.allowance = built.strays() + count / KEYS_PER_STRAY + LEAST_STRAYS;
+        built.allowance = built.strays() + scan.count() / KEYS_PER_STRAY + LEAST_STRAYS;
         Ok(built)
     }
 

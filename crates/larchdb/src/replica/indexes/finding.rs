@@ -71,7 +71,7 @@ pub struct Match {
 }
 
 /// Some keys of a version, which all cores can read at once.
-pub(super) struct Ranges {
+struct Ranges {
     version: Snapshot,
     keys: Coverage,
     /// Those of them that no index has narrowed.
@@ -81,7 +81,7 @@ pub(super) struct Ranges {
 }
 
 impl Ranges {
-    pub(super) fn all_of(version: &Snapshot, keys: Coverage) -> Ranges {
+    fn all_of(version: &Snapshot, keys: Coverage) -> Ranges {
         Ranges { version: version.skipping_gaps(), scanned: keys.clone(), keys, cuts: Vec::new() }
     }
 

@@ -2,6 +2,7 @@
 
 mod built;
 mod finding;
+mod scan;
 mod strays;
 
 use std::io;
