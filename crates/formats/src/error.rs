@@ -81,8 +81,12 @@ impl From<Error> for larch_tree::Error {
 /// The start of `text`, short enough for a message.
 pub fn excerpt(text: &[u8]) -> String {
     const LENGTH: usize = 60;
-    let start = String::from_utf8_lossy(&text[..text.len().min(LENGTH)]);
-    if text.len() > LENGTH { format!("{start}...") } else { start.into_owned() }
+    // `text` may have been cut inside a letter too.
+    let rest_of_letter = |text: &[u8]| text.iter().take(3).take_while(|&&byte| byte >> 6 == 0b10).count();
+    let (cut, first) = (text.len().min(LENGTH), rest_of_letter(text));
+    let end = cut + rest_of_letter(&text[cut..]);
+    let start = String::from_utf8_lossy(&text[first..end]);
+    if text.len() > end { format!("{start}...") } else { start.into_owned() }
 }
 
 /// Some rows of a file: how many, and where the first few are.

@@ -71,6 +71,19 @@ fn bad_features_are_named() {
 }
 
 #[test]
+fn a_fault_is_quoted_in_whole_letters() {
+    for shift in ["", "a", "ab"] {
+        let name = format!("{}{shift}", "東".repeat(30));
+        let file = format!(r#"{{"ML":"{name}","a":oops,"b":"{name}"}}"#);
+        let message = try_read(file.as_bytes(), &keyed("ML")).unwrap_err();
+        assert!(
+            message.contains("東") && message.contains("oops") && !message.contains('\u{fffd}'),
+            "{message}"
+        );
+    }
+}
+
+#[test]
 fn a_missing_number_from_python_is_null() {
     let read = edits(r#"{"ML":"NaN","a":NaN,"b":"\"NaN"}"#, &keyed("ML"));
     assert_eq!(read, puts(&[("NaN", r#"{"ML":"NaN","a":null,"b":"\"NaN"}"#)]));

@@ -397,3 +397,32 @@ fn tables_leave_lineage_out_and_no_replace_deletes_it() {
         assert_eq!(done.saved.root(), root);
     }
 }
+
+#[test]
+fn a_file_of_children_takes_the_options_that_its_refusal_advises() {
+    let scratch = crate::cli_support::Scratch::with_depot();
+    scratch.ok("put 7 orchard");
+    scratch.write("halves.csv", "lot,area\n7E,2\n7W,3\nTotal,5\n");
+    scratch.fails(4, "supersede 7 --with halves.csv --key lot", "--totals");
+    scratch.ok("supersede 7 --with halves.csv --key lot --totals skip");
+    let keys = scratch.json("scan").into_iter().map(|row| row["key"].as_str().unwrap().to_owned());
+    assert_eq!(keys.collect_vec(), [&lineage("7"), "7E", "7W"]);
+}
+
+#[test]
+fn deleting_a_settled_lineage_ends_its_holes_and_a_late_rival_still_conflicts() {
+    let fleet = Fleet::with_keys(0);
+    let main = home(&fleet.depot);
+    main.put("7", "ab").unwrap();
+    let late = fleet.depot.create_branch("late", "main").unwrap();
+    main.supersede(["7"], [("7A", "a"), ("7B", "b")]).unwrap();
+    fleet.depot.integrate().unwrap();
+    assert_eq!(main.delete("7B").unwrap().land().unwrap().holes, ["7B".into()].into());
+    let after = main.delete(lineage("7")).unwrap();
+    assert_eq!(
+        (after.land().unwrap(), after.len(), text(&after, "7A").unwrap()),
+        (Land::default(), 1, "a".into())
+    );
+    late.supersede(["7"], [("7C", "ab")]).unwrap();
+    assert!(main.merge("late").unwrap().state(lineage("7")).unwrap().is_conflict());
+}

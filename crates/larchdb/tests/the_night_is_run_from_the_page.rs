@@ -230,6 +230,23 @@ fn the_list_is_filtered_counted_and_paged() {
 }
 
 #[test]
+fn a_long_list_is_counted_only_once_that_is_asked_for() {
+    let served = Served::new();
+    let save = |side| (0..10_001).map(move |it| Edit::put(key(it), format!(r#"{{"use":{side}}}"#)));
+    served.replica.create_branch("survey", "main").unwrap().save(save(1)).unwrap();
+    home(&served.replica).save(save(2)).unwrap();
+    home(&served.replica).merge("survey").unwrap();
+    let page = |path: &str| served.client.ok(&format!("GET /{path}")).text();
+    let first = page("conflicts");
+    assert_has(&words_of(&first), &["10,001 open conflicts", "1 to 25", &key(24)]);
+    assert!(!first.contains("By field"));
+    let counts = first.split_once("\">Count them").unwrap().0.rsplit_once('"').unwrap().1;
+    for path in [counts, "conflicts"] {
+        assert_has(&words_of(&page(path)), &["10,001 open conflicts", "use 10,001", &key(24)]);
+    }
+}
+
+#[test]
 fn a_side_is_kept_only_from_this_page_with_the_full_token_and_as_it_was_shown() {
     let (served, other) = (Served::new(), Served::new());
     served.replica.create_branch("late", "main").unwrap().put("k", "a").unwrap();

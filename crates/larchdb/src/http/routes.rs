@@ -94,22 +94,28 @@ const FORMAT: Parameter = parameter(
 );
 const ENCODING: Parameter = parameter("encoding", Text, "Such as windows-1252");
 const LAYER: Parameter = parameter("layer", Text, "Which layer of a GeoPackage to read, if it has several");
-const SUPERSEDE: &[Parameter] = &[
-    BRANCH,
-    parameter("old", RequiredText, "The keys that are split or joined, as a JSON list"),
-    parameter("key", Text, "The field or pattern that identifies each record"),
-    FORMAT,
-    ENCODING,
-    LAYER,
-];
-const IMPORT: &[Parameter] = &[
-    BRANCH,
+const SUPERSEDE: &[Parameter] =
+    &[BRANCH, parameter("old", RequiredText, "The keys that are split or joined, as a JSON list")];
+const READING: &[Parameter] = &[
     FORMAT,
     parameter(
         "key",
         Text,
         "The field that identifies each record, or a pattern such as roads/{TOWN}/{ID}. The whole record is then the value",
     ),
+    parameter("keep", OneOf(&["first", "last"]), "Which of the records that share an id to keep"),
+    parameter("skip_missing", Flag, "Leave out records that have no id"),
+    parameter(
+        "totals",
+        OneOf(&["skip", "keep"]),
+        "What to do with a CSV row whose id is a word such as Total",
+    ),
+    parameter("as_text", Flag, "Store each record just as the file has it, with CSV cells as text"),
+    ENCODING,
+    LAYER,
+];
+const IMPORT: &[Parameter] = &[
+    BRANCH,
     parameter("replace", Flag, "Delete the keys that the file lacks and its export showed, in the range"),
     parameter("force", Flag, "Replace even if that deletes most of the range"),
     parameter("dry_run", Flag, "Report what would happen, and save nothing"),
@@ -135,16 +141,6 @@ const IMPORT: &[Parameter] = &[
     ),
     parameter("name", Text, "What messages call the file"),
     SETTLES,
-    parameter("keep", OneOf(&["first", "last"]), "Which of the records that share an id to keep"),
-    parameter("skip_missing", Flag, "Leave out records that have no id"),
-    parameter(
-        "totals",
-        OneOf(&["skip", "keep"]),
-        "What to do with a CSV row whose id is a word such as Total",
-    ),
-    parameter("as_text", Flag, "Store each record just as the file has it, with CSV cells as text"),
-    ENCODING,
-    LAYER,
 ];
 const CHECKOUT: &[Parameter] = &[
     BRANCH,
@@ -190,6 +186,8 @@ const VANS: &[Parameter] = &[
 ];
 const SKIP: Parameter = parameter("skip", Number, "Leave out this many");
 const NOTICE: Parameter = parameter("notice", Number, "Say what came of the decision that has this number");
+const COUNT: Parameter =
+    parameter("count", Flag, "Count by author, field and date, even if that takes a while");
 const PAGE_RANGE: &[Parameter] = &[RANGE[0], RANGE[1]];
 const HELD_PAGE: &[Parameter] =
     &[parameter("commit", Text, "Show this commit, with its edits"), RANGE[1], SKIP, NOTICE];
@@ -295,9 +293,9 @@ pub const ROUTES: &[Route] = &[
         .is("root", "Version", "Name a version"),
     route("POST", "/v1/save", Whole(write::save), &[&[BRANCH, SETTLES]]).taking(Takes::File)
         .is("save", "Imported", "Save rows of JSON Lines, all or none"),
-    route("POST", "/v1/import", Whole(write::import), &[IMPORT, RANGE]).taking(Takes::File)
+    route("POST", "/v1/import", Whole(write::import), &[IMPORT, READING, RANGE]).taking(Takes::File)
         .is("import", "Imported", "Save a JSON Lines, CSV, GeoJSON or GeoPackage file of any size, all or none"),
-    route("POST", "/v1/supersede", Whole(write::supersede), &[SUPERSEDE]).taking(Takes::File)
+    route("POST", "/v1/supersede", Whole(write::supersede), &[SUPERSEDE, READING]).taking(Takes::File)
         .is("supersede", "Saved", "Replace old keys with a file's records, and note their lineage"),
     route("GET", "/v1/checkout", Whole(working_copy::checkout), &[CHECKOUT, RANGE])
         .is("checkout", GEOPACKAGE, "Make a working copy of a range's features"),
@@ -383,7 +381,7 @@ pub const ROUTES: &[Route] = &[
         .is("held_page", "text/html", "The status page's list of held work, or one held commit"),
     route("POST", "/held", Whole(page::held::decide), &[]).open_to(Audience::Browsers).taking(Takes::Form)
         .is("held_form", "text/html", "Accept or reject from the status page"),
-    route("GET", "/conflicts", Whole(page::conflicts::list), &[PAGE_RANGE, CONFLICTS, &[NOTICE]]).open_to(Audience::Browsers)
+    route("GET", "/conflicts", Whole(page::conflicts::list), &[PAGE_RANGE, CONFLICTS, &[NOTICE, COUNT]]).open_to(Audience::Browsers)
         .is("conflicts_page", "text/html", "The status page's list of conflicts"),
     route("POST", "/conflicts", Whole(page::conflicts::resolve), &[PAGE_RANGE, CONFLICTS]).open_to(Audience::Browsers).taking(Takes::Form)
         .is("conflicts_form", "text/html", "Resolve from the status page"),

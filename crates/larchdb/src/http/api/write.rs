@@ -8,6 +8,7 @@ use crate::Error;
 use crate::files::{IfStale, ImportOptions};
 use crate::http::call::Call;
 use crate::http::problem::Outcome;
+use crate::http::query::Query;
 use crate::http::row_conditions;
 use crate::rows::Row;
 
@@ -38,16 +39,7 @@ pub fn save(call: &mut Call) -> Outcome {
 
 pub fn import(call: &mut Call) -> Outcome {
     let query = &call.query;
-    let options = ReadOptions {
-        format: query.parsed("format"),
-        key: query.parsed("key"),
-        keep: query.text("keep").map(|word| if word == "first" { Keep::First } else { Keep::Last }),
-        skip_missing: query.flag("skip_missing"),
-        encoding: query.parsed("encoding"),
-        totals: query.parsed("totals"),
-        as_text: query.flag("as_text"),
-        layer: query.parsed("layer"),
-    };
+    let options = read_options(query);
     let mut bounds = ["prefix", "from", "after", "to"].into_iter().filter_map(|name| query.bytes(name));
     ImportOptions::check_bounds(bounds.any(|bound| bound.is_empty()))?;
     let how = ImportOptions {
@@ -68,12 +60,23 @@ pub fn supersede(call: &mut Call) -> Outcome {
     let (query, branch) = (&call.query, call.branch()?);
     let old: Vec<String> = serde_json::from_str(query.required("old")?)
         .map_err(|_| Error::Invalid(r#"old is a JSON list of keys, such as ["7","8"]"#.into()))?;
-    let (key, encoding, layer) = (query.parsed("key"), query.parsed("encoding"), query.parsed("layer"));
-    let options =
-        ReadOptions { format: query.parsed("format"), key, encoding, layer, ..ReadOptions::default() };
+    let options = read_options(query);
     let (_, version) =
         crate::files::supersede(&branch, &old.into_iter().map_into().collect_vec(), read(call, &options)?)?;
     Ok(saved(Row::new(), &branch, &version))
+}
+
+fn read_options(query: &Query) -> ReadOptions {
+    ReadOptions {
+        format: query.parsed("format"),
+        key: query.parsed("key"),
+        keep: query.text("keep").map(|word| if word == "first" { Keep::First } else { Keep::Last }),
+        skip_missing: query.flag("skip_missing"),
+        encoding: query.parsed("encoding"),
+        totals: query.parsed("totals"),
+        as_text: query.flag("as_text"),
+        layer: query.parsed("layer"),
+    }
 }
 
 fn read(call: &mut Call, options: &ReadOptions) -> larch_formats::Result<Import> {

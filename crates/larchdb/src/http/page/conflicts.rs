@@ -30,7 +30,7 @@ pub fn list(call: &mut Call) -> Outcome {
     let (facts, seal) = (Facts::of(call)?, Seal::for_page(call)?);
     let version = &facts.status.branch.skipping_gaps();
     let (search, from) = (Search::of(call).respelt(version)?, call.query.bytes("from"));
-    let Found { summary, mut keys, skipped, neighbours: [previous, mut next] } =
+    let Found { summary, is_counted, mut keys, skipped, neighbours: [previous, mut next] } =
         search.run(call, version, from)?;
     let back = search.link(from);
     let articles = in_brief(version, &keys, seal.as_ref().map(|seal| (seal, &back[..])))?;
@@ -56,7 +56,9 @@ pub fn list(call: &mut Call) -> Outcome {
                 (field("since", "date", "From")) (field("until", "date", "Before"))
                 button { "Filter" }
             }
-            @if summary.conflicts > 0 {
+            @if !is_counted {
+                p { a href=(search.link_to_counts()) { "Count them by author, field and date" } }
+            } @else if summary.conflicts > 0 {
                 .facets {
                     (facet("By author", largest("author", &summary.authors), summary.authors.len()))
                     (facet("By field", largest("field", &summary.fields), summary.fields.len()))

@@ -12,6 +12,8 @@ use crate::{ConflictFilter, ConflictSummary, KeyRange, Snapshot, parse_time};
 
 pub const PER_PAGE: usize = 25;
 const MOST_SPELLINGS: usize = 16;
+/// A list that needs no more reading than this is counted unasked.
+const MOST_COUNTED_UNASKED: u64 = 10_000;
 const NAMES: [&str; 5] = ["prefix", "author", "field", "since", "until"];
 
 /// The filter as a form has it, where an empty field sets no test.
@@ -21,6 +23,8 @@ pub struct Search([Bytes; NAMES.len()]);
 /// One page of what passes a filter.
 pub struct Found {
     pub summary: ConflictSummary,
+    /// If not, the summary has only the total.
+    pub is_counted: bool,
     pub keys: Vec<Bytes>,
     /// How many come before it.
     pub skipped: usize,
@@ -52,7 +56,16 @@ impl Search {
 
     /// The address of its page that starts at `from`.
     pub fn link(&self, from: Option<&Bytes>) -> String {
-        let given = NAMES.into_iter().zip(&self.0).chain(from.map(|key| ("from", key)));
+        self.link_with(from.map(|key| ("from", key)))
+    }
+
+    /// The address of its first page, with the counts however long they take.
+    pub fn link_to_counts(&self) -> String {
+        self.link_with(Some(("count", &"true".into())))
+    }
+
+    fn link_with(&self, more: Option<(&'static str, &Bytes)>) -> String {
+        let given = NAMES.into_iter().zip(&self.0).chain(more);
         link("conflicts", &given.map(|(name, value)| (name, &value[..])).collect_vec())
     }
 
@@ -86,9 +99,18 @@ impl Search {
 
     /// The page that starts at `from`. If nothing is left from there on, it is the last page.
     pub fn run(&self, call: &Call, version: &Snapshot, from: Option<&Bytes>) -> Outcome<Found> {
-        let mut ranks = Vec::new();
-        let summary =
-            call.shared.conflicts.lock().search(version, &self.filter()?, |rank| ranks.push(rank))?;
+        let (filter, mut ranks) = (self.filter()?, Vec::new());
+        let (in_range, mut index) = (version.conflict_ranks(&filter.range)?, call.shared.conflicts.lock());
+        let is_counted = call.query.flag("count")
+            || !filter.is_only_a_range()
+            || index.unread(version, &in_range)? <= MOST_COUNTED_UNASKED;
+        let summary = if is_counted {
+            index.search(version, &filter, |rank| ranks.push(rank))?
+        } else {
+            ranks.extend(in_range);
+            ConflictSummary { conflicts: ranks.len() as u64, ..ConflictSummary::default() }
+        };
+        drop(index);
         let start = from.map_or(Bound::Unbounded, |key| Bound::Included(key.clone()));
         let first = version.conflict_ranks(&KeyRange { start, end: Bound::Unbounded })?.start;
         let skipped = match ranks.partition_point(|rank| *rank < first) {
@@ -102,6 +124,6 @@ impl Search {
         let mut keys = keys_at(&ranks[skipped..ranks.len().min(skipped + PER_PAGE + 1)])?;
         let next = if keys.len() > PER_PAGE { keys.pop() } else { None };
         let previous = keys_at(&ranks[skipped.saturating_sub(PER_PAGE)..][..skipped.min(1)])?.pop();
-        Ok(Found { summary, keys, skipped, neighbours: [previous, next] })
+        Ok(Found { summary, is_counted, keys, skipped, neighbours: [previous, next] })
     }
 }

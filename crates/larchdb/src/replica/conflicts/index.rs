@@ -116,6 +116,13 @@ impl ConflictIndex {
         Ok(summary)
     }
 
+    /// How many conflicts a search of those ranks would have to read.
+    #[cfg(feature = "http")]
+    pub fn unread(&self, version: &Snapshot, ranks: &Range<u64>) -> Result<u64> {
+        let unread = subtrees(version)?.into_iter().filter(|it| !self.parts.contains_key(&it.1.hash));
+        Ok(unread.filter(|it| has_some_of(it, ranks)).map(|(_, link)| link.count).sum())
+    }
+
     /// Reads the subtrees that have those ranks, and gives each with its first. It forgets those that `version` lacks.
     fn read(&mut self, version: &Snapshot, ranks: &Range<u64>) -> Result<Vec<(u64, Link)>> {
         if self.labels.0.len() > MOST_LABELS_KEPT {
@@ -124,7 +131,7 @@ impl ConflictIndex {
         let mut subtrees = subtrees(version)?;
         let kept = subtrees.iter().filter_map(|(_, link)| self.parts.remove_entry(&link.hash));
         self.parts = kept.collect();
-        subtrees.retain(|(first, link)| *first < ranks.end && ranks.start < first + link.count);
+        subtrees.retain(|it| has_some_of(it, ranks));
         let unread = subtrees.iter().map(|it| it.1).filter(|it| !self.parts.contains_key(&it.hash));
         let labels = Mutex::new(&mut self.labels);
         let read = |link: Link| Ok((link.hash, Part::read(version, link, &labels)?));
@@ -132,6 +139,10 @@ impl ConflictIndex {
         self.parts.extend(new);
         Ok(subtrees)
     }
+}
+
+fn has_some_of((first, link): &(u64, Link), ranks: &Range<u64>) -> bool {
+    *first < ranks.end && ranks.start < first + link.count
 }
 
 /// The largest subtrees of the conflicts that each make one part, ascending, with the rank of the first in each.
