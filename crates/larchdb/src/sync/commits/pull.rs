@@ -25,10 +25,8 @@ impl Node {
         loop {
             let has_room = pulls.len() < AT_ONCE;
             let next = peer.until(|| {
-                let mut state = peer.state();
-                // One that is offered again may be there now, although the answer on its way says that it is not.
-                let id = *state.wanted.iter().find(|id| !state.pulling.contains(id))?;
-                state.wanted.remove(&id);
+                let state = &mut *peer.state();
+                let id = state.wanted.take_next(&state.pulling)?;
                 state.pulling.insert(id);
                 Some(id)
             });
@@ -90,11 +88,13 @@ impl Node {
             return Ok(());
         }
         let _claim = self.claim(peer, id).await;
-        let (is_sought, mainline) = (self.is_sought(id), self.view().mainline);
-        let is_wanted = self.at_gate(move |gate| gate.hear_of(id, is_sought)).await?;
-        self.refresh().await?;
-        if !is_wanted {
+        // Every other depot offers the commit too, and each has waited for the first.
+        if self.view().inbox.contains_key(&id) {
             return Ok(());
+        }
+        let (is_sought, mainline) = (self.is_sought(id), self.view().mainline);
+        if !self.at_gate(move |gate| gate.hear_of(id, is_sought)).await? {
+            return self.refresh().await;
         }
         tracing::debug!(?id, peer = peer.name(), "a commit is fetched");
         tokio::select! { biased;
@@ -161,7 +161,7 @@ impl Node {
         sleep(LOOK_FOR_ACCEPTED_EVERY).await;
         for (id, author) in withheld {
             if !self.at_gate(move |gate| gate.bars(id, &author)).await? {
-                self.update_peer(peer, |state| state.withheld.remove(&id).map(|_| state.wanted.insert(id)));
+                self.update_peer(peer, |state| state.withheld.remove(&id).map(|_| state.wanted.add([&id])));
             }
         }
         Ok(())

@@ -59,7 +59,7 @@ impl Depot {
                 return Ok(lacking.is_empty());
             }
             asked = BTreeSet::from_iter(lacking);
-            self.update_peer(depot, |state| state.wanted.extend(&asked));
+            self.update_peer(depot, |state| state.wanted.add(&asked));
             self.until_pulled(depot).await?;
         }
     }

@@ -32,7 +32,20 @@ pub struct TheirSteps {
     pub(super) intended: u64,
 }
 
+impl TheirSteps {
+    /// The steps that it has taken, and then those that it has begun, which may be some of the same.
+    pub(super) fn commits_by_step(&self) -> impl Iterator<Item = &[CommitId]> {
+        let taken = self.plan.iter().map(|step| &step.commits[..]);
+        taken.chain(self.intents.iter().map(|intent| &intent.commits[..]))
+    }
+}
+
 impl PeerState {
+    /// In any other order, a depot that is behind could replay no step until it had the commits of nearly all.
+    pub(super) fn pull_in_order_of_steps(&mut self) {
+        self.wanted.put_first(self.steps.commits_by_step().flatten());
+    }
+
     /// How many commits its mainline will hold once the steps that it has begun are done.
     pub(super) fn commits_soon(&self) -> u64 {
         self.commits().max(self.steps.intended)
@@ -80,12 +93,16 @@ impl Depot {
         let merged = Vec::from_iter(plan.iter().flat_map(|step| &step.commits).chain(&merged_apart).copied());
         let key = depot.certificate.key();
         self.write(move |node| Gate::accept_on_word_of(&node.replica, key, &merged)).await?;
+        let view = self.view();
         self.update_peer(depot, |state| {
-            state.wanted.extend(plan.iter().flat_map(|step| &step.commits).chain(&merged_apart));
+            let merged = plan.iter().flat_map(|step| &step.commits).chain(&merged_apart);
+            state.wanted.add(merged.filter(|id| !view.inbox.contains_key(id)));
             (state.steps.plan, state.steps.merged_apart, state.steps.planned) =
                 (plan, merged_apart, Some((ours, theirs)));
             state.steps.planned_after_news = Some(news_heard);
+            state.pull_in_order_of_steps();
         });
+        self.coders.reconsider();
         Ok(())
     }
 

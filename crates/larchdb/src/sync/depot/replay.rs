@@ -72,12 +72,13 @@ impl Depot {
             for intent in intents {
                 state.steps.intended = intent.commits_after;
                 if intent.commits_after > view.commits {
-                    state.wanted.extend(intent.commits.iter().filter(|id| !view.inbox.contains_key(id)));
+                    state.wanted.add(intent.commits.iter().filter(|id| !view.inbox.contains_key(id)));
                     state.steps.intents.push_back(intent);
                 }
             }
             state.steps.intents.retain(|it| it.commits_after > view.commits);
             state.steps.intents.truncate(MOST_INTENTS);
+            state.pull_in_order_of_steps();
         });
         self.coders.reconsider();
     }
@@ -134,9 +135,9 @@ impl Depot {
 }
 
 impl Node {
-    /// Whether another depot is merging the commit already.
+    /// Whether another depot has merged the commit, or is merging it.
     pub(in crate::sync) fn is_intended(&self, id: CommitId) -> bool {
-        let names_it = |intent: &Intent| intent.commits.binary_search(&id).is_ok();
-        self.depots().iter().any(|depot| depot.state().steps.intents.iter().any(names_it))
+        let names_it = |commits: &[CommitId]| commits.binary_search(&id).is_ok();
+        self.depots().iter().any(|depot| depot.state().steps.commits_by_step().any(names_it))
     }
 }

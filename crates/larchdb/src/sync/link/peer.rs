@@ -14,6 +14,7 @@ use crate::history::{CommitId, Mainline, MainlineId};
 use crate::replica::custody::Mirrored;
 use crate::sync::commits::bases::HeldByPeer;
 use crate::sync::commits::ledgers::LastLedger;
+use crate::sync::commits::wanted::Wanted;
 use crate::sync::depot::plan::TheirSteps;
 use crate::sync::link::roster_news::ToldFacts;
 use crate::sync::step::Step;
@@ -60,7 +61,7 @@ pub struct PeerState {
     pub noted_mainline: Option<MainlineId>,
     pub noted_sought: Option<BTreeSet<CommitId>>,
     /// Commits to pull that have not been started, and those that have.
-    pub wanted: BTreeSet<CommitId>,
+    pub wanted: Wanted,
     pub pulling: BTreeSet<CommitId>,
     /// How much of the link's traffic had come when commits that travel as trees were last counted.
     pub counted_as_trees: u64,
