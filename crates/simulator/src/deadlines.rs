@@ -10,6 +10,7 @@ use crate::faults::Fault;
 use crate::lessons::{fleet, rehearse, then};
 use crate::scenario::Plan;
 use crate::trace;
+use crate::wire::Break;
 use crate::world::{Shared, World};
 
 const VANS: u64 = 4;
@@ -76,6 +77,33 @@ fn a_leader_that_freezes_costs_less_than_its_links_take_to_close() {
         then(world, 0.0, |it| it.pause(0, Duration::from_secs(60))).await;
         assert!(night(world).await < 15);
     });
+}
+
+/// A van asks the second depot for the dead leader's step, some seconds before that depot makes the same one.
+#[test]
+fn a_dead_leaders_van_finishes_its_step_at_a_depot_that_was_behind() {
+    const QUEUED: &str = "path: a step is queued";
+    rehearse(
+        || Plan { vans: 2, ..two_depots() },
+        0..4,
+        QUEUED,
+        async |world, _| {
+            let (leader, author, reader) = (0, 2, 3);
+            then(world, 30.0, |_| ()).await;
+            then(world, 30.0, |it| it.part_depots(Duration::from_secs(120))).await;
+            let queued = trace::count(QUEUED);
+            then(world, 0.0, |it| it.save_photos(author, 1, 20_000)).await;
+            then(world, 0.0, |it| it.work(author, Task::Commit)).await;
+            while trace::count(QUEUED) == queued {
+                then(world, 0.001, |_| ()).await;
+            }
+            then(world, 0.0, |it| it.pause(author, Duration::from_secs(6))).await;
+            then(world, 19.0, |it| it.stop(leader, Break::Reset)).await;
+            // A download with no source is given up after 20 s, and only then asked for afresh.
+            assert!(world.borrow().has_work_of(reader, author));
+            then(world, 0.0, |it| it.boot(leader)).await;
+        },
+    );
 }
 
 /// The depot with the lower name has fewer commits, so each has a reason to let the other lead.

@@ -89,6 +89,13 @@ impl Swarm {
         });
     }
 
+    /// Tells the peers that asked about a parcel too early that it has now been put on the shelf.
+    pub fn tell_of(&self, parcel: Parcel) {
+        if let Ok(layout) = Layout::of(parcel.bytes) {
+            self.step(|plan| plan.spread_whole(parcel, layout.pieces()));
+        }
+    }
+
     /// The bytes held and the bytes wanted, over the fetches since there last were none.
     pub fn progress(&self) -> (u64, u64) {
         self.0.plan.lock().progress()

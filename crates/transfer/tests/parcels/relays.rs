@@ -43,3 +43,15 @@ async fn a_parcel_is_unavailable_until_its_holder_writes_it() {
     depot.put(MB, 1);
     fetch.await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_depot_that_makes_a_parcel_after_it_was_asked_becomes_a_source() {
+    let (follower, van) = (Replica::new("depot-2"), Replica::new("van"));
+    let parcel = Replica::new("depot-1").put(MB, 1);
+    van.dial_at(&follower, 2.0, 50).await;
+    let fetch = van.swarm.fetch(parcel, "depot-1");
+    sleep(Duration::from_secs(5)).await;
+    follower.swarm.tell_of(follower.put(MB, 1));
+    fetch.await.unwrap();
+    van.assert_holds(parcel);
+}

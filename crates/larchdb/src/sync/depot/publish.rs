@@ -20,6 +20,8 @@ impl Depot {
         if let Some(Claim { commits, parcel, .. }) = self.view().head.map(|head| head.claim) {
             tracing::debug!(commits, took = ?started.elapsed(), "a step is published");
             self.state.pacing.lock().published(commits, parcel.map_or(0, |it| it.bytes), started.elapsed());
+            // A van that comes from a depot which was further on has asked for the step already.
+            parcel.inspect(|parcel| self.swarm.tell_of(*parcel));
         }
         Ok(())
     }

@@ -51,7 +51,10 @@ impl Depot {
                 }
                 let steps = chain[run.clone()].iter().map(|(_, step)| *step).collect::<Vec<_>>();
                 match self.write(move |node| node.join_steps(&steps)).await? {
-                    Some(joined) => drop(chain.splice(run.clone(), [(chain[run.start].0, joined)])),
+                    Some(joined) => {
+                        joined.claim.parcel.inspect(|parcel| self.swarm.tell_of(*parcel));
+                        chain.splice(run.clone(), [(chain[run.start].0, joined)]);
+                    }
                     None => drop(chain.drain(..run.end)),
                 }
             }
