@@ -60,15 +60,15 @@ def prepare() -> None:
         list(pool.map(work, vans))
 
 
-def follow(server: Server, total: int) -> tuple[Moves, float]:
-    """When the depot reached each number of commits, and its processor's seconds by the last."""
+def follow(server: Server, total: int) -> tuple[Moves, float, str]:
+    """When the depot reached each number of commits, and its processor's seconds and root at the last."""
     moves: Moves = []
     for event in map(json.loads, server.stdout or ()):
         if "commits" in event:
             moves.append((event["commits"], time.monotonic()))
             if event["commits"] >= total:
                 ticks = Path(f"/proc/{server.pid}/stat").read_text().split()[13:15]
-                return moves, sum(map(int, ticks)) / os.sysconf("SC_CLK_TCK")
+                return moves, sum(map(int, ticks)) / os.sysconf("SC_CLK_TCK"), event["root"]
     raise SystemExit("a depot stopped")
 
 
@@ -88,10 +88,10 @@ def night() -> None:
             of_depots.append(address)
             following.append(pool.submit(follow, server, len(vans) * given.commits))
         results = [it.result() for it in following]
-        if len({run(depot, "root", "main") for depot in depots}) > 1:
-            raise SystemExit("the depots did not end on one root")
-    everywhere = [move for moves, _ in results for move in moves if move[0] > 0]
-    for depot, (moves, spent) in zip(depots, results, strict=True):
+    if len({root for *_, root in results}) > 1:
+        raise SystemExit("the depots did not end on one root")
+    everywhere = [move for moves, *_ in results for move in moves if move[0] > 0]
+    for depot, (moves, spent, _) in zip(depots, results, strict=True):
         lag = max(next(at for has, at in moves if has >= commits) - first for commits, first in everywhere)
         took = moves[-1][1] - started
         print(f"{depot.name}: {took:.1f} s, {len(moves) - 1} steps, lag {lag:.1f} s, processor {spent:.1f} s")
