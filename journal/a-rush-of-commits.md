@@ -1,0 +1,33 @@
+# A rush of small commits
+
+**The problem.** In [the night of 20,000 devices](the-whole-fleet.md), one following depot fell a minute behind the leader, and took its vans and devices with it.
+`benches/rush.py` shows the same on one machine: 40 vans bring 200 commits each to four depots at once. All of them share six cores.
+
+## What the profile said
+
+No one thing was large. A depot spent about 3 ms of processor on each commit, and these were its shares.
+
+| Work | Share |
+|---|--:|
+| Reading the view, at every change | 14% |
+| Storing commits | 10% |
+| Joining steps for late vans | 6% |
+| Deciding what to offer to peers | 6% |
+| Encoding commits again for other depots | 5% |
+| Decoding them; merging; publishing | 5% each |
+
+So the lag was not a lack of speed. A follower fetched commits by id, and each of the leader's steps has commits from all over that order.
+
+## What changed
+
+A follower now fetches in the order of the other depot's steps. Three smaller changes went in with it, and were not timed apart: the view walks the old inbox beside the new, a link that waited for another to bring a commit no longer reads the store to find it there, and depots are found without a look at every van's link.
+
+The runs alternate, on a machine whose load was 160 to 340. Neither build had link-time optimisation.
+
+| | Before | After |
+|---|---|---|
+| The worst follower's lag, s | 21.5, 21.2, 16.0 | 2.8, 2.3 |
+| Until the last depot has every commit, s | 38.8, 41.6, 41.5 | 35.2, 34.6 |
+| The busiest depot's processor, s | 31.5, 25.9, 28.9 | 25.3, 24.6 |
+
+A third run of the new build gave no figures. The benchmark then compared the depots' `main`, which follows mainline a moment later, and found them apart. It now compares the mainlines.
