@@ -225,3 +225,8 @@ The depot keeps `A` both times. In 12 histories a plain write over such a view n
 
 That is the documented view, so `own_writes_show` was wrong, and could fail a sound run. It now excuses a kept side on a van's branch while such a commit may be pending there,
 and after a merge only if the rival's write is what shows. Reads of `main`, depots and checkpoints are judged as before. Eight doctored records show what it still refuses.
+
+## A depot's new key voids an invitation in mid-use
+
+Two turmoils failed because one operator gave a depot a new key between another's `invite` there and its use. The refusal was the documented one.
+The operator now asks for a new invitation, but only after that very refusal, and only if that depot has replaced its key since.

@@ -79,6 +79,8 @@ class Post:
     """Held alone by a client that must know which write it commits or undoes."""
     in_trouble: threading.Lock = field(default_factory=threading.Lock)
     copies: list[tuple[str, tuple[Path, float]]] = field(default_factory=list)
+    keys_replaced: int = 0
+    """A depot's new key voids its unused invitations."""
 
 
 class Fleet:

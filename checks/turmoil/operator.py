@@ -221,11 +221,13 @@ class Operator:
     def _redeem(
         self, replica: Replica, depot: Replica, flags: Sequence[str], use: Callable[[str, bytes], object]
     ) -> None:
-        """Tries again after kills and cuts, and with a new invitation after the depot's restore."""
+        """Tries again after kills and cuts, and invites again after the depot's restore or new key."""
+        post = self.fleet.posts[depot]
         deadline, life, invitation = time.monotonic() + PATIENCE, None, b""
         while True:
             if life != depot.life:
-                life, invitation = depot.life, self._at(depot, "invite", replica.name, *flags)
+                life, keys_replaced = depot.life, post.keys_replaced
+                invitation = self._at(depot, "invite", replica.name, *flags)
             is_killed = self.chance.random() < 0.4
             killer = threading.Timer(
                 self.chance.expovariate(20) if is_killed else PATIENCE, self._kill_clients, [replica]
@@ -239,6 +241,8 @@ class Operator:
                 is_final = is_final and "run this again" not in str(error)
                 if is_final and self.fleet.plot.restores_all_depots and self.fleet.has_lost_a_disk:
                     # A revocation that the depot had forgotten cancels its invitation on coming back.
+                    life = None
+                if "does not know the invitation" in str(error) and keys_replaced != post.keys_replaced:
                     life = None
                 if time.monotonic() > deadline or (is_final and life == depot.life):
                     raise
@@ -291,6 +295,7 @@ class Operator:
             self.drop_copies(replica)
             if replica.is_depot:
                 self.stage.secret(replica, "rekey")
+                self.fleet.posts[replica].keys_replaced += 1
             else:
                 self._redeem(
                     replica,
