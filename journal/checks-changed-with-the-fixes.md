@@ -230,3 +230,9 @@ and after a merge only if the rival's write is what shows. Reads of `main`, depo
 
 Two turmoils failed because one operator gave a depot a new key between another's `invite` there and its use. The refusal was the documented one.
 The operator now asks for a new invitation, but only after that very refusal, and only if that depot has replaced its key since.
+
+## A depot's sync can wait with no disk lost
+
+In one `fleet`, a depot's server was killed, and its `sync` with a second depot exited with 11. Its next, with the third, succeeded. Commits can overtake their parents,
+so the kill most likely left it two commits whose parent only the third depot had. That is an inference, since the record had no `status`.
+The rule allowed 11 only after a restore. In `fleet` it now also allows it between depots, and the scenario then claims that the depot lacks nothing which its peer had before the sync.

@@ -117,9 +117,11 @@ class Stage:
             self.hide(joiner)
         return joiner
 
-    def sync(self, replica: Replica, peer: Replica, link: Link | None = None) -> Event:
+    def sync(
+        self, replica: Replica, peer: Replica, link: Link | None = None, may_wait: bool = False
+    ) -> Event:
         address = link.address if link else f"127.0.0.1:{peer.port}"
-        return replica.run("sync", address, peer=peer.name, peer_life=peer.life)
+        return replica.run("sync", address, peer=peer.name, peer_life=peer.life, may_wait=may_wait)
 
     def keep_least(self, replica: Replica) -> None:
         replica.must("settings", "--version-days", "0", "--change-days", "0")

@@ -25,7 +25,7 @@ def nothing_fails_without_a_cause(record: Record) -> Iterator[str]:
         if event.end > first_failed_read and UNREADABLE_PARCEL.search(event.got.get("reason", "")):
             continue
         allowed = excused.get(event.replica, []) + ANSWERS.get(event.kind, [])
-        if event.kind == "sync" and event.end > first_restore:
+        if event.kind == "sync" and (event.end > first_restore or event.sent.get("may_wait")):
             # A restore can lose commits that later work was built on, and `sync` must then say that it waits.
             allowed = [*allowed, "waiting"]
         if event.kind in ("get", "scan"):

@@ -95,12 +95,23 @@ class Fleet:
     def _other_depot(self, replica: Replica) -> Replica:
         return self.random.choice([depot for depot in self.depots if depot is not replica])
 
+    def _sync(self, replica: Replica, depot: Replica) -> None:
+        """A kill or a cut can leave a depot with a commit whose parent only a third replica has."""
+        if not replica.is_depot or any(each.life for each in self.replicas):
+            self.stage.sync(replica, depot)
+            return
+        merged = {row["commit"] for row in depot.must("log", "-n", "1000000")}
+        if self.stage.sync(replica, depot, may_wait=True).outcome == "waiting":
+            missing = {it for waiting in replica.must("status")[0]["waiting"] for it in waiting["missing"]}
+            what = f"{replica.name} waits for nothing that {depot.name} had merged"
+            self.stage.record.claim(what, sorted(missing & merged), equals=[])
+
     def sync(self, replica: Replica) -> None:
         """A one-off `sync` beside the running server, with a look at both ends before and after."""
         depot = self._other_depot(replica)
         prefix = f"once/{replica.name}."
         CommandLine(depot).scan(prefix)
-        self.stage.sync(replica, depot)
+        self._sync(replica, depot)
         for each in (replica, depot):
             CommandLine(each).scan(prefix)
 
@@ -118,7 +129,7 @@ class Fleet:
             replica.stop()
             others = [depot for depot in self.depots if depot is not replica]
             for depot in others:
-                self.stage.sync(replica, depot)
+                self._sync(replica, depot)
             replica.serve()
             self._split({depot.name for depot in others})
             time.sleep(1)
@@ -140,7 +151,7 @@ class Fleet:
             replica.restore(None)
             for other in self.depots:
                 if other not in (replica, depot):
-                    self.stage.sync(depot, other)
+                    self._sync(depot, other)
             depot.must("revoke", replica.name)
             invitation = self.stage.invite(depot, replica)
             clone = replica.run("clone", f"127.0.0.1:{depot.port}", "--invite", "-", data=invitation)
