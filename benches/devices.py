@@ -129,7 +129,7 @@ def bytes_written() -> int:
 def measure_widening(stage: Stage, depot: Replica, first: str) -> None:
     for name, options in [("clone", []), ("widening", ["--first", first])]:
         van = stage.replica(name)
-        link, invitation = stage.link(van, depot, rate=2_500_000, delay=0.025), stage.invite(depot, van)
+        link, invitation = stage.link(van, depot, rate=250_000, delay=0.1), stage.invite(depot, van)
         before = bytes_written()
         with metered(name, link):
             van.must("clone", link.address, "--invite", "-", *options, data=invitation)

@@ -552,3 +552,32 @@ fn a_sync_repeats_neither_its_ranges_nor_its_own_edits() {
     tablet.sync(&serve(&second, &[]).address).unwrap();
     assert!(has(&second, 1, "elsewhere") && has(&tablet, 1, "elsewhere"));
 }
+
+#[test]
+fn edits_that_were_reverted_or_rejected_are_not_saved_again() {
+    for is_rejected in [false, true] {
+        let fleet = Fleet::with_keys(100);
+        let (tablet, second) = (device(&fleet, "tablet", &keys(0..10)), fleet.join("depot-2", Role::Depot));
+        home(&fleet.depot).put(key(0), "only on the first depot").unwrap();
+        fleet.sync(&tablet);
+        let hold = |members: &[&str]| {
+            let members = members.iter().map(|&name| name.into()).collect();
+            fleet.depot.review().set_policy(larchdb::ReviewPolicy { members, ..Default::default() }).unwrap()
+        };
+        hold(if is_rejected { &["tablet"] } else { &[] });
+        home(&tablet).save([1, 2].map(|it| Edit::put(key(it), "slip"))).unwrap();
+        let slip = home(&tablet).commit("").unwrap().unwrap();
+        fleet.sync(&tablet);
+        match is_rejected {
+            true => drop(fleet.depot.review().reject(slip, KeyRange::ALL, "a slip").unwrap()),
+            false => drop(home(&fleet.depot).revert(&slip.short()).unwrap()),
+        }
+        hold(&[]);
+        fleet.sync(&tablet);
+        home(&tablet).put(key(2), "good").unwrap();
+        fleet.sync(&tablet);
+        drop(fleet.served);
+        tablet.sync(&serve(&second, &[]).address).unwrap();
+        assert!(has(&second, 1, "value 1") && has(&second, 2, "good"), "{is_rejected}");
+    }
+}

@@ -52,3 +52,13 @@ fn withdrawing_an_original_does_not_bring_back_the_one_before() {
         "d2 put c; t1 sync d2; t1 put b; t1 commit; t1 put b; t1 post d2; t1 sync d1; v1 sync d1; v1 put b; v1 sync d1",
     );
 }
+
+#[test]
+fn a_deletion_outlasts_being_saved_again_where_the_key_is_absent() {
+    for history in [
+        "v1 put b; v1 sync d1; t1 sync d1; t1 delete b; t1 sync d2",
+        "t1 delete a; t1 sync d1; v1 sync d1; t1 put a; t1 round v1; t1 delete a; t1 sync d2",
+    ] {
+        assert_eq!(play_devices(history, false).err(), None, "{history}");
+    }
+}

@@ -26,7 +26,7 @@ const BEYOND_THE_LIMIT: &str = "c";
 const SAVED_AGAIN: &str = "no depot in reach";
 const WITHDRAWN: &str = "saved twice";
 /// Enough for edits to be saved again, for their originals to be sought, and for one of the two to be withdrawn.
-const MOST_ROUNDS: usize = 12;
+const MOST_ROUNDS: usize = 16;
 
 /// Plays a history, and then has all work reach everyone. Gives the kinds of thing that happened.
 pub fn play_devices(history: &str, is_verbose: bool) -> Checked<BTreeSet<String>> {
@@ -146,8 +146,16 @@ impl Field {
                 |it: &Machine| it.replica.status().map(|it| (it.mainline.origin().mainline, it.inbox.len()));
             let after: Vec<_> = self.machines.values().map(standing).try_collect()?;
             let is_level = after.iter().all(|it| *it == (after[0].0, 0));
-            if std::mem::replace(&mut before, after) == before && is_level {
+            if std::mem::replace(&mut before, after) != before {
+                continue;
+            } else if is_level {
                 return Ok(());
+            }
+            // Nobody may have the mainline under an original. Its edits were saved again, so this must lose none.
+            let (depot, awaited) = (&self.machines["d1"].replica, self.machines["d1"].awaited()?);
+            if !awaited.is_empty() {
+                depot.write_off(&awaited)?;
+                self.happened.insert("write-off".into());
             }
         }
         Err(Fault::Stuck.with(format!("{names:?} end with these mainlines and unmerged commits: {before:?}")))
@@ -164,7 +172,8 @@ impl Field {
         for entry in mainline.log()? {
             let LogEntry { id, summary, .. } = entry?;
             if summary.message.contains(SAVED_AGAIN) {
-                in_doubt.extend(self.record.overwritten_by(&summary.author));
+                in_doubt
+                    .extend(self.record.overwritten_by(&summary.author).chain(self.record.erased.clone()));
             }
             let kinds = [SAVED_AGAIN, WITHDRAWN].into_iter();
             self.happened.extend(kinds.filter(|it| summary.message.contains(it)).map(String::from));

@@ -19,7 +19,11 @@ pub type Shown = BTreeMap<&'static str, Values>;
 pub struct Record {
     /// The writes that nobody has replaced, by value: the key, and the branch that has them.
     standing: BTreeMap<String, (String, String)>,
-    /// Each value with the branches that replaced it, unless it was a crew's own and they wrote another.
+    /// What each write replaced, itself or by way of its crew's earlier ones, which may be in the same commit.
+    replaced: BTreeMap<String, Values>,
+    /// The same for all deletions.
+    pub erased: Values,
+    /// Each value with the other branches that replaced it.
     overwritten: BTreeSet<(String, String)>,
     deleted: BTreeSet<String>,
     written: usize,
@@ -67,13 +71,21 @@ impl Record {
     }
 
     pub fn note_write(&mut self, branch: &str, key: &str, value: Option<String>, seen: &Values) {
+        let mut replaced = seen.clone();
         for old in seen {
             let is_own = self.standing.remove(old).is_some_and(|(_, writer)| writer == branch);
-            self.overwritten.extend((!is_own || value.is_none()).then(|| (old.clone(), branch.into())));
+            self.overwritten.extend((!is_own).then(|| (old.clone(), branch.into())));
+            replaced.extend(self.replaced.get(old).filter(|_| is_own).into_iter().flatten().cloned());
         }
         match value {
-            Some(value) => _ = self.standing.insert(value, (key.into(), branch.into())),
-            None => _ = self.deleted.insert(key.into()),
+            Some(value) => {
+                self.replaced.insert(value.clone(), replaced);
+                self.standing.insert(value, (key.into(), branch.into()));
+            }
+            None => {
+                self.erased.extend(replaced);
+                self.deleted.insert(key.into());
+            }
         }
     }
 

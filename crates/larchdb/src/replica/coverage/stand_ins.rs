@@ -5,20 +5,19 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use itertools::Itertools;
 use larch_store::Session;
-use larch_tree::{Edit, Tree};
+use larch_tree::{Edit, KeyRange, Tree};
 use serde::{Deserialize, Serialize};
 
-use crate::history::{
-    CommitId, HeldCommit, Ledger, Mark, Purpose, Reason, Side, State, Update, held, plain_record,
-};
+use crate::history::{CommitId, HeldCommit, Ledger, Mark, Purpose, Reason, Update, plain_record};
 use crate::replica::{HeadEdit, Locked, current};
 use crate::streams::batches;
 use crate::tables::{COMMITS, STAND_INS};
 use crate::{Error, Replica, Result};
 
-/// The commit that holds an original's edits again. There is none if mainline had those values already.
+/// The commit that holds an original's edits again. There is none if none had to be repeated.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct StandIn(pub Option<CommitId>);
 
@@ -28,8 +27,8 @@ plain_record!(StandIn);
 #[derive(Default)]
 pub struct Originals {
     pub unmerged: BTreeSet<CommitId>,
-    /// Those that have merged, each with the stand-in that repeats it.
-    pub repeated: BTreeMap<CommitId, CommitId>,
+    /// Those that have merged, each with any stand-in that repeats it.
+    pub repeated: BTreeMap<CommitId, Option<CommitId>>,
 }
 
 impl Originals {
@@ -42,9 +41,7 @@ impl Originals {
         for (&id, first) in all.iter().filter(|(id, _)| !found.unmerged.contains(id)) {
             // A stand-in may have been saved again in its turn.
             let mut line = std::iter::successors(first.0, |id| all.get(id)?.0);
-            found
-                .repeated
-                .extend(line.find(|id| !found.unmerged.contains(id)).map(|stand_in| (id, stand_in)));
+            found.repeated.insert(id, line.find(|id| !found.unmerged.contains(id)));
         }
         Ok(found)
     }
@@ -55,53 +52,6 @@ impl Originals {
     }
 }
 
-/// Commits the edits of each `stranded` commit again.
-pub(super) fn save_again(edit: &mut HeadEdit, stranded: &BTreeSet<CommitId>) -> Result<()> {
-    let session = &edit.session.clone();
-    let marks = stranded.iter().map(|&id| held(session, id).map(|it| (id, it.marks)));
-    let marked: Vec<_> = marks.filter_ok(|(_, marks)| !marks.is_empty()).try_collect()?;
-    stranded.iter().try_for_each(|&original| {
-        // A write that the crew put back must not conflict with anyone, so both are left out.
-        let cancels_out = |key: &[u8]| {
-            for &(id, marks) in &marked {
-                if let Some(Mark::PutBack(targets)) = Mark::of(session, marks, key)?
-                    && (id == original || targets.contains(&original))
-                    && targets.iter().all(|it| stranded.contains(it))
-                {
-                    return Ok(true);
-                }
-            }
-            Ok(false)
-        };
-        stand_in_for(edit, original, cancels_out)
-    })
-}
-
-/// The edits are as a cherry-pick would make them, and also replace the sides that `original` had replaced.
-fn stand_in_for(
-    edit: &mut HeadEdit,
-    original: CommitId,
-    cancels_out: impl Fn(&[u8]) -> Result<bool>,
-) -> Result<()> {
-    let device = edit.replica;
-    // All deletions look alike, so another crew's counts as seen only by its commits.
-    let was_shown = |side: &Side, old: &State| {
-        side.value.is_some()
-            || side.authors == [device.name()]
-            || old.is_conflict() && old.sides(None).contains(side)
-    };
-    let commit = device.show(&original.to_string())?;
-    let updates = commit
-        .updates_to_repeat()?
-        .map(|update| update.and_then(|it| Ok((!cancels_out(&it.key)?).then_some(it))));
-    edit.pick_replacing(updates.flatten_ok(), was_shown)?;
-    let message = format!("The edits of {}, whose mainline no depot in reach had", original.short());
-    let reason = Reason { message, purpose: Purpose::standing_in_for(&[original]) };
-    let stand_in = edit.head.has_saves().then(|| edit.commit(reason, Vec::new())).transpose()?;
-    STAND_INS.set(&mut edit.batch, &original, &StandIn(stand_in));
-    Ok(())
-}
-
 /// For each original that has merged, withdraws its stand-in. On a key where a write has replaced only the stand-in, it
 /// withdraws the original instead, and the earlier ones, which would come back.
 pub fn withdraw_repeats(device: &Replica, branch: &Locked) -> Result<()> {
@@ -110,29 +60,42 @@ pub fn withdraw_repeats(device: &Replica, branch: &Locked) -> Result<()> {
     edit.follow(current(session)?.mainline, &[])?;
     edit.seal("")?;
     let (shown, mut replaced) = (edit.head.sealed, Tree::EMPTY);
-    for (original, stand_in) in
-        Originals::read(session, edit.head.mainline.ledger)?.repeated.into_iter().rev()
-    {
-        let change = COMMITS.get(session, &stand_in)?.map(|held| held.change).unwrap_or_default();
-        let mut marks = BTreeMap::from([(stand_in, Tree::EMPTY), (original, Tree::EMPTY)]);
-        for batch in batches(change.updates(session), Update::weight) {
-            let mut needless = Vec::new();
-            for Update { key, .. } in batch? {
-                let sides = shown.state(session, &key)?.sides(None);
-                let is_a_side = |id: CommitId| sides.iter().any(|side| side.commits.contains(&id.short()));
-                let is_replaced =
-                    is_a_side(original) && !is_a_side(stand_in) || replaced.get(session, &key)?.is_some();
-                needless.push((key, if is_replaced { original } else { stand_in }));
-            }
-            let more = needless.iter().filter(|(_, id)| *id == original);
-            replaced = replaced.apply(session, more.map(|(key, _)| Ok(Edit::put(key.clone(), ""))))?;
-            for (&id, marks) in &mut marks {
-                let own = needless.iter().filter(|(_, it)| *it == id);
-                *marks =
-                    Mark::add(session, *marks, own.map(|(key, _)| (key.clone(), Mark::Withdraw(vec![id]))))?;
+    let ledger = edit.head.mainline.ledger;
+    let withdrawals = own_withdrawals(&edit)?;
+    for (original, stand_in) in Originals::read(session, ledger)?.repeated.into_iter().rev() {
+        let withdraw = |marks: Tree, id: CommitId, keys: Vec<Bytes>| {
+            Mark::add(session, marks, keys.into_iter().map(|key| (key, Mark::Withdraw(vec![id]))))
+        };
+        let (mut of_original, mut of_stand_in) = (Tree::EMPTY, Tree::EMPTY);
+        if let Some(held) = stand_in.map(|id| COMMITS.get(session, &id)).transpose()?.flatten() {
+            for batch in batches(held.change.updates(session), Update::weight) {
+                let (mut outlived, mut repeated) = (Vec::new(), Vec::new());
+                for Update { key, .. } in batch? {
+                    let sides = shown.state(session, &key)?.sides(None);
+                    let is_a_side =
+                        |id: CommitId| sides.iter().any(|side| side.commits.contains(&id.short()));
+                    let is_replaced =
+                        is_a_side(original) && !is_a_side(held.id) || replaced.get(session, &key)?.is_some();
+                    if is_replaced { &mut outlived } else { &mut repeated }.push(key);
+                }
+                replaced = with_keys(session, replaced, outlived.clone())?;
+                of_original = withdraw(of_original, original, outlived)?;
+                of_stand_in = withdraw(of_stand_in, held.id, repeated)?;
             }
         }
-        for (id, marks) in marks.into_iter().filter(|(_, marks)| !marks.is_empty()) {
+        // The crew may have taken the edit back by a commit that names only the stand-in, or that cannot merge.
+        for &(id, marks) in &withdrawals {
+            let is_merged = ledger.has_merged(session, id)?;
+            let is_a_copy = |it: &CommitId| Some(*it) == stand_in || *it == original && !is_merged;
+            let keys = marks.range(session, KeyRange::ALL).filter_map_ok(|(key, mark)| {
+                Mark::read(&mark).targets().iter().any(is_a_copy).then_some(key)
+            });
+            for keys in batches(keys, |key| key.len() + size_of::<Update>()) {
+                of_original = withdraw(of_original, original, keys?)?;
+            }
+        }
+        let marks = stand_in.map(|id| (id, of_stand_in)).into_iter().chain([(original, of_original)]);
+        for (id, marks) in marks.filter(|(_, marks)| !marks.is_empty()) {
             let message = format!("Withdraw {}, whose edits were saved twice", id.short());
             match edit.commit_marked(
                 Reason { message, purpose: Purpose::WithdrawsDuplicate(id.into()) },
@@ -148,4 +111,24 @@ pub fn withdraw_repeats(device: &Replica, branch: &Locked) -> Result<()> {
     }
     edit.stop_undo()?;
     edit.finish().map(drop)
+}
+
+/// The marks of each commit by which the crew's branch took work back.
+fn own_withdrawals(edit: &HeadEdit) -> Result<Vec<(CommitId, Tree)>> {
+    let (session, pending, mut found) = (&edit.session, edit.pending()?, Vec::new());
+    for held in COMMITS.all(session).map_ok(|(_, held)| held).chain(edit.fresh.iter().cloned().map(Ok)) {
+        let HeldCommit { id, commit, marks, .. } = held?;
+        if !marks.is_empty()
+            && !matches!(Purpose::of(&commit), Purpose::WithdrawsDuplicate(_))
+            && (pending.contains(&id) || edit.head.mainline.ledger.lists(session, id)?)
+        {
+            found.push((id, marks));
+        }
+    }
+    Ok(found)
+}
+
+/// A set of keys with more, which ascend.
+pub(super) fn with_keys(session: &Session, set: Tree, more: impl IntoIterator<Item = Bytes>) -> Result<Tree> {
+    Ok(set.apply(session, more.into_iter().map(|key| Ok(Edit::put(key, ""))))?)
 }
