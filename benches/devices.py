@@ -109,6 +109,14 @@ def measure_a_device(stage: Stage, depot: Replica, rows: Rows, days: Iterator[Ro
         with metered(f"{what}, with {sum(len(part(it)) for it in steps)} edits in its keys", link):
             device.must("sync", link.address)
 
+    save(depot, day := next(days))
+    van = stage.join(depot, "van")
+    van.serve()
+    to_van = stage.link(device, van, rate=250_000, delay=0.1)
+    with metered(f"a day from a van, with {len(part(day))} edits in its keys", to_van):
+        device.must("sync", to_van.address)
+    van.stop()
+
     device.peers = [link.address]
     device.serve()
     time.sleep(8)
