@@ -16,7 +16,7 @@ from checks.harness.scripts import RIGHT, run_script
 
 ROOT = Path(__file__).parents[2]
 MANUAL = ROOT / "docs/manual"
-ON_THE_PRACTICE_FLEET = ["keys", "crew", "spreadsheets", "devices", "review", "http"]
+ON_THE_PRACTICE_FLEET = ["keys", "crew", "spreadsheets", "devices", "review", "http", "other-systems"]
 
 ON_ANY_PORT = r"""#!/bin/bash
 port() { until grep -soPm1 " $1 .*127\.0\.0\.1:\K\d+(?=\D)" depot.log; do sleep 0.1; done; }
