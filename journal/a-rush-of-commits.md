@@ -31,3 +31,19 @@ The runs alternate, on a machine whose load was 160 to 340. Neither build had li
 | The busiest depot's processor, s | 31.5, 25.9, 28.9 | 25.3, 24.6 |
 
 A third run of the new build gave no figures. The benchmark then compared the depots' `main`, which follows mainline a moment later, and found them apart. It now compares the mainlines.
+
+## A turn that waited for the disk
+
+The large night's depots took in about 300 commits a second, and many of their cores were idle. A commit kept its turn at a core until it was durable and in the view, so eight cores meant at most eight commits for each sync.
+It now gives the turn up once it is decoded, and up to 64 such commits wait for the disk together. One build ran both ways in turn, under a load of 200 to 330.
+
+| | Turn kept | Turn given up |
+|---|---|---|
+| Four depots: until the last has every commit, s | 31.3, 34.0 | 22.9, 27.5 |
+| The busiest one's processor, s | 22.7, 27.1 | 18.6, 22.5 |
+| One depot for all 40 vans, s | 15.8, 23.3, 21.4 | 18.4, 22.0, 35.5 |
+| Its processor, s | 23.2, 22.9, 23.8 | 18.6, 23.2, 20.1 |
+
+Four depots gained about a fifth. One depot gained no time. We think that its vans set the pace, since they run at the lowest priority, but we did not check. A further run of four, under `perf` and beside a build, took 33.6 s.
+
+Keeping a small commit's blocks in memory, to pass them on without encoding them again, would save 6% more. It is not built.
