@@ -391,12 +391,12 @@ fn undoing_a_merge_casts_no_doubt_on_another_crews_commit_in_it() {
     ends("j=B|C|D", &format!("{resolved}; v2 sync d1; v2 merge t; v2 mirror; v2 undo"));
 }
 
-/// Expected to fail: S111.
 #[test]
-#[should_panic(expected = "to Axq|Byq|Cxq")]
 fn a_row_that_repeats_a_side_leaves_the_other_sides_as_they_showed() {
     let disputed = "records; v1 set k Byp; v2 put k ..q; d1 set k ..q; v2 get d1; d1 fields on; d1 set k C..";
     ends("k=Axq|Byp|Cxq", &format!("{disputed}; v1 send d1; v2 load d1; v2 import k ..q"));
+    let disputed = "records; v1 fork; v1 set k C..; v1 sync d2; v1/t set k ..q; v1 merge t; d2 fields on";
+    ends("k=Cxp", &format!("{disputed}; v1/t undo; v1 get d2; v1 import k C..; v1 merge t"));
 }
 
 #[test]

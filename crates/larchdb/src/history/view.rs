@@ -133,7 +133,7 @@ pub fn state(reader: &KeyReader, mainline: Mainline, start: State, pending: Vec<
         acts.extend((act.kind != Kind::Withdraw || merged_targets.contains(&merged)).then_some(act));
     }
     acts.sort_by_key(|act| act.id);
-    let mut case = Case::new(sight, Some(start), &acts);
+    let mut case = Case::on_a_branch(sight, start, &acts);
     // A value that an original and its stand-in both wrote is the stand-in's, which then goes on claiming it.
     for rewound in [&(&stand_ins - &merged_targets), &merged_targets] {
         for (position, act) in acts.iter().enumerate().rev() {

@@ -45,6 +45,8 @@ pub struct Case<'a> {
     display_of: Vec<usize>,
     /// If the starting state is a conflict, the value from which its sides parted.
     base: Option<Option<Bytes>>,
+    /// So many of the first acts replace a side of the starting state only if they were shown all of it.
+    matched_whole: usize,
 }
 
 /// What the rules make of a [`Case`].
@@ -98,12 +100,19 @@ impl<'a> Case<'a> {
             claims.extend(sides.into_iter().map(|side| claim(Some(act), side)));
         }
         let displays = shown.into_iter().map(|it| it.parts).collect();
-        let mut case = Case { sight, acts, fields, claims, displays, display_of, base };
+        let mut case = Case { sight, acts, fields, claims, displays, display_of, base, matched_whole: 0 };
         if acts.iter().any(|act| act.may_carry_lost_work) {
             case.claim_lost_work();
         }
         case.claim_whole_geometries();
         case
+    }
+
+    /// For a branch, whose `start` may have sides that its acts had not seen. One that was made before any of them merged by
+    /// field does not replace such a side's field merely because it was shown the same value there.
+    pub fn on_a_branch(sight: &'a Sight<'a>, start: &State, acts: &'a [Act]) -> Case<'a> {
+        let matched_whole = acts.iter().take_while(|act| !act.is_by_field && !act.cuts_fields).count();
+        Case { matched_whole, ..Case::new(sight, Some(start), acts) }
     }
 
     /// Under rule 1, a write to any member of a geometry speaks for them all. Older writes to the key keep their meaning.
