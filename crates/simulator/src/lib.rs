@@ -74,19 +74,20 @@ pub fn run_review(seed: u64, verbosity: Verbosity) -> Outcome {
     on_a_new_thread(|| simulate(verbosity, || review::play(seed)))
 }
 
+/// Runs one seed's bad nights, and weighs each van's bytes.
+pub fn run_nights(seed: u64, verbosity: Verbosity) -> Outcome {
+    on_a_new_thread(|| simulate(verbosity, || nights::play(seed)))
+}
+
 fn on_a_new_thread(run: impl FnOnce() -> Outcome + Send) -> Outcome {
     // Larch shares a large save among its pool's threads, whose timing no seed decides.
     let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().expect("one more thread can start");
     pool.install(run)
 }
 
-/// Runs one seed's bad nights on this thread, and weighs each van's bytes.
-pub fn run_nights(seed: u64, verbosity: Verbosity) -> Outcome {
-    simulate(verbosity, || nights::play(seed))
-}
-
 fn simulate<F: Future<Output = ()>>(verbosity: Verbosity, play: impl FnOnce() -> F) -> Outcome {
     trace::begin(verbosity);
+    larch_tree::write_ranges_in_turn();
     // The trace's panic hook records a panic, whether it is here or in a task.
     let _ = catch_unwind(AssertUnwindSafe(|| {
         let runtime = Builder::new_current_thread().enable_time().start_paused(true).build();

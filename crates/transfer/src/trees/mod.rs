@@ -41,5 +41,5 @@ fn length(range: &std::ops::Range<u64>) -> u64 {
 
 /// Lets one task run for each core, in the order of asking.
 fn cores() -> tokio::sync::Semaphore {
-    tokio::sync::Semaphore::new(std::thread::available_parallelism().map_or(1, usize::from))
+    tokio::sync::Semaphore::new(larch_net::cores())
 }

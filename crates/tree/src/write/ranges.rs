@@ -3,6 +3,7 @@
 //! One thread works out a range's edits from the old leaves. It and any idle threads write them in batches, while those
 //! leaves are still held. The caller's thread hands the ranges out, and closes the [seams](super::seams) between them.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Barrier;
@@ -23,6 +24,13 @@ const MOST_THREADS: usize = 48;
 const TAKERS_IN_EIGHT: usize = 5;
 /// Seams are closed once they hold this much. Edits that all fall in one place are nothing but seams.
 const MOST_SEAM_BYTES: usize = 2 << 20;
+
+thread_local!(static WORKS_ALONE: Cell<bool> = const { Cell::new(false) });
+
+/// From now on, this thread starts no others in [`Tree::apply_by_ranges`], so that a simulation's writes keep one order.
+pub fn write_ranges_in_turn() {
+    WORKS_ALONE.set(true);
+}
 
 /// Gives the edits of ascending ranges of keys. See [`Tree::apply_by_ranges`].
 pub trait RangeOfEdits: Send {
@@ -93,9 +101,9 @@ impl Tree {
         let threads = (THREADS_PER_CORE * rayon::current_num_threads()).min(MOST_THREADS);
         let mut ranges = std::iter::once(Ok(first)).chain(ranges);
         // In the shared pool, a thread that waits for a short job would take a whole range meanwhile.
-        match ThreadPoolBuilder::new().num_threads(threads).build() {
-            Ok(pool) => self.write_on(&pool, own, ranges, take)?,
-            Err(_) => ranges.try_for_each(|range| {
+        match (!WORKS_ALONE.get()).then(|| ThreadPoolBuilder::new().num_threads(threads).build()) {
+            Some(Ok(pool)) => self.write_on(&pool, own, ranges, take)?,
+            None | Some(Err(_)) => ranges.try_for_each(|range| {
                 let (edits, notes) = range?.edits(own)?;
                 take(Ok((Seams::left_by(self, own, edits)?, notes)))
             })?,
