@@ -9,26 +9,31 @@ They work on copies, so they can be repeated, with any build that reads the fold
 
 Crews of 10,000 edits change 0.4% of the keys. The depot starts cold, and has all cores. The van has four, a
 fiftieth of its store and 1.25 GiB as memory, and a disk capped at 80,000 reads and 500 MB read a second.
-Holding the van to that needs root and cgroup v1.
+Holding the van to that needs root and cgroup v1. Each step is printed as its commits, @, and the second
+at which it was merged.
 """
 
 import argparse
 import itertools
 import json
+import mmap
 import os
+import random
 import shutil
 import subprocess
 import tempfile
 import threading
 import time
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
-CREWS_DAY, FLEETS_DAY, KEYS_PER_EDIT = 10_000, 8_000_000, 250
+CREWS_DAY, KEYS_PER_EDIT = 10_000, 250
 VAN_CORES, VAN_MEMORY, VAN_READS, VAN_BYTES = 4, 1280 << 20, 80_000, 500_000_000
 TICK, LONGEST_PAUSE = 0.5, 8.0
+# A depot's floor is what its disk needs for so many reads an edit, when so many are under way.
+READS_AN_EDIT, READS_AT_ONCE, READING_SECONDS, PAGE = 1.2, 128, 2.0, 4096
 BUILT = Path(__file__).resolve().parent.parent / "target/release"
 Server = subprocess.Popen[str]
 
@@ -162,14 +167,44 @@ def evict(replica: Path) -> int:
     return sum(file.stat().st_size for file in files)
 
 
-def report(label: str, seconds: float, spent: float, moved: list[int], peak_kib: int) -> None:
-    edits = len(crews()) * CREWS_DAY
+def count_reads(files: list[Path], start: float) -> int:
+    buffer, count = mmap.mmap(-1, PAGE), 0
+    opened = [(os.open(file, os.O_RDONLY | os.O_DIRECT), file.stat().st_size // PAGE) for file in files]
+    time.sleep(max(0, start - time.monotonic()))
+    while time.monotonic() < start + READING_SECONDS:
+        file, pages = random.choice(opened)
+        os.preadv(file, [buffer], random.randint(0, pages) * PAGE)
+        count += 1
+    return count
+
+
+def reads_a_second(replica: Path) -> float:
+    files = list(replica.glob("segments/*"))
+    shares = [random.choices(files, k=32) for _ in range(READS_AT_ONCE)]
+    with ProcessPoolExecutor(READS_AT_ONCE) as pool:
+        # The first job starts the processes.
+        pool.submit(int).result()
+        return sum(pool.map(count_reads, shares, itertools.repeat(time.monotonic() + TICK))) / READING_SECONDS
+
+
+def edits() -> int:
+    return len(crews()) * CREWS_DAY
+
+
+def report(label: str, seconds: float, spent: float, moved: list[int], peak_kib: int, more: str) -> None:
+    read, written = (count / edits() / 1000 for count in moved)
     print(
-        f"{label}: {seconds:.1f} s ({seconds * FLEETS_DAY / edits:.0f} for 8 million), "
-        f"{spent / seconds:.1f} cores, {peak_kib >> 10} MiB; an edit takes {spent / edits * 1e6:.0f} us, "
-        f"reads {moved[0] / edits / 1000:.1f} KB and writes {moved[1] / edits / 1000:.1f}",
+        f"{label} {seconds:.1f} s, {spent / seconds:.1f} cores, {peak_kib >> 10} MiB; "
+        f"an edit {spent / edits() * 1e6:.0f} us, {read:.1f} KB in, {written:.1f} out; {more}",
         flush=True,
     )
+
+
+def control_group(stack: ExitStack, name: str) -> Path:
+    own = dict(line.split(":")[1:] for line in Path("/proc/self/cgroup").read_text().splitlines())
+    group = Path(tempfile.mkdtemp(dir=f"/sys/fs/cgroup/{name}{own[name]}"))
+    stack.callback(group.rmdir)
+    return group
 
 
 def published_at(depot: Path, merged_at: float) -> float:
@@ -190,26 +225,33 @@ def time_depot() -> None:
         with ThreadPoolExecutor(8) as pool:
             copies = list(pool.map(lambda crew: copy_of(crew, work / crew.name), crews()))
         os.sync()
+        floor = READS_AN_EDIT * edits() / reads_a_second(depot)
+        memory = control_group(stack, "memory") if given.depot_gib else None
         senders = [stack.enter_context(serving(crew, wrapper=aside)) for crew in copies]
         for sender, _ in senders:
             stack.callback(sender.kill)
         size, started = evict(depot), time.time()
         peers = [f"--peer={address}" for _, address in senders]
         server, _ = stack.enter_context(serving(depot, *peers, log="debug" if given.timeline else "error"))
+        if memory:
+            (memory / "memory.limit_in_bytes").write_text(str(given.depot_gib << 30))
+            (memory / "cgroup.procs").write_text(str(server.pid))
         if given.timeline:
             threading.Thread(target=show_load, args=[server, started], daemon=True).start()
-        first, steps = int(event_with("commits", server)), 1
-        while int(event_with("commits", server)) < first + len(senders):
-            steps += 1
+        merged, steps = [int(event_with("commits", server))], []
+        while merged[-1] < merged[0] + len(senders):
+            merged.append(int(event_with("commits", server)))
+            steps.append(f"{merged[-1] - merged[-2]}@{time.time() - started:.0f}")
         merged_at = time.time()
         ignore_events(server)
         wait_until_idle(server)
         report(
-            f"depot of {size / 1e9:.1f} GB, {steps} steps",
+            "depot",
             published_at(depot, merged_at) - started,
             processor_seconds(server),
             [figure_of(server, "io", name) for name in ("read_bytes", "write_bytes")],
             figure_of(server, "status", "VmHWM"),
+            f"{size / 1e9:.1f} GB, floor {floor:.1f} s, steps {' '.join(steps)}",
         )
 
 
@@ -230,12 +272,7 @@ def merge_one_crew() -> None:
 
 
 def vans_machine(stack: ExitStack, van: Path) -> tuple[Path, Path]:
-    own = dict(line.split(":")[1:] for line in Path("/proc/self/cgroup").read_text().splitlines())
-    memory, disk = (
-        Path(tempfile.mkdtemp(dir=f"/sys/fs/cgroup/{name}{own[name]}")) for name in ("memory", "blkio")
-    )
-    stack.callback(memory.rmdir)
-    stack.callback(disk.rmdir)
+    memory, disk = control_group(stack, "memory"), control_group(stack, "blkio")
     device = Path(f"/sys/dev/block/{os.major(van.stat().st_dev)}:{os.minor(van.stat().st_dev)}").resolve()
     numbers = ((device.parent if (device / "partition").exists() else device) / "dev").read_text().strip()
     (disk / "blkio.throttle.read_iops_device").write_text(f"{numbers} {VAN_READS}")
@@ -259,19 +296,22 @@ def time_van() -> None:
         os.sync()
         memory, disk = vans_machine(stack, van)
         started, command = time.monotonic(), [given.larch, "-C", van, "sync", address]
-        _, status, usage = os.wait4(subprocess.Popen(command, preexec_fn=enter).pid, 0)
+        with (work / "output").open("w") as output:
+            syncing = subprocess.Popen(command, preexec_fn=enter, stdout=output, stderr=output)
+        _, status, usage = os.wait4(syncing.pid, 0)
         seconds = time.monotonic() - started
         if status or run(van, "root", "main") != run(depot, "root"):
-            raise SystemExit("the van did not end on the depot's root")
+            raise SystemExit(f"the van did not end on the depot's root: {(work / 'output').read_text()}")
         served = (disk / "blkio.throttle.io_serviced").read_text().splitlines()
         reads = sum(int(line.split()[2]) for line in served if " Read " in line)
         moved = [blocks * 512 for blocks in (usage.ru_inblock, usage.ru_oublock)]
         report(
-            f"van, {reads:,} reads",
+            "van",
             seconds,
             usage.ru_utime + usage.ru_stime,
             moved,
             usage.ru_maxrss,
+            f"{reads / edits():.2f} reads",
         )
 
 
@@ -286,6 +326,7 @@ parser.add_argument(
 parser.add_argument("--kind", default="scattered", help="the workload, such as text or wkb")
 parser.add_argument("--keys", type=int, default=300_000_000)
 parser.add_argument("--age", type=int, default=0, help="how many earlier nights the store has been through")
+parser.add_argument("--depot-gib", type=int, help="caps the depot's memory, with its page cache")
 parser.add_argument("--timeline", action="store_true", help="print the depot's log and its load")
 given = parser.parse_args()
 for action in given.actions:
