@@ -6,7 +6,7 @@ use larch_tree::{Difference, Edit, Nodes, RangeOfEdits, Tree};
 
 use crate::block::{self, BLOCK_WEIGHT, Header};
 use crate::chain::{self, Part};
-use crate::{Ahead, Error, Result};
+use crate::{Error, Result};
 
 const SHOWN_AT_ONCE: usize = 256;
 
@@ -19,27 +19,23 @@ pub fn apply(
     tree: Tree,
     blocks: impl Iterator<Item = Result<Bytes>>,
 ) -> Result<Tree> {
-    apply_observed(nodes, base, tree, blocks, &|_| (), Ahead::default())
+    apply_observed(nodes, base, tree, blocks, &|_| ())
 }
 
 /// It is shown some edits, each with the value that it replaces.
 pub type Observer<'a> = &'a (dyn Fn(&[Difference]) + Sync);
 
-/// [`apply`], which shows every edit to `observer`, in any order and on any thread. Towards its end it reads `ahead`.
+/// [`apply`], which shows every edit to `observer`, in any order and on any thread.
 pub fn apply_observed(
     nodes: &dyn Nodes,
     base: Tree,
     tree: Tree,
     blocks: impl Iterator<Item = Result<Bytes>>,
     observer: Observer,
-    ahead: Ahead,
 ) -> Result<Tree> {
     let mut earlier = Vec::new();
-    let ranges = chain::all_parts(blocks).map_ok(Task::Decode);
-    let ranges = ranges.chain((!ahead.blocks.is_empty()).then_some(Ok(Task::Read(ahead))));
-    let ranges = ranges.map_ok(|task| Encoded { base, task, observer });
-    let applied = tree.apply_by_ranges(nodes, ranges, |nodes, notes| {
-        let Some((part, mut changes)) = notes else { return Ok(Vec::new()) };
+    let ranges = chain::all_parts(blocks).map_ok(|part| Encoded { base, part, observer });
+    let applied = tree.apply_by_ranges(nodes, ranges, |nodes, (part, mut changes)| {
         if part.is_linked() {
             changes = block::decode(nodes, base, &part.bytes, &earlier)?;
             observer(&changes);
@@ -56,31 +52,16 @@ pub fn apply_observed(
 struct Encoded<'a> {
     observer: Observer<'a>,
     base: Tree,
-    task: Task,
-}
-
-enum Task {
-    Decode(Part),
-    /// It has no edits, and takes the last turn at the disk.
-    Read(Ahead),
-}
-
-impl Encoded<'_> {
-    fn weight_limit(&self) -> usize {
-        match &self.task {
-            Task::Decode(part) => Header::of(&part.bytes).map_or(0, Header::weight_limit),
-            Task::Read(_) => 0,
-        }
-    }
+    part: Part,
 }
 
 impl RangeOfEdits for Encoded<'_> {
     /// The part, and its changes if the next part may need them.
-    type Notes = Option<(Part, Vec<Difference>)>;
+    type Notes = (Part, Vec<Difference>);
     type Error = Error;
 
     fn weight(&self) -> usize {
-        self.weight_limit().max(BLOCK_WEIGHT)
+        Header::of(&self.part.bytes).map_or(0, Header::weight_limit).max(BLOCK_WEIGHT)
     }
 
     fn edits(self, nodes: &dyn Nodes) -> Result<(Vec<Edit>, Self::Notes)> {
@@ -95,14 +76,7 @@ impl RangeOfEdits for Encoded<'_> {
         nodes: &dyn Nodes,
         early: &mut dyn FnMut(Edit),
     ) -> Result<(Vec<Edit>, Self::Notes)> {
-        let (Encoded { base, task, observer }, mut changes) = (self, Vec::new());
-        let part = match task {
-            Task::Decode(part) => part,
-            Task::Read(ahead) => {
-                ahead.read(nodes, base);
-                return Ok((Vec::new(), None));
-            }
-        };
+        let (Encoded { base, part, observer }, mut changes) = (self, Vec::new());
         if !part.is_linked() {
             block::decode_each(nodes, base, &part.bytes, &[], &mut |change| {
                 changes.push(change);
@@ -114,11 +88,11 @@ impl RangeOfEdits for Encoded<'_> {
         }
         observer(&changes);
         let for_next = if part.is_followed { changes.clone() } else { Vec::new() };
-        Ok((edits_of(changes), Some((part, for_next))))
+        Ok((edits_of(changes), (part, for_next)))
     }
 
     fn is_slow(&self) -> bool {
-        self.weight_limit() >= BLOCK_WEIGHT / 2
+        Header::of(&self.part.bytes).is_ok_and(|header| header.weight_limit() >= BLOCK_WEIGHT / 2)
     }
 }
 

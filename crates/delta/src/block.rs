@@ -7,7 +7,7 @@ use larch_tree::{Difference, MAX_VALUE, Nodes, Tree};
 
 use crate::error::require;
 use crate::model::Edition;
-use crate::sites::{self, Site, Step};
+use crate::sites::{self, Site};
 use crate::streams::{self, Layout, Streams};
 use crate::{Error, Result, model};
 
@@ -97,14 +97,6 @@ pub fn recalled(earlier: &[u8], sites: &[Site]) -> Vec<u8> {
     let edited = sites.iter().filter(|site| !site.action.adds_key());
     let old = edited.map(|site| &site.value[..]);
     [earlier].into_iter().chain(old).collect::<Vec<_>>().concat()
-}
-
-/// Which entries a block of the model edits. `None` for any other, which is too quick to decode for that to help.
-pub fn outline(block: &[u8]) -> Option<Vec<Step>> {
-    let header = Header::of(block).ok().filter(|header| matches!(header.method, Method::Model))?;
-    let room = header.weight_limit().min(BLOCK_WEIGHT);
-    let (_, coded) = Streams::unpack(&block[1..], |_| Ok(Cow::default()), room).ok()?;
-    model::read_outline(coded, header.scale).ok()
 }
 
 /// `earlier` is the text of the parts before it in its chain.

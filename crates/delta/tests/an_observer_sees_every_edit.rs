@@ -20,7 +20,7 @@ fn in_one_small_block_one_large_block_or_several() -> Result<()> {
         let (changes, seen) = (Vec::from_iter((0..count).map(change)), Mutex::new(Vec::new()));
         let blocks = encode(&nodes, base, changes.iter().cloned().map(Ok), effort);
         let observer = |some: &[Difference]| seen.lock().expect("no thread panics").extend_from_slice(some);
-        let applied = apply_observed(&nodes, base, base, blocks, &observer, Default::default())?;
+        let applied = apply_observed(&nodes, base, base, blocks, &observer)?;
         let mut seen = seen.into_inner()?;
         seen.sort_by(|left, right| left.key.cmp(&right.key));
         assert!(seen == changes, "{} of {count} edits were shown", seen.len());

@@ -3,17 +3,16 @@
 //! Blocks come in key order, so each run of them gives a whole tree that is new up to some key and old beyond.
 //! That is saved with its position in the parcel. A stalled link then holds no memory, and a restart redoes little.
 
-use itertools::Itertools;
 use larch_store::Batch;
 use larch_transfer::Parcel;
 use larch_tree::Tree;
 use serde::{Deserialize, Serialize};
 
+use super::Exchange;
 use super::sections::{Reader, checked};
 use super::step::blend::Bases;
 use super::step::{Claim, Step};
 use super::stream::taking::Streamed;
-use super::{Exchange, ahead};
 use crate::history::{Mainline, Retained, Stored};
 use crate::replica::retained;
 use crate::replica::steps::forget_partial_step;
@@ -47,8 +46,7 @@ pub enum Outcome {
 }
 
 impl Exchange {
-    /// `next` is the step that is likely to be applied after this one.
-    pub fn try_run(&self, step: &Step, parcel: Parcel, arrived: u64, next: Option<Claim>) -> Result<Outcome> {
+    pub fn try_run(&self, step: &Step, parcel: Parcel, arrived: u64) -> Result<Outcome> {
         let (session, claim) = (self.replica.session()?, step.claim);
         if retained(&session, claim.to)?.is_some() {
             return Ok(Outcome::Finished);
@@ -69,24 +67,16 @@ impl Exchange {
 
         let mut blocks = self.shelf.blocks_within(parcel, start..arrived)?;
         let run = std::iter::from_fn(|| (blocks.position() - start < LONGEST_RUN).then(|| blocks.next())?);
-        let run = run.take_while_inclusive(Result::is_ok).collect_vec();
-        let position = blocks.position();
-        let ahead = ahead::of_run(&self.shelf, claim, position..arrived, next).filter(|_| position > start);
         let (blend, strays, so_far) = self.code(|| {
-            let mut run = run.into_iter().peekable();
+            let mut run = run.peekable();
             let (blend, so_far) =
                 bases.read_picks(&session, &mut run, blend)?.map_or((blend, so_far), |it| (it, it));
             let strays = self.replica.indexes().strays_from(&session, [blend, so_far]);
-            let so_far = Reader::new(run).apply_part(
-                &session,
-                blend,
-                so_far,
-                &|it| strays.see(it),
-                ahead.unwrap_or_default(),
-            )?;
+            let so_far = Reader::new(run).apply_part(&session, blend, so_far, &|it| strays.see(it))?;
             Ok::<_, Error>((blend, strays, so_far))
         })?;
         strays.reach(so_far);
+        let position = blocks.position();
         if position == parcel.bytes {
             self.arrive(bases.start, checked(so_far, claim.to)?, step, true)?;
             return Ok(Outcome::Finished);

@@ -49,9 +49,9 @@ fn travel(nodes: &MemoryNodes, old: Version, new: Version) -> usize {
     let blocks: Vec<Bytes> = step_blocks(nodes, 0, old, new).try_collect().unwrap();
     let reader = |blocks: &[Bytes]| Reader::new(Vec::from(blocks).into_iter().map(Ok));
     reader(&blocks).apply_step(nodes, old, new.id()).unwrap();
-    let in_parts = blocks.chunks(1).fold(old, |so_far, part| {
-        reader(part).apply_part(nodes, old, so_far, &|_| (), Default::default()).unwrap()
-    });
+    let in_parts = blocks
+        .chunks(1)
+        .fold(old, |so_far, part| reader(part).apply_part(nodes, old, so_far, &|_| ()).unwrap());
     assert_eq!(in_parts.id(), new.id());
     blocks.iter().map(Bytes::len).sum()
 }

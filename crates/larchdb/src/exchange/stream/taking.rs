@@ -50,13 +50,7 @@ impl Streamed {
         }
         let strays = van.replica.indexes().strays_from(&session, [base, so_far]);
         let so_far = van.code(|| {
-            Reader::new(blocks.into_iter().map(Ok)).apply_part(
-                &session,
-                base,
-                so_far,
-                &|it| strays.see(it),
-                Default::default(),
-            )
+            Reader::new(blocks.into_iter().map(Ok)).apply_part(&session, base, so_far, &|it| strays.see(it))
         })?;
         strays.reach(so_far);
         tracing::debug!(stream.commits, position, "part of a stream is applied");

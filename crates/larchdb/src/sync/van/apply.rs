@@ -61,9 +61,8 @@ impl Follower {
     }
 
     async fn apply_run(&self, step: Step, parcel: Parcel, arrived: u64) -> Result<Outcome> {
-        let next = self.unapplied().get(1).map(|next| next.claim);
         self.write(move |node| {
-            node.try_run(&step, parcel, arrived, next).inspect_err(|error| {
+            node.try_run(&step, parcel, arrived).inspect_err(|error| {
                 if let Err(error) = node.abandon(parcel, error) {
                     tracing::warn!(%error, "could not drop a step that failed");
                 }
