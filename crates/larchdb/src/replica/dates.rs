@@ -132,9 +132,14 @@ impl Dated {
 /// The ledger that a depot had after the arrival of that `number`, if it can be made again. It starts from the last one
 /// up to there that is kept.
 pub(super) fn ledger_of_arrival(session: &Session, number: u64) -> Result<Option<Ledger>> {
+    ledger_made_from(session, number, number)
+}
+
+/// The same, starting from the last one that is kept up to the `earlier` arrival.
+pub(super) fn ledger_made_from(session: &Session, earlier: u64, number: u64) -> Result<Option<Ledger>> {
     let order = Order::read(session)?;
     let (mut start, mut ledger) = (0, order.undated());
-    for item in ARRIVAL_LEDGERS.from(session, &!number) {
+    for item in ARRIVAL_LEDGERS.from(session, &!earlier) {
         let (key, root) = item?;
         if let Some(kept) = LEDGERS.get(session, &root)? {
             (start, ledger) = (!key, kept.ledger);

@@ -6,15 +6,17 @@ use larch_trust::Certificate;
 use super::{Table, schema};
 use crate::history::KeptLedger;
 use crate::history::packs::{PackRecord, Packing};
-use crate::replica::rescue::packs::DamagedPack;
+use crate::replica::rescue::packs::Loss;
 
 schema! {
     /// The packs, under the complement of where each starts. The store knows this prefix.
     PACKS = "pack/", u64 => PackRecord, Rescue;
-    /// Packs that could not be read whole, by their roots.
-    PACKS_ASIDE = "aside/pack/", Hash => DamagedPack;
+    /// Packs, and ledgers that packed commits name, that could not be read whole, by their roots.
+    PACKS_ASIDE = "aside/pack/", Hash => PackRecord;
+    /// What each of those held. A backup has these too, so that a depot which is restored from it goes on seeking.
+    PACK_LOSSES = "pack-loss/", Hash => Loss;
     /// The ledgers that packed commits name.
-    PACKED_LEDGERS = "packed-ledger/", Hash => KeptLedger;
+    PACKED_LEDGERS = "packed-ledger/", Hash => KeptLedger, SetAside;
     /// The certificates that packed commits name.
     SIGNERS = "signer/", u64 => Certificate;
     PACKING = "packing", () => Packing, Drop;

@@ -20,7 +20,7 @@ use super::{CommitId, HeldCommit, KeptLedger, Stored, plain_record};
 use crate::limits::limits;
 use crate::streams::{join, map_if_shared};
 use crate::tables::{LEDGERS, MAINLINE, PACKED_LEDGERS, SIGNERS, UNPACKED};
-use crate::{Error, Result};
+use crate::Result;
 
 const COMMITS_PER_TASK: usize = 128;
 
@@ -46,7 +46,7 @@ pub struct HeldCommits;
 impl HeldCommits {
     pub fn get(self, session: &Session, id: &CommitId) -> Result<Option<HeldCommit>> {
         match UNPACKED.get(session, id)? {
-            None => packed(session, *id)?.map(|bytes| unpacked(session, *id, &bytes)).transpose(),
+            None => packed(session, *id)?.map_or(Ok(None), |bytes| unpacked(session, *id, &bytes)),
             held => Ok(held),
         }
     }
@@ -83,9 +83,9 @@ impl HeldCommits {
         let packed = packs.map_ok(move |pack| pack.records(session, &prefix)).flatten_ok().map(move |item| {
             let (key, bytes) = item??;
             let id = CommitId::from_bytes(&key)?;
-            Ok((id, unpacked(session, id, &bytes)?))
+            Ok(unpacked(session, id, &bytes)?.map(|held| (id, held)))
         });
-        packed.chain(own)
+        packed.flatten_ok().chain(own)
     }
 
     /// The name of the commit's own record, if it has one.
@@ -129,10 +129,11 @@ fn packed(session: &Session, id: CommitId) -> Result<Option<Vec<u8>>> {
     if found.is_err() && !is_merged()? { Ok(None) } else { Ok(found?) }
 }
 
-fn unpacked(session: &Session, id: CommitId, bytes: &[u8]) -> Result<HeldCommit> {
+/// `None` while damage has taken its ledger.
+fn unpacked(session: &Session, id: CommitId, bytes: &[u8]) -> Result<Option<HeldCommit>> {
     let held = form::unpack(session, (id, bytes), |signer| SIGNERS.get(session, &signer))?;
-    let kept = PACKED_LEDGERS.get(session, &held.commit.ledger)?.ok_or(Error::MissingChange(id))?;
-    Ok(HeldCommit { ledger: kept.ledger, ..held })
+    let kept = PACKED_LEDGERS.get(session, &held.commit.ledger)?;
+    Ok(kept.map(|kept| HeldCommit { ledger: kept.ledger, ..held }))
 }
 
 /// Commits on their way into packs, with the certificates and ledgers that they share.

@@ -1,7 +1,8 @@
 //! Packs with a node that no peer has, since its own packs end elsewhere or it has none.
 //!
 //! What can be read of such a pack stays in use, and the pack as it was is set aside. The commits that are left out
-//! come back from that if it can be read again, or else one by one from any peer.
+//! come back from that if it can be read again, or else one by one from any peer. A ledger that packed commits name
+//! is set aside in the same way, and those commits cannot be read until it is back.
 
 use std::collections::BTreeSet;
 use std::ops::Bound;
@@ -9,45 +10,68 @@ use std::ops::Bound;
 use bytes::Bytes;
 use itertools::Itertools;
 use larch_store::{Batch, Damage, Pack, Session};
-use larch_tree::{KeyRange, Tree};
+use larch_tree::{Hash, KeyRange, Tree};
 use serde::{Deserialize, Serialize};
 
+use super::ranges::readable_ledger;
 use super::unless_damaged;
-use crate::history::{CommitId, Stored};
+use crate::history::packs::PackRecord;
+use crate::history::{CommitId, KeptLedger, Ledger, plain_record};
 use crate::replica::{Lock, commit_if_any, current};
-use crate::tables::{COMMITS, PACKS, PACKS_ASIDE};
+use crate::tables::{COMMITS, LEDGERS, PACK_LOSSES, PACKED_LEDGERS, PACKS, PACKS_ASIDE};
 use crate::{Replica, Result};
 
-/// A pack as it was, with the first and the last of mainline's commits in its range.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct DamagedPack {
-    ends: [CommitId; 2],
-    #[serde(skip)]
-    tree: Tree,
+/// What a tree that is set aside held.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Loss {
+    /// The first and the last of mainline's commits in a pack's range.
+    Commits([CommitId; 2]),
+    Ledger,
+}
+plain_record!(Loss);
+
+impl Loss {
+    pub(super) fn set_aside(self, batch: &mut Batch, tree: Tree) {
+        PACKS_ASIDE.set(batch, &tree.hash(), &PackRecord { tree });
+        PACK_LOSSES.set(batch, &tree.hash(), &self);
+    }
 }
 
-impl Stored for DamagedPack {
-    fn trees(&mut self) -> Vec<&mut Tree> {
-        vec![&mut self.tree]
-    }
+fn lacking(session: &Session, ends: [CommitId; 2]) -> Result<Vec<CommitId>> {
+    let [start, end] = ends.map(|id| Bound::Included(id.to_bytes().into()));
+    let merged = merged_in(session, KeyRange { start, end })?.into_iter();
+    merged.map(|id| Ok((!COMMITS.has(session, &id)?).then_some(id))).flatten_ok().collect()
 }
 
-impl DamagedPack {
-    fn lacking(&self, session: &Session) -> Result<Vec<CommitId>> {
-        let [start, end] = self.ends.map(|id| Bound::Included(id.to_bytes().into()));
-        let merged = merged_in(session, KeyRange { start, end })?.into_iter();
-        merged.map(|id| Ok((!COMMITS.has(session, &id)?).then_some(id))).flatten_ok().collect()
+/// Those of `ids` that a pack's `tree` has and that can be read.
+fn readable(session: &Session, tree: Tree, ids: &[CommitId]) -> Result<Vec<(Bytes, Vec<u8>)>> {
+    let (pack, mut readable) = (Pack::default().holding(tree), Vec::new());
+    for key in ids.iter().map(|id| Bytes::from(id.to_bytes())) {
+        let found = unless_damaged(pack.get(session, &key).map_err(Into::into))?.flatten();
+        readable.extend(found.map(|bytes| (key, bytes)));
     }
+    Ok(readable)
+}
 
-    /// Those of `ids` that it has and that can be read.
-    fn read(&self, session: &Session, ids: &[CommitId]) -> Result<Vec<(Bytes, Vec<u8>)>> {
-        let (pack, mut readable) = (Pack::default().holding(self.tree), Vec::new());
-        for key in ids.iter().map(|id| Bytes::from(id.to_bytes())) {
-            let found = unless_damaged(pack.get(session, &key).map_err(Into::into))?.flatten();
-            readable.extend(found.map(|bytes| (key, bytes)));
-        }
-        Ok(readable)
-    }
+/// Says whether all are here now.
+fn take_back_commits(session: &Session, batch: &mut Batch, ends: [CommitId; 2], aside: Option<Tree>) -> Result<bool> {
+    let lacking = lacking(session, ends)?;
+    let readable = readable(session, aside.unwrap_or(Tree::EMPTY), &lacking)?;
+    let is_whole = readable.len() == lacking.len();
+    session.add_to_packs(batch, readable, u64::MAX)?;
+    Ok(is_whole)
+}
+
+/// Says whether it is here now.
+fn take_back_ledger(session: &Session, batch: &mut Batch, root: Hash, aside: Option<Tree>) -> Result<bool> {
+    let found = match aside {
+        Some(tree) => unless_damaged(readable_ledger(session, Ledger(tree)))?.flatten(),
+        None => LEDGERS.get(session, &root)?.map(|kept| kept.ledger),
+    };
+    let Some(ledger) = found else { return Ok(false) };
+    LEDGERS.set(batch, &root, &KeptLedger { ledger });
+    PACKED_LEDGERS.set(batch, &root, &KeptLedger { ledger });
+    Ok(true)
 }
 
 impl Replica {
@@ -65,33 +89,41 @@ impl Replica {
                 packs.get(position + 1).map_or(Bound::Unbounded, |next| Bound::Excluded(next.start().into()));
             let ids = merged_in(&session, KeyRange { start: Bound::Included(pack.start().into()), end })?;
             let (Some(&first), Some(&last)) = (ids.first(), ids.last()) else { continue };
-            let whole = DamagedPack { ends: [first, last], tree: pack.tree };
             tracing::warn!("a pack of old commits is damaged, and those that cannot be read are sought");
-            pack.holding(Tree::EMPTY).with(&session, &whole.read(&session, &ids)?)?.store(&mut batch);
-            PACKS_ASIDE.set(&mut batch, &root, &whole);
+            pack.holding(Tree::EMPTY).with(&session, &readable(&session, pack.tree, &ids)?)?.store(&mut batch);
+            Loss::Commits([first, last]).set_aside(&mut batch, pack.tree);
             session.commit(batch)?;
         }
         Ok(())
     }
 
-    /// The commits of mainline that were in packs which are set aside, and are not here.
-    pub(crate) fn commits_lost_from_packs(&self) -> Result<Vec<CommitId>> {
-        let session = self.session()?;
-        PACKS_ASIDE.all(&session).map(|item| item?.1.lacking(&session)).flatten_ok().collect()
+    /// The commits of mainline that damage has taken from packs, and the roots of the ledgers that it has.
+    pub(crate) fn lost_from_packs(&self) -> Result<(Vec<CommitId>, Vec<Hash>)> {
+        let (session, mut commits, mut ledgers) = (self.session()?, Vec::new(), Vec::new());
+        for item in PACK_LOSSES.all(&session) {
+            match item? {
+                (_, Loss::Commits(ends)) => commits.extend(lacking(&session, ends)?),
+                (root, Loss::Ledger) => ledgers.push(root),
+            }
+        }
+        Ok((commits, ledgers))
     }
 
-    /// Takes what can be read again of the packs that are set aside, and drops those that have nothing more to give.
-    pub(super) fn take_back_packs(&self) -> Result<()> {
-        for root in PACKS_ASIDE.keys(&self.session()?)? {
+    /// Takes what can be read again of the trees that are set aside, and drops those that have nothing more to give.
+    pub(crate) fn take_back_packs(&self) -> Result<()> {
+        for root in PACK_LOSSES.keys(&self.session()?)? {
             let _turn = self.lock(Lock::Packs)?;
             let (session, mut batch) = (self.session()?, Batch::default());
-            let Some(aside) = PACKS_ASIDE.get(&session, &root)? else { continue };
-            let lacking = aside.lacking(&session)?;
-            let readable = aside.read(&session, &lacking)?;
-            if readable.len() == lacking.len() {
+            let aside = PACKS_ASIDE.get(&session, &root)?.map(|it| it.tree);
+            let is_made_good = match PACK_LOSSES.get(&session, &root)? {
+                Some(Loss::Commits(ends)) => take_back_commits(&session, &mut batch, ends, aside)?,
+                Some(Loss::Ledger) => take_back_ledger(&session, &mut batch, root, aside)?,
+                None => false,
+            };
+            if is_made_good {
                 PACKS_ASIDE.remove(&mut batch, &root);
+                PACK_LOSSES.remove(&mut batch, &root);
             }
-            session.add_to_packs(&mut batch, readable, u64::MAX)?;
             commit_if_any(&session, batch)?;
         }
         Ok(())

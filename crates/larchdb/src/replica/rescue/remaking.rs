@@ -13,9 +13,12 @@ use parking_lot::Mutex;
 
 use super::ranges::{Gap, around, unreadable};
 use super::{unless_damaged, updates_in, with_updates};
-use crate::history::{BranchHead, Change, HeldCommit, Mainline, State, Version, integrate, tables};
-use crate::replica::{held, retained};
+use crate::history::{BranchHead, Change, HeldCommit, Ledger, Mainline, State, Version, integrate, tables};
+use crate::replica::dates::ledger_made_from;
+use crate::replica::{current, held, retained};
 use crate::{Replica, Result};
+
+const ARRIVALS_BACK: [u64; 4] = [1, 8, 64, 512];
 
 /// Reads nodes, and keeps those whose hashes are wanted.
 struct Sieve<'a> {
@@ -57,6 +60,22 @@ impl Sieve<'_> {
         }
         for commit in &commits {
             unless_damaged(self.remake_change(commit, &commits, from, to))?;
+        }
+        Ok(())
+    }
+
+    /// A ledger outlives its mainline. Those just before it may share the damage, so it is made from ever earlier ones.
+    fn remake_ledger(&self, arrival: u64, damaged: &[&Damage]) -> Result<()> {
+        let alone = |ledger: Ledger| Version { contents: ledger.0, ..Version::default() };
+        let newest = current(self.session)?.mainline.ledger;
+        for back in ARRIVALS_BACK {
+            if damaged.iter().all(|it| self.wanted.lock()[&it.link.hash].is_some()) {
+                break;
+            }
+            let made = ledger_made_from(self.session, arrival.saturating_sub(back), arrival);
+            if let Some(again) = unless_damaged(made)?.flatten() {
+                self.sift(alone(newest), alone(again))?;
+            }
         }
         Ok(())
     }
@@ -159,6 +178,13 @@ impl Replica {
             // A van has few of the commits, and a disk may be full.
             if let Err(error) = sieve.remake_step(from.mainline, to.mainline) {
                 tracing::debug!(%error, step = to.number, "a step cannot be made again");
+            }
+        }
+        let by_root = damaged.iter().into_group_map_by(|damage| damage.root.hash());
+        for item in tables::ARRIVAL_LEDGERS.all(&session) {
+            let (key, root) = item?;
+            if let Some(Err(error)) = by_root.get(&root).map(|damaged| sieve.remake_ledger(!key, damaged)) {
+                tracing::debug!(%error, %root, "a ledger cannot be made again");
             }
         }
         let found = sieve.wanted.into_inner();

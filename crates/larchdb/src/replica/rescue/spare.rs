@@ -10,6 +10,7 @@ use larch_tree::{Link, Tree};
 use serde::{Deserialize, Serialize};
 
 use super::commits::pending_on_others;
+use super::packs::Loss;
 use super::unless_damaged;
 use crate::history::{CommitId, Retained, Stored, tables};
 use crate::replica::arrivals::Order;
@@ -128,6 +129,11 @@ impl Replica {
             && let Some(replaced) = REPLACED.get(session, &id)?
         {
             REPLACED_ASIDE.set(batch, &id, &replaced);
+        }
+        if let Some(root) = tables::PACKED_LEDGERS.key_in(name)
+            && let Some(kept) = tables::PACKED_LEDGERS.get(session, &root)?
+        {
+            Loss::Ledger.set_aside(batch, kept.ledger.0);
         }
         ORDER.key_in(name).map_or(Ok(()), |()| Order::set_aside(session, batch))
     }

@@ -5,15 +5,17 @@ mod own_disk;
 use std::collections::HashSet;
 use std::time::Duration;
 
-use larch_store::Damage;
+use larch_store::{Batch, Damage};
 use larch_tree::Hash;
 use tokio::time::{Instant, timeout};
 
+use crate::history::{KeptLedger, Ledger};
+use crate::replica::current;
 use crate::replica::rescue::unless_damaged;
 use crate::sync::Node;
 use crate::sync::commits::receive::Form;
 use crate::sync::link::peer::{Failure, Peer};
-use crate::tables::PACKS_ASIDE;
+use crate::tables::LEDGERS;
 use crate::{Error, Result};
 
 const SCRUB_EVERY: Duration = Duration::from_secs(60);
@@ -80,7 +82,8 @@ impl Node {
                 let has_lasted = started - since >= FAILED_READS_PASS_WITHIN;
                 if !damaged.is_empty() && (has_lasted || self.has_wrong_bytes(&damaged).await) {
                     damaged = self.rescue(damaged).await?;
-                    self.replica.lost_edits()?.inspect(|lost| self.report_failure("scrubbing", lost));
+                    let lost = self.work(|node| node.replica.lost_edits()).await?;
+lost.inspect(|lost| self.report_failure("scrubbing", lost));
                 }
                 self.troubles.lock().damaged_nodes = in_use(&damaged);
                 rest = if in_use(&damaged) == 0 { rest } else { ASK_AGAIN_AFTER.max(began.elapsed()) };
@@ -158,17 +161,36 @@ impl Node {
         }
     }
 
-    /// Fetches those that `peer` has of the commits that damaged packs have lost.
+    /// Fetches those that `peer` has of the commits and ledgers that damaged packs have lost.
     pub(super) async fn ask_for_packed_commits(&self, peer: &Peer) -> Result<()> {
-        if PACKS_ASIDE.all(&self.replica.session()?).next().is_none() {
-            return Ok(());
-        }
-        for id in self.work(|node| node.replica.commits_lost_from_packs()).await? {
+        let (commits, ledgers) = self.work(|node| node.replica.lost_from_packs()).await?;
+        for id in commits {
             if let Err(error) = self.fetch_commit(peer, id, Form::Trees, None).await {
                 tracing::debug!(?id, peer = peer.name(), %error, "a lost commit was not fetched");
             }
         }
+        for root in ledgers {
+            if let Err(error) = self.fetch_lost_ledger(peer, root).await {
+                tracing::debug!(%root, peer = peer.name(), %error, "a lost ledger was not fetched");
+            }
+        }
         Ok(())
+    }
+
+    async fn fetch_lost_ledger(&self, peer: &Peer, root: Hash) -> Result<()> {
+        let reading = self.work(|node| {
+            let session = node.replica.session()?;
+            current(&session).map(|newest| (vec![session], newest.mainline.ledger))
+        });
+        let (mut sessions, newest) = reading.await?;
+        let ledger = Ledger(self.fetch_tree(peer, root, newest.0, &mut sessions).await?);
+        self.write(move |node| {
+            let mut batch = Batch::default();
+            LEDGERS.set(&mut batch, &root, &KeptLedger { ledger });
+            sessions[sessions.len() - 1].commit(batch)?;
+            node.replica.take_back_packs()
+        })
+        .await
     }
 
     /// Returns the damage that is left. A damaged node hides any below it, so this goes round until nothing more mends.

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use itertools::Itertools;
 use larch_net::Link;
-use larch_store::{Disk, MemoryDisk, Options};
+use larch_store::{Batch, Disk, MemoryDisk, Options};
+use larch_tree::Tree;
 use larch_trust::{PublicKey, SecretKey};
 use tokio::io::duplex;
 
@@ -16,7 +17,7 @@ use crate::history::held;
 use crate::replica::current;
 use crate::replica::indexing::index_some;
 use crate::sync::{CloneOptions, Node, clone_over};
-use crate::tables::{PACKS_ASIDE, UNPACKED};
+use crate::tables::{ARRIVAL_LEDGERS, PACK_LOSSES, PACKED_LEDGERS, PACKS_ASIDE, UNPACKED};
 use crate::tests::support::{home, in_memory, main_of};
 use crate::{CommitId, Edit, Environment, Limits, Replica, Result, Role, Update};
 
@@ -155,8 +156,11 @@ fn a_new_depot_takes_history_into_packs_and_goes_on_after_a_power_cut() {
 
 /// Spoils the stored bytes of one node of a pack: the root, or else a leaf.
 fn ruin(disk: &MemoryDisk, depot: &Replica, pack: usize, is_root: bool) -> Replica {
-    let session = depot.session().unwrap();
-    let mut link = session.packs().unwrap()[pack].tree.root().unwrap();
+    ruin_tree(disk, depot, depot.session().unwrap().packs().unwrap()[pack].tree, is_root)
+}
+
+fn ruin_tree(disk: &MemoryDisk, depot: &Replica, tree: Tree, is_root: bool) -> Replica {
+    let (session, mut link) = (depot.session().unwrap(), tree.root().unwrap());
     while !is_root && link.level > 0 {
         link = larch_tree::Nodes::read(&session, &link).unwrap().children().last().unwrap();
     }
@@ -206,14 +210,68 @@ fn a_lone_depot_works_on_with_a_damaged_pack_and_says_so() {
     depot.back_up("/earlier").unwrap();
     let damaged = ruin(&disk.copy(), &depot, 1, false);
     damaged.set_damaged_packs_aside(&damaged.verify().unwrap().damaged).unwrap();
-    let lost = damaged.commits_lost_from_packs().unwrap();
+    let lost = damaged.lost_from_packs().unwrap().0;
     assert!((1..12).contains(&lost.len()), "{lost:?}");
     home(&damaged).put("new", "work").unwrap();
     assert_eq!(damaged.integrate().unwrap().commits, 1);
     damaged.gc().unwrap();
-    damaged.back_up("/backup").unwrap();
+    let restored = damaged.back_up("/backup").unwrap();
+    assert_eq!(restored.lost_from_packs().unwrap().0, lost);
     let refusal = damaged.update_backup("/earlier").map(drop).unwrap_err().to_string();
     assert!(refusal.contains("has lost to damage"), "{refusal}");
     assert_eq!(damaged.verify().unwrap().damaged.len(), 1);
     assert!(home(&damaged).revert(&lost[0].to_string()).is_err());
+}
+
+fn packed_ledgers(depot: &Replica) -> Vec<Tree> {
+    let session = depot.session().unwrap();
+    PACKED_LEDGERS.all(&session).map(|it| it.unwrap().1.ledger.0).sorted_by_key(Tree::len).collect()
+}
+
+#[test]
+fn a_lone_depot_makes_a_damaged_ledger_of_packed_commits_again() {
+    let disk = MemoryDisk::new();
+    let (depot, _) = aged(&disk);
+    PACKS.simulate();
+    pack_all(&depot);
+    let (whole, ledgers) = (history(&depot).unwrap(), packed_ledgers(&depot));
+    for (ledger, is_root) in [(ledgers[ledgers.len() / 2], true), (ledgers[ledgers.len() - 2], false)] {
+        let damaged = ruin_tree(&disk.copy(), &depot, ledger, is_root);
+        assert_eq!(damaged.mend_alone(&damaged.verify().unwrap().damaged).unwrap(), 1);
+        assert_eq!(damaged.verify().unwrap().damaged, []);
+        damaged.gc().unwrap();
+        assert_eq!(history(&damaged.back_up("/backup").unwrap()).unwrap(), whole);
+    }
+}
+
+#[test]
+fn a_ledger_that_cannot_be_made_again_stops_no_collection_or_backup_and_is_sought() {
+    let disk = MemoryDisk::new();
+    let (depot, _) = aged(&disk);
+    PACKS.simulate();
+    let peer = second_depot(&depot);
+    // A clone has none of these for the time before it.
+    let (session, mut batch) = (depot.session().unwrap(), Batch::default());
+    ARRIVAL_LEDGERS.keys(&session).unwrap().iter().for_each(|it| ARRIVAL_LEDGERS.remove(&mut batch, it));
+    session.commit(batch).unwrap();
+    drop(session);
+    pack_all(&depot);
+    depot.back_up("/earlier").unwrap();
+    let (whole, ledgers) = (history(&depot).unwrap(), packed_ledgers(&depot));
+    let damaged = ruin_tree(&disk.copy(), &depot, ledgers[ledgers.len() - 3], true);
+    let damage = damaged.verify().unwrap().damaged;
+    assert_eq!(damaged.mend_alone(&damage).unwrap(), 0);
+    damaged.drop_damaged_spares(&damage).unwrap();
+
+    damaged.gc().unwrap();
+    let restored = damaged.back_up("/backup").unwrap();
+    let refusal = damaged.update_backup("/earlier").map(drop).unwrap_err().to_string();
+    assert!(refusal.contains("has lost to damage"), "{refusal}");
+    assert_eq!(damaged.verify().unwrap().damaged.len(), 1);
+    for lacking in [damaged, restored] {
+        assert!(matches!(history(&lacking), Err(crate::Error::MissingChange(_))));
+        assert_eq!(repair(&lacking, &peer).damaged, []);
+        assert_eq!(history(&lacking).unwrap(), whole);
+        assert_eq!(PACK_LOSSES.keys(&lacking.session().unwrap()).unwrap(), []);
+    }
 }
