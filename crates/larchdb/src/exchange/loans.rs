@@ -62,7 +62,9 @@ impl LentCommits {
 /// The trees that peers may fetch whole: ledgers, retained mainlines, and the changes of bulk commits.
 pub fn find_tree(session: &Session, root: Hash) -> Option<Tree> {
     let search = || -> Result<Option<Tree>> {
-        if let Some(kept) = tables::LEDGERS.get(session, &root)?.or(tables::PACKED_LEDGERS.get(session, &root)?) {
+        if let Some(kept) =
+            tables::LEDGERS.get(session, &root)?.or(tables::PACKED_LEDGERS.get(session, &root)?)
+        {
             return Ok(Some(kept.ledger.0));
         }
         let mut trees = Vec::new();

@@ -213,6 +213,22 @@ impl Order {
         entries.map(|entry| CommitId::from_bytes(entry?.0.get(PLACE_BYTES..).unwrap_or_default()))
     }
 
+    /// The first `count` commits that have places, newest first, each with the number of its arrival.
+    pub fn first_placed<'a>(
+        &self,
+        session: &'a Session,
+        count: u64,
+    ) -> Result<impl Iterator<Item = Result<(CommitId, u64)>> + use<'a>> {
+        let next =
+            if count < self.placed() { self.by_place.select_many(session, &[count])?.pop() } else { None };
+        let end = next.map_or(Bound::Unbounded, |(key, _)| Bound::Excluded(key));
+        Ok(self.by_place.range(session, KeyRange { start: Bound::Unbounded, end }).rev().map(|entry| {
+            let key = entry?.0;
+            let id = CommitId::from_bytes(key.get(PLACE_BYTES..).unwrap_or_default())?;
+            Ok((id, key.first_chunk().copied().map_or(0, u64::from_be_bytes)))
+        }))
+    }
+
     /// The mainline that brought the commit.
     pub fn arrival_of(&self, session: &Session, id: CommitId) -> Result<Option<Arrival>> {
         self.place_of(session, id)?.arrival.map_or(Ok(None), |number| ARRIVALS.get(session, &number))

@@ -1,4 +1,4 @@
-//! When a depot works on its index of writers, and on its packs.
+//! When a depot works on its index of writers, its packs and its running totals.
 
 use super::{Lock, Replica};
 use crate::Result;
@@ -11,9 +11,11 @@ const ROUNDS_PER_STEP: usize = 32;
 
 /// One round, if any is due and there is room. Says whether there was one.
 pub fn index_some(depot: &Replica) -> Result<bool> {
-    // Both can wait, so they leave the last of the disk to merging.
+    // All can wait, so they leave the last of the disk to merging.
     Ok(!depot.room().is_tight_with(BYTES_PER_ROUND)?
-        && (index::tend(&depot.session()?, Urgency::WhenDue)? || super::packing::pack_some(depot)?))
+        && (index::tend(&depot.session()?, Urgency::WhenDue)?
+            || super::packing::pack_some(depot)?
+            || super::totals::count_some(depot)?))
 }
 
 /// After a step on a depot that has no server to do it in the background.

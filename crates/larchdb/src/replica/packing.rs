@@ -1,11 +1,15 @@
 //! When a depot packs its old commits.
 
-use larch_store::Batch;
+use std::collections::BTreeMap;
+
+use larch_store::{Batch, Session};
+use larch_tree::{Hash, KeyRange, Tree};
 
 use super::commits::{CommitState, Commits};
 use super::rescue::unless_damaged;
 use super::{Lock, Replica};
 use crate::Result;
+use crate::history::HeldCommit;
 use crate::history::packs::{Additions, is_due, next_to_pack};
 use crate::tables::{PACKING, UNPACKED};
 
@@ -18,17 +22,43 @@ pub(super) fn pack_some(depot: &Replica) -> Result<bool> {
     let (session, mut batch) = (depot.session()?, Batch::default());
     let Some((ids, packing)) = next_to_pack(&session)? else { return Ok(false) };
     let (commits, mut additions) = (Commits::read(&session)?, Additions::default());
+    let mut conflicts = SharedConflicts::default();
     for id in ids {
-        // One that cannot be read stays as it is, for a repair to find.
-        if let Some(held) = UNPACKED.get(&session, &id)?
-            && matches!(commits.state(id)?, CommitState::Merged { .. })
-            && unless_damaged(additions.add(&session, &held))? == Some(true)
-        {
-            Commits::discard(&mut batch, id);
+        let Some(held) = UNPACKED.get(&session, &id)? else { continue };
+        if !matches!(commits.state(id)?, CommitState::Merged { .. }) {
+            continue;
+        }
+        match unless_damaged(additions.add(&session, &held))? {
+            Some(true) => Commits::discard(&mut batch, id),
+            Some(false) => _ = unless_damaged(conflicts.share(&session, &mut batch, held))?,
+            // One that cannot be read stays as it is, for a repair to find.
+            None => {}
         }
     }
     additions.store(&session, &mut batch)?;
     PACKING.set(&mut batch, &(), &packing);
     session.commit(batch)?;
     Ok(true)
+}
+
+/// All the commits that settle one conflict have it as their old state, and each has brought its own copy.
+#[derive(Default)]
+struct SharedConflicts(BTreeMap<Hash, Tree>);
+
+impl SharedConflicts {
+    /// Has `batch` give the commit the first copy that could be read.
+    fn share(&mut self, session: &Session, batch: &mut Batch, mut held: HeldCommit) -> Result<()> {
+        let own = held.change.before.conflicts;
+        if own.is_empty() || held.commit.bulk {
+            return Ok(());
+        }
+        if let Some(&first) = self.0.get(&own.hash()) {
+            held.change.before.conflicts = first;
+            Commits::mend(batch, &held);
+        } else {
+            own.range(session, KeyRange::ALL).try_for_each(|entry| entry.map(drop))?;
+            self.0.insert(own.hash(), own);
+        }
+        Ok(())
+    }
 }

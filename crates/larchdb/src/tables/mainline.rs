@@ -5,7 +5,7 @@ use larch_tree::Hash;
 use super::{Table, schema};
 use crate::history::index::{Tier, TierMerge};
 use crate::history::{CommitId, ForksIndexed, KeptLedger, MainlineId, Pair, Retained, Run, SlimJoins};
-use crate::replica::{arrivals, old_places, overnight};
+use crate::replica::{arrivals, old_places, overnight, totals};
 
 schema! {
     /// The replica's current mainline.
@@ -30,6 +30,8 @@ schema! {
     ARRIVAL_LEDGERS = "arrival-ledger/", u64 => Hash;
     /// The order in which mainline took its commits here.
     ORDER = "commit-order", () => arrivals::Order, SetAside;
+    /// On a depot: each member's work so far, under the complement of how many commits that order had.
+    TOTALS = "totals/", u64 => totals::Totals, Drop;
     /// On a van: how far it will next forget that order.
     NEXT_FORGOTTEN = "next-forgotten", () => old_places::Milestone, Drop;
     /// No commit that has lost its place there came later than this.

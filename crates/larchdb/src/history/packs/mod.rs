@@ -17,10 +17,10 @@ pub use self::batches::OldCommits;
 pub use self::choosing::{Packing, is_due, next_to_pack};
 use self::form::{Signer, signer_of};
 use super::{CommitId, HeldCommit, KeptLedger, Stored, plain_record};
+use crate::Result;
 use crate::limits::limits;
 use crate::streams::{join, map_if_shared};
 use crate::tables::{LEDGERS, MAINLINE, PACKED_LEDGERS, SIGNERS, UNPACKED};
-use crate::Result;
 
 const COMMITS_PER_TASK: usize = 128;
 

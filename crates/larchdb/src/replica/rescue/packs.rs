@@ -54,7 +54,12 @@ fn readable(session: &Session, tree: Tree, ids: &[CommitId]) -> Result<Vec<(Byte
 }
 
 /// Says whether all are here now.
-fn take_back_commits(session: &Session, batch: &mut Batch, ends: [CommitId; 2], aside: Option<Tree>) -> Result<bool> {
+fn take_back_commits(
+    session: &Session,
+    batch: &mut Batch,
+    ends: [CommitId; 2],
+    aside: Option<Tree>,
+) -> Result<bool> {
     let lacking = lacking(session, ends)?;
     let readable = readable(session, aside.unwrap_or(Tree::EMPTY), &lacking)?;
     let is_whole = readable.len() == lacking.len();
@@ -90,7 +95,9 @@ impl Replica {
             let ids = merged_in(&session, KeyRange { start: Bound::Included(pack.start().into()), end })?;
             let (Some(&first), Some(&last)) = (ids.first(), ids.last()) else { continue };
             tracing::warn!("a pack of old commits is damaged, and those that cannot be read are sought");
-            pack.holding(Tree::EMPTY).with(&session, &readable(&session, pack.tree, &ids)?)?.store(&mut batch);
+            pack.holding(Tree::EMPTY)
+                .with(&session, &readable(&session, pack.tree, &ids)?)?
+                .store(&mut batch);
             Loss::Commits([first, last]).set_aside(&mut batch, pack.tree);
             session.commit(batch)?;
         }

@@ -12,7 +12,7 @@ use crate::history::{Change, Summary, Tally};
 const MOST_FIELDS: usize = 200;
 
 /// How many keys a commit adds, deletes and changes, or the same for one field's values. Null and empty text are no value.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 #[allow(missing_docs, reason = "the type describes them")]
 pub struct FieldCounts {
     pub added: u64,

@@ -83,7 +83,7 @@ impl Node {
                 if !damaged.is_empty() && (has_lasted || self.has_wrong_bytes(&damaged).await) {
                     damaged = self.rescue(damaged).await?;
                     let lost = self.work(|node| node.replica.lost_edits()).await?;
-lost.inspect(|lost| self.report_failure("scrubbing", lost));
+                    lost.inspect(|lost| self.report_failure("scrubbing", lost));
                 }
                 self.troubles.lock().damaged_nodes = in_use(&damaged);
                 rest = if in_use(&damaged) == 0 { rest } else { ASK_AGAIN_AFTER.max(began.elapsed()) };

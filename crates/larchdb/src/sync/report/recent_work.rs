@@ -8,8 +8,10 @@ use larch_tree::Hash;
 use super::tonight::HOUR;
 use crate::history::{CommitId, Ledger, Summary};
 use crate::replica::arrivals::Order;
-use crate::tables::{ARRIVALS, COMMITS, JOINED_WITH, LEDGERS};
-use crate::{Arrival, FieldCounts, Result};
+use crate::replica::rescue::unless_damaged;
+use crate::replica::totals::{Amount, Newest, Stretch, taken_between};
+use crate::tables::{COMMITS, LEDGERS};
+use crate::{FieldCounts, Result};
 
 /// How far the first look goes back for a member's last work, if it has no recent work.
 const MOST_COMMITS_READ: usize = 20_000;
@@ -27,10 +29,11 @@ pub struct Work {
     pub recent: FieldCounts,
 }
 
+/// One commit, or all of an author's in a [`Stretch`].
 struct Taken {
     time: u64,
     author: usize,
-    counts: FieldCounts,
+    amount: Amount,
 }
 
 #[derive(Default)]
@@ -38,27 +41,23 @@ pub struct RecentWork {
     /// The ledger of the last look, and when its recent hours began.
     last: Option<(Hash, u64)>,
     authors: BTreeMap<String, usize>,
-    /// Each author's highest commit, and when it was made.
-    newest: Vec<(CommitId, u64)>,
+    newest: Vec<Newest>,
     /// Each author's work as of the last look.
     work: Vec<Work>,
     /// Newest first.
     taken: VecDeque<Taken>,
-}
-
-/// The mainline that this replica was cloned with, if it is a clone.
-pub fn first_copy(session: &Session) -> Result<Option<Arrival>> {
-    let is_clone = JOINED_WITH.has(session, &())?;
-    Ok(ARRIVALS.get(session, &1)?.filter(|_| is_clone))
+    /// The times of the stretch among those, which counts whole or not at all.
+    totalled: Option<[u64; 2]>,
 }
 
 impl RecentWork {
     /// Recent work is what mainline took from `since` on, so vans' clocks have no say in it.
     pub fn look(&mut self, session: &Session, ledger: Ledger, since: u64, now: u64) -> Result<()> {
-        let order = Order::read(session)?;
-        match self.continues(session, ledger, since)? {
+        // This replica's own clock may have been set back.
+        let (order, until) = (Order::read(session)?, now.saturating_add(HOUR));
+        match self.continues(session, ledger, [since, until])? {
             Some(last) => self.read_since(session, &order, last, ledger)?,
-            None => *self = RecentWork::read(session, &order, ledger, since)?,
+            None => *self = RecentWork::read(session, &order, ledger, [since, until])?,
         }
         self.taken.truncate(self.taken.iter().take_while(|it| it.time >= since).count());
         let mut known = std::mem::take(&mut self.work).into_iter();
@@ -79,11 +78,10 @@ impl RecentWork {
                 recent: FieldCounts::default(),
             });
         }
-        // This replica's own clock may have been set back since.
-        for commit in self.taken.iter().filter(|it| it.time <= now.saturating_add(HOUR)) {
+        for commit in self.taken.iter().filter(|it| it.time <= until) {
             let work = &mut self.work[commit.author];
-            work.recent_commits += 1;
-            work.recent = work.recent.plus(commit.counts);
+            work.recent_commits += commit.amount.0;
+            work.recent = work.recent.plus(commit.amount.1);
         }
         self.last = Some((ledger.hash(), since));
         Ok(())
@@ -98,8 +96,16 @@ impl RecentWork {
     }
 
     /// The ledger of the last look, if all that was read then still holds. A look that fails leaves none.
-    fn continues(&mut self, session: &Session, ledger: Ledger, since: u64) -> Result<Option<Ledger>> {
+    fn continues(
+        &mut self,
+        session: &Session,
+        ledger: Ledger,
+        [since, until]: [u64; 2],
+    ) -> Result<Option<Ledger>> {
         let Some((root, _)) = self.last.take().filter(|(_, began)| *began <= since) else { return Ok(None) };
+        if self.totalled.is_some_and(|[earliest, latest]| earliest < since || until < latest) {
+            return Ok(None);
+        }
         let Some(last) = LEDGERS.get(session, &root)?.map(|it| it.ledger) else { return Ok(None) };
         if ledger.len().saturating_sub(last.len()) > self.taken.len().max(MOST_COMMITS_READ) as u64 {
             return Ok(None);
@@ -109,36 +115,56 @@ impl RecentWork {
             .then_some(last))
     }
 
-    fn read(session: &Session, order: &Order, ledger: Ledger, since: u64) -> Result<RecentWork> {
+    fn read(
+        session: &Session,
+        order: &Order,
+        ledger: Ledger,
+        [since, until]: [u64; 2],
+    ) -> Result<RecentWork> {
         let mut work = RecentWork::default();
         for commit in ledger.commits(session, &[]).rev().take(MOST_COMMITS_READ) {
             let (id, summary) = commit?;
-            work.note(id, summary);
+            work.note(summary.author, (id, summary.time));
         }
-        let first_copy = first_copy(session)?;
-        for id in order.newest_first(session, None)? {
-            let id = id?;
-            let Some(arrival) = order.arrival_of(session, id)? else { break };
-            let Some(summary) = ledger.summary(session, id)? else { continue };
-            // A clone takes all of history at once, and only the commits can say when they were made.
-            let time =
-                if Some(arrival) == first_copy { summary.sealed().min(arrival.time) } else { arrival.time };
-            if time < since {
-                break;
+        let stretch = unless_damaged(Stretch::within(session, order, since, until))?.flatten();
+        let [start, end] = stretch.as_ref().map_or([0; 2], |it| it.ends);
+        if work.add_older(taken_between(session, order, ledger, [end, order.placed()])?, since)?
+            && let Some(Stretch { times, authors, .. }) = stretch
+        {
+            for (name, amount, newest) in authors {
+                let author = work.note(name, newest);
+                work.taken.push_back(Taken { time: times[0], author, amount });
             }
-            let taken = Taken { time, counts: summary.counts(), author: work.note(id, summary) };
-            work.taken.push_back(taken);
+            work.totalled = Some(times);
+            work.add_older(taken_between(session, order, ledger, [0, start])?, since)?;
         }
         Ok(work)
+    }
+
+    /// Says whether all of `commits` were taken from `since` on.
+    fn add_older(
+        &mut self,
+        commits: impl Iterator<Item = Result<(CommitId, u64, Summary)>>,
+        since: u64,
+    ) -> Result<bool> {
+        for commit in commits {
+            let (id, time, summary) = commit?;
+            if time < since {
+                return Ok(false);
+            }
+            let (amount, author) = ((1, summary.counts()), self.note(summary.author, (id, summary.time)));
+            self.taken.push_back(Taken { time, author, amount });
+        }
+        Ok(true)
     }
 
     fn read_since(&mut self, session: &Session, order: &Order, last: Ledger, ledger: Ledger) -> Result<()> {
         let mut new = BTreeMap::new();
         for commit in ledger.gained_since(session, last) {
             let (id, summary) = commit?;
-            let (counts, author) = (summary.counts(), self.note(id, summary));
+            let (amount, author) = ((1, summary.counts()), self.note(summary.author, (id, summary.time)));
             if let Some(arrival) = order.arrival_of(session, id)? {
-                new.insert((order.place_of(session, id)?, id), Taken { time: arrival.time, author, counts });
+                new.insert((order.place_of(session, id)?, id), Taken { time: arrival.time, author, amount });
             }
         }
         new.into_values().for_each(|taken| self.taken.push_front(taken));
@@ -146,11 +172,11 @@ impl RecentWork {
     }
 
     /// Returns the number of the commit's author.
-    fn note(&mut self, id: CommitId, summary: Summary) -> usize {
-        let author = *self.authors.entry(summary.author).or_insert(self.newest.len());
+    fn note(&mut self, name: String, commit: Newest) -> usize {
+        let author = *self.authors.entry(name).or_insert(self.newest.len());
         match self.newest.get_mut(author) {
-            Some(newest) => *newest = (id, summary.time).max(*newest),
-            None => self.newest.push((id, summary.time)),
+            Some(newest) => *newest = commit.max(*newest),
+            None => self.newest.push(commit),
         }
         author
     }

@@ -24,6 +24,7 @@ const SECONDS_PER_STEP: u64 = 9;
 const STEPS_PER_COLLECTION: u64 = 1000;
 const COMMITS_BETWEEN_BACKUPS: u64 = 3000;
 const IDLE_TICKS: u64 = 30;
+const OWN_COMMITS: u64 = 200;
 const REPEATS: usize = 3;
 
 fn milliseconds(job: impl FnOnce()) -> f64 {
@@ -60,8 +61,9 @@ fn live_size(replica: &Replica) -> u64 {
 type Row = (&'static str, String);
 
 /// A first backup, and an update after more commits.
-fn backups(ager: &Ager, depot: &Replica, scratch: &Path, clock: &AtomicU64) -> [Row; 3] {
+fn backups(ager: &Ager, depot: &Replica, scratch: &Path, clock: &AtomicU64) -> [Row; 4] {
     let dir = scratch.join("backup");
+    let size = live_size(depot);
     let first = seconds(|| drop(depot.update_backup(&dir).unwrap()));
     let commits = depot.status().unwrap().mainline_commits + COMMITS_BETWEEN_BACKUPS;
     ager.age(depot, commits, || _ = clock.fetch_add(SECONDS_PER_STEP, Relaxed));
@@ -70,10 +72,12 @@ fn backups(ager: &Ager, depot: &Replica, scratch: &Path, clock: &AtomicU64) -> [
     let update = seconds(|| drop(depot.update_backup(&dir).unwrap()));
     let written = (bytes_written() - before) / 1_000_000;
     fs::remove_dir_all(dir).unwrap();
+    let gained = live_size(depot).saturating_sub(size) as f64 / 1e6;
     [
         ("A first `backup`", first),
         ("`backup --update` after 3,000 more commits", update),
         ("What that writes", format!("{written} MB")),
+        ("What the depot has gained", format!("{gained:.1} MB")),
     ]
 }
 
@@ -102,7 +106,7 @@ fn wait_until_idle() {
 }
 
 /// Over loopback, with both ends in this process.
-fn clones(depot: &Replica, environment: &Environment, scratch: &Path, turn: usize) -> [Row; 4] {
+fn clones(depot: &Replica, environment: &Environment, scratch: &Path, turn: usize) -> [Row; 5] {
     let served = serve(depot, &[]);
     wait_until_idle();
     let join = |name: &str, role| {
@@ -122,9 +126,17 @@ fn clones(depot: &Replica, environment: &Environment, scratch: &Path, turn: usiz
         home(&second).put("first", "step").unwrap();
         assert_eq!(second.integrate().unwrap().commits, 1);
     });
+    let van = van.unwrap();
+    let van_size = live_size(&van);
+    for number in 0..OWN_COMMITS {
+        home(&van).put(FLEET.workload().key(number * 997), "a small edit").unwrap();
+        home(&van).commit("").unwrap();
+    }
+    van.sync(&served.address).unwrap();
     [
         ("A van's clone", van_time),
-        ("Its live bytes, with the data", format!("{} MB", live_size(&van.unwrap()) / 1_000_000)),
+        ("Its live bytes, with the data", format!("{} MB", van_size / 1_000_000)),
+        ("Each small commit of its own", format!("{} B", (live_size(&van) - van_size) / OWN_COMMITS)),
         ("A depot's clone", depot_time),
         ("Its first step", step),
     ]
@@ -144,8 +156,10 @@ fn print_the_costs_of_age() {
     let packs = setting("LARCH_NO_PACKS").is_none();
     Limits { unpacked_commits: if packs { Limits::REAL.unpacked_commits } else { u64::MAX }, ..Limits::REAL }
         .simulate();
-    let (dir, clock) = (tempfile::tempdir().unwrap(), Arc::new(AtomicU64::new(1_800_000_000)));
-    let (path, time) = (dir.path().join("depot"), clock.clone());
+    // It ends before the present, so that a real fleet can go on from there.
+    let began = (Environment::default().clock)() - sizes[sizes.len() - 1] / 10 - 3600;
+    let (dir, clock) = (tempfile::tempdir().unwrap(), Arc::new(AtomicU64::new(began)));
+    let (path, time) = (setting("LARCH_KEEP").map_or(dir.path().join("depot"), Into::into), clock.clone());
     let environment = Environment { clock: Arc::new(move || time.load(Relaxed)), ..Environment::default() };
     let open = || Replica::open_in(environment.clone(), &path).unwrap();
     let ager = Ager::new(
@@ -195,6 +209,7 @@ fn print_the_costs_of_age() {
         let status = fs::read_to_string("/proc/self/status").unwrap();
         let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
         rows.push(("Peak memory of the whole run", peak.trim().into()));
+        eprintln!("{size} commits: {rows:?}");
         columns.push(rows);
         last = (open().status().unwrap().mainline_commits, live_size(&open()));
     }
@@ -202,4 +217,42 @@ fn print_the_costs_of_age() {
     for (row, (name, _)) in columns[0].iter().enumerate() {
         println!("| {name} | {} |", columns.iter().map(|rows| &rows[row].1).join(" | "));
     }
+}
+
+/// Each of 2,000 vans overwrites one key every sixth step.
+#[test]
+#[ignore = "a measurement, which benches/age runs"]
+fn print_the_costs_of_a_hot_key() {
+    const WRITES: u64 = 20_000;
+    let kept = |has_hot_key, unpacked_commits| {
+        Limits { unpacked_commits, ..Limits::REAL }.simulate();
+        let dir = tempfile::tempdir().unwrap();
+        let depot = Replica::init(dir.path().join("depot"), "depot-1").unwrap();
+        let shape = Shape { has_hot_key, edits_per_commit: 1, ..Shape::new(2000, 20, 333) };
+        Ager::new(&depot, shape, 0).age(&depot, WRITES, || ());
+        Limits { unpacked_commits, commits_packed_at_once: 333, ..Limits::REAL }.simulate();
+        while crate::replica::indexing::index_some(&depot).unwrap() {}
+        live_size(&depot)
+    };
+    for (when, unpacked) in [("while it is recent", u64::MAX), ("once it is old", 0)] {
+        let bytes = (kept(true, unpacked) - kept(false, unpacked)) / WRITES;
+        println!("A write to a hot key adds {bytes} B to its commit {when}");
+    }
+}
+
+#[test]
+#[ignore = "TEMP"]
+fn temp_profile() {
+    let path = std::path::PathBuf::from(std::env::var("LARCH_KEEP").unwrap());
+    let depot = Replica::open(&path).unwrap();
+    let scratch = tempfile::tempdir().unwrap();
+    if std::env::var("LOOK").is_ok() {
+        drop(depot);
+        for _ in 0..20 {
+            let node = Node::brief(&Replica::open(&path).unwrap(), Arc::new(drop)).unwrap();
+            println!("{} {}", milliseconds(|| drop(node.overview())), milliseconds(|| drop(node.overview())));
+        }
+        return;
+    }
+    println!("{:?}", clones(&depot, &Environment::default(), scratch.path(), std::process::id() as usize));
 }

@@ -5,6 +5,7 @@ mod daily_work_ignores_age;
 mod dates_from_before_the_upgrade;
 mod measure;
 mod old_commits_are_packed;
+mod running_totals_equal_the_commits;
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -36,11 +37,20 @@ struct Shape {
     commits_per_step: u64,
     edits_per_commit: u64,
     records: Kind,
+    /// Whether every commit also overwrites one key, and the conflict that it finds there.
+    has_hot_key: bool,
 }
 
 impl Shape {
     const fn new(vans: u64, keys_per_van: u64, commits_per_step: u64) -> Shape {
-        Shape { vans, keys_per_van, commits_per_step, edits_per_commit: 4, records: Kind::Scattered }
+        Shape {
+            vans,
+            keys_per_van,
+            commits_per_step,
+            edits_per_commit: 4,
+            records: Kind::Scattered,
+            has_hot_key: false,
+        }
     }
 
     fn workload(self) -> Workload {
@@ -154,7 +164,9 @@ impl Ager {
                     let new = edits.map(Bytes::from).find(|new| Some(new) != old.as_ref()).unwrap();
                     (key.into(), new)
                 };
-                let writes = places.map(edit).collect();
+                let hot =
+                    self.shape.has_hot_key.then(|| ("hot".into(), format!("van {van}: {number}").into()));
+                let writes = places.map(edit).chain(hot).collect();
                 self.commit((depot, &session, &mut batch), van as usize, base, writes);
             }
             session.commit(batch).unwrap();
