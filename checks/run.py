@@ -1,6 +1,10 @@
 """Plays one scenario, and reports on its record."""
 
+import argparse
+import shutil
+import tempfile
 from collections import Counter
+from collections.abc import Callable
 from pathlib import Path
 
 from checks.harness.stage import Options, Stage
@@ -12,6 +16,8 @@ from checks.scenarios import SCENARIOS
 
 BREACHES_SHOWN = 6
 EVENTS_SHOWN = 40
+
+Scenario = Callable[[Stage], None]
 
 
 def report(name: str, path: Path) -> bool:
@@ -42,10 +48,26 @@ def report(name: str, path: Path) -> bool:
     return not breaches
 
 
-def play(name: str, directory: Path, options: Options) -> bool:
+def play(name: str, directory: Path, options: Options, scenario: Scenario | None = None) -> bool:
     stage = Stage(directory, options)
     try:
-        stage.start(lambda: SCENARIOS[name](stage)).join()
+        stage.start(lambda: (scenario or SCENARIOS[name])(stage)).join()
     finally:
         stage.close()
     return report(name, directory / "record.jsonl")
+
+
+def play_alone(name: str, scenario: Scenario, description: str) -> int:
+    """The command of a scenario that needs more than Larch, and so is not among the usual ones."""
+    parser = argparse.ArgumentParser(f"python -m checks.{name}", description=description)
+    parser.add_argument("--larch", type=Path, default=Path(__file__).parent.parent / "target/release/larch")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--seconds", type=float, default=60)
+    arguments = parser.parse_args()
+    options = Options(arguments.larch.resolve(), arguments.seed, arguments.seconds, ["cli"], vans=4)
+    directory = Path(tempfile.mkdtemp(prefix="larch-checks-"))
+    if not play(name, directory / name, options, scenario):
+        print(f"The evidence is in {directory}")
+        return 1
+    shutil.rmtree(directory)
+    return 0
