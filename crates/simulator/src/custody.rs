@@ -64,6 +64,7 @@ pub async fn play(seed: u64) {
         indexed_in_a_round: 256,
         unpacked_commits: [0, 2, Limits::REAL.unpacked_commits][seed as usize % 3],
         commits_packed_at_once: 2,
+        commits_between_totals: Limits::REAL.commits_between_totals,
         placed_commits: 4,
     };
     trace::note("phase: the limits are scaled down", format_args!("{limits:?}"));

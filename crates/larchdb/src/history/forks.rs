@@ -17,7 +17,7 @@ use larch_store::{Batch, Session};
 use larch_tree::Hash;
 use serde::{Deserialize, Serialize};
 
-use super::packs::read_each;
+use super::packs::{Outline, read_each};
 use super::reader::KeyReader;
 use super::sight::{Answers, Listing};
 use super::twins::Twins;
@@ -50,20 +50,24 @@ impl Found {
         commits: impl IntoIterator<Item = CommitId>,
     ) -> Result<Found> {
         let (mut found, mut stints) = (Found::default(), Vec::new());
-        let read = |id| {
-            let held = header(sight, id)?;
-            let (stint, mut pairs) = (Stint::of(&held.commit)?, Vec::new());
+        let read = |id, outline: Option<Outline>| {
+            let outline = outline.map_or_else(
+                || header(sight, id).map(|held| Outline::Held(HeldCommit::clone(&held).into())),
+                Ok,
+            )?;
+            let (commit, mut pairs) = (outline.commit(), Vec::new());
+            let (author, stint) = (&commit.summary.author, Stint::of(commit)?);
             for &named in stint.words.keys() {
                 if sight.listing(ledger, named)? == Listing::Merged
-                    && header(sight, named)?.author() == held.author()
+                    && header(sight, named)?.author() == author
                 {
                     pairs.push((named, id));
                 }
             }
-            Ok(((Twins::name(&held, &stint), id, held.commit.rules.has::<Stint>()), pairs))
+            Ok(((Twins::name(author, &stint), id, commit.rules.has::<Stint>()), pairs))
         };
         for ids in &commits.into_iter().chunks(COMMITS_AT_ONCE) {
-            for (stint, pairs) in read_each(&ids.collect_vec(), read)? {
+            for (stint, pairs) in read_each(sight.session, &ids.collect_vec(), read)? {
                 stints.push(stint);
                 found.pairs.extend(pairs);
             }

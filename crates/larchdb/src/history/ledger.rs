@@ -121,7 +121,17 @@ impl Ledger {
         gained.filter_map(Result::transpose)
     }
 
-    /// The same, with what each is for.
+    /// The first of those. A comparison reads far ahead, so it begins with the entries that must include one.
+    pub fn first_gained_since(self, nodes: &dyn Nodes, old: Ledger) -> Result<Option<CommitId>> {
+        let beyond = if old.len() < self.len() { self.at_rank(nodes, old.len())? } else { None };
+        let near =
+            beyond.map(|(id, _)| old.changes_up_to(nodes, self, Bound::Included(id.to_bytes().into())));
+        let near = near.into_iter().flatten().filter_map_ok(|(id, entry)| (!entry?.is_empty()).then_some(id));
+        let far = std::iter::once_with(|| self.gained_since(nodes, old)).flatten().map_ok(|(id, _)| id);
+        near.filter_ok(|id| *id != Slice::ENTRY).chain(far).next().transpose()
+    }
+
+    /// Those commits, with what each is for.
     pub fn purposes_since(
         self,
         nodes: &dyn Nodes,

@@ -10,7 +10,7 @@ use super::index::{Fingerprint, fingerprint};
 use super::reader::KeyReader;
 use super::settle::Kind;
 use super::sight::Listing;
-use super::{CommitId, HeldCommit, Ledger, Sight, Stint};
+use super::{CommitId, Ledger, Sight, Stint};
 use crate::encoding::digest;
 use crate::{Result, work};
 
@@ -25,8 +25,8 @@ pub(super) struct Twins {
 
 impl Twins {
     /// What a commit shares with its twins.
-    pub fn name(held: &HeldCommit, stint: &Stint) -> Hash {
-        digest("larch twins", &(held.author(), stint.id))
+    pub fn name(author: &str, stint: &Stint) -> Hash {
+        digest("larch twins", &(author, stint.id))
     }
 
     pub fn read(sight: &Sight, members: BTreeSet<CommitId>) -> Result<Twins> {

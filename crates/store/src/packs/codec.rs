@@ -80,8 +80,13 @@ pub(super) fn encode(nodes: &dyn Nodes, record: &Record) -> Result<Option<Vec<u8
     Ok(Some(postcard::to_stdvec(&Packed { data: &record.data, trees, entries })?))
 }
 
-/// Writes the trees to `nodes`. `None` if the bytes are no record's.
-pub(super) fn decode(nodes: &dyn Nodes, bytes: &[u8]) -> Option<Record> {
+/// The data of the packed record that `bytes` stand for.
+pub fn packed_data(bytes: &[u8]) -> Option<&[u8]> {
+    postcard::from_bytes(bytes).ok()
+}
+
+/// Its data, and the entries of each of its trees. `None` if the bytes are no record's.
+pub fn packed_entries(bytes: &[u8]) -> Option<(&[u8], Vec<Vec<Edit>>)> {
     let Packed { data, trees, entries } = postcard::from_bytes(bytes).ok()?;
     let (mut edits, mut room) = (vec![Vec::new(); trees.into()], MOST_BYTES);
     let mut last = (Bytes::new(), Bytes::new());
@@ -92,6 +97,12 @@ pub(super) fn decode(nodes: &dyn Nodes, bytes: &[u8]) -> Option<Record> {
         edits.get_mut(usize::from(entry.tree))?.push(Edit::put(key.clone(), value.clone()));
         last = (key, value);
     }
+    Some((data, edits))
+}
+
+/// Writes the trees to `nodes`.
+pub(super) fn decode(nodes: &dyn Nodes, bytes: &[u8]) -> Option<Record> {
+    let (data, edits) = packed_entries(bytes)?;
     let build = |edits: Vec<Edit>| match edits.is_empty() {
         true => Some(Tree::EMPTY),
         false => Tree::EMPTY.apply(nodes, edits.into_iter().map(Ok)).ok(),

@@ -8,6 +8,7 @@ mod codec;
 mod rebuilt;
 
 use bytes::Bytes;
+pub use codec::{packed_data, packed_entries};
 use itertools::Itertools;
 use larch_tree::{Edit, KeyRange, Nodes, Tree};
 pub(crate) use rebuilt::is_rebuilt;
@@ -77,7 +78,25 @@ impl Pack {
         nodes: &'a dyn Nodes,
         prefix: &[u8],
     ) -> impl Iterator<Item = Result<(Bytes, Vec<u8>)>> + use<'a> {
-        let mut parts = self.tree.range(nodes, KeyRange::prefix(prefix)).peekable();
+        self.records_in(nodes, KeyRange::prefix(prefix))
+    }
+
+    /// The same for the keys from `first` to `last`.
+    pub fn records_between<'a>(
+        self,
+        nodes: &'a dyn Nodes,
+        first: &[u8],
+        last: &[u8],
+    ) -> impl Iterator<Item = Result<(Bytes, Vec<u8>)>> + use<'a> {
+        self.records_in(nodes, KeyRange { start: KeyRange::prefix(first).start, ..KeyRange::prefix(last) })
+    }
+
+    fn records_in(
+        self,
+        nodes: &dyn Nodes,
+        range: KeyRange,
+    ) -> impl Iterator<Item = Result<(Bytes, Vec<u8>)>> {
+        let mut parts = self.tree.range(nodes, range).peekable();
         let mut next = move || {
             let Some((first, start)) = parts.next().transpose()? else { return Ok(None) };
             let (key, mut bytes) = (first.slice(..first.len().saturating_sub(1)), start.to_vec());

@@ -3,18 +3,18 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use itertools::Itertools;
+use itertools::{Either, Itertools};
 use larch_store::{Batch, Session};
 use larch_tree::Edit;
 
 use super::lists::{By, WITH_A_PURPOSE, short};
 use super::{Tier, Tiers};
 use crate::Result;
-use crate::history::packs::read_each;
+use crate::history::packs::{Outline, read_each};
 use crate::history::writes::batches_of_writes;
-use crate::history::{HeldCommit, Ledger, Purpose};
+use crate::history::{CommitId, HeldCommit, Ledger, Purpose};
 use crate::limits::limits;
-use crate::tables::{CLONED_RUNS, COMMITS, MAINLINE, RETAINED, RUNS, TIERS};
+use crate::tables::{CLONED_RUNS, MAINLINE, RETAINED, RUNS, TIERS};
 
 /// A search pays about as much for one more run as for listing this many commits.
 const COMMITS_PER_RUN: u64 = 16;
@@ -41,15 +41,17 @@ pub fn fold(session: &Session, batch: &mut Batch, tiers: &Tiers, urgency: Urgenc
 
     let (mut tier, mut commits, mut entries) = (Tier::default(), Vec::new(), Vec::new());
     let (mut writes, mut is_whole) = (0u64, true);
-    let changes = start.changes(session, goal).chunks(limits.commits_in_a_tier);
+    let most = limits.commits_in_a_tier * if urgency == Urgency::Now { 64 } else { 4 };
+    let changes = start.changes(session, goal).chunks(limits.commits_in_a_tier.max(most / 16));
     let read = changes.into_iter().map(|changes| {
         let (ids, entries): (Vec<_>, Vec<_>) = changes.process_results(|all| all.unzip())?;
-        let held = read_each(&ids, |id| COMMITS.get(session, &id))?;
+        let held =
+            read_each(session, &ids, |id, found| found.map_or(Ok(None), |it| Writer::of(session, id, it)))?;
         Ok::<_, crate::Error>(itertools::izip!(ids, entries, held))
     });
     for change in read.flatten_ok() {
         let (id, entry, held) = change?;
-        if commits.len() >= 4 * limits.commits_in_a_tier || writes >= limits.indexed_in_a_round as u64 {
+        if commits.len() >= most || writes >= limits.indexed_in_a_round as u64 {
             is_whole = false;
             break;
         }
@@ -61,7 +63,7 @@ pub fn fold(session: &Session, batch: &mut Batch, tiers: &Tiers, urgency: Urgenc
                 is_whole = false;
                 continue;
             };
-            writes = writes.saturating_add(if held.commit.bulk { 0 } else { held.commit.summary.edits });
+            writes = writes.saturating_add(held.writes());
             commits.push(held);
         }
         entries.push(Ok(Edit { key: id.to_bytes().into(), value: entry }));
@@ -82,28 +84,68 @@ pub fn fold(session: &Session, batch: &mut Batch, tiers: &Tiers, urgency: Urgenc
     Ok(true)
 }
 
-fn list(session: &Session, tier: &mut Tier, mut commits: Vec<HeldCommit>) -> Result<()> {
-    let short_id = |held: &HeldCommit| Bytes::copy_from_slice(&short(held.id));
-    let mut by_author = BTreeMap::<_, Vec<_>>::new();
-    for held in &commits {
-        by_author.entry(Bytes::from(held.author().to_owned())).or_default().push(short_id(held));
-        if Purpose::of(&held.commit) != Purpose::Ordinary {
-            by_author.entry(WITH_A_PURPOSE.into()).or_default().push(short_id(held));
+/// As much of a commit as a tier needs.
+struct Writer {
+    short_id: Bytes,
+    author: String,
+    is_ordinary: bool,
+    /// Or the commit to read them from.
+    keys: Either<Vec<Bytes>, Box<HeldCommit>>,
+}
+
+impl Writer {
+    fn of(session: &Session, id: CommitId, outline: Outline) -> Result<Option<Writer>> {
+        let (short_id, commit) = (Bytes::copy_from_slice(&short(id)), outline.commit());
+        let (author, is_ordinary) = (commit.summary.author.clone(), Purpose::of(commit) == Purpose::Ordinary);
+        let keys = match outline.keys() {
+            Some(keys) => Some(Either::Left(keys)),
+            None => outline.into_held(session, id)?.map(|held| Either::Right(held.into())),
+        };
+        Ok(keys.map(|keys| Writer { short_id, author, is_ordinary, keys }))
+    }
+
+    fn writes(&self) -> u64 {
+        match &self.keys {
+            Either::Left(keys) => keys.len() as u64,
+            Either::Right(held) if held.commit.bulk => 0,
+            Either::Right(held) => held.commit.summary.edits,
+        }
+    }
+}
+
+fn list(session: &Session, tier: &mut Tier, writers: Vec<Writer>) -> Result<()> {
+    let mut by_author = BTreeMap::<Bytes, Vec<_>>::new();
+    let (mut listed, mut commits, mut short_ids) = (Vec::new(), Vec::new(), Vec::new());
+    for Writer { short_id, author, is_ordinary, keys } in writers {
+        by_author.entry(author.into()).or_default().push(short_id.clone());
+        if !is_ordinary {
+            by_author.entry(WITH_A_PURPOSE.into()).or_default().push(short_id.clone());
+        }
+        match keys {
+            Either::Left(keys) => listed.extend(keys.into_iter().map(|key| (key, short_id.clone()))),
+            Either::Right(held) if held.commit.bulk => tier.bulk.push(held.id),
+            Either::Right(held) => {
+                commits.push(*held);
+                short_ids.push(short_id);
+            }
         }
     }
     tier.lists.extend(session, By::Author, by_author.into_iter().collect())?;
 
-    tier.bulk = commits.extract_if(.., |held| held.commit.bulk).map(|held| held.id).collect();
-    let short_ids = commits.iter().map(short_id).collect_vec();
+    listed.sort_unstable();
+    let mut add = |ascending: &mut dyn Iterator<Item = (Bytes, Bytes)>| {
+        let by_key = ascending.chunk_by(|(key, _)| key.clone());
+        let lists = by_key.into_iter().map(|(key, writes)| (key, writes.map(|(_, id)| id).collect()));
+        tier.lists.extend(session, By::Key, lists.collect())
+    };
     for parts in batches_of_writes(session, &commits) {
         let parts = parts?;
-        let by_key = parts.iter().flat_map(|part| part.chunk_by(|one, other| one.key == other.key));
-        let lists = by_key.map(|writes| {
-            (writes[0].key.clone(), writes.iter().map(|it| short_ids[it.position as usize].clone()).collect())
-        });
-        tier.lists.extend(session, By::Key, lists.collect())?;
+        let last = parts.iter().flatten().next_back().map(|write| &write.key);
+        let due = listed.drain(..listed.partition_point(|(key, _)| Some(key) <= last));
+        let read = parts.iter().flatten().map(|it| (it.key.clone(), short_ids[it.position as usize].clone()));
+        add(&mut due.merge_by(read, |one, other| one.0 <= other.0))?;
     }
-    Ok(())
+    add(&mut listed.into_iter())
 }
 
 /// The run of a retained mainline stays, since it names the step's commits if damage takes the ledger.

@@ -110,7 +110,7 @@ impl Tiers {
             for ledger in std::mem::take(&mut old) {
                 let first = match ledger.len() {
                     0 => Some(ShortId::default()),
-                    _ => tier.end.gained_since(session, ledger).next().transpose()?.map(|(id, _)| short(id)),
+                    _ => tier.end.first_gained_since(session, ledger)?.map(short),
                 };
                 old.extend(first.map(|_| ledger));
                 lowest.extend(first);

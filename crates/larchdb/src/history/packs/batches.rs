@@ -11,11 +11,11 @@ use larch_trust::Certificate;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-use super::form::{self, signer_of};
-use super::{Additions, COMMITS_PER_TASK};
+use super::form::{self, Signer, signer_of};
+use super::{Additions, COMMITS_PER_TASK, Outline, read_each};
 use crate::encoding::{decode, encode};
 use crate::history::{CommitId, HeldCommit, KeptLedger, Ledger, Purpose};
-use crate::tables::{COMMITS, LEDGERS, MAINLINE};
+use crate::tables::{COMMITS, LEDGERS, MAINLINE, PACKED_LEDGERS, SIGNERS};
 use crate::{Error, Result};
 
 /// A message takes no more commits once it has so many bytes, or has looked at so many.
@@ -23,8 +23,10 @@ const ENOUGH_BYTES: usize = 8 << 20;
 const MOST_COMMITS: usize = 8192;
 /// Its ledgers differ in at most so many entries. Trees are compared for any more.
 const MOST_LEDGER_ENTRIES: usize = 1 << 16;
+/// So many of the largest still fit.
+const READ_AT_ONCE: usize = 128;
 const MOST_BYTES: usize = 64 << 20;
-const ZSTD_LEVEL: i32 = 3;
+const ZSTD_LEVEL: i32 = 1;
 
 /// The small commits of a range of ids.
 #[derive(Default, Serialize, Deserialize)]
@@ -44,6 +46,9 @@ struct LedgerChange {
     entries: Vec<(Bytes, Option<Bytes>)>,
 }
 
+/// A commit without its ledger, and how it is packed.
+pub type Checked = (HeldCommit, (Signer, Vec<u8>));
+
 impl OldCommits {
     /// Those above `after`, up to and including `through`. The asker should have the ledger that `after` names.
     pub fn gather(session: &Session, after: Option<CommitId>, through: CommitId) -> Result<OldCommits> {
@@ -54,23 +59,42 @@ impl OldCommits {
         };
         let merged = MAINLINE.get(session, &())?.map_or(Ledger::default(), |it| it.mainline.ledger);
         let (mut old, mut bytes) = (OldCommits::default(), 0);
-        let (mut certificates, mut ledgers) = (BTreeMap::new(), BTreeMap::new());
-        for (count, entry) in (1..).zip(merged.0.range(session, range)) {
-            let id = CommitId::from_bytes(&entry?.0)?;
-            if let Some(held) = COMMITS.get(session, &id)? {
-                ledgers.insert((held.ledger.len(), held.commit.ledger), held.ledger);
-                if let Some(packed) = form::pack(session, &held)? {
+        let (mut certificates, mut named, mut ledgers) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
+        let entries = merged.0.range(session, range).take(MOST_COMMITS);
+        let ids: Vec<_> = entries.map(|entry| CommitId::from_bytes(&entry?.0)).try_collect()?;
+        let pack = |id, outline: Option<Outline>| {
+            Ok(match outline {
+                Some(Outline::Packed(commit, bytes)) => Some((id, commit.ledger, None, Some(bytes))),
+                Some(Outline::Held(held)) => {
+                    let bytes = form::pack(session, &held)?;
+                    Some((id, held.commit.ledger, Some(held), bytes))
+                }
+                None => None,
+            })
+        };
+        for some in ids.chunks(READ_AT_ONCE) {
+            for (id, root, held, packed) in read_each(session, some, pack)?.into_iter().flatten() {
+                named.entry(root).or_insert(held.as_ref().map(|it| it.ledger));
+                if let Some(packed) = packed {
                     bytes += packed.len();
+                    certificates.insert(form::signer_in(id, &packed)?, held.map(|it| it.commit.certificate));
                     old.commits.push((id, packed.into()));
-                    certificates.insert(signer_of(&held.commit.certificate), held.commit.certificate);
                 }
             }
-            if bytes >= ENOUGH_BYTES || count >= MOST_COMMITS {
-                old.cut_after = Some(id).filter(|id| *id < through);
+            let is_full = bytes >= ENOUGH_BYTES;
+            old.cut_after =
+                some.last().copied().filter(|id| (is_full || ids.len() == MOST_COMMITS) && *id < through);
+            if is_full {
                 break;
             }
         }
-        old.certificates = certificates.into_values().collect();
+        for (root, ledger) in named {
+            let ledger = ledger.or(PACKED_LEDGERS.get(session, &root)?.map(|kept| kept.ledger));
+            ledgers.extend(ledger.map(|ledger| ((ledger.len(), root), ledger)));
+        }
+        for (signer, known) in certificates {
+            old.certificates.extend(known.map_or_else(|| SIGNERS.get(session, &signer), |it| Ok(Some(it)))?);
+        }
         let before = after.map(|id| COMMITS.get(session, &id)).transpose()?.flatten();
         let (mut last, mut room) =
             (before.map_or(Ledger::default(), |held| held.ledger), MOST_LEDGER_ENTRIES);
@@ -97,25 +121,27 @@ impl OldCommits {
         decode(&plain.ok_or_else(|| Error::Malformed("answer: it is no batch of commits".into()))?)
     }
 
-    /// Those of them that mainline has merged and that are not here, each with its bytes and without its ledger.
+    /// Takes out those of the ascending commits that are `lacking`, which mainline has merged, and checks them.
     ///
     /// A depot has signed that mainline, whose ids cover all but the commits' signatures. So those are not checked.
-    pub fn lacking(&self, session: &Session) -> Result<Vec<(HeldCommit, Bytes)>> {
-        let merged = MAINLINE.get(session, &())?.map_or(Ledger::default(), |it| it.mainline.ledger);
+    pub fn take(&mut self, session: &Session, lacking: &[CommitId]) -> Result<Vec<Checked>> {
         let certificates = BTreeMap::from_iter(self.certificates.iter().map(|it| (signer_of(it), it)));
         if !self.commits.is_sorted_by(|left, right| left.0 < right.0) {
             return Err(Error::Malformed("answer: its commits are out of order".into()));
         }
-        let unpacked = self.commits.par_iter().with_min_len(COMMITS_PER_TASK).map(|(id, bytes)| {
-            if !merged.has_merged(session, *id)? || COMMITS.has(session, id)? {
-                return Ok(None);
-            }
-            let certificate = |signer| Ok(certificates.get(&signer).copied().cloned());
-            let held = form::unpack(session, (*id, bytes), certificate)?;
-            held.commit.require_known_rules()?;
-            // A rejection is listed elsewhere too, which the usual way of storing sees to.
-            Ok(Purpose::of(&held.commit).rejected().is_none().then(|| (held, bytes.clone())))
-        });
+        let unpacked = std::mem::take(&mut self.commits).into_par_iter().with_min_len(COMMITS_PER_TASK).map(
+            |(id, bytes)| {
+                if lacking.binary_search(&id).is_err() {
+                    return Ok(None);
+                }
+                let certificate = |signer| Ok(certificates.get(&signer).copied().cloned());
+                let held = form::unpack(session, (id, &bytes), certificate)?;
+                let packed = (form::signer_in(id, &bytes)?, bytes.into());
+                held.commit.require_known_rules()?;
+                // A rejection is listed elsewhere too, which the usual way of storing sees to.
+                Ok(Purpose::of(&held.commit).rejected().is_none().then_some((held, packed)))
+            },
+        );
         unpacked.filter_map(Result::transpose).collect()
     }
 
@@ -139,16 +165,16 @@ impl OldCommits {
         Ok(())
     }
 
-    /// Has `batch` pack what [`lacking`](OldCommits::lacking) gave, once their ledgers are here. It needs the same
+    /// Has `batch` pack what [`take`](OldCommits::take) gave, once their ledgers are here. It needs the same
     /// lock as [`Additions::store`].
-    pub fn keep(session: &Session, batch: &mut Batch, commits: Vec<(HeldCommit, Bytes)>) -> Result<()> {
+    pub fn keep(session: &Session, batch: &mut Batch, commits: Vec<Checked>) -> Result<()> {
         let mut additions = Additions::default();
-        for (held, bytes) in commits {
+        for (held, packed) in commits {
             let known = additions.ledgers.get(&held.commit.ledger).map(|&ledger| KeptLedger { ledger });
             if let Some(kept) =
                 known.map_or_else(|| LEDGERS.get(session, &held.commit.ledger), |it| Ok(Some(it)))?
             {
-                additions.add_packed(session, &HeldCommit { ledger: kept.ledger, ..held }, bytes.into())?;
+                additions.add_packed(session, &HeldCommit { ledger: kept.ledger, ..held }, packed)?;
             }
         }
         additions.store(session, batch)

@@ -1,8 +1,9 @@
 //! A commit as a pack keeps it. What can be worked out again or is shared is left out, and the id proves the rest.
 
 use bytes::Bytes;
-use larch_store::{Record, Session};
-use larch_tree::Tree;
+use itertools::{EitherOrBoth, Itertools};
+use larch_store::{Record, Session, packed_data, packed_entries};
+use larch_tree::{Edit, Hash, Tree};
 use larch_trust::{Certificate, Signature};
 use serde::{Deserialize, Serialize};
 
@@ -49,16 +50,50 @@ pub fn unpack(
     (id, bytes): (CommitId, &[u8]),
     certificate: impl FnOnce(Signer) -> Result<Option<Certificate>>,
 ) -> Result<HeldCommit> {
-    let wrong = || Error::Malformed(format!("packed commit {}", id.short()));
+    let wrong = || malformed(id);
     let Record { trees, data } = session.unpack(&id.to_bytes(), bytes).ok_or_else(wrong)?;
     let [a, b, c, d, e, f, marks]: [Tree; 7] = trees.try_into().map_err(|_| wrong())?;
     let change = Change { before: Version::from_trees([a, b, c]), after: Version::from_trees([d, e, f]) };
-    let Header { around: [first, second, third], signer, signature } = decode(&data)?;
-    let (digest, certificate) = (Change::digest(&change.roots()), certificate(signer)?.ok_or_else(wrong)?);
-    let commit: Commit = decode(&[&first[..], &digest.0, &second, &encode(&certificate), &third].concat())?;
+    let digest = Change::digest(&change.roots());
+    let (commit, signature) =
+        signed(id, &data, digest, |signer| Ok(certificate(signer)?.map(|it| encode(&it))))?;
     if commit.id() != id || commit.change != digest || commit.marks != Commit::root_of_marks(marks) {
         return Err(wrong());
     }
     let (arrived, ledger) = (commit.summary.sealed(), Ledger::default());
     Ok(HeldCommit { id, commit, signature, arrived, change, ledger, marks })
+}
+
+/// The commit, with no digest of its change, and any encoded `certificate`. Nothing checks it.
+pub fn outline((id, bytes): (CommitId, &[u8]), certificate: Option<Bytes>) -> Result<Commit> {
+    let data = packed_data(bytes).ok_or_else(|| malformed(id))?;
+    signed(id, data, Hash([0; 32]), |_| Ok(certificate)).map(|(commit, _)| commit)
+}
+
+pub fn signer_in(id: CommitId, bytes: &[u8]) -> Result<Signer> {
+    Ok(decode::<Header>(packed_data(bytes).ok_or_else(|| malformed(id))?)?.signer)
+}
+
+/// The keys that it changes, unless it has conflicts or marks.
+pub fn plain_keys(bytes: &[u8]) -> Option<Vec<Bytes>> {
+    let [before, a, b, after, c, d, marks]: [Vec<Edit>; 7] = packed_entries(bytes)?.1.try_into().ok()?;
+    let pairs = before.into_iter().merge_join_by(after, |old, new| old.key.cmp(&new.key));
+    let changed =
+        pairs.filter(|pair| !matches!(pair, EitherOrBoth::Both(old, new) if old.value == new.value));
+    [a, b, c, d, marks].iter().all(Vec::is_empty).then(|| changed.map(|pair| pair.into_left().key).collect())
+}
+
+fn signed(
+    id: CommitId,
+    header: &[u8],
+    change: Hash,
+    certificate: impl FnOnce(Signer) -> Result<Option<Bytes>>,
+) -> Result<(Commit, Signature)> {
+    let Header { around: [first, second, third], signer, signature } = decode(header)?;
+    let certificate = certificate(signer)?.ok_or_else(|| malformed(id))?;
+    Ok((decode(&[&first[..], &change.0, &second, &certificate, &third].concat())?, signature))
+}
+
+fn malformed(id: CommitId) -> Error {
+    Error::Malformed(format!("packed commit {}", id.short()))
 }

@@ -3,8 +3,10 @@
 mod batches;
 mod choosing;
 mod form;
+mod outlines;
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 
 use bytes::Bytes;
 use itertools::{EitherOrBoth, Itertools};
@@ -13,13 +15,14 @@ use larch_tree::Tree;
 use larch_trust::Certificate;
 use serde::{Deserialize, Serialize};
 
-pub use self::batches::OldCommits;
+pub use self::batches::{Checked, OldCommits};
 pub use self::choosing::{Packing, is_due, next_to_pack};
 use self::form::{Signer, signer_of};
+pub use self::outlines::{Outline, read_each};
 use super::{CommitId, HeldCommit, KeptLedger, Stored, plain_record};
 use crate::Result;
 use crate::limits::limits;
-use crate::streams::{join, map_if_shared};
+use crate::streams::join;
 use crate::tables::{LEDGERS, MAINLINE, PACKED_LEDGERS, SIGNERS, UNPACKED};
 
 const COMMITS_PER_TASK: usize = 128;
@@ -98,14 +101,6 @@ impl HeldCommits {
     }
 }
 
-/// Reads each of `ids`, on all cores if they are many. Making a packed commit again takes longer than finding it.
-pub fn read_each<T: Send>(ids: &[CommitId], read: impl Fn(CommitId) -> Result<T> + Sync) -> Result<Vec<T>> {
-    let task = |some: &[CommitId]| some.iter().map(|&id| read(id)).collect::<Result<Vec<_>>>();
-    let tasks =
-        map_if_shared(ids.len() > 4 * COMMITS_PER_TASK, ids.chunks(COMMITS_PER_TASK).collect(), task)?;
-    Ok(tasks.into_iter().flatten().collect())
-}
-
 /// The packs whose ranges have ids that start with `prefix`.
 fn packs_with(session: &Session, prefix: &[u8]) -> Result<Vec<larch_store::Pack>> {
     let (first, mut last) = (session.pack_for(prefix)?, prefix.to_vec());
@@ -150,21 +145,25 @@ impl Additions {
         let Some(bytes) = form::pack(session, held)? else { return Ok(false) };
         let certificate = |_| Ok(Some(held.commit.certificate.clone()));
         Ok(form::unpack(session, (held.id, &bytes), certificate).is_ok()
-            && self.add_packed(session, held, bytes)?)
+            && self.add_packed(session, held, (signer_of(&held.commit.certificate), bytes))?)
     }
 
     /// The same, given `bytes` that are known to make it.
-    fn add_packed(&mut self, session: &Session, held: &HeldCommit, bytes: Vec<u8>) -> Result<bool> {
-        let (certificate, signer) = (&held.commit.certificate, signer_of(&held.commit.certificate));
-        let known = self
-            .signers
-            .get(&signer)
-            .cloned()
-            .map_or_else(|| SIGNERS.get(session, &signer), |it| Ok(Some(it)))?;
-        match known {
-            Some(other) if other != *certificate => return Ok(false),
-            Some(_) => {}
-            None => _ = self.signers.insert(signer, certificate.clone()),
+    fn add_packed(
+        &mut self,
+        session: &Session,
+        held: &HeldCommit,
+        (signer, bytes): (Signer, Vec<u8>),
+    ) -> Result<bool> {
+        let certificate = &held.commit.certificate;
+        let known = match self.signers.entry(signer) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(new) => {
+                new.insert(SIGNERS.get(session, &signer)?.unwrap_or_else(|| certificate.clone()))
+            }
+        };
+        if known != certificate {
+            return Ok(false);
         }
         self.ledgers.insert(held.commit.ledger, held.ledger);
         self.commits.push((held.id.to_bytes().into(), bytes));
@@ -173,7 +172,11 @@ impl Additions {
 
     /// The caller holds `Lock::Packs`, and took it before `session`.
     pub fn store(self, session: &Session, batch: &mut Batch) -> Result<()> {
-        self.signers.iter().for_each(|(signer, certificate)| SIGNERS.set(batch, signer, certificate));
+        for (signer, certificate) in &self.signers {
+            if !SIGNERS.has(session, signer)? {
+                SIGNERS.set(batch, signer, certificate);
+            }
+        }
         for (root, ledger) in self.ledgers {
             if !PACKED_LEDGERS.has(session, &root)? {
                 // The same ledger may have been written more than once.

@@ -1,13 +1,16 @@
 //! Taking a long history from another depot, thousands of commits at a time and straight into packs.
 
-use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::{StreamExt, stream};
+use futures::channel::mpsc;
+use futures::future::try_join;
+use futures::{FutureExt, StreamExt, stream};
+use itertools::Itertools;
 use larch_store::Batch;
 
 use crate::history::CommitId;
-use crate::history::packs::OldCommits;
+use crate::history::packs::{Checked, OldCommits};
 use crate::limits::limits;
 use crate::replica::{Lock, commit_if_any, current};
 use crate::sync::depot::Depot;
@@ -27,19 +30,24 @@ impl Depot {
         if lacking.len() < most {
             return Ok(());
         }
-        let ranges = Vec::from_iter(lacking.chunks(most).map(|some| (some[0], some[some.len() - 1])));
-        let fetch = |(first, through): (CommitId, CommitId)| async move {
+        let fetch = |some: Arc<[CommitId]>| async move {
+            let first = some[0];
             let after = self.work(move |depot| depot.commit_before(first)).await?;
-            Ok::<_, Error>((self.ask_for_old(source, after, through).await?, through))
+            Ok::<_, Error>((self.ask_for_old(source, after, some.clone()).await?, some))
         };
-        let mut batches = stream::iter(ranges).map(fetch).buffered(BATCHES_AT_ONCE);
-        while let Some(batch) = batches.next().await {
-            let (mut old, through) = batch?;
-            while let Some(after) = self.keep_old(source, old).await? {
-                old = self.ask_for_old(source, Some(after), through).await?;
+        let parts = Vec::from_iter(lacking.chunks(most).map(Arc::from));
+        let (checked, mut arrivals) = mpsc::channel(0);
+        let fetching = stream::iter(parts).map(fetch).buffered(BATCHES_AT_ONCE).map(Ok).forward(checked);
+        let keeping = async {
+            while let Some(batch) = arrivals.next().await {
+                let (mut old, some) = batch?;
+                while let Some(after) = self.keep_old(source, old).await? {
+                    old = self.ask_for_old(source, Some(after), Arc::clone(&some)).await?;
+                }
             }
-        }
-        Ok(())
+            Ok::<_, Error>(())
+        };
+        try_join(fetching.map(Ok), keeping).await.map(drop)
     }
 
     fn commit_before(&self, id: CommitId) -> Result<Option<CommitId>> {
@@ -53,37 +61,49 @@ impl Depot {
         &self,
         source: &Peer,
         after: Option<CommitId>,
-        through: CommitId,
-    ) -> Result<OldCommits> {
+        lacking: Arc<[CommitId]>,
+    ) -> Result<(OldCommits, Vec<Checked>)> {
+        let through = lacking[lacking.len() - 1];
         let answer: Bytes = ask(&source.caller, &Request::OldCommits { after, through }).await?;
-        let old = self.work(move |_| OldCommits::from_bytes(&answer)).await?;
+        let checking = self.work(move |depot| {
+            let mut old = OldCommits::from_bytes(&answer)?;
+            old.take(&depot.replica.session()?, &lacking).map(|commits| (old, commits))
+        });
+        let (old, commits) = checking.await?;
         let moves_on = old.cut_after.is_none_or(|cut| Some(cut) > after && cut < through);
         if moves_on {
-            Ok(old)
+            Ok((old, commits))
         } else {
             Err(Error::Malformed("answer: its commits are not those asked for".into()))
         }
     }
 
     /// Says where the batch was cut short, if it was.
-    async fn keep_old(&self, source: &Peer, old: OldCommits) -> Result<Option<CommitId>> {
+    async fn keep_old(
+        &self,
+        source: &Peer,
+        (old, commits): (OldCommits, Vec<Checked>),
+    ) -> Result<Option<CommitId>> {
         let cut_after = old.cut_after;
-        let checking = self.write(move |depot| {
+        let naming =
+            commits.iter().map(|(held, _)| held).unique_by(|held| held.commit.ledger).cloned().collect_vec();
+        let keeping = self.write(move |depot| {
             let (session, mut batch) = (depot.replica.session()?, Batch::default());
-            let commits = old.lacking(&session)?;
             old.keep_ledgers(&session, &mut batch)?;
-            commit_if_any(&session, batch).map(|()| commits)
-        });
-        let (commits, mut named) = (checking.await?, BTreeSet::new());
-        for (held, _) in
-            commits.iter().filter(|(held, _)| named.insert(held.commit.ledger)).collect::<Vec<_>>()
-        {
-            if !LEDGERS.has(&self.replica.session()?, &held.commit.ledger)? {
-                let (session, id) = (self.replica.session()?, Bytes::from(held.id.to_bytes()));
-                // A commit has seen about those that are lower.
-                let length = current(&session)?.mainline.ledger.0.ranks(&session, &[id])?[0];
-                self.ledger_named_by(source, &held.commit, length).await?;
+            commit_if_any(&session, batch)?;
+            let (session, mut left) = (depot.replica.session()?, Vec::new());
+            for held in naming {
+                if !LEDGERS.has(&session, &held.commit.ledger)? {
+                    // A commit has seen about those that are lower.
+                    let ranks =
+                        current(&session)?.mainline.ledger.0.ranks(&session, &[held.id.to_bytes().into()])?;
+                    left.push((held.commit, ranks[0]));
+                }
             }
+            Ok(left)
+        });
+        for (commit, length) in keeping.await? {
+            self.ledger_named_by(source, &commit, length).await?;
         }
         self.write(move |depot| {
             let _turn = depot.replica.lock(Lock::Packs)?;

@@ -8,10 +8,10 @@ use std::time::{Duration, Instant};
 
 use itertools::Itertools;
 
-use super::{Ager, DAILY_WORK, Shape};
+use super::{Ager, DAILY_WORK, Job, Shape};
 use crate::sync::{CloneOptions, Node, clone_over};
 use crate::tests::support::{home, serve};
-use crate::{Environment, Limits, Replica, Role};
+use crate::{Environment, Limits, Replica, Role, Settings};
 
 /// As in `larch`. With the system's, a clone spends a third of its time allocating.
 #[cfg(all(feature = "cli", not(debug_assertions)))]
@@ -26,6 +26,12 @@ const COMMITS_BETWEEN_BACKUPS: u64 = 3000;
 const IDLE_TICKS: u64 = 30;
 const OWN_COMMITS: u64 = 200;
 const REPEATS: usize = 3;
+
+/// The late commit of the daily work is as if from an old copy of a van that has worked ever since.
+const BACK_AT_LAST: (&str, Job) =
+    ("A late commit from a van that has made none since", |ager, depot, turn| {
+        ager.come_late(depot, ager.vans.len() - 1, turn)
+    });
 
 fn milliseconds(job: impl FnOnce()) -> f64 {
     let started = Instant::now();
@@ -61,9 +67,8 @@ fn live_size(replica: &Replica) -> u64 {
 type Row = (&'static str, String);
 
 /// A first backup, and an update after more commits.
-fn backups(ager: &Ager, depot: &Replica, scratch: &Path, clock: &AtomicU64) -> [Row; 4] {
+fn backups(ager: &Ager, depot: &Replica, scratch: &Path, clock: &AtomicU64) -> [Row; 3] {
     let dir = scratch.join("backup");
-    let size = live_size(depot);
     let first = seconds(|| drop(depot.update_backup(&dir).unwrap()));
     let commits = depot.status().unwrap().mainline_commits + COMMITS_BETWEEN_BACKUPS;
     ager.age(depot, commits, || _ = clock.fetch_add(SECONDS_PER_STEP, Relaxed));
@@ -72,12 +77,10 @@ fn backups(ager: &Ager, depot: &Replica, scratch: &Path, clock: &AtomicU64) -> [
     let update = seconds(|| drop(depot.update_backup(&dir).unwrap()));
     let written = (bytes_written() - before) / 1_000_000;
     fs::remove_dir_all(dir).unwrap();
-    let gained = live_size(depot).saturating_sub(size) as f64 / 1e6;
     [
         ("A first `backup`", first),
         ("`backup --update` after 3,000 more commits", update),
         ("What that writes", format!("{written} MB")),
-        ("What the depot has gained", format!("{gained:.1} MB")),
     ]
 }
 
@@ -127,16 +130,20 @@ fn clones(depot: &Replica, environment: &Environment, scratch: &Path, turn: usiz
         assert_eq!(second.integrate().unwrap().commits, 1);
     });
     let van = van.unwrap();
+    van.set_settings(&Settings { version_days: 0, ..van.settings().unwrap() }).unwrap();
     let van_size = live_size(&van);
     for number in 0..OWN_COMMITS {
-        home(&van).put(FLEET.workload().key(number * 997), "a small edit").unwrap();
+        home(&van).put(FLEET.workload().key(number * 997), format!("a small edit, {turn}")).unwrap();
         home(&van).commit("").unwrap();
     }
     van.sync(&served.address).unwrap();
     [
         ("A van's clone", van_time),
         ("Its live bytes, with the data", format!("{} MB", van_size / 1_000_000)),
-        ("Each small commit of its own", format!("{} B", (live_size(&van) - van_size) / OWN_COMMITS)),
+        (
+            "Each small commit of its own",
+            format!("{} B", live_size(&van).saturating_sub(van_size) / OWN_COMMITS),
+        ),
         ("A depot's clone", depot_time),
         ("Its first step", step),
     ]
@@ -186,7 +193,7 @@ fn print_the_costs_of_age() {
         ));
         rows.push(("`verify`", seconds(|| assert_eq!(depot.verify().unwrap().damaged, []))));
         drop(depot);
-        for (name, job) in DAILY_WORK {
+        for (name, job) in DAILY_WORK.iter().chain([&BACK_AT_LAST]) {
             let cold = |again| {
                 let depot = open();
                 milliseconds(|| job(&ager, &depot, turn * REPEATS + again))
@@ -223,36 +230,19 @@ fn print_the_costs_of_age() {
 #[test]
 #[ignore = "a measurement, which benches/age runs"]
 fn print_the_costs_of_a_hot_key() {
-    const WRITES: u64 = 20_000;
-    let kept = |has_hot_key, unpacked_commits| {
-        Limits { unpacked_commits, ..Limits::REAL }.simulate();
+    const WRITES: u64 = 10_000;
+    let kept = |has_hot_key| {
+        Limits::REAL.simulate();
         let dir = tempfile::tempdir().unwrap();
         let depot = Replica::init(dir.path().join("depot"), "depot-1").unwrap();
         let shape = Shape { has_hot_key, edits_per_commit: 1, ..Shape::new(2000, 20, 333) };
         Ager::new(&depot, shape, 0).age(&depot, WRITES, || ());
-        Limits { unpacked_commits, commits_packed_at_once: 333, ..Limits::REAL }.simulate();
+        let recent = live_size(&depot);
+        Limits { unpacked_commits: 0, ..Limits::REAL }.simulate();
         while crate::replica::indexing::index_some(&depot).unwrap() {}
-        live_size(&depot)
+        [recent, live_size(&depot)]
     };
-    for (when, unpacked) in [("while it is recent", u64::MAX), ("once it is old", 0)] {
-        let bytes = (kept(true, unpacked) - kept(false, unpacked)) / WRITES;
-        println!("A write to a hot key adds {bytes} B to its commit {when}");
-    }
-}
-
-#[test]
-#[ignore = "TEMP"]
-fn temp_profile() {
-    let path = std::path::PathBuf::from(std::env::var("LARCH_KEEP").unwrap());
-    let depot = Replica::open(&path).unwrap();
-    let scratch = tempfile::tempdir().unwrap();
-    if std::env::var("LOOK").is_ok() {
-        drop(depot);
-        for _ in 0..20 {
-            let node = Node::brief(&Replica::open(&path).unwrap(), Arc::new(drop)).unwrap();
-            println!("{} {}", milliseconds(|| drop(node.overview())), milliseconds(|| drop(node.overview())));
-        }
-        return;
-    }
-    println!("{:?}", clones(&depot, &Environment::default(), scratch.path(), std::process::id() as usize));
+    let (hot, plain) = (kept(true), kept(false));
+    let [recent, old] = [0, 1].map(|when| (hot[when] - plain[when]) / WRITES);
+    println!("A write to a hot key adds {recent} B to a recent commit, and {old} B to an old one");
 }

@@ -60,6 +60,7 @@ impl Shape {
 
 struct Ager {
     shape: Shape,
+    /// The last one stays away.
     vans: Vec<Identity>,
     /// Commits from the first day, each of which can be reverted once.
     mistakes: Vec<CommitId>,
@@ -86,13 +87,7 @@ const DAILY_WORK: &[(&str, Job)] = &[
         let main = home(depot).revert(&ager.mistakes[turn].to_string()).unwrap();
         assert_eq!(text(&main, &format!("{MISTAKE}/{turn}")), None);
     }),
-    ("A commit that was made on the first mainline", |ager, depot, turn| {
-        let (first, mut batch) = (depot.snapshot("first").unwrap(), Batch::default());
-        let write = [(format!("{DISPUTED}/{turn}").into(), "late".into())];
-        ager.commit((depot, first.nodes(), &mut batch), 0, first.head().mainline, write.into());
-        first.nodes().commit(batch).unwrap();
-        assert!(depot.integrate().unwrap().main.state(format!("{DISPUTED}/{turn}")).unwrap().is_conflict());
-    }),
+    ("A commit that was made on the first mainline", |ager, depot, turn| ager.come_late(depot, 0, turn)),
     ("`history KEY`", |_, depot, turn| {
         assert_eq!(main_of(depot).history(format!("{MISTAKE}/{turn}")).unwrap().writes.len(), 2);
     }),
@@ -115,7 +110,7 @@ impl Ager {
                 own.issue(&format!("van-{number}"), Role::Van, key.public(), own.certificate.issued());
             Identity { key, certificate: issued.unwrap() }
         };
-        let vans = Vec::from_iter((0..shape.vans).map(van));
+        let vans = Vec::from_iter((0..=shape.vans).map(van));
         depot.learn(vans.iter().map(|it| Fact::Admitted(it.certificate.clone())).collect()).unwrap();
         let parcels =
             shape.workload().records(0..shape.workload().keys).map(|(key, value)| Edit::put(key, value));
@@ -176,6 +171,14 @@ impl Ager {
             while index_some(depot).unwrap() {}
         }
         depot.integrate().unwrap();
+    }
+
+    fn come_late(&self, depot: &Replica, van: usize, turn: usize) {
+        let (first, mut batch) = (depot.snapshot("first").unwrap(), Batch::default());
+        let write = [(format!("{DISPUTED}/{turn}").into(), "late".into())];
+        self.commit((depot, first.nodes(), &mut batch), van, first.head().mainline, write.into());
+        first.nodes().commit(batch).unwrap();
+        assert!(depot.integrate().unwrap().main.state(format!("{DISPUTED}/{turn}")).unwrap().is_conflict());
     }
 
     fn commit(

@@ -7,13 +7,14 @@ use bytes::Bytes;
 use itertools::Itertools;
 use larch_net::Link;
 use larch_store::{Batch, Disk, MemoryDisk, Options};
-use larch_tree::Tree;
+use larch_tree::{KeyRange, Tree};
 use larch_trust::{PublicKey, SecretKey};
 use tokio::io::duplex;
 
 use super::{Ager, DAILY_WORK, Shape};
 use crate::encoding::encode;
-use crate::history::held;
+use crate::history::index::{CommitSet, Writers};
+use crate::history::{Ledger, Sight, held};
 use crate::replica::current;
 use crate::replica::indexing::index_some;
 use crate::sync::{CloneOptions, Node, clone_over};
@@ -55,6 +56,20 @@ fn aged(disk: &MemoryDisk) -> (Replica, Ager) {
     home(&depot).save([Edit::put("photo", vec![7; 10_000])]).unwrap();
     ager.age(&depot, COMMITS, || ());
     (depot, ager)
+}
+
+fn assert_the_index_has_every_writer(depot: &Replica) {
+    let (session, mut expected) = (depot.session().unwrap(), BTreeMap::<_, Vec<_>>::new());
+    for id in history(depot).unwrap().into_keys() {
+        for write in held(&session, id).unwrap().writes(&session, KeyRange::ALL) {
+            expected.entry(write.unwrap().0).or_default().push(id);
+        }
+    }
+    let (sight, ledger) = (Sight::new(&session, &[]), current(&session).unwrap().mainline.ledger);
+    assert_eq!(sight.tiers().unwrap().end(), ledger);
+    let all = Writers::indexed(&sight, CommitSet::between(&sight, Ledger::default(), ledger).unwrap());
+    let (keys, writers): (Vec<_>, Vec<_>) = expected.into_iter().unzip();
+    assert_eq!(all.unwrap().of(&sight, &keys).unwrap(), writers);
 }
 
 fn pack_all(depot: &Replica) {
@@ -147,6 +162,7 @@ fn a_new_depot_takes_history_into_packs_and_goes_on_after_a_power_cut() {
     let new = clone_onto(&disk, &source, &invitation).unwrap();
     assert_eq!(history(&new).unwrap(), history(&source).unwrap());
     assert_eq!(unpacked(&new), 2, "the first load and the large value");
+    assert_the_index_has_every_writer(&new);
 
     let first = *history(&new).unwrap().keys().nth(100).unwrap();
     home(&new).revert(&first.to_string()).unwrap();
@@ -274,4 +290,26 @@ fn a_ledger_that_cannot_be_made_again_stops_no_collection_or_backup_and_is_sough
         assert_eq!(history(&lacking).unwrap(), whole);
         assert_eq!(PACK_LOSSES.keys(&lacking.session().unwrap()).unwrap(), []);
     }
+}
+
+#[test]
+fn old_commits_that_settled_one_conflict_keep_one_copy_of_it() {
+    NO_PACKS.simulate();
+    let depot = in_memory(&MemoryDisk::new());
+    let shape = Shape { has_hot_key: true, edits_per_commit: 1, ..Shape::new(64, 2, 64) };
+    let ager = Ager::new(&depot, shape, 0);
+    // The second starts on the mainline that has the first one's conflict.
+    [64, 128].into_iter().for_each(|commits| ager.age(&depot, commits, || ()));
+    let copies = || {
+        let session = depot.session().unwrap();
+        let roots = UNPACKED.all(&session).filter_map(|it| it.unwrap().1.change.before.conflicts.root());
+        roots.map(|root| root.place.0).unique().count()
+    };
+    let before = history(&depot).unwrap();
+    assert_eq!(copies(), 64);
+    Limits { unpacked_commits: 0, commits_packed_at_once: 129, ..NO_PACKS }.simulate();
+    pack_all(&depot);
+    assert_eq!(copies(), 1);
+    assert_eq!(history(&depot).unwrap(), before);
+    assert_eq!(depot.verify().unwrap().damaged, []);
 }
