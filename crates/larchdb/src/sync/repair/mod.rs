@@ -9,7 +9,7 @@ use larch_store::{Batch, Damage};
 use larch_tree::Hash;
 use tokio::time::{Instant, timeout};
 
-use crate::history::{KeptLedger, Ledger};
+use crate::history::{CommitId, KeptLedger, Ledger};
 use crate::replica::current;
 use crate::replica::rescue::unless_damaged;
 use crate::sync::Node;
@@ -144,11 +144,13 @@ impl Node {
 
     /// Fetches what `peer` has of the work that was set aside, so that it is neither lost nor saved again.
     pub(super) async fn ask_for_set_aside(&self, peer: &Peer) -> Result<()> {
-        self.ask_for_packed_commits(peer).await?;
         let (mut rounds, mut has_asked) = (Rounds::default(), false);
         loop {
-            let damaged = self.work(|node| node.replica.unasked_damage()).await?;
+            let (damaged, lost) =
+                self.work(|node| (node.replica.unasked_damage(), node.replica.lost_from_packs())).await;
+            let damaged = damaged?;
             if !rounds.is_worth_another(&damaged) {
+                self.ask_for_packed_commits(peer, lost?).await?;
                 break;
             }
             has_asked = true;
@@ -162,8 +164,11 @@ impl Node {
     }
 
     /// Fetches those that `peer` has of the commits and ledgers that damaged packs have lost.
-    pub(super) async fn ask_for_packed_commits(&self, peer: &Peer) -> Result<()> {
-        let (commits, ledgers) = self.work(|node| node.replica.lost_from_packs()).await?;
+    pub(super) async fn ask_for_packed_commits(
+        &self,
+        peer: &Peer,
+        (commits, ledgers): (Vec<CommitId>, Vec<Hash>),
+    ) -> Result<()> {
         for id in commits {
             if let Err(error) = self.fetch_commit(peer, id, Form::Trees, None).await {
                 tracing::debug!(?id, peer = peer.name(), %error, "a lost commit was not fetched");

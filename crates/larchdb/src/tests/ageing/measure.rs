@@ -133,7 +133,7 @@ fn clones(depot: &Replica, environment: &Environment, scratch: &Path, turn: usiz
     van.set_settings(&Settings { version_days: 0, ..van.settings().unwrap() }).unwrap();
     let van_size = live_size(&van);
     for number in 0..OWN_COMMITS {
-        home(&van).put(FLEET.workload().key(number * 997), format!("a small edit, {turn}")).unwrap();
+        home(&van).put(FLEET.workload().key(number), format!("a small edit, {turn}")).unwrap();
         home(&van).commit("").unwrap();
     }
     van.sync(&served.address).unwrap();
