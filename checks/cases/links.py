@@ -158,6 +158,38 @@ def dispute(scene: Scene) -> None:
     claim("and it shuns the thief", outcome(van, "sync", address(stolen)), equals="refused")
 
 
+def barring_leader(scene: Scene) -> None:
+    """Only a follower has heard that a third depot merged a van's work before that van was revoked."""
+    leader, follower, apart = scene.depot, scene.join("depot-second"), scene.join("depot-third")
+    revoked, van = scene.vans(2)
+    apart.serve()
+    put(revoked, k="A")
+    sync(apart, revoked)
+    leader.must("revoke", revoked.name)
+    sync(leader, follower)
+    _serve(follower, leader)
+
+    def keep_leading() -> None:
+        put(leader, busy=scene.chance.randbytes(8).hex())
+        leader.must("commit")
+
+    def sync_beside_steps(peer: Replica, replica: Replica) -> None:
+        process = replica.spawn(replica.command("sync", address(peer)))
+
+        def has_ended() -> bool:
+            keep_leading()
+            return process.poll() is not None
+
+        eventually(has_ended)
+        scene.claim(f"the sync of {replica.name} ends well", process.returncode, equals=0)
+
+    keep_leading()
+    eventually(lambda: "busy" in table(follower))
+    sync_beside_steps(apart, follower)
+    sync_beside_steps(follower, van)
+    scene.claim("the revoked van's work is in mainline", table(van, "--prefix=k"), equals={"k": "A"})
+
+
 def newer_bundle(scene: Scene) -> None:
     van, bundle = scene.join("van"), scene.folder / "bundle"
     put(van, k="B")
@@ -168,4 +200,15 @@ def newer_bundle(scene: Scene) -> None:
     scene.claim("nothing changes", table(scene.depot), equals={})
 
 
-CASES: list[Case] = [limits, crowd, costs, hops, standing, learning, invitations, dispute, newer_bundle]
+CASES: list[Case] = [
+    barring_leader,
+    limits,
+    crowd,
+    costs,
+    hops,
+    standing,
+    learning,
+    invitations,
+    dispute,
+    newer_bundle,
+]
