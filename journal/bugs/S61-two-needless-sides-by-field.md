@@ -1,12 +1,10 @@
-# S61. Two rare histories end with a needless side, by field
+# S61. Two rare histories ended with a needless side, by field
 
-**Open, and not traced.** Neither loses a write. Whether Larch or the oracle is wrong is not settled.
+**Found by** the crew model, in 12,000 fresh histories. Seed 72101728 is mended, as [S115](S115-a-buried-guess-restates-every-field.md).
 
-**Found by** the crew model, in 12,000 fresh histories.
+**Open:** seed 72003169, which loses no write. A record is made and reverted, and the revert is written off. A crew then resolves a conflict on that key. When the revert turns up, the first record's lack of `site` is a side.
 
-| Seed | What meets | The end |
-|---|---|---|
-| 72003169 | Two reverts around an edit that is written off | Two sides, though no field is in dispute |
-| 72101728 | A revert, a text over a record, and an `undo` on a restored van | A side has a field that had been replaced |
+**Cause,** from reading. The resolution was shown that record's owner, as another side had the same one, and had not seen the revert. So it counts as an edit that rests on the creation, which therefore stays.
+Telling the two apart needs a new rule of merging, and a mistake there would drop the fields under a real edit.
 
-**Tests.** `reverts_around_a_written_off_edit_leave_no_needless_side` and `a_restored_vans_undo_brings_back_no_replaced_field`, in `crates/model/tests/rare_meetings_end_right.rs`, are expected to fail.
+**Test.** `reverts_around_a_written_off_edit_leave_no_needless_side`, in `crates/model/tests/rare_meetings_end_right.rs`, is expected to fail.

@@ -43,3 +43,10 @@ fn history_keeps_a_conflict_that_a_doubt_made_for_a_while() {
     let undone = "v1 set j B; v1 send d2; v2 set k -; v2/t set k C; v2 merge t; v2 undo; v2 sync d2";
     ends("k=-", &format!("{undone}; v2 merge t; v2 sync d1; v2 set k -"));
 }
+
+/// Word that merging by field is off comes with the sync that seals the last save.
+#[test]
+fn a_write_of_the_whole_record_settles_the_doubt_of_its_creation() {
+    let doubted = "fields; v3/t set j .y.; v3 merge t; v3 image; v3 restore; v3 set j B..; v3 commit";
+    ends("j=B~~", &format!("{doubted}; d1 fields off; v3 mirror; v3+ set j .~~"));
+}

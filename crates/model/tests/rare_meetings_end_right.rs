@@ -335,13 +335,21 @@ fn reverts_around_a_written_off_edit_leave_no_needless_side() {
     ends("j=Cxq", &format!("{remade}; {written_off}; v2 revert 1"));
 }
 
-/// Expected to fail: seed 72101728.
 #[test]
-#[should_panic(expected = "where only ..p can stand")]
 fn a_restored_vans_undo_brings_back_no_replaced_field() {
     let reverted = "fields; v1 save A.. A..; v1 sync d2; d2 set j ..q; v1 sync d2; v1 revert 1; v1 set j B..";
     let restored = "d2 set j T; v1 backup; v1 sync d2; v1 set j .x.; v1 sync d3; v1 restore";
     ends("j=Axp", &format!("{reverted}; {restored}; v1 undo"));
+    let undone =
+        "fields; d1 set k .y.; v1 sync d1; v1 revert 0; v1 set k .y.; v1 backup; v1 undo; v1 send v2";
+    ends("k=Ax_", &format!("{undone}; v1 restore; v1 set k -; v1 sync d2; v1 set k .._"));
+}
+
+/// A table has all of `site` in one cell, so the crew has typed the very cell that it had imported.
+#[test]
+fn correcting_another_field_of_an_imported_cell_is_an_ordinary_write() {
+    let retyped = "records; v2 tabulate; v2 reimport k .y.; v2 set k ..q; v2 sync d1; v2 set k ..p";
+    ends("k=Ayq|Byq", &format!("{retyped}; d1 set k B..; v2 set k ..q"));
 }
 
 /// The crew was shown the record that it had made again, apart from its owner.

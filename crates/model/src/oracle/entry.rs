@@ -355,8 +355,8 @@ impl Entry {
                 }
             }
         }
-        // Removing the object does say so, as does choosing it over its absence. The absence is one write, and goes whole.
-        if self.may_be_by_field() && !(has_room(&self.deed.shown) && has_room(&self.deed.written)) {
+        // Any other write does say whether it is there. The absence is one write, and goes whole.
+        if !(self.grain == Grain::Fields && has_room(&self.deed.shown) && has_room(&self.deed.written)) {
             for &at in self.knew.iter().filter(|&&at| earlier[at].is_doubted.may) {
                 let mut object = earlier[at].creation_around(field).unwrap_or_default();
                 if object.any(|inner| self.was_shown_work_on(earlier, at, inner)) {

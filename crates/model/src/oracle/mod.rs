@@ -17,8 +17,11 @@ pub use repeat::repeat;
 use stint::Stints;
 pub use stint::{Merge, Stint};
 
-use crate::value::FIELDS;
+use crate::value::{FIELDS, IN_SITE};
 use crate::{Fault, Sides, Value, Violation};
+
+/// The number of a table's cell `site`. It follows those of the fields, and of the whole value.
+const SITE: usize = FIELDS + 1;
 
 /// A set of commits.
 pub type Commits = BTreeSet<CommitId>;
@@ -79,6 +82,13 @@ impl Deed {
         let written = (0..=FIELDS).map(|field| (field, self.written.field(field)));
         written.filter(|(field, value)| *value != self.shown.field(*field))
     }
+
+    /// The same, and all of `site` as another if any of it changed. A table has that in one cell.
+    fn cells_with_site(&self) -> impl Iterator<Item = (usize, Sides)> {
+        let is_changed = self.cells().any(|(field, _)| IN_SITE.contains(&field));
+        let site = Sides(IN_SITE.flat_map(|field| self.written.field(field).0).collect());
+        self.cells().chain(is_changed.then_some((SITE, site)))
+    }
 }
 
 /// Whether the fleet merged by field, as far as a commit's author knew.
@@ -132,15 +142,15 @@ impl Oracle {
         let imports =
             self.imports.get(occasion.author).into_iter().flatten().filter(|it| it.edit.key == deed.key);
         let cells = imports.flat_map(|Import { edit, is_of_cells, is_vague }| {
-            edit.cells()
-                .filter(|(field, _)| *field < FIELDS || !*is_of_cells)
+            edit.cells_with_site()
+                .filter(|(field, _)| *field != if *is_of_cells { FIELDS } else { SITE })
                 .map(|(field, value)| (field, Some(value).filter(|_| !*is_vague)))
         });
         let cells = Vec::from_iter(cells);
         for entry in entries.iter_mut().filter(|_| !cells.is_empty()) {
             // Once a cell has been imported with two values, any value there counts as imported.
             entry.may_be_imported |= entry.author == occasion.author
-                && entry.deed.cells().any(|(field, own)| {
+                && entry.deed.cells_with_site().any(|(field, own)| {
                     let mut values = cells.iter().filter(|it| it.0 == field).map(|it| &it.1);
                     values.next().is_some_and(|first| {
                         first.as_ref().is_none_or(|it| *it == own) || values.any(|it| it != first)
