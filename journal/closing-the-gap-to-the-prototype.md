@@ -44,7 +44,7 @@ That van still kept only 2.7 of its four cores busy, and made 50,000 of its 80,0
 | Idea | Why not |
 |---|---|
 | Decode a block while its leaves are still being read | The model is primed on old values from anywhere in the block, and that is the format |
-| Read the next step's leaves during this one's end | Its ranks count in a tree that does not exist yet. They could be mapped back through this step's inserts and deletions. It is the largest gain left: about 0.5 s a step |
+| Read the next step's leaves during this one's end | Its ranks count in a tree that does not exist yet. They could be mapped back through this step's inserts and deletions. We expected 0.5 s a step. It was [built later, and gained little](reading-ahead-across-steps.md) |
 | Keep a leaf's Huffman code too | About 3 µs on text, but a stale code costs disk |
 | Skip the boundary rule where no key or size changes | About 0.6 µs, and only in sparse steps, for a special case in the writer |
 | More threads, more or fewer sweeps at once, or a first sweep that has the disk to itself | Five settings were tried, but only on a busy machine, where none stood out from the noise |

@@ -30,7 +30,7 @@ swapped it, which would have brought back a save that was undone meanwhile. It n
 
 ## Result
 
-2.4 times 0.1's rate, and 0.41 of RocksDB's against an aim of 0.7 ([the figures](../docs/evidence/write-performance.md#single-saves)). The three changes were
+2.4 times 0.1's rate, and 0.41 of RocksDB's against an aim of 0.7 ([the figures](figures-of-earlier-builds.md#single-saves)). The three changes were
 measured together on the idle machine. On a busy one their separate effects were lost in the noise.
 
 **We expected 55 µs of processor for a save, and it takes 128.** Scattered keys share only the top of the tree, so each still costs a leaf and one or two parents. At that cost four cores

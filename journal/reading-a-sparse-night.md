@@ -2,7 +2,7 @@
 
 **Problem.** Every night measured for 0.1 had its data in memory. At two billion keys a van holds a fiftieth, and 0.4% of the keys change.
 `examples/scale_model.py` keeps those proportions on a small store. In 32 steps it gave 0.1 2.3 reads and 14.8 KB read for an edit. Aged, and in four steps, it wrote 8.4 KB
-with collection. [Scale](../docs/evidence/scale.md#what-a-night-costs-a-van) has the results.
+with collection. [The results](figures-of-earlier-builds.md#on-an-aged-store) are kept apart.
 
 ## The model
 

@@ -54,7 +54,7 @@ is hashing and encoding four nodes, 16 `flock` calls and six writes. We did not 
 
 ## Against SQLite
 
-A single save makes 0.62 of SQLite's rate ([the figures](../docs/evidence/write-performance.md#single-saves)). To see what a different way of writing could gain, a C program made only the
+A single save makes 0.62 of SQLite's rate ([the figures](figures-of-earlier-builds.md#single-saves)). To see what a different way of writing could gain, a C program made only the
 system calls of each design, in turn, 1,500 times. The machine was busy, so these are the 5th percentile and the median.
 
 | Calls | µs |
