@@ -59,21 +59,24 @@ def count_in(answer: bytes, job: str) -> int:
     return int(json.loads(answer)[member]) if member else answer.count(b"\n")
 
 
-def serve(depot: Path, stack: ExitStack, option: str, member: str) -> str:
-    command = [str(RELEASE / "larch"), "--json", "-C", str(depot), "serve", option, "127.0.0.1:0"]
-    server = stack.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL))
+def serve(depot: Path, stack: ExitStack) -> tuple[str, str]:
+    """Gives its addresses for vans and for HTTP."""
+    command = [str(RELEASE / "larch"), "--json", "serve", "--listen=127.0.0.1:0", "--http=127.0.0.1:0"]
+    server = subprocess.Popen(command, cwd=depot, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
+    stack.enter_context(server)
     stack.callback(server.terminate)
-    assert server.stdout
-    return str(next(event[member] for event in map(json.loads, server.stdout) if member in event))
+    told: dict[str, str] = {}
+    while server.stdout and not {"address", "url"} <= told.keys():
+        told |= json.loads(server.stdout.readline())
+    return told["address"], told["url"].split("/")[2]
 
 
-def command_line(depot: Path, _: ExitStack) -> Face:
+def command_line(depot: Path, *_: object) -> Face:
     return lambda job, argument: count_in(larch(depot, JOBS[job][0].format(argument), CHILDREN), job)
 
 
-def over_http(depot: Path, stack: ExitStack) -> Face:
+def over_http(depot: Path, address: str, _: object) -> Face:
     headers = {"Authorization": f"Bearer {json.loads(larch(depot, 'token'))['token']}"}
-    address = serve(depot, stack, "--http", "url").split("/")[2]
 
     def run(job: str, argument: str) -> int:
         method, path = JOBS[job][1].format(argument).split()
@@ -90,7 +93,7 @@ def over_http(depot: Path, stack: ExitStack) -> Face:
     return run
 
 
-def python(depot: Path, _: ExitStack) -> Face:
+def python(depot: Path, *_: object) -> Face:
     replica = larchdb.open(depot)
     main = replica.branch()
     jobs: dict[str, Callable[[str], Any]] = {
@@ -111,7 +114,7 @@ def python(depot: Path, _: ExitStack) -> Face:
     return lambda job, argument: int(jobs[job](argument))
 
 
-def rust(depot: Path, stack: ExitStack) -> Face:
+def rust(depot: Path, _: str, stack: ExitStack) -> Face:
     command, pipe = [RELEASE / "examples/time_a_job", depot], subprocess.PIPE
     program = stack.enter_context(subprocess.Popen(command, stdin=pipe, stdout=pipe, text=True))
 
@@ -123,7 +126,7 @@ def rust(depot: Path, stack: ExitStack) -> Face:
     return run
 
 
-def measure(folder: Path, features: int, start: Callable[[Path, ExitStack], Face]) -> dict[str, float]:
+def measure(folder: Path, features: int, start: Callable[[Path, str, ExitStack], Face]) -> dict[str, float]:
     depot, work, fifth, chance = folder / "depot", folder / "work.gpkg", features // 5, random.Random(1)
     parcels, seconds = [parcel(number, chance) for number in range(features)], {}
     larch(depot, "init --name depot")
@@ -132,28 +135,27 @@ def measure(folder: Path, features: int, start: Callable[[Path, ExitStack], Face
 
     def deliver(first: int, *vans: str) -> str:
         """Gives the commit that is then held, if any."""
-        with ExitStack() as linked:
-            address = serve(depot, linked, "--listen", "address")
-            for van in vans:
-                invitation = json.loads(larch(depot, f"invite {van}"))["invitation"]
-                larch(folder / van, f"clone {address} --invite - --seed {depot}", invitation.encode())
-                edited = "".join(parcels[first::5]).replace('"owner": "', f'"owner": "{van} ')
-                larch(folder / van, "import - --key ML --overwrite", edited.encode())
-            for van in vans:
-                larch(folder / van, f"sync {address}")
-                shutil.rmtree(folder / van)
+        for van in vans:
+            invitation = json.loads(larch(depot, f"invite {van}"))["invitation"]
+            larch(folder / van, f"clone {address} --invite - --seed {depot}", invitation.encode())
+            edited = "".join(parcels[first::5]).replace('"owner": "', f'"owner": "{van} ')
+            larch(folder / van, "import - --key ML --overwrite", edited.encode())
+        for van in vans:
+            larch(folder / van, f"sync {address}")
+            shutil.rmtree(folder / van)
         return str(json.loads(larch(depot, "held") or "{}").get("commit"))
 
     with ExitStack() as stack:
-        face = start(depot, stack)
+        address, for_http = serve(depot, stack)
+        face = start(depot, for_http, stack)
 
-        def timed(name: str, job: str, argument: object, due: int, runs: int = 1) -> None:
+        def timed(name: str, job: str, argument: object, due: int | None, runs: int = 1) -> None:
             times = []
             for _ in range(runs):
                 started = time.perf_counter()
                 count = face(job, str(argument))
                 times.append(time.perf_counter() - started)
-                assert count == due, (name, count, due)
+                assert due in (count, None), (name, count, due)
             seconds[name] = median(times)
 
         timed("index add place", "index", "", 1)
@@ -176,7 +178,8 @@ def measure(folder: Path, features: int, start: Callable[[Path, ExitStack], Face
         commit = deliver(1, "rejected")
         timed("held", "held", "", fifth)
         timed("reject", "reject", commit, fifth)
-        timed("accept", "accept", deliver(2, "accepted"), 1)
+        # The server may merge it first. The revert shows that it has merged.
+        timed("accept", "accept", deliver(2, "accepted"), None)
         timed("revert --author", "revert", "accepted", fifth)
     return seconds
 
