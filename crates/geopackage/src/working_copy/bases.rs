@@ -19,6 +19,12 @@ pub struct Base {
     pub value: Option<Bytes>,
 }
 
+impl Base {
+    pub fn bytes(&self) -> usize {
+        self.value.as_ref().map_or(0, Bytes::len)
+    }
+}
+
 #[derive(Clone, Copy)]
 pub struct Bases<'a>(pub &'a Connection);
 

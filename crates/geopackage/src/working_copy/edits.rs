@@ -8,7 +8,8 @@ use larch_formats::feature::{KEY, KeyPattern, Record, excerpt};
 use rusqlite::{Connection, params};
 
 use super::bases::{Base, Bases};
-use super::rows::{Reader, as_copy, key_of, text_at};
+use super::batches::map_in_batches;
+use super::rows::{Cells, Reader, as_copy, key_of, text_at};
 use super::{About, Choice, LABEL, PARENTS, Token, WorkingCopy, conflicts, pragma};
 use crate::error::refusal;
 use crate::layer::quote;
@@ -61,6 +62,14 @@ struct Stranger {
     value: Bytes,
 }
 
+/// What Larch's own columns say of a row.
+struct Labels {
+    fid: i64,
+    typed: Option<String>,
+    named_parents: Option<String>,
+    base: Option<Base>,
+}
+
 fn in_row(fid: i64, key: Option<&str>) -> impl Fn(String) -> Error {
     move |problem| {
         let key = key.map(|key| format!(" ({:?})", excerpt(key.as_bytes()))).unwrap_or_default();
@@ -85,18 +94,31 @@ impl WorkingCopy {
         } else {
             "NOTNULL"
         }))?;
-        let mut rows = select.query([])?;
-        while let Some(row) = rows.next()? {
-            each_row().map_err(larch_formats::Error::Io)?;
-            let (fid, typed) = (row.get(0)?, text_at(row, key_at));
+        let rows = select.query_and_then([], |row| -> Result<_> {
             let id = text_at(row, label_at).and_then(|label| label.strip_prefix(&about.tag)?.parse().ok());
             let base = id.map(|id| bases.by_id(id)).transpose()?.flatten();
+            let [typed, named_parents] = [key_at, parents_at].map(|at| text_at(row, at));
+            Ok((Cells::of(row), Labels { fid: row.get(0)?, typed, named_parents, base }))
+        })?;
+        let laid = map_in_batches(
+            rows,
+            |row| {
+                row.as_ref().map_or(0, |(cells, it)| cells.bytes() + it.base.as_ref().map_or(0, Base::bytes))
+            },
+            |row| {
+                row.map(|(cells, it)| {
+                    (reader.lay(&cells, it.base.as_ref().and_then(|base| base.value.as_ref())), it)
+                })
+            },
+        );
+        for row in laid {
+            each_row().map_err(larch_formats::Error::Io)?;
+            let (value, Labels { fid, typed, named_parents, base }) = row?;
             found.seen = base
                 .as_ref()
                 .and_then(|base| base.until)
                 .map_or(found.seen, |until| found.seen.min(until - 1));
             let base = base.filter(|base| base.value.is_some());
-            let value = reader.lay(row, base.as_ref().and_then(|base| base.value.as_ref()));
             let value = value.map_err(in_row(fid, typed.as_deref()))?;
             let key = key_of_row(pattern.as_ref(), base.as_ref(), typed, &value).ok_or_else(|| {
                 let fields = pattern.iter().flat_map(KeyPattern::fields).join(" and ");
@@ -111,7 +133,7 @@ impl WorkingCopy {
             if let Some(other) = keys.insert(key.clone(), fid).or(untouched) {
                 return Err(shared_key(&key, other, fid));
             }
-            parents.extend(text_at(row, parents_at).map(|cell| (key.clone(), cell)));
+            parents.extend(named_parents.map(|cell| (key.clone(), cell)));
             match base.filter(|base| base.key == key) {
                 // After a check-in that was cut short, even a row that equals its base may be out of date.
                 Some(base)
@@ -131,7 +153,7 @@ impl WorkingCopy {
             let base = bases.in_generation(&key, found.seen)?;
             if let Some(old) = base.as_ref().and_then(|base| base.value.as_ref()) {
                 value = select
-                    .query_row([fid], |row| Ok(reader.lay(row, Some(old))))?
+                    .query_row([fid], |row| Ok(reader.lay(&Cells::of(row), Some(old))))?
                     .map_err(in_row(fid, Some(&key)))?;
             }
             found.dirty.insert(key.clone(), Some(fid));

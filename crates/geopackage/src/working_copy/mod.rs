@@ -4,6 +4,7 @@
 //! it is about to save them, saves them elsewhere, and [refreshes](WorkingCopy::refresh) the file. It may stop anywhere.
 
 mod bases;
+mod batches;
 mod conflicts;
 mod edits;
 mod refresh;

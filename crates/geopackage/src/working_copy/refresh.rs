@@ -10,6 +10,7 @@ use larch_formats::feature::Record;
 use larch_tree::KeyRange;
 
 use super::bases::{Base, Bases};
+use super::batches::map_in_batches;
 use super::{Conflict, Edits, OWN, Origin, WorkingCopy, conflicts, track_edits};
 use crate::Result;
 use crate::layer::{self, Writer, quote};
@@ -161,14 +162,12 @@ impl WorkingCopy {
     }
 
     fn write_rows(&self, mut writer: Writer, bases: &mut dyn Iterator<Item = Base>) -> Result<()> {
-        for Base { id, key, fid, value, .. } in bases {
-            if let Some((fid, feature)) = fid.zip(value.as_deref().and_then(Record::parse)) {
-                writer.add(
-                    &self.file,
-                    fid,
-                    self.about.schema.row(&feature, self.about.own_cells(key, id)),
-                )?;
-            }
+        let about = &self.about;
+        let row_of = |Base { id, key, fid, value, .. }| {
+            Some((fid?, about.schema.row(&Record::parse(&value?)?, about.own_cells(key, id))))
+        };
+        for (fid, row) in map_in_batches(bases, Base::bytes, row_of).flatten() {
+            writer.add(&self.file, fid, row)?;
         }
         writer.finish(&self.file)
     }

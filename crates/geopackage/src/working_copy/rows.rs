@@ -28,6 +28,45 @@ pub fn text_at(row: &rusqlite::Row, position: Option<usize>) -> Option<String> {
     Some(text_of(&json).ok()?.into_owned()).filter(|text| !text.trim().is_empty())
 }
 
+/// A row's cells, kept after its query has moved on. Text need not be UTF-8.
+pub struct Cells(Vec<Cell>);
+
+enum Cell {
+    Null,
+    Integer(i64),
+    Real(f64),
+    Text(Vec<u8>),
+    Blob(Vec<u8>),
+}
+
+impl Cells {
+    pub fn of(row: &rusqlite::Row) -> Cells {
+        let cell = |at| match row.get_ref_unwrap(at) {
+            ValueRef::Null => Cell::Null,
+            ValueRef::Integer(number) => Cell::Integer(number),
+            ValueRef::Real(number) => Cell::Real(number),
+            ValueRef::Text(text) => Cell::Text(text.into()),
+            ValueRef::Blob(bytes) => Cell::Blob(bytes.into()),
+        };
+        Cells((0..row.as_ref().column_count()).map(cell).collect())
+    }
+
+    pub fn bytes(&self) -> usize {
+        let bytes = |at| size_of::<Cell>() + self.get(at).as_bytes().map_or(0, <[u8]>::len);
+        (0..self.0.len()).map(bytes).sum()
+    }
+
+    fn get(&self, at: usize) -> ValueRef<'_> {
+        match &self.0[at] {
+            Cell::Null => ValueRef::Null,
+            Cell::Integer(number) => ValueRef::Integer(*number),
+            Cell::Real(number) => ValueRef::Real(*number),
+            Cell::Text(text) => ValueRef::Text(text),
+            Cell::Blob(bytes) => ValueRef::Blob(bytes),
+        }
+    }
+}
+
 /// Reads rows as the layer now has them.
 pub struct Reader<'a> {
     schema: &'a Schema,
@@ -44,13 +83,13 @@ impl<'a> Reader<'a> {
     }
 
     /// `base` with the row's edits, and its very bytes if there are none.
-    pub fn lay(&self, row: &rusqlite::Row, base: Option<&Bytes>) -> Result<Bytes, String> {
+    pub fn lay(&self, row: &Cells, base: Option<&Bytes>) -> Result<Bytes, String> {
         let crs = self.schema.crs.as_deref().map(|crs| ("crs".into(), crs.into()));
         let blank = || Record { fields: Fields::new(), members: Some(Fields::from_iter(crs)) };
         let mut record = base.and_then(|base| Record::parse(base)).unwrap_or_else(blank);
         let mut is_edited = false;
         for (column, position) in self.schema.columns.iter().zip(&self.positions) {
-            let Some(cell) = position.map(|at| row.get_ref_unwrap(at)) else { continue };
+            let Some(cell) = position.map(|at| row.get(at)) else { continue };
             let had = record.fields.get(&column.field[..]).map_or("null", |json| json);
             if !means(cell, had) {
                 let json =
@@ -59,7 +98,7 @@ impl<'a> Reader<'a> {
                 is_edited = true;
             }
         }
-        if let Some(moved) = self.moved(row.get_ref_unwrap(1), record.member("geometry").unwrap_or("null"))? {
+        if let Some(moved) = self.moved(row.get(1), record.member("geometry").unwrap_or("null"))? {
             let members = record.members.get_or_insert_default();
             members.insert("geometry".into(), moved.into());
             members.remove("bbox");
