@@ -50,3 +50,11 @@ fn a_write_of_the_whole_record_settles_the_doubt_of_its_creation() {
     let doubted = "fields; v3/t set j .y.; v3 merge t; v3 image; v3 restore; v3 set j B..; v3 commit";
     ends("j=B~~", &format!("{doubted}; d1 fields off; v3 mirror; v3+ set j .~~"));
 }
+
+/// The image's mainline is in conflict over `site`, so each of its edits writes all of that.
+#[test]
+fn so_does_an_edit_that_restates_a_guessed_object() {
+    let guessed =
+        "fields; v1 set k .~~; v1 sync d2; v1 set k .y.; v1 image; v1 restore; v1 sync d1; v1 revert 0";
+    ends("k=Ayp", &format!("{guessed}; v1 set k Axp; v1 mirror; v1 undo; v1+ send d1; v1+ set k .y."));
+}

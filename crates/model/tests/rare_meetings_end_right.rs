@@ -419,3 +419,10 @@ fn dates_are_read_rightly_around_a_write_off() {
          v2 send v1; v2 restore; v1 set k Byp; v2 rekey d1";
     ends("j=B~~", steps);
 }
+
+/// Nothing proves the row, so the import is refused. If it passed, the oracle would require the row.
+#[test]
+fn an_added_row_that_repeats_a_wrong_guess_is_not_dropped_in_silence() {
+    let edited = "records; v1 export; v1 set j A..; v1 commit; v1 set j B..; v1 sync d2";
+    ends("j=-", &format!("{edited}; v1 revert 1; v1 sync d2; v1 revert 0; v1 reimport j .x."));
+}

@@ -129,7 +129,8 @@ impl Judge<'_> {
             }
             Base::Unproven(doubt) => {
                 self.overwrite(row, state, &mut outcome)?;
-                if self.if_stale == IfStale::Overwrite {
+                // A row that only repeats a guess may yet change its key, so it needs the same proof as any that does.
+                if self.if_stale == IfStale::Overwrite || row.is_in_file {
                     self.restate(key, state, &mut outcome)?;
                 }
                 outcome.write.take_if(|side| outcome.joins && !outcome.restates && state.holds(side));

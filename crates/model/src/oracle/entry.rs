@@ -356,12 +356,13 @@ impl Entry {
             }
         }
         // Any other write does say whether it is there. The absence is one write, and goes whole.
-        if !(self.grain == Grain::Fields && has_room(&self.deed.shown) && has_room(&self.deed.written)) {
-            for &at in self.knew.iter().filter(|&&at| earlier[at].is_doubted.may) {
-                let mut object = earlier[at].creation_around(field).unwrap_or_default();
-                if object.any(|inner| self.was_shown_work_on(earlier, at, inner)) {
-                    replaces.may.extend(earlier[at].fields[field].replaces.may.iter().cloned());
-                }
+        let is_inside =
+            self.grain == Grain::Fields && has_room(&self.deed.shown) && has_room(&self.deed.written);
+        for &at in self.knew.iter().filter(|&&at| earlier[at].is_doubted.may) {
+            let mut object = earlier[at].creation_around(field).unwrap_or_default();
+            let may_write_it = !is_inside || object.clone().all(|inner| self.may_restate[inner]);
+            if may_write_it && object.any(|inner| self.was_shown_work_on(earlier, at, inner)) {
+                replaces.may.extend(earlier[at].fields[field].replaces.may.iter().cloned());
             }
         }
         replaces
