@@ -109,10 +109,12 @@ def measure_a_device(stage: Stage, depot: Replica, rows: Rows, days: Iterator[Ro
         with metered(f"{what}, with {sum(len(part(it)) for it in steps)} edits in its keys", link):
             device.must("sync", link.address)
 
-    save(depot, day := next(days))
     van = stage.join(depot, "van")
     van.serve()
     to_van = stage.link(device, van, rate=250_000, delay=0.1)
+    device.must("sync", to_van.address)
+    save(depot, day := next(days))
+    stage.sync(van, depot)
     with metered(f"a day from a van, with {len(part(day))} edits in its keys", to_van):
         device.must("sync", to_van.address)
     van.stop()
@@ -151,7 +153,7 @@ def measure_widening(stage: Stage, depot: Replica, first: str) -> None:
 
 if __name__ == "__main__":
     program, model_rows, scratch = map(Path, sys.argv[1:4])
-    count = int(sys.argv[4]) if sys.argv[4:] else 2_000_000
+    count = int(sys.argv[4]) if sys.argv[4:] else 1_000_000
     base = rows_of(subprocess.check_output([model_rows, "scattered", str(count)]).splitlines())
     with closing(Stage(scratch, Options(program, 0, 0, ["cli"]))) as fleet:
         founder = fleet.found()

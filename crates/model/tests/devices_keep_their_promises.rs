@@ -62,3 +62,15 @@ fn a_deletion_outlasts_being_saved_again_where_the_key_is_absent() {
         assert_eq!(play_devices(history, false).err(), None, "{history}");
     }
 }
+
+#[test]
+fn a_revert_is_saved_again_as_a_revert() {
+    ends_with_no_needless_side("v1 put b; v1 sync d1; t1 slip d2 b");
+    ends_with_no_needless_side("t3 put a; t2 put a; t3 sync d2; t2 sync d1; t3 slip d1 a; t3 sync d2");
+}
+
+#[test]
+fn a_device_that_goes_back_and_forth_keeps_one_copy_of_its_edit() {
+    let apart = "v1 put a; t1 put c; t1 sync d2; v1 sync d2; t1 put a; v1 put b; v1 sync d1";
+    ends_with_no_needless_side(&format!("{apart}; t1 sync d1; t1 sync d2; t1 sync d1; t1 sync d2"));
+}

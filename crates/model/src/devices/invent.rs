@@ -29,7 +29,7 @@ const GROUPS: [&[&str]; 11] = [
     &["d1 sync d2", "D send D"],
     &["D backup", "D restore"],
     &["T aside K", "T merge"],
-    &["T oops K"],
+    &["T oops K", "T slip D K"],
     &["T gc", "D gc"],
 ];
 

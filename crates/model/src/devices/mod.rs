@@ -151,9 +151,9 @@ impl Field {
             } else if is_level {
                 return Ok(());
             }
-            // Nobody may have the mainline under an original. Its edits were saved again, so this must lose none.
+            // After a restore nobody may have the mainline under an original. Writing it off must lose no edit.
             let (depot, awaited) = (&self.machines["d1"].replica, self.machines["d1"].awaited()?);
-            if !awaited.is_empty() {
+            if !awaited.is_empty() && self.happened.contains("restore") {
                 depot.write_off(&awaited)?;
                 self.happened.insert("write-off".into());
             }
@@ -172,8 +172,8 @@ impl Field {
         for entry in mainline.log()? {
             let LogEntry { id, summary, .. } = entry?;
             if summary.message.contains(SAVED_AGAIN) {
-                in_doubt
-                    .extend(self.record.overwritten_by(&summary.author).chain(self.record.erased.clone()));
+                in_doubt.extend(self.record.under_slips.values().flatten().cloned());
+                in_doubt.extend(self.record.overwritten_by(&summary.author));
             }
             let kinds = [SAVED_AGAIN, WITHDRAWN].into_iter();
             self.happened.extend(kinds.filter(|it| summary.message.contains(it)).map(String::from));

@@ -21,10 +21,10 @@ pub struct Record {
     standing: BTreeMap<String, (String, String)>,
     /// What each write replaced, itself or by way of its crew's earlier ones, which may be in the same commit.
     replaced: BTreeMap<String, Values>,
-    /// The same for all deletions.
-    pub erased: Values,
-    /// Each value with the other branches that replaced it.
+    /// Each value with the other branches that replaced it, and any that deleted it.
     overwritten: BTreeSet<(String, String)>,
+    /// What each reverted write had replaced. That stays replaced for anyone who builds on the write.
+    pub under_slips: BTreeMap<String, Values>,
     deleted: BTreeSet<String>,
     written: usize,
     mainlines: BTreeMap<MainlineId, Shown>,
@@ -70,9 +70,15 @@ impl Record {
         format!("{}{}", label(key), self.written)
     }
 
+    fn with_those_under_slips(&self, shown: &Values) -> Values {
+        let under = shown.iter().filter_map(|it| self.under_slips.get(it));
+        under.flat_map(|it| self.with_those_under_slips(it)).chain(shown.iter().cloned()).collect()
+    }
+
     pub fn note_write(&mut self, branch: &str, key: &str, value: Option<String>, seen: &Values) {
+        let seen = self.with_those_under_slips(seen);
         let mut replaced = seen.clone();
-        for old in seen {
+        for old in &seen {
             let is_own = self.standing.remove(old).is_some_and(|(_, writer)| writer == branch);
             self.overwritten.extend((!is_own).then(|| (old.clone(), branch.into())));
             replaced.extend(self.replaced.get(old).filter(|_| is_own).into_iter().flatten().cloned());
@@ -83,7 +89,7 @@ impl Record {
                 self.standing.insert(value, (key.into(), branch.into()));
             }
             None => {
-                self.erased.extend(replaced);
+                self.overwritten.extend(replaced.into_iter().map(|old| (old, branch.into())));
                 self.deleted.insert(key.into());
             }
         }
@@ -120,12 +126,17 @@ impl Record {
         Ok(())
     }
 
-    /// A crew's branch shows each of its own writes until somebody has replaced it.
+    /// A crew's branch shows each of its own writes until somebody has replaced it. What a revert leaves is only a guess.
     pub fn judge_branch(&self, replica: &Replica) -> Checked {
-        let held = shown(&replica.snapshot(replica.default_branch())?)?;
+        let home = replica.snapshot(replica.default_branch())?;
+        let held = shown(&home)?;
         let mut own = self.standing.iter().filter(|(_, (_, branch))| branch == replica.default_branch());
         own.try_for_each(|(value, (key, branch))| {
-            let is_shown = held.get(key.as_str()).is_none_or(|it| it.contains(value));
+            let is_guessed = self.under_slips.values().any(|it| it.contains(value))
+                && held.contains_key(key.as_str())
+                && home.is_provisional(key)?;
+            let is_shown = is_guessed
+                || held.get(key.as_str()).is_none_or(|it| self.with_those_under_slips(it).contains(value));
             Fault::WrongView.unless(is_shown, || format!("{branch} lacks its own {value}: {held:?}"))
         })
     }

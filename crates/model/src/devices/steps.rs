@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use larchdb::bundle::{Bundle, Scope};
 use larchdb::sync::Link;
-use larchdb::{Edit, ErrorKind, Replica};
+use larchdb::{Edit, ErrorKind, KeyRange, Replica};
 
-use super::record::{label, shown};
+use super::record::{label, shown, values};
 use super::wire::Wire;
 use super::{BEYOND_THE_LIMIT, Field, LIMITED, is_device, ranges};
 use crate::Fault;
@@ -68,6 +68,17 @@ impl Field {
                 }
                 branch.put(key, self.record.new_value(key))?;
                 branch.commit("").and_then(|_| branch.undo())?;
+            }
+            ("slip", [_, key], Some(peer)) => {
+                let (branch, value) = (replica.branch(home)?.resolving(), self.record.new_value(key));
+                let Some(seen) = shown(&branch.snapshot()?)?.remove(key) else { return Ok(false) };
+                branch.commit("").and_then(|_| branch.put(key, &value))?;
+                sync(machine, peer, usize::MAX)?;
+                if revert_the_write_of(&replica, &value)? {
+                    self.record.under_slips.insert(value, seen);
+                } else {
+                    self.record.note_write(home, key, Some(value), &seen);
+                }
             }
             ("commit", [], _) => return Ok(replica.branch(home)?.commit("")?.is_some()),
             ("add", [BEYOND_THE_LIMIT], _) if name == LIMITED => {
@@ -136,4 +147,22 @@ fn sync(caller: &Machine, server: &Machine, cut_after: usize) -> Checked<bool> {
     let (outcome, heard) = (caller.sync_over(server, connect), heard.lock());
     judge_heard(caller.replica.name(), &heard)?;
     Ok(heard.len() <= cut_after && unless("cannot carry this device's work", outcome)?)
+}
+
+/// False if the device has dropped the key.
+fn revert_the_write_of(device: &Replica, value: &str) -> Checked<bool> {
+    let home = device.branch(device.default_branch())?;
+    for entry in home.snapshot()?.log()? {
+        let id = entry?.id.to_string();
+        for change in device.show(&id)?.changes(KeyRange::ALL)? {
+            let (update, _) = change?;
+            if values(&update.new).contains(value) && !values(&update.old).contains(value) {
+                return match home.revert(&id) {
+                    Err(error) if error.kind() == ErrorKind::NotHeld => Ok(false),
+                    reverted => Ok(reverted.map(|_| true)?),
+                };
+            }
+        }
+    }
+    Err(Fault::WrongView.with(format!("no commit in its log wrote {value}")))
 }

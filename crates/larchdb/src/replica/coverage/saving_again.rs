@@ -1,7 +1,9 @@
 //! Making the [stand-ins](super::stand_ins) for commits whose mainline no depot in reach has.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::iter::successors;
 
+use bytes::Bytes;
 use itertools::{Itertools, izip};
 use larch_store::Session;
 use larch_tree::{KeyRange, Tree};
@@ -19,6 +21,8 @@ use crate::tables::STAND_INS;
 /// For each original, the keys that its stand-in leaves alone.
 type LeftOut = BTreeMap<CommitId, Tree>;
 
+type StandIns = BTreeMap<CommitId, StandIn>;
+
 /// Commits the edits of each `stranded` commit again. The edit's session still has the mainline that the device is leaving.
 pub(super) fn save_again(edit: &mut HeadEdit, stranded: &BTreeSet<CommitId>) -> Result<()> {
     let (session, device) = (&edit.session.clone(), edit.replica);
@@ -28,14 +32,20 @@ pub(super) fn save_again(edit: &mut HeadEdit, stranded: &BTreeSet<CommitId>) -> 
     if notices.iter().any(|notice| stranded.first().is_some_and(|first| *first < notice.commit)) {
         leave_out_what_is_gone(session, current(session)?.mainline, &mut left_out)?;
     }
-    left_out.into_iter().try_for_each(|(original, left_out)| stand_in_for(edit, original, left_out))
+    let mut stand_ins: StandIns = STAND_INS.all(session).try_collect()?;
+    for (original, left_out) in left_out {
+        let stand_in = StandIn(stand_in_for(edit, original, left_out, &stand_ins)?);
+        STAND_INS.set(&mut edit.batch, &original, &stand_in);
+        stand_ins.insert(original, stand_in);
+    }
+    Ok(())
 }
 
 /// A write that the crew put back must conflict with nobody, so neither of the two is repeated.
 fn leave_out_put_backs(session: &Session, left_out: &mut LeftOut) -> Result<()> {
     for id in left_out.keys().copied().collect_vec() {
         let marks = held(session, id)?.marks.range(session, KeyRange::ALL);
-        for batch in batches(marks, |(key, mark)| key.len() + mark.len() + size_of::<Update>()) {
+        for batch in batches(marks, weight_of_mark) {
             let mut cancelled = BTreeMap::<_, Vec<_>>::new();
             for (key, mark) in batch? {
                 if let Mark::PutBack(targets) = Mark::read(&mark)
@@ -87,9 +97,51 @@ fn leave_out_what_is_gone(session: &Session, mainline: Mainline, left_out: &mut 
     Ok(())
 }
 
+/// The withdrawals among `marks`, aimed at whichever copies of their targets the branch has now, and `left_out` with
+/// their keys. What a withdrawal leaves is only a guess, so it is never saved as a write.
+fn withdrawals_again(
+    edit: &HeadEdit,
+    marks: Tree,
+    mut left_out: Tree,
+    stand_ins: &StandIns,
+) -> Result<(Tree, Tree)> {
+    let (session, mut again) = (&edit.session, Tree::EMPTY);
+    let pending = if marks.is_empty() { BTreeSet::new() } else { edit.pending()? };
+    for batch in batches(marks.range(session, KeyRange::ALL), weight_of_mark) {
+        let (mut keys, mut aimed) = (Vec::new(), Vec::new());
+        for (key, mark) in batch? {
+            let Mark::Withdraw(targets) = Mark::read(&mark) else { continue };
+            let mut copies = BTreeSet::new();
+            for id in targets.into_iter().flat_map(|id| successors(Some(id), |id| stand_ins.get(id)?.0)) {
+                let is_here = pending.contains(&id) || edit.head.mainline.ledger.has_merged(session, id)?;
+                copies.extend(is_here.then_some(id));
+            }
+            aimed.extend((!copies.is_empty()).then(|| (key.clone(), Mark::Withdraw(Vec::from_iter(copies)))));
+            keys.push(key);
+        }
+        (again, left_out) = (Mark::add(session, again, aimed)?, with_keys(session, left_out, keys)?);
+    }
+    Ok((again, left_out))
+}
+
+fn weight_of_mark((key, mark): &(Bytes, Bytes)) -> usize {
+    key.len() + mark.len() + size_of::<Update>()
+}
+
 /// The edits are as a cherry-pick would make them, and also replace the sides that `original` had replaced.
-fn stand_in_for(edit: &mut HeadEdit, original: CommitId, left_out: Tree) -> Result<()> {
+fn stand_in_for(
+    edit: &mut HeadEdit,
+    original: CommitId,
+    left_out: Tree,
+    stand_ins: &StandIns,
+) -> Result<Option<CommitId>> {
     let (session, device) = (&edit.session.clone(), edit.replica);
+    let first = held(session, original)?;
+    // The copy that it withdrew may be the only one here.
+    if matches!(Purpose::of(&first.commit), Purpose::WithdrawsDuplicate(_)) {
+        return Ok(None);
+    }
+    let (mut marks, left_out) = withdrawals_again(edit, first.marks, left_out, stand_ins)?;
     // All deletions look alike, so another crew's counts as seen only by its commits.
     let was_shown = |side: &Side, old: &State| {
         side.value.is_some()
@@ -104,7 +156,7 @@ fn stand_in_for(edit: &mut HeadEdit, original: CommitId, left_out: Tree) -> Resu
 
     // An edit that changes nothing here may undo a write that has yet to arrive. As a join, it will conflict with that.
     let picked = Change { before: edit.head.sealed, after: edit.head.working };
-    let (mut change, mut marks) = (picked.sparse(session)?, Tree::EMPTY);
+    let mut change = picked.sparse(session)?;
     for batch in batches(updates()?.filter_ok(|it| !it.new.is_conflict() && it.old != it.new), Update::weight)
     {
         let mut joins = batch?;
@@ -116,10 +168,7 @@ fn stand_in_for(edit: &mut HeadEdit, original: CommitId, left_out: Tree) -> Resu
     }
     let saves = Measured { change, counts: change.counts(session)?, bulk: false };
     let message = format!("The edits of {}, whose mainline no depot in reach had", original.short());
-    let reason = Reason { message, purpose: Purpose::standing_in_for(&[original]) };
-    let stand_in = (saves.counts.edits > 0)
-        .then(|| edit.commit_measured(reason, Vec::new(), saves, marks))
-        .transpose()?;
-    STAND_INS.set(&mut edit.batch, &original, &StandIn(stand_in));
-    Ok(())
+    let purpose = Purpose::standing_in_for(&[original]);
+    let is_needed = saves.counts.edits > 0 || !marks.is_empty();
+    is_needed.then(|| edit.commit_measured(Reason { message, purpose }, Vec::new(), saves, marks)).transpose()
 }
