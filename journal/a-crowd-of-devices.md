@@ -44,7 +44,7 @@ also lists the device's commits that merged after the bundle that it answers. Ot
 ## The simulator
 
 Its audit follows each save into a commit through the replica's log, which on a device lists no one else's. Teaching it slices would have touched every check.
-Runs with devices write each value once, and judge the end from what each crew saw. That says nothing of undo, reverts or merging by field on a device.
+Runs with devices write each value once, and judge the end from what each crew saw. That says nothing of undo, reverts or merging by field on a device. The crew model has the first two.
 
 The first rules were wrong twice: a restored copy sends its saves as joins, which can bring back a replaced value, and leaves the key's absence as a side.
 Those are excused only for what a restored machine wrote. The search then found [V1](bugs/V1-a-device-waited-for-a-depot-that-could-not-catch-up.md).
