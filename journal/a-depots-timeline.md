@@ -53,3 +53,28 @@ Decoding is now three quarters of the night, at about 115,000 reads a second. Th
 | Direct reads for decoding | They would save the page cache's share of the processor | The merge would then read every leaf again |
 
 A depot with less memory than a day's leaves has not been timed.
+
+## A second look, which gained nothing
+
+These runs had six cores of a machine whose load was 100 to 320, so only a large gain could have shown.
+
+A profile of 16 crews on 40 million keys, at 121 µs an edit, is flat.
+
+| Work | Share |
+|---|--:|
+| The delta's model, to decode and to encode | 30% |
+| Rewriting leaves and their parents | 25% |
+| Reading old values for decoding. `fadvise` is nearly half of it | 16% |
+| Finding the edits again for the merge | 9% |
+
+The sorted sweep could save only a part of that 16%. Its gain would be in waiting for the disk, which a shared disk could not show, so it is still not built. And 60 µs is out of reach while the model alone takes 36.
+
+We had two guesses about the day of ten steps. Both were built, timed in turn with the old rule, and taken out.
+
+| Guess | Change | Steps before | Steps after |
+|---|---|---|---|
+| A depot with 32 cores seldom counts as swamped, since only four commits read at once | It is swamped with eight commits under way | 16 crews: 4, 4, 4. 80 crews: 5, 5 | 3, 5, 4. Then 5, 5 |
+| Halving the backlog ends a night on a run of tiny steps | The last 3 s of work are not halved | Two vans with 78 commits between them: 13, 7, 10, 8, 11, 10 | 7, 9, 12, 15, 10, 10 |
+
+The second fleet did make ten steps. In two timelines of it, the depot spent under a third of the night on merging. Its commits came more slowly than it could merge them, and its vans kept up, so steps followed the arrivals.
+That is what the pacing is meant to do, since waiting would leave the links idle. The benchmark's 120 crews share two cores, so the same may have happened there, but that is not shown.

@@ -47,3 +47,8 @@ It now gives the turn up once it is decoded, and up to 64 such commits wait for 
 Four depots gained about a fifth. One depot gained no time. We think that its vans set the pace, since they run at the lowest priority, but we did not check. A further run of four, under `perf` and beside a build, took 33.6 s.
 
 Keeping a small commit's blocks in memory, to pass them on without encoding them again, would save 6% more. It is not built.
+
+## Both together
+
+[The final runs](../docs/evidence/depot-costs.md#a-rush-of-small-commits) alternated with 7c3b8951, whose worst follower lagged 13.9, 20.9 and 11.5 s. Its last depot was done after 28.0, 45.9 and 36.1 s.
+So the lag is gone, but the gain in total time is within the noise of that machine.

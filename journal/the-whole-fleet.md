@@ -25,7 +25,7 @@ The figures that stand are in `docs/evidence/capacity.md`. Every night below is 
 - **The start.** Near vans filled 0.27, 0.62 and 0.92 of their links in the first three 10 s, and far ones 0.11, 0.48 and 0.78. In the third night that was 0.56, 0.79 and 0.91, and 0.18, 0.78 and 0.92.
   Far vans still lose about 12 s there, and 1.1 allows 19 in all.
 - **The vans of the dead leader** were the tail of the third. They moved to another depot within a second. But those that we read kept their links full until about 170 s and then ran on one, with the step that was under way at the kill still unapplied.
-  We think that they had begun the leader's stream of that step, and so wanted pieces that their neighbours did not have. That is not traced.
+  We think that they had begun the leader's stream of that step, and so wanted pieces that their neighbours did not have. That guess was wrong: see [N111](bugs/N111-a-depot-never-says-that-it-now-has-a-step.md).
 
 ## 20,000 devices beside them
 
@@ -44,7 +44,7 @@ With the first three, and other work that had landed meanwhile, the leader had t
 75 s for seven depots and 131 for the eighth, and in the next night 57 s for the first, with the leader killed. Both of those nights passed every check.
 
 **No, for time:** a device should be current 30 s after the last edit, and the 99th percentile was 79 s and 36 s. In the first of those nights, that is the one late depot. A follower that falls behind fetches commits in the order of their ids, so it can replay no step until it has
-nearly all of them. Its inbox then grows, and reading the view still costs time for every commit in it. Fetching in the order of the steps should cure both. These depots had 8 cores, and so two network threads, where the design has 32.
+nearly all of them. Its inbox then grows, and reading the view still costs time for every commit in it. Fetching in the order of the steps should cure both, and [was built later](a-rush-of-commits.md). These depots had 8 cores, and so two network threads, where the design has 32.
 
 **Two mistakes of ours.** The first night reached its limit, and we ran it on. A host that had the whole day left at once, and took with it commits that three depots still needed. That fleet could no longer be checked, and we founded another.
 And its first copies took 13 minutes, at 12 µs of a depot's processor for each key, so the second fleet's areas were smaller.

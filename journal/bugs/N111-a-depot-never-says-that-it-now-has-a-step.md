@@ -9,4 +9,4 @@ So a van that reached a follower before that had published the step never heard 
 
 **Fix.** A depot that publishes or joins a step tells those who have asked for it. The message is not new, so vans of 0.2 gain too.
 
-**Test.** `a_dead_leaders_van_finishes_its_step_at_a_depot_that_was_behind`, in the simulator. The large night's traces were not kept, so it is not proved that this was all of its loss.
+**Test.** `a_dead_leaders_van_finishes_its_step_at_a_depot_that_was_behind`, in the simulator, fails without the fix. The large night's traces were not kept, so it is not proved that this was all of its loss.
