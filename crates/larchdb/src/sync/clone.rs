@@ -34,7 +34,7 @@ pub async fn clone_over(
     options: CloneOptions,
     connect: impl AsyncFnOnce(SecretKey) -> Result<Link>,
 ) -> Result<Replica> {
-    clone_holding((None, false), environment, dir, invitation, options, connect).await
+    clone_holding(Holding::All, environment, dir, invitation, options, connect).await
 }
 
 /// The same for [`Replica::clone_only`].
@@ -46,7 +46,7 @@ pub async fn clone_only_over(
     options: CloneOptions,
     connect: impl AsyncFnOnce(SecretKey) -> Result<Link>,
 ) -> Result<Replica> {
-    clone_holding((Some(only.clone()), false), environment, dir, invitation, options, connect).await
+    clone_holding(Holding::Only(only), environment, dir, invitation, options, connect).await
 }
 
 /// The same for [`Replica::clone_first`].
@@ -58,17 +58,31 @@ pub async fn clone_first_over(
     options: CloneOptions,
     connect: impl AsyncFnOnce(SecretKey) -> Result<Link>,
 ) -> Result<Replica> {
-    clone_holding((Some(first.clone()), true), environment, dir, invitation, options, connect).await
+    clone_holding(Holding::First(first), environment, dir, invitation, options, connect).await
 }
 
-async fn clone_holding(
-    (only, widens): (Option<Coverage>, bool),
+/// The keys that a clone takes.
+#[derive(Clone, Copy)]
+pub(super) enum Holding<'a> {
+    All,
+    Only(&'a Coverage),
+    /// These now, and the rest while it is served.
+    First(&'a Coverage),
+}
+
+pub(super) async fn clone_holding(
+    holding: Holding<'_>,
     environment: Environment,
     dir: &Path,
     invitation: &Invitation,
     options: CloneOptions,
     connect: impl AsyncFnOnce(SecretKey) -> Result<Link>,
 ) -> Result<Replica> {
+    let (only, widens) = match holding {
+        Holding::All => (None, false),
+        Holding::Only(only) => (Some(only.clone()), false),
+        Holding::First(first) => (Some(first.clone()), true),
+    };
     if let Some(only) = &only {
         Wanted::check(only)?;
         if invitation.role == crate::Role::Depot {

@@ -25,10 +25,9 @@ use self::turns::Turns;
 use self::visits::Visits;
 use crate::replica::{Lock, Locked};
 use crate::sync::PeerWrites;
+use crate::sync::clone::{Holding, clone_holding};
 use crate::sync::link::addresses::Listening;
-use crate::sync::{
-    CloneOptions, Event, Node, Observer, Synced, clone_first_over, clone_only_over, clone_over, rekey_over,
-};
+use crate::sync::{CloneOptions, Event, Node, Observer, Synced, rekey_over};
 use crate::{Environment, Error, KeyHistory, Replica, Result, Verified, descriptors, ports, threads};
 
 const SHORT_PAUSE: Duration = Duration::from_millis(100);
@@ -254,11 +253,7 @@ impl Replica {
         invitation: &Invitation,
         options: CloneOptions,
     ) -> Result<Replica> {
-        let dir = absolute(dir)?;
-        block_on(Visits::make(address, async |visits| {
-            let connect = async |key: SecretKey| visits.link_patiently(&key).await;
-            clone_over(Environment::default(), &dir, invitation, options.clone(), connect).await
-        }))
+        clone_by_dialling(address, dir.as_ref(), invitation, Holding::All, options)
     }
 
     /// [`clone_from`](Replica::clone_from), for a device: a replica that holds `only` some keys.
@@ -270,11 +265,7 @@ impl Replica {
         only: &crate::Coverage,
         options: CloneOptions,
     ) -> Result<Replica> {
-        let dir = absolute(dir)?;
-        block_on(Visits::make(address, async |visits| {
-            let connect = async |key: SecretKey| visits.link_patiently(&key).await;
-            clone_only_over(Environment::default(), &dir, invitation, only, options.clone(), connect).await
-        }))
+        clone_by_dialling(address, dir.as_ref(), invitation, Holding::Only(only), options)
     }
 
     /// [`clone_from`](Replica::clone_from), for a van that must start work at once. It returns as a device that holds
@@ -286,11 +277,7 @@ impl Replica {
         first: &crate::Coverage,
         options: CloneOptions,
     ) -> Result<Replica> {
-        let dir = absolute(dir)?;
-        block_on(Visits::make(address, async |visits| {
-            let connect = async |key: SecretKey| visits.link_patiently(&key).await;
-            clone_first_over(Environment::default(), &dir, invitation, first, options.clone(), connect).await
-        }))
+        clone_by_dialling(address, dir.as_ref(), invitation, Holding::First(first), options)
     }
 
     /// Gives this replica a new key, through the depot that made `invitation` for its name, retires the old key, and
@@ -302,6 +289,20 @@ impl Replica {
             rekey_over(self, invitation, async |key: SecretKey| visits.link_patiently(&key).await).await
         }))
     }
+}
+
+fn clone_by_dialling(
+    address: &str,
+    dir: &Path,
+    invitation: &Invitation,
+    holding: Holding,
+    options: CloneOptions,
+) -> Result<Replica> {
+    let dir = absolute(dir)?;
+    block_on(Visits::make(address, async |visits| {
+        let connect = async |key: SecretKey| visits.link_patiently(&key).await;
+        clone_holding(holding, Environment::default(), &dir, invitation, options.clone(), connect).await
+    }))
 }
 
 fn block_on<T>(job: impl Future<Output = Result<T>>) -> Result<T> {
