@@ -82,7 +82,7 @@ Those runs gained 30 rounds of three unreadable bytes, and a round with only sin
 | Crew model: a reverted creation does not stay for an edit that rests on it only by way of written-off commits | As strict, for the opposite end in that case. A test of the oracle allows exactly one end each way (seed 52000331) |
 | Simulator: by field, an import or a pick may join a record that is a side of a conflict which mainline lacks | It allows the fix of [S57](bugs/S57-a-row-that-repeats-a-worked-out-side.md), and only for a value that was asked for and shown. It does not require that join |
 | Simulator: a van that has lacked room may drop a commit that two depots have | Stricter than when any van could. [C41](bugs/C41-third-copies-stop-a-vans-saves.md) is why it may |
-| Turmoils: a `resolve` to the only side that is not the crew's own is a put-back, so a write that had already replaced that side accounts for it | The old rule was wrong by promise 62, as a tester of the outside check showed from two runs. The value must still show, or have been replaced by a write that saw it. A second reader found it too wide, so an earlier write must now be another replica's, and no side that the crew saw. It is still looser in that it takes a side for the crew's own by name alone |
+| Turmoils: a `resolve` to the only side that is not the crew's own is a put-back, so a write that had already replaced that side accounts for it | The old rule was wrong by promise 62, as an audit of the outside check showed from two runs. The value must still show, or have been replaced by a write that saw it. A second reading found it too wide, so an earlier write must now be another replica's, and no side that the crew saw. It is still looser in that it takes a side for the crew's own by name alone |
 | Simulator `collect`, barred commits named at a depot, settling by bundles alone, `check_taken`, `NightsEnd` | Stricter |
 | A write-off saw mainline alone, and is judged after the saves' commit | As strict. Its change must be empty |
 | `waits.rs` reads the replica before each look | As strict. The old reading was stale |
@@ -130,7 +130,7 @@ Before `27f49c3`, two of the crew model's histories came to expect that an impor
 
 ## With the fixes of S47, S49, S50 and S52
 
-The author of the fixes made these changes. A second reader found the first two **looser, and wider than their reason**: one matching field admits a whole record, and the new kind of join
+These changes were made with the fixes. A second reading found the first two **looser, and wider than their reason**: one matching field admits a whole record, and the new kind of join
 need not follow a put-back. Each could hide a needless side. The refusal was then tied to a commit of the van's own that has been written off. It found the others as strict, and did not judge the renamed test.
 The simulator's oracle also does not know that a revert withdraws the joins that a depot kept, so a seed could fail falsely there.
 
@@ -183,7 +183,7 @@ That the lost run had this cause is an inference. A report now prints the writes
 
 ## The crew model's oracle around doubts and imports
 
-The author of the fixes made these changes, and they have had no second reader.
+These changes were made with the fixes, and they have had no second reader.
 
 | Change | Verdict |
 |---|---|

@@ -44,7 +44,7 @@ A depot's whole disk goes back to an image, and the thief calls before any peer 
 
 Take two histories. In one, the depot is switched off, switched on a week later, and called by an honest van. In the other, its disk is imaged while it is off. It runs on, revokes that van, and a week later starts from the image.
 The van calls, having synced with nobody since. Disk, inodes, clock and every byte from the caller are the same, so the depot does the same in both. To refuse the thief it must refuse every van after every restart, until an operator or
-all its peers have spoken. Then a power cut would stop a night, and the brief says that a restart may cost only time.
+all its peers have spoken. Then a power cut would stop a night, and a restart may cost only time.
 
 A counter in a TPM, or a second machine that must answer at each start, would be such a witness. The first is not on every depot, and the second ends the promise that a depot works while it is cut off.
 So the operator has to repeat the `revoke`, or restore a backup in place of an image.

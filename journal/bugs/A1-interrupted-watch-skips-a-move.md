@@ -1,6 +1,6 @@
 # A1. An interrupted Python watch skipped a move
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** A mirror that resumed from `watch.cursor` after Ctrl-C missed about one key for each interruption.
 

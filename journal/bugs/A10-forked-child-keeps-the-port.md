@@ -1,6 +1,6 @@
 # A10. A forked child kept the port and the report of links
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** After `stop()`, the port was in use and `status` said "Linked", for as long as an idle child lived.
 

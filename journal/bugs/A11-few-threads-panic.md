@@ -1,6 +1,6 @@
 # A11. A limit on threads gave panics, and silenced the health check
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** Five commands exited with 101 under a limit of 20. Under one of 200, idle connections took every thread.
 

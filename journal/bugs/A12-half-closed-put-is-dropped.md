@@ -1,6 +1,6 @@
 # A12. A whole PUT that half-closed got no answer
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** At most 7 of 100 were answered, and the rest were not saved.
 

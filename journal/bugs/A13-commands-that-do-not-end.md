@@ -1,6 +1,6 @@
 # A13. Some commands outlived a signal or their reader
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** As process 1, `wait`, `watch` and `import` ignored SIGTERM. `watch | head -1` lasted until the next change.
 `writes_from` ignored Ctrl-C for 20 s.

@@ -1,6 +1,6 @@
 # A14. Python refused its own replica
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** A second handle, or a branch from before `rekey`, was "another replica". A pool's thread that had entered a
 transaction for one task refused other tasks' saves.

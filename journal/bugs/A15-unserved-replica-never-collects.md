@@ -1,6 +1,6 @@
 # A15. A replica that was never served never collected
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** Under 1 MB of data filled a disk of 60 MB in 6,500 saves.
 

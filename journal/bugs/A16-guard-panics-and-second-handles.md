@@ -1,6 +1,6 @@
 # A16. A guard's panic and a second handle hurt other callers in Rust
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** A guard that panicked made other threads' saves panic. A handle opened through a link deadlocked inside a
 transaction.

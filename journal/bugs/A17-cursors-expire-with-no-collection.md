@@ -1,6 +1,6 @@
 # A17. Cursors expired after an undo or a join
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** A watch exited with 12 after `undo`, with no collection. It did the same at a commit that had joined a conflict,
 though the commit was kept.

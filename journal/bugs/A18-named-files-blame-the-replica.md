@@ -1,6 +1,6 @@
 # A18. A named file's failure blamed the replica, and HTTP's status lacked warnings
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** A full stick under `export -o` advised collecting garbage. `GET /v1/status` had no `warnings`. `expecting(root=…)`
 of 0.1 was a `TypeError`.

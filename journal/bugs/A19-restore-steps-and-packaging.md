@@ -1,6 +1,6 @@
 # A19. The restore steps lacked a `chown`, and packaging failed
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** A backup with another owner could not be verified. `cargo package --workspace` failed.
 

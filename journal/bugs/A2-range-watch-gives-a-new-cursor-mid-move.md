@@ -1,6 +1,6 @@
 # A2. A watch of a range gave a new cursor in the middle of a move
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** After a move outside its range, the first line of the next move had a cursor that was new on standard output. A
 reader acted on half a save.

@@ -1,6 +1,6 @@
 # A20. Two threads on one Python iterator corrupted memory
 
-**Found by** a tester.
+**Found by** an audit.
 
 **How it showed.** Threads that shared a `diff` aborted in `malloc`, or saw it end after one change.
 

@@ -1,6 +1,6 @@
 # A21. A watch gave a moving name as its cursor
 
-**Found by** a tester.
+**Found by** an audit.
 
 **How it showed.** `watch --since nightly` named `nightly` as its cursor. After the tag was made again, a resumed watch skipped
 changes.

@@ -1,6 +1,6 @@
 # A22. An idle watch of another crew filled the disk
 
-**Found by** a tester.
+**Found by** an audit.
 
 **How it showed.** `watch crew/van-2` wrote 55 MB a second.
 

@@ -1,6 +1,6 @@
 # A23. A cursor expired after 1,000 further saves
 
-**Found by** a tester.
+**Found by** an audit.
 
 **How it showed.** `watch --since` exited with 12, though no collection had run. So did the manual's remedy, if 1,000 saves landed
 during its scan.

@@ -1,6 +1,6 @@
 # A24. `resolve` took an empty bound
 
-**Found by** a tester.
+**Found by** an audit.
 
 **How it showed.** `resolve --from "" --to KEY` settled every conflict below the key. Python's `resolve("")` settled all.
 

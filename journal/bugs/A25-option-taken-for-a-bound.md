@@ -1,6 +1,6 @@
 # A25. An option was taken for a bound
 
-**Found by** a tester, by reading.
+**Found by** an audit, by reading.
 
 **How it showed.** `import --replace --prefix $EMPTY --dry-run` took `--dry-run` as the prefix, and saved.
 

@@ -1,6 +1,6 @@
 # A26. A second guard replaced the first
 
-**Found by** a tester, by reading.
+**Found by** an audit, by reading.
 
 **How it showed.** In Rust, `provided(a).provided(b)` saved although `a` did not hold.
 

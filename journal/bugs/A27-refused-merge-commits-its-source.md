@@ -1,6 +1,6 @@
 # A27. A refused merge had committed its source
 
-**Found by** a tester, by reading.
+**Found by** an audit, by reading.
 
 **How it showed.** A merge that failed its guard had folded the source's saves into a commit with no message.
 

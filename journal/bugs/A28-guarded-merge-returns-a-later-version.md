@@ -1,6 +1,6 @@
 # A28. A guarded merge or revert returned a later version
 
-**Found by** a tester, by reading.
+**Found by** an audit, by reading.
 
 **How it showed.** On a depot's `main`, the stamp returned covered vans' commits that merged afterwards. A write that expected it could
 replace work that its caller never saw.

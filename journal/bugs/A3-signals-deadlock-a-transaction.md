@@ -1,6 +1,6 @@
 # A3. Signals deadlocked Python transactions
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** A handler that saved a key hung in one stop of 10 to 20, holding the branch against every process. A save after
 Ctrl-C hung or was refused.

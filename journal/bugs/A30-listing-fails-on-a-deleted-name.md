@@ -1,6 +1,6 @@
 # A30. A listing failed if a name was deleted meanwhile
 
-**Found by** a tester, by reading.
+**Found by** an audit, by reading.
 
 **How it showed.** `larch tag` or `larch branch` exited with 3 in the middle.
 

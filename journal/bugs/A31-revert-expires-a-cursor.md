@@ -1,6 +1,6 @@
 # A31. `revert` expired watch cursors with no collection
 
-**Found by** a tester.
+**Found by** an audit.
 
 **How it showed.** After a `revert`, `watch --since` exited with 12 for a cursor in the middle of a commit. Nothing was lost.
 `e7d3cb9` has it too.

@@ -1,6 +1,6 @@
 # A32: the collection before a save filled a half-empty disk
 
-Found by a tester. The fix of A15 caused it.
+Found by an audit. The fix of A15 caused it.
 
 **How it showed.** A van with no server and a disk of 100 MB could save 44 photos of 1 MB, where it had saved 70.
 

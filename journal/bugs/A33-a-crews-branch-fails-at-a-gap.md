@@ -1,6 +1,6 @@
 # A33. Every read of another crew's branch failed while its commits had a gap
 
-**Found by** a tester.
+**Found by** an audit.
 
 **How it showed.** A depot's `watch crew/v` exited with 3 during an ordinary sync. After a cut upload, every read of that branch failed
 until the van was back. `e7d3cb9` has it too.

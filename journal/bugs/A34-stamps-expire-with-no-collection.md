@@ -1,6 +1,6 @@
 # A34. Stamps and cursors still expired with no collection
 
-**Found by** a tester, for stamps after a `revert` or a `merge`. The rest is what A31 left open, and what reading found.
+**Found by** an audit, for stamps after a `revert` or a `merge`. The rest is what A31 left open, and what reading found.
 
 **How it showed.** `watch --since STAMP` exited with 12 after a revert and a sync. A cursor in the middle of a commit did so after a
 restore or a rescue. So did the stamp of a deleted branch or tag, and any stamp of another crew's branch. Nothing was lost.

@@ -1,6 +1,6 @@
 # A35. The page said Healthy while work was only on a local branch
 
-**Found by** a tester.
+**Found by** an audit.
 
 **How it showed.** `status` said "Only on this replica", and the page "Healthy" and "None is held up".
 

@@ -1,6 +1,6 @@
 # A36. A command panicked if the room for threads went after it had started
 
-**Found by** the author of A11, as a limit of that fix.
+**Found by** work on A11, as a limit of that fix.
 
 **How it showed.** Rayon starts its pool at the first large job, and panics if it cannot. Tokio panics if it cannot start a thread for
 a blocking job and has none at all. An import that could not start a stage blamed the user's file.

@@ -1,6 +1,6 @@
 # A37. A signal as `next(watch)` returned lost the move
 
-**Found by** the author of A1, as a limit of that fix.
+**Found by** work on A1, as a limit of that fix.
 
 **How it showed.** A caller that caught `KeyboardInterrupt` and went on, or resumed from `watch.cursor`, missed one move.
 

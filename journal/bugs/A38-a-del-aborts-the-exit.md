@@ -1,6 +1,6 @@
 # A38. Python aborted at exit if a `__del__` ran under a native call on a daemon thread
 
-**Found by** the author of A9, as a limit of that fix.
+**Found by** work on A9, as a limit of that fix.
 
 **How it showed.** SIGABRT at exit, if the `__del__` had let go of the GIL. The cycle collector could start it as a scan made a tuple, and
 so could `update` as it released a value.

@@ -1,6 +1,6 @@
 # A39. A van that delivered in the morning was up to date all day
 
-**Found by** the author of A8, as a limit of that fix.
+**Found by** work on A8, as a limit of that fix.
 
 **How it showed.** While mainline stood still, the page called such a van up to date for 12 hours, and so into the evening.
 

@@ -1,6 +1,6 @@
 # A4. Root locked the owner out by saving from Python
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** Root's save made files that only root could read, and every command of the owner then exited with 9.
 

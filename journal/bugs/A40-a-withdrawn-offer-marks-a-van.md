@@ -1,6 +1,6 @@
 # A40. An offer that was withdrawn marked a van until it offered something else
 
-**Found by** the author of A5, as a limit of that fix.
+**Found by** work on A5, as a limit of that fix.
 
 **How it showed.** A van that no longer had the commit, as after an undone merge or a restore, kept "Work to deliver" through any number of syncs.
 

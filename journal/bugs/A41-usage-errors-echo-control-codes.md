@@ -1,6 +1,6 @@
 # A41. Usage errors sent control codes from the arguments to the terminal
 
-**Found by** the review before this round, among its smaller findings.
+**Found by** an earlier review, among its smaller findings.
 
 **How it showed.** An unknown command, option or value was quoted as it was, so a pasted key could set the title or clear the screen.
 

@@ -1,6 +1,6 @@
 # A44. A damaged tag that was deleted still failed `verify` and `backup`
 
-**Found by** a tester of the fixes. e7d3cb9 fails too.
+**Found by** an audit of the fixes. e7d3cb9 fails too.
 
 **How it showed.** Only a tag reached a damaged node. After `tag -d`, both commands exited with 8. Nothing was lost.
 
@@ -16,5 +16,5 @@ A depot's repair now sets such a commit aside too.
 **Cost.** `verify` reads the replica twice in that case. A backup that meets damage runs a `verify` before it gives up. A cursor of the damaged version expires.
 
 **What failed.** At first `verify` then exited with 0, which broke promise 123. The first account blamed the kept version alone, and said that a collection ends the fault. Dropping that version
-did not pass the script, and nor did a collection, since the commit stays. The first fix left a lone replica's commit aside after a fault had passed, as a tester found:
+did not pass the script, and nor did a collection, since the commit stays. The first fix left a lone replica's commit aside after a fault had passed, as an audit found:
 `a_deleted_branchs_commit_is_back_once_a_fault_has_passed` covers that. Reading a version as it is deleted would take minutes for an old tag.

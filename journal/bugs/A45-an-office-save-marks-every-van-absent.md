@@ -1,6 +1,6 @@
 # A45. One save in the office made the next morning's page say that no van was heard from
 
-**Found by** a tester of the clients. The fix of A39 caused it.
+**Found by** an audit of the clients. The fix of A39 caused it.
 
 **How it showed.** The office saved a key at 08:00, and vans delivered at 20:00. From 02:00 all of them were *Not heard from tonight*.
 The case that A39 left open was the opposite: a first delivery at 08:00 was *Up to date* at 19:00.

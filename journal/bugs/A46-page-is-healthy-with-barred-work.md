@@ -1,6 +1,6 @@
 # A46. The page said Healthy while a commit was barred
 
-**Found by** a tester of the clients, who also saw by reading that it ignored a member that is ahead.
+**Found by** an audit of the clients, which also saw by reading that it ignored a member that is ahead.
 
 **How it showed.** `status` asked the operator to accept or write off a revoked van's day. The page said "Healthy" and "None is held up", and every metric was 0.
 

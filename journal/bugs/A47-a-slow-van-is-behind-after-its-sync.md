@@ -1,6 +1,6 @@
 # A47. A van under a low link rate was called behind after a whole sync
 
-**Found by** a tester of the clients. e7d3cb9 has it too.
+**Found by** an audit of the clients. e7d3cb9 has it too.
 
 **How it showed.** At 64 to 256 kbit/s, a van uploaded a day and took the depot's mainline. The page said "1 behind" until its next call.
 

@@ -1,6 +1,6 @@
 # A49. One shortage of threads stopped a Python process from ever opening a replica
 
-**Found by** a tester of the clients.
+**Found by** an audit of the clients.
 
 **How it showed.** After one `open` with room for 3 threads, every later one failed too, whatever the limit. With no room at all it raised `BlockingIOError`.
 

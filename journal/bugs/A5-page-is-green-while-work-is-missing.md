@@ -1,6 +1,6 @@
 # A5. The page was green while work was undelivered or waiting
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** After a cut upload the depot said "Healthy", "3 of 3 vans up to date" and "None is held up". A van whose commit
 waited was up to date, the alarm for it was empty, and a barred commit was called lost.

@@ -1,6 +1,6 @@
 # A50. An export that ran out of threads exited with 1
 
-**Found by** a tester of the clients.
+**Found by** an audit of the clients.
 
 **How it showed.** The message was right, but the code said that the named file had failed.
 

@@ -1,6 +1,6 @@
 # A51. A watch said nothing when a provisional key was confirmed with the same value
 
-**Fixed.** Found by a tester of the clients, by reading.
+**Fixed.** Found by an audit of the clients, by reading.
 
 **How it showed.** A van reverted a merged commit, and its watch marked the key as provisional. A sync confirmed that very value, and the
 watch had no line for it. A program that waited for the mark to go waited for ever. Nor was there a line for a key that became provisional with the value that it had.

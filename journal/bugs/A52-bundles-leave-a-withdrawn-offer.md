@@ -1,6 +1,6 @@
 # A52. Bundles did not clear an offer that a restore withdrew
 
-**Fixed.** Found by a tester of the clients, by reading.
+**Fixed.** Found by an audit of the clients, by reading.
 
 **How it showed.** A van's upload was cut, the van was restored from before that commit, and it went on by bundles. The page said
 *Work to deliver* until its next link. Nothing was lost by that.

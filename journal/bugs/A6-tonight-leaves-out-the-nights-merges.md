@@ -1,6 +1,6 @@
 # A6. The morning's page said that nothing had merged
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** Work saved at 17:00 and merged at 22:00 was not in "tonight" at 07:00. A van with a fast clock counted for days.
 

@@ -1,6 +1,6 @@
 # A7. The page showed different sides as the same
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** Long values were cut before their difference, and so were images and the seventh changed field. Spaces, marks and
 accents were invisible.

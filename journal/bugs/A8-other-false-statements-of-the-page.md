@@ -1,6 +1,6 @@
 # A8. The page made other false statements
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** A paused van said "None is held up", and had never seen the depot that it had just synced with. A morning's call
 stood for the evening's. A killed depot forgot vans, one that used bundles was behind, and two tabs counted vans differently.

@@ -1,6 +1,6 @@
 # A9. Python aborted at exit under a daemon thread
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** A daemon thread inside `update` made the process end with SIGABRT, 15 times of 15.
 

@@ -1,6 +1,6 @@
 # C1. Replacing a van deleted the day that a neighbour carried
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** A van gave its day to a neighbour and died. The operator revoked it, as the manual says. The neighbour's sync exited
 with 0, nothing named the commit, and its next collection deleted it. The dead van's last bundle was refused whole.

@@ -1,6 +1,6 @@
 # C10. A mainline that a replaced key had signed stranded the van's day
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** A depot that had changed its key refused a van's bundle, and said that it was itself revoked.
 

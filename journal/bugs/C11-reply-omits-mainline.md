@@ -1,6 +1,6 @@
 # C11. A reply left out mainline after a written-off commit turned up
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** The depot had merged the commit, and its replies held no mainline.
 

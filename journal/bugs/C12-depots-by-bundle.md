@@ -1,6 +1,6 @@
 # C12. Between depots, a round of bundles went one way, and could carry all of history
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** After the four commands only one depot had the other's work and members. After 16 steps apart, a reply held every
 commit.

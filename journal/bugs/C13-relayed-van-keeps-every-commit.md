@@ -1,6 +1,6 @@
 # C13. A van that reached only vans kept every commit for ever
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** 61 MB of nodes for 2 MB of data, after a collection with no retention.
 

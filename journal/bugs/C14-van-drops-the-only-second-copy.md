@@ -1,6 +1,6 @@
 # C14. A van with room dropped the only second copy of a day
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** On 90 MB of data, one commit of the office used up the van's allowance of one edit for 64 keys. The crew's delivered
 day never came back to the restored depot.

@@ -1,6 +1,6 @@
 # C15. A sync between depots handed over only part of mainline
 
-**Found by** a tester.
+**Found by** an audit.
 
 **How it showed.** `sync` exited with 0, and the operator retired the depot. The other had only the steps up to a mainline that the
 first had dropped, or only the first 20,000 commits.

@@ -1,6 +1,6 @@
 # C16. A carrier collected a commit that its author's new key had adopted
 
-**Found by** a tester.
+**Found by** an audit.
 
 **How it showed.** A van replaced its key while a neighbour carried its day. The neighbour's collection deleted the commit, though it
 was not barred.

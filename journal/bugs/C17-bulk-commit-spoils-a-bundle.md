@@ -1,6 +1,6 @@
 # C17. One bulk commit made a depot refuse a van's whole bundle
 
-**Found by** a tester.
+**Found by** an audit.
 
 **How it showed.** A depot that did not keep the van's mainline exited with 4, and took not even the ordinary day.
 

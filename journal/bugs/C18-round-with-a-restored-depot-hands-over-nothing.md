@@ -1,6 +1,6 @@
 # C18. A round of bundles with a restored depot handed over nothing, and did not say so
 
-**Found by** a tester.
+**Found by** an audit.
 
 **How it showed.** Depot e was restored, and depot d began a round. All four commands exited with 0, and e still lacked d's work. A second round mended it,
 but an operator who retired d after one would lose what only d had.

@@ -1,6 +1,6 @@
 # C19. Bundles never brought back a lost bulk import once the restored depot had gone on
 
-**Found by** a tester.
+**Found by** an audit.
 
 **How it showed.** A lone depot was restored from before an import, and then merged three small commits. Every round with the van that held the import exited
 with 11 and advised another. One `sync` mended it.

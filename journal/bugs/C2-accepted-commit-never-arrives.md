@@ -1,6 +1,6 @@
 # C2. An accepted commit was never fetched
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** `accept` succeeded for a commit that a neighbour carried. The warning went, the neighbour never offered the commit
 again, and then collected it.

@@ -1,6 +1,6 @@
 # C20. Between vans, a round of bundles carries mainline only one way
 
-**Found by** a tester.
+**Found by** an audit.
 
 **How it showed.** If the van with the newer mainline begins the round, the other never gets that mainline, and all four commands exit with 0. If the first
 also has a bulk commit, every round exits with 11. Beginning from the other van works.

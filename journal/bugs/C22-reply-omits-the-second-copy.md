@@ -1,6 +1,6 @@
 # C22. A depot's reply could leave out the second copy of its own work
 
-**Found by** the author of other fixes, by reading. A test then showed it.
+**Found by** work on other fixes, by reading. A test then showed it.
 
 **How it showed.** A lone depot had collected the mainline that a van was at. Its reply brought the van mainline, by stored steps or whole, and
 all four commands exited with 0. The van held the depot's newer values but not their commits, so a restore of the depot before the next round

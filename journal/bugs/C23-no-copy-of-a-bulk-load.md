@@ -1,6 +1,6 @@
 # C23. A van kept no copy of a bulk load once either end had dropped the mainline before it
 
-**Found by** the author of the fix of C6, who had written it down as a limit. A test then showed it.
+**Found by** work on the fix of C6, which had written it down as a limit. A test then showed it.
 
 **How it showed.** After a lone depot's import, either the depot or the van collected the mainline from before it. `sync` exited with 0, and the van gave up the
 copy for good, with room to spare. A large replica drops that mainline at its next collection, so this was the usual case for a van that missed the night.

@@ -1,6 +1,6 @@
 # C24. After a split, `sync` called a commit stuck that the depot had just merged
 
-**Found by** the author of other fixes, by reading. A test then showed it.
+**Found by** work on other fixes, by reading. A test then showed it.
 
 **How it showed.** A van sealed its day, took one depot's newer mainline from a neighbour, and then synced with a depot on the other side of a split. That depot
 merged the day. `sync` exited with 11, and said that the day was built on work that the depot lacked.

@@ -1,6 +1,6 @@
 # C28. A restored van did not regain its copies of its own merged commits
 
-**Found by** the author of other fixes of custody, by reading, and then shown on the real programs. e7d3cb9 has it too.
+**Found by** work on other fixes of custody, by reading, and then shown on the real programs. e7d3cb9 has it too.
 
 **How it showed.** A van delivered a day, was restored from an earlier backup, and synced. The lone depot was then restored too. The van's
 mainline had the day's values, but nobody had the commit, so it could only be written off. `status` had named no missing copy.

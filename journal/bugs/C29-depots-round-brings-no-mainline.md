@@ -1,6 +1,6 @@
 # C29. A round that a depot began with `--commits` brought the van no mainline
 
-**Found by** the author of C20's fix, by reading, and then shown on the real programs. e7d3cb9 has it too.
+**Found by** work on C20's fix, by reading, and then shown on the real programs. e7d3cb9 has it too.
 
 **How it showed.** All four commands exited with 0, and the van lacked the depot's work. The manual says that a round goes both ways, whichever replica begins it.
 

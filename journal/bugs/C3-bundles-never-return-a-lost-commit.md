@@ -1,6 +1,6 @@
 # C3. Bundles never brought back a commit that the depot had lost
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** After a depot's restore, a van went on with the four commands. Its lost Monday was never sent, all its later work
 waited, and every command exited with 0.

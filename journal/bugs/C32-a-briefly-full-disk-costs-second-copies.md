@@ -1,6 +1,6 @@
 # C32. A disk that was full for a moment cost a van its second copies
 
-**Found by** a tester of the core, by reading. The fix of C14 brought the rule.
+**Found by** an audit of the core, by reading. The fix of C14 brought the rule.
 
 **How it showed.** Another program filled a van's disk, and one collection ran. It dropped every second copy beyond a sixty-fourth of the store, and the van
 never took them again. A server collects within seconds of its disk filling, so nobody had to ask for that.

@@ -1,6 +1,6 @@
 # C33. "Small" copies fill a van's disk
 
-**Found by** a tester of the fixes. The fix of C30 caused it.
+**Found by** an audit of the fixes. The fix of C30 caused it.
 
 **How it showed.** A van with a fifth of its store free lacks its copies of 20 commits, each one edit of 1 MB. It asks for all by bundle, the reply does not fit, and
 `bundle apply` exits with 9 in every round. The van gets no mainline that way. Nothing is lost.

@@ -1,6 +1,6 @@
 # C34. A clock that was set back ended the hour
 
-**Found by** a tester of the fix of C32.
+**Found by** an audit of the fix of C32.
 
 **How it showed.** A van collected on a full disk, had its clock set back two hours, and collected again. It gave up a second copy at once.
 

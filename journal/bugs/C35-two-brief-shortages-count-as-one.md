@@ -1,6 +1,6 @@
 # C35. Two brief shortages count as one long one
 
-The author of C32's fix found it by reading, and a tester showed it on a serving van.
+Work on C32's fix found it by reading, and an audit showed it on a serving van.
 
 **How it showed.** Another program fills a van's disk for 15 seconds, and again two hours later. The van gives up a second copy. The depot still has the commit.
 

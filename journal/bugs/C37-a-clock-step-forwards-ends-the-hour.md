@@ -1,6 +1,6 @@
 # C37. A step of the clock forwards ends the hour
 
-**Found by** a tester of the fix of C34.
+**Found by** an audit of the fix of C34.
 
 **How it showed.** A van collects on a full disk, its clock steps forwards, and it collects again. It gives up a second copy. Since C34's fix, a step back that is then corrected counts too.
 

@@ -1,6 +1,6 @@
 # C39. A second copy that could not fit filled a van's disk, again and again
 
-**Found by** a tester. It is C33 on a link, and e7d3cb9 has it too.
+**Found by** an audit. It is C33 on a link, and e7d3cb9 has it too.
 
 **How it showed.** A lone depot imported 155 MB and reverted it while a van with 140 MiB free was away. The van's `sync` downloaded the copy until the disk was full, and exited
 with 9. The crew's next save failed. `serve` filled the disk afresh about every 30 s.

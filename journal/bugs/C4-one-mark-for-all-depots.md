@@ -1,6 +1,6 @@
 # C4. A van skipped a depot's commits after meeting another depot
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** A van got depot b's mainline from a neighbour, was linked to depot a, and then synced with b. It kept no copy of b's
 write, which was lost with b's disk.

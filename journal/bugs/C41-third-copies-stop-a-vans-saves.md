@@ -1,6 +1,6 @@
 # C41. Copies that two depots had stopped a van's saves for an hour
 
-**Found by** a tester of the fix for [C38](C38-every-depot-restored-loses-a-save.md), which caused it.
+**Found by** an audit of the fix for [C38](C38-every-depot-restored-loses-a-save.md), which caused it.
 
 **How it showed.** A van with a disk of 120 MB replaced one photo of 5 MB again and again. From the twelfth save on, each failed with 9, also after `sync` and `gc`.
 

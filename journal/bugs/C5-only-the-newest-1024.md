@@ -1,6 +1,6 @@
 # C5. Vans kept only a lone depot's newest 1,024 commits
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** The depot made 1,100 commits between two visits. After its restore the oldest 76 were nowhere, and everything waited
 for them.

@@ -1,6 +1,6 @@
 # C6. A bulk import did not come back, and its last copy was called delivered
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** A restored lone depot had 0 of 150,000 imported rows. `wait --delivered` succeeded on the van that had them.
 

@@ -1,6 +1,6 @@
 # C7. `wait --current` trusted a mainline that was kept on the side
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** After a split, the wait succeeded on a van that had none of the answering depot's work.
 

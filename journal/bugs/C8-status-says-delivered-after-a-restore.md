@@ -1,6 +1,6 @@
 # C8. `sync` exited with 0 while the day waited at a restored depot
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** Within a minute of getting its mainline, a van synced with a restored depot. Its day waited there, while `sync`
 exited with 0 and `status` said `in_mainline`.

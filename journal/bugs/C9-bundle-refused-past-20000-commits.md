@@ -1,6 +1,6 @@
 # C9. Past 20,000 commits a depot refused a van's bundle
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** The depot had every commit, but had merged them in another order, and exited with 4.
 

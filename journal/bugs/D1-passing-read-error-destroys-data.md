@@ -1,6 +1,6 @@
 # D1. A read error that passed made repair destroy sound data
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** A few failed reads during `bundle create` dropped 2,000 unsent edits. One during a repair emptied a segment,
 and one during `salvage` cut off 190 saves.

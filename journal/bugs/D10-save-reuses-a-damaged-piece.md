@@ -1,6 +1,6 @@
 # D10. A confirmed save reused a damaged piece
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** Saving a damaged large value again exited with 0, and `get` still failed.
 

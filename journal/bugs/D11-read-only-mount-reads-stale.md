@@ -1,6 +1,6 @@
 # D11. A live replica on a read-only mount read stale, and reported false damage
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** A reader never saw the owner's saves, and after the owner's `gc` was told that the replica was damaged.
 

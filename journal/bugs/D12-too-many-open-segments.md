@@ -1,6 +1,6 @@
 # D12. The bound on open segments did not hold
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** With 1,428 segments, 16 threads and a limit of 1,024 files, a commit failed.
 

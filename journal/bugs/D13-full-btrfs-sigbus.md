@@ -1,6 +1,6 @@
 # D13. A full Btrfs disk kills a process with SIGBUS
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** After a snapshot, or with the metadata full, `serve` and `gc` died of the signal.
 

@@ -1,6 +1,6 @@
 # D14. With standard error closed, a warning was written into the lock file
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** A Python program started with `2>&-` spoilt the shared words, and every writer failed.
 

@@ -1,6 +1,6 @@
 # D15. EIO on the log was called damage, and reading at a commit needed to write
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** A log that could not be read gave exit 8 and advice to salvage. `get KEY COMMIT` failed on a full or read-only
 disk, and on any other each such read took room.

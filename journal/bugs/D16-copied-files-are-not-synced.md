@@ -1,6 +1,6 @@
 # D16. Saves were confirmed on copied files that were never synced
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** A power cut just after the manual's restore, or after `clone --seed`, took the whole replica.
 

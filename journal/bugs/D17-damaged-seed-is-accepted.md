@@ -1,6 +1,6 @@
 # D17. `clone --seed` installed a mainline that lacked nodes
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** A seed with one flipped bit, or one that 0.1 collected meanwhile, gave "Joined" and a van that could not be
 read.

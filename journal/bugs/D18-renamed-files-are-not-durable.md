@@ -1,6 +1,6 @@
 # D18. A confirmed file was not durable on FAT, or in a folder that cannot be read
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** After a cut, a bundle on a stick was empty, and one in a drop folder had yesterday's contents.
 

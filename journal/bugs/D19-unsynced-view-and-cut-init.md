@@ -1,6 +1,6 @@
 # D19. A read-only view showed an unsynced save, and a killed `init` left a dead end
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** A reader on a read-only mount was shown a value that a cut took back. After a kill, `init` and every other
 command refused the folder.

@@ -1,6 +1,6 @@
 # D2. A rescue dropped a commit that had been delivered
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** A van sent a commit by bundle, and the crew then deleted a key that it had added. A bit flipped in the commit.
 The key came back on mainline, with no conflict.

@@ -1,6 +1,6 @@
 # D20. After `salvage`, stale saves went out as ordinary writes
 
-**Found by** a tester, in this round.
+**Found by** an audit.
 
 **How it showed.** A van saved a typo, put it back and delivered its day. It lost the end of its log, and its next bundle put the
 typo on mainline with no conflict.

@@ -1,6 +1,6 @@
 # D21. Edits that were set aside overwrote later saves
 
-**Found by** a tester, in this round.
+**Found by** an audit.
 
 **How it showed.** A crew entered its lost edits again, as it was told to, and later took them back. The next sync could read the
 old edits, and put them on mainline with no conflict. The fix of D1 brought this in.

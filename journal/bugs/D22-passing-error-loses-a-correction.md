@@ -1,6 +1,6 @@
 # D22. A passing read error lost the correction of a delivered commit
 
-**Found by** a tester, in this round.
+**Found by** an audit.
 
 **How it showed.** A van delivered a wrong key, and the crew deleted it. Reads failed during the next bundle. The day's other
 edits came back by themselves, and the wrong key stayed on mainline.

@@ -1,6 +1,6 @@
 # D23. `salvage` dropped what a depot had merged after a lost commit
 
-**Found by** a tester. Another found that it also dropped a van's later corrections, once mainline had moved.
+**Found by** an audit. Another found that it also dropped a van's later corrections, once mainline had moved.
 
 **How it showed.** One sector of a sole depot's log was zeroed. Of the 20 intact saves after it, none came back if they had been merged.
 On a van, a key that was put back to what either the old head or the later mainline showed kept the wrong value, with no conflict.
@@ -26,9 +26,9 @@ invitations and records of imports are not kept.
 seen. Making the lost commit again needs its saves, which are usually in the same sector. The first version looked for put-backs
 only against the later mainline, and the new test found the other half.
 
-A tester then lost the sector with the later mainline's own nodes. The corrections made on it were no difference from anything readable, and
+An audit then lost the sector with the later mainline's own nodes. The corrections made on it were no difference from anything readable, and
 local branches had no search for put-backs at all. Now those keys are named as lost, and a van keeps the head aside, to go over it again if
 a sync brings that mainline: `corrections_outlive_the_loss_of_the_mainline_that_they_were_made_on`. Until then such a branch rests on the older mainline.
 
-The same tester lost the ledger that a later commit names, which left that commit aside for good. The ledger is now made again from the later
+The same audit lost the ledger that a later commit names, which left that commit aside for good. The ledger is now made again from the later
 one, and proved by its hash: `a_depots_later_commit_merges_once_a_van_has_brought_back_the_lost_one`. If 1,024 tries do not find it, salvage names the commit.

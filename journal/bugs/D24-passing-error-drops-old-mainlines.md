@@ -1,6 +1,6 @@
 # D24. A passing read error made repair drop old mainlines for good
 
-**Found by** a tester, in this round.
+**Found by** an audit.
 
 **How it showed.** A sole depot served while reads of one segment failed. Afterwards all was sound, but the mainline from before a
 wipe was gone. The fix of D7 brought this in.

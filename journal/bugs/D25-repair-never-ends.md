@@ -1,6 +1,6 @@
 # D25. Repair never ended on a disk that could not read what it had mended
 
-**Found by** a tester, in this round.
+**Found by** an audit.
 
 **How it showed.** `verify --repair-from` went round for ever, and kept one more `unread-` file each time. e7d3cb9 loops too.
 

@@ -1,6 +1,6 @@
 # D26. A repair during a passing read error left a sound depot unreadable
 
-**Found by** a tester of the operator's tools. e7d3cb9 has it too.
+**Found by** an audit of the operator's tools. e7d3cb9 has it too.
 
 **How it showed.** Reads of one segment failed while `verify --repair-from` ran. The peer left and the disk recovered, but `get` and `backup`
 then failed on 35 nodes, though no byte had been harmed.

@@ -1,6 +1,6 @@
 # D27. A mend could take up a dead copy of a child
 
-**Found by** the review before this round, by reading, as a suspicion. It was reproduced in the store's tests with a forged copy, and not with a real power cut.
+**Found by** an earlier review, by reading, as a suspicion. It was reproduced in the store's tests with a forged copy, and not with a real power cut.
 
 **How it showed.** After a mend of the root, reads failed on nodes that were sound. Mending those would have overwritten another tree's node.
 

@@ -1,6 +1,6 @@
 # D28. One bad sector hid a whole segment
 
-**Found by** the review before this round, by reading, as a suspicion.
+**Found by** an earlier review, by reading, as a suspicion.
 
 **How it showed.** Both trailers lie in a segment's last 32 bytes. With those gone, none of its nodes could be read: up to 16 MiB of sound, unsent
 edits were given up, or both copies of the catalog, and with them the replica.

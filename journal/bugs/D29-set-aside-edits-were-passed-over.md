@@ -1,6 +1,6 @@
 # D29. Nothing but `sync` knew that edits were set aside
 
-**Found by** two testers, in five ways. The fix of D1 brought most of them in.
+**Found by** two audits, in five ways. The fix of D1 brought most of them in.
 
 **How it showed.** Reads failed for a few seconds, and a rescue set a day's edits aside. The disk recovered. `get` gave older values,
 `wait` said that a depot had all the work, a backup lacked it, and a local branch merged as empty and was then deleted. When the edits
@@ -35,6 +35,6 @@ would then keep a whole day on the van.
 
 The warnings first went only to the log, which no command but `serve` has. The other commands now print them as notes.
 
-A third tester filled the disk after the error had passed. The edits could not come back, a collection dropped them unread, and `sync` said that all
+A third audit filled the disk after the error had passed. The edits could not come back, a collection dropped them unread, and `sync` said that all
 was delivered. Edits that can be read are now never dropped, and `sync`, `wait` and `status` count them as only here:
 `a_full_disk_keeps_edits_that_can_be_read_again`. They need room to come back.

@@ -1,6 +1,6 @@
 # D3. A rescue gave up an edit that the depot could have mended
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** A bit flipped in a piece that an edited large value shared with mainline. `sync` dropped the edit.
 

@@ -1,6 +1,6 @@
 # D30. A rescue put a reverted commit back on mainline
 
-**Found by** a tester.
+**Found by** an audit.
 
 **How it showed.** A van delivered a commit by bundle, and the depot reverted it. The van then failed to read that commit, and saved
 its edits again. They reached mainline with no conflict.
@@ -13,7 +13,7 @@ a stand-in and a revert of its original withdraws the repeated writes, whatever 
 
 **Tests.** `a_revert_holds_whatever_the_van_does_after_its_rescue` and `a_revert_of_the_second_of_two_lost_commits_leaves_the_first` in
 `crates/larchdb/tests/no_damage/saved_again.rs`, and `a_revert_holds_although_the_van_has_saved_that_commit_again` and
-`a_late_original_does_not_undo_the_revert_of_its_stand_in` in `no_damage_destroys_sound_work.rs`. The tester's script failed in its four forms before the fix, and passes with it.
+`a_late_original_does_not_undo_the_revert_of_its_stand_in` in `no_damage_destroys_sound_work.rs`. The audit's script failed in its four forms before the fix, and passes with it.
 
 **Cost.** The reverted values show for one step of mainline. On a depot of an earlier release, or where two lost commits wrote one key, they show until the van
 has seen the originals in mainline and has sent again.
@@ -24,5 +24,5 @@ fields, and the key is a conflict. An ordinary write was not chosen: the crew ma
 `a_reverted_field_that_a_stand_in_repeats_is_disputed` tests it, and the open bug's script failed before and passes now.
 
 **What failed.** Saving the edits again as joins needs no record, but makes a conflict of every key of a commit that was never sent.
-The first fix always withdrew the stand-in. A tester showed that a late original then undid a revert or a correction of the stand-in.
+The first fix always withdrew the stand-in. An audit showed that a late original then undid a revert or a correction of the stand-in.
 The second kept a record on the van, which a backup or a second rescue lost, and it caused D36.

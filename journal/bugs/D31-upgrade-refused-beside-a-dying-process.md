@@ -1,6 +1,6 @@
 # D31. An upgrade was refused just after a process of 0.1 had been stopped
 
-**Found by** the author of another fix, by reading, and then by a tester.
+**Found by** work on another fix, by reading, and then by an audit.
 
 **How it showed.** The first command after stopping the old server said that an older Larch had the replica open. A second try worked.
 

@@ -1,6 +1,6 @@
 # D32. After a power cut, rot in the last commit passed for a torn write
 
-**Found by** the author of the log, as a stated limit.
+**Found by** work on the log, as a stated limit.
 
 **How it showed.** The power failed within about 30 s of a save, and a bit of that save's frames was wrong. The save was dropped in silence.
 

@@ -1,6 +1,6 @@
 # D33. A bundle gave up saves that the van could have mended
 
-**Found by** a tester.
+**Found by** an audit.
 
 **How it showed.** A segment with unsent saves lost its footer. `bundle create` named them all as lost, and later syncs brought nothing back.
 

@@ -1,6 +1,6 @@
 # D36. A rescue brought back values that the depot had corrected
 
-**Found by** a tester of the fixes. The second fix of D30 brought it back, and e7d3cb9 has it too.
+**Found by** an audit of the fixes. The second fix of D30 brought it back, and e7d3cb9 has it too.
 
 **How it showed.** A van's bundle arrived, and the depot corrected two of its keys and deleted a third. A read failed on the van during its next
 `bundle create`. After four good syncs all three keys were conflicts.
@@ -10,7 +10,7 @@
 **Fix.** The van chooses for each key, by [one rule](../saving-edits-again.md). It keeps the original's change, or fetches it, to tell which keys the stand-in only repeats.
 
 **Test.** `corrections_hold_although_the_van_has_saved_that_commit_again` in `crates/larchdb/tests/no_damage/saved_again.rs`, with errors that pass and
-with ruined nodes. It then reverts the correction, and expects the crew's values. The tester's script failed before the fix and passes with it.
+with ruined nodes. It then reverts the correction, and expects the crew's values. The audit's script failed before the fix and passes with it.
 
 **Cost.** The conflict shows until the van has seen the original in mainline and has sent again. If the van can still not read the original by then, as
 with a bad sector and only bundles, it cannot tell a repeat from a correction of its own. The conflict then stays.

@@ -1,6 +1,6 @@
 # D37. After a salvage, a sync played the old saves again over the crew's corrections
 
-**Found by** a tester of the fixes. The last fix of D23 brought the first cause in.
+**Found by** an audit of the fixes. The last fix of D23 brought the first cause in.
 
 **How it showed.** A sector of a van's log was lost, with a mainline in it. `salvage` brought back two later saves, and the crew corrected or reverted them.
 By the second sync both keys were conflicts with the old values.
@@ -15,7 +15,7 @@ Two more came out with it. The hidden edits waited for that very mainline, which
 them. Its nodes are now fetched. And salvage joined other crews' values from the lost mainline even where it knew the crew's own keys, so a later change to one became a conflict.
 
 **Tests.** `what_the_crew_corrects_after_a_salvage_stays_corrected` and `the_first_sync_after_a_salvage_delivers_all_that_the_lost_mainline_had_hidden` in
-`crates/larchdb/tests/no_damage/saved_again.rs`. The tester's script failed before the fix and passes with it.
+`crates/larchdb/tests/no_damage/saved_again.rs`. The audit's script failed before the fix and passes with it.
 
 **Cost.** If the lost sector also hides which keys the crew saved, every value that differs from the older mainline is still joined.
 

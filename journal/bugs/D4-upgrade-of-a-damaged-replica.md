@@ -1,6 +1,6 @@
 # D4. Upgrading a replica with a damaged node locked out both releases
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** With one flipped bit in an old ledger, no command of either release opened the replica.
 

@@ -1,6 +1,6 @@
 # D41. A killed backup left a copy that opened
 
-**Found by** the author of earlier fixes to backups, who had left it open.
+**Found by** work on earlier fixes to backups, which had left it open.
 
 **How it showed.** `backup` was killed near its end. The copy opened, though it had been neither verified nor marked as a backup.
 

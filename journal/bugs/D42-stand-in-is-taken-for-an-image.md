@@ -1,6 +1,6 @@
 # D42. A depot took a rescue's stand-in for a disk image's commit
 
-**Found by** the author of another fix, whose run of D30's tests failed, and by a tester. The fix of S41 brought it in.
+**Found by** work on another fix, whose run of D30's tests failed, and by an audit. The fix of S41 brought it in.
 
 **How it showed.** A rescue came in the same second as the first save of the commit that it dropped. Every key of the stand-in became a conflict.
 

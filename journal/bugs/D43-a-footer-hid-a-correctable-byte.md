@@ -1,6 +1,6 @@
 # D43. A wrong byte in a footer made a bundle give up a node that it could have corrected
 
-**Found by** the author of another fix, with a stricter form of an existing test.
+**Found by** work on another fix, with a stricter form of an existing test.
 
 **How it showed.** One byte of a footer was wrong, and one byte of an unsent leaf. Either alone costs nothing. Together they made `bundle create` name that leaf's keys as lost.
 

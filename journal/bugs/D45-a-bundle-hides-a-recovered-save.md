@@ -1,6 +1,6 @@
 # D45. A van hid a recovered save when mainline came by bundle or from a van
 
-**Found by** a tester of the fix of D44, of which it is another case. The rule for saving edits again caused both. e7d3cb9 passes.
+**Found by** an audit of the fix of D44, of which it is another case. The rule for saving edits again caused both. e7d3cb9 passes.
 
 **How it showed.** Reads of a sent commit failed during one `bundle create`, so the van saved its edits again. Mainline then came by bundle, with those saves in it.
 The van showed the state from before them, marked provisional, until its next round. A save to such a key conflicted with the crew's own earlier one.

@@ -1,6 +1,6 @@
 # D46. `verify` wrote to an unused copy
 
-**Found by** a tester of the repair to A44, which caused it.
+**Found by** an audit of the repair to A44, which caused it.
 
 **How it showed.** A raw copy had a deleted branch's commit set aside. `verify` on the copy changed its log. No loss or wrong answer was seen.
 

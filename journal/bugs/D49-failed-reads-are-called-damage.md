@@ -1,6 +1,6 @@
 # D49. Failed reads of sound data were sometimes called damage
 
-**Found by** a tester of the outside check, in 12 of 2,481 faults that were injected at single system calls.
+**Found by** an audit of the outside check, in 12 of 2,481 faults that were injected at single system calls.
 
 **How it showed.** `verify` exited with 8 and not 9 after one failed read of a stored delta, or several of nodes. After several, `backup` said "malformed data in the copy".
 

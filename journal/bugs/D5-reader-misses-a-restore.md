@@ -1,6 +1,6 @@
 # D5. A program that only read never noticed a restore
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** Ten seconds after `mv` and `cp -a`, Python still gave the old values, and `watch` was silent.
 

@@ -1,6 +1,6 @@
 # D6. One bit in the log or the catalog lost sound unsent work
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** A flip in the first frame left no way in. One in a superseded commit frame cost 196 later saves. One in the
 catalog stopped `gc`, or hid the branch.

@@ -1,6 +1,6 @@
 # D7. One bit in a tree that only this replica has stopped it for good
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** Damage to a commit's marks stopped all sending, to the order of commits all merging, and to a remembered export
 all collection.

@@ -1,6 +1,6 @@
 # D8. A damaged ledger node blocked its own repair
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** `verify --repair-from`, `sync` and `serve` all exited with 8 before they had opened a link.
 

@@ -1,6 +1,6 @@
 # D9. Lost edits could not be imported again
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** After damage cost a van an imported edit, the same file exited with 0 and saved nothing.
 

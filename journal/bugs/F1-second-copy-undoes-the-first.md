@@ -1,6 +1,6 @@
 # F1. A second clerk's copy of an export undid the first clerk's edits
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** Two clerks edited copies of one export under one name. The second import put back all 40 lots that the first
 had changed, with exit 0.

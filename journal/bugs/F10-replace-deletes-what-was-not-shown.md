@@ -1,6 +1,6 @@
 # F10. `--replace` deleted what the export left out or never showed
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** With `--overwrite`, or on another replica, it deleted entries that GeoJSON cannot hold. After one
 `--overwrite`, it deleted 20 newer lots.

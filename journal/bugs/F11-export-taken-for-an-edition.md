@@ -1,6 +1,6 @@
 # F11. An export with most rows edited lost columns
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** With 6 of 10 rows edited in a file of two columns, all 10 lots lost their other fields.
 

@@ -1,6 +1,6 @@
 # F12. Importing a file again undid a later correction
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** An imported edit was corrected by a one-row file. Importing the first file again put the edit back.
 

@@ -1,6 +1,6 @@
 # F13. Every gap that the manual admitted lost work
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** Two replicas that both used `work.csv` undid 525 of 525 edits. Short, old, renamed and forgotten exports did
 likewise.

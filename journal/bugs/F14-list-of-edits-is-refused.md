@@ -1,6 +1,6 @@
 # F14. A program's list of edits was refused as an old export
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** A day's JSON Lines rows were refused because a tenth of them repeated stored values.
 

@@ -1,6 +1,6 @@
 # F15. `--resolve` settled a conflict that the file never showed, and not one that it joined
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** An unedited row dropped a side that had arrived after the export. A row that had joined a conflict could not
 settle it.

@@ -1,6 +1,6 @@
 # F16. Real edits were dropped as respellings
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** A zero added to a number, day and month swapped, edits behind a guard and a cleared geometry all gave
 "unchanged".

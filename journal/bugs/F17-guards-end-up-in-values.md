@@ -1,6 +1,6 @@
 # F17. The apostrophe that guards a cell ended up in values and keys
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** A CSV export that was converted to GeoJSON made 12,850 false edits. `'1-2` edited to `'1-2A` kept its
 apostrophe.

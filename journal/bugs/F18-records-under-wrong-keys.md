@@ -1,6 +1,6 @@
 # F18. Records landed under the wrong keys
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** geopandas renumbered ids, a spreadsheet dropped zeros inside a pattern's key, a padded key was trimmed, and a
 row of units became a record.

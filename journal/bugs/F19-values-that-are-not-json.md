@@ -1,6 +1,6 @@
 # F19. An import stored values that were not JSON
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** A `crs` that was text came back from CSV without its quotes, in 20 of 20 records.
 

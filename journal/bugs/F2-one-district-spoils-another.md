@@ -1,6 +1,6 @@
 # F2. Importing one district made another's file undo work
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** North and south were exported together, and north came back. After a new export of both, the old south file
 undid all 30 of a crew's edits.

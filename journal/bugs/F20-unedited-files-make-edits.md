@@ -1,6 +1,6 @@
 # F20. Unedited files made false edits
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** Calc changed `50%` and `Mar-5`, NumPy rounded and abridged lists, a shapefile cut names and texts, blanks
 became fields, ids were copied into properties, and bad bytes became U+FFFD.

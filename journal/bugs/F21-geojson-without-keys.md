@@ -1,6 +1,6 @@
 # F21. A GeoJSON export could have no keys
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** Features that were saved under keys which no property holds were exported without them, and with no note.
 

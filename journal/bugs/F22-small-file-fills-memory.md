@@ -1,6 +1,6 @@
 # F22. An 11 KB file exhausted memory
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** A table of owners over 1,000 records of 1 MB aborted under a cap of 700 MB.
 

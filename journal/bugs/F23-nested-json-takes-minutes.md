@@ -1,6 +1,6 @@
 # F23. Nested JSON took exponential time
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** One record of 190 KB, 15 objects deep, held the branch for over a minute.
 

@@ -1,6 +1,6 @@
 # F24. An export that failed was remembered as made
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** `export -o` was killed before its rename. The old file's next import undid other work.
 

@@ -1,6 +1,6 @@
 # F25. A record with a list called `features` was dropped
 
-**Found by** a tester.
+**Found by** an audit.
 
 **How it showed.** In a sequence of JSON objects such a record was skipped, its list's items were stored, and `--replace`
 deleted it.

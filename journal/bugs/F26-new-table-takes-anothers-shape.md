@@ -1,6 +1,6 @@
 # F26. A new table took the shape of the table before it
 
-**Found by** a tester.
+**Found by** an audit.
 
 **How it showed.** Owners under `owners/{id}` became features in the lots' coordinate system, and lost a column `fid`.
 

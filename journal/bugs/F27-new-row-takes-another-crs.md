@@ -1,6 +1,6 @@
 # F27. A new row took another district's coordinate system
 
-**Found by** a tester.
+**Found by** an audit.
 
 **How it showed.** A lot between 300 others in EPSG:2250 was stored in EPSG:2249.
 

@@ -1,6 +1,6 @@
 # F28. A cell that said `Feature` spoilt its record
 
-**Found by** a tester.
+**Found by** an audit.
 
 **How it showed.** A row whose `type` was `Feature` was exported blank there, and its next edit landed in new `properties`.
 

@@ -1,6 +1,6 @@
 # F29. `export --json` named one version and wrote another
 
-**Found by** a tester.
+**Found by** an audit.
 
 **How it showed.** Beside a writer, about one export in eight named a root that did not have its rows.
 

@@ -1,6 +1,6 @@
 # F3. The advised `--overwrite` undid more than the refusal named
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** A refusal named one lot and advised `--overwrite`, which also undid 30 other lots.
 

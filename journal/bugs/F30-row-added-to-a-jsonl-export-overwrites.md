@@ -1,6 +1,6 @@
 # F30. A row that was added to a JSON Lines export overwrote another crew's new key
 
-**Found by** a tester.
+**Found by** an audit.
 
 **How it showed.** A clerk added a row with no stamp to an export, and another crew added the same key meanwhile. The import
 replaced the crew's value, with no note. `e7d3cb9` made a conflict.

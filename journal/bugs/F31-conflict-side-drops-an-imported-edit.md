@@ -1,6 +1,6 @@
 # F31. A file's side of a conflict had an old value that the file did not have
 
-**Found by** a tester.
+**Found by** an audit.
 
 **How it showed.** A cell was edited and imported, the record was deleted, and the file was imported again with another edit. The
 file's side of the conflict lacked the first edit. `e7d3cb9` was right.

@@ -1,6 +1,6 @@
 # F32. A JSON Lines export of an empty range, filled in, deletes other crews' new keys
 
-**Found by** a tester.
+**Found by** an audit.
 
 **How it showed.** Imported with `--replace`, it deletes keys that were added since the export. So does an export all of whose
 rows were replaced. `e7d3cb9` kept them.

@@ -1,6 +1,6 @@
 # F33. An edit of a fresh JSON Lines export was refused, however often it was exported
 
-**Found by** a tester.
+**Found by** an audit.
 
 **How it showed.** A dump was taken, and a key went from open to shut and back by plain saves. An edit to shut in a new export was
 then refused as saved before. `e7d3cb9` saved it.

@@ -1,6 +1,6 @@
 # F34. A JSON Lines file that was exported before stamps undoes later work
 
-**Found by** a tester.
+**Found by** an audit.
 
 **How it showed.** Imported unedited after the upgrade, a file from `e7d3cb9` puts back old values and deleted keys, and with
 `--replace` deletes new ones. `e7d3cb9` kept the work. In the other direction, `e7d3cb9` stores a stamped CSV's `larch_base` in

@@ -1,6 +1,6 @@
 # F35. Importing another fleet's export again undid a later correction
 
-**Found by** a tester.
+**Found by** an audit.
 
 **How it showed.** An edit in another fleet's export was imported, and corrected back. The same file then saved the edit again,
 with no note. `e7d3cb9` has it too.

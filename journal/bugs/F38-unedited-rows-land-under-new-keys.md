@@ -1,6 +1,6 @@
 # F38. An unedited export was added again under other keys
 
-**Found by** a tester.
+**Found by** an audit.
 
 **How it showed.** `ogr2ogr` took ids such as `12-3-4` for dates, and the import added `2012-03-04` beside them. So did a wrong
 `--key`. In a column that is not the key, `1-2-3` is saved as `2001-02-03`. `e7d3cb9` has it too.

@@ -1,6 +1,6 @@
 # F39. Some differing cells of a feature are passed over with no word
 
-**Found by** a tester.
+**Found by** an audit.
 
 **How it showed.** An edited `bbox`, an emptied `crs` cell, and a `crs`, `id` or foreign member that is removed from one feature
 give "0 changed" and no note. `e7d3cb9` has it too.

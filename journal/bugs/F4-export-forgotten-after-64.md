@@ -1,6 +1,6 @@
 # F4. An export was forgotten after 64 later ones
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** After 64 exports of its keys, a district's file with `--replace` deleted another crew's 20 new lots.
 

@@ -1,6 +1,6 @@
 # F40. Two copies of a JSON Lines export, joined with `cat`, lost the first one's edits
 
-**Found by** a tester, by reading.
+**Found by** an audit, by reading.
 
 **Cause.** The last row of a key won, though the second copy's row was only what had been exported.
 

@@ -1,6 +1,6 @@
 # F41. A table whose stamp column was removed brought back deleted lots
 
-**Found by** a tester, by reading. The crew model found it too, for a table whose last stamped row was removed.
+**Found by** an audit, by reading. The crew model found it too, for a table whose last stamped row was removed.
 
 **Cause.** A table with no stamps could add any absent key.
 

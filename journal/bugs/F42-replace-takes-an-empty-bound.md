@@ -1,6 +1,6 @@
 # F42. `import --replace --prefix ""` replaced every key
 
-**Found by** a tester, by reading.
+**Found by** an audit, by reading.
 
 **Cause.** An unset variable made a range of all keys, and only the guard on deleting most of it stood in the way.
 

@@ -1,6 +1,6 @@
 # F43. A CRLF in a field's name doubled the field
 
-**Found by** a tester, by reading.
+**Found by** an audit, by reading.
 
 **Cause.** A header's names were trimmed and given line feeds, but were matched with stored names that had only been trimmed. A record that
 lacked the field was not matched at all, so it got the trimmed name.

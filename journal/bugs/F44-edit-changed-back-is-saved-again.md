@@ -1,6 +1,6 @@
 # F44. Another replica saved an edit again that had been imported and changed back
 
-**Found by** the author of stamps.
+**Found by** work on stamps.
 
 **How it showed.** One van imported a file, and somebody corrected the cell back. A van that never held those commits saved the edit again from
 the same file. So did a depot, if the import and the correction were folded into one commit.

@@ -1,6 +1,6 @@
 # F45. A van that has not heard of an import saves its edit again, after it was put back
 
-**Found by** the author of F44's fix.
+**Found by** work on F44's fix.
 
 **How it shows.** One van imports an edit and puts the old value back. A second van imports the same file before word of that reaches it.
 Mainline ends with the edit, and no conflict.
@@ -19,7 +19,7 @@ A file with no stamps leaves no receipts, so its rows count as typed.
 
 **What failed.** Only a depot sees both imports, so 338595e6 added a rule of merging: a put-back of an imported edit was a side against a write from the same export. It told which
 writes were imported by their commits' notices, and a save that cancelled an unsealed import sealed that first. The script passed, and so did 2,500 histories of the crew model
-that were full of imports. But notices are not exact, as a tester showed:
+that were full of imports. But notices are not exact, as an audit showed:
 
 - One of over 64 keys covers every key. A typed mistake that was put back after a large import then conflicted with another crew.
 - A cherry-pick carries no notice, and a long message pushes it into the next commit. The bug remained there.

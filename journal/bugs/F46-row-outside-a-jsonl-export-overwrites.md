@@ -1,6 +1,6 @@
 # F46. A row that was added to a JSON Lines export overwrote later work outside its range
 
-**Found by** a tester.
+**Found by** an audit.
 
 **Cause.** F30's fix asked whether the key had changed since the export, and took a key that the export did not cover for unchanged.
 

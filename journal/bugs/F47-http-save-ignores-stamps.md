@@ -1,6 +1,6 @@
 # F47. `POST save` took an export, and undid later work
 
-**Found by** a tester.
+**Found by** an audit.
 
 **Cause.** It reads rows with the import's parser, which accepts stamps, and then saves every row.
 

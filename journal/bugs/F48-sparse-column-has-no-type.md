@@ -1,6 +1,6 @@
 # F48. A column that was empty in the first 4,096 rows had no type there
 
-**Found by** a tester.
+**Found by** an audit.
 
 **How it showed.** A number typed into it was stored as text. If it was called `wkt`, an unedited file made features of 4,096 records.
 

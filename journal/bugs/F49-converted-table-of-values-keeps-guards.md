@@ -1,6 +1,6 @@
 # F49. A `key,value` CSV export that was converted to JSON Lines stored its apostrophes
 
-**Found by** a tester.
+**Found by** an audit.
 
 **Cause.** F17's fix took guards off records, and not off rows of `key` and `value`.
 

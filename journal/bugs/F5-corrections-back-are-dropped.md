@@ -1,6 +1,6 @@
 # F5. Eleven corrections back to earlier values were all dropped
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** A fresh export with 11 values typed back changed nothing. With 10 it worked.
 

@@ -1,6 +1,6 @@
 # F50. Degrees from a table were stored under the old projected system
 
-**Found by** a tester.
+**Found by** an audit.
 
 **Cause.** The rule that drops the `crs` of coordinates which have become degrees applied only to GeoJSON.
 

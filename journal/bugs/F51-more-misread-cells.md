@@ -1,6 +1,6 @@
 # F51. More cells that an import misread
 
-**Found by** a tester.
+**Found by** an audit.
 
 | How it showed | Cause | Fix |
 |---|---|---|

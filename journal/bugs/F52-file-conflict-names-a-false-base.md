@@ -1,6 +1,6 @@
 # F52. A conflict that an import made gave the other side as its base
 
-**Found by** a tester.
+**Found by** an audit.
 
 **How it showed.** An export showed `old`, the office saved `office`, and the clerk's `clerk` was imported. The sides were right, but the base was `office`. So it
 looked as if the office had changed nothing. Nothing was lost.

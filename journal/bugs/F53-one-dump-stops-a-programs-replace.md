@@ -1,6 +1,6 @@
 # F53. One old dump stopped a program's plain rows with `--replace`
 
-**Found by** a tester of the fixes. The fix of F32 caused it.
+**Found by** an audit of the fixes. The fix of F32 caused it.
 
 **How it showed.** After one export of everything as JSON Lines, a program that replaced a newer range with its own rows was refused from its second run on.
 Nothing was lost.
@@ -15,7 +15,7 @@ was refused, and that included the program's own last run.
 **The first fix** noted what plain rows had left in their range, and took a key that was still so for the program's own. It was mended four times, and a program on a van was
 still refused once other crews' work had arrived.
 
-**What failed.** 86d7d1a counted an export only if all of its range was replaced. A tester then showed that one district of a wider export deleted newer keys
+**What failed.** 86d7d1a counted an export only if all of its range was replaced. An audit then showed that one district of a wider export deleted newer keys
 in silence, so that was undone.
 
 At first that fix did not ask for a common key, and a second clerk's copy could delete the first's only row.

@@ -1,6 +1,6 @@
 # F54. A program's `--replace` was booked as an import of a clerk's export
 
-**Found by** a tester of the clients. The fix of F32 caused it.
+**Found by** an audit of the clients. The fix of F32 caused it.
 
 **How it showed.** A clerk exported everything, and a program then replaced a new range with its own rows. The clerk's file was refused under `--replace` for the program's key,
 and the advised `--keep-mine` deleted that key with no conflict.

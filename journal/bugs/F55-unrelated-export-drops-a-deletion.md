@@ -1,6 +1,6 @@
 # F55. An unrelated export made `--replace` leave a provisional key behind
 
-**Found by** a tester of the clients.
+**Found by** an audit of the clients.
 
 **How it showed.** A van guessed that a key was absent, and a program's rows with `--replace` lacked it. If the van had ever exported another range as JSON Lines,
 the key came back at the next sync with no conflict.

@@ -1,6 +1,6 @@
 # F57. A correction passed for a program's earlier run
 
-**Found by** a tester of the fixes. The fix of F53 caused it.
+**Found by** an audit of the fixes. The fix of F53 caused it.
 
 **How it showed.** A filled-in empty export was imported, edited, and imported with `--keep-newer`. The office changed those edits back. The same file then saved them again, with no note.
 

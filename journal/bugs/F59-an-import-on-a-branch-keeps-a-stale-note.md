@@ -1,6 +1,6 @@
 # F59. An import on a side branch left the stale note
 
-**Found by** a tester of the fix of F58. It is the third case of F57, and the fix of F53 caused all three.
+**Found by** an audit of the fix of F58. It is the third case of F57, and the fix of F53 caused all three.
 
 **How it showed.** A filled-in empty export was imported with `--replace`. It was edited, imported on a side branch, and merged. The office changed the edit back.
 The same file with `--replace` then undid that correction, and exited with 0. An import on another replica did the same.

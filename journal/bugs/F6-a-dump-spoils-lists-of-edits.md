@@ -1,6 +1,6 @@
 # F6. After one dump, a list of edits lost rows or conflicted with itself
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** A row that set a lot back was dropped, and a second list made a conflict with the first.
 

@@ -1,6 +1,6 @@
 # F60. A value that quoted an export made other rows lose their apostrophe
 
-**Found by** a tester of clients.
+**Found by** an audit of clients.
 
 **How it showed.** One value of a list of plain writes held a line of a CSV export. `'t Hooft` in another row was stored as `t Hooft`, and
 keys changed likewise. `e7d3cb9` is right, so the stamps brought it. The import exited with 0.

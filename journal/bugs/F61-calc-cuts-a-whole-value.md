@@ -1,6 +1,6 @@
 # F61. Calc cut a whole value short, and the import stored it
 
-**Found by** a tester of clients.
+**Found by** an audit of clients.
 
 **How it showed.** An unedited `key,value` export came back from Calc with a value of 100,000 bytes cut to 65,535, and others without their
 tabs and CRs. The import exited with 0.

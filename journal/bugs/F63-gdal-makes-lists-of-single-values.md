@@ -1,6 +1,6 @@
 # F63. One list in a field made GDAL turn its other values into lists
 
-**Found by** a tester of clients.
+**Found by** an audit of clients.
 
 **How it showed.** `"Ines"` was stored as `["Ines"]`, `(1:Ines)` or the text `[ "Ines" ]`. The import exited with 0.
 

@@ -1,6 +1,6 @@
 # F64. Calc kept three digits of a number with an exponent
 
-**Found by** a tester of clients.
+**Found by** an audit of clients.
 
 **How it showed.** `1.2345678e-05` was stored as `1.23E-05`. The same went for Excel's forms `1.23457E+11` and `6/14/2007 10:30` (in files
 made to imitate it), and for pandas's `0.0` for `1.5e-11`. An edit typed as `6/14/2007 9:30` became `2007-06-14T9:30`. The import exited

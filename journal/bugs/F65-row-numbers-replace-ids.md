@@ -1,6 +1,6 @@
 # F65. The row numbers of geopandas replaced text ids
 
-**Found by** a tester of clients.
+**Found by** an audit of clients.
 
 **How it showed.** `to_json()` wrote `"id":"0"`, which was stored over `"parcel.7"`. The import exited with 0.
 

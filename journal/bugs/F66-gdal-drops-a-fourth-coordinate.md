@@ -1,6 +1,6 @@
 # F66. GDAL dropped the fourth number of each position
 
-**Found by** a tester of clients.
+**Found by** an audit of clients.
 
 **How it showed.** A track of `[x,y,z,time]` lost its times, and an empty geometry became null. The import exited with 0.
 

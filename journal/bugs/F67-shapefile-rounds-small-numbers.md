@@ -1,6 +1,6 @@
 # F67. A shapefile rounded small numbers
 
-**Found by** a tester of clients.
+**Found by** an audit of clients.
 
 **How it showed.** `0.002523735594709733` was stored as `0.00252373559471`. The import exited with 0.
 

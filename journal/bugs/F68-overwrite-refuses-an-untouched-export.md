@@ -1,6 +1,6 @@
 # F68. `--overwrite` refused an untouched export as rounded
 
-**Found by** a tester of the fix for F64, which caused it.
+**Found by** an audit of the fix for F64, which caused it.
 
 **How it showed.** `42.3736111` was exported, and then refined to `42.37361112`. Putting the export back with `--overwrite` was refused, as if a program had rounded the number.
 

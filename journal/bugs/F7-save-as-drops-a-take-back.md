@@ -1,6 +1,6 @@
 # F7. "Save as" dropped a take-back, and a remade branch dropped edits
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** Two edits were typed back and saved under a new name, and nothing changed. A branch that was deleted and made
 again took none of a file's edits.

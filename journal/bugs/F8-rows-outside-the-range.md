@@ -1,6 +1,6 @@
 # F8. Rows outside the exported range overwrote other work
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** A lot that was added to a district's file replaced another crew's lot of that key, with no conflict.
 

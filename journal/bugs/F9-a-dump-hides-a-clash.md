@@ -1,6 +1,6 @@
 # F9. A later dump hid a clash
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** After a backup dump, a file overwrote another crew's owner and brought back a deleted lot, with no conflict.
 

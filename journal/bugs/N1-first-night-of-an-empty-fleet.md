@@ -1,6 +1,6 @@
 # N1: in a fleet that started empty, a van with a large upload never got mainline
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** A van with no mainline yet uploaded over 256 KiB, and another crew's commit merged first. Every later `sync` exited
 with 3, "mainline … is no longer retained".

@@ -1,6 +1,6 @@
 # N10: what had arrived was dropped at a cut, so a transfer never ended
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** A commit of 20 kB never crossed a link that was cut every 12 kB. A comparison of trees never ended on a fast link that was cut every 200 kB,
 although it did on a slow one.

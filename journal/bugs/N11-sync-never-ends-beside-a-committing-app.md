@@ -1,6 +1,6 @@
 # N11: a sync never ended beside an app that committed more than once a round trip
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** At a round trip of 600 ms and a commit every 0.3 s, `sync` was still running after a minute.
 

@@ -1,6 +1,6 @@
 # N12: a sync or a clone failed for something that was no failure of its own
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 | How it showed | Cause | Fix |
 |---|---|---|

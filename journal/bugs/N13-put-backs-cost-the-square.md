@@ -1,6 +1,6 @@
 # N13: put-backs on one key cost the square of its history
 
-Found by the review before this round.
+Found by an earlier review.
 
 **How it showed.** A flag went `idle`, `busy`, `idle`, with a commit each time. One more round cost a depot 0.14 s after 500 rounds, and
 3.4 s after 2,500. On a van with no link, a commit to a flag of three values took 5 ms with 180 pending, and 136 ms with 675.

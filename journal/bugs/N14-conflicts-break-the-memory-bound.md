@@ -1,6 +1,6 @@
 # N14: conflicts broke the bound on memory
 
-Found by the review before this round. **Part of it is still open.**
+Found by an earlier review. **Part of it is still open.**
 
 **How it showed.** With 8 sides of 48 MiB, `get` took 2,082 MiB. A conflict that 1,000 imports had joined was 170 KB, and merging one more
 row took a depot 353 MiB.

@@ -1,6 +1,6 @@
 # N15: one legal value held up every van
 
-Found by the review before this round.
+Found by an earlier review.
 
 **How it showed.** Forty series of 8,000 floats held another van's sync for 34 s, and 64 MiB of hexadecimal text for 384 s. With merging
 by field, two editions of an object with a million members had not merged after a minute.

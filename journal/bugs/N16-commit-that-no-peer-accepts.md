@@ -1,6 +1,6 @@
 # N16: a van could seal a commit that no peer accepts
 
-Found by the review before this round.
+Found by an earlier review.
 
 **How it showed.** A van merged 4,097 local branches and saved a key. The depot refused its bundle with "malformed commit: it is too
 large", and every later commit descended from that one.

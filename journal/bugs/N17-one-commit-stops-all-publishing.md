@@ -1,6 +1,6 @@
 # N17: one forged commit stopped all publishing
 
-Found by the review before this round.
+Found by an earlier review.
 
 **How it showed.** A commit that claimed format 1 carried a conflict whose author was 12 MiB of control characters. It merged, and then
 no step could be published: "a value of 75497512 bytes is too long". Revoking the van did not help.

@@ -1,6 +1,6 @@
 # N18: one van could fill a depot's disk, and nothing got the room back
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** A van sent junk until the depot was full. After the van was revoked and its commits reverted, another crew's day still could not merge.
 

@@ -1,6 +1,6 @@
 # N19: four seeds of the simulator failed at e7d3cb9
 
-**Found by** the review before this round, in 21,000 seeds. One was a fault of the product, and three of the checker. With the changes below
+**Found by** an earlier review, in 21,000 seeds. One was a fault of the product, and three of the checker. With the changes below
 applied to e7d3cb9's simulator, those three seeds pass.
 
 | Seed | Check | Cause | Change |

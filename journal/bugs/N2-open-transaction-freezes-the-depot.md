@@ -1,6 +1,6 @@
 # N2: one open transaction on a depot hung every sync, and then froze the depot
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** A program kept a transaction open on a serving depot's `main`. Every `sync` and `wait --current` hung. After about
 512 calls the depot took no commit at all, and `/health` still said that it was healthy.

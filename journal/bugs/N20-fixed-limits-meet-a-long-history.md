@@ -1,6 +1,6 @@
 # N20: fixed limits met a long history
 
-Found by the review before this round, by reading. Each row but the bundle's was reproduced by its test, with the fix left out.
+Found by an earlier review, by reading. Each row but the bundle's was reproduced by its test, with the fix left out.
 
 | How it showed | Cause | Fix |
 |---|---|---|

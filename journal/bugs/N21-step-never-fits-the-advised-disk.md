@@ -1,6 +1,6 @@
 # N21: a van with the advised disk stayed behind for good
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** After 60 nights away, or a new edition of most records, every `sync` filled the disk and exited with 9. `serve` rewrote the store over and over.
 

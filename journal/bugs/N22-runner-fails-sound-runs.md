@@ -1,6 +1,6 @@
 # N22: `larch-fleet` failed sound runs
 
-Found by the review before this round.
+Found by an earlier review.
 
 **How it showed.** A run failed when an away crew added a key and deleted it the next day. `--kernel-links` with `--away-every` exited
 with "cannot resolve". Once, replacing a depot failed with "Directory not empty".

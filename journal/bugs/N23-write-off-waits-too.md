@@ -1,6 +1,6 @@
 # N23. A write-off waited behind the work that it was to free
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** The depot's own work waited for a barred commit. The advised write-off exited with 0, and neither it nor any later
 save of that depot reached mainline.

@@ -1,6 +1,6 @@
 # N24: a merge that was undone and made again never left a served van
 
-**Found by** a model that tested this round's build as a user.
+**Found by** a model that tested a build before 0.3.0 as a user.
 
 **How it showed.** A crew merged a local branch, undid that before the depot's request arrived, and later merged it again. The depot never got the work while that link lasted.
 

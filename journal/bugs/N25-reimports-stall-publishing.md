@@ -1,6 +1,6 @@
 # N25: importing a table again each day stalled publishing
 
-Found by a tester in this round.
+Found by an audit.
 
 **How it showed.** Each day a van imported 1,200 rows over the old ones, and added a photo. The depot's seconds of processor for the day's
 sync were 0.1, 0.1, 2.3, 5.1, 10.1, 16.6 and 26.9. No van got any mainline meanwhile.

@@ -1,6 +1,6 @@
 # N26: a depot with most of its disk free refused a one-byte save for a day
 
-Found by a tester. The fix of N18 caused it.
+Found by an audit. The fix of N18 caused it.
 
 **Cause.** An author's day was compared with the room that is free now, from which its merged commits had gone already. So they counted twice.
 

@@ -1,6 +1,6 @@
 # N27. A van that carries a commit which the depot refuses cannot finish its own sync
 
-**Found by** a tester.
+**Found by** an audit.
 
 **How it showed.** Van b carries van a's 80 MB commit, for which the depot has no room. b's own day merges, but each `sync` exits with 7, the first two without
 mainline, and `wait --current` runs out.

@@ -1,6 +1,6 @@
 # N28. Work on a local branch that is larger than the free room cannot leave the van
 
-**Found by** a tester.
+**Found by** an audit.
 
 **How it showed.** With 44 MB of photos on a local branch of a 100 MB disk, `merge` exits with 9, also after a collection. `sync` then has nothing to deliver.
 

@@ -1,6 +1,6 @@
 # N3: an undone creation overflowed a depot's stack
 
-Found by the review before this round.
+Found by an earlier review.
 
 **How it showed.** With merging by field, a van created a record, undid that, created it again and committed 3,000 edits of it.
 The depot died of a stack overflow on merging them, and again at every restart.

@@ -1,6 +1,6 @@
 # N31: `wait --current`, a depot's `sync` and a depot's `clone` never ended beside a busy depot
 
-Found by a tester. They are further cases of N11 and N29.
+Found by an audit. They are further cases of N11 and N29.
 
 **How it showed.** An app on the depot integrated four times a second, and the round trip was 600 ms. All three were still running after 90 s.
 

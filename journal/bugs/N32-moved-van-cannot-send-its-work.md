@@ -1,6 +1,6 @@
 # N32: a van that was moved or copied could not send saves larger than its free room
 
-Found by a tester. It is another case of N4.
+Found by an audit. It is another case of N4.
 
 **How it showed.** A van with 60 MB of unsent saves was moved to a disk of 100 MB. `sync` delivered nothing, and a one-byte `put` failed.
 

@@ -1,6 +1,6 @@
 # N33: a full van said that its work was delivered when it was not
 
-Found by a tester, and by an experiment on that tester's lead. The fix of N4 added the path.
+Found by an audit, and by an experiment on that audit's lead. The fix of N4 added the path.
 
 **How it showed.** A depot was restored from before a van's Monday. The full van sent Tuesday, and said "this replica's work was delivered". Tuesday could not merge, and
 Monday was on the van alone. It said the same after handing its work to another van.

@@ -1,6 +1,6 @@
 # N34: three stalls that were found by reading
 
-The review before this round suspected each, and had no reproducer.
+An earlier review suspected each, and had no reproducer.
 
 | Stall | Cause | Fix | Test |
 |---|---|---|---|

@@ -1,6 +1,6 @@
 # N36. A depot's `sync` beside a busy depot said that the other lacks work
 
-**Found by** a tester of the fixes. Before the fix of N31 that sync never ended.
+**Found by** an audit of the fixes. Before the fix of N31 that sync never ended.
 
 **How it showed.** It exited with 11, though the other depot lacked nothing, and a quiet sync then succeeded. Nothing was lost.
 

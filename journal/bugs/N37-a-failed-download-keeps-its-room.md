@@ -11,7 +11,7 @@ The collection came at once, and could free nothing that their session had seen 
 **Fix.** The van still collects at once. If any process had a session open then, it waits for those to end, for at most ten seconds, and collects again.
 
 **Why not wait for the fetch's own jobs.** Any reader that began before the try was given up has the same effect, such as the node's own look at the replica.
-The first fix waited only for its own process, and a tester showed that an idle `larch watch` then kept the room. The test's reader is now another process.
+The first fix waited only for its own process, and an audit showed that an idle `larch watch` then kept the room. The test's reader is now another process.
 
 **Test.** `its_room_comes_back_although_a_reader_outlives_the_try`, in `crates/larchdb/tests/transfers_fit_the_disk.rs`. It fails without the fix. The first test and its bound are unchanged.
 

@@ -1,6 +1,6 @@
 # N38. Sealing on a briefly full disk restarted a download
 
-**Found by** a tester of the core. The fix of [N30](N30-a-briefly-full-disk-restarts-a-download.md) had missed this way to the same loss.
+**Found by** an audit of the core. The fix of [N30](N30-a-briefly-full-disk-restarts-a-download.md) had missed this way to the same loss.
 
 **How it showed.** A serving van was fetching 16 MB when its crew saved 30 MB, and another program filled the disk for 4 seconds. The download began again.
 The saves were then sealed as two whole versions all the same, which depots keep for good.

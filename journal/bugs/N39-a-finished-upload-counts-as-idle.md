@@ -1,6 +1,6 @@
 # N39. A disk that was nearly full for a moment cost a finished upload
 
-**Found by** a tester of the core. The fix of N30 had missed this rule.
+**Found by** an audit of the core. The fix of N30 had missed this rule.
 
 **How it showed.** Another program left a serving depot 3 MB for 7 seconds, near the end of a van's upload of 16 MB. A collection ran, and the van sent it all again.
 

@@ -1,6 +1,6 @@
 # N4: work that was larger than a van's free room could never leave it
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** A crew saved photos until its disk was over half full. `sync`, `serve` and `bundle create` all failed for want of room.
 

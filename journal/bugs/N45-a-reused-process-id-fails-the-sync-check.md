@@ -1,6 +1,6 @@
 # N45. A reused process id failed the check of the order of syncs
 
-**Found by** a tester of the outside check. The scene `writers` failed 3 times of 3 on a busy machine, and passed with a process namespace of its own.
+**Found by** an audit of the outside check. The scene `writers` failed 3 times of 3 on a busy machine, and passed with a process namespace of its own.
 
 **How it showed.** The scene counted some 5,000 answers where it makes 724, and called their commits not durable.
 

@@ -1,6 +1,6 @@
 # N5: a download that did not fit took the whole disk, and collection did not free it
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** A served van with 100 MB free was sent 140 MB. It kept 95 MB of partial download for three days, and its crew could not save.
 

@@ -1,6 +1,6 @@
 # N6: a cut upload started from nothing each time that mainline moved
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** A 4 MB commit, on a link that was cut every 1.5 MB, had not reached a new depot after 12 tries. Each try left another partial copy there.
 

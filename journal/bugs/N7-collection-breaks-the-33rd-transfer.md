@@ -1,6 +1,6 @@
 # N7: collection broke the 33rd live transfer
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** 40 vans cloned over slow links, each from another mainline, from a depot that kept no old versions. After a
 collection, 8 failed with "tree … is no longer kept there".

@@ -1,6 +1,6 @@
 # N8. `serve` failed when started straight after a kill
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** All of 15 restarts exited with 4, after printing the `http` event.
 

@@ -1,6 +1,6 @@
 # N9. Sorting the inbox took memory as the square of its commits
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** A restored depot took 2 GB with 8,000 commits waiting. One that was 6,000 steps behind took 1,100 MiB to sync.
 

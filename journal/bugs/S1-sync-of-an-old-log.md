@@ -1,6 +1,6 @@
 # S1. A save was confirmed after a sync of the wrong file
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** A process had the replica open and was idle while the log rotated. Another appended a save. The idle one then
 took any named lock, which settles the log. It synced the old log's file and marked the new log durable. The save was confirmed

@@ -1,6 +1,6 @@
 # S10. A revert after a write-off gave a record that nobody wrote
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** A record was deleted and made anew, and a van edited it. Both commits were written off, and the van reverted the creation. The edit was laid over the deleted record.
 

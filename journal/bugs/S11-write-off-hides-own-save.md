@@ -1,6 +1,6 @@
 # S11. A write-off hid a van's own unsent save
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** A depot wrote off a commit that its van had yet to send. The van took that mainline, and its branch showed the value from before the save.
 

@@ -1,6 +1,6 @@
 # S12. One crew's coordinates got another's geometry type
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** One crew made a Polygon a MultiPolygon while another moved a corner. The second crew's side had the first's `type`.
 

@@ -1,6 +1,6 @@
 # S13. A record too large to merge brought the replaced value back
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** Two crews each filled a field with 33 MiB. The old record was a side of the conflict, and the one that reads gave.
 

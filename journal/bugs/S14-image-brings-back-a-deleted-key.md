@@ -1,6 +1,6 @@
 # S14. A rolled-back snapshot brought back a deleted key
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** A van saved a key, its disk was snapshotted, and the crew deleted the key and synced. The restored image sent the key again, with no conflict.
 

@@ -1,6 +1,6 @@
 # S15. Another crew's branch left out what it had merged from a local branch
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** `crew/van-1` on a neighbour gave the old value, and merging it brought nothing.
 

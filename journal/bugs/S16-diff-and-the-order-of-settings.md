@@ -1,6 +1,6 @@
 # S16. `diff` listed mainline's work as a branch's, and a later setting could lose
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** On a local branch, `diff` showed later mainline work as deletions and changes. A depot that had missed changes of `--merge-fields` made one that lost to them.
 

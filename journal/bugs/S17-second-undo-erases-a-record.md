@@ -1,6 +1,6 @@
 # S17. A second undo erased a record
 
-**Found by** a tester.
+**Found by** an audit.
 
 **How it showed.** A crew entered a record, corrected it and deleted it, committing each. The second `undo` left the key absent, and mainline took that.
 

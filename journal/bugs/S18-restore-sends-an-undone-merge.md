@@ -1,6 +1,6 @@
 # S18. A restored backup sent a merge that had been undone
 
-**Found by** a tester.
+**Found by** an audit.
 
 **How it showed.** A van merged a trial branch, was backed up, undid the merge and synced. The restored backup sent the trial's commits, and they overwrote mainline.
 

@@ -1,6 +1,6 @@
 # S19. Work that repeated a reverted commit within a second was lost
 
-**Found by** a tester.
+**Found by** an audit.
 
 **How it showed.** A local branch was made, edited, merged and reverted, and the same was done again at once. The second merge brought nothing.
 

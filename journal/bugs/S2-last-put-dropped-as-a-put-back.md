@@ -1,6 +1,6 @@
 # S2. A crew's last save was sealed as a put-back, and dropped
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** Two crews wrote B over A. One put A back, wrote C, took a mainline with both B's, and saved A. Mainline ended as B, with no conflict.
 

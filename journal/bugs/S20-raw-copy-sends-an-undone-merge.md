@@ -1,6 +1,6 @@
 # S20. A raw copy sent a merge that its original had undone
 
-**Found by** a tester, by reading, along with S18.
+**Found by** an audit, by reading, along with S18.
 
 **How it showed.** A van merged a local branch, and its directory was copied with `cp` or its disk was snapshotted. The crew undid the merge
 before sending it. The copy was later put into use, and sent the merged commits as ordinary writes.
@@ -21,7 +21,7 @@ nothing of its original, still sends the merge: nothing that it has can tell it 
 **Wrong guesses.** Withdrawing the commits and joining their values, as for S14, makes a conflict even when the original did send them. So does joining the
 old values. Holding the commits back until the branch seals made every merge wait for a depot's word, and broke N24's test.
 
-**What the first fix missed,** as a tester found. A served image followed the first step of mainline before the proof came, which made its merge final. Its branch now waits,
+**What the first fix missed,** as an audit found. A served image followed the first step of mainline before the proof came, which made its merge final. Its branch now waits,
 as it does with saves. And between noticing and joining, the doubted commits were in no list of own work. So `status` said that all was in mainline, and a full copy said that
 it had delivered. Both now count them. The tests are `a_served_image_does_not_follow_mainline_past_its_merge`, `a_copy_says_that_a_doubted_merge_is_only_here`, and
 `and_a_merge_that_it_had_not_sent` in `transfers_fit_the_disk.rs`.

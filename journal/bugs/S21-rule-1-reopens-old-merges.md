@@ -1,6 +1,6 @@
 # S21. One new commit reopened a key's old merges
 
-**Found by** a tester, in the fix for S12. No release had it.
+**Found by** an audit, in the fix for S12. No release had it.
 
 **How it showed.** A conflict over a geometry was resolved under `e7d3cb9`. After the upgrade a late van edited `owner`, and a side that
 had been resolved away came back. Reverting a new edit likewise turned an old clean merge into a conflict.

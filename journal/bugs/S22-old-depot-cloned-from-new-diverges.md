@@ -1,6 +1,6 @@
 # S22. An older depot that was cloned from an upgraded one reached another mainline
 
-**Found by** a tester, in rule 1. No release had it.
+**Found by** an audit, in rule 1. No release had it.
 
 **How it showed.** A depot was cloned with `e7d3cb9` from a mainline with a commit under rule 1. A concurrent commit then gave the two
 depots different mainlines from the same commits, and upgrading did not mend that.

@@ -1,6 +1,6 @@
 # S23. An edit over a guess conflicted with an edit of another field
 
-**Found by** a tester, in the fix for S3. No release had it.
+**Found by** an audit, in the fix for S3. No release had it.
 
 **How it showed.** A crew sent a wrong `owner`, put it back, took mainline, and set `owner` again. Another crew changed only `use`. Mainline
 had a conflict, with a side that still held the old `use`.

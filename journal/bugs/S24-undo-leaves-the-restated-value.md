@@ -1,6 +1,6 @@
 # S24. Undo left the part of a save that repeated a guess
 
-**Found by** a tester, in the fix for S3. No release had it.
+**Found by** an audit, in the fix for S3. No release had it.
 
 **How it showed.** One save changed a key, and gave a provisional key the value that it showed. After `undo`, the second value still
 reached mainline, as a side of a conflict.

@@ -1,6 +1,6 @@
 # S3. A save after a revert on a van was lost
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** Two crews wrote B over A. One reverted its commit, saw A, and saved A. Mainline kept B, with no conflict.
 

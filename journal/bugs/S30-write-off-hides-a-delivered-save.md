@@ -1,6 +1,6 @@
 # S30. A write-off hid a van's own delivered save, with no tag
 
-**Found by** a tester.
+**Found by** an audit.
 
 **How it showed.** A van's save had merged, and a restored depot wrote that commit off. The van got the new mainline from a neighbour, and its branch went
 back to the old value until a depot merged the commit again. A value that the crew typed in again meanwhile ended in a conflict.

@@ -1,6 +1,6 @@
 # S32. A raw copy made between an upgrade and the first write went unnoticed
 
-**Found by** the author of another fix, by reading.
+**Found by** work on another fix, by reading.
 
 **How it showed.** A replica of 0.1 was opened by a newer build, and then copied. The copy sealed its old saves as ordinary writes.
 

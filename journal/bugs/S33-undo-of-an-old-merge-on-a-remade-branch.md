@@ -1,6 +1,6 @@
 # S33. Undo took a merge of 0.1 for a save, on a branch that had been remade
 
-**Found by** the author of another fix, by reading.
+**Found by** work on another fix, by reading.
 
 **How it showed.** Under 0.1, branch `t` saved a key, `u` was made from it, and `t` was deleted, made again and merged with `u`. After the upgrade, `undo` on `t`
 saved the old value. Merging `t` would then have erased the work of `u`.

@@ -1,6 +1,6 @@
 # S34. A depot that had once been restored could miss a later rollback
 
-**Found by** the author of another fix, by reading.
+**Found by** work on another fix, by reading.
 
 **How it showed.** A month after a restore, a depot's snapshot was rolled back. It merged as many commits as it had lost before a van showed it a lost mainline of its own.
 It kept its token and its invitations, which a depot that had never been restored would have voided.

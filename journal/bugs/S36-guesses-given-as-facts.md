@@ -1,6 +1,6 @@
 # S36. Some interfaces gave a van's guess as a fact
 
-**Found by** a tester of the interfaces, and the author of S6's fix, by reading.
+**Found by** an audit of the interfaces, and work on S6's fix, by reading.
 
 **How it showed.** After a van reverted a merged commit, HTTP's `diff` and `watch`, Python's `diff`, `changes` and watches, and exports gave the guessed value with no sign.
 

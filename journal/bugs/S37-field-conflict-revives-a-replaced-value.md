@@ -1,6 +1,6 @@
 # S37. By field, a conflict brought back a value that both crews had replaced
 
-**Found by** a tester. The oracle had allowed it, and e7d3cb9 has it too.
+**Found by** an audit. The oracle had allowed it, and e7d3cb9 has it too.
 
 **How it showed.** One crew changed a record's owner, committed, and changed its use. Another changed both. The conflict had a third side with the first use, and reads gave that one.
 

@@ -1,6 +1,6 @@
 # S38. A backup that waited for a branch was not of one moment
 
-**Found by** a tester.
+**Found by** an audit.
 
 **How it showed.** A backup waited for a transaction on one branch, while the crew merged and saved on another. The backup had the transaction's later save and lacked the crew's earlier one.
 It also held the merge, which the crew could still undo.

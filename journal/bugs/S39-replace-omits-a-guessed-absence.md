@@ -1,6 +1,6 @@
 # S39. `import --replace` did not delete a key that was only guessed to be absent
 
-**Found by** the author of S2's fix, by reading.
+**Found by** work on S2's fix, by reading.
 
 **How it showed.** Two crews added a key, and one reverted its commit, so its van showed no key. It then replaced the range with a file that lacked the key. After the sync
 the key was there, with no conflict. `Branch::replace` recorded that deletion.

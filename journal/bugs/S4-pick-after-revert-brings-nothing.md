@@ -1,6 +1,6 @@
 # S4. A cherry-pick after a revert brought nothing back
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** By field, a van reverted its side of a conflict and picked it again before syncing. Mainline had no such side.
 

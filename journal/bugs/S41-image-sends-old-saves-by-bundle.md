@@ -1,6 +1,6 @@
 # S41. A disk image brought back undone work, or lost a value
 
-**Found by** the author of S14's fix, as a limit of it. Testers found further orders and routes after each of two partial fixes.
+**Found by** work on S14's fix, as a limit of it. Audits found further orders and routes after each of two partial fixes.
 
 **How it showed.** A van saves a key, its disk is imaged, and the crew deletes the key and syncs. The image is put back and sends its save. Depending on which commit came first,
 and by which route, the depot had the key with no conflict. A merge that the original had undone came back in the same way.

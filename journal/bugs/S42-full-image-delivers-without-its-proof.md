@@ -12,7 +12,7 @@ delivered, and mainline had the key again with no conflict.
 **Test.** `a_full_image_with_no_room_for_the_proof_delivers_joins`, in `copies_drop_nothing_on_a_guess.rs`. It fails without the fix.
 
 **What the first fix left.** A serving image sent no saves until the proof fitted, and behind a van it sent them as plain writes once its patience had ended. The saves of local branches were never doubted.
-A tester found the last two. A server now takes the peer's word as soon as some work has failed for want of room, and every branch is doubted. See `so_does_one_that_serves`.
+An audit found the last two. A server now takes the peer's word as soon as some work has failed for want of room, and every branch is doubted. See `so_does_one_that_serves`.
 
 **Cost.** A van that lies can turn a full neighbour's saves into conflicts.
 

@@ -1,6 +1,6 @@
 # S43. By field, a save was lost if a revert was merged between two edits of a guess
 
-**Found by** a tester of the core. It is a gap in the fix of [S35](S35-guessed-field-that-mainline-has-too.md).
+**Found by** an audit of the core. It is a gap in the fix of [S35](S35-guessed-field-that-mainline-has-too.md).
 
 **How it showed.** A van reverted one commit on a local branch and another on its own, edited the record, merged the local branch, and edited it again. Mainline had a
 record that nobody had saved, with no conflict.

@@ -1,6 +1,6 @@
 # S45. By field, a record that was often made and put back cost the square of that
 
-**Found by** the author of the fix of N13, by reading.
+**Found by** work on the fix of N13, by reading.
 
 **How it showed.** One merge of some thousands of commits that each made a record, or put it back, took time as their square.
 

@@ -1,6 +1,6 @@
 # S46. Clearing a Python transaction left a key that was only guessed to be absent
 
-**Found by** a tester of the core. It is of the kind of [S39](S39-replace-omits-a-guessed-absence.md).
+**Found by** an audit of the core. It is of the kind of [S39](S39-replace-omits-a-guessed-absence.md).
 
 **How it showed.** Two crews added a key, and one reverted its commit and called `clear()` in a transaction. After a sync the key was there, with no conflict.
 

@@ -1,6 +1,6 @@
 # S47. A copy dropped a merged write whose value its branch showed already
 
-**Found by** a tester of the core, by reading. It is a gap in the fix of [S20](S20-raw-copy-sends-an-undone-merge.md).
+**Found by** an audit of the core, by reading. It is a gap in the fix of [S20](S20-raw-copy-sends-an-undone-merge.md).
 
 **How it showed.** Two crews wrote one value, and one of them on a local branch, which it then merged. The van was restored from a raw copy before it had sent that.
 When the other crew changed its value, the first crew's was gone, with no conflict.

@@ -1,6 +1,6 @@
 # S49. An image's bundle removed a confirmed save
 
-**Found by** a tester of the fix of S41, in which it was a gap. e7d3cb9 has it too.
+**Found by** an audit of the fix of S41, in which it was a gap. e7d3cb9 has it too.
 
 **How it showed.** A van committed `good`, put the old value back, was imaged, undid the put-back and synced. The image was restored and sent a bundle. `good` was gone for good.
 A revert that was merged from a local branch did the same.

@@ -1,6 +1,6 @@
 # S5. A second revert reported success and did nothing
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** After revert, cherry-pick and revert of the same id, the van showed the old value until it synced.
 

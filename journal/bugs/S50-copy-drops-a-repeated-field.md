@@ -1,6 +1,6 @@
 # S50. By field, a raw copy dropped a merged edit that its branch showed already
 
-**Found by** a tester of the fix of S47, in which it was a gap. e7d3cb9 passes.
+**Found by** an audit of the fix of S47, in which it was a gap. e7d3cb9 passes.
 
 **How it showed.** Two vans set one field alike, one on a local branch. That van merged the branch and was restored from a raw copy. The other changed the field again, with no conflict.
 

@@ -1,6 +1,6 @@
 # S51. A raw copy brought back a value that its crew had reverted
 
-**Found by** a tester of the fix of S47, which caused it.
+**Found by** an audit of the fix of S47, which caused it.
 
 **How it showed.** A van wrote a value on a local branch and reverted it there, and another van wrote the same. The first merged its branch and was restored from a raw copy.
 After the other write was reverted too, the value was still a side.

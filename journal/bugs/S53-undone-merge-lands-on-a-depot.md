@@ -1,6 +1,6 @@
 # S53. On a depot, a merge was undone and reached mainline all the same
 
-**Found by** a tester. e7d3cb9 has it too.
+**Found by** an audit. e7d3cb9 has it too.
 
 **How it showed.** `undo` ran while a large merge into `main` was being integrated. It exited with 0, and mainline then had the whole merge. The depot took itself for a copy.
 

@@ -1,6 +1,6 @@
 # S54. A depot took a remade branch's commit for a disk image's
 
-**Found by** a tester. The first fix of S41 caused it, and e7d3cb9 passes.
+**Found by** an audit. The first fix of S41 caused it, and e7d3cb9 passes.
 
 **How it showed.** A script made a branch, saved, merged and deleted it, twice within a second. The second commit came in a bundle, and its keys were in conflict with the values that it had replaced.
 

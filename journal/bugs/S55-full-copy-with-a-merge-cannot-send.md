@@ -1,6 +1,6 @@
 # S55. A copy on a full disk could send nothing if it had saves on top of an unsent merge
 
-**Found by** a tester. It is a gap in the fix of [N32](N32-moved-van-cannot-send-its-work.md).
+**Found by** an audit. It is a gap in the fix of [N32](N32-moved-van-cannot-send-its-work.md).
 
 **How it showed.** A van merged a local branch, saved photos, and was moved to a disk with less free room than those took. Every `sync` and bundle failed with a full disk.
 

@@ -13,5 +13,5 @@ That was dropped as no change. The depot then made that side otherwise, so the r
 
 **Cost.** One small commit for such a save.
 
-**The fix caused a bug.** A tester found that `--overwrite` of an untouched export then claimed the other crew's side, which outlived its revert. A row that is unedited and repeats the
+**The fix caused a bug.** An audit found that `--overwrite` of an untouched export then claimed the other crew's side, which outlived its revert. A row that is unedited and repeats the
 provisional value now restates nothing: see `an_untouched_export_of_such_a_side_claims_nothing_even_if_it_overwrites`.

@@ -1,6 +1,6 @@
 # S59. A value that a depot keeps beside a disk image's commit outlives its crew's correction
 
-**Found by** a tester of the outside check, at seed 72010. `e7d3cb9` does not show it, so it came with the check of images' bundles ([S41](S41-image-sends-old-saves-by-bundle.md)), whose bug overwrote work with no conflict.
+**Found by** an audit of the outside check, at seed 72010. `e7d3cb9` does not show it, so it came with the check of images' bundles ([S41](S41-image-sends-old-saves-by-bundle.md)), whose bug overwrote work with no conflict.
 
 **How it showed.** A crew saves `first`, syncs, and saves `corrected`. Before it syncs again, the depot takes a disk image's commit to that key. The sides are then `corrected`, the image's value and `first`.
 

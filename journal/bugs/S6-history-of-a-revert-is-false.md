@@ -1,6 +1,6 @@
 # S6. History gave values that mainline never had
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** After A, B, C and reverts of B and then C, `get` gave A. `history`, `show`, a watch and a read at the revert gave B.
 

@@ -1,6 +1,6 @@
 # S60. A save on a disk image that has not been noticed replaces nothing
 
-**Found by** a tester of the outside check. It explains the breaches of `no_stale_reads` at seeds 72002, 72006, 72010 and 72011.
+**Found by** an audit of the outside check. It explains the breaches of `no_stale_reads` at seeds 72002, 72006, 72010 and 72011.
 
 **How it showed.** An image is restored, and its crew saves `new` before the first sync. The key ends as a conflict of `new` and `old`.
 

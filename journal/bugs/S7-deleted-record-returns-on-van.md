@@ -1,6 +1,6 @@
 # S7. A deleted record came back on its crew's branch
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** By field, a crew created a record, edited it, sent both, and deleted it. The depot's reply brought it back until the next sync.
 
@@ -12,5 +12,5 @@
 
 **Cost.** None measured. Only the view of a van changes.
 
-**Also.** A tester found that rewinding one side of a conflict never restored what that side had replaced, which hid the crew's own put-back.
+**Also.** An audit found that rewinding one side of a conflict never restored what that side had replaced, which hid the crew's own put-back.
 It is now restored unless it is the conflict's base: `a_van_shows_the_earlier_save_that_it_put_a_side_back_to`.

@@ -1,6 +1,6 @@
 # S8. Reverting a commit that was never on the branch undid another crew's write
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** A van reverted a local branch's deletion on its crew branch. Another crew had deleted the same key, and that was undone.
 

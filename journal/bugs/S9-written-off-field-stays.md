@@ -1,6 +1,6 @@
 # S9. A written-off thief's field stayed on mainline
 
-**Found by** the review before this round.
+**Found by** an earlier review.
 
 **How it showed.** A stolen depot changed `owner`, and a crew on its mainline edited `use`. After the write-off, mainline had the thief's `owner`, with no conflict and no history.
 

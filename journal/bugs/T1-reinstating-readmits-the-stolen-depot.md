@@ -1,6 +1,6 @@
 # T1: reinstating a van let the stolen depot back in
 
-Found by the review before this round.
+Found by an earlier review.
 
 **How it showed.** A van was out because the revocation of the depot that had admitted it did not list it. `recover --reinstate VAN` undid that revocation.
 

@@ -1,6 +1,6 @@
 # T10: a stolen recovery key outranked its replacement
 
-Found by the review before this round.
+Found by an earlier review.
 
 **How it showed.** A thief ruled with his clock ahead. A van that was told to trust the new key still refused the honest depot.
 

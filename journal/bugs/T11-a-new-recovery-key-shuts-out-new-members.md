@@ -1,6 +1,6 @@
 # T11: after the recovery key was replaced, new vans refused the honest depot
 
-Found by the review before this round.
+Found by an earlier review.
 
 **How it showed.** `clone` exited with 6 at a depot that only the old key's ruling kept in.
 

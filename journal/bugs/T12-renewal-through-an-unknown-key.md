@@ -1,6 +1,6 @@
 # T12: a renewal through a key that the revoker did not know shut out known vans
 
-Found by the review before this round.
+Found by an earlier review.
 
 **How it showed.** A depot changed its key, renewed a van, and was revoked by one that had not heard. The van was refused, though the revocation listed it.
 

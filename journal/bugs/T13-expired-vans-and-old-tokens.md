@@ -1,6 +1,6 @@
 # T13: an expired van still read and wrote, and a restored copy revived its old token
 
-Found by the review before this round.
+Found by an earlier review.
 
 **How it showed.** A depot that refused an expired van's link made it a reply bundle, and merged its new commits from a relay. Separately, restoring a `cp -a`
 copy brought back an HTTP token that had leaked and been replaced.

@@ -1,6 +1,6 @@
 # T14: a restored lone depot admits a revoked van
 
-**Fixed, but for a whole disk that goes back, where [no fix is possible](../what-survives-a-restore.md#what-is-left).** Found by the review before this round.
+**Fixed, but for a whole disk that goes back, where [no fix is possible](../what-survives-a-restore.md#what-is-left).** Found by an earlier review.
 
 **How it showed.** The only depot was backed up, revoked a stolen van, and was restored. If the thief called before any van that had heard of the revocation, he read
 later data and wrote mainline. `status` warned of the restore, but `/health` was healthy.

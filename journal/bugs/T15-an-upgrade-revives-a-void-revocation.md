@@ -1,6 +1,6 @@
 # T15: the upgrade from 0.1 revives a revocation that 0.1 had made void
 
-**Fixed.** Found by a tester.
+**Fixed.** Found by an audit.
 
 **How it showed.** Under 0.1 the founder revoked a stolen junior depot, whose thief revoked the founder in return. 0.1 ignored that by seniority. After the upgrade both
 were out, and every van's `sync` exited with 6. No data was lost.

@@ -1,6 +1,6 @@
 # T16: an honest depot turned a thief's revocation into its own
 
-Found by a tester, in two forms. The fix of T4 caused it.
+Found by an audit, in two forms. The fix of T4 caused it.
 
 **How it showed.** A thief revoked a member's old key, and an honest depot revoked the new one as its heir. That word was firm, so no `status` called it disputed,
 and a depot that was struck in this way could not rule itself back in.

@@ -1,6 +1,6 @@
 # T17: a new recovery key's first ruling let a thief's van back in
 
-Found by a tester. The fix of T10 caused it.
+Found by an audit. The fix of T10 caused it.
 
 **How it showed.** Only the old key's ruling kept a thief's van out, and the new key's first ruling started from nothing.
 

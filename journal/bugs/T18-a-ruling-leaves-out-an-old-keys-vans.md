@@ -1,6 +1,6 @@
 # T18: a ruling left out the vans of its own depot's earlier key
 
-Found by a tester. The fix of T1 caused it.
+Found by an audit. The fix of T1 caused it.
 
 **How it showed.** A thief revoked a depot's retired key, with a list that lacked a van. After that depot's ruling the van was out, and nothing named it.
 

@@ -1,6 +1,6 @@
 # T19: a thief who replaced his depot's key kept his hidden members
 
-Found by a tester.
+Found by an audit.
 
 **How it showed.** `revoke NAME` passed over the depot's first key, as it was out already. Its only revocation was its own retirement, whose list the thief had written.
 

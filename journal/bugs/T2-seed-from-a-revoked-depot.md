@@ -1,6 +1,6 @@
 # T2: a clone took a revoked depot's mainline from its seed
 
-Found by the review before this round.
+Found by an earlier review.
 
 **How it showed.** `clone --seed`, with a bundle or directory that a revoked depot had made, exited with 0 on the thief's mainline.
 

@@ -1,6 +1,6 @@
 # T20: a ruling let in the newer key of a revoked van
 
-Found by a tester.
+Found by an audit.
 
 **How it showed.** The newer key was out with its depot when the van's name was revoked, so it was not taken for an heir. Reinstating the depot let it in.
 

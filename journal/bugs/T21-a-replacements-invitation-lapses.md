@@ -1,6 +1,6 @@
 # T21: hearing of an heir made the replacement's invitation lapse
 
-Found by a tester.
+Found by an audit.
 
 **How it showed.** A van was revoked and its replacement invited. Word of the van's newer key, and of that key's revocation, then voided the invitation.
 

@@ -1,6 +1,6 @@
 # T22: a stolen van stays in if the depot that gave it its new key is lost
 
-**Fixed.** Found by a tester.
+**Fixed.** Found by an audit.
 
 **How it showed.** A van took a new key at a depot that was then lost, or restored, before any other had heard. The van was stolen, and its name was revoked. When the thief
 called, he was taken for the van's replacement.

@@ -1,6 +1,6 @@
 # T23: a depot that replaced a namesake under 0.1 takes itself for restored
 
-**Fixed for a depot, and open for a van.** Found by a tester.
+**Fixed for a depot, and open for a van.** Found by an audit.
 
 **How it showed.** After the upgrade, a late commit by the earlier depot of that name arrived. The new one voided its invitations and its token. Nothing was lost.
 

@@ -1,6 +1,6 @@
 # T24: a revoked carrier's last bundle drops other members' commits
 
-**No loss, and its fix is undone.** A tester suspected it, and an experiment showed it.
+**No loss, and its fix is undone.** An audit suspected it, and an experiment showed it.
 
 **How it showed.** A van carried a neighbour's day and was revoked. The depot refused its last bundle, kept the van's own commits as barred, and dropped the neighbour's without a word.
 

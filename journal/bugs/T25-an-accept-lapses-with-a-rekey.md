@@ -1,6 +1,6 @@
 # T25: an `accept` lapses when its depot takes a new key
 
-**Fixed.** A tester suspected it, and an experiment showed it.
+**Fixed.** An audit suspected it, and an experiment showed it.
 
 **How it showed.** An operator accepted a barred commit that could not merge yet. The depot took a new key, and the commit was barred again. Nothing was lost.
 

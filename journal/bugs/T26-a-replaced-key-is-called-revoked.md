@@ -1,6 +1,6 @@
 # T26: a bundle that a replaced key signed is refused with the wrong advice
 
-**Fixed.** A tester suspected it, and an experiment showed it.
+**Fixed.** An audit suspected it, and an experiment showed it.
 
 **How it showed.** After a van's or a depot's `rekey`, an earlier bundle was refused with "NAME has been revoked", and the advice to get an invitation and a new key. The member was in good
 standing. `--reply-to` said the same.

@@ -1,6 +1,6 @@
 # T27: members that a thief admitted stay in, unnamed, if the fleet had heard of them
 
-**They are now named, and no rule can shut out just those.** A tester suspected it, and an experiment showed it.
+**They are now named, and no rule can shut out just those.** An audit suspected it, and an experiment showed it.
 
 **How it showed.** A stolen depot admitted a van, and synced. After `revoke` and `recover` the van still synced, and neither command mentioned it. The manual said to look
 through `members`, where a thief's van under an honest van's name is easy to miss.

@@ -1,6 +1,6 @@
 # T28: a replacement that takes a new key at a restored depot is revoked for it
 
-**Fixed.** Found by a tester. The fix for T4 had caused it.
+**Fixed.** Found by an audit. The fix for T4 had caused it.
 
 **How it showed.** A van was replaced, the depot was restored from before that, and the new van's first contact was `rekey`. That exited with 6, and so did every later `sync`. Nothing was lost.
 

@@ -1,6 +1,6 @@
 # T29: a new key adopts the commit of the stolen van that its van replaced
 
-**Fixed.** Found by a tester, by reading.
+**Fixed.** Found by an audit, by reading.
 
 **How it showed.** A replacement merged a neighbour's branch that was built on the stolen van's commit, and then took a new key. The thief's commit merged with no `accept`.
 

@@ -1,6 +1,6 @@
 # T3: a revoked van came back on an earlier invitation
 
-Found by the review before this round.
+Found by an earlier review.
 
 **How it showed.** A van held an invitation for a new key. It was revoked at another depot, or by key, and the invitation still worked.
 

@@ -1,6 +1,6 @@
 # T30: `rekey` is refused while an app is saving
 
-**Fixed.** Found by a tester.
+**Fixed.** Found by an audit.
 
 **How it showed.** Beside two loops of saves, 7 of 8 tries said that the branch was being written. Nothing was lost.
 

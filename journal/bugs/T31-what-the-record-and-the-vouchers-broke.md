@@ -1,6 +1,6 @@
 # T31: what the record of revocations, the hold and the vouchers broke
 
-Found by a tester of the fixes for T14 and T22, and the last by the crew model. Nothing was lost.
+Found by an audit of the fixes for T14 and T22, and the last by the crew model. Nothing was lost.
 
 | How it showed | Cause | Fix |
 |---|---|---|
@@ -18,4 +18,4 @@ Found by a tester of the fixes for T14 and T22, and the last by the crew model. 
 What this left open became [T32](T32-a-stolen-depot-stays-in.md), [T33](T33-drill-then-rekey.md) and [T34](T34-unaware-depot-ends-the-hold.md).
 
 **Tests.** `a_restored_depot_forgets_no_revocation.rs`, `an_heir_stays_out_without_its_depot.rs`, and `disputes.rs` in `crates/trust`. The van on e7d3cb9 and the renamed folder were checked
-only by the tester's scripts.
+only by the audit's scripts.

@@ -15,7 +15,7 @@ later ruled at depot 1, and let depot 0 back in. The thief was a member everywhe
 1. A ruling lists the rulings that its depot had heard of. Its shield does not hold against a revocation that some other ruling upheld. So the clocks still choose between two rulings, but cannot let a key in.
 2. A ruling cancels a revocation that was only held off if its signer is ruled out by key, and stays so. Any other counts again, unless the new ruling names its member.
 
-A tester found that the new ruling still judged grants under the old shield, and so kept a key or a van that the thief had granted meanwhile. It now judges them with those revocations in force
+An audit found that the new ruling still judged grants under the old shield, and so kept a key or a van that the thief had granted meanwhile. It now judges them with those revocations in force
 (`nor_does_it_keep_the_keys_that_the_thief_granted_behind_the_shield`).
 
 `larch recover` also takes a second, so that two runs in turn do not tie.

@@ -1,6 +1,6 @@
 # T33. After a rehearsed restore, the real depot's next `rekey` shuts it out
 
-**Fixed.** Found by a tester of the fixes. The record of revocations caused it, and the first repair, in T31, was incomplete.
+**Fixed.** Found by an audit of the fixes. The record of revocations caused it, and the first repair, in T31, was incomplete.
 
 **How it showed.** A backup was tried at the depot's path with `rekey`, and never served. The real depot was put back. After its own next `rekey` both of its keys were revoked, and no van could sync.
 No data was lost.
@@ -10,7 +10,7 @@ and it kept neither that key nor the later vans. By reading, a trial's `recover`
 
 **Fix.** The record is there to keep others out. It gives back no retirement of the depot's own name, and a ruling only together with a revocation, or if it has out a key that is in.
 
-**Our first rule** gave a ruling back only with a revocation that it undid. A tester showed that a restore then dropped the ruling which had ended a stolen depot's shield, and let him in.
+**Our first rule** gave a ruling back only with a revocation that it undid. An audit showed that a restore then dropped the ruling which had ended a stolen depot's shield, and let him in.
 `and_so_does_one_that_ended_a_stolen_depots_shield` covers that.
 
 **Rejected:** marking each fact with the life that wrote it. A depot that is put back after a real restore must still take that restore's revocations.

@@ -1,6 +1,6 @@
 # T34. A depot that never heard of a revocation ends the hold, and the revoked van writes to mainline
 
-**Fixed.** Found by a tester of the fixes. e7d3cb9 has it too, as it has no hold.
+**Fixed.** Found by an audit of the fixes. e7d3cb9 has it too, as it has no hold.
 
 **How it showed.** A van was revoked while the second depot was off line. The first depot was restored on a new disk, and the honest second depot called it, which ended the hold.
 The revoked van then synced, and its write merged.
@@ -11,7 +11,7 @@ and a stolen van if only later vans had heard. The list of awaited vans also nev
 **Fix.** Only the operator ends a hold, and it holds depots off as well as vans. The lists of vans that had called or been invited are gone, and so is a field of the greeting.
 [What survives a restore](../what-survives-a-restore.md) has the argument and the cost.
 
-A tester then found two faults in the manual's steps, which are rewritten. Letting the fleet call first lets a stolen depot tell of its thief's vans, as in [T27](T27-a-thiefs-known-admissions-stay-in.md).
+An audit then found two faults in the manual's steps, which are rewritten. Letting the fleet call first lets a stolen depot tell of its thief's vans, as in [T27](T27-a-thiefs-known-admissions-stay-in.md).
 And `rekey` does not shut out a forgotten van that another depot admitted. `status` also now names the hold on a copy that nothing has written to.
 
 **Our wrong guess** was that listing the case under the manual's limits would do.

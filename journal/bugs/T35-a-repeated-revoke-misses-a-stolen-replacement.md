@@ -1,6 +1,6 @@
 # T35: a repeated `revoke` missed a stolen replacement
 
-Found by a tester of the operator's tools.
+Found by an audit of the operator's tools.
 
 **How it showed.** A van was revoked and replaced, and the replacement was stolen and revoked. The depot was restored on a new disk from before
 both. The operator repeated `revoke NAME` and confirmed the members. The stolen replacement called first, and its write was merged.
@@ -12,7 +12,7 @@ voucher counted for both. The repeat could also be the very same signed fact.
 that its depot has not heard of, unless a voucher names that very revocation.
 
 **What it costs.** The repeat also shuts out an honest replacement that has not called since the restore. It keeps its work, and needs a new key. The
-same tester found two cases in which the exception had failed to spare it: a first `revoke` at another depot, and a van that had taken a new key.
+same audit found two cases in which the exception had failed to spare it: a first `revoke` at another depot, and a van that had taken a new key.
 Widening it would have widened the hole. The honest and the stolen replacement show the depot the same facts, since a thief withholds his own revocation, so
 no rule can admit one and refuse the other. Doubt keeps a key out, and the manual now says so.
 

@@ -1,6 +1,6 @@
 # T36: a ruling made vans of e7d3cb9 refuse their depot
 
-Found by a tester of the operator's tools. The fixes to rulings caused it.
+Found by an audit of the operator's tools. The fixes to rulings caused it.
 
 **How it showed.** The only depot was stolen, and the thief ran `rekey`. The operator restored it, took a new key and ruled. After a van had
 brought the thief's facts, the next ruling made every van of e7d3cb9 exit with 6.
@@ -13,4 +13,4 @@ enforces a final revocation whatever the ruling keeps.
 **What it costs.** Nothing here. A replica of e7d3cb9 still refuses a member that a ruling has reinstated while a *revocation* of the depot that
 admitted it stands. e7d3cb9 could express that only by letting the revoked depot back in. Upgrading the replica ends it, and the changelog says so.
 
-**Tests.** The one in `trust/src/roster/settling.rs`, which fails without the fix. The tester's script, with vans of a real e7d3cb9, passes.
+**Tests.** The one in `trust/src/roster/settling.rs`, which fails without the fix. The audit's script, with vans of a real e7d3cb9, passes.

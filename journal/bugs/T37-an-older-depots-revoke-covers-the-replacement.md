@@ -1,6 +1,6 @@
 # T37: an older depot's `revoke` shuts out the replacement
 
-Found by a tester of the operator's tools. **The behaviour stays, and the upgrade guide was wrong.**
+Found by an audit of the operator's tools. **The behaviour stays, and the upgrade guide was wrong.**
 
 **How it showed.** In a fleet that was half on 0.1, a van was revoked in both halves, as the guide says, and replaced at the upgraded depot. When the halves met,
 the replacement was revoked. The same happens if an older depot revokes, by key, a van that `--keep-old-key` has replaced.

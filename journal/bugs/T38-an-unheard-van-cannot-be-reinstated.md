@@ -1,6 +1,6 @@
 # T38: the manual offered `--reinstate` for a van that no depot knows
 
-Found by a tester of the operator's tools. e7d3cb9 has it too.
+Found by an audit of the operator's tools. e7d3cb9 has it too.
 
 **How it showed.** A depot admitted a van and was lost. The other depot revoked it. `recover --reinstate` for the van, which the manual offered, exited with 3.
 

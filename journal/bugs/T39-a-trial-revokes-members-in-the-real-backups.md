@@ -1,6 +1,6 @@
 # T39. A `revoke` in a rehearsal is written into the real backups
 
-**Fixed.** Found by a tester of restores. The fix for T14 caused it.
+**Fixed.** Found by an audit of restores. The fix for T14 caused it.
 
 **How it showed.** A backup was copied to another directory, and a van and a depot were revoked there for practice. When the real depot was later restored, from that backup or an earlier one, it shut both out.
 

@@ -1,6 +1,6 @@
 # T4: revoking a name missed its newer key
 
-Found by the review before this round.
+Found by an earlier review.
 
 **How it showed.** A van took a new key at one depot, and was revoked by name at another that had not heard. It went on writing.
 

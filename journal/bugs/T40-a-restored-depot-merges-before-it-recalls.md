@@ -1,6 +1,6 @@
 # T40. A restored depot merges a revoked van's commit before it is served
 
-**Fixed.** Found by a tester of restores. e7d3cb9 has it too.
+**Fixed.** Found by an audit of restores. e7d3cb9 has it too.
 
 **How it showed.** A backup held a van's commit that waited for a lost one. The van was revoked, and the depot restored on the same disk. `integrate --write-off`, run before `serve`, merged the commit.
 

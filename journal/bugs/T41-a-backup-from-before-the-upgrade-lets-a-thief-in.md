@@ -1,6 +1,6 @@
 # T41. A backup from before the upgrade restores with no hold
 
-**Fixed, but for a copy that was made under 0.1, which is a stated limit.** Found by a tester of restores. e7d3cb9 has it too.
+**Fixed, but for a copy that was made under 0.1, which is a stated limit.** Found by an audit of restores. e7d3cb9 has it too.
 
 **How it showed.** A depot was backed up by an earlier release, and upgraded. It revoked a van, and lost its disk. The backup was restored on a new one, and the revoked van synced at once.
 

@@ -1,6 +1,6 @@
 # T42. For a week after a restore, a mainline did not show a depot that it was rolled back
 
-**Fixed.** Found by a tester of the fix for [S34](S34-second-rollback-goes-unnoticed.md). e7d3cb9 notices no rollback by a mainline.
+**Fixed.** Found by an audit of the fix for [S34](S34-second-rollback-goes-unnoticed.md). e7d3cb9 notices no rollback by a mainline.
 
 **How it showed.** A restored depot cancelled an invitation and replaced its token. Within the week its files went back to a snapshot, in place. A van showed it a later mainline of its own, and it kept both.
 

@@ -1,6 +1,6 @@
 # T43: a trial's ruling counts at the real depot
 
-**Fixed.** Found by a tester of the fixes. The last repair to [T33](T33-drill-then-rekey.md) widened it.
+**Fixed.** Found by an audit of the fixes. The last repair to [T33](T33-drill-then-rekey.md) widened it.
 
 **How it showed.** A backup was tried out at its depot's own path, against the manual's advice, and `recover` was run there. The real depot was put back, and took that ruling.
 A stolen van that the trial had reinstated was a member again. A van that the real depot had reinstated since the backup was out again.

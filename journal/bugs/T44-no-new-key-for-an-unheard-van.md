@@ -1,6 +1,6 @@
 # T44. `invite --rekey` refused a van that the depot had not heard of
 
-**Fixed.** Found by a tester of the fix for [T38](T38-an-unheard-van-cannot-be-reinstated.md).
+**Fixed.** Found by an audit of the fix for [T38](T38-an-unheard-van-cannot-be-reinstated.md).
 
 **How it showed.** A depot admitted a van and was lost, and the other depot revoked it. The manual's only remedy for the van is a new key, and its first step exited with 3.
 

@@ -1,6 +1,6 @@
 # T45. A depot that was restored with its old key was told only to run `recover`
 
-**The advice is fixed. `recover` alone still says "Settled" there.** Found by a tester of restores. e7d3cb9 has it too.
+**The advice is fixed. `recover` alone still says "Settled" there.** Found by an audit of restores. e7d3cb9 has it too.
 
 **How it showed.** A lone depot took a new key, and was restored from a backup with the old one. Its vans refused it, and `status` offered `recover`. That succeeded and changed nothing. No work was lost.
 

@@ -2,7 +2,7 @@
 
 **Open.** It costs a `members --confirm`, and lets nobody in.
 
-**Found by** a tester of the fix for [T43](T43-a-trials-ruling-counts-at-the-real-depot.md), which caused it. That bug could let a thief in, so its fix stays.
+**Found by** an audit of the fix for [T43](T43-a-trials-ruling-counts-at-the-real-depot.md), which caused it. That bug could let a thief in, so its fix stays.
 
 **How it shows.** A depot rules after its backup. The backup is served as a trial in another directory, and later restored there in earnest. It then serves nobody, although the original's record is whole.
 

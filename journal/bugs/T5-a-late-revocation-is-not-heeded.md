@@ -1,6 +1,6 @@
 # T5: retiring a depot, or a ruling, let a stolen van back in
 
-Found by the review before this round.
+Found by an earlier review.
 
 **How it showed.** A depot revoked a van and was then retired or ruled out by one that had not heard. The van was in. Recovering in two steps did the same.
 

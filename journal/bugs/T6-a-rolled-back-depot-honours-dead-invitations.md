@@ -1,6 +1,6 @@
 # T6: a depot that had gone back in time honoured dead invitations
 
-Found by the review before this round.
+Found by an earlier review.
 
 **How it showed.** After `salvage`, or a snapshot rolled back in place, used and cancelled invitations worked again, and nothing warned of lost revocations.
 

@@ -1,6 +1,6 @@
 # T7: silent connections kept every van out
 
-Found by the review before this round.
+Found by an earlier review.
 
 **How it showed.** 1,100 TCP connections that sent nothing made every `sync` time out.
 

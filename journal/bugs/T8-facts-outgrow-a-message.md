@@ -1,6 +1,6 @@
 # T8: facts about members outgrew a message
 
-Found by the review before this round.
+Found by an earlier review.
 
 **How it showed.** After 132 changes of key by vans with long histories, joining, bundles and absent vans failed for good. One rogue van could do it with two facts.
 

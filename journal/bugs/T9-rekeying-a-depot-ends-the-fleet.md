@@ -1,6 +1,6 @@
 # T9: a depot's 33rd key shut the fleet out
 
-Found by the review before this round.
+Found by an earlier review.
 
 **How it showed.** The 33rd `rekey` succeeded, and left a depot that could admit and renew nobody. A failed renewal failed the link. Other depots took on the long chain when it renewed them.
 
