@@ -4,7 +4,7 @@ An oracle is never loosened to pass, so each change is judged by a model that di
 unless a run is named. One model judged the changes up to `27f49c3`, and another those since, with no test run.
 
 A check is compared with `e7d3cb9` if it existed then, and otherwise with `27f49c3`. The turmoil rules are new to `checks/`, and were compared
-with the outside check that they came from. The checks that were made strict again before `27f49c3` have had no second reader since.
+with the outside check that they came from. The checks that were made strict again before `27f49c3` have had no second reading since.
 
 ## Looser, and not justified
 
@@ -22,7 +22,7 @@ Each of these allows more than its reason calls for, or was changed when the pro
 | Check | What it could hide | Now |
 |---|---|---|
 | `a_cursor_at_a_sound_version_outlasts_a_rescue_or_a_repair` and the two tests of [A44](bugs/A44-a-deleted-tag-stops-backups.md) expected `verify` to pass on damage to deleted or undone work | A disk that spoils data while `verify` exits with 0, against promise 123. The repair no longer met that damage | `verify` must report it, and the repair runs on a disk that was not verified |
-| A van that is linked to a lone depot is unsettled while it says that it awaits second copies. It was changed after seed 143 failed on a link of 20 kB/s, and found [C36](bugs/C36-room-returns-and-no-copy-is-taken.md) | Copies that are slow or fetched again and again, on any link: they had the 900 s of `Converges`, in place of the 168 s of `GoesQuiet` | They have 168 s once all else has settled, unless the van's link to its depot is under 2 Mbit/s. No second reader yet |
+| A van that is linked to a lone depot is unsettled while it says that it awaits second copies. It was changed after seed 143 failed on a link of 20 kB/s, and found [C36](bugs/C36-room-returns-and-no-copy-is-taken.md) | Copies that are slow or fetched again and again, on any link: they had the 900 s of `Converges`, in place of the 168 s of `GoesQuiet` | They have 168 s once all else has settled, unless the van's link to its depot is under 2 Mbit/s. No second reading yet |
 | Simulator: a save to a provisional key, and any pick or import on a branch that had one, was unpredicted | A lost or wrong write | They are predicted. A restating commit may join only a value that was asked for and shown, and some pending commit must hold that value |
 | Simulator: an image's correcting commits were unpredicted, on the word of their message | Withdrawing writes and joining none | The joins must be of the stale commit's values, the withdrawal of the same keys, and the author must have another commit of that height |
 | Crew model: a depot could refuse a revert while it had any unsealed save | A wrong refusal | After a refusal the saves are committed, and the commit must then be taken back already |
@@ -75,8 +75,8 @@ Those runs gained 30 rounds of three unreadable bytes, and a round with only sin
 
 | Change | Verdict |
 |---|---|
-| `ChangesAreKept` excuses a dropped commit that two depots had only on a replica that keeps no changes | Stricter. No second reader yet |
-| The tests of the hour of a shortage step the clock apart from the time that passes, and `a_clock_that_is_set_back_starts_that_hour_again` is one case of `no_step_of_the_clock_shortens_that_hour_or_lengthens_it` | As strict: the copy stays for 59 minutes, and goes at 60. No second reader yet |
+| `ChangesAreKept` excuses a dropped commit that two depots had only on a replica that keeps no changes | Stricter. No second reading yet |
+| The tests of the hour of a shortage step the clock apart from the time that passes, and `a_clock_that_is_set_back_starts_that_hour_again` is one case of `no_step_of_the_clock_shortens_that_hour_or_lengthens_it` | As strict: the copy stays for 59 minutes, and goes at 60. No second reading yet |
 | Crew model: a save is not booked to an empty report that reached the branch with it | As strict. The old reading named the wrong commit (seed 60001153) |
 | Crew model: a table's edited cell restates the record that reads give | As strict. It names another side as the one that must survive |
 | Crew model: a reverted creation does not stay for an edit that rests on it only by way of written-off commits | As strict, for the opposite end in that case. A test of the oracle allows exactly one end each way (seed 52000331) |
@@ -183,7 +183,7 @@ That the lost run had this cause is an inference. A report now prints the writes
 
 ## The crew model's oracle around doubts and imports
 
-These changes were made with the fixes, and they have had no second reader.
+These changes were made with the fixes, and they have had no second reading.
 
 | Change | Verdict |
 |---|---|
