@@ -66,6 +66,9 @@ fn a_deletion_outlasts_being_saved_again_where_the_key_is_absent() {
 #[test]
 fn a_revert_is_saved_again_as_a_revert() {
     ends_with_no_needless_side("v1 put b; v1 sync d1; t1 slip d2 b");
+    ends_with_no_needless_side(
+        "t2 put a; t3 put a; t2 sync d1; t3 sync d2; t2 round d2; t2 slip d2 a; t2 round d1",
+    );
     ends_with_no_needless_side("t3 put a; t2 put a; t3 sync d2; t2 sync d1; t3 slip d1 a; t3 sync d2");
 }
 

@@ -83,10 +83,14 @@ pub fn withdraw_repeats(device: &Replica, branch: &Locked) -> Result<()> {
                 of_stand_in = withdraw(of_stand_in, held.id, repeated)?;
             }
         }
-        // The crew may have taken the edit back by a commit that names only the stand-in, or that cannot merge.
+        // The crew may have taken the edit back by a commit that names only a stand-in, or that cannot merge.
+        let mut line = vec![original];
+        while let Some(StandIn(Some(next))) = STAND_INS.get(session, &line[line.len() - 1])? {
+            line.push(next);
+        }
         for &(id, marks) in &withdrawals {
             let is_merged = ledger.has_merged(session, id)?;
-            let is_a_copy = |it: &CommitId| Some(*it) == stand_in || *it == original && !is_merged;
+            let is_a_copy = |it: &CommitId| line[1..].contains(it) || *it == original && !is_merged;
             let keys = marks.range(session, KeyRange::ALL).filter_map_ok(|(key, mark)| {
                 Mark::read(&mark).targets().iter().any(is_a_copy).then_some(key)
             });
