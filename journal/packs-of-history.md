@@ -50,10 +50,39 @@ From a depot that ran 0.2, 2,100 such commits took 1.5 s, or 700 µs each.
 - **The first timings of a clone were not the clone's.** The server had just started, and was joining the steps that the benchmark had left. The test program also lacked the allocator that `larch` has.
 - **Sizes on the disk hid the gain.** A collection leaves up to a fifth of a store dead, so the benchmark now counts live bytes.
 - **Making a commit again is not cheap.** It takes 70 to 260 µs with the system's allocator, and no one function has much of that. A clone does it four times for each commit: to send, to check, and for each of two indexes.
-  Doing all of those in one pass is the next thing to try.
+  The next section removed three of those.
+
+## Making each commit once
+
+The source now sends packed bytes as they are. The index of twins reads only headers, the tiers take keys straight from the packed entries, and a clone's tiers start 16 times as large.
+The new depot still makes each commit once, to check its id, and does so while it writes the batch before.
+
+The two builds cloned one depot of 103,000 commits side by side, three times, on 4 overloaded cores. The parts are from a profile of the third:
+
+| | Before | After |
+|---|--:|--:|
+| Mainline and the batches | 13 s | 11 s |
+| The first load, of 400,000 keys | 27 s | 32 s |
+| Indexing | 9 s | 3 s |
+| In all | 55, 40 and 49 s | 52, 39 and 46 s |
+| Processor time of both ends | 64, 61 and 60 s | 63, 61 and 62 s |
+
+So only indexing gained clearly, and the whole is within the noise. From 300,000 commits to 3 million, each costs 100 µs. An earlier run under other load gave 150, and the aim is 10.
+
+- **The guess that trees were most of a batch's cost was wrong.** No function has a tenth of it. Each commit is decompressed from a leaf, compressed for the link, decompressed, checked, hashed and compressed into a leaf again.
+  Only copying stored leaves as they are could come near 10 µs. The transfer of trees does not do that: it sends entries through the delta codec.
+- **The first load is most of a small clone.** It is fetched by comparing it with mainline, which uses the strong codec for every key that has changed since. That follows the data, and not the commits.
+  Fetching it whole would be quicker on a LAN, but would store it twice where little has changed, so it was left.
+
+## A key that every van writes
+
+Each commit that settles a conflict has the whole conflict as its old state: 19.7 KB with 2,000 writers. Such a commit is too large to pack. The commits of one round of packing that have equal
+trees of old conflicts now share one, which leaves 980 bytes a write and needs no new format. Commits that settle different sets of keys still share nothing.
 
 ## Not built
 
 - **Serving before all of history is here.** Any withdrawal or late commit may need a key's oldest writer, and the index of twins needs every header. A merge that lacks one fails
   as a whole step, so commits would have to be put off one by one. That changes what a depot may merge, and needs the crew model first.
+  Custody is the harder part. A depot that announces a mainline counts as a copy of all its commits, for other depots' word that two have them and for vans' receipts, and a depot of 0.2 cannot be told otherwise.
+  Nor is recent history little: a night's commits rest on the last night's mainline, so merging them needs a whole day's index.
 - **Leaving out old values.** They are most of a packed commit. Each is the new value of an earlier commit, but finding it would make one read depend on a chain of others.
