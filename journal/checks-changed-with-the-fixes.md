@@ -236,3 +236,17 @@ The operator now asks for a new invitation, but only after that very refusal, an
 In one `fleet`, a depot's server was killed, and its `sync` with a second depot exited with 11. Its next, with the third, succeeded. Commits can overtake their parents,
 so the kill most likely left it two commits whose parent only the third depot had. That is an inference, since the record had no `status`.
 The rule allowed 11 only after a restore. In `fleet` it now also allows it between depots, and the scenario then claims that the depot lacks nothing which its peer had before the sync.
+
+## A save that only a raw copy kept
+
+One `turmoil-of-depots` broke `nothing_comes_back`. A depot had saved a key 0.8 s before a raw copy, and was cut off from the other depots. All three were then restored, and three commits were written off.
+The copy's unsealed save becomes a side that replaces nothing, as documented. Usually the original's commit survives too and does the replacing, which hid the gap in the rule.
+The rule now lets the replaced values stay if no checkpoint or wait had delivered the save before that restore. The save itself must still show. The cause was read from the report, since the record was not kept.
+
+## A second reading of the last oracles of 0.3
+
+| Change | Verdict |
+|---|---|
+| Crew model: a history may name a state that a lifted doubt had given | Rightly wider. Some mainline must have held it, with the same writers |
+| Crew model: a write may replace the absence under a doubted creation, and a table's `site` is one cell | Wider, only in what may happen, and only around doubts and imports |
+| The tours, `finding`, and the ports of several hosts | As strict, or stricter |

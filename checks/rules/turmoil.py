@@ -101,11 +101,8 @@ def _comebacks(record: Record) -> Iterator[tuple[str, bool]]:
             for write in lineage.writes[register]:
                 if write.end > time or rides_along(checkpoint, register):
                     continue
-                gone = (
-                    seen_by(write, register)
-                    if lineage.is_safe(write) and not write.sent.get("may_join")
-                    else []
-                )
+                may_join = write.sent.get("may_join") or lineage.may_replace_nothing(write, time)
+                gone = seen_by(write, register) if lineage.is_safe(write) and not may_join else []
                 gone += [value_of(write, register)] if lineage.is_withdrawn(write, time) else []
                 for token in gone:
                     if token and token in shown and not lineage.may_return(register, token, time):

@@ -37,8 +37,9 @@ def _accept(fleet: Fleet, depot: Replica) -> None:
         )
 
 
-def _write_off_what_is_lost(operator: Operator, depot: Replica, status: Json) -> None:
-    for commit in {commit for waiting in status["waiting"] for commit in waiting["missing"]}:
+def _write_off_what_is_lost(operator: Operator, depot: Replica, status: Json, lost: set[str]) -> None:
+    for commit in {commit for waiting in status["waiting"] for commit in waiting["missing"]} - lost:
+        lost.add(commit)
         holders = [van.name for van in operator.fleet.vans if van.execute(["show", commit])[0] == "ok"]
         operator.fleet.record.claim(
             f"no van holds {commit}, for which {depot.name} waits", holders, equals=[]
@@ -49,6 +50,7 @@ def _write_off_what_is_lost(operator: Operator, depot: Replica, status: Json) ->
 def _converge(operator: Operator) -> bool:
     """The only help is what the manual prescribes for a lost disk or a replaced key."""
     fleet, began, rekeyed = operator.fleet, time.monotonic(), set[Replica]()
+    lost = set[str]()
     for replica in fleet.replicas:
         replica.serve()
         replica.must("resume")
@@ -72,7 +74,7 @@ def _converge(operator: Operator) -> bool:
             if replica.is_depot and waited > SECONDS_BEFORE_ACCEPTING:
                 _accept(fleet, replica)
             if replica.is_depot and waited > SECONDS_BEFORE_WRITING_OFF and fleet.has_lost_a_disk:
-                _write_off_what_is_lost(operator, replica, status)
+                _write_off_what_is_lost(operator, replica, status, lost)
             # Its depot forgot it in a restore, and then changed keys.
             is_forgotten = fleet.plot.restores_all_depots and not replica.is_depot and status["shut_out"]
             if is_forgotten and waited > SECONDS_BEFORE_REKEYING and replica not in rekeyed:
