@@ -26,6 +26,9 @@ fn init_leaves_a_private_recovery_key_outside_the_replica_and_status_asks_to_mov
     assert!(!larch.path("second").exists());
     larch.ok("init second --recovery-key seconds");
     larch.fails(6, "recover seconds", "does not trust");
+
+    let (_, advice) = larch.exits(0, "recovery create other --replace");
+    assert!(advice.contains("--replace` on every other replica"), "{advice}");
 }
 
 #[test]

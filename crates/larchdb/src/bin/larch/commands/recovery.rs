@@ -51,10 +51,13 @@ pub fn recovery(context: &mut Context, Recovery { action, replace }: Recovery) -
     let text = || key.clone().unwrap_or("This replica trusts no recovery key".into());
     context.out.emit(|| Row::new().with("recovery_key", &key), text)?;
     if let Some(Action::Create { file }) = action.filter(|_| !context.out.json) {
-        context.out.note(format_args!(
-            "move {} to a place that is no server, and run `larch recovery trust KEY` at every other depot",
-            file.display()
-        ));
+        let next = match replace {
+            true => "`larch recovery trust KEY --replace` on every other replica",
+            false => "`larch recovery trust KEY` at every other depot",
+        };
+        context
+            .out
+            .note(format_args!("move {} to a place that is no server, and run {next}", file.display()));
     }
     Ok(())
 }
