@@ -1,8 +1,9 @@
-//! What commits e7d3cb9 and cadec05 stored, every later release opens whole, syncs and applies, to the same roots and ids.
+//! What commit e7d3cb9 and releases 0.2 and 0.3 stored, every later release opens whole, syncs and applies, to the same roots and ids.
 //! Never change the fixtures, nor the texts beside them. The history in each folder shows what they hold.
 #![allow(clippy::unwrap_used)]
 
 mod copies;
+mod release_0_3;
 mod same_place;
 #[path = "../support/mod.rs"]
 mod support;
@@ -47,8 +48,12 @@ fn thaw_in(fleet: &str, environment: impl Fn(&str) -> Environment) -> Thawed {
 }
 
 /// As after an upgrade in place.
+fn in_place(owner: &str) -> Environment {
+    Environment { disk: Arc::new(SamePlace), ..frozen::environment(owner) }
+}
+
 fn thaw(fleet: &str) -> Thawed {
-    thaw_in(fleet, |name| Environment { disk: Arc::new(SamePlace), ..frozen::environment(name) })
+    thaw_in(fleet, in_place)
 }
 
 fn lot(n: usize, owner: &str, used_as: &str) -> Option<String> {
