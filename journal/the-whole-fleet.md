@@ -53,3 +53,11 @@ And its first copies took 13 minutes, at 12 µs of a depot's processor for each 
 
 **The question.** The checked nights above had small areas. Do 2,500 devices with 20,000 to a million keys each get through a night on one depot while 250 more join, and through the loss of that depot?
 They need about 110 GB of memory, so one machine cannot say. Thirteen small ones, with 64 cores in all, can.
+
+**Yes, for time.** All three nights passed the model, and `docs/evidence/capacity.md` has them. Losing the depot added 6 s, since the other one cuts a device's base from a mainline that it has kept.
+The worst devices' bytes still miss their aim. And the night on which 250 joined cost the depot 2,114 s of processor, against 184 s for the next, which is 8 s for each newcomer where a first copy alone takes about 1.5.
+Each device also used five times its usual processor, so we suspect that news of each member wakes all 2,500 links. That is not traced.
+
+## The 800 vans again
+
+**The question.** Both tails of the last run had a cause that has been mended since: N100, and N111 for a dead leader's vans. What is left of 1.26 and 1.34? Sixty vans on one machine are short of cores, and have no 99th percentile.
