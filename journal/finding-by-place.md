@@ -43,13 +43,26 @@ A diff after the night would read two leaves for each edit, which is more than a
 | Find the coordinates of a feature by its first bytes, and scan them for numbers | 9%, 4% and -4% |
 
 Those are three nights each, of 100,000 edits to 5 million keys, on a heavily loaded machine. The second change also took building from 9.1 s to 5.1 s. It is sound because an index needs only a box
-that is wide enough: the search still parses. On an idle machine with 300 million keys, two nights added 7% and 1%. So the aim of 3% is within the noise, and is not shown to be met.
+that is wide enough: the search still parses. On an idle machine with 300 million keys, two nights added 7% and 1%. Two runs differ by more than the aim of 3%, so comparing them cannot show it. Counting samples within one run [can](../docs/evidence/crews-work.md#what-they-add-to-the-night).
 
 Boxes are widened to an eighth of their size, so that most moves of a vertex need no new entry.
 
+## Memory for building
+
+A build took 630 to 750 MB on 32 cores. A scan is cut into parts of 1,024 keys, and each began like a short read, so it left its first leaves and their parents in the cache.
+The scan now reads the two lowest levels past the cache. These are single runs on 20 million keys, with 32 threads on four overloaded cores:
+
+| Index | Before | After |
+|---|---|---|
+| Places | 435 MB, 17 processor seconds | 169 MB, 27 |
+| A field | 780 MB, 52 | 453 MB, 82 |
+
+The later build had no link-time optimisation, and the load differed, so the times do not show what the change costs. Each part does read a parent and a leaf again.
+What is left for a field grows with the threads. On 4 million keys it was 168 MB with 4, and 392 with 32. Having the allocator return pages after 100 ms made that 298, and was not kept.
+
 ## What is left
 
-- In a replica that has just been opened, about half of a search's two dozen reads are the store's footers. That is most of the gap between 1.4 and 3.7 ms.
+- In a replica that has just been opened, about half of a search's two dozen reads are the store's footers. That is most of the gap between 1.4 and 3.7 ms. Each segment costs a read of its trailer, and then one of its rows.
 - A box under random keys reads 24 records for each that it finds.
 - One thread feeds the sort, which is why a field takes four times as long to index as places do.
 

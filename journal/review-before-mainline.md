@@ -26,7 +26,7 @@ A commit names a ledger too, and that vouches for what it lists. Otherwise a van
 - **That let too much through.** In 5 of 4,000 histories of the crew model, part of a wipe was withdrawn and the rest merged uncounted. Such deletions now count if they stand.
 - **Guessing where another depot started afresh.** An acceptance is not passed on, so a depot took any vouched commit that it would have held for an accepted one.
   In 3 of 600 histories that restarted the totals too late, and a further deletion got through. It now does so only for a commit that passes a limit by itself.
-  After an accepted wipe of many small commits, another depot may hold that day's later work until the accepting one has merged it.
+  Depots now also tell each other where totals started afresh: see [R2](bugs/R2-another-depot-does-not-start-the-totals-afresh.md). With that, none of 1,500 histories failed.
 - **Rejecting a revert.** A withdrawal was final, so a rejection could do nothing to one. It now cancels it. A write made in between had not seen the reverted value, so nothing is buried by it, and the two conflict.
 
 With these, none of 4,000 histories failed (`larch-model --review --seeds 4000`). In 111 a withdrawal was rejected, and in 43 one depot accepted what another rejected.
@@ -48,7 +48,7 @@ Whole nights, by `larch-fleet --vans 6 --keys 500000 --edits 2000` (2.4% of the 
 | Off | 3.14, 3.16, 3.30 | 1.65, 1.59, 1.60 |
 | The default | 2.90, 3.22, 3.23 | 1.53, 1.60, 1.65 |
 
-The running bounds are kept even when the policy is off, so their cost is in neither comparison.
+The running bounds are kept even when the policy is off, so their cost is in neither comparison. [A count of samples](../docs/evidence/crews-work.md#what-they-add-to-the-night) includes it.
 
 ## In the simulator
 
@@ -57,6 +57,6 @@ The first run stalled in one seed of 60, through the simulator's own fault: its 
 
 ## Limits
 
-- A commit counts for the date of its last save. A van that seals a month at once can be held. Dividing by the days that it spans would let a real slip through, and a hold loses nothing.
+- A commit counts for the date of its last save. So a van seals its busy days apart: see [R1](bugs/R1-weeks-of-work-count-for-one-date.md).
 - An author that is over a limit costs a scan of the ledger back to its first commit of that day, each time that more of its work merges.
 - A depot keeps bounds for an author's last four dates. A commit of an older date is judged without that date's merged work.

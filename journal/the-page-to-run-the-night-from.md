@@ -28,4 +28,11 @@ The guard on held work is checked just before the decision, and not under its lo
 - A move of a few metres did not show in the drawing of a long parcel. There is now a close-up, and each move is given in words.
 - Each request decoded every stored sighting and sorted the roster. With 3,444 members the overview took 42 ms, on crowded cores. Both are now kept until they change, and it takes 43 ms with 17,181. The two changes were not timed apart.
 
-The run that was to make 20,000 members was paused on the way, and some of its joins then failed. So [the figures](../docs/reference/status-page.md#speed) are for fewer.
+## The first list of a million conflicts
+
+It took 2.2 s, all to count them by author, field and date. The page of 25 and the total need only the tree's ranks.
+Counting in the background was not built, since a depot would pay for it after every large step, whether or not anybody looked.
+Now the counts wait behind a link if over 10,000 conflicts are unread. [The first list](../docs/evidence/crews-work.md#the-status-page) then takes about as long as any other page.
+
+With 20,012 members, the overview, the vans, held work and the conflicts were looked at in Chromium, 1,280 and 390 pixels wide. Nothing overflowed or overlapped.
+One figure was wrong: a device's *To fetch* is a full van's, since a sighting does not say which a member is.

@@ -49,8 +49,18 @@ for a copy that was checked in elsewhere. The notice in a commit names up to 64 
 
 All cores make rows, and one inserts them. The spatial index is packed from the bottom up, and written straight into SQLite's tables. Neither was timed by itself.
 
-[On a heavily loaded machine](../docs/reference/working-copies.md#speed), checking out a million features was 3.8, 1.6 and 2.7 times as fast as ogr2ogr copying them from a GeoPackage, and 3.5 to 9 times as fast as
+On a heavily loaded Xeon, checking out a million features was 3.8, 1.6 and 2.7 times as fast as ogr2ogr copying them from a GeoPackage, and 3.5 to 9 times as fast as
 from GeoJSON. The aim was twice. Checking in 100 edits took 0.27 to 0.35 s there, against an aim of 0.2 s, and 0.10 to 0.14 s on a quiet machine.
 Between the two, SQLite's cache grew from 2 to 64 MiB, since a trace showed it overflowing five times with two syncs each. That was not timed by itself, and the load may explain most of the gain.
 
-A check-in with no triggers takes about three times as long as a checkout, since one core compares every row and builds the layer again. That is the next thing to spread over cores.
+[On four shared cores](../docs/evidence/crews-work.md#working-copies) the aim was missed. With 100,000 features at a load of 45, a checkout was 1.7 to 1.9 times as fast as ogr2ogr.
+
+A check-in with no triggers took about three times as long as a checkout, since one core compared every row and built the layer again. Both now go in batches on all cores.
+The gain is small where it could be measured, and it has not been timed on idle cores. The two builds ran in turn, on four shared cores:
+
+| Features, and load | One core: seconds | Batches: seconds | Processor seconds, before and after |
+|---|---|---|---|
+| A million, up to 270 | 26.4, 31.0, 30.1 | 29.4, 29.1, 24.6 | 26; 33 |
+| 100,000, about 45 | 2.78, 2.28, 2.23 | 2.08, 2.14, 2.23 | 2.3; 3.3 |
+
+A third of its time goes on making each geometry's blob, which it does twice. Keeping the blobs of unedited rows would save half of that.
