@@ -21,6 +21,8 @@ const MOST_KEY_BYTES: usize = 64 << 10;
 const FEWEST_TO_SHARE: usize = 8;
 const FEWEST_BYTES_TO_SHARE: usize = 256 << 10;
 const MOST_THREADS: usize = 4;
+/// The tree shares a longer list among the caller's pool, where this thread could take up a save that waits for it.
+const MOST_TO_LOOK_UP: usize = 1000;
 
 /// How a save ended, or the panic of its guard, which is for its own caller alone.
 pub type Outcome = std::thread::Result<Result<Snapshot>>;
@@ -45,7 +47,9 @@ impl Rewriters {
     /// Gives each save's outcome. One that fails leaves the others alone. They must be all that `edit` does.
     pub fn apply(&self, edit: &mut HeadEdit, saves: &[Save]) -> Vec<Outcome> {
         let keys = saves.iter().flat_map(|save| &save.sorted).map(|edit| edit.key.clone());
-        edit.confine_to(keys.sorted().dedup().collect());
+        if saves.iter().map(|save| save.sorted.len()).sum::<usize>() <= MOST_TO_LOOK_UP {
+            edit.confine_to(keys.sorted().dedup().collect());
+        }
         let mut outcomes = Vec::with_capacity(saves.len());
         // A guard is most likely to hold before the other saves are made.
         let (mut rest, guarded): (Vec<_>, Vec<_>) =

@@ -138,10 +138,12 @@ fn saves_from_a_pool_of_the_callers_never_wait_for_themselves() {
     for keys in [1, 100] {
         let (_dir, branch) = branch();
         let pool = rayon::ThreadPoolBuilder::new().num_threads(32).build().unwrap();
-        let edits = |save: u64| (0..keys).map(move |key| Edit::put(format!("{key:04}/{save:04}"), "new"));
-        let save = |number: u32| branch.save(edits(number.into())).map(drop);
-        pool.install(|| (0..1000).into_par_iter().with_max_len(1).try_for_each(save)).unwrap();
-        assert_eq!(branch.snapshot().unwrap().len(), 2 + 1000 * keys);
+        for value in ["new", "corrected"] {
+            let edits = |save: u64| (0..keys).map(move |key| Edit::put(format!("{key:04}/{save:04}"), value));
+            let save = |number: u32| branch.save(edits(number.into())).map(drop);
+            pool.install(|| (0..1000).into_par_iter().with_max_len(1).try_for_each(save)).unwrap();
+            assert_eq!(branch.snapshot().unwrap().len(), 2 + 1000 * keys);
+        }
     }
 }
 
