@@ -12,6 +12,8 @@ pub struct Keys {
     pub spent: BTreeSet<PublicKey>,
     /// Keys that a depot revoked, and that a ruling may bring back.
     pub revoked: BTreeSet<PublicKey>,
+    /// Those of them that an earlier revocation of their name covered as soon as they were made.
+    pub covered: BTreeSet<PublicKey>,
     /// For each name, the keys that were revoked under it, each with the key of the depot that did it.
     pub revoked_as: BTreeMap<String, Vec<(PublicKey, PublicKey)>>,
     /// Whether anybody has used the recovery key.

@@ -280,19 +280,28 @@ impl Witness {
         let has_every_line = self.oracle.writers(key.as_bytes(), commits.iter()).len() == writes.len();
         // It may still change what a later write leaves, so states are compared by their writers and not by their lines.
         let log: Vec<_> = mainline.log()?.map_ok(|it| it.id).try_collect()?;
-        let up_to = |line: usize| {
+        let up_to = |oracle: &Oracle, line: usize| {
             let earlier = log.iter().skip_while(|id| line > 0 && **id != writes[line].entry.id);
-            (key, self.oracle.writers(key.as_bytes(), earlier))
+            (key, oracle.writers(key.as_bytes(), earlier))
         };
-        self.held_after.entry(up_to(0)).or_default().push(held.clone());
+        self.held_after.entry(up_to(&self.oracle, 0)).or_default().push(held.clone());
         depot.has_ended_with.extend(has_every_line.then_some((key, writes[0].entry.id)));
         for (line, write) in writes.iter().enumerate().filter(|(_, it)| !it.is_provisional) {
             let is_last_of_step =
                 write.merged.is_some() || depot.has_ended_with.contains(&(key, write.entry.id));
-            if let Some(seen) = self.held_after.get(&up_to(line)).filter(|_| is_last_of_step) {
+            if let Some(seen) =
+                self.held_after.get(&up_to(&self.oracle, line)).filter(|_| is_last_of_step).cloned()
+            {
                 let told = after(write);
+                // A depot can pass through a mainline in the middle of a sync.
+                if let Some(taken) = write.entry.taken.filter(|_| !seen.contains(&told))
+                    && let Ok(passed) = depot.replica.snapshot(&taken.mainline.to_string())
+                {
+                    self.judge_mainline(&passed)?;
+                }
                 let detail = || format!("the history of {key} says {told} where mainline held {}", seen[0]);
-                let was_held = seen.contains(&told) || self.was_held_in_doubt(up_to(line), commits, &told);
+                let was_held =
+                    seen.contains(&told) || self.was_held_in_doubt(up_to(&self.oracle, line), commits, &told);
                 Fault::FalseHistory.unless(was_held, detail)?;
             }
         }

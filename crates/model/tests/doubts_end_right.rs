@@ -42,6 +42,8 @@ fn so_it_does_a_doubted_record_that_was_made_over_a_text() {
 fn history_keeps_a_conflict_that_a_doubt_made_for_a_while() {
     let undone = "v1 set j B; v1 send d2; v2 set k -; v2/t set k C; v2 merge t; v2 undo; v2 sync d2";
     ends("k=-", &format!("{undone}; v2 merge t; v2 sync d1; v2 set k -"));
+    let undone = "records; v1 set k .~~; v1/t set k ..p; v1 merge t; v1 mirror; v1 undo; v1+ set k .._";
+    ends("k=Ax_", &format!("{undone}; v1 send d1; v1 set k -; v1 undo; v1 sync d2; v1 merge t"));
 }
 
 /// Word that merging by field is off comes with the sync that seals the last save.

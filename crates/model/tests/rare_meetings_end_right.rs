@@ -426,3 +426,10 @@ fn an_added_row_that_repeats_a_wrong_guess_is_not_dropped_in_silence() {
     let edited = "records; v1 export; v1 set j A..; v1 commit; v1 set j B..; v1 sync d2";
     ends("j=-", &format!("{edited}; v1 revert 1; v1 sync d2; v1 revert 0; v1 reimport j .x."));
 }
+
+/// `d1` holds the second key out by its own revocation. It has not heard of the other, which so covers the third.
+#[test]
+fn a_van_that_two_depots_revoke_and_rekey_apart_gets_back_in() {
+    ends("k=B", "v1 set k B; d1 revoke v1; v1 rekey d2; d2 revoke v1; v1 sync d1; v1 rekey d1");
+    ends("k=A", "d2 revoke v1; v1 rekey d1; v1 send d2; d1 revoke v1; v1 rekey d2");
+}

@@ -66,10 +66,16 @@ async fn converge(world: &Shared, healed: Instant, owed: &mut BTreeSet<CommitId>
 
 /// A fleet may turn out to be unsettled again, as when word of a revocation has only now reached its member.
 async fn go_quiet(world: &Shared, owed: &mut BTreeSet<CommitId>) {
-    if let Some(detail) = stays_busy(world).await
-        && world.borrow_mut().look(owed).is_none()
-    {
-        trace::violate(Violation { check: Check::GoesQuiet, detail });
+    while let Some(detail) = stays_busy(world).await {
+        let world = &mut *world.borrow_mut();
+        let owed_a_ruling = world.owes_ruling;
+        if world.look(owed).is_some() {
+            return;
+        }
+        // Members refuse a thief's victim until the operator rules, so the quiet is counted from then.
+        if !owed_a_ruling || world.owes_ruling {
+            return trace::violate(Violation { check: Check::GoesQuiet, detail });
+        }
     }
 }
 

@@ -106,3 +106,9 @@ fn a_wait_for_a_barred_commit_lets_the_fleet_go_quiet() {
 fn a_fetch_that_a_bundle_has_outrun_lets_the_fleet_go_quiet() {
     assert_eq!(run(19_001_309, Verbosity::Silent).violation, None, "see `larch-sim --replay 19001309`");
 }
+
+/// A thief strikes the last depot just as the faults end, and no work is waiting to show it.
+#[test]
+fn a_fleet_goes_quiet_once_the_operator_has_ruled() {
+    assert_eq!(run(22_006_323, Verbosity::Silent).violation, None, "see `larch-sim --replay 22006323`");
+}

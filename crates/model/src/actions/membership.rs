@@ -19,8 +19,11 @@ pub fn rekey(scene: &mut Scene) -> Checked<bool> {
     let (keys, out) = (&scene.fleet.witness.keys, depot.members(|it| it.revoked)?);
     let all = keys.revoked_as.get(machine.replica.name()).map_or(&[][..], Vec::as_slice);
     // That a key is out there shows that the depot has heard only if nothing else could have put it out.
-    let is_sole_cause =
-        |key: &_| !keys.spent.contains(key) && all.iter().filter(|(it, _)| it == key).count() == 1;
+    let is_sole_cause = |key: &_| {
+        !keys.spent.contains(key)
+            && !keys.covered.contains(key)
+            && all.iter().filter(|(it, _)| it == key).count() == 1
+    };
     let is_heard =
         |it @ (key, _): &(_, _)| depot.has_heard.contains(it) || out.contains(key) && is_sole_cause(key);
     let is_heir = !all.iter().all(is_heard);
@@ -50,6 +53,7 @@ fn replace_key(
         keys.admit(new, issuer);
         keys.spent.insert(old);
         keys.revoked.extend(is_heir.then_some(new));
+        keys.covered.extend(is_heir.then_some(new));
         keys.spend_heirs(old, &known.into_iter().chain([new]).collect());
         let machine = scene.machine();
         let unsent = machine.notebooks.values().flat_map(|notebook| &notebook.sight.pending);
