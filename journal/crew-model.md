@@ -201,3 +201,33 @@ Fresh seeds from 41,000,000 gave these.
 | 46001426 | The oracle | As 44001311, with a nested object. |
 | 44006775 | The model | It expected a table with no stamps to add a row again, though Larch had asked, and the crew had answered no. |
 | 48001028 | The model | A restored van lacked the write that it had reverted, and so refused a save of its guess, as the manual says. The model allows that only where such a write is lacking. |
+
+## The search from 91,000,000
+
+**32 of 76,000 histories went wrong,** on seeds that had guided no fix. The aim is 100,000 with no lost or revived value.
+
+```sh
+cargo run --release -p larch-model -- --from 91000000 --seeds 48000
+cargo run --release -p larch-model -- --from 92000000 --seeds 28000
+```
+
+| Histories | What went wrong |
+|--:|---|
+| 16 | Each needed two spellings of one record. Mended since ([S87](bugs/S87-a-branch-compares-records-as-text.md)) |
+| 3 | A conflict lacked a side that the oracle wanted. Mended since ([S92](bugs/S92-a-conflict-lacks-a-side.md)) |
+| 6 | Mended since: two false lines of history ([S100](bugs/S100-history-misses-a-revert-or-rewrites-a-line.md)), and four faults of the model ([S93](bugs/S93-a-date-is-misread-around-a-write-off.md)) |
+| 4 | A side seemed needless. Mended since: one was, and three were faults of the model ([S110](bugs/S110-needless-sides-around-doubts.md)) |
+| 1 | A branch showed a side otherwise after a row that repeated another. Mended since ([S111](bugs/S111-a-repeated-row-changes-a-shown-side.md)) |
+| 2 | Counted, but not shrunk or read |
+
+## Searches of files
+
+```sh
+cargo run -p larch-model -- --files --from 5000000 --seeds 100000
+```
+
+At `965463c`, **none of those 100,000 histories went wrong.** They had guided no fix. They saved 314,907 imports at once and refused 56,451 at first.
+At `86d7d1a` one of 100,000 more failed, seed 6098752, through a fault of the model's own that is mended.
+Two more faults of the model showed in later searches, at seeds 8015342 and 9014464, and are mended. The 10,000 from 9100000 then passed.
+On `e7d3cb9`, which guessed a file's export, 880 of the first 3,000 seeds go wrong, with refusals left unjudged. `src/office/known.rs` has a short history for each of 13 ways in
+which that build lost work.

@@ -93,3 +93,31 @@ The last row is a weak spot: few seeds get as far as a van dropping its own chan
 - We required a branch that has gained a commit to have no saves. An undo of a sealed save makes both in one step: a commit
   withdraws the keys that go back to their state before that save's commit, and the others are saved. The simulator's crew commits
   them next, which hid this until the power failed in between (seeds 3812 and 5440 at `6e6a1b9`). Both branches showed exactly the state before the undone save.
+
+## Earlier long runs
+
+10,000 fresh seeds from 18,000,000 ran for 263 simulated hours, and two failed: [one on a needless download](bugs/N86-a-van-downloads-what-a-bundle-brought.md),
+and [one on a wrong check](bugs/N87-the-simulator-misjudged-a-restated-side.md). Both are fixed.
+Of 3,000 more from 19,000,000 at a4014a3b, 82 streamed a step and passed, and two others failed. [One is fixed](bugs/N89-a-depot-fetches-a-commit-that-it-has.md) and [so is the other](bugs/N90-a-van-cannot-show-a-commit-after-a-write-off.md).
+With `--custody`, all 2,000 seeds from 17,000,000 passed. With `--outages`, all 300 seeds from 1,000 passed. A thousand seeds take about 100 s on 5 threads of a shared 32-core AMD EPYC machine.
+
+The longest run, which the table counts, was of 0.1, with fewer kinds of fault.
+
+Seeds 0 to 99,999 at `19733df`, on 16 threads of a shared AMD EPYC machine, took 281 s for 2,066 simulated hours, 864,000 commits and
+812,000 mainlines, of which 300,000 had conflicts. **One failed,** on a bug in the store that `39c8e6f` fixes.
+
+| Fault | Times | Path | Times |
+|---|--:|---|--:|
+| Power loss | 197,967 | A depot replays another's step | 546,029 |
+| of those: in recovery, collection, a bundle command | 14,645, 19,605, 13,080 | Depots compare ledgers | 163,215 |
+| Failed write or fsync | 178,010 | A direct step is built | 148,379 |
+| Full disk (commands that it refused) | 57,296 (19,253) | Trees are compared, for want of steps | 29,850 |
+| Cut at a chosen byte | 70,253 | A van keeps a forked mainline on the side | 26,599 |
+| Partition, pause, kill | 81,319, 57,083, 57,787 | Merged commits are offered again | 89,716 |
+| Slow machine | 57,337 | A van tries another depot, and moves | 55,171, 9,081 |
+| Altered message | 59,845 | A van merges another crew's branch | 34,237 |
+| Damaged bundle | 43,260 | A bundle is applied, or seeds a clone | 260,670, 25,077 |
+| Van, depot restored from a copy | 34,872, 26,653 | A van takes back its own later commit | 3,149 |
+| Van, depot given an empty disk | 17,935, 9,164 | A van drops its own change | 4,816 |
+| Van revoked, depot retired | 27,616, 9,372 | Seeds in which a commit was lost for good | 3,255 |
+| Clock jump | 81,742 | Write-offs: of lost commits, in haste | 3,483, 1,393 |
