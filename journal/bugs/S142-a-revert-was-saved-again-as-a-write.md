@@ -9,3 +9,4 @@
 **Fix.** The stand-in withdraws whichever copies of the target the new branch has. The withdrawal of a duplicate is not repeated at all:
 the model showed within 100 seeds that the copy which it names may be the only one on the new mainline.
 A revert of any stand-in counts for the original, even if that stand-in has been saved again in its turn.
+An original that is stranded a second time leaves out what the crew had reverted, since the revert is saved again only once.

@@ -77,3 +77,18 @@ fn a_device_that_goes_back_and_forth_keeps_one_copy_of_its_edit() {
     let apart = "v1 put a; t1 put c; t1 sync d2; v1 sync d2; t1 put a; v1 put b; v1 sync d1";
     ends_with_no_needless_side(&format!("{apart}; t1 sync d1; t1 sync d2; t1 sync d1; t1 sync d2"));
 }
+
+#[test]
+fn a_slip_stays_reverted_however_often_it_is_saved_again() {
+    let slip = "v1 put c; t1 oops c; t1 sync d1; v1 sync d2; t1 slip d1 a";
+    ends_with_no_needless_side(&format!("{slip}; t1 sync d2; t1 sync d1; t1 sync d2; t1 sync d1"));
+}
+
+/// Expected to fail: S143.
+#[test]
+#[should_panic(expected = "FalseConflict")]
+fn a_value_that_was_undone_is_no_side_once_it_is_saved_again() {
+    ends_with_no_needless_side(
+        "v1 put a; t1 slip d2 a; t1 delete a; v1 sync d1; t1 oops a; t3 delete a; t3 sync d1",
+    );
+}

@@ -8,7 +8,7 @@ use itertools::{Itertools, izip};
 use larch_store::Session;
 use larch_tree::{KeyRange, Tree};
 
-use super::stand_ins::{StandIn, with_keys};
+use super::stand_ins::{StandIn, own_withdrawals, with_keys};
 use crate::Result;
 use crate::history::{
     Change, CommitId, Mainline, Mark, Measured, Purpose, Reason, Side, Slice, State, Update, held,
@@ -27,7 +27,7 @@ type StandIns = BTreeMap<CommitId, StandIn>;
 pub(super) fn save_again(edit: &mut HeadEdit, stranded: &BTreeSet<CommitId>) -> Result<()> {
     let (session, device) = (&edit.session.clone(), edit.replica);
     let mut left_out = LeftOut::from_iter(stranded.iter().map(|&id| (id, Tree::EMPTY)));
-    leave_out_put_backs(session, &mut left_out)?;
+    leave_out_what_was_taken_back(edit, &mut left_out)?;
     let notices = Notices::read(session, device.name(), device.now())?;
     if notices.iter().any(|notice| stranded.first().is_some_and(|first| *first < notice.commit)) {
         leave_out_what_is_gone(session, current(session)?.mainline, &mut left_out)?;
@@ -41,20 +41,22 @@ pub(super) fn save_again(edit: &mut HeadEdit, stranded: &BTreeSet<CommitId>) -> 
     Ok(())
 }
 
-/// A write that the crew put back must conflict with nobody, so neither of the two is repeated.
-fn leave_out_put_backs(session: &Session, left_out: &mut LeftOut) -> Result<()> {
-    for id in left_out.keys().copied().collect_vec() {
-        let marks = held(session, id)?.marks.range(session, KeyRange::ALL);
-        for batch in batches(marks, weight_of_mark) {
-            let mut cancelled = BTreeMap::<_, Vec<_>>::new();
+/// A write that the crew put back must conflict with nobody, so neither of the two is repeated. Nor is one that was
+/// withdrawn by a commit which has been saved again before, and so will not be now.
+fn leave_out_what_was_taken_back(edit: &HeadEdit, left_out: &mut LeftOut) -> Result<()> {
+    let session = &edit.session;
+    for (id, marks) in own_withdrawals(edit)? {
+        for batch in batches(marks.range(session, KeyRange::ALL), weight_of_mark) {
+            let (mut cancelled, is_stranded) =
+                (BTreeMap::<_, Vec<_>>::new(), |it: &CommitId| left_out.contains_key(it));
             for (key, mark) in batch? {
-                if let Mark::PutBack(targets) = Mark::read(&mark)
-                    && targets.iter().all(|it| left_out.contains_key(it))
-                {
-                    targets
-                        .into_iter()
-                        .chain([id])
-                        .for_each(|it| cancelled.entry(it).or_default().push(key.clone()));
+                let writers = match Mark::read(&mark) {
+                    mark if !is_stranded(&id) => mark.targets().to_vec(),
+                    Mark::PutBack(targets) if targets.iter().all(is_stranded) => [targets, vec![id]].concat(),
+                    _ => continue,
+                };
+                for writer in writers.into_iter().filter(is_stranded) {
+                    cancelled.entry(writer).or_default().push(key.clone());
                 }
             }
             for (id, keys) in cancelled {

@@ -84,7 +84,7 @@ pub fn withdraw_repeats(device: &Replica, branch: &Locked) -> Result<()> {
             }
         }
         // The crew may have taken the edit back by a commit that names only a stand-in, or that cannot merge.
-        let mut line = vec![original];
+        let (mut line, mut taken_back) = (vec![original], Tree::EMPTY);
         while let Some(StandIn(Some(next))) = STAND_INS.get(session, &line[line.len() - 1])? {
             line.push(next);
         }
@@ -95,17 +95,16 @@ pub fn withdraw_repeats(device: &Replica, branch: &Locked) -> Result<()> {
                 Mark::read(&mark).targets().iter().any(is_a_copy).then_some(key)
             });
             for keys in batches(keys, |key| key.len() + size_of::<Update>()) {
-                of_original = withdraw(of_original, original, keys?)?;
+                taken_back = withdraw(taken_back, original, keys?)?;
             }
         }
-        let marks = stand_in.map(|id| (id, of_stand_in)).into_iter().chain([(original, of_original)]);
-        for (id, marks) in marks.filter(|(_, marks)| !marks.is_empty()) {
+        let repeats = stand_in.map(|id| (id, of_stand_in)).into_iter().chain([(original, of_original)]);
+        let repeats = repeats.map(|(id, marks)| (id, Purpose::WithdrawsDuplicate(id.into()), marks));
+        // That last one is the crew's own wish, and so must be saved again if it is stranded.
+        let all = repeats.chain([(original, Purpose::Ordinary, taken_back)]);
+        for (id, purpose, marks) in all.filter(|(.., marks)| !marks.is_empty()) {
             let message = format!("Withdraw {}, whose edits were saved twice", id.short());
-            match edit.commit_marked(
-                Reason { message, purpose: Purpose::WithdrawsDuplicate(id.into()) },
-                Vec::new(),
-                marks,
-            ) {
+            match edit.commit_marked(Reason { message, purpose }, Vec::new(), marks) {
                 // The next round brings back the range, which the device had dropped.
                 Err(Error::NotHeld(_)) => return Ok(()),
                 committed => committed?,
@@ -118,7 +117,7 @@ pub fn withdraw_repeats(device: &Replica, branch: &Locked) -> Result<()> {
 }
 
 /// The marks of each commit by which the crew's branch took work back.
-fn own_withdrawals(edit: &HeadEdit) -> Result<Vec<(CommitId, Tree)>> {
+pub(super) fn own_withdrawals(edit: &HeadEdit) -> Result<Vec<(CommitId, Tree)>> {
     let (session, pending, mut found) = (&edit.session, edit.pending()?, Vec::new());
     for held in COMMITS.all(session).map_ok(|(_, held)| held).chain(edit.fresh.iter().cloned().map(Ok)) {
         let HeldCommit { id, commit, marks, .. } = held?;
