@@ -61,3 +61,6 @@ Each device also used five times its usual processor, so we suspect that news of
 ## The 800 vans again
 
 **The question.** Both tails of the last run had a cause that has been mended since: N100, and N111 for a dead leader's vans. What is left of 1.26 and 1.34? Sixty vans on one machine are short of cores, and have no 99th percentile.
+
+**1.23 with no fault, and 1.16 with the leader killed.** Both passed the model. The worst vans took 237 and 225 s, where they had taken 318 and 256, so both tails are gone, and the medians have not moved.
+The night with no fault is the slower, which is at least partly our mistake: its programs were started 3 to 4 s after the moment that it counts from. The start of a night is the likeliest place for the rest.
