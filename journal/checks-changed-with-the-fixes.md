@@ -250,3 +250,10 @@ The rule now lets the replaced values stay if no checkpoint or wait had delivere
 | Crew model: a history may name a state that a lifted doubt had given | Rightly wider. Some mainline must have held it, with the same writers |
 | Crew model: a write may replace the absence under a doubted creation, and a table's `site` is one cell | Wider, only in what may happen, and only around doubts and imports |
 | The tours, `finding`, and the ports of several hosts | As strict, or stricter |
+| Devices in the crew model: what a depot awaits at the end is written off | Looser at first, since it applied to any history. It now needs a restore |
+| Devices in the crew model: values under a reverted write may show once a device has saved its edits again | Wider than its reason, since it covers every crew's reverts |
+
+## A van's sync can wait too
+
+`fleet --seed 90417` split a van from a depot, and a second later synced the two directly. The van had gone on following the other depots, and its sync exited with 11.
+A van has only its own commits to give, so that is the documented answer. The scenario now allows it, and claims that the depot lacks none of the van's own.

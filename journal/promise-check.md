@@ -251,3 +251,39 @@ and such a save shares only the sync. Likewise no run filled a cache of 256 MiB,
 So `crowd`, `hot-keys` and `wipes` each claim a sign, visible from outside, that they got there: two saves that gave back one root, more bytes read than
 a cache holds, and a download far smaller than the values' noise. They and `receipts` found no breach. Hot keys, direct reads and pushed pieces leave no such sign
 of their own, so for those the scenarios only set up the documented conditions.
+
+## The counts at `a25b0720`
+
+`python -m checks` with Larch at `a25b0720` and its default seed, as root on a busy 32-core machine. It kept every promise in all 28 scenarios,
+and nothing was skipped. The table leaves out the single cases.
+
+| Scenario | Requests | Faults, and what they cost |
+|---|--:|---|
+| `fleet` | 16,154 | 728 kills, 5 partitions, 4 restores, 2 pauses |
+| `transfers` | 11,213 | 30 kills, 16 pauses |
+| `steps` | 8,411 | 89 kills, and 2 each of cuts, pauses, collections, power cuts and full disks: 1.07 times the bytes |
+| `many-vans` | 303 | 20 kills |
+| `failover` | 175 | 1 frozen leader |
+| `cuts` | 264 | Cuts: 1.05 times the bytes for a sync, and 1.06 for a clone |
+| `full-disk` | 3,098 | Full disks, and 1 power cut |
+| `power` | 442 | 10 power cuts, 6 kills |
+| `crowd` | 3,474 | 5 power cuts, 3 kills, 3 pauses. 872 saves of new keys took 463 rewrites |
+| `hot-keys` | 1,790 | |
+| `wipes` | 656 | 7 power cuts, 3 cuts. The revert of 6,000 deletions cost 20 KB |
+| `rot` | 362 | 51 flips |
+| `merges` | 379 | |
+| `crews` | 100, beside the steps of its histories | 20 restores |
+| `restores` | 112 | 6 restores |
+| `delivery` | 108 | 14 vans destroyed, 8 power cuts, 2 kills |
+| `receipts` | 46 | 4 silences, 4 restores of the depot, 8 vans destroyed |
+| `watches` | 230 | 6 kills |
+| `manual` | 385 | |
+| `turmoil` | 3,012 | 17 kills, 6 revocations, 3 new keys, 3 restores, 2 replacements, and write-offs |
+| `turmoil-by-field` | 2,086 | 17 kills, 4 new keys, 2 restores, 2 revocations, and write-offs |
+| `turmoil-of-depots` | 3,068 | 22 kills, 7 new keys, 4 revocations, 4 restores, and write-offs |
+| `turmoil-of-machines` | 2,110 | 9 kills, 8 full disks, 6 failed reads, 3 held locks, 2 power cuts |
+
+**`many-vans --vans 300` missed its limit on time** in its one run, at `6bfb7f1`. All 301 replicas ended on one right mainline, through 1,294 kills.
+But only 34 vans ended the first night within 180 seconds, and the last took about 270. The second night ended in time. The run had the lowest
+priority on that machine, whose load reached 250, and it has not been repeated on an idle one.
+These are short runs, and each figure is from one.

@@ -96,15 +96,17 @@ class Fleet:
         return self.random.choice([depot for depot in self.depots if depot is not replica])
 
     def _sync(self, replica: Replica, depot: Replica) -> None:
-        """A kill or a cut can leave a depot with a commit whose parent only a third replica has."""
-        if not replica.is_depot or any(each.life for each in self.replicas):
+        """After a kill or a cut, a commit may rest on one that only a third replica has."""
+        if any(each.life for each in self.replicas):
             self.stage.sync(replica, depot)
             return
-        merged = {row["commit"] for row in depot.must("log", "-n", "1000000")}
+        giver, taker = (depot, replica) if replica.is_depot else (replica, depot)
+        only_own = [] if giver.is_depot else ["--author", giver.name]
+        had = {row["commit"] for row in giver.must("log", "-n", "1000000", *only_own)}
         if self.stage.sync(replica, depot, may_wait=True).outcome == "waiting":
-            missing = {it for waiting in replica.must("status")[0]["waiting"] for it in waiting["missing"]}
-            what = f"{replica.name} waits for nothing that {depot.name} had merged"
-            self.stage.record.claim(what, sorted(missing & merged), equals=[])
+            missing = {it for waiting in taker.must("status")[0]["waiting"] for it in waiting["missing"]}
+            what = f"{taker.name} waits for nothing that {giver.name} had"
+            self.stage.record.claim(what, sorted(missing & had), equals=[])
 
     def sync(self, replica: Replica) -> None:
         """A one-off `sync` beside the running server, with a look at both ends before and after."""
