@@ -12,4 +12,7 @@ from 164 to 173 µs of processor to 109 to 139, in memory and on a busy machine.
 
 That lookup then took 13% of the leader's time. It walked each inner node from its start, to count ranks that nobody wanted, and now searches instead. The machine was too busy to show what that gained.
 
+**What is left.** Timed beside 0.2 again, one writer on parcels was level with it. 64 writers made 13,700 saves a second against 17,600, and were 10 to 22% behind on the other shapes.
+The lookup is the likely cause, but was not timed apart. In a group of over a thousand keys it could also deadlock in the caller's pool, so such a group now compares versions as before.
+
 **Test.** `a_stint_notes_the_same_keys_whether_or_not_it_is_told_which_were_saved`, in `crates/larchdb/src/replica/group/tests.rs`.
