@@ -21,3 +21,6 @@ The first is probably about three minutes quicker. The second was chosen, since 
 
 - The four crowded scenarios run one after another, for about three minutes, on a third of the cores.
 - `larchdb` is compiled five times with optimization or lints: for tests, as its own tests, for release, for Python and for clippy.
+
+At 0.3.0 a cold run takes about 13 minutes, so the aim is missed. Running the tests in a loop found two more that failed by chance: [N130](bugs/N130-requests-for-pieces-overtook-each-other.md),
+and a port that one test chose and another took before it was used. Such a port now stays bound by a socket that never listens.

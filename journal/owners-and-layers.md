@@ -27,19 +27,20 @@ Searching for `crate::exchange` was not enough. More calls went upwards as metho
 
 "After" is the commit that added this page, so it includes other work of the same days.
 
-| | 0.2 (`cadec05`) | After |
-|---|--:|--:|
-| `Replica` | 291 methods in 64 files | 276 methods in 63 files |
-| `Node` | 258 methods in 55 files | 262 methods in 55 files |
-| `HeadEdit` | 84 methods in 16 files | 78 methods in 13 files |
-| Tables | 108 | 112 |
-| Tables keyed by commit | 16 | 16 |
-| `is_depot()` | 192 | 184 |
-| `Duration` constants | 103 | 107 |
-| Writes of the inbox | 16 | 2 |
-| Files of `replica/` that name a later layer | 9 | 0 |
+| | 0.2 (`cadec05`) | After | 0.3.0 |
+|---|--:|--:|--:|
+| `Replica` | 291 methods in 64 files | 276 methods in 63 files | 302 methods in 68 files |
+| `Node` | 258 methods in 55 files | 262 methods in 55 files | 167 methods in 45 files |
+| `HeadEdit` | 84 methods in 16 files | 78 methods in 13 files | 96 methods in 16 files |
+| Tables | 108 | 112 | 168 |
+| Tables keyed by commit | 16 | 16 | 21 |
+| `is_depot()` | 192 | 184 | 63 |
+| `Duration` constants | 103 | 107 | 149 |
+| Writes of the inbox | 16 | 2 | 2 |
+| Files of `replica/` that name a later layer | 9 | 0 | 0 |
 
 The two writes of the inbox are `share` and `unshare`. The number of tables did not fall: they were given an owner, and not joined.
+By 0.3.0, `Van` and `Depot` had taken much of `Node`, and the new features had added their tables. Some calls of `is_depot()` only became a named duty, which is still a branch. Most that remain ask about a peer.
 
 ```sh
 cd crates/larchdb/src

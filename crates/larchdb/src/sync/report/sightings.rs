@@ -127,7 +127,7 @@ impl Node {
         let save_later = || async {
             tokio::select! { biased;
                 () = save_soon.notified() => {}
-                () = sleep(SAVE_EVERY), if self.replica.is_depot() => {}
+                () = sleep(SAVE_EVERY), if self.replica.duties().judges_members => {}
             }
             self.work(Node::save_sightings).await?;
             sleep(LEAST_PAUSE).await;
