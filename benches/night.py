@@ -46,8 +46,10 @@ def run(replica: Path, *words: str | Path) -> str:
 
 @contextmanager
 def serving(
-    replica: Path, *words: str, wrapper: str = "", log: str = "error"
+    replica: Path, *words: str, wrapper: str = "", log: str = "error", group: Path | None = None
 ) -> Iterator[tuple[Server, str]]:
+    # A depot sizes some of its memory only once, so it must start within its control group.
+    enter = ["sh", "-c", 'echo $$ > "$0" && exec "$@"', str(group / "cgroup.procs")] if group else []
     command = [
         given.larch,
         "-C",
@@ -60,7 +62,7 @@ def serving(
         "127.0.0.1:0",
         *words,
     ]
-    with subprocess.Popen([*wrapper.split(), *command], stdout=subprocess.PIPE, text=True) as server:
+    with subprocess.Popen([*enter, *wrapper.split(), *command], stdout=subprocess.PIPE, text=True) as server:
         try:
             yield server, event_with("address", server)
         finally:
@@ -68,7 +70,13 @@ def serving(
 
 
 def event_with(field: str, server: Server) -> str:
-    return next(str(event[field]) for event in map(json.loads, server.stdout or ()) if field in event)
+    for event in map(json.loads, server.stdout or ()):
+        if field in event:
+            return str(event[field])
+        # A server that fails, or has lost a peer, would otherwise only look idle.
+        if "reason" in event:
+            print(event, flush=True)
+    raise SystemExit(f"the server ended with status {server.wait()} (-9 if it was killed, as for memory)")
 
 
 def ignore_events(server: Server) -> None:
@@ -125,6 +133,9 @@ def prepare() -> None:
         def next_day() -> bytes:
             return b"".join(itertools.takewhile(lambda row: row != b"\n", days.stdout or ()))
 
+        # It keeps no old version, so that it collects as a van does. The van is seeded from it.
+        if given.age:
+            run(depot, "settings", "--version-days", "0")
         for _ in range(given.age):
             (earlier := given.folder / "earlier.jsonl").write_bytes(b"".join(next_day() for _ in vans))
             for words in ["import", earlier], ["integrate"], ["gc"]:
@@ -222,8 +233,8 @@ def time_depot() -> None:
         depot = copy_of(given.folder / "depot", given.folder / "merged")
         # The crews learn the night too, so they are held to two cores.
         aside = "nice -n 19 taskset -c " + ",".join(map(str, sorted(os.sched_getaffinity(0))[-2:]))
-        with ThreadPoolExecutor(8) as pool:
-            copies = list(pool.map(lambda crew: copy_of(crew, work / crew.name), crews()))
+        with ProcessPoolExecutor(8) as pool:
+            copies = list(pool.map(copy_of, crews(), [work / crew.name for crew in crews()]))
         os.sync()
         floor = READS_AN_EDIT * edits() / reads_a_second(depot)
         memory = control_group(stack, "memory") if given.depot_gib else None
@@ -232,10 +243,10 @@ def time_depot() -> None:
             stack.callback(sender.kill)
         size, started = evict(depot), time.time()
         peers = [f"--peer={address}" for _, address in senders]
-        server, _ = stack.enter_context(serving(depot, *peers, log="debug" if given.timeline else "error"))
         if memory:
             (memory / "memory.limit_in_bytes").write_text(str(given.depot_gib << 30))
-            (memory / "cgroup.procs").write_text(str(server.pid))
+        log = "debug" if given.timeline else "error"
+        server, _ = stack.enter_context(serving(depot, *peers, log=log, group=memory))
         if given.timeline:
             threading.Thread(target=show_load, args=[server, started], daemon=True).start()
         merged, steps = [int(event_with("commits", server))], []

@@ -11,7 +11,7 @@ from pathlib import Path
 
 from checks.harness.clients import FACES
 from checks.harness.stage import Options
-from checks.run import play, report
+from checks.run import add_older, play, report
 from checks.scenarios import CORES_FOR_A_TURMOIL, CROWDED, SCENARIOS, TURMOILS
 
 
@@ -29,6 +29,7 @@ def main() -> int:
     parser.add_argument(
         "--judge", type=Path, metavar="RECORD", help="only judge an earlier run's record.jsonl"
     )
+    add_older(parser)
     arguments = parser.parse_args()
     if arguments.judge:
         return 0 if report(str(arguments.judge), arguments.judge) else 1
@@ -38,11 +39,14 @@ def main() -> int:
         arguments.seconds,
         arguments.faces.split(","),
         arguments.vans,
+        arguments.older,
     )
     if unknown := (set(arguments.scenarios) - set(SCENARIOS)) | (set(options.faces) - set(FACES)):
         parser.error(f"no such scenario or face: {', '.join(unknown)}")
     if not options.program.exists():
         parser.error(f"{options.program} is missing: run `cargo build --release -p larchdb`")
+    if "python" in options.faces and options.older:
+        parser.error("the Python package would upgrade the older replicas: add `--faces cli,http`")
     if "python" in options.faces and not importlib.util.find_spec("larchdb"):
         parser.error("the Python package is missing: run `pip install .`")
     directory = (arguments.keep or Path(tempfile.mkdtemp(prefix="larch-checks-"))).resolve()

@@ -1,4 +1,4 @@
-"""An old fleet loses a depot at the peak of a night, and later has every depot restored from an old backup.
+"""An old fleet has a depot long absent, loses one at the peak, and then has all restored from old backups.
 
 Nothing may be lost. The fleet grows from a copy of the depot in $LARCH_KEEP, which `benches/age` leaves.
 """
@@ -20,6 +20,9 @@ from checks.record import Json
 from checks.run import play_alone
 
 OLD_KEYS_TRACED = 20
+COMMITS_MISSED = 4500
+"""Enough for the absent depot to take mainline ready merged."""
+COMMITS_MERGED_ALONE = 100
 
 
 class AgedFleet:
@@ -34,8 +37,8 @@ class AgedFleet:
         self.numbers = itertools.count()
         self.old_keys = [row["key"] for row in first.must("scan", "--limit", str(OLD_KEYS_TRACED))]
         self.old_history = self.history(first)
-        self.backups = {self.depots[1]: self.back_up(self.depots[1])}
         self.connect()
+        self.backups = {self.depots[1]: self.back_up(self.depots[1])}
 
     def reopen(self, depot: Replica) -> None:
         depot.must("members", "--confirm")
@@ -66,14 +69,49 @@ class AgedFleet:
         self.saved[key] = van.name
         van.must("commit")
 
+    def commits(self, replica: Replica) -> int:
+        return int(replica.must("status")[0]["mainline"]["commits"])
+
+    def has_history(self, depot: Replica) -> bool:
+        return not (depot.must("status")[0]["history_to_come"])
+
+    def expect(self, what: str, condition: Callable[[], bool]) -> None:
+        with self.timing(what):
+            self.stage.record.claim(what, eventually(condition), equals=True)
+
+    def keep_second_depot_away(self) -> None:
+        present, absent = self.depots
+        absent.stop()
+        while (commits := self.commits(present)) < self.commits(absent) + COMMITS_MISSED:
+            if not eventually(lambda: self.commits(present) > commits):
+                raise RuntimeError("mainline has stopped")
+            time.sleep(1)
+        absent.serve()
+        self.expect("the absent depot catches up", lambda: self.commits(absent) >= commits)
+        self.expect("it has every commit", lambda: self.has_history(absent))
+
     def replace_first_depot(self) -> None:
         lost, survivor = self.depots
         lost.restore(None)
         self.stage.record.note("fault", lost.name, fault="destroyed")
         with self.timing("a new depot is cloned"):
-            self.depots[0] = self.stage.join(survivor, "depot-3")
-        self.backups[self.depots[0]] = self.back_up(self.depots[0])
+            new = self.depots[0] = self.stage.join(survivor, "depot-3")
+        survivor.stop()
         self.connect()
+        goal, claim = self.commits(survivor) + COMMITS_MERGED_ALONE, self.stage.record.claim
+        self.expect("it leads with its source dead", lambda: min(map(self.commits, self.vans)) > goal)
+        claim("it does so without its history", self.has_history(new), equals=False)
+        claim(
+            "it refuses an old key's history",
+            new.execute(["history", self.old_keys[0]])[0],
+            equals="not_found",
+        )
+        survivor.serve()
+        for victim in (new, survivor, new):
+            time.sleep(1)
+            victim.stop()
+            victim.serve()
+        self.backups[new] = self.back_up(new)
 
     @contextmanager
     def timing(self, what: str) -> Iterator[None]:
@@ -96,6 +134,7 @@ class AgedFleet:
             held = {row["key"]: row["value"] for row in replica.must("scan", "main", "--prefix", "tonight/")}
             record.claim(f"{replica.name} has every save after {what}", held == self.saved, equals=True)
         for depot in self.depots:
+            self.expect(f"{depot.name} is whole after {what}", partial(self.has_history, depot))
             is_same = self.history(depot) == self.old_history
             record.claim(f"{depot.name} has the old history after {what}", is_same, equals=True)
             depot.must("verify")
@@ -105,6 +144,7 @@ class AgedFleet:
         )
 
     def back_up(self, depot: Replica) -> tuple[Path, float]:
+        self.expect(f"{depot.name} has all of history", lambda: self.has_history(depot))
         path, made = self.stage.directory / f"{depot.name}.backup", self.stage.record.now()
         depot.must("backup", str(path))
         return path, made
@@ -118,11 +158,15 @@ class AgedFleet:
 
 def run(stage: Stage) -> None:
     fleet = AgedFleet(stage, Path(os.environ["LARCH_KEEP"]))
+    fleet.night_with("a depot long absent", fleet.keep_second_depot_away)
     fleet.night_with("a depot replaced", fleet.replace_first_depot)
     fleet.night_with("every depot restored", fleet.restore_all)
-    # A depot's clone ends only once it has every commit of mainline, each checked against its id.
+    # A new depot has history to come until it has every commit of mainline.
     for number, depot in enumerate(fleet.depots, 4):
-        shutil.rmtree(stage.join(depot, f"depot-{number}").directory)
+        new = stage.join(depot, f"depot-{number}")
+        new.must("sync", f"127.0.0.1:{depot.port}")
+        stage.record.claim(f"{depot.name} can give every commit", fleet.has_history(new), equals=True)
+        shutil.rmtree(new.directory)
 
 
 if __name__ == "__main__":

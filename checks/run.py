@@ -9,7 +9,7 @@ from pathlib import Path
 
 from checks.harness.stage import Options, Stage
 from checks.record import load
-from checks.rules import EXPECTED_TO_FAIL, judge
+from checks.rules import judge
 from checks.rules.common import of_kind
 from checks.rules.lineage import Lineage
 from checks.scenarios import SCENARIOS
@@ -37,8 +37,7 @@ def report(name: str, path: Path) -> bool:
             )
     for event in of_kind(record, "figure", "skipped"):
         lines.append(f"  {event.kind}: {event.got['text']}")
-    known = {f"{rule} (a known issue)": found for rule, found in judge(record, EXPECTED_TO_FAIL).items()}
-    for rule, found in (breaches | known).items():
+    for rule, found in breaches.items():
         lines.append(f"  {rule}: {len(found)} breaches")
         for breach in found[:BREACHES_SHOWN]:
             lines.append(f"    {breach}")
@@ -57,14 +56,32 @@ def play(name: str, directory: Path, options: Options, scenario: Scenario | None
     return report(name, directory / "record.jsonl")
 
 
+def add_older(parser: argparse.ArgumentParser) -> None:
+    def pair(text: str) -> tuple[str, Path]:
+        pattern, program = text.split("=", 1)
+        return pattern, Path(program).resolve()
+
+    parser.add_argument(
+        "--older",
+        type=pair,
+        action="append",
+        default=[],
+        metavar="NAMES=LARCH",
+        help="replicas that run an earlier release, such as 'van-[12]=old/larch'; may be repeated",
+    )
+
+
 def play_alone(name: str, scenario: Scenario, description: str) -> int:
     """The command of a scenario that needs more than Larch, and so is not among the usual ones."""
     parser = argparse.ArgumentParser(f"python -m checks.{name}", description=description)
     parser.add_argument("--larch", type=Path, default=Path(__file__).parent.parent / "target/release/larch")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--seconds", type=float, default=60)
+    add_older(parser)
     arguments = parser.parse_args()
-    options = Options(arguments.larch.resolve(), arguments.seed, arguments.seconds, ["cli"], vans=4)
+    options = Options(
+        arguments.larch.resolve(), arguments.seed, arguments.seconds, ["cli"], vans=4, older=arguments.older
+    )
     directory = Path(tempfile.mkdtemp(prefix="larch-checks-"))
     if not play(name, directory / name, options, scenario):
         print(f"The evidence is in {directory}")

@@ -2,7 +2,8 @@
 
 The earlier program plays seeded histories, and every bundle that is carried is kept. One more depot then
 takes those bundles in a random order. Copies of it are upgraded along the way, and must reach the same
-mainline after every bundle. Exits with 1 if one does not.
+mainline after every bundle. Then each replica and its backup are upgraded, and must read as before.
+Exits with 1 if one does not.
 """
 
 import argparse
@@ -13,7 +14,7 @@ import subprocess
 import sys
 import tempfile
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
@@ -211,6 +212,37 @@ def compare(old: Fleet, new: Fleet, history: History, label: str) -> None:
     history.tally.update(commits=right["commits"], conflicts=right["conflicts"])
 
 
+def differences(old: object, new: object, place: str) -> Iterator[str]:
+    """A release may add members to an answer, and 0.2 shortened the ids of a conflict's commits."""
+    if isinstance(old, dict) and isinstance(new, dict):
+        for name, value in old.items():
+            yield from differences(value, new.get(name, "nothing"), f"{place}.{name}")
+    elif isinstance(old, list) and isinstance(new, list) and len(old) == len(new):
+        for number, pair in enumerate(zip(old, new, strict=True)):
+            yield from differences(*pair, f"{place}[{number}]")
+    elif old != new and not (".commits[" in place and str(new).startswith(str(old))):
+        yield f"{place} is {new!r:.300}, and not {old!r:.300}"
+
+
+def reopen(old: Fleet, new: Fleet, history: History, label: str) -> None:
+    for replica in (*DEPOTS, *VANS):
+        old.run(replica, "backup", old.home / f"backup-of-{replica}")
+        old.run(replica, "put", "unsealed", replica)
+        for name in (replica, f"backup-of-{replica}"):
+            log = ["log", "-n", "1000"]
+            questions = [log, ["root"], ["scan"], ["scan", "main"], ["diff"], ["conflicts", "--origins"]]
+            questions += [["history", key] for key in history.rng.sample(KEYS, 3)]
+            questions += [["show", row["commit"]] for row in old.run(name, *log)[::4]]
+            answers = [old.run(name, *words, may_refuse=True) for words in questions]
+            new.run(name, "gc")
+            new.run(name, "verify")
+            for words, right in zip(questions, answers, strict=True):
+                history.tally["readings"] += 1
+                for found in differences(right, new.run(name, *words, may_refuse=True), " ".join(words)):
+                    print(f"{label}, {name}: {found}", flush=True)
+                    history.tally["differences"] = 1
+
+
 def parse_arguments(module: str, description: str | None) -> argparse.Namespace:
     parser = argparse.ArgumentParser(f"python -m {module}", description=description)
     parser.add_argument("old", type=Path, help="the `larch` of an earlier release")
@@ -234,7 +266,8 @@ def main() -> int:
         def check(seed: int) -> Counter[str]:
             old = Fleet(arguments.old, shutil.copytree(start.home, Path(scratch, str(seed))))
             history = History(old, random.Random(seed))
-            compare(old, Fleet(arguments.larch, old.home), history, f"seed {seed}")
+            for part in (compare, reopen):
+                part(old, Fleet(arguments.larch, old.home), history, f"seed {seed}")
             shutil.rmtree(old.home)
             return history.tally
 

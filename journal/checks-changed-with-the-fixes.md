@@ -257,3 +257,49 @@ The rule now lets the replaced values stay if no checkpoint or wait had delivere
 
 `fleet --seed 90417` split a van from a depot, and a second later synced the two directly. The van had gone on following the other depots, and its sync exited with 11.
 A van has only its own commits to give, so that is the documented answer. The scenario now allows it, and claims that the depot lacks none of the van's own.
+
+## A second reading of S161's six changes to the crew model
+
+[S161](bugs/S161-the-releases-four-histories.md) put all four of the release's failures down to the model. Each was judged again from the promises alone.
+
+| Change | Verdict |
+|---|---|
+| A doubted put-back whose value came back and was replaced | Rightly wider: the same history with no image ends on the same value. At first it also took a join or a doubted write for the replacer |
+| A withdrawal that is written off | Rightly wider. No depot can read it, and the side returns with it |
+| Removing `site` keeps the creation | As strict: one required end for another |
+| A revert passes over a put-back | Rightly wider. Two copies disagree, which is a conflict |
+| A doubted put-back doubts no twin | Rightly wider |
+| A save that changed nothing, under a later doubt | **Looser.** The crew's last save is `A`, and the key ends as a conflict without it. Accepted only as a known issue, and only where the key is in conflict |
+
+Larch was then broken on purpose, and the model built with its old checks and its new ones. The counts are of `--dense --from 9000000 --seeds 250`.
+
+| Break | Old checks | New checks |
+|---|--:|--:|
+| A doubted put-back writes no value | 15 fail | 15 fail |
+| No put-back is doubted | 13 | 13 |
+| No withdrawal doubts a twin | 6 | 6 |
+| Burying goes on under a doubted put-back | 0 | 0 |
+
+With the fix of S113 or S116 taken out, the new checks still call that bug's history a loss.
+
+## A second reading of the oracles after 0.3
+
+| Change | Verdict |
+|---|---|
+| Simulator: a depot that says it has history to come need not hold every change | Rightly wider. It counts as a copy only of what it holds, and no run may end so |
+| `checks.aged_fleet`: a clone is followed by a sync | As strict: it then claims that no history is to come |
+| Turmoils: no exception to `nothing_comes_back`, and a kept side may be hidden only with `change-days 0`. Crew model: a branch shows its own merged writes | Stricter |
+| Crew model: three more rows of S161, and two ends that rule 8 changes | Rightly wider. They allow a side, or an ordinary write for a put-back, and only around doubts |
+| Crew model: the four rows of [S163](bugs/S163-more-faults-of-the-model.md) | Rightly wider. The final mainline must still have every field of a repeated save. The check of a branch's own merged writes is narrower than at first, and new since 0.3 |
+| The store's and the sweep's tests, and those of packed ledgers | As strict: the same cases and limits, with more beside them |
+| Crew model: a resolution under rule 8 may replace a lost field | Too wide at first, since it asked for no edit that carried the field. It now does |
+| Simulator: a depot with history to come may refuse a bundle | Rightly wider: only one for a depot, as documented |
+| Crew model: a put-back is required only in fields that its target surely wrote | Rightly wider. It differs only where the setting changed as the commit was sealed |
+| Simulator: a refused bundle may bring a commit that another depot has merged | Rightly wider. The depots could not agree otherwise, and the manual now says so |
+| `checks.streams`: a van may compare trees once, if its depot's full disk had no room for the delta | Wider, as [documented](../docs/design/sync.md#when-a-step-fails). The check was new, and its first such run failed only on this. It has had no second reader |
+| Crew model: a row that `--keep-mine` answers for may be committed as a join | Rightly wider: only a row that the refusal named, with its own value. Mainline must then have that value |
+| Simulator: a command's value may be committed as a join if it is mainline's side of a pending conflict | Rightly wider: it is the fix of [S168](bugs/S168-a-repeated-side-was-lost.md) |
+| Simulator's custody seeds, and commits that are decoded as they arrive | As strict: the same checks, over more paths |
+| Crew model: a row that `--keep-mine` saves counts as meant | Rightly wider: only rows that the refusal named |
+| Simulator: a repeated side of a pending conflict is joined | As strict: it expects just that join |
+| Turmoils: `no_stale_reads` and `guards_hold` pass over a written-off save | Rightly wider, by promises 66 and 67. Both saves of the failing run were in one written-off commit, in the van's tag, and in the next checkpoint |

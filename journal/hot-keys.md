@@ -74,3 +74,29 @@ Every read released the GIL, and with other threads waiting each release is a sl
 | **Keep it unless the read would wait for the disk** (a78720d) | `RWF_NOWAIT` reads what the system has in memory, and fails at once otherwise. The read is then made again, without the GIL |
 
 One thread's rate is the ceiling for such reads, since they hold the GIL.
+
+## Fewer misses
+
+Misses were about 60% of the time of point reads, so the aim was fewer of them. `larch-bench` counts them, and the count does not depend on how busy the machine is. For a million parcels and 45 MiB:
+
+| Ring | Misses in 100 skewed reads |
+|---|--:|
+| Half of the cache, and the oldest entry goes | 21.2 |
+| Each read earns an entry one more lap, up to three | 17.3 |
+| Also 13/16 of the cache | 13.9 |
+| By arithmetic, the best that so much room could do | about 12.5 |
+
+Hot keys now take what inner nodes and large values leave, and give back down to half as those grow. A ring's index follows the size of its entries, which had held 20-byte values back.
+Putting numbers back into text now goes from number to number, and not byte by byte.
+
+| Thousand skewed reads a second, in two runs | 0.3 | 2fec3d6b |
+|---|---|---|
+| Parcels | 931, 670 | 1,508, 889 |
+| Text | 671, 431 | 1,041, 667 |
+| 20 bytes | 858, 563 | 1,272, 815 |
+| 4 KB | 393, 280 | 431, 259 |
+| XML titles | 289, 219 | 527, 300 |
+
+Huge pages take a wait for memory from 205 ns to 150, but need rings of 2 MiB, and their gain could not be seen in whole reads. A hit still takes its ring's lock, which nobody waits for.
+
+Shapes under zstd cannot reach 0.7 of LMDB this way. One read in seven misses, and those misses alone take about as long as the aim allows for all.

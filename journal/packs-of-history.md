@@ -81,8 +81,5 @@ trees of old conflicts now share one, which leaves 980 bytes a write and needs n
 
 ## Not built
 
-- **Serving before all of history is here.** Any withdrawal or late commit may need a key's oldest writer, and the index of twins needs every header. A merge that lacks one fails
-  as a whole step, so commits would have to be put off one by one. That changes what a depot may merge, and needs the crew model first.
-  Custody is the harder part. A depot that announces a mainline counts as a copy of all its commits, for other depots' word that two have them and for vans' receipts, and a depot of 0.2 cannot be told otherwise.
-  Nor is recent history little: a night's commits rest on the last night's mainline, so merging them needs a whole day's index.
+- **Serving before all of history is here.** That came [later](serving-before-history.md).
 - **Leaving out old values.** They are most of a packed commit. Each is the new value of an earlier commit, but finding it would make one read depend on a chain of others.

@@ -287,3 +287,16 @@ and nothing was skipped. The table leaves out the single cases.
 But only 34 vans ended the first night within 180 seconds, and the last took about 270. The second night ended in time. The run had the lowest
 priority on that machine, whose load reached 250, and it has not been repeated on an idle one.
 These are short runs, and each figure is from one.
+
+## Reaching a stream from outside
+
+No scenario had the million edits that a stream needs, so only unit tests and the simulator had met one. `checks.streams` took seven tries to get there.
+
+| Try | Why no van applied a stream |
+|---|---|
+| Both depots slowed to a twentieth | The second passed over the leader, and it had no vans |
+| The leader slowed less | Three small steps came first. The last two were merged but not published until the large merge ended, 35 s later, on three cores |
+| `policy --off` on the leader | The command merged the day itself |
+| A fault after each part | All 15 parts came in the last 0.3 s of a step that took 59 s. The encoder seems to hold blocks back while later ones may link to them |
+
+The second and the last are costs in time for a real fleet too. The scenario now slows the leader at the first sign of a part, strikes once, and says so if it came too late.

@@ -86,7 +86,7 @@ The bytes that were left needed about 20 s. Smaller steps cost 2% more bytes. Wh
 ## Vans at the seam
 
 A van whose neighbour follows another side's steps has two useful links in place of three. Each side merges its whole share during the split, and the rest in steps of its own,
-so that lasts all night: half as long again, which is the 97 s that were measured. These remedies were only reasoned about.
+so that lasts all night: half as long again, which is the 97 s that were measured. These remedies were only reasoned about. The last [was built later](depots-that-are-apart.md).
 
 | Remedy | Why it was not built |
 |---|---|

@@ -56,7 +56,7 @@ They need about 110 GB of memory, so one machine cannot say. Thirteen small ones
 
 **Yes, for time.** All three nights passed the model, and `docs/evidence/capacity.md` has them. Losing the depot added 6 s, since the other one cuts a device's base from a mainline that it has kept.
 The worst devices' bytes still miss their aim. And the night on which 250 joined cost the depot 2,114 s of processor, against 184 s for the next, which is 8 s for each newcomer where a first copy alone takes about 1.5.
-Each device also used five times its usual processor, so we suspect that news of each member wakes all 2,500 links. That is not traced.
+Each device also used five times its usual processor, so we suspect that news of each member wakes all 2,500 links. That guess [proved wrong](what-a-join-costs.md).
 
 ## The 800 vans again
 
@@ -64,3 +64,40 @@ Each device also used five times its usual processor, so we suspect that news of
 
 **1.23 with no fault, and 1.16 with the leader killed.** Both passed the model. The worst vans took 237 and 225 s, where they had taken 318 and 256, so both tails are gone, and the medians have not moved.
 The night with no fault is the slower, which is at least partly our mistake: its programs were started 3 to 4 s after the moment that it counts from. The start of a night is the likeliest place for the rest.
+
+## Yards, and vans that arrive over time
+
+**The questions.** Does a yard of 25 take a full day's bytes in what a van needs to apply them, and 40 s? If 60 vans arrive over 20 times the length of their night, at real density,
+is the last one's night longer, and does any write over twice one pass? On one machine both shapes were short of cores at a tenth of that size. Twenty-six small machines can say.
+
+**A yard had the bytes in 68 s.** We did not time applying them alone, so the 40 s is not settled. **The last van to arrive took 43 s, against 37,** and the worst van wrote 1.3 times as much.
+The first night of arrivals lost a machine just before its end, and so could not be checked. Its other 55 vans agreed, and the worst wrote 935 MB.
+
+## The tail of 800 vans
+
+**The question.** The simulator gives 1.06 for a full day, and 800 real vans gave 1.16. Which vans make that tail, and why? And does the new pace of depots that are apart shorten a split at that size?
+
+A second run asks whether the fixes to what that one found are enough. Beside it, 60 vans repeat the links' row and the faults with enough cores.
+
+| Build | Fault | Median, s | 99th percentile | Worst | Over its bytes' need |
+|---|---|--:|--:|--:|--:|
+| f370cf42 | None | 211 | 244 | 257 | 1.28 |
+| f370cf42 | Split | 208 | 247 | 256 | 1.32 |
+| e00f4ed5 | None | 204 | 216 | 229 | 1.14 |
+| e00f4ed5 | Split | 202 | 272 | 280 | 1.46 |
+
+The first run was worse than 0.3's, for two reasons that no smaller fleet had shown.
+
+- **Followers were 7 to 11 s behind the leader** over the first three steps, so 700 vans' links were 0.07 full for ten seconds. [Three changes](a-depots-sweep.md#a-fleet-of-800-vans) made that 0.27, and 0.16 for far vans. They are still 5 to 8 s behind at the third and fourth steps, which is the next thing to trace.
+- **Some far vans ran on one link for a minute:** see N133 in `bugs/`. That tail is gone.
+
+**The split is not cured.** Depots that are apart now hold back, but only once they are cut off. What the leader had merged by then, and the followers had not, is in no common step.
+The second split cost more than the first. We think that is because its leader had got further, but did not check. Steps that are cut at common keys, whoever makes them, are still untried.
+
+**One more question.** That night's logs show the hold lifting as the depots met again, since a returning depot seemed to be on the leader's chain until its first news. Does the split cost less with that mended?
+We ran that night, but lost its reports: the disk that they were copied to was full, and we gave up the machines before we saw that. So the question is open.
+
+## Forty-five vans on one machine
+
+These were the first nights of a full day's bytes on three links. With no fault the worst van took 270 s with 0.1, 231 at 06c86d3 and 232 at f41c464: 1.50, 1.14 and 1.17 times what its bytes needed.
+At f41c464 a paused leader made that 238 s, and five unplugged vans 268.

@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::data::{self, Records};
 use crate::engines::Engine;
-use crate::measure::{processor_seconds, report};
+use crate::measure::{io_count, processor_seconds, report};
 
 pub const READS: usize = 500_000;
 /// A slow engine makes as many of those as it can in this time.
@@ -89,9 +89,11 @@ pub fn read(engine: &dyn Engine, records: impl Records, count: usize, label: &st
             let mut shares = keys.chunks(READS_PER_SNAPSHOT).take_while(|_| has_time());
             shares.try_for_each(|keys| engine.read(keys, &mut |_| {}))?;
         }
-        let (start, before) = (Instant::now(), processor_seconds());
+        let (calls, start, before) = (io_count("syscr")?, Instant::now(), processor_seconds());
         let rate = timed.check(engine)?;
         report_rate(&format!("{label}{row}_reads"), rate, start, before);
+        let reads = rate * start.elapsed().as_secs_f64();
+        report(&format!("{label}{row}_misses_per_read"), (io_count("syscr")? - calls) as f64 / reads);
     }
     Ok(())
 }

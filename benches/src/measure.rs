@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use rustix::time::{ClockId, clock_gettime};
 
 /// Rates are taken over about this long at most, so that a slow engine does not hold up the run.
@@ -39,4 +39,11 @@ pub fn quantile(samples: &mut [f64], share: f64) -> f64 {
 pub fn report_tail(row: &str, mut waits: Vec<f64>) {
     report(&format!("{row}_p999_ms"), quantile(&mut waits, 0.999) * 1e3);
     report(&format!("{row}_worst_ms"), quantile(&mut waits, 1.0) * 1e3);
+}
+
+/// One of the system's counts of this process's reads and writes.
+pub fn io_count(name: &str) -> Result<u64> {
+    let counts = std::fs::read_to_string("/proc/self/io")?;
+    let count = counts.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(": "));
+    Ok(count.context("the system does not count reads and writes")?.parse()?)
 }

@@ -9,7 +9,7 @@ use larch_workload::{Change, Kind};
 
 use crate::data::{self, Model};
 use crate::engines::{DEFAULT_CACHE, Engine};
-use crate::measure::{processor_seconds, quantile, report, report_tail, seconds};
+use crate::measure::{io_count, processor_seconds, quantile, report, report_tail, seconds};
 use crate::replica::{days, shuffled_day};
 use crate::subject::Subject;
 
@@ -56,10 +56,10 @@ fn single_saves(engine: &dyn Engine, model: &mut Model, writers: usize, options:
     while time < options.seconds && waits.len() < options.keys as usize / 4 {
         let each = FIRST_SAVES_PER_WRITER.max(waits.len() / writers / 2);
         let day = shuffled_day(model, writers * each);
-        let before = (processor_seconds(), bytes_written()?);
+        let before = (processor_seconds(), io_count("wchar")?);
         time += save_at_once(engine, day.chunks(each), &mut waits)?;
         processor += processor_seconds() - before.0;
-        written += bytes_written()? - before.1;
+        written += io_count("wchar")? - before.1;
     }
     let (row, saves) = (format!("writers_{writers}"), waits.len() as f64);
     report(&format!("{row}_saves_per_s"), saves / time);
@@ -86,11 +86,4 @@ fn save_at_once(engine: &dyn Engine, shares: Chunks<Change>, waits: &mut Vec<f64
     let span = runs.iter().map(|run| run.0).min().zip(runs.iter().map(|run| run.1).max());
     waits.extend(runs.into_iter().flat_map(|run| run.2));
     span.map(|(start, end)| (end - start).as_secs_f64()).context("there were no writers")
-}
-
-/// What this process has passed to the system to write.
-fn bytes_written() -> Result<u64> {
-    let counts = std::fs::read_to_string("/proc/self/io")?;
-    let count = counts.lines().find_map(|line| line.strip_prefix("wchar: "));
-    Ok(count.context("the system does not count written bytes")?.parse()?)
 }

@@ -35,14 +35,14 @@ def pause(replica: Replica, chance: random.Random, seconds: float) -> None:
 
 
 @contextmanager
-def slowed(processes: Sequence[Process]) -> Iterator[None]:
-    """Lets the processes run for a twentieth of each second."""
+def slowed(processes: Sequence[Process], running: float = 0.05, stopped: float = 0.95) -> Iterator[None]:
+    """Lets the processes run and stops them in turn, for so many seconds each."""
     over = threading.Event()
 
     def throttle() -> None:
-        while not over.wait(0.05):
+        while not over.wait(running):
             with frozen(processes):
-                over.wait(0.95)
+                over.wait(stopped)
 
     thread = threading.Thread(target=throttle, daemon=True)
     thread.start()

@@ -59,7 +59,7 @@ class Replica:
         self.log = logs / f"{name}.log"
         self.environment: dict[str, str] = {}
         """What its processes get beyond the usual."""
-        self._program = program
+        self.program = program
         self._servers_started = 0
         self._processes: list[Process] = []
         self._latest: dict[threading.Thread, Process] = {}
@@ -106,7 +106,7 @@ class Replica:
         return "unknown" if process.wait() == -signal.SIGKILL and process.pid in self._killed else "crashed"
 
     def command(self, *arguments: str) -> list[str]:
-        return [str(self._program), "--json", "-C", str(self.directory), *arguments]
+        return [str(self.program), "--json", "-C", str(self.directory), *arguments]
 
     def execute(
         self, arguments: Sequence[str], data: bytes = b"", notes: list[Json] | None = None

@@ -10,6 +10,7 @@ import traceback
 from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from fnmatch import fnmatch
 from pathlib import Path
 from typing import TypeVar
 
@@ -33,6 +34,11 @@ class Options:
     seconds: float
     faces: Sequence[str]
     vans: int = 20
+    older: Sequence[tuple[str, Path]] = ()
+    """Patterns of replicas' names, each with the earlier release's program that those replicas run."""
+
+    def program_of(self, name: str) -> Path:
+        return next((program for pattern, program in self.older if fnmatch(name, pattern)), self.program)
 
 
 def for_each(work: Callable[[Item], Result], items: Iterable[Item]) -> list[Result]:
@@ -67,8 +73,8 @@ class Stage:
         return [FACES[face](replica) for face in self.options.faces]
 
     def replica(self, name: str, parent: Path | None = None) -> Replica:
-        directory = (parent or self.directory) / name
-        self.replicas[name] = Replica(name, directory, self.options.program, self.record, self.directory)
+        directory, program = (parent or self.directory) / name, self.options.program_of(name)
+        self.replicas[name] = Replica(name, directory, program, self.record, self.directory)
         return self.replicas[name]
 
     def found(self, name: str = "depot-1", parent: Path | None = None) -> Replica:

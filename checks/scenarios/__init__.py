@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from functools import partial
 
-from checks.cases import files, history, interfaces, links, mishaps, recipes
+from checks.cases import files, history, interfaces, links, mishaps, new_vans, recipes
 from checks.cases.scene import play_cases
 from checks.harness.stage import Stage
 from checks.scenarios import (
@@ -63,6 +63,7 @@ SCENARIOS: dict[str, Callable[[Stage], None]] = {
     "interfaces": partial(play_cases, cases=interfaces.CASES),
     "mishaps": partial(play_cases, cases=mishaps.CASES),
     "recipes": partial(play_cases, cases=recipes.CASES),
+    "new-vans": partial(play_cases, cases=new_vans.CASES),
 }
 
 TURMOILS: dict[str, Callable[[Stage], None]] = {

@@ -5,4 +5,8 @@
 **Cause.** A device has only its own commits, so nothing that it saved again withdrew the slip.
 
 **Fix.** A device that has been told of any work taken back compares its merged writes with the mainline that it is leaving. It repeats none whose key is back as it was before.
-Doing that with no notice would drop a write that somebody had merely changed back, in a commit that may be lost. Notices last a week, so an older slip is still repeated.
+Doing that with no notice would drop a write that somebody had merely changed back, in a commit that may be lost.
+
+At first notices lasted a week, and a cloned server had none from before its clone, so older slips were still repeated. Now every replica keeps each member's highest 16 for good, and a clone reads them from its ledger. Only showing them ends after a week.
+
+**Test.** `edits_that_were_reverted_or_rejected_are_not_saved_again`.

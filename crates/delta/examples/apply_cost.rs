@@ -20,6 +20,10 @@ use rayon::prelude::*;
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const KEYS_PER_EDIT: u64 = 250;
+/// The day is applied so many times, since a small one would be mostly the cost of taking memory for the first time.
+const ROUNDS: u64 = 4;
+/// The allocator's option for how soon freed pages go back, and the milliseconds that a van gives it.
+const PURGE_DELAY: (libmimalloc_sys::mi_option_t, std::ffi::c_long) = (15, 100);
 
 /// A step's blocks, and the root that they lead to.
 type Step = (Vec<Bytes>, Hash);
@@ -28,6 +32,8 @@ fn main() -> Result<()> {
     let [_, folder, kind, keys, steps] = &Vec::from_iter(std::env::args())[..] else {
         anyhow::bail!("usage: apply_cost FOLDER KIND KEYS STEPS");
     };
+    // SAFETY: no other thread reads the options yet.
+    unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY.0, PURGE_DELAY.1) };
     let workload = Workload::new(kind.parse().map_err(anyhow::Error::msg)?, keys.parse()?, 1);
     let (folder, edits) = (PathBuf::from(folder), workload.keys / KEYS_PER_EDIT);
     let (directory, deltas) = (folder.join("store"), folder.join(format!("deltas-{steps}")));
@@ -39,20 +45,22 @@ fn main() -> Result<()> {
         std::fs::write(&deltas, postcard::to_stdvec(&encode(&session, workload, edits, steps.parse()?)?)?)?;
     }
     let steps: Vec<Step> = postcard::from_bytes(&std::fs::read(deltas)?)?;
-    chill(&directory)?;
 
     let (before, start) = (Usage::now()?, Instant::now());
     let store = Store::open(Arc::new(OsDisk), &directory)?;
-    let mut tree = base(&store.session()?)?;
-    for (blocks, root) in &steps {
-        let session = store.session()?;
-        tree = larch_delta::apply(&session, tree, tree, blocks.iter().cloned().map(Ok))?;
-        ensure!(tree.hash() == *root, "the step led to another root");
-        keep(&session, "applied", tree)?;
+    for _ in 0..ROUNDS {
+        chill(&directory)?;
+        let mut tree = base(&store.session()?)?;
+        for (blocks, root) in &steps {
+            let session = store.session()?;
+            tree = larch_delta::apply(&session, tree, tree, blocks.iter().cloned().map(Ok))?;
+            ensure!(tree.hash() == *root, "the step led to another root");
+            keep(&session, "applied", tree)?;
+        }
     }
     let (seconds, after) = (start.elapsed().as_secs_f64(), Usage::now()?);
     let [user, system, faults, read, written] =
-        std::array::from_fn(|index| (after.totals[index] - before.totals[index]) / edits as f64);
+        std::array::from_fn(|index| (after.totals[index] - before.totals[index]) / (ROUNDS * edits) as f64);
     println!(
         "{seconds:.2} s, {} MiB; an edit takes {:.1} us ({system:.1} in the kernel) and {faults:.2} page faults, \
          reads {read:.0} bytes and writes {written:.0}",

@@ -1,6 +1,7 @@
 //! Every test of this crate, as one program.
 
 mod a_bad_change_is_not_encoded;
+mod a_block_says_what_it_will_read;
 mod an_observer_sees_every_edit;
 mod any_change_survives_the_trip;
 mod changes_stay_small;

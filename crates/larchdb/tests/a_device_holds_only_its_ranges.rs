@@ -1,8 +1,10 @@
 //! A device equals its ranges of the mainline that it names, works there as a van does, and answers for no other key.
 #![allow(clippy::unwrap_used)]
 
+use std::sync::Arc;
+
 use larchdb::sync::CloneOptions;
-use larchdb::{Choice, Coverage, Edit, ErrorKind, Goal, KeyRange, Replica, Role};
+use larchdb::{Choice, Coverage, Edit, Environment, ErrorKind, Goal, KeyRange, Replica, Role};
 
 use crate::support::*;
 
@@ -555,7 +557,7 @@ fn a_sync_repeats_neither_its_ranges_nor_its_own_edits() {
 
 #[test]
 fn edits_that_were_reverted_or_rejected_are_not_saved_again() {
-    for is_rejected in [false, true] {
+    for (is_rejected, is_told_by_a_clone) in [(false, false), (true, false), (true, true)] {
         let fleet = Fleet::with_keys(100);
         let (tablet, second) = (device(&fleet, "tablet", &keys(0..10)), fleet.join("depot-2", Role::Depot));
         home(&fleet.depot).put(key(0), "only on the first depot").unwrap();
@@ -573,10 +575,21 @@ fn edits_that_were_reverted_or_rejected_are_not_saved_again() {
             false => drop(home(&fleet.depot).revert(&slip.short()).unwrap()),
         }
         hold(&[]);
+        if is_told_by_a_clone {
+            tablet.sync(&serve(&fleet.join("depot-3", Role::Depot), &[]).address).unwrap();
+        }
         fleet.sync(&tablet);
         home(&tablet).put(key(2), "good").unwrap();
         fleet.sync(&tablet);
-        drop(fleet.served);
+        assert_eq!(tablet.review().taken_back().unwrap().len(), 1);
+        drop((fleet.served, tablet, second));
+
+        let [tablet, second] = ["tablet", "depot-2"].map(|name| {
+            let today = Environment::default().clock;
+            let later = Environment { clock: Arc::new(move || today() + 8 * 86_400), ..Default::default() };
+            Replica::open_in(later, &fleet.dir.path().join(name)).unwrap()
+        });
+        assert_eq!(tablet.review().taken_back().unwrap(), []);
         tablet.sync(&serve(&second, &[]).address).unwrap();
         assert!(has(&second, 1, "value 1") && has(&second, 2, "good"), "{is_rejected}");
     }

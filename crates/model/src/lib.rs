@@ -6,6 +6,7 @@
 
 mod actions;
 mod dates;
+mod dense;
 mod devices;
 mod fleet;
 mod history;
@@ -22,6 +23,7 @@ mod violation;
 mod witness;
 
 pub use actions::{import_row, undo_all_merges};
+pub use dense::invent_dense;
 pub use devices::{invent_devices, play_devices, shrink_devices};
 pub use history::History;
 pub use invent::{Theme, invent};

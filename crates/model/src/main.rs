@@ -7,7 +7,9 @@ use std::thread;
 use std::time::Instant;
 
 use clap::Parser;
-use larch_model::{Fault, History, Theme, errands, invent, play, play_errands, shrink, shrink_errands};
+use larch_model::{
+    Fault, History, Theme, errands, invent, invent_dense, play, play_errands, shrink, shrink_errands,
+};
 use larch_model::{invent_devices, play_devices, shrink_devices};
 use larch_model::{invent_review, play_review, shrink_review};
 use parking_lot::Mutex;
@@ -23,6 +25,9 @@ struct Arguments {
     /// The same, for this seed's history.
     #[arg(long, conflicts_with = "history")]
     replay: Option<u64>,
+    /// Draws histories of one key, thick with copied disks, reverts and write-offs.
+    #[arg(long, conflicts_with_all = ["history", "files", "review", "devices"])]
+    dense: bool,
     /// Plays histories of exports and imports, with an oracle of their own.
     #[arg(long, conflicts_with_all = ["history", "replay"])]
     files: bool,
@@ -58,6 +63,12 @@ struct Arguments {
     threads: usize,
 }
 
+impl Arguments {
+    fn history_of(&self, seed: u64, themes: &[Theme]) -> History {
+        (if self.dense { invent_dense } else { invent })(seed, themes, &self.with)
+    }
+}
+
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
     if let Some(Some(history)) = &arguments.devices {
@@ -69,7 +80,7 @@ fn main() -> ExitCode {
     let is_right = match arguments
         .history
         .clone()
-        .or(arguments.replay.map(|seed| invent(seed, &themes, &arguments.with)))
+        .or(arguments.replay.map(|seed| arguments.history_of(seed, &themes)))
     {
         Some(history) => replay(&history),
         None => search(&arguments, &themes),
@@ -143,7 +154,7 @@ fn search(arguments: &Arguments, themes: &[Theme]) -> bool {
                 }
                 continue;
             }
-            let history = invent(seed, themes, &arguments.with);
+            let history = arguments.history_of(seed, themes);
             let played = play(&history, false);
             for (verb, has_acted) in played.steps {
                 counts.lock().entry(verb.into()).or_default()[usize::from(!has_acted)] += 1;

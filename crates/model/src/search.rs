@@ -49,6 +49,7 @@ fn limits_for(history: &History) -> Limits {
         indexed_in_a_round: 8,
         unpacked_commits,
         commits_packed_at_once: 1,
+        unbound_steps: 1,
         ..Limits::REAL
     }
 }

@@ -31,16 +31,45 @@ pub struct Witness {
     pub keys: Keys,
     /// For each commit: the key that signed it, and the pending commits that it was made on.
     origins: BTreeMap<CommitId, (PublicKey, Commits)>,
+    authors: BTreeMap<CommitId, String>,
     /// The commits that each depot has ever merged, on any of its disks.
     merged_at: BTreeMap<String, Commits>,
-    /// Saves of a value that the branch showed already. Each has the commits that had written its key by then.
-    repeated: Vec<(&'static str, Value, Commits)>,
+    repeated: Vec<Repeated>,
     mainlines: BTreeMap<MainlineId, (Commits, Contents)>,
     /// What the first depot that had each mainline gave as a key's history.
     histories: BTreeMap<(MainlineId, &'static str), BTreeMap<CommitId, [Sides; 2]>>,
     /// What mainlines have held while a key's history had just these commits.
     held_after: BTreeMap<(&'static str, Commits), Vec<Sides>>,
     vans_asked: BTreeSet<(String, MainlineId)>,
+}
+
+/// A save of a value that the branch showed already.
+#[derive(Clone)]
+struct Repeated {
+    key: &'static str,
+    value: Value,
+    /// The commits that had written its key by then.
+    writers: Commits,
+    /// The commits of its mainline.
+    merged: Commits,
+}
+
+impl Repeated {
+    /// A mainline of `commits` must have the value, if it has just the work on the key that the crew had in hand.
+    fn judge(&self, oracle: &Oracle, commits: &Commits, found: &Sides) -> Checked {
+        let (Repeated { value, writers, merged, .. }, key) = (self, self.key.as_bytes());
+        // A copy's saves that cancel out are no writer, and yet they are such work.
+        let lacks_a_doubt = oracle.has_doubts(key, merged) && !merged.is_subset(commits);
+        let has_a_new_doubt = found.is_conflict()
+            && oracle.doubts_a_put_back(key, commits)
+            && !oracle.doubts_a_put_back(key, merged);
+        let is_last = oracle.writers(key, commits.iter()) == *writers && !lacks_a_doubt && !has_a_new_doubt;
+        let mut fields = if oracle.may_merge_by_field(key, commits) { 0..FIELDS } else { FIELDS..FIELDS + 1 };
+        let is_kept = fields.all(|field| found.field(field).0.contains(&value.field(field)));
+        Fault::Lost.unless(!is_last || is_kept, || {
+            format!("{}={found}, which lacks the last save, {value}", self.key)
+        })
+    }
 }
 
 impl Witness {
@@ -86,13 +115,6 @@ impl Witness {
 
         let (sight, own) = sight_of(&snapshot, replica.name(), name)?;
         let mut made = own.into_iter().filter(|id| !self.commits.contains(id)).collect_vec();
-        if made.is_empty() && origin.has_saves && origin.mainline != notebook.origin.mainline {
-            return follow_beneath(notebook, origin, sight, found);
-        }
-        self.require_saves_unmoved(notebook)?;
-        // The saves have seen only what the branch held when they began.
-        let start = notebook.start.take();
-        let first_sight = start.as_ref().map_or(&notebook.sight, |start| &start.sight).clone();
         self.commits.extend(&made);
         notebook.made.extend(&made);
         // A van may report its mainline beside the branch, which then meets that commit only in mainline.
@@ -102,9 +124,17 @@ impl Witness {
             })
         };
         made.retain(|id| !(sight.merged.contains(id) && is_report(id)));
+        if made.is_empty() && origin.has_saves && origin.mainline != notebook.origin.mainline {
+            return follow_beneath(notebook, origin, sight, found);
+        }
+        self.require_saves_unmoved(notebook)?;
+        // The saves have seen only what the branch held when they began.
+        let start = notebook.start.take();
+        let first_sight = start.as_ref().map_or(&notebook.sight, |start| &start.sight).clone();
         let mut under = first_sight.pending.clone();
         for &id in &made {
             self.origins.insert(id, (replica.key(), under.clone()));
+            self.authors.insert(id, replica.name().into());
             under.insert(id);
         }
         if let Some(&first) = made.first() {
@@ -205,14 +235,30 @@ impl Witness {
         }
         for (name, notebook) in &machine.notebooks {
             self.require_saves_unmoved(notebook)?;
+            let delivered = self.delivered(machine, &notebook.sight);
             let mainline = self.mainlines.get(&notebook.origin.mainline);
             for (key, found) in &notebook.sealed {
                 let held = mainline.map(|(_, held)| &held[key]);
-                let verdict = self.oracle.judge_branch(&notebook.sight, key.as_bytes(), found, held);
+                let verdict =
+                    self.oracle.judge_branch(&notebook.sight, key.as_bytes(), found, held).and_then(|()| {
+                        self.oracle.judge_delivered(&notebook.sight, &delivered, key.as_bytes(), found)
+                    });
                 verdict.map_err(|wrong| wrong.fault.with(format_args!("on {name}, {}", wrong.detail)))?;
             }
         }
         Ok(())
+    }
+
+    /// The merged commits that this disk's default branch made, if it has kept them and has no pending work of a copy's.
+    fn delivered(&self, machine: &Machine, sight: &Sight) -> Commits {
+        let made = Commits::from_iter(machine.notebooks.values().flat_map(|it| &it.made).copied());
+        let is_a_copys = |id| self.authors.get(id).is_some_and(|it| it == machine.replica.name());
+        let can_tell = !machine.has_collected && !sight.pending.difference(&made).any(is_a_copys);
+        if can_tell {
+            &machine.notebooks[machine.replica.default_branch()].made & &sight.merged
+        } else {
+            Commits::new()
+        }
     }
 
     fn judge_mainline(&mut self, mainline: &Snapshot) -> Checked {
@@ -320,7 +366,8 @@ impl Witness {
 
     /// Notes a save that seemed to change nothing, on a branch that has these commits and no other save to the key.
     pub fn note_repeated(&mut self, key: &'static str, value: Value, sight: &Sight) {
-        self.repeated.push((key, value, self.oracle.writers(key.as_bytes(), sight.all())));
+        let writers = self.oracle.writers(key.as_bytes(), sight.all());
+        self.repeated.push(Repeated { key, value, writers, merged: sight.merged.clone() });
     }
 
     /// Whether a second depot has ever had the commit.
@@ -329,10 +376,8 @@ impl Witness {
     }
 
     pub fn judge_contents(&self, commits: &Commits, contents: &Contents) -> Checked {
-        for (key, value, writers) in self.repeated.iter().filter(|_| self.written_off.is_empty()) {
-            let is_last = self.oracle.writers(key.as_bytes(), commits.iter()) == *writers;
-            let detail = || format!("{key}={}, which lacks the last save, {value}", contents[key]);
-            Fault::Lost.unless(!is_last || contents[key].0.contains(value), detail)?;
+        for repeated in self.repeated.iter().filter(|_| self.written_off.is_empty()) {
+            repeated.judge(&self.oracle, commits, &contents[repeated.key])?;
         }
         contents
             .iter()

@@ -77,9 +77,16 @@ impl World {
         let mut bytes = Vec::new();
         let made =
             self.command(maker, "writing a bundle", |replica| replica.write_bundle(scope, &mut bytes))?;
+        let is_for_van = match scope {
+            Scope::Reply(request) => request.role == Role::Van,
+            scope => !matches!(scope, Scope::Commits),
+        };
         let bundle = match made {
             Err(Error::NotRetained(_)) if matches!(scope, Scope::Since(_)) => return None,
             Err(Error::Refused(_)) if self.may_refuse_members() => return None,
+            Err(Error::HistoryToCome(_)) if self.machines[maker].known.lacks_history && !is_for_van => {
+                return None;
+            }
             Err(error) if self.is_holding_off(maker, &error) => return None,
             made => self.judge(maker, made.map_err(Problem::from))?,
         };
@@ -104,7 +111,7 @@ impl World {
 
     /// Gives how many commits were said to be stuck.
     fn apply(&mut self, index: usize, carried: &Carried, must_fit: bool) -> Option<u64> {
-        let before = self.standing(index);
+        let (before, awaited) = (self.standing(index), self.merged_elsewhere_and_lacking(index));
         let base = carried.bundle.bulk_base.filter(|_| !carried.bulk.is_empty());
         let (lacks_base, applied) = self.command(index, "applying a bundle", |replica| {
             let lacks_base = base.is_some_and(|base| replica.snapshot(&base.to_string()).is_err());
@@ -125,9 +132,21 @@ impl World {
         };
         let error = applied.err()?;
         self.machines[carried.maker].is_told_to_rekey |= error.to_string().contains("larch rekey");
-        trace::note(kind, error);
-        self.check_unmoved(index, before, |before, after| before == after);
+        trace::note(kind, &error);
+        // A revoked member's commit counts as accepted once another depot has merged it, and its bundle may bring it.
+        let has_brought_one = matches!(error, Error::Refused(_))
+            && awaited.iter().any(|id| self.machines[index].known.commits.contains(id));
+        self.check_unmoved(index, before, |before, after| before == after || has_brought_one);
         None
+    }
+
+    /// The commits that a depot could merge only if something brought them.
+    fn merged_elsewhere_and_lacking(&self, index: usize) -> Vec<CommitId> {
+        let Machine { role: Role::Depot, replica: Some(replica), known, .. } = &self.machines[index] else {
+            return Vec::new();
+        };
+        let is_lacking = |id: &CommitId| !known.commits.contains(id) && !holds(replica, *id);
+        self.history.merged_at.keys().copied().filter(is_lacking).collect()
     }
 
     fn apply_damaged(&mut self, index: usize, carried: &Carried) -> Option<()> {

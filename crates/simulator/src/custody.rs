@@ -45,7 +45,9 @@ pub struct Copies {
 pub async fn play(seed: u64) {
     let mut random = Random::new(seed);
     let limits = Limits {
+        smallest_step: Limits::REAL.smallest_step,
         fewest_streamed_edits: Limits::REAL.fewest_streamed_edits,
+        fewest_swept_edits: [Limits::REAL.fewest_swept_edits, 1][seed as usize / 6 % 2],
         small_streams: None,
         keys_per_parent: Limits::REAL.keys_per_parent,
         small_van: 0,
@@ -64,6 +66,9 @@ pub async fn play(seed: u64) {
         indexed_in_a_round: 256,
         unpacked_commits: [0, 2, Limits::REAL.unpacked_commits][seed as usize % 3],
         commits_packed_at_once: 2,
+        commits_left_for_later: Limits::REAL.commits_left_for_later,
+        unbound_steps: [1, Limits::REAL.unbound_steps][seed as usize / 3 % 2],
+        short_route: [0, Limits::REAL.short_route][seed as usize / 6 % 2],
         commits_between_totals: Limits::REAL.commits_between_totals,
         placed_commits: 4,
     };

@@ -3,6 +3,7 @@
 //! Only the disks, the clocks, the randomness and the wires are simulated. A seed decides the fleet,
 //! the crews' work and the faults, and replays exactly. `docs/design/simulator.md` lists the checks.
 
+mod arrears;
 mod audit;
 mod bundles;
 #[cfg(test)]
@@ -25,6 +26,7 @@ mod links;
 mod machine;
 mod membership;
 mod model;
+mod network_tasks;
 mod nights;
 mod outages;
 mod restating;
@@ -44,6 +46,7 @@ mod world;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 pub use nights::Cost;
+pub use nights::timed::{Mishap, Timed};
 use tokio::runtime::Builder;
 use tokio::task::LocalSet;
 pub use trace::{Outcome, Verbosity};
@@ -64,6 +67,11 @@ pub fn run_outage(seed: u64, verbosity: Verbosity) -> Outcome {
     on_a_new_thread(|| simulate(verbosity, || outages::play(seed)))
 }
 
+/// Runs one seed in which depots work on while their older history has yet to come.
+pub fn run_arrears(seed: u64, verbosity: Verbosity) -> Outcome {
+    on_a_new_thread(|| simulate(verbosity, || arrears::play(seed)))
+}
+
 /// Runs one seed of a fleet that has devices.
 pub fn run_devices(seed: u64, verbosity: Verbosity) -> Outcome {
     on_a_new_thread(|| simulate(verbosity, || devices::play(seed)))
@@ -79,6 +87,11 @@ pub fn run_nights(seed: u64, verbosity: Verbosity) -> Outcome {
     on_a_new_thread(|| simulate(verbosity, || nights::play(seed)))
 }
 
+/// Runs one night on three links for each van, and times it.
+pub fn run_timed(night: Timed, seed: u64, verbosity: Verbosity) -> Outcome {
+    on_a_new_thread(|| simulate(verbosity, || night.play(seed)))
+}
+
 fn on_a_new_thread(run: impl FnOnce() -> Outcome + Send) -> Outcome {
     // Larch shares a large save among its pool's threads, whose timing no seed decides.
     let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().expect("one more thread can start");
@@ -92,7 +105,7 @@ fn simulate<F: Future<Output = ()>>(verbosity: Verbosity, play: impl FnOnce() ->
     let _ = catch_unwind(AssertUnwindSafe(|| {
         let runtime = Builder::new_current_thread().enable_time().start_paused(true).build();
         let runtime = runtime.expect("a runtime without I/O needs nothing from the system");
-        LocalSet::new().block_on(&runtime, play());
+        runtime.block_on(network_tasks::watch(LocalSet::new().run_until(play())));
     }));
     trace::end()
 }

@@ -1,5 +1,7 @@
 //! `larch-sim`: runs a range of seeds, or replays one.
 
+mod timetable;
+
 use std::collections::BTreeMap;
 use std::process::ExitCode;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -9,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use larch_simulator::{
-    Cost, Outcome, Verbosity, run, run_custody, run_devices, run_nights, run_outage, run_review,
+    Cost, Outcome, Verbosity, run, run_arrears, run_custody, run_devices, run_nights, run_outage, run_review,
 };
 
 #[global_allocator]
@@ -50,12 +52,23 @@ struct Arguments {
     /// Runs nights of slips, which operators accept and reject at depots that are cut off from each other.
     #[arg(long, conflicts_with_all = ["nights", "custody", "outages", "devices"])]
     review: bool,
+    /// Runs new, restored and long-absent depots, which merge before they have their older history.
+    #[arg(long, conflicts_with_all = ["nights", "custody", "outages", "devices", "review"])]
+    arrears: bool,
     /// Runs bad nights with real amounts of data, and compares each van's bytes with one direct delta.
     #[arg(long)]
     nights: bool,
     /// Fails a seed in which a van's night costs more than this many direct deltas, beyond its handshakes.
     #[arg(long, requires = "nights", value_name = "RATIO")]
     most_over_direct: Option<f64>,
+    #[command(subcommand)]
+    command: Option<Command>,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Times a night on three links for each van, and prints what each fault adds to it.
+    Timed(timetable::Arguments),
 }
 
 impl Arguments {
@@ -66,6 +79,7 @@ impl Arguments {
             _ if self.outages => run_outage,
             _ if self.devices => run_devices,
             _ if self.review => run_review,
+            _ if self.arrears => run_arrears,
             _ => run,
         }
     }
@@ -115,6 +129,9 @@ impl Totals {
 
 fn main() -> ExitCode {
     let (arguments, started) = (Arguments::parse(), Instant::now());
+    if let Some(Command::Timed(timed)) = &arguments.command {
+        return timed.print();
+    }
     let mut totals = Totals { most_over_direct: arguments.most_over_direct, ..Totals::default() };
     if let Some(seed) = arguments.replay {
         totals.add(seed, arguments.runner()(seed, Verbosity::Trace));

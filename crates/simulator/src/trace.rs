@@ -39,6 +39,8 @@ pub struct Outcome {
     pub simulated: Duration,
     /// What each night cost each van, in a run of [`run_nights`](crate::run_nights).
     pub costs: Vec<Cost>,
+    /// How long each van's night took, in a run of [`run_timed`](crate::run_timed).
+    pub times: Vec<Duration>,
 }
 
 #[derive(Default)]
@@ -96,6 +98,11 @@ pub fn note(kind: &str, detail: impl Display) {
 pub fn weigh(cost: Cost) {
     note("cost: a van's night", &cost);
     with(|trace| trace.outcome.costs.push(cost));
+}
+
+pub fn time(nights: Vec<Duration>) {
+    note("cost: the vans' nights", format_args!("{nights:.1?}"));
+    with(|trace| trace.outcome.times = nights);
 }
 
 pub fn fingerprint(bytes: &[u8]) {

@@ -19,6 +19,8 @@ use crate::trace;
 const BUFFERED: Duration = Duration::from_millis(100);
 /// Shorter writes hold no change, so they are not worth altering.
 const SHORTEST_ALTERED: usize = 80;
+const PACKET: usize = 1448;
+const FIRST_WINDOW: u64 = 10 * PACKET as u64;
 
 /// How a connection breaks.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -47,6 +49,34 @@ struct State {
     cut_after: Option<(usize, Break)>,
     is_altered: bool,
     carried: u64,
+    tcp: Option<Tcp>,
+}
+
+/// What TCP adds to a path: a slow start, and a stall after each lost packet.
+struct Tcp {
+    loss: f64,
+    random: Random,
+    /// By the end that writes.
+    sent: [u64; 2],
+    bytes_per_second: [u32; 2],
+}
+
+impl Tcp {
+    /// How long the bytes take to leave, and how much later than usual they then arrive.
+    fn send(&mut self, side: usize, bytes: usize, shape: Shape) -> (Duration, Duration) {
+        let (round_trip, full) = (shape.delay * 2, f64::from(self.bytes_per_second[side]));
+        let (mut seconds, mut repair) = (0.0, Duration::ZERO);
+        for start in (0..bytes).step_by(PACKET) {
+            let (length, sent) = (PACKET.min(bytes - start), self.sent[side]);
+            let doubling = sent as f64 * std::f64::consts::LN_2 / round_trip.as_secs_f64();
+            seconds += length as f64 / if sent < FIRST_WINDOW { full } else { doubling.min(full) };
+            self.sent[side] += length as u64;
+            if self.random.fraction() < self.loss {
+                repair = round_trip * 5 / 4;
+            }
+        }
+        (Duration::from_secs_f64(seconds), repair)
+    }
 }
 
 struct Way {
@@ -77,11 +107,17 @@ impl Wire {
             held_until: now,
             delivered: 0,
         });
-        let state = State { shape, ways, broken: None, cut_after: None, is_altered: false, carried: 0 };
+        let state =
+            State { shape, ways, broken: None, cut_after: None, is_altered: false, carried: 0, tcp: None };
         let wire = Wire(Arc::new(Mutex::new(state)));
         let timer = || Box::pin(sleep_until(now));
         let ends = [0, 1].map(|side| End { wire: wire.clone(), side, arrival: timer(), room: timer() });
         (wire, ends)
+    }
+
+    /// Makes a new wire behave as TCP does on a path that loses this share of its packets, and has a rate for each end.
+    pub fn imitate_tcp(&self, bytes_per_second: [u32; 2], loss: f64, random: Random) {
+        self.0.lock().tcp = Some(Tcp { loss, random, sent: [0; 2], bytes_per_second });
     }
 
     pub fn cut(&self, how: Break) {
@@ -153,9 +189,13 @@ impl State {
             trace::note("fault: a van alters a message", at);
         }
         let duration = Duration::from_secs(bytes.len() as u64) / self.shape.bytes_per_second;
+        let (duration, repair) = match &mut self.tcp {
+            Some(tcp) => tcp.send(side, bytes.len(), self.shape),
+            None => (duration, Duration::ZERO),
+        };
         way.free_at = way.free_at.max(Instant::now()) + duration;
         self.carried += bytes.len() as u64;
-        way.flying.push_back((way.free_at + self.shape.delay, bytes.into()));
+        way.flying.push_back((way.free_at + self.shape.delay + repair, bytes.into()));
         way.reader.take().into_iter().for_each(Waker::wake);
     }
 }

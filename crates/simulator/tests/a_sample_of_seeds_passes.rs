@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use larch_simulator::{Outcome, Verbosity, run, run_custody, run_devices, run_outage, run_review};
+use larch_simulator::{
+    Outcome, Verbosity, run, run_arrears, run_custody, run_devices, run_outage, run_review,
+};
 
 use crate::parts::in_parts;
 
@@ -62,6 +64,13 @@ const MUST_HAPPEN_IN_REVIEW: [&str; 4] = [
     "review: a crew's work merges while another's is held",
 ];
 
+const MUST_HAPPEN_IN_ARREARS: [&str; 4] = [
+    "fault: the sources of history lose power",
+    "path: a depot leaps to another's mainline",
+    "path: a commit is put off until an older one has come",
+    "path: a pack is copied whole",
+];
+
 fn playing(run: fn(u64, Verbosity) -> Outcome, option: &str) -> impl Fn(u64) -> Vec<String> {
     move |seed| {
         let outcome = run(seed, Verbosity::Silent);
@@ -92,6 +101,10 @@ in_parts!(
     depots_that_decide_apart_agree_and_lose_no_other_write,
     0..12, playing(run_review, "--review"), all_of(&MUST_HAPPEN_IN_REVIEW), a b
 );
+in_parts!(
+    depots_merge_rightly_before_they_have_their_history,
+    0..24, playing(run_arrears, "--arrears"), all_of(&MUST_HAPPEN_IN_ARREARS), a b c
+);
 
 /// In each, a crew has merged a revoked crew's commit, so its wait can never end.
 #[test]
@@ -111,4 +124,16 @@ fn a_fetch_that_a_bundle_has_outrun_lets_the_fleet_go_quiet() {
 #[test]
 fn a_fleet_goes_quiet_once_the_operator_has_ruled() {
     assert_eq!(run(22_006_323, Verbosity::Silent).violation, None, "see `larch-sim --replay 22006323`");
+}
+
+/// A depot in arrears cannot rebuild a van's mainline, and one has a step cut short.
+#[test]
+fn a_depot_in_arrears_answers_its_vans_and_goes_quiet() {
+    for seed in [230, 361] {
+        assert_eq!(
+            run_arrears(seed, Verbosity::Silent).violation,
+            None,
+            "see `larch-sim --arrears --replay {seed}`"
+        );
+    }
 }

@@ -2,6 +2,7 @@
 
 mod a_sample_of_seeds_passes;
 mod a_seed_replays_exactly;
+mod a_split_costs_little_time;
 mod bad_nights_are_weighed;
 #[path = "../../model/tests/parts.rs"]
 mod parts;

@@ -67,6 +67,8 @@ fn link(from: &Directory, to: &Directory, id: SegmentId, live: &Ordinals) -> Res
     match to.disk.hard_link(&from.path(&id.name()), &to.path(&id.name())) {
         Ok(()) => Ok(unless_unreadable(secure(to, id, live))? == Some(true)),
         Err(error) => match error.kind() {
+            // It is in a group, which also holds records.
+            ErrorKind::NotFound => Ok(false),
             ErrorKind::CrossesDevices
             | ErrorKind::TooManyLinks
             | ErrorKind::PermissionDenied

@@ -22,7 +22,7 @@ pub struct Usage {
 }
 
 fn segment_bytes(directory: &Directory) -> Result<u64> {
-    directory.segments()?.iter().map(|id| Ok(directory.size(&id.name())?.unwrap_or(0))).sum()
+    directory.files_of_segments()?.names().map(|name| Ok(directory.size(&name)?.unwrap_or(0))).sum()
 }
 
 pub(crate) fn record_baseline(directory: &Directory) -> Result<()> {

@@ -6,4 +6,7 @@ pub mod trees;
 
 pub use error::{Error, Result};
 pub use parcels::{Fetch, Flaw, PIECES, Parcel, Shelf, Swarm};
-pub use trees::{FindTree, TREES, TreeServer, expire_pins, fetch_tree, forget_fetches, repair};
+pub use trees::{
+    FindTree, TREES, TreeServer, copy_tree, expire_pins, fetch_tree, fetch_tree_giving_way, forget_fetches,
+    repair,
+};

@@ -100,6 +100,8 @@ fn bound_for_depots(maker: &Replica, session: &Session) -> Result<BTreeSet<Commi
 }
 
 fn merged_since(session: &Session, common: Ledger) -> Result<Vec<CommitId>> {
+    // A depot of Larch 0.3 would take the bundle's maker for a copy of all its mainline.
+    crate::history::Arrears::refuse_any(session)?;
     current(session)?.mainline.ledger.gained_since(session, common).map_ok(|(id, _)| id).try_collect()
 }
 

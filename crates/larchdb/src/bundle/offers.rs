@@ -21,6 +21,7 @@ use crate::exchange::step::Step;
 use crate::exchange::{Exchange, sections};
 use crate::history::{Mainline, MainlineId, Retained, plain_record};
 use crate::limits::limits;
+use crate::replica::steps::stored::StoredSteps;
 use crate::replica::{LARGEST_STEP, commit_if_any, current, days, retained};
 use crate::tables::{HEAD, NEIGHBOURS, RETAINED};
 use crate::{Replica, Result};
@@ -89,12 +90,13 @@ fn unasked(exchange: &Exchange, session: &Session, head: Step) -> Result<Vec<Leg
     earlier.retain(|it| it.number < own.number);
     earlier.sort_by_key(|it| Reverse(it.number));
     let (mut legs, mut bytes) = (Vec::new(), 0);
+    let mut stored = StoredSteps::read(session, &exchange.shelf)?;
     for start in earlier.into_iter().map(|it| it.mainline).take(UNASKED_STARTS) {
         if start.ledger.edits_until(session, own.mainline.ledger)? > UNASKED_EDITS {
             break;
         }
         let leg = Leg { from: start.id(), step: head };
-        for block in blocks_of(exchange, session, &leg)? {
+        for block in blocks_of(exchange, session, &mut stored, &leg)? {
             bytes += block?.len();
             if bytes > limits().unasked_bytes {
                 return Ok(legs);
@@ -114,9 +116,13 @@ pub fn write(
 ) -> Result<()> {
     let warn = |error: &dyn std::fmt::Display| tracing::warn!(%error, "a way to mainline cannot be offered");
     writer.item(&encode(&(legs.len() as u64)))?;
+    let mut stored = StoredSteps::read(session, &exchange.shelf)?;
     for leg in legs {
         writer.item(&[])?;
-        let blocks = blocks_of(exchange, session, leg).inspect_err(|error| warn(error)).into_iter().flatten();
+        let blocks = blocks_of(exchange, session, &mut stored, leg)
+            .inspect_err(|error| warn(error))
+            .into_iter()
+            .flatten();
         writer.blocks(blocks.map_while(|block| block.inspect_err(|error| warn(error)).ok()).map(Ok))?;
         writer.blocks(std::iter::empty())?;
     }

@@ -13,7 +13,7 @@ use crate::encoding::{decode, encode};
 use crate::exchange::references::{references, resolve_references};
 use crate::exchange::safekeeping::Around;
 use crate::exchange::sections::{self, blocks_between};
-use crate::history::{Commit, HeldCommit, Ledger, Mainline, held, tables};
+use crate::history::{Commit, HeldCommit, Ledger, Mainline, tables};
 use crate::limits::limits;
 use crate::replica::commits::Gate;
 use crate::replica::custody::{InCommon, is_too_large};
@@ -83,7 +83,7 @@ impl Safekept {
         let mut commits = Vec::new();
         for id in ids.into_iter().rev() {
             if own.has_merged(session, id)? && !mirrored.has_merged(session, id)? {
-                commits.extend(tables::COMMITS.get(session, &id)?);
+                commits.extend(tables::COMMITS.if_here(session, &id)?);
             }
         }
         Ok(Safekept { commits, ends, names_ends: true, has_left_garbage: false })
@@ -97,7 +97,7 @@ impl Safekept {
         for (id, summary) in gained.into_iter().rev() {
             if summary.author == maker.name() && summary.edits <= room && !mirrored.has_merged(session, id)? {
                 room -= summary.edits;
-                commits.extend(Some(held(session, id)?).filter(|held| !held.commit.bulk));
+                commits.extend(tables::COMMITS.if_here(session, &id)?.filter(|held| !held.commit.bulk));
             }
         }
         Ok(Safekept { commits, ends: (from, to), ..Safekept::default() })

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::step::Step;
 use crate::encoding::digest;
-use crate::history::{CommitId, Forks, Mainline, Stored, Version, index, plain_record, tables};
+use crate::history::{Arrears, CommitId, Forks, Mainline, Stored, Version, index, plain_record, tables};
 use crate::replica::commits::Commits;
 use crate::replica::coverage::Wanted;
 use crate::replica::{Lock, Locked, Recovery, current, inherit_recovery, migrated};
@@ -171,9 +171,14 @@ impl Cloning {
 pub fn finish_clone(replica: &Replica, invitation: &Invitation) -> Result<()> {
     let _turn = replica.lock(Lock::Mainline)?;
     let (session, mut batch) = (replica.session()?, Batch::default());
-    if replica.duties().keeps_history {
+    let moved = || Err(Error::Peer("mainline moved as the clone ended; run it again to finish".into()));
+    if Arrears::exist(&session)? {
+        if !Forks::are_indexed(&session, current(&session)?.mainline.ledger)? {
+            return moved();
+        }
+    } else if replica.duties().keeps_history {
         if !lacking_changes(&session)?.is_empty() {
-            return Err(Error::Peer("mainline moved as the clone ended; run it again to finish".into()));
+            return moved();
         }
         while index::tend(&replica.session()?, index::Urgency::Now)? {}
         Forks::index_all(&session, &mut batch, current(&session)?.mainline.ledger)?;
@@ -207,6 +212,8 @@ pub fn forget_mainline(replica: &Replica) -> Result<()> {
     LIKENESS.set(&mut batch, &(), &Likeness { contents });
     tables::MAINLINE.remove(&mut batch, &());
     HEAD.remove(&mut batch, &());
+    tables::ARREARS.remove(&mut batch, &());
+    tables::TIERS.keys(&session)?.iter().for_each(|start| tables::TIERS.remove(&mut batch, start));
     tables::RETAINED.keys(&session)?.iter().for_each(|id| tables::RETAINED.remove(&mut batch, id));
     BEFORE_LOSS.keys(&session)?.iter().for_each(|id| BEFORE_LOSS.remove(&mut batch, id));
     STEPS.keys(&session)?.iter().for_each(|id| STEPS.remove(&mut batch, id));

@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 
 use super::Exchange;
 use super::step::Step;
+use crate::history::packs::OfferedPack;
 use crate::history::{CommitId, HeldCommit, Retained, Stored, tables};
 use crate::replica::held;
 use crate::replica::steps::LENT_FOR;
@@ -45,21 +46,33 @@ pub struct LentCommits(Mutex<BTreeMap<Hash, CommitId>>);
 
 impl LentCommits {
     pub fn lend(&self, held: &HeldCommit) {
+        self.add(held.clone().trees().into_iter().map(|tree| (tree.hash(), held.id)));
+    }
+
+    /// Each goes by the name of its first commit.
+    pub fn lend_packs(&self, packs: &[OfferedPack]) {
+        self.add(packs.iter().map(|pack| (pack.root, pack.ends[0])));
+    }
+
+    fn add(&self, roots: impl Iterator<Item = (Hash, CommitId)>) {
         let mut lent = self.0.lock();
         // A peer that finds a tree gone asks for its commit again, and resumes.
         if lent.len() > MOST_LENT_ROOTS {
             lent.clear();
         }
-        lent.extend(held.clone().trees().into_iter().map(|tree| (tree.hash(), held.id)));
+        lent.extend(roots);
     }
 
     pub fn find_tree(&self, session: &Session, root: Hash) -> Option<Tree> {
         let id = *self.0.lock().get(&root)?;
+        if let Some(pack) = session.pack_for(&id.to_bytes()).ok().filter(|pack| pack.tree.hash() == root) {
+            return Some(pack.tree);
+        }
         held(session, id).ok()?.trees().into_iter().map(|tree| *tree).find(|tree| tree.hash() == root)
     }
 }
 
-/// The trees that peers may fetch whole: ledgers, retained mainlines, and the changes of bulk commits.
+/// The trees that peers may fetch whole: ledgers, retained mainlines, tiers, and the changes of bulk commits.
 pub fn find_tree(session: &Session, root: Hash) -> Option<Tree> {
     let search = || -> Result<Option<Tree>> {
         if let Some(kept) =
@@ -70,6 +83,9 @@ pub fn find_tree(session: &Session, root: Hash) -> Option<Tree> {
         let mut trees = Vec::new();
         for item in LENT.all(session).chain(tables::RETAINED.all(session)) {
             trees.extend(item?.1.mainline.trees());
+        }
+        for item in tables::TIERS.all(session) {
+            trees.extend(item?.1.trees().into_iter().map(|tree| *tree));
         }
         for id in tables::BULK.keys(session)? {
             trees.extend(held(session, id)?.trees().into_iter().map(|tree| *tree));

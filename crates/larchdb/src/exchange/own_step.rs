@@ -9,7 +9,7 @@ use super::direct::budget_against;
 use super::route::Route;
 use super::step::Step;
 use super::step::blend::Second;
-use crate::history::{BranchHead, CommitId, HeldCommit, Mainline, MainlineId, tables};
+use crate::history::{Arrears, BranchHead, CommitId, HeldCommit, Mainline, MainlineId, tables};
 use crate::replica::{held, retained};
 use crate::tables::PACKED;
 use crate::{Error, Result};
@@ -22,7 +22,7 @@ pub struct OwnWork {
     /// Lowest first.
     commits: Vec<CommitId>,
     /// What it took to send them.
-    bytes: u64,
+    pub bytes: u64,
 }
 
 impl Exchange {
@@ -83,6 +83,9 @@ impl OwnWork {
         };
         let ledger_of = |id| Ok::<_, Error>(retained(session, id)?.unwrap_or_default().ledger);
         let (before, after) = (ledger_of(start)?, ledger_of(last.claim.to)?);
+        if self.commits.iter().take(MOST_OWN_COMMITS).any(|&id| Arrears::refuse(session, id).is_err()) {
+            return Ok(None);
+        }
         for &id in self.commits.iter().take(MOST_OWN_COMMITS).rev() {
             if after.has_merged(session, id)? {
                 return Ok((!before.has_merged(session, id)?).then_some(id));

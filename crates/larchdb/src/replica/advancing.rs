@@ -51,7 +51,12 @@ impl Replica {
                 commits += merged;
                 super::indexing::index_unless_served(self);
             }
-            let (replaced, main) = (REPLACED.keys(&self.session()?)?, self.follow_mainline()?);
+            let replaced = REPLACED.keys(&self.session()?)?;
+            let main = match self.follow_mainline() {
+                // A commit of this depot's own has been put off. The branch stays where it is until that merges.
+                Err(Error::HistoryToCome(_)) => self.snapshot(self.default_branch())?,
+                followed => followed?,
+            };
             // Each that has gone has left a withdrawal to merge.
             if REPLACED.keys(&self.session()?)? == replaced {
                 return Ok(Integrated { commits, main });
@@ -104,8 +109,8 @@ impl Replica {
         self.advance_mainline_with(choose, integrate)
     }
 
-    /// The same, where `merge` does what [`integrate`] does.
-    pub(crate) fn advance_mainline_with(
+    /// One try at that, where `merge` does what [`integrate`] does.
+    pub(super) fn try_step(
         &self,
         choose: impl FnOnce(&Session, Mainline) -> Result<Vec<HeldCommit>>,
         merge: impl FnOnce(&Session, Mainline, &[HeldCommit]) -> Result<(Mainline, Indexed)>,
@@ -158,6 +163,11 @@ fn still_to_write_off(depot: &Replica, session: &Session, lost: &[CommitId]) -> 
         }
         match commits.state(id)? {
             _ if barred.iter().any(|it| it.id == id) => due.push(id),
+            CommitState::Merged { is_here: false } if crate::history::Arrears::exist(session)? => {
+                return refuse(
+                    "is in mainline, and has yet to come; link this depot to one that has all of history",
+                );
+            }
             state if !state.is_here() && waiting.iter().any(|(_, needs)| needs.contains(&id)) => due.push(id),
             CommitState::WrittenOff { .. } => {}
             CommitState::Merged { .. } => return refuse("has merged already; `larch revert` takes it back"),

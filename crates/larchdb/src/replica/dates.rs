@@ -6,6 +6,7 @@ use larch_tree::KeyRange;
 
 use super::arrivals::{Arrival, Order};
 use super::coverage::Bounds;
+use super::inherited_dates::InheritedDates;
 use super::{Snapshot, current, retained};
 use crate::history::{
     BranchHead, Ledger, Mainline, MainlineId, Retained, Slice, Whole, earlier_version, held, is_on_a_depot,
@@ -64,7 +65,7 @@ pub(super) fn any_mainline(session: &Session, id: MainlineId) -> Result<Option<M
         {
             let (number, arrival) = item?;
             if arrival.mainline == id {
-                return match (Dated { number, id }).whole(session) {
+                return match (Dated { number, is_inherited: false, id }).whole(session) {
                     Err(Error::NotRetained(_)) => Ok(None),
                     made => made.map(Some),
                 };
@@ -77,6 +78,8 @@ pub(super) fn any_mainline(session: &Session, id: MainlineId) -> Result<Option<M
 /// The mainline that was current at some date.
 pub struct Dated {
     number: u64,
+    /// Whether it is from before this depot was cloned.
+    is_inherited: bool,
     pub id: MainlineId,
 }
 
@@ -89,8 +92,12 @@ impl Dated {
         };
         let too_early =
             || Error::NotFound { kind: "mainline that this replica has had", name: revision.into() };
-        let (number, arrival) = arrival_at(session, parse_time(date)?)?.ok_or_else(too_early)?;
-        Ok(Some(Dated { number, id: arrival.mainline }))
+        let time = parse_time(date)?;
+        let ((number, arrival), is_inherited) = match arrival_at(session, time)? {
+            Some(own) => (own, false),
+            None => (InheritedDates::read(session)?.at(session, time)?.ok_or_else(too_early)?, true),
+        };
+        Ok(Some(Dated { number, is_inherited, id: arrival.mainline }))
     }
 
     /// If it has been dropped, a depot makes it again and checks it against its id.
@@ -121,7 +128,11 @@ impl Dated {
         if !is_on_a_depot(session)? {
             return Err(Error::NotRetained("the mainline of that date".into()));
         }
-        ledger_of_arrival(session, self.number)?.ok_or_else(|| self.cannot_be_made())
+        let ledger = match self.is_inherited {
+            true => InheritedDates::read(session)?.ledger(session, self.number)?,
+            false => ledger_of_arrival(session, self.number)?,
+        };
+        ledger.ok_or_else(|| self.cannot_be_made())
     }
 
     fn cannot_be_made(&self) -> Error {

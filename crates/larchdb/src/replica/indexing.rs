@@ -1,4 +1,4 @@
-//! When a depot works on its index of writers, its packs and its running totals.
+//! When a depot works on its index of writers, its packs, its old ledgers and its running totals.
 
 use super::{Lock, Replica};
 use crate::Result;
@@ -15,7 +15,21 @@ pub fn index_some(depot: &Replica) -> Result<bool> {
     Ok(!depot.room().is_tight_with(BYTES_PER_ROUND)?
         && (index::tend(&depot.session()?, Urgency::WhenDue)?
             || super::packing::pack_some(depot)?
+            || super::abridging::abridge_some(depot)?
             || super::totals::count_some(depot)?))
+}
+
+/// A serving van keeps running totals too, so that its first report need not read the night's commits.
+pub fn count_on_a_van(van: &Replica) -> Result<()> {
+    for _ in 0..ROUNDS_PER_STEP {
+        if !super::totals::is_due(&van.session()?)?
+            || van.room().is_tight_with(BYTES_PER_ROUND)?
+            || !super::totals::count_some(van)?
+        {
+            break;
+        }
+    }
+    Ok(())
 }
 
 /// After a step on a depot that has no server to do it in the background.

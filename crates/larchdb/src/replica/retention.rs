@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use itertools::Itertools;
-use larch_store::{Batch, Collected, OnProgress, Session};
+use larch_store::{Batch, Collected, Leeway, OnProgress, Session};
 
 use super::coverage::Pin;
 use super::members::calendar::{ALL_EXPIRED, Expired};
@@ -19,6 +19,9 @@ use crate::{Error, Result};
 pub const BYTES_PER_EDIT: u64 = 6000;
 /// A depot that has not published a step after this many seconds is not serving, and will publish many as one.
 const PUBLISHED_WITHIN: u64 = 3600;
+
+/// The collections of a smaller store write too little to matter.
+const WEARS_A_DISK: u64 = 1 << 30;
 
 /// For how long a device that stays away keeps its pin.
 const PINNED_DAYS: u32 = 90;
@@ -36,9 +39,24 @@ impl Replica {
 
     /// [`gc`](Replica::gc), telling how far it has come.
     pub fn gc_observed(&self, on_progress: OnProgress) -> Result<Collected> {
+        self.gc_with(self.usual_leeway()?, on_progress)
+    }
+
+    /// [`gc`](Replica::gc), when something waits for the room.
+    pub(crate) fn gc_for_room(&self) -> Result<Collected> {
+        self.gc_with(Leeway::Narrow, None)
+    }
+
+    /// A large van spends its spare room on sparing its disk. A depot spends it on history.
+    pub(super) fn usual_leeway(&self) -> Result<Leeway> {
+        let is_wide = !self.duties().keeps_history && self.store().usage()?.disk_bytes >= WEARS_A_DISK;
+        Ok(if is_wide { Leeway::Wide } else { Leeway::Narrow })
+    }
+
+    fn gc_with(&self, leeway: Leeway, on_progress: OnProgress) -> Result<Collected> {
         // A full disk may refuse the records that drop history, and collecting is how it gets room.
         let dropped = self.drop_old_history(false);
-        let collected = self.store().collect_observed(on_progress)?;
+        let collected = self.collect(leeway, on_progress)?;
         let collected = if dropped.is_ok() {
             collected
         } else {
@@ -46,11 +64,21 @@ impl Replica {
                 Err(Error::Store(larch_store::Error::Full)) => self.drop_old_history(true)?,
                 dropped => dropped?,
             }
-            self.store().collect_observed(on_progress)?
+            self.collect(leeway, on_progress)?
         };
         // Only now is it known whether the disk needs the room that copies take.
         let freed = self.room().give_up_copies(Need::NOTHING, on_progress)?;
         Ok(Collected { freed_bytes: collected.freed_bytes + freed, ..collected })
+    }
+
+    /// Frees what no record reaches.
+    fn collect(&self, leeway: Leeway, on_progress: OnProgress) -> Result<Collected> {
+        let allow_groups = || {
+            let (session, mut batch) = (self.session()?, Batch::default());
+            super::migration::keep_out_0_3(&session, &mut batch)?;
+            commit_if_any(&session, batch)
+        };
+        Ok(self.store().collect_asking(leeway, &|| allow_groups().is_ok(), on_progress)?)
     }
 
     /// Drops every earlier mainline that nothing rests on.

@@ -31,6 +31,8 @@ pub struct Status {
     pub mainline_arrived: u64,
     /// What mainline has gained since the last night began, if there has been one.
     pub overnight: Option<super::Overnight>,
+    /// On a depot, the older commits of mainline that it has yet to take.
+    pub history_to_come: Option<super::HistoryToCome>,
     /// The default branch.
     pub branch: Snapshot,
     /// Keys changed on the default branch since its last commit.
@@ -74,6 +76,8 @@ pub struct Waiting {
     pub needs: Vec<CommitId>,
     /// Those of them that are not lost: each is here, or this is the peer that was last sending it.
     pub coming: BTreeMap<CommitId, String>,
+    /// One of them that mainline has, and that is [yet to come](Status::history_to_come).
+    pub older: Option<CommitId>,
     /// The rules that it names and only a later release of Larch can merge by.
     pub unknown_rules: Vec<u32>,
 }
@@ -88,7 +92,7 @@ impl Status {
 impl Waiting {
     /// The commits that it waits for and that no replica is known to have.
     pub fn missing(&self) -> impl Iterator<Item = CommitId> {
-        self.needs.iter().copied().filter(|id| !self.coming.contains_key(id))
+        self.needs.iter().copied().filter(|id| !self.coming.contains_key(id) && Some(*id) != self.older)
     }
 }
 
@@ -110,9 +114,16 @@ impl Replica {
         inbox.sort_by_key(|entry| entry.id);
         let Underway { holders, mut senders, ahead } = Underway::read(&session)?;
         senders.extend(inbox.iter().map(|entry| (entry.id, self.name().into())));
+        let put_off = crate::history::Arrears::awaited(&session)?;
         let waiting = waiting.into_iter().filter(|_| self.duties().merges).map(|(held, needs)| {
             let coming = needs.iter().filter_map(|id| Some((*id, senders.get(id)?.clone()))).collect();
-            Waiting { id: held.id, needs, coming, unknown_rules: held.commit.rules.unknown() }
+            Waiting {
+                id: held.id,
+                needs,
+                coming,
+                older: put_off.get(&held.id).copied(),
+                unknown_rules: held.commit.rules.unknown(),
+            }
         });
         Ok(Status {
             name: self.name().into(),
@@ -121,6 +132,7 @@ impl Replica {
             mainline_commits: Slice::fleets_name_for(&session, newest.mainline)?.1,
             mainline_arrived: newest.arrived,
             overnight: crate::tables::OVERNIGHT.get(&session, &())?,
+            history_to_come: super::HistoryToCome::read(&session)?,
             unsealed_edits: Change { before: branch.head.sealed, after: branch.head.working }
                 .count(&session)?,
             tree_comparisons: TreeComparisons::read(&session)?,

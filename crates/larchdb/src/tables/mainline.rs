@@ -4,8 +4,13 @@ use larch_tree::Hash;
 
 use super::{Table, schema};
 use crate::history::index::{Tier, TierMerge};
-use crate::history::{CommitId, ForksIndexed, KeptLedger, MainlineId, Pair, Retained, Run, SlimJoins};
-use crate::replica::{arrivals, old_places, overnight, totals};
+use crate::history::{
+    CommitId, ForksIndexed, KeptLedger, KeptLedgers, MainlineId, Pair, Retained, Run, SlimJoins,
+};
+use crate::replica::{arrivals, inherited_dates, old_places, overnight, totals};
+
+/// Ledgers by root. They outlive their mainlines, because late commits name them.
+pub const LEDGERS: KeptLedgers = KeptLedgers { whole: WHOLE_LEDGERS };
 
 schema! {
     /// The replica's current mainline.
@@ -28,16 +33,18 @@ schema! {
     FIRST_DATED = "first-dated", () => u64;
     /// The root of each arrival's ledger, under the complement of its number.
     ARRIVAL_LEDGERS = "arrival-ledger/", u64 => Hash;
+    /// On a depot: the dates of its source, from before it was cloned.
+    INHERITED_DATES = "inherited-dates", () => inherited_dates::InheritedDates, Drop;
     /// The order in which mainline took its commits here.
     ORDER = "commit-order", () => arrivals::Order, SetAside;
-    /// On a depot: each member's work so far, under the complement of how many commits that order had.
+    /// Each member's work so far, under the complement of how many commits that order had.
     TOTALS = "totals/", u64 => totals::Totals, Drop;
     /// On a van: how far it will next forget that order.
     NEXT_FORGOTTEN = "next-forgotten", () => old_places::Milestone, Drop;
     /// No commit that has lost its place there came later than this.
     UNDATED_UNTIL = "undated-until", () => u64;
-    /// Ledgers by root. They outlive their mainlines, because late commits name them.
-    LEDGERS = "ledger/", Hash => KeptLedger, Drop;
+    /// Read them through [`LEDGERS`].
+    WHOLE_LEDGERS = "ledger/", Hash => KeptLedger, Drop;
     /// A depot's index of who wrote each key, under the complement of the mainline's number so
     /// that the newest comes first.
     RUNS = "run/", u64 => Run, Drop;

@@ -5,12 +5,15 @@ use larch_tree::Hash;
 use super::{Table, schema};
 use crate::exchange::{apply, no_delta, parcels, setbacks, step, stream, uploads};
 use crate::history::{CommitId, MainlineId, Retained};
+use crate::replica::steps::volumes::Volume;
 
 schema! {
     /// The step that vouches for this replica's mainline. On a depot it may lag while the next is encoded.
     HEAD = "head", () => step::Step;
     /// The stored steps, by their two ends. Format 1 kept one step out of each mainline, and named only its start.
     STEPS = "step/", (MainlineId, Option<MainlineId>) => step::KeptStep;
+    /// A depot's old steps, by the commits of the last mainline that they lead to.
+    VOLUMES = "step-volume/", u64 => Volume;
     /// The one step that is partly applied. Nothing reads its trees until they match the step's signed roots.
     APPLYING = "applying", () => apply::Applying, Drop;
     /// The blend that the partly applied step has made of its two versions, if it has two.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use itertools::Itertools;
-use larch_store::Session;
+use larch_store::{LEGS, Session, SweepRoom};
 
 use super::support::*;
 use crate::exchange::packing::{Base, HeadStart, unpack, unpack_rest};
@@ -43,13 +43,17 @@ impl Upload {
         Upload { node, session, held, base, blocks }
     }
 
-    /// Gives the change, and the number of runs, when `blocks` arrive `step` bytes at a time.
+    /// Gives the change, and the number of runs, when `blocks` arrive `step` bytes at a time. Sweeps find all the
+    /// old values of one run, some of the next, and none of the third.
     fn decode_in_runs(&self, blocks: &[Bytes], step: usize) -> Result<(Change, usize)> {
         let Upload { node, session, held, .. } = self;
         let parcel = node.shelf.put(blocks.iter().cloned().map(Ok))?;
         let (mut so_far, mut runs) = (HeadStart::on(self.base), 0);
         for arrived in (0..parcel.bytes).step_by(step) {
             if let Some(run) = HeadStart::next_run(&node.shelf, parcel, so_far.position, arrived)? {
+                let wanted = Arc::new(so_far.wanted_for(&run, [usize::MAX, 300, 0][runs % 3]));
+                session.sweep(&[&wanted], 0..LEGS, SweepRoom { found: u64::MAX, kept: 0 });
+                so_far.found = Some(wanted);
                 (so_far, runs) = (so_far.with_run(run, session, &held.commit)?, runs + 1);
             }
         }

@@ -81,11 +81,14 @@ pub fn samples(Thawed { depot, van, .. }: &Thawed, blocks: Vec<Bytes>) -> Vec<(&
         is_busy: false,
         cannot_store: false,
         has_slice_news: false,
+        lacks_history: None,
+        head_in_arrears: None,
         is_cut_off: None,
         intents: vec![Intent { from, commits: vec![id], commits_after: 9 }],
         coming: Some(vec![head]),
         vouchers: Vec::new(),
         is_resting: None,
+        in_hand: None,
         your_head: None,
     };
     let package =

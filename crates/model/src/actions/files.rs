@@ -102,7 +102,9 @@ pub fn reimport(scene: &mut Scene) -> Checked<bool> {
         }
         // Rows of JSON Lines with no stamp among them are plain writes, edited or not.
         let is_written = !file.is_table && file.stamps.is_empty() && shown.0.contains(&file.rows[key]);
-        if found == shown && (is_written || file.rows[key] != file.saved[key]) {
+        // `--keep-mine` saves each row that the refusal named, edited or not.
+        let is_kept = matches!(if_stale, IfStale::KeepMine) && doubted.contains(&key);
+        if found == shown && (is_written || is_kept || file.rows[key] != file.saved[key]) {
             let laid = laid_over(shown, &file.saved[key], &file.rows[key]).filter(|_| file.is_table);
             let row = laid.iter().chain([&file.rows[key]]).find(|row| shown.0.contains(row));
             meant.push((key, row.unwrap_or(shown.last()).clone()));

@@ -61,6 +61,8 @@ pub struct Entry {
     pub author: String,
     pub deed: Deed,
     pub grain: Grain,
+    /// What its branch's mainline held, if that is known.
+    on_mainline: Option<Sides>,
     /// The fields that it may write without changing them.
     may_restate: [bool; FIELDS + 1],
     /// The entries that the branch held, and those of them that its mainline lacked.
@@ -76,8 +78,8 @@ pub struct Entry {
     pub is_doubted: Whether,
     /// Even a doubted write replaces one whose merge was undone.
     pub is_unmerged: Whether,
-    /// Whether it may have been a put-back until it was doubted. Crews may then have been shown neither it nor its targets.
-    pub was_put_back: bool,
+    /// What it may have taken back until it was doubted.
+    pub had_taken_back: Positions,
 }
 
 impl Entry {
@@ -95,6 +97,7 @@ impl Entry {
             author: String::new(),
             deed,
             grain: Grain::Whole,
+            on_mainline: None,
             may_restate: Default::default(),
             knew: Positions::new(),
             pending: Positions::new(),
@@ -105,7 +108,7 @@ impl Entry {
             may_be_imported: false,
             is_doubted: Whether::default(),
             is_unmerged: Whether::default(),
-            was_put_back: false,
+            had_taken_back: Positions::new(),
         }
     }
 
@@ -117,6 +120,7 @@ impl Entry {
             grain: if has_record { occasion.grain } else { Grain::Whole },
             knew: among(earlier, |id| occasion.sight.holds(id)),
             pending: &among(earlier, |id| occasion.sight.pending.contains(id)) - &[0].into(),
+            on_mainline: on_mainline.cloned(),
             chain: occasion.sight.pending.clone(),
             ..Entry::bare(deed)
         };
@@ -140,6 +144,11 @@ impl Entry {
         entry.takes_back = entry.targets(earlier, &gone, on_mainline);
         entry.fields = std::array::from_fn(|field| entry.write(earlier, &gone, field));
         entry
+    }
+
+    /// Whether it may have been a put-back until it was doubted. Crews may then have been shown neither it nor its targets.
+    pub fn was_put_back(&self) -> bool {
+        !self.had_taken_back.is_empty()
     }
 
     pub fn may_be_by_field(&self) -> bool {
@@ -248,7 +257,15 @@ impl Entry {
             if !rests_on_pending && on_mainline.is_some_and(|held| *held != self.deed.written) {
                 continue;
             }
-            if is_one_line && is_undisturbed && is_clear && is_typed && !self.may_be_on_a_guess(earlier) {
+            let has_moved = rests_on_pending
+                && first.on_mainline.as_ref().zip(on_mainline).is_some_and(|(then, now)| then != now);
+            if is_one_line
+                && is_undisturbed
+                && !has_moved
+                && is_clear
+                && is_typed
+                && !self.may_be_on_a_guess(earlier)
+            {
                 return Bounds { may: run.clone(), must: run };
             }
             // The crew's writes on another branch are in no order with these, and so may be among its last.
@@ -295,13 +312,20 @@ impl Entry {
     ) -> Bounds<Claim> {
         let mut replaces = Bounds::default();
         // A written-off write can still show, through the fields that a later one carried. It then hides what it replaced.
-        let mut is_hidden = self.knew.iter().any(|&at| earlier[at].was_put_back);
+        let mut is_hidden = self.knew.iter().any(|&at| earlier[at].was_put_back());
         let may_be_carried = self.may_be_by_field() || self.knew.iter().any(|&at| earlier[at].edits_fields());
         for at in written_off_under(earlier, &self.knew) {
             let write = &earlier[at].fields[field];
             if may_be_carried && field != WHOLE && !write.values.0.is_disjoint(&shown.0) {
                 replaces.may.extend(write.replaces.may.iter().cloned());
                 is_hidden = true;
+                // Under rule 8, a resolution replaces that field too, if it had seen an edit on top of it.
+                let is_carried = self.knew.iter().any(|&it| earlier[it].knew.contains(&at));
+                if is_carried && self.may_be_by_field() && self.deed.shown.is_conflict() {
+                    let carried = write.values.0.intersection(&shown.0).map(|it| (at, it.clone()));
+                    replaces.must.extend(carried.clone().filter(|_| self.edits_fields()));
+                    replaces.may.extend(carried);
+                }
             }
             // A field that a new object merely lacked is nothing to keep, once a crew that was shown so has removed the object.
             if earlier[at].creation_around(field).is_some()
@@ -324,7 +348,7 @@ impl Entry {
             for value in &write.values.0 {
                 let is_shown = shown.0.contains(value);
                 // A put-back only restored its value, so no crew is owed that.
-                replaces.may.extend((is_shown || entry.was_put_back).then(|| (at, value.clone())));
+                replaces.may.extend((is_shown || entry.was_put_back()).then(|| (at, value.clone())));
                 if is_shown {
                     if !gone.must.contains(&at) || entry.creation_around(field).is_some() {
                         replaces.may.extend(write.replaces.may.iter().cloned());
@@ -355,6 +379,15 @@ impl Entry {
                 }
             }
         }
+        // One that makes or removes `site` still says nothing of the record around it.
+        let is_record = |state: &Sides| state.0.iter().all(Value::is_record);
+        if self.may_be_by_field() && is_record(&self.deed.shown) && is_record(&self.deed.written) {
+            let doubted = self.knew.iter().map(|&at| &earlier[at]).filter(|it| it.is_doubted.may);
+            for claim in doubted.flat_map(|it| &it.fields[field].replaces.may).filter(|it| !it.1.is_record())
+            {
+                replaces.must.remove(claim);
+            }
+        }
         // Any other write does say whether it is there. The absence is one write, and goes whole.
         let is_inside =
             self.grain == Grain::Fields && has_room(&self.deed.shown) && has_room(&self.deed.written);
@@ -379,9 +412,12 @@ impl Entry {
     }
 }
 
-/// The entries as those doubts leave them. A doubted put-back withdraws nothing, and is a write of its value.
-pub fn under<'a>(entries: &'a [Entry], doubts: &Doubts) -> Cow<'a, [Entry]> {
-    let Some(&first) = doubts.writes.may.first() else { return entries.into() };
+/// The entries as they stand in a version that has those doubts and the `present` ones. A doubted put-back withdraws
+/// nothing, and is a write of its value. Nor need a withdrawal count while it is written off.
+pub fn under<'a>(entries: &'a [Entry], doubts: &Doubts, present: &Positions) -> Cow<'a, [Entry]> {
+    let mut lost = written_off_under(entries, present);
+    lost.retain(|&at| !entries[at].takes_back.must.is_empty());
+    let Some(&first) = doubts.writes.may.union(&lost).next() else { return entries.into() };
     let mut earlier = entries[..first].to_vec();
     for (at, entry) in entries.iter().enumerate().skip(first) {
         let mut entry = entry.clone();
@@ -391,7 +427,7 @@ pub fn under<'a>(entries: &'a [Entry], doubts: &Doubts) -> Cow<'a, [Entry]> {
         // A side that a pick or an import has added goes with the resolution that was unmerged along with it.
         entry.is_unmerged.may |= entry.deed.intent == Intent::Join && doubts.unmerged.has(at).may;
         if entry.is_doubted.may && !entry.takes_back.may.is_empty() {
-            (entry.was_put_back, entry.may_restate) = (true, [true; FIELDS + 1]);
+            (entry.had_taken_back, entry.may_restate) = (entry.takes_back.may.clone(), [true; FIELDS + 1]);
             entry.takes_back.must.clear();
             if let Intent::Undo(_) = entry.deed.intent {
                 entry.deed.intent = Intent::Put;
@@ -400,7 +436,14 @@ pub fn under<'a>(entries: &'a [Entry], doubts: &Doubts) -> Cow<'a, [Entry]> {
         if entry.is_doubted.must && entry.deed.intent == Intent::Put {
             entry.takes_back.may.clear();
         }
-        let gone = taken_back(&earlier, &entry.knew);
+        // A revert passes over a write that has been put back, and so is no help once that is doubted.
+        if let Intent::Revert(_) = entry.deed.intent {
+            let passed_over =
+                Positions::from_iter(entry.knew.iter().flat_map(|&it| earlier[it].had_taken_back.clone()));
+            entry.takes_back.must = &entry.takes_back.must - &passed_over;
+        }
+        let must = taken_back(&earlier, &(&entry.knew - &lost)).must;
+        let gone = Bounds { must, ..taken_back(&earlier, &entry.knew) };
         entry.fields = std::array::from_fn(|field| entry.write(&earlier, &gone, field));
         earlier.push(entry);
     }

@@ -214,11 +214,25 @@ impl Oracle {
         commits.copied().filter(|&id| self.is_touched(key, &[id].into())).collect()
     }
 
+    /// Whether any of `commits` may have written the key by field.
+    pub(crate) fn may_merge_by_field(&self, key: &[u8], commits: &Commits) -> bool {
+        let mut entries = self.entries.get(key).into_iter().flatten();
+        entries.any(|it| it.may_be_by_field() && it.commit.is_some_and(|id| commits.contains(&id)))
+    }
+
     /// Whether a mainline of these commits may doubt a write to the key.
     pub(crate) fn has_doubts(&self, key: &[u8], commits: &Commits) -> bool {
-        let doubts =
-            self.entries.get(key).map(|entries| self.stints.doubts(entries, commits, &Commits::new()));
-        doubts.is_some_and(|it| !it.writes.may.is_empty())
+        self.doubted(key, commits).next().is_some()
+    }
+
+    /// Whether it may doubt a put-back, so that the writes which that took back stand again.
+    pub(crate) fn doubts_a_put_back(&self, key: &[u8], commits: &Commits) -> bool {
+        self.doubted(key, commits).any(|entry| !entry.takes_back.may.is_empty())
+    }
+
+    fn doubted(&self, key: &[u8], commits: &Commits) -> impl Iterator<Item = &Entry> {
+        let entries = self.entries.get(key).map_or(&[][..], Vec::as_slice);
+        self.stints.doubts(entries, commits, &Commits::new()).writes.may.into_iter().map(|at| &entries[at])
     }
 
     /// Whether one of `commits` reverts `target`.
@@ -313,6 +327,23 @@ impl Oracle {
         verdict.map_err(|wrong| Fault::WrongView.with(wrong.detail))
     }
 
+    /// Judges whether a branch hides a write of the `delivered` commits, which its own replica made and still holds.
+    pub fn judge_delivered(
+        &self,
+        sight: &Sight,
+        delivered: &Commits,
+        key: &[u8],
+        found: &Sides,
+    ) -> Result<(), Violation> {
+        if !self.is_touched(key, &sight.pending) || !self.is_touched(key, delivered) {
+            return Ok(());
+        }
+        let judge = |entries: &[Entry]| verdict::of_delivered(entries, sight, delivered, found);
+        let verdict = self.with_entries(key, &sight.merged, &sight.pending, judge);
+        verdict
+            .map_err(|wrong| Fault::WrongView.with(format_args!("{}, its crew's merged write", wrong.detail)))
+    }
+
     /// Judges deeds for which no commit was made. They must have had nothing to do.
     pub fn judge_unsealed(&self, deeds: &[Deed], sight: &Sight) -> Result<(), Violation> {
         deeds.iter().try_for_each(|deed| {
@@ -333,7 +364,10 @@ impl Oracle {
         judge: impl FnOnce(&[Entry]) -> Result<(), Violation>,
     ) -> Result<(), Violation> {
         let verdict = match self.entries.get(key) {
-            Some(entries) => judge(&entry::under(entries, &self.stints.doubts(entries, merged, pending))),
+            Some(entries) => {
+                let present = entry::among(entries, |id| merged.contains(id) || pending.contains(id));
+                judge(&entry::under(entries, &self.stints.doubts(entries, merged, pending), &present))
+            }
             None => judge(&[Entry::absence()]),
         };
         verdict.map_err(|wrong| wrong.fault.with(format_args!("{}={}", key.escape_ascii(), wrong.detail)))

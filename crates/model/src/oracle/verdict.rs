@@ -8,6 +8,7 @@ use larchdb::CommitId;
 
 use super::entry::{Bounds, Claim, Entry, Positions, WHOLE, among, taken_back, written_off_under};
 use super::{Commits, Grain, Intent, Sight};
+use crate::value::IN_SITE;
 use crate::violation::Checked;
 use crate::{Fault, Sides, Value};
 
@@ -54,7 +55,7 @@ pub fn of_branch(entries: &[Entry], sight: &Sight, found: &Sides, on_mainline: O
     let is_settled = on_mainline.is_some_and(|held| !held.is_conflict());
     let mut pending = entries.iter().filter(|it| it.commit.is_some_and(|id| sight.pending.contains(&id)));
     let is_plain = case.gone.may.is_empty()
-        && !entries.iter().any(|it| it.was_put_back)
+        && !entries.iter().any(Entry::was_put_back)
         && (case.fields().start == WHOLE || (is_settled && pending.all(Entry::edits_fields)));
     if !is_plain || case.has_holes {
         return Ok(());
@@ -64,6 +65,27 @@ pub fn of_branch(entries: &[Entry], sight: &Sight, found: &Sides, on_mainline: O
     // Nor can a branch tell which of mainline's sides a doubted write was keeping, and will take along.
     let own = on_mainline.map(|held| if held.is_conflict() { &found.0 - &held.0 } else { found.0.clone() });
     own.map_or(Ok(()), |own| case.allow_only(&Sides(own), &claims))
+}
+
+/// Requires the values that the `delivered` commits have on mainline, unless pending work has replaced them.
+pub fn of_delivered(entries: &[Entry], sight: &Sight, delivered: &Commits, found: &Sides) -> Checked {
+    let [mainline, branch] =
+        [Case::new(entries, |id| sight.merged.contains(id)), Case::new(entries, |id| sight.holds(id))];
+    // What lay under or beside a withdrawn write is only guessed.
+    let withdrawn = &taken_back(entries, &(&branch.present - &mainline.present)).may & &mainline.present;
+    let is_own = |(at, _): &&Claim| {
+        let entry = &entries[*at];
+        entry.commit.is_some_and(|id| delivered.contains(&id))
+            && entry.deed.intent == Intent::Put
+            && !entry.deed.written.is_conflict()
+            && entry.takes_back.may.is_empty()
+            && !entry.was_put_back()
+            && withdrawn.is_subset(&entry.knew)
+    };
+    branch.fields().try_for_each(|field| {
+        let [merged, needed] = [&mainline, &branch].map(|case| case.claims(field).must);
+        require_all(found, field, needed.intersection(&merged).filter(is_own))
+    })
 }
 
 /// The fields in which a branch with that `sight` may be wrong to show what it does.
@@ -250,6 +272,15 @@ impl<'a> Case<'a> {
     /// No depot can then tell that it does.
     fn is_cut_off(&self, heir: usize, creation: usize, object: Range<usize>) -> bool {
         let entry = &self.entries[heir];
+        // Whether `site` is there is a field too, and whoever changes it may have found it as the creation left it.
+        let has_site =
+            |state: &Sides| BTreeSet::from_iter(state.0.iter().map(|it| it.has_room_for(IN_SITE.start)));
+        let changed = &has_site(&entry.deed.shown) - &has_site(&entry.deed.written);
+        if entry.knew.contains(&creation)
+            && !changed.is_disjoint(&has_site(&self.entries[creation].deed.written))
+        {
+            return false;
+        }
         object.filter(|&field| !entry.fields[field].values.0.is_empty()).all(|field| {
             let shown = entry.deed.shown.field(field);
             let leads_there = |&at: &usize| {
@@ -264,6 +295,25 @@ impl<'a> Case<'a> {
             };
             ways.peek().is_some() && ways.all(is_lost)
         })
+    }
+
+    /// Whether the claim is of a doubted put-back that has nothing left to say. Others have withdrawn all that it did,
+    /// nothing standing was built on that, and a crew has been shown the value that came back and has replaced it.
+    fn repeats_a_replaced_value(&self, (at, value): &Claim, field: usize, standing: &Bounds<usize>) -> bool {
+        let targets = &self.entries[*at].had_taken_back;
+        let is_built_on = |other: &usize| {
+            let Bounds { may, must } = &self.entries[*other].fields[field].replaces;
+            other != at && must.intersection(may).any(|(target, _)| targets.contains(target))
+        };
+        let has_replaced_it = |other: &Entry| {
+            !other.is_doubted.must
+                && other.fields[field].replaces.may.iter().any(|(_, replaced)| replaced == value)
+                && other.deed.shown.field(field).0.contains(value)
+                && targets.is_subset(&taken_back(self.entries, &other.knew).may)
+        };
+        !targets.is_empty()
+            && !standing.must.iter().any(is_built_on)
+            && standing.may.iter().any(|&other| has_replaced_it(&self.entries[other]))
     }
 
     /// The values that the field may show, and those that it must.
@@ -298,7 +348,11 @@ impl<'a> Case<'a> {
             let Bounds { may: may_take, must: takes } = &entry.takes_back;
             let is_aware = |other: &usize| self.entries[*other].knew.contains(&at);
             let may_build_on_it = |other: &usize| {
-                !is_aware(other) && replaces(other).may.iter().any(|(target, _)| may_take.contains(target))
+                // An edit of a doubted creation leaves the deletion under it standing, and yet rests on that.
+                let under = replaces(other).may.iter().filter(|(by, _)| self.entries[*by].is_doubted.may);
+                let mut built_on =
+                    replaces(other).may.iter().chain(under.flat_map(|(by, _)| &replaces(by).may));
+                !is_aware(other) && built_on.any(|(target, _)| may_take.contains(target))
             };
             let builds_on_it = |other: &usize| {
                 // If the put-back was written off, the target may be known only through a write that had seen both.
@@ -311,7 +365,10 @@ impl<'a> Case<'a> {
                 // Following a mainline that hid a write is not building on it.
                 let mut built_on = replaces(other).must.intersection(&replaces(other).may);
                 // An earlier put-back among the targets only restored a value, so it is nothing to build on.
-                let is_target = |at: usize| takes.contains(&at) && self.entries[at].takes_back.may.is_empty();
+                let is_target = |at: usize| {
+                    let target = &self.entries[at];
+                    takes.contains(&at) && target.takes_back.may.is_empty() && target.fields[field].is_certain
+                };
                 !is_aware(other) && built_on.any(|claim| is_target(claim.0) && !is_inherited(claim))
             };
             let must_count = write.is_certain
@@ -322,7 +379,10 @@ impl<'a> Case<'a> {
                 || (!self.gone.must.contains(&at)
                     && (takes.is_empty() || standing.may.iter().any(may_build_on_it)));
             for claim in write.values.0.iter().map(|value| (at, value.clone())) {
-                if must_count && !may_be_replaced.contains(&claim) {
+                if must_count
+                    && !self.repeats_a_replaced_value(&claim, field, &standing)
+                    && !may_be_replaced.contains(&claim)
+                {
                     claims.must.insert(claim.clone());
                 }
                 if may_count && !is_replaced.contains(&claim) {

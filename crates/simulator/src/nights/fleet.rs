@@ -1,6 +1,6 @@
 //! The machines of a run and their links. Disks never fail here, and nobody audits them: the other runs do that.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
 use std::ops::Range;
 use std::path::Path;
@@ -8,6 +8,7 @@ use std::pin::pin;
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::task::ready;
 use std::time::Duration;
 
 use larch_store::MemoryDisk;
@@ -22,14 +23,16 @@ use tokio::time::{Instant, sleep};
 use super::schedule::Layout;
 use crate::links::observer;
 use crate::machine::{DIR, EPOCH};
-use crate::trace;
 use crate::wire::{Break, Shape, Wire};
+use crate::{jobs, trace};
 
 /// What opening a link may cost, and each second of keeping it alive.
 const HANDSHAKE: u64 = 2_000;
 const HEARTBEATS: u64 = 20;
 /// A little more, so that what is kept for a day is gone by the next.
 const DAY: u64 = 25 * 3600;
+const DIAL_ATTEMPTS: u32 = 10;
+const ATTEMPT_EVERY: Duration = Duration::from_secs(2);
 
 pub type Shared = Rc<RefCell<Fleet>>;
 
@@ -54,6 +57,13 @@ struct Machine {
     node: Option<Node>,
     tasks: Vec<JoinHandle<()>>,
     muted_until: Instant,
+    health: Rc<Cell<Health>>,
+}
+
+#[derive(Clone, Copy)]
+struct Health {
+    paused_until: Instant,
+    slow_until: Instant,
 }
 
 struct Connection {
@@ -80,6 +90,7 @@ impl Fleet {
         });
         for index in 0..layout.vans().end {
             let disk = MemoryDisk::new();
+            disk.keep_one_copy();
             let (process, name) = (disk.process(), layout.name(index));
             let environment = shared.borrow_mut().environment(&process);
             let replica = if index == 0 {
@@ -109,6 +120,7 @@ impl Fleet {
                 node: None,
                 tasks: Vec::new(),
                 muted_until: Instant::now(),
+                health: Cell::new(Health { paused_until: Instant::now(), slow_until: Instant::now() }).into(),
             };
             shared.borrow_mut().machines.push(machine);
             shared.borrow_mut().start(index)?;
@@ -161,20 +173,11 @@ impl Fleet {
         }
         let node = Node::new(&self.replica(index), observer())?;
         self.machines[index].node = Some(node.clone());
-        let depots = self.layout.depots();
-        let mut links = Vec::from_iter((0..index).map(|depot| vec![depot]));
-        if !self.layout.is_depot(index) {
-            let own_first = depots.clone().map(|next| (index + next) % depots.len()).collect();
-            let next_van = self.layout.neighbours(index).into_iter().take(1).map(|van| vec![van]);
-            links = [own_first].into_iter().chain(next_van).collect();
-        }
-        for alternatives in links {
+        for alternatives in self.layout.links_of(index) {
             let (this, node, key) = (self.this.clone(), node.clone(), self.replica(index).key());
             self.spawn_on(index, async move {
                 let fleet = this.upgrade().expect("a running task's fleet is there");
-                let dial = |number: usize| {
-                    std::future::ready(fleet.borrow_mut().dial(index, key, alternatives[number]))
-                };
+                let dial = |number: usize| dial_until_heard(&fleet, index, key, alternatives[number]);
                 match node.keep_linked(alternatives.len(), dial).await {}
             });
         }
@@ -211,7 +214,21 @@ impl Fleet {
         self.connections.iter().for_each(|connection| self.apply_muting(connection));
     }
 
+    /// Freezes its process, whose links stay open.
+    pub fn pause(&mut self, index: usize, lasts: Duration) {
+        self.machines[index].health.update(|it| Health { paused_until: Instant::now() + lasts, ..it });
+        self.connections.iter().for_each(|connection| self.apply_muting(connection));
+    }
+
+    /// Each of its jobs takes seconds.
+    pub fn slow_down(&mut self, index: usize, lasts: Duration) {
+        self.machines[index].health.update(|it| Health { slow_until: Instant::now() + lasts, ..it });
+    }
+
     fn apply_muting(&self, Connection { ends, wire, .. }: &Connection) {
+        for machine in ends.iter().filter_map(|&end| self.machines.get(end)) {
+            wire.hold_until(machine.health.get().paused_until);
+        }
         if ends.iter().all(|&end| self.layout.is_depot(end) && end < self.machines.len()) {
             (0..2).for_each(|side| wire.hold_way_until(side, self.machines[ends[side]].muted_until));
         }
@@ -233,8 +250,11 @@ impl Fleet {
             true => (&[10, 30][..], 1_000_000),
             false => (&[25, 100, 300][..], self.random.pick(&[25_000, 250_000])),
         };
-        let (wire, [near, far]) =
-            Wire::new(Shape { delay: Duration::from_millis(self.random.pick(delays)), bytes_per_second });
+        let delay = Duration::from_millis(self.random.pick(delays));
+        let (wire, [near, far]) = match self.layout.ring {
+            Some(ring) => ring.wire([from, to], Random::new(self.random.bits())),
+            None => Wire::new(Shape { delay, bytes_per_second }),
+        };
         let connection = Connection { ends: [from, to], wire, opened: Instant::now() };
         self.apply_muting(&connection);
         self.connections.push(connection);
@@ -243,12 +263,20 @@ impl Fleet {
     }
 
     fn spawn_on(&mut self, index: usize, task: impl Future<Output = ()> + 'static) {
-        let name = self.layout.name(index);
+        let (name, health) = (self.layout.name(index), self.machines[index].health.clone());
         self.machines[index].tasks.push(spawn_local(async move {
-            let mut task = pin!(task);
+            let (mut task, mut pause) = (pin!(task), pin!(sleep(Duration::ZERO)));
             poll_fn(|context| {
+                let Health { paused_until, slow_until } = health.get();
+                if Instant::now() < paused_until {
+                    pause.as_mut().reset(paused_until);
+                    ready!(pause.as_mut().poll(context));
+                }
                 trace::speak_as(&name);
-                task.as_mut().poll(context)
+                jobs::set_disk(Instant::now() < slow_until, None);
+                let outcome = task.as_mut().poll(context);
+                jobs::set_disk(false, None);
+                outcome
             })
             .await;
         }));
@@ -264,6 +292,12 @@ impl Fleet {
             ]);
         }
         Ok(roots.iter().all(|root| *root == roots[0]))
+    }
+
+    /// What the machine has received tonight.
+    pub fn received(&self, index: usize) -> u64 {
+        let on = |it: &Connection| Some(it.wire.delivered(1 - it.ends.iter().position(|&end| end == index)?));
+        self.connections.iter().filter_map(on).sum()
     }
 
     /// The van's bytes tonight, as [`Cost`](super::Cost) counts them, those that it sent, and its allowance for handshakes.
@@ -288,4 +322,17 @@ impl Fleet {
         }
         (down + up, up, handshakes)
     }
+}
+
+/// In a timed night a dial takes as long as one over TCP, and goes on trying through a parting.
+async fn dial_until_heard(fleet: &Shared, from: usize, key: PublicKey, to: usize) -> Result<Link> {
+    let is_lost = |fleet: &Fleet| fleet.layout.ring.is_some() && fleet.are_parted([from, to]);
+    for _ in (0..DIAL_ATTEMPTS).take_while(|_| is_lost(&fleet.borrow())) {
+        sleep(ATTEMPT_EVERY).await;
+    }
+    let ring = fleet.borrow().layout.ring;
+    if let Some(ring) = ring {
+        sleep(ring.handshakes([from, to])).await;
+    }
+    fleet.borrow_mut().dial(from, key, to)
 }

@@ -4,6 +4,7 @@
 mod direct;
 mod fleet;
 mod schedule;
+pub mod timed;
 mod work;
 
 use std::fmt;

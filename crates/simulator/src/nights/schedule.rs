@@ -9,6 +9,7 @@ use larchdb::Result;
 use tokio::time::sleep;
 
 use super::fleet::Shared;
+use super::timed::ring::{DEPOTS, Ring};
 use crate::trace;
 
 const KINDS: [Kind; 7] =
@@ -25,6 +26,8 @@ pub struct Layout {
     has_ring: bool,
     /// Whether replicas keep versions for only a day, which is about what fits at full size.
     pub is_tight: bool,
+    /// The links of a timed night, which replace the usual ones.
+    pub ring: Option<Ring>,
 }
 
 /// What a day changes besides the crews' usual edits.
@@ -90,7 +93,26 @@ impl Layout {
             vans: random.pick(&[4, 5, 6]),
             has_ring: random.below(2) == 0,
             is_tight: random.below(2) == 0,
+            ring: None,
         }
+    }
+
+    pub fn of(ring: Ring) -> Layout {
+        let (workload, vans) = (Workload::new(Kind::Opaque, 100, 0), ring.crowds().end - DEPOTS);
+        Layout { workload, depots: DEPOTS, vans, has_ring: true, is_tight: false, ring: Some(ring) }
+    }
+
+    /// The links that a machine keeps, each with its alternatives.
+    pub fn links_of(&self, machine: usize) -> Vec<Vec<usize>> {
+        if self.is_depot(machine) {
+            return (0..machine).map(|depot| vec![depot]).collect();
+        }
+        let (home, next_van) = match self.ring {
+            Some(ring) => (ring.home(machine), ring.neighbours(machine).first().copied()),
+            None => (machine, self.neighbours(machine).first().copied()),
+        };
+        let own_first = self.depots().map(|next| (home + next) % self.depots).collect();
+        [own_first].into_iter().chain(next_van.map(|van| vec![van])).collect()
     }
 
     pub fn depots(&self) -> Range<usize> {
@@ -224,7 +246,7 @@ pub fn variant(of: impl fmt::Debug) -> String {
 
 impl fmt::Display for Layout {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        let Layout { workload, depots, vans, has_ring, is_tight } = self;
+        let Layout { workload, depots, vans, has_ring, is_tight, .. } = self;
         let (ring, tight) =
             (if *has_ring { " in a ring" } else { "" }, if *is_tight { ", tight" } else { "" });
         write!(out, "{}, {depots} depots, {vans} vans{ring}{tight}", workload.kind)

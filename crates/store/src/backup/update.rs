@@ -3,15 +3,10 @@
 //! A backup has each node at the place where its original has it, so only the places that it lacks are copied. Its
 //! records change last, in the one step that starts a new log. Until then it is the earlier backup, whole.
 
-use std::collections::BTreeMap;
-
-use itertools::Itertools;
-use larch_tree::Link;
-
-use super::damaged_node;
-use crate::collect::{Haste, copy_from, copy_live};
+use super::copying::{bytes_of, copy_lacking};
+use crate::collect::{Haste, Survey};
 use crate::processes::Word;
-use crate::segment::{REWRITE, SegmentId};
+use crate::segment::REWRITE;
 use crate::store::Core;
 use crate::walk::{Marks, Ordinals, Walk};
 use crate::{Batch, Error, Result, Session, Store};
@@ -21,8 +16,8 @@ const COPIED_PER_REWRITTEN: u64 = 8;
 
 impl Store {
     /// Makes `backup` what [`back_up_as_of`](Store::back_up_as_of) would make now. It copies and rehashes only the nodes
-    /// that are new. If it fails or is cut short, `backup` is the earlier backup or else the new one.
-    pub fn update_backup(&self, session: Session, backup: &Store, mut changes: Batch) -> Result<()> {
+    /// that are new. If it fails or is cut short, `backup` is the earlier backup or else the new one. Returns the bytes of those nodes.
+    pub fn update_backup(&self, session: Session, backup: &Store, mut changes: Batch) -> Result<u64> {
         let (source, target) = (&*self.core, &*backup.core);
         let _rewriting = target.rewrite_lock.lock()?;
         let wanted = marks_of(Walk::marking(source), &session, &mut changes)?;
@@ -34,17 +29,18 @@ impl Store {
 
         let mut update = || {
             let copied = copy_new(source, target, &wanted, &had)?;
-            let is_new = |link: &Link| !had.contains(link.place);
-            let live = marks_of(Walk::inspecting(target, &is_new), &session, &mut changes)?;
+            marks_of(Walk::inspecting(target, &|_| true).after(had.clone()), &session, &mut changes)?;
+            // A mend may have given the original's node other children than the backup's has.
+            let live = marks_of(Walk::marking(target), &session, &mut changes)?;
             Ok::<_, Error>((copied, live))
         };
-        let (copied, live) = update().inspect_err(|_| _ = tidy(backup, &had, 0))?;
+        let ((new, copied), live) = update().inspect_err(|_| _ = tidy(backup, &had, 0))?;
         backup.restart_with(&session, changes)?;
         // The update is done, and the next one tries again.
         _ = tidy(backup, &live, copied / COPIED_PER_REWRITTEN).inspect_err(
             |error| tracing::warn!(%error, "the backup keeps some files that it no longer needs"),
         );
-        Ok(())
+        Ok(new)
     }
 
     /// Changes a backup's records. A commit might fold them into nodes, at places which the original will come to use.
@@ -63,9 +59,9 @@ fn marks_of(mut walk: Walk, session: &Session, changes: &mut Batch) -> Result<Ma
     walk.into_marks()
 }
 
-/// Returns the bytes that it wrote.
-fn copy_new(source: &Core, target: &Core, wanted: &Marks, had: &Marks) -> Result<u64> {
-    let (none, mut new) = (Ordinals::default(), BTreeMap::new());
+/// Returns the bytes of the new nodes, and those that it wrote.
+fn copy_new(source: &Core, target: &Core, wanted: &Marks, had: &Marks) -> Result<(u64, u64)> {
+    let mut new = Marks::default();
     for (&id, wanted) in &wanted.0 {
         let (shared, lacking): (Vec<_>, Vec<_>) = wanted.iter().partition(|it| had.contains(id.place(*it)));
         for place in shared.into_iter().map(|ordinal| id.place(ordinal)) {
@@ -73,18 +69,12 @@ fn copy_new(source: &Core, target: &Core, wanted: &Marks, had: &Marks) -> Result
                 return Err(Error::OtherBackup(target.log.directory.root.clone()));
             }
         }
-        new.extend((!lacking.is_empty()).then(|| (id, Ordinals::from_iter(lacking))));
+        new.0.extend((!lacking.is_empty()).then(|| (id, Ordinals::from_iter(lacking))));
     }
-    let (directory, mut bytes) = (&target.log.directory, 0);
-    for (id, lacking) in new {
-        let parts = [(target, had.0.get(&id).unwrap_or(&none)), (source, &lacking)];
-        if !copy_from(&parts, directory, id, Haste::Full)? {
-            return Err(damaged_node(&source.log.directory, id));
-        }
-        bytes += directory.size(&id.name())?.unwrap_or(0);
-    }
+    let copied = copy_lacking(source, &target.log.directory, &new, Some((target, had)));
     target.segments.announce_rewrite();
-    Ok(bytes)
+    let sizes = new.0.iter().map(|(id, ordinals)| bytes_of(*id, &[(source, ordinals)]));
+    copied.and_then(|copied| Ok((sizes.sum::<Result<_>>()?, copied)))
 }
 
 /// Removes the segments that have nothing `live`, and rewrites the emptiest of the rest within a `budget` of bytes.
@@ -95,24 +85,20 @@ fn tidy(backup: &Store, live: &Marks, mut budget: u64) -> Result<()> {
     if backup.open_sessions()?.is_some() {
         return Ok(());
     }
-    let (log, mut sizes) = (core.log.rows().0, Vec::<(SegmentId, u64, u64)>::new());
-    for id in directory.segments()?.into_iter().filter(|id| *id != log) {
-        let Some(ordinals) = live.0.get(&id) else {
-            directory.remove(&id.name())?;
-            continue;
-        };
-        let rows = ordinals.iter().map(|ordinal| core.locate(id.place(ordinal)));
-        let kept = rows.map_ok(|(_, row)| u64::from(row.len)).sum::<Result<u64>>()?;
-        sizes.push((id, kept, directory.size(&id.name())?.unwrap_or(0).saturating_sub(kept)));
-    }
-    let (all_kept, mut all_dead) = sizes.iter().fold((0, 0), |sum, it| (sum.0 + it.1, sum.1 + it.2));
-    sizes.sort_by_key(|(_, kept, dead)| kept * 1024 / (kept + dead).max(1));
-    for (id, kept, dead) in sizes {
-        if dead < kept / 4 || kept > budget && all_dead <= all_kept {
+    let log = core.log.rows().0;
+    let Survey { dead, mut plans, .. } =
+        Survey::of(directory, &directory.files_of_segments()?, live, &mut Default::default(), |id| {
+            id != log
+        })?;
+    dead.iter().try_for_each(|name| directory.remove(name))?;
+    let (all_kept, mut all_dead) = plans.iter().fold((0, 0), |sum, it| (sum.0 + it.kept, sum.1 + it.freed));
+    plans.sort_by_key(|plan| plan.kept * 1024 / (plan.kept + plan.freed));
+    for plan in plans {
+        if plan.freed < plan.kept / 4 || plan.kept > budget && all_dead <= all_kept {
             break;
         }
-        copy_live(core, directory, id, &live.0[&id], Haste::Full)?;
-        (budget, all_dead) = (budget.saturating_sub(kept), all_dead - dead);
+        plan.carry_out(core, Haste::Full)?;
+        (budget, all_dead) = (budget.saturating_sub(plan.kept), all_dead - plan.freed);
     }
     core.segments.announce_rewrite();
     directory.sync_segments()?;

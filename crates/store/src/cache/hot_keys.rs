@@ -16,18 +16,22 @@ use super::table::Apart;
 use crate::segment::fingerprint;
 
 const SHARDS: usize = 64;
-/// Of the whole cache, this takes between one part in `LEAST_SHARE` and one in `MOST_SHARE`.
+/// Of the whole cache, this takes at least one part in so many.
 const LEAST_SHARE: u64 = 128;
-const MOST_SHARE: u64 = 2;
-/// A ring doubles if it had a hit for every so many values that it took in one lap, and halves if not.
+/// A ring doubles if it had a hit for every so many values that it took in one lap, and falls to a quarter if not.
 const VALUES_PER_HIT: u64 = 8;
 const WAYS: usize = 8;
-/// The index has a slot for so many bytes of a ring.
-const BYTES_PER_SLOT: usize = 96;
+/// A new ring has an index for entries of this size, until it knows better.
+const USUAL_ENTRY: usize = 96;
+/// With so many bytes of index for each entry, few buckets overflow.
+const INDEX_PER_ENTRY: usize = 14;
 /// A slot holds a position in its low bits, and some of the key's hash above them.
 const POSITION_BITS: u32 = 48;
-/// The names of the tree and the leaf, and the lengths of the key and the value.
-const HEADER: usize = 20;
+/// The names of the tree and the leaf, the lengths of the key and the value, and the credit.
+const HEADER: usize = 21;
+const CREDIT_AT: usize = 20;
+/// Each read lets an entry stay for one more lap, up to this many.
+const MOST_CREDIT: u8 = 3;
 /// So many cache lines hold most entries.
 const ENTRY_LINES: usize = 5;
 
@@ -58,16 +62,19 @@ impl Sought<'_> {
 
 pub(super) struct HotKeys {
     shards: Box<[Apart<Mutex<Ring>>]>,
-    /// The least and the most bytes of a ring.
-    sizes: [usize; 2],
+    smallest_ring: usize,
     weight: Apart<AtomicU64>,
+}
+
+/// The bytes of each ring and its index, if all are to weigh at most `room`.
+fn ring_size(room: u64) -> usize {
+    room as usize / SHARDS
 }
 
 impl HotKeys {
     pub fn within(cache_bytes: u64) -> HotKeys {
-        let size = |share| (cache_bytes / share) as usize / SHARDS * BYTES_PER_SLOT / (BYTES_PER_SLOT + 8);
         let shards = (0..SHARDS).map(|_| Apart::default()).collect();
-        HotKeys { shards, sizes: [LEAST_SHARE, MOST_SHARE].map(size), weight: Apart::default() }
+        HotKeys { shards, smallest_ring: ring_size(cache_bytes / LEAST_SHARE), weight: Apart::default() }
     }
 
     pub fn weight(&self) -> u64 {
@@ -84,7 +91,7 @@ impl HotKeys {
     #[inline]
     pub fn get(&self, sought: &Sought, leaf: Option<Name>, value: &mut Vec<u8>) -> bool {
         let Some(mut ring) = self.ring(sought) else { return false };
-        let Some((position, entry)) = ring.find(sought) else { return false };
+        let Some(entry) = ring.find(sought) else { return false };
         let (kept_leaf, names) = (Name(entry_word(entry, 1)), entry.as_chunks_mut().0);
         if names[0] != sought.tree.0 {
             if leaf.is_none_or(|leaf| leaf.0 != kept_leaf.0) {
@@ -95,45 +102,56 @@ impl HotKeys {
         let found = &entry[HEADER + sought.key.len()..];
         value.reserve_exact(found.len());
         value.extend_from_slice(found);
-        ring.hits += 1;
-        // What is still read shortly before it would be overwritten goes round again.
-        if ring.end - position > ring.bytes.len() as u64 / 4 * 3 {
-            self.add(&mut ring, sought, kept_leaf, value);
+        if entry[CREDIT_AT] < MOST_CREDIT {
+            entry[CREDIT_AT] += 1;
         }
+        ring.hits += 1;
         true
     }
 
-    /// Keeps the value that `leaf` has for the key.
-    pub fn put(&self, sought: &Sought, leaf: Name, value: &[u8]) {
+    /// Keeps the value that `leaf` has for the key. All values together may grow to take `room`.
+    pub fn put(&self, sought: &Sought, leaf: Name, value: &[u8], room: u64) {
         let Some(mut ring) = self.ring(sought) else { return };
-        match ring.find(sought) {
-            Some((_, entry)) if entry_word(entry, 1) == leaf.0 => entry[..8].copy_from_slice(&sought.tree.0),
-            _ => self.add(&mut ring, sought, leaf, value),
+        if let Some(entry) = ring.find(sought) {
+            if entry_word(entry, 1) == leaf.0 {
+                return entry[..8].copy_from_slice(&sought.tree.0);
+            }
+            entry[CREDIT_AT] = 0;
         }
+        self.add(&mut ring, sought, leaf, value, ring_size(room));
     }
 
     /// Reads with no favourites gain nothing here, so a ring grows only for as long as it is of use.
-    fn add(&self, ring: &mut Ring, sought: &Sought, leaf: Name, value: &[u8]) {
-        let ([least, most], length) = (self.sizes, HEADER + sought.key.len() + value.len());
-        if length > least / 4 {
+    fn add(&self, ring: &mut Ring, sought: &Sought, leaf: Name, value: &[u8], most: usize) {
+        let (least, length) = (self.smallest_ring, HEADER + sought.key.len() + value.len());
+        if length > least.saturating_sub(size_of::<Bucket>()) / 4 {
             return;
         }
-        if ring.at + length > ring.bytes.len() {
-            let (old, is_of_use) = (ring.bytes.len(), ring.hits * VALUES_PER_HIT >= ring.added);
-            let new = if is_of_use { 2 * old } else { old / 2 }.clamp(least, most);
+        while !ring.make_room(length) {
+            let (old, new) = (ring.weight(), ring.judge().clamp(least, most));
             if new != old {
                 self.replace(ring, ring.resized(new));
+            } else {
+                ring.begin_lap();
             }
-            (ring.hits, ring.added) = (0, 0);
         }
         ring.added += 1;
         let lengths = [sought.key.len(), value.len()].map(|length| (length as u16).to_le_bytes());
-        ring.push(sought.hash, &[&sought.tree.0, &leaf.0, lengths.as_flattened(), sought.key, value]);
+        ring.push(sought.hash, &[&sought.tree.0, &leaf.0, lengths.as_flattened(), &[0], sought.key, value]);
     }
 
     fn replace(&self, ring: &mut Ring, new: Ring) {
-        self.weight.0.fetch_add(new.weight().wrapping_sub(ring.weight()), Relaxed);
+        self.weight.0.fetch_add((new.weight() as u64).wrapping_sub(ring.weight() as u64), Relaxed);
         *ring = new;
+    }
+
+    pub fn shrink_to(&self, room: u64) {
+        for mut ring in self.shards.iter().map(|shard| shard.0.lock()) {
+            if ring.weight() > ring_size(room) {
+                let smaller = ring.resized(ring_size(room));
+                self.replace(&mut ring, smaller);
+            }
+        }
     }
 
     pub fn clear(&self) {
@@ -166,26 +184,49 @@ struct Ring {
     /// The position of the next entry, and where that is in `bytes`.
     end: u64,
     at: usize,
-    /// In this lap.
+    /// Where the entries of the last lap lie that are neither dropped nor moved yet.
+    older: std::ops::Range<usize>,
+    /// Since it was last judged.
     hits: u64,
     added: u64,
 }
 
 impl Ring {
-    fn weight(&self) -> u64 {
-        (self.bytes.len() + size_of_val(&*self.index)) as u64
+    fn weight(&self) -> usize {
+        self.bytes.len() + size_of_val(&*self.index)
     }
 
-    /// A ring of `size` bytes, with this lap's entries.
-    fn resized(&self, size: usize) -> Ring {
-        let index = vec![Bucket::default(); (size / BYTES_PER_SLOT / WAYS).max(1)].into();
+    /// The weight that it has earned by the end of a lap.
+    fn judge(&mut self) -> usize {
+        // One that has just shrunk is full, and so ends a lap too soon to have had a hit.
+        if self.added < VALUES_PER_HIT {
+            return self.weight();
+        }
+        let is_of_use = std::mem::take(&mut self.hits) * VALUES_PER_HIT >= std::mem::take(&mut self.added);
+        if is_of_use { 2 * self.weight() } else { self.weight() / 4 }
+    }
+
+    /// Oldest first.
+    fn entries(&self) -> impl Iterator<Item = &[u8]> {
+        let laps = [&self.bytes[self.older.clone()], &self.bytes[..self.at]];
+        laps.into_iter().flat_map(|mut rest| {
+            std::iter::from_fn(move || (!rest.is_empty()).then(|| rest.split_off(..lengths(rest).1))?)
+        })
+    }
+
+    /// A ring of that weight, with the newest entries that fit.
+    fn resized(&self, weight: usize) -> Ring {
+        let mut left = self.older.len() + self.at;
+        let usual = left.checked_div(self.entries().count()).unwrap_or(USUAL_ENTRY);
+        let buckets = (weight / (usual + INDEX_PER_ENTRY) * INDEX_PER_ENTRY / size_of::<Bucket>()).max(1);
+        let (index, size) = (vec![Bucket::default(); buckets].into(), weight - buckets * size_of::<Bucket>());
         // An empty slot has position 0, which must count as overwritten.
         let mut ring = Ring { bytes: vec![0; size].into(), index, end: size as u64 + 1, ..Ring::default() };
-        let mut rest = &self.bytes[..self.at];
-        while !rest.is_empty() {
-            let (key_length, length) = lengths(rest);
-            ring.push(xxh3_64(&rest[HEADER..][..key_length]), &[&rest[..length]]);
-            rest = &rest[length..];
+        for entry in self.entries() {
+            if left <= size {
+                ring.push(xxh3_64(&entry[HEADER..][..lengths(entry).0]), &[entry]);
+            }
+            left -= entry.len();
         }
         ring
     }
@@ -195,9 +236,9 @@ impl Ring {
         (((hash >> 8 & u64::from(u32::MAX)) * self.index.len() as u64) >> 32) as usize
     }
 
-    /// The key's entry, with its position.
+    /// The key's entry.
     #[inline]
-    fn find(&mut self, sought: &Sought) -> Option<(u64, &mut [u8])> {
+    fn find(&mut self, sought: &Sought) -> Option<&mut [u8]> {
         let slots = &self.index.get(self.bucket(sought.hash))?.0;
         let position = slots.iter().find(|slot| is_for(**slot, sought.hash))? & ((1 << POSITION_BITS) - 1);
         let age = usize::try_from(self.end - position).ok().filter(|age| *age <= self.bytes.len())?;
@@ -205,20 +246,42 @@ impl Ring {
         (1..ENTRY_LINES).for_each(|line| prefetch_index(&self.bytes, start + 64 * line));
         let (key_length, length) = lengths(&self.bytes[start..]);
         let entry = &mut self.bytes[start..][..length];
-        (entry[HEADER..][..key_length] == *sought.key).then_some((position, entry))
+        (entry[HEADER..][..key_length] == *sought.key).then_some(entry)
     }
 
-    fn push(&mut self, hash: u64, parts: &[&[u8]]) {
-        if self.at + parts.iter().map(|part| part.len()).sum::<usize>() > self.bytes.len() {
-            self.end += (self.bytes.len() - std::mem::take(&mut self.at)) as u64;
-            if self.end >> (POSITION_BITS - 1) != 0 {
-                *self = self.resized(self.bytes.len());
+    /// Drops the oldest entries, or moves them up at the cost of a credit, until so many bytes are free in this lap.
+    fn make_room(&mut self, wanted: usize) -> bool {
+        while !self.older.is_empty() && self.older.start < self.at + wanted {
+            let (start, (key_length, length)) = (self.older.start, lengths(&self.bytes[self.older.start..]));
+            self.older.start += length;
+            if let Some(credit) = self.bytes[start + CREDIT_AT].checked_sub(1) {
+                self.bytes[start + CREDIT_AT] = credit;
+                let hash = xxh3_64(&self.bytes[start + HEADER..][..key_length]);
+                self.bytes.copy_within(start..start + length, self.at);
+                self.point_here(hash);
+                (self.at, self.end) = (self.at + length, self.end + length as u64);
             }
         }
+        self.at + wanted <= self.bytes.len()
+    }
+
+    fn begin_lap(&mut self) {
+        if self.end >> (POSITION_BITS - 1) != 0 {
+            *self = self.resized(self.weight());
+        }
+        self.older = 0..std::mem::take(&mut self.at);
+        self.end += (self.bytes.len() - self.older.end) as u64;
+    }
+
+    fn point_here(&mut self, hash: u64) {
         let slots = &mut self.index[self.bucket(hash)].0;
         let rank = |slot: &&mut u64| (!is_for(**slot, hash), **slot << (64 - POSITION_BITS));
         *slots.iter_mut().min_by_key(rank).expect("a bucket has slots") =
             hash >> POSITION_BITS << POSITION_BITS | self.end;
+    }
+
+    fn push(&mut self, hash: u64, parts: &[&[u8]]) {
+        self.point_here(hash);
         for part in parts {
             self.bytes[self.at..][..part.len()].copy_from_slice(part);
             (self.at, self.end) = (self.at + part.len(), self.end + part.len() as u64);

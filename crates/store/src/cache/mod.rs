@@ -8,13 +8,13 @@ mod tests;
 
 use std::ops::ControlFlow::{self, Continue};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{self, Relaxed};
 use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU64};
 
 use crossbeam_epoch::{Guard, pin};
 use hot_keys::HotKeys;
 pub(crate) use hot_keys::{Name, Sought};
-use larch_tree::{Found, Link, MAX_NODE, Node, Place};
+use larch_tree::{Found, Kind, Link, MAX_NODE, Node, Place};
 use slots::spread;
 use table::{Apart, Hit, Table, Writer};
 
@@ -36,21 +36,13 @@ struct Shard {
     refused: [AtomicU16; REFUSALS],
 }
 
-impl Shard {
-    fn evict_to(&self, room: u64, table: &mut Writer) {
-        while self.weight.0.load(Relaxed) > room
-            && let Some(evicted) = table.evict()
-        {
-            self.weight.0.fetch_sub(weigh(evicted), Relaxed);
-        }
-    }
-}
-
 pub(crate) struct NodeCache {
     shards: Box<[Shard; SHARDS]>,
     capacity: u64,
     /// It takes its room from the nodes.
     hot_keys: HotKeys,
+    /// The weight of the nodes that hot keys cannot stand in for: all but the leaves of small values.
+    needed: Apart<AtomicU64>,
     /// Whether a leaf has been turned away. Until then the data fits, and its leaves are all that reads need.
     is_short_of_room: AtomicBool,
 }
@@ -63,7 +55,13 @@ impl NodeCache {
             refused: [const { AtomicU16::new(0) }; REFUSALS],
         };
         let (hot_keys, is_short_of_room) = (HotKeys::within(capacity), AtomicBool::new(false));
-        NodeCache { shards: Box::new(std::array::from_fn(shard)), capacity, hot_keys, is_short_of_room }
+        NodeCache {
+            shards: Box::new(std::array::from_fn(shard)),
+            capacity,
+            hot_keys,
+            needed: Apart::default(),
+            is_short_of_room,
+        }
     }
 
     pub fn capacity(&self) -> u64 {
@@ -76,6 +74,28 @@ impl NodeCache {
 
     fn room_in_a_shard(&self) -> u64 {
         self.capacity.saturating_sub(self.hot_keys.weight()) / SHARDS as u64
+    }
+
+    /// What the needed nodes leave, less some room for them to grow and for leaves, but at least half. It moves in steps.
+    fn room_for_hot_keys(&self) -> u64 {
+        let step = (self.capacity / 32).max(1);
+        let taken = (self.needed.0.load(Relaxed) / 8 * 9 + step).next_multiple_of(step);
+        self.capacity.saturating_sub(taken).max(self.capacity / 2)
+    }
+
+    fn count(&self, shard: &Shard, node: &Node, change: fn(&AtomicU64, u64, Ordering) -> u64) {
+        change(&shard.weight.0, weigh(node), Relaxed);
+        if (node.level(), node.kind()) != (0, Kind::Keys) {
+            change(&self.needed.0, weigh(node), Relaxed);
+        }
+    }
+
+    fn evict_to(&self, shard: &Shard, room: u64, table: &mut Writer) {
+        while shard.weight.0.load(Relaxed) > room
+            && let Some(evicted) = table.evict()
+        {
+            self.count(shard, evicted, AtomicU64::fetch_sub);
+        }
     }
 
     #[inline]
@@ -116,7 +136,7 @@ impl NodeCache {
 
     /// As [`HotKeys::put`].
     pub fn remember(&self, sought: &Sought, leaf: Name, value: &[u8]) {
-        self.make_room_after(|| self.hot_keys.put(sought, leaf, value));
+        self.make_room_after(|| self.hot_keys.put(sought, leaf, value, self.room_for_hot_keys()));
     }
 
     #[inline]
@@ -124,7 +144,7 @@ impl NodeCache {
         let (before, result) = (self.hot_keys.weight(), use_hot_keys());
         if self.hot_keys.weight() > before {
             for shard in &*self.shards {
-                shard.evict_to(self.room_in_a_shard(), &mut shard.table.lock(&pin()));
+                self.evict_to(shard, self.room_in_a_shard(), &mut shard.table.lock(&pin()));
             }
         }
         result
@@ -162,20 +182,25 @@ impl NodeCache {
         if !self.is_short_of_room.load(Relaxed) {
             self.is_short_of_room.store(true, Relaxed);
         }
+        // With little room, a leaf stays only for a few misses.
+        let remembered = if self.hot_keys.weight() > self.capacity / 2 { REFUSALS / 16 } else { REFUSALS };
         let (last, tag) =
-            (&shard.refused[(spread(place) >> 48) as usize % REFUSALS], (spread(place) >> 32) as u16);
+            (&shard.refused[(spread(place) >> 48) as usize & (remembered - 1)], (spread(place) >> 32) as u16);
         let is_repeat = last.load(Relaxed) == tag;
         last.store(tag, Relaxed);
         is_repeat
     }
 
     pub fn insert(&self, place: Place, node: Arc<Node>) {
+        if self.hot_keys.weight() > self.room_for_hot_keys() {
+            self.hot_keys.shrink_to(self.room_for_hot_keys());
+        }
         let (shard, guard) = (self.shard(place), &pin());
         let Some(room) = self.room_in_a_shard().checked_sub(weigh(&node)) else { return };
         let mut table = shard.table.lock(guard);
-        shard.weight.0.fetch_sub(table.remove(place).map_or(0, weigh), Relaxed);
-        shard.evict_to(room, &mut table);
-        shard.weight.0.fetch_add(weigh(&node), Relaxed);
+        table.remove(place).inspect(|old| self.count(shard, old, AtomicU64::fetch_sub));
+        self.evict_to(shard, room, &mut table);
+        self.count(shard, &node, AtomicU64::fetch_add);
         // Bulk work floods the cache with the parents of leaves, which must not push out the few nodes above.
         let credit = if node.level() > 1 { u8::MAX } else { 1 };
         table.insert(place, node, credit);
@@ -184,7 +209,7 @@ impl NodeCache {
     pub fn remove(&self, place: Place) {
         let (shard, guard) = (self.shard(place), &pin());
         let mut table = shard.table.lock(guard);
-        shard.weight.0.fetch_sub(table.remove(place).map_or(0, weigh), Relaxed);
+        table.remove(place).inspect(|old| self.count(shard, old, AtomicU64::fetch_sub));
     }
 
     pub fn clear(&self) {
@@ -193,8 +218,7 @@ impl NodeCache {
         for shard in &*self.shards {
             let guard = &pin();
             let mut table = shard.table.lock(guard);
-            table.clear();
-            shard.weight.0.store(0, Relaxed);
+            table.clear(|node| self.count(shard, node, AtomicU64::fetch_sub));
         }
         // Memory is freed two epochs later, a few batches at each flush.
         (0..SHARDS).for_each(|_| pin().flush());

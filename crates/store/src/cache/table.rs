@@ -99,7 +99,7 @@ impl Table {
 impl Drop for Table {
     fn drop(&mut self) {
         // SAFETY: every reader borrows the table, so there is none, and what is deferred may be freed at once.
-        self.lock(unsafe { crossbeam_epoch::unprotected() }).clear();
+        self.lock(unsafe { crossbeam_epoch::unprotected() }).clear(|_| {});
     }
 }
 
@@ -169,11 +169,11 @@ impl<'a> Writer<'a> {
         }
     }
 
-    pub fn clear(&mut self) {
+    pub fn clear(&mut self, mut on_removal: impl FnMut(&Node)) {
         let Some(slots) = self.table.slots(self.guard) else { return };
         let all = Vec::from_iter(slots.0.iter().filter_map(Slot::read));
         self.replace_slots(Shared::null());
-        all.into_iter().for_each(|contents| _ = self.retire(contents));
+        all.into_iter().for_each(|contents| on_removal(self.retire(contents)));
         self.ledger.len = 0;
         self.hand_over_retired();
     }

@@ -102,6 +102,23 @@ fn hot_keys_take_room_from_nodes_only_while_reads_have_favourites() {
 }
 
 #[test]
+fn hot_keys_take_the_room_of_leaves_but_give_half_back_to_inner_nodes() {
+    let (cache, rng) = (NodeCache::new(8 << 20), &mut rand_chacha::ChaCha8Rng::seed_from_u64(0));
+    let mut read = |count| hit_rate(&cache, (0..count).map(|_| 1e6f64.powf(rng.random()) as u64));
+    read(500_000);
+    assert!(cache.hot_keys.weight() > 7 << 20);
+    // The 56,000 most popular keys, which would just fit, get 79% of the reads.
+    assert!(read(100_000) > 0.72);
+
+    let nodes = MemoryNodes::new();
+    let tree = Tree::EMPTY.apply(&nodes, (1000..2000).map(|n| Ok(Edit::put(n.to_string(), vec![0; 100]))));
+    let inner = nodes.read(&tree.unwrap().root().unwrap()).unwrap();
+    (0..20_000).for_each(|place| cache.insert(Place(place), inner.clone()));
+    assert_eq!(cache.hot_keys.weight(), 4 << 20);
+    assert!(cache.weight() > 7 << 20 && read(100_000) > 0.65);
+}
+
+#[test]
 fn a_hot_key_answers_for_another_tree_only_if_it_has_the_same_leaf() {
     let (cache, in_tree) = (NodeCache::new(16 << 20), |tree| Sought::new(b"key", name(tree)));
     let recall = |tree, leaf: Option<u64>| {

@@ -17,6 +17,7 @@ use crate::correct::corrected_by_a_bit;
 use crate::segment::SegmentId;
 
 pub(super) const HEADER: usize = 24;
+const LONGEST_READ: u32 = 60 << 10;
 const LENGTH_BITS: u32 = 30;
 /// Opening after a crash tries to correct a frame of up to this length, which takes a second or two.
 const LONGEST_CORRECTED: usize = 64 << 10;
@@ -189,7 +190,12 @@ impl Cursor {
 
 /// The lengths in which a log is read. Fresh memory costs more than reading into it, so they stay small.
 pub(super) fn read_lengths() -> impl Iterator<Item = u32> {
-    (12..17).map(|bits| 1 << bits).chain(std::iter::repeat(128 << 10))
+    (12..16).map(|bits| 1 << bits).chain(std::iter::repeat(LONGEST_READ))
+}
+
+/// It has room for all of them, so it never moves to fresh memory.
+pub(super) fn read_buffer() -> Vec<u8> {
+    Vec::with_capacity(LONGEST_READ as usize + HEADER)
 }
 
 /// What the headers of a log say, even those past a damaged one.
@@ -205,10 +211,11 @@ pub(super) struct Survey {
 }
 
 impl Survey {
+    /// It looks only at what follows `start`, which is durable and lies between two frames.
     pub fn of(file: &dyn DiskFile, size: u32, start: Position) -> std::io::Result<Survey> {
         let mut survey =
             Survey { durable: start.offset, used: 0, frames_end: start.offset, last_commit_end: 0 };
-        let (mut bytes, mut from) = (Vec::new(), 0);
+        let (mut bytes, mut from) = (read_buffer(), start.offset);
         for length in read_lengths() {
             if from >= size {
                 break;

@@ -121,7 +121,7 @@ pub(super) fn find_current(
 }
 
 pub(super) fn logs_newest_first(directory: &Directory) -> Result<impl Iterator<Item = SegmentId> + use<>> {
-    Ok(directory.segments()?.into_iter().rev().filter(|id| id.is_log()))
+    Ok(directory.files_of_segments()?.ungrouped.into_iter().rev().filter(|id| id.is_log()))
 }
 
 /// A rotation that was cut short leaves a log too, but nothing follows a first frame until the head names it.

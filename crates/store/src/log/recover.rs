@@ -12,6 +12,7 @@ use super::in_place::Lookout;
 use super::upgrade::upgrade;
 use super::{Log, Position, Tail};
 use crate::directory::{Directory, FORMAT, read_range};
+use crate::error::unless_damaged;
 use crate::processes::{DOOR, FairLock, LOCK_FILE, LockFile, Pins, PlainLock, Shared, Word};
 use crate::reserve::Reserve;
 use crate::segment::SegmentId;
@@ -111,7 +112,10 @@ fn read_log(
     }
     let mut tail = Tail::open(directory, start.log)?;
     let mut read = || {
-        let mut survey = Survey::of(&*tail.file, tail.size_from(directory, latest.offset)?, start)?;
+        let size = tail.size_from(directory, latest.offset)?;
+        // No header among these frames can say that more was durable, so they need no survey.
+        unless_damaged(tail.read_to(directory, latest, latest))?;
+        let mut survey = Survey::of(&*tail.file, size, start.max(tail.end()))?;
         survey.durable = survey.durable.max(latest.offset);
         tail.read_to(directory, start.at(survey.durable), start.at(survey.durable)).map(|()| survey)
     };

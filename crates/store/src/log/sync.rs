@@ -5,7 +5,6 @@ use std::sync::Arc;
 use parking_lot::MutexGuard;
 
 use super::append::Appender;
-use super::frame::Cursor;
 use super::{Log, Position};
 use crate::directory::read_range;
 use crate::processes::Word;
@@ -97,12 +96,13 @@ impl Appender<'_> {
         if durable < end && log.shared.get(Word::Syncing) != 0 {
             // A failed sync marks pages clean without writing them, so a second sync alone would lie.
             // They are written again, if the system has not yet replaced them with what the disk holds.
-            let bytes = read_range(&*file, 0, end.offset)?;
-            let sound = Cursor::start(end.log).frames(&bytes, durable.offset).last();
+            let from = log.tail.lock().trusted;
+            let bytes = read_range(&*file, from.at.offset, end.offset - from.at.offset)?;
+            let sound = from.frames(&bytes, durable.offset).last();
             if sound.is_none_or(|frame| frame.after.at != end) {
                 return Err(log.tail.lock().corrupt(&log.directory));
             }
-            file.write_at(&bytes[durable.offset as usize..], durable.offset.into())?;
+            file.write_at(&bytes[(durable.offset - from.at.offset) as usize..], durable.offset.into())?;
         }
         log.run_sync(sync)?;
         Ok(guard)

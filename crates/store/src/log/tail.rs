@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use super::frame::{Commit, Cursor, Kind, Position, read_lengths};
+use super::frame::{Commit, Cursor, Kind, Position, read_buffer, read_lengths};
 use crate::catalog::Catalog;
 use crate::directory::{Directory, read_range};
 use crate::segment::{MAX_FILE, Row, SegmentId};
@@ -18,6 +18,8 @@ pub(super) struct Tail {
     /// The file is at least this long, unless a rotation was cut short.
     pub known_size: u32,
     pub cursor: Cursor,
+    /// After the last frame that was durable when it was read.
+    pub trusted: Cursor,
     pub rows: Vec<Row>,
     /// With every commit that was appended, durable or not.
     pub newest: Arc<Catalog>,
@@ -39,6 +41,7 @@ impl Tail {
             file,
             known_size: 0,
             cursor: Cursor::start(log),
+            trusted: Cursor::start(log),
             rows: Vec::new(),
             newest: Arc::default(),
             unsynced: VecDeque::new(),
@@ -72,6 +75,9 @@ impl Tail {
                 Kind::Mark => {}
             }
             self.cursor = frame.after;
+            if end.offset <= trusted {
+                self.trusted = frame.after;
+            }
         }
     }
 
@@ -100,7 +106,7 @@ impl Tail {
 
     /// Reads on to `end`, up to which the log is known to hold whole frames.
     pub fn read_to(&mut self, directory: &Directory, end: Position, durable: Position) -> Result<()> {
-        let (mut bytes, mut at_least) = (Vec::new(), 0);
+        let (mut bytes, mut at_least) = (read_buffer(), 0);
         for length in read_lengths() {
             let from = self.end();
             if from >= end {

@@ -17,7 +17,7 @@ use crate::catalog::Catalog;
 use crate::{Batch, Record, Result, Session};
 
 /// What the names of the records that hold packs start with.
-const PACKS: &str = "pack/";
+pub(crate) const PACKS: &str = "pack/";
 /// A record is cut into parts that stay inside a leaf, so that a collection need not read any leaf.
 const PART_BYTES: usize = 2000;
 const STEM_BYTES: usize = 7;
@@ -115,6 +115,16 @@ impl Pack {
         first_parts.map(|part| Ok(part.map(|(key, _)| key.slice(..key.len() - 1))?))
     }
 
+    /// The first key and the last, if it has any.
+    pub fn ends(self, nodes: &dyn Nodes) -> Result<Option<[Bytes; 2]>> {
+        let Some(last) = self.tree.len().checked_sub(1) else { return Ok(None) };
+        let key = |rank| -> Result<_> {
+            let (part, _) = self.tree.select_many(nodes, &[rank])?.pop().unwrap_or_default();
+            Ok(part.slice(..part.len().saturating_sub(1)))
+        };
+        Ok(Some([key(0)?, key(last)?]))
+    }
+
     /// The bytes of one record.
     pub fn get(self, nodes: &dyn Nodes, key: &[u8]) -> Result<Option<Vec<u8>>> {
         let mut bytes = Vec::new();
@@ -135,6 +145,25 @@ impl Pack {
             numbered.map(move |(number, part)| Ok(Edit::put([&key[..], &[number]].concat(), part.to_vec())))
         });
         Ok(Pack { tree: self.tree.apply(nodes, parts)?, ..self })
+    }
+
+    /// Has `batch` split it around a new pack, which has the stems from `first` to `last`. False if it has any of those.
+    fn make_way_for(self, nodes: &dyn Nodes, batch: &mut Batch, [first, last]: [Stem; 2]) -> Result<bool> {
+        let after = Stem(last.0 + 1);
+        let (start, end) = (first.bytes(), after.bytes());
+        if end <= start || self.tree.count(nodes, (&start[..]..&end[..]).into())? > 0 {
+            return Ok(false);
+        }
+        let part = |range: KeyRange| self.tree.slice(nodes, &range.into());
+        let later = part((&end[..]..).into())?;
+        if !later.is_empty() {
+            Pack { start: after, tree: later }.store(batch);
+            match part((..&start[..]).into())? {
+                earlier if earlier.is_empty() => batch.remove(Pack::name(self.start)),
+                earlier => self.holding(earlier).store(batch),
+            }
+        }
+        Ok(true)
     }
 
     /// Has `batch` put it in place of the pack with the same start.
@@ -169,7 +198,27 @@ impl Session {
         all.process_results(|all| all.sorted_by_key(|pack| pack.start).collect())
     }
 
-    /// Has `batch` add records, whose keys ascend. Those beyond the end of a pack of `most` parts start a new one.
+    /// Has `batch` add the records of another store's pack, whose `tree` is here. It needs the same care as
+    /// [`add_to_packs`](Session::add_to_packs), and writes nothing more if no packed record lies among them.
+    pub fn adopt_pack(&self, batch: &mut Batch, tree: Tree, most: u64) -> Result<()> {
+        let theirs = Pack::default().holding(tree);
+        let Some([first, last]) = theirs.ends(self)? else { return Ok(()) };
+        let (own, ends) = (self.pack_for(&last)?, [first, last].map(|key| Stem::of(&key)));
+        if own.start <= ends[0] && own.make_way_for(self, batch, ends)? {
+            Pack { start: ends[0], tree }.store(batch);
+            return Ok(());
+        }
+        self.add_to_packs(batch, theirs.records(self, &[]).try_collect()?, most)
+    }
+
+    /// The pack whose range has `key`, and each one before it.
+    pub fn packs_down_from(&self, key: &[u8]) -> impl Iterator<Item = Result<Pack>> + use<'_> {
+        self.scan_from(PACKS.as_bytes(), &Pack::name(Stem::of(key)))
+            .filter_map_ok(|(name, it)| Pack::in_record(&name[PACKS.len()..], &it))
+    }
+
+    /// Has `batch` add records, whose keys ascend. Those beyond the end of a pack of `most` parts start a new one,
+    /// and so do many that have no packed record among them.
     /// The caller must keep others from changing any pack, from the start of this session until the commit.
     pub fn add_to_packs(
         &self,
@@ -184,6 +233,11 @@ impl Session {
             by_pack.push((pack, within));
         }
         for (pack, mut records) in by_pack {
+            let ends = [0, records.len() - 1].map(|at| Stem::of(&records[at].0));
+            if records.len() as u64 > most / 4 && pack.make_way_for(self, batch, ends)? {
+                Pack { start: ends[0], tree: Tree::EMPTY }.with(self, &records)?.store(batch);
+                continue;
+            }
             if pack.tree.len() >= most
                 && let Some((last, _)) = pack.tree.range(self, KeyRange::ALL).next_back().transpose()?
             {

@@ -14,7 +14,7 @@ fn backup_on(disk: &MemoryDisk) -> Result<Store> {
 }
 
 fn update(store: &Store, disk: &MemoryDisk) -> Result<()> {
-    store.update_backup(store.session()?, &backup_on(disk)?, Batch::default())
+    store.update_backup(store.session()?, &backup_on(disk)?, Batch::default()).map(drop)
 }
 
 fn files_of_backup(disk: &MemoryDisk) -> Vec<(larch_store::FileId, u64)> {

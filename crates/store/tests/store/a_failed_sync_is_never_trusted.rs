@@ -118,3 +118,23 @@ fn a_process_that_has_lost_unsynced_writes_carries_on_or_asks_to_be_restarted() 
     }
     assert!(restarts > 0);
 }
+
+/// Each process inherits a mark that was never synced, and writes it again with its own frames.
+#[test]
+fn processes_that_save_once_each_lose_nothing_to_a_failure_and_dropped_pages() {
+    for operation in 0..40 {
+        let (disk, mut confirmed) = (new_store().0, Vec::new());
+        disk.fail_after(operation);
+        for key in 0..8 {
+            let dropping = disk.clone();
+            let store =
+                crate::hooked_disk::HookedDisk::open_store_with(&disk, || (), move || dropping.drop_caches())
+                    .1;
+            confirmed.extend(save(&store, "head", &entries([key], 0)).map(|_| key));
+        }
+        disk.crash(operation);
+        let held = load(&open(&disk).unwrap(), "head").unwrap();
+        assert!(confirmed.len() >= 7);
+        assert!(entries(confirmed, 0).iter().all(|(key, value)| held[key] == value));
+    }
+}

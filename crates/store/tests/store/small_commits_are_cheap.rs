@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use larch_store::{MemoryDisk, Store};
+use larch_store::{Disk, MemoryDisk, Store};
 
 use crate::support::*;
 
@@ -33,4 +33,15 @@ fn a_process_that_only_reads_writes_nothing() {
     let before = disk.operations();
     assert_eq!(load(&open(&disk).unwrap(), "head").unwrap(), entries(0..100, 0));
     assert_eq!(disk.operations(), before);
+}
+
+#[test]
+fn a_process_that_saves_once_reads_the_log_once() {
+    let disk = new_store().0;
+    let store = with_default_sizes(&disk);
+    (0..10).for_each(|version| _ = save(&store, "head", &entries(0..2500, version)).unwrap());
+    drop(store);
+    let (length, before) = (disk.file_len(&segments(&disk)[0]).unwrap(), disk.reads());
+    save(&with_default_sizes(&disk), "head", &entries([0], 10)).unwrap();
+    assert!(length > 2 << 20 && disk.reads() - before < length / 60_000 + 40);
 }

@@ -27,6 +27,9 @@ const MAX_DEBT: f64 = (3 * PIECE) as f64;
 const MAX_CREDIT: f64 = (64 * PIECE) as f64;
 /// The first measure is hasty. If vans have sent this much and their gain is still unclear, it is doubted.
 const HEARING: f64 = (96 * PIECE) as f64;
+/// In a long download they are heard for this share of it, up to so many bytes. Its first seconds are unsteady, and a
+/// wrong doubt idles a far van's neighbours for half a minute.
+const LONG_HEARING: (f64, f64) = (0.125, 5.0 * HEARING);
 /// No measure is so low that one radio carries this many times as much.
 const BEYOND_DOUBT: f64 = 2.25;
 /// The depot's link may take this many bytes to grow into the room that vans have left.
@@ -68,7 +71,7 @@ pub struct Relaying {
     /// The latest unbroken run of spans, newest first.
     recent: VecDeque<Span>,
     alone: Span,
-    /// Whether that was measured in a moment, and not while vans were left out.
+    /// Whether that was measured in a moment, and has yet to be doubted or believed.
     is_hasty: bool,
     /// A measure that may have been low. The next is no lower, though a link that shared a radio is slow to grow back.
     doubted: Option<Span>,
@@ -179,7 +182,7 @@ impl Relaying {
             Phase::On { until, .. } if now.at >= until => *self = Relaying::default(),
             Phase::On { credit, until } => {
                 self.raise_measure(round_trip);
-                self.judge(span, credit, until);
+                self.judge(span, credit, until, now.missing);
             }
             Phase::Draining { credit } => self.drain(span, credit),
             Phase::Off { sent } => self.wait(span, sent, wants_another),
@@ -220,7 +223,7 @@ impl Relaying {
         })
     }
 
-    fn judge(&mut self, span: Span, credit: f64, until: Instant) {
+    fn judge(&mut self, span: Span, credit: f64, until: Instant, missing: u64) {
         if span.from_vans == 0.0 {
             return;
         }
@@ -230,8 +233,8 @@ impl Relaying {
         (self.together, self.phase) = (self.together.and(span), Phase::On { credit, until });
         self.relayed += span.from_vans;
         self.had_gained |= credit > 2.0 * MAX_DEBT;
-        let has_been_heard = (self.relayed - span.from_vans..self.relayed).contains(&HEARING);
-        if self.is_hasty && has_been_heard && self.could_be_one_radio() {
+        let has_been_heard = self.relayed >= (missing as f64 * LONG_HEARING.0).clamp(HEARING, LONG_HEARING.1);
+        if has_been_heard && std::mem::take(&mut self.is_hasty) && self.could_be_one_radio() {
             (self.doubted, self.regrown_to) = (Some(self.alone), self.together.depots_rate());
             self.stop();
         } else if was_in_debt && credit < -MAX_DEBT {

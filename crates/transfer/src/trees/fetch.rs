@@ -37,7 +37,20 @@ pub async fn fetch_tree(
     now: u64,
     progress: &(dyn Fn(u64, u64) + Send + Sync),
 ) -> Result<(Session, Tree)> {
-    let session = store.session()?;
+    fetch_tree_giving_way(store, peer, (wanted, have), now, progress, &|| false).await
+}
+
+/// [`fetch_tree`], which has only one request in flight while it `must_give_way`, and so uses one core at either end.
+pub async fn fetch_tree_giving_way(
+    store: &Store,
+    peer: &Caller,
+    (wanted, have): (Hash, Tree),
+    now: u64,
+    progress: &(dyn Fn(u64, u64) + Send + Sync),
+    must_give_way: &(dyn Fn() -> bool + Send + Sync),
+) -> Result<(Session, Tree)> {
+    let opener = store.clone();
+    let session = larch_net::glance(move || opener.session()).await?;
     if let Some(tree) = [Tree::EMPTY, have].into_iter().find(|tree| tree.hash() == wanted) {
         return Ok((session, tree));
     }
@@ -49,6 +62,7 @@ pub async fn fetch_tree(
         store,
         peer,
         progress,
+        must_give_way,
         session,
         pace: Pace::new(
             resumed.is_some() || earlier.iter().any(|other| !other.is_finished()),
@@ -75,6 +89,7 @@ struct Fetch<'a> {
     store: &'a Store,
     peer: &'a Caller,
     progress: &'a (dyn Fn(u64, u64) + Send + Sync),
+    must_give_way: &'a (dyn Fn() -> bool + Send + Sync),
     session: Session,
     state: Checkpoint,
     pace: Pace,
@@ -151,6 +166,7 @@ impl Fetch<'_> {
         let may_take_over = self.earlier.iter().any(|other| !other.is_finished());
         let piece = if may_take_over { LEAST_PIECE } else { self.pace.piece() };
         while self.pace.has_room(flights.loads.values().copied())
+            && (flights.loads.is_empty() || !(self.must_give_way)())
             && let Some((id, job, load)) = self.state.plan.take(piece)
         {
             let exchange = Exchange {

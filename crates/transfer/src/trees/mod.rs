@@ -6,6 +6,7 @@
 //! sent, and its root hash proves it. A clone is the case of one gap with nothing on the receiver's side.
 
 mod answer;
+mod copy;
 mod exchange;
 mod fetch;
 mod fingerprint;
@@ -24,7 +25,8 @@ mod sketch;
 mod walk;
 mod wire;
 
-pub use fetch::fetch_tree;
+pub use copy::copy_tree;
+pub use fetch::{fetch_tree, fetch_tree_giving_way};
 pub use pins::{expire_pins, forget_fetches};
 pub use repair::repair;
 pub use server::{FindTree, TreeServer};

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use itertools::Itertools;
 use larch_store::{Batch, Record, Session, Store};
-use larch_tree::{Hash, Tree};
+use larch_tree::{Hash, Link, Tree};
 use serde::{Deserialize, Serialize};
 
 use super::{plan::Plan, progress::Trees, wire};
@@ -13,6 +13,7 @@ use crate::Result;
 
 const SERVED: &[u8] = b"pin/serve/";
 const FETCHED: &[u8] = b"pin/fetch/";
+const COPIED: &[u8] = b"pin/copy/";
 /// Part of every pin. One of another version counts as expired.
 const VERSION: u8 = 1;
 /// An old tree is costly to keep, and a receiver that finds it gone carries on towards a newer one.
@@ -47,7 +48,7 @@ impl Lease {
 pub fn expire_pins(store: &Store, now: u64) -> Result<()> {
     let session = store.session()?;
     let mut batch = Batch::default();
-    for pin in session.scan(SERVED).chain(session.scan(FETCHED)) {
+    for pin in [SERVED, FETCHED, COPIED].into_iter().flat_map(|kind| session.scan(kind)) {
         let (name, record) = pin?;
         if Lease::left(&record, now) == 0 {
             batch.remove(&name);
@@ -61,7 +62,7 @@ pub fn expire_pins(store: &Store, now: u64) -> Result<()> {
 /// False if they had kept nothing.
 pub fn forget_fetches(store: &Store) -> Result<bool> {
     let (session, mut batch) = (store.session()?, Batch::default());
-    for pin in session.scan(FETCHED) {
+    for pin in session.scan(FETCHED).chain(session.scan(COPIED)) {
         batch.remove(pin?.0);
     }
     let has_any = !batch.is_empty();
@@ -93,6 +94,19 @@ pub fn keep_serving(session: &Session, peer: &str, tree: Tree, now: u64) -> Resu
     batch.expect(&name, old);
     batch.set(name, Record { trees: vec![tree], data: wire::encode(&Lease::new(now, SERVED_LIFE))? });
     commit_unless_raced(session, batch)
+}
+
+/// The node with this hash, if an earlier copy has brought all that is below it.
+pub fn copied(session: &Session, hash: Hash) -> Result<Option<Link>> {
+    Ok(session.get(&name(COPIED, hash))?.and_then(|record| record.trees.first()?.root()))
+}
+
+/// Pins such a node, in place of its `children`.
+pub fn keep_copied(session: &Session, link: Link, children: &[Link], now: u64) -> Result<()> {
+    let (mut batch, data) = (Batch::default(), wire::encode(&Lease::new(now, SERVED_LIFE))?);
+    children.iter().for_each(|child| batch.remove(name(COPIED, child.hash)));
+    batch.set(name(COPIED, link.hash), Record { trees: vec![Tree::from_root(link)], data });
+    Ok(session.commit(batch)?)
 }
 
 /// Where a fetch has got to.

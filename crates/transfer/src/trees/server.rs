@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use super::{
-    TINY, TREES, answer, cores, pins, repair,
+    TINY, TREES, answer, copy, cores, pins, repair,
     wire::{self, Ask, Request},
 };
 use crate::{Error, Result};
@@ -120,6 +120,10 @@ impl Shared {
         match ask {
             Ask::Compare(ask) => wire::encode(&answer::compare(&session, pinned()?, ask)?),
             Ask::Part { rank, bytes } => wire::encode(&answer::part(&session, pinned()?, rank, bytes)?),
+            Ask::Stored(path) => {
+                let tree = if keep { pinned()? } else { tree.ok_or(Error::NoSuchTree(root))? };
+                wire::encode(&copy::answer(&session, tree, &path)?)
+            }
             Ask::Nodes(paths) if !self.searches => wire::encode(&repair::look_in(&session, tree, &paths)?),
             Ask::Search { paths, .. } if !self.searches => {
                 wire::encode(&(repair::look_in(&session, tree, &paths)?, None::<Bytes>))

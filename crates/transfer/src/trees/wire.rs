@@ -39,6 +39,8 @@ pub enum Ask {
     Nodes(Vec<NodePath>),
     /// As `Nodes`, from a page of all the server's records, with the name at which the next page starts.
     Search { paths: Vec<NodePath>, from: Bytes },
+    /// Stored nodes, from the one that those choices of children lead to.
+    Stored(Vec<u16>),
 }
 
 /// Asks how some gaps differ at one level: 0 for entries, 1 for links to leaves, and so on.

@@ -110,3 +110,20 @@ async fn one_unlucky_trial_does_not_cost_a_long_night_its_neighbours() {
     // Both links need 187 s, and the depot's alone 280.
     assert!(start.elapsed().as_secs() < 196, "{:?}", start.elapsed());
 }
+
+/// Early in a night a neighbour has little to give, which looks like a share of one radio.
+#[tokio::test(start_paused = true)]
+async fn a_long_night_does_not_doubt_its_neighbours_for_a_slow_start() {
+    let (depot, neighbour, van) = (Replica::new("depot"), Replica::new("van-2"), Replica::new("van-1"));
+    let (parcel, _) = (depot.put(70 * MB, 1), neighbour.put(70 * MB, 1));
+    let down = Way::new(1.0, 50);
+    van.dial_at(&depot, 2.0, 50).await;
+    van.dial(&neighbour, Way::new(2.0, 50), down.clone()).await;
+    let _fetch = van.swarm.fetch(parcel, "depot");
+    for seconds in (0..60).step_by(3) {
+        down.channels[0].set_rate(if seconds < 30 { 1.0 } else { 2.0 });
+        let before = down.carried();
+        sleep(Duration::from_secs(3)).await;
+        assert!(down.carried() > before + 100_000, "the neighbour is idle after {seconds} s");
+    }
+}

@@ -4,6 +4,7 @@
 
 mod any_pair_converges;
 mod collection_never_breaks_a_transfer;
+mod copies_are_exact;
 mod costs_follow_the_edits;
 mod crashes_lose_little;
 mod cuts_resume;

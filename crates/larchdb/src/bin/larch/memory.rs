@@ -25,6 +25,10 @@ macro_rules! by_size {
 unsafe impl GlobalAlloc for BySize {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        // Every block has this alignment, and asking for one takes a slower path.
+        if layout.size() < HUGE && layout.align() <= size_of::<usize>() {
+            return unsafe { libmimalloc_sys::mi_malloc(layout.size()) }.cast();
+        }
         unsafe { by_size!(layout.size(), alloc(layout)) }
     }
 

@@ -41,7 +41,7 @@ impl Settles {
     }
 }
 
-/// How keys and values are spelled in arguments.
+// How keys and values are spelled in arguments.
 #[derive(Args)]
 pub struct Spelling {
     /// The keys and values in these arguments are in base64

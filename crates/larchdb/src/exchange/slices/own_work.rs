@@ -22,7 +22,7 @@ impl Offer {
         for (place, (&id, entry)) in (0..).zip(&self.entries) {
             if !entry.is_empty()
                 && is_on_device(id)?
-                && let Some(held) = COMMITS.get(session, &id)?
+                && let Some(held) = COMMITS.if_here(session, &id)?
             {
                 edits = edits.saturating_add(held.commit.summary.edits);
                 self.own_work.extend((edits <= MOST_EDITS).then_some(place));

@@ -34,7 +34,7 @@ impl<'a> ImportedCells<'a> {
         head: &BranchHead,
         save: impl Iterator<Item = Result<Update>>,
     ) -> Result<bool> {
-        if !head.has_saves() || IMPORTS.all(session).next().is_none() {
+        if !ImportedCells::can_be_corrected(session, head) {
             return Ok(false);
         }
         for batch in batches(save, Update::weight) {
@@ -53,6 +53,11 @@ impl<'a> ImportedCells<'a> {
             }
         }
         Ok(false)
+    }
+
+    /// False if they [are corrected by](Self::are_corrected_by) no save to `head`.
+    pub fn can_be_corrected(session: &Session, head: &BranchHead) -> bool {
+        head.has_saves() && IMPORTS.all(session).next().is_some()
     }
 
     /// Whether any cell of `key` was imported.

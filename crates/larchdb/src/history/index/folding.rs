@@ -7,12 +7,12 @@ use itertools::{Either, Itertools};
 use larch_store::{Batch, Session};
 use larch_tree::Edit;
 
-use super::lists::{By, WITH_A_PURPOSE, short};
+use super::lists::{By, WITH_A_PURPOSE, list_of_twins, short};
 use super::{Tier, Tiers};
 use crate::Result;
 use crate::history::packs::{Outline, read_each};
 use crate::history::writes::batches_of_writes;
-use crate::history::{CommitId, HeldCommit, Ledger, Purpose};
+use crate::history::{CommitId, HeldCommit, Ledger, Purpose, Stint, keep_out_0_3};
 use crate::limits::limits;
 use crate::tables::{CLONED_RUNS, MAINLINE, RETAINED, RUNS, TIERS};
 
@@ -42,11 +42,14 @@ pub fn fold(session: &Session, batch: &mut Batch, tiers: &Tiers, urgency: Urgenc
     let (mut tier, mut commits, mut entries) = (Tier::default(), Vec::new(), Vec::new());
     let (mut writes, mut is_whole) = (0u64, true);
     let most = limits.commits_in_a_tier * if urgency == Urgency::Now { 64 } else { 4 };
+    // Every commit of an author can be read at once only while history is short.
+    let is_long = goal.len() > limits.unpacked_commits;
     let changes = start.changes(session, goal).chunks(limits.commits_in_a_tier.max(most / 16));
     let read = changes.into_iter().map(|changes| {
         let (ids, entries): (Vec<_>, Vec<_>) = changes.process_results(|all| all.unzip())?;
-        let held =
-            read_each(session, &ids, |id, found| found.map_or(Ok(None), |it| Writer::of(session, id, it)))?;
+        let held = read_each(session, &ids, |id, found| {
+            found.map_or(Ok(None), |it| Writer::of(session, id, it, is_long))
+        })?;
         Ok::<_, crate::Error>(itertools::izip!(ids, entries, held))
     });
     for change in read.flatten_ok() {
@@ -76,7 +79,12 @@ pub fn fold(session: &Session, batch: &mut Batch, tiers: &Tiers, urgency: Urgenc
         false => (Ledger(start.0.apply(session, entries)?), tiers.through()),
     };
     list(session, &mut tier, commits)?;
+    if is_long {
+        keep_out_0_3(session, batch)?;
+    }
     tiers.strays.iter().for_each(|stray| TIERS.remove(batch, stray));
+    // A copy of another depot's tier could not be made again from the commits that are here.
+    TIERS.expect_unchanged(batch, session, &start.hash())?;
     TIERS.set(batch, &start.hash(), &tier);
     if is_whole {
         remove_old_runs(session, batch)?;
@@ -87,21 +95,27 @@ pub fn fold(session: &Session, batch: &mut Batch, tiers: &Tiers, urgency: Urgenc
 /// As much of a commit as a tier needs.
 struct Writer {
     short_id: Bytes,
-    author: String,
+    /// Where a late commit by its author will look for it.
+    list: Bytes,
     is_ordinary: bool,
     /// Or the commit to read them from.
     keys: Either<Vec<Bytes>, Box<HeldCommit>>,
 }
 
 impl Writer {
-    fn of(session: &Session, id: CommitId, outline: Outline) -> Result<Option<Writer>> {
+    fn of(session: &Session, id: CommitId, outline: Outline, is_long: bool) -> Result<Option<Writer>> {
         let (short_id, commit) = (Bytes::copy_from_slice(&short(id)), outline.commit());
-        let (author, is_ordinary) = (commit.summary.author.clone(), Purpose::of(commit) == Purpose::Ordinary);
+        let is_ordinary = Purpose::of(commit) == Purpose::Ordinary;
+        // A commit matters to one that it has not seen only as its twin, or by giving a word on it.
+        let list = match is_long && Stint::of(commit)?.words.is_empty() {
+            true => list_of_twins(commit)?,
+            false => commit.summary.author.clone().into(),
+        };
         let keys = match outline.keys() {
             Some(keys) => Some(Either::Left(keys)),
             None => outline.into_held(session, id)?.map(|held| Either::Right(held.into())),
         };
-        Ok(keys.map(|keys| Writer { short_id, author, is_ordinary, keys }))
+        Ok(keys.map(|keys| Writer { short_id, list, is_ordinary, keys }))
     }
 
     fn writes(&self) -> u64 {
@@ -116,8 +130,8 @@ impl Writer {
 fn list(session: &Session, tier: &mut Tier, writers: Vec<Writer>) -> Result<()> {
     let mut by_author = BTreeMap::<Bytes, Vec<_>>::new();
     let (mut listed, mut commits, mut short_ids) = (Vec::new(), Vec::new(), Vec::new());
-    for Writer { short_id, author, is_ordinary, keys } in writers {
-        by_author.entry(author.into()).or_default().push(short_id.clone());
+    for Writer { short_id, list, is_ordinary, keys } in writers {
+        by_author.entry(list).or_default().push(short_id.clone());
         if !is_ordinary {
             by_author.entry(WITH_A_PURPOSE.into()).or_default().push(short_id.clone());
         }

@@ -7,7 +7,8 @@ use itertools::Itertools;
 use larch_tree::{Edit, Hash, KeyRange, Nodes, Tree};
 
 use crate::Result;
-use crate::history::CommitId;
+use crate::history::twins::Twins;
+use crate::history::{Commit, CommitId, Stint};
 use crate::limits::limits;
 
 /// The start of a commit's id: its height, and three bytes of its hash. The tier's ledger has the rest.
@@ -19,6 +20,11 @@ pub fn short(id: CommitId) -> ShortId {
 
 /// Reverts and the like are also listed under this name, which no author can have.
 pub const WITH_A_PURPOSE: &str = "\0";
+
+/// The list that has a commit's twins, and a few others. No author's name starts as this does.
+pub fn list_of_twins(commit: &Commit) -> Result<Bytes> {
+    Ok([&[1], &Twins::name(&commit.summary.author, &Stint::of(commit)?).0[..3]].concat().into())
+}
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum By {

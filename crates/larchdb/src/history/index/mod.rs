@@ -10,6 +10,7 @@ mod keys;
 mod lists;
 mod merging;
 mod run;
+mod splicing;
 mod tiers;
 mod writers;
 
@@ -21,6 +22,7 @@ pub use self::keys::keys_written;
 pub use self::merging::TierMerge;
 pub use self::run::Run;
 pub(super) use self::run::{Fingerprint, fingerprint};
+pub use self::splicing::Splice;
 pub use self::tiers::{Tier, Tiers};
 pub use self::writers::Writers;
 use crate::Result;
@@ -34,6 +36,8 @@ pub fn tend(session: &Session, urgency: Urgency) -> Result<bool> {
     {
         return Ok(false);
     }
-    session.commit(batch)?;
-    Ok(true)
+    match session.commit(batch) {
+        Ok(()) | Err(larch_store::Error::Changed { .. }) => Ok(true),
+        Err(error) => Err(error.into()),
+    }
 }

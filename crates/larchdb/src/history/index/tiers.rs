@@ -9,9 +9,9 @@ use larch_tree::{Hash, Tree};
 use serde::{Deserialize, Serialize};
 
 use super::CommitSet;
-use super::lists::{By, Lists, ShortId, WITH_A_PURPOSE, short};
+use super::lists::{By, Lists, ShortId, WITH_A_PURPOSE, list_of_twins, short};
 use crate::history::sight::Answers;
-use crate::history::{CommitId, Ledger, Purpose, Sight, Stored};
+use crate::history::{CommitId, HeldCommit, Ledger, Purpose, Sight, Stored};
 use crate::tables::TIERS;
 use crate::{Result, work};
 
@@ -121,19 +121,26 @@ impl Tiers {
         Ok((searches, untiered))
     }
 
-    /// The commits by `authors` that the old ledgers of `set` have missed.
-    pub fn made_by(&self, sight: &Sight, set: &CommitSet, authors: &BTreeSet<&str>) -> Result<Vec<CommitId>> {
+    /// Of the commits that the old ledgers of `set` have missed, at least the twins of `commits` and those that give a
+    /// word on one. All are by the same authors.
+    pub fn akin_to(&self, sight: &Sight, set: &CommitSet, commits: &[&HeldCommit]) -> Result<Vec<CommitId>> {
         if set.old.is_empty() {
             return Ok(Vec::new());
         }
         let set = CommitSet { old: set.old.clone(), ..CommitSet::none_of(set.merged) };
+        let authors = BTreeSet::from_iter(commits.iter().map(|held| held.author()));
         let recent = set.merged.gained_since(sight.session, self.end());
         let mut found: BTreeSet<_> =
             recent.filter_map_ok(|(id, it)| authors.contains(&*it.author).then_some(id)).try_collect()?;
-        let names = authors.iter().map(|it| Bytes::copy_from_slice(it.as_bytes())).collect_vec();
+        let mut names: BTreeSet<_> = commits.iter().map(|held| list_of_twins(&held.commit)).try_collect()?;
+        names.extend(authors.iter().map(|it| Bytes::copy_from_slice(it.as_bytes())));
+        let names = Vec::from_iter(names);
         for search in self.meeting(sight.session, &set)?.0 {
             for id in search.short_ids(sight.session, By::Author, &names)?.concat() {
-                found.extend(search.commits_called(sight.session, id)?);
+                for called in search.tier.end.commits(sight.session, &id) {
+                    let (id, summary) = called?;
+                    found.extend(authors.contains(&*summary.author).then_some(id));
+                }
             }
         }
         found.into_iter().map(|id| Ok(set.contains(sight, id)?.then_some(id))).flatten_ok().collect()

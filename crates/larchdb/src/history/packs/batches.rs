@@ -95,17 +95,46 @@ impl OldCommits {
         for (signer, known) in certificates {
             old.certificates.extend(known.map_or_else(|| SIGNERS.get(session, &signer), |it| Ok(Some(it)))?);
         }
-        let before = after.map(|id| COMMITS.get(session, &id)).transpose()?.flatten();
-        let (mut last, mut room) =
-            (before.map_or(Ledger::default(), |held| held.ledger), MOST_LEDGER_ENTRIES);
-        for next in ledgers.into_values() {
+        let before = after.map(|id| COMMITS.if_here(session, &id)).transpose()?.flatten();
+        old.add_ledgers(
+            session,
+            before.map_or(Ledger::default(), |held| held.ledger),
+            ledgers.into_values(),
+        )?;
+        Ok(old)
+    }
+
+    /// No commits, but those `signers`' certificates, and all those `ledgers` but the first.
+    pub fn named(session: &Session, ledgers: &[Hash], signers: &[Signer]) -> Result<OldCommits> {
+        let certificates = signers.iter().take(MOST_COMMITS).map(|signer| SIGNERS.get(session, signer));
+        let mut old =
+            OldCommits { certificates: certificates.flatten_ok().try_collect()?, ..OldCommits::default() };
+        let kept = ledgers.iter().take(MOST_COMMITS).map(|root| PACKED_LEDGERS.get(session, root));
+        let mut kept = kept.flatten_ok().map_ok(|it| it.ledger).collect::<Result<Vec<_>>>()?.into_iter();
+        old.add_ledgers(session, kept.next().unwrap_or_default(), kept).map(|()| old)
+    }
+
+    fn add_ledgers(
+        &mut self,
+        session: &Session,
+        mut last: Ledger,
+        ledgers: impl Iterator<Item = Ledger>,
+    ) -> Result<()> {
+        let mut room = MOST_LEDGER_ENTRIES;
+        for next in ledgers {
             let changes = last.0.diff(session, next.0, KeyRange::ALL).map_ok(|it| (it.key, it.new));
             let entries: Vec<_> = changes.take(room + 1).try_collect()?;
             let Some(left) = room.checked_sub(entries.len()) else { break };
-            old.ledgers.push(LedgerChange { from: last.hash(), to: next.hash(), entries });
+            self.ledgers.push(LedgerChange { from: last.hash(), to: next.hash(), entries });
             (last, room) = (next, left);
         }
-        Ok(old)
+        Ok(())
+    }
+
+    /// Has `batch` keep its certificates. Says whether they are those of the `signers`.
+    pub fn keep_certificates(&self, batch: &mut Batch, signers: &[Signer]) -> bool {
+        self.certificates.iter().for_each(|it| SIGNERS.set(batch, &signer_of(it), it));
+        self.certificates.iter().map(signer_of).eq(signers.iter().copied())
     }
 
     pub fn to_bytes(&self) -> Result<Bytes> {
@@ -143,6 +172,11 @@ impl OldCommits {
             },
         );
         unpacked.filter_map(Result::transpose).collect()
+    }
+
+    /// The root of the ledger that the others are made from.
+    pub fn first_base(&self) -> Option<Hash> {
+        self.ledgers.first().map(|change| change.from)
     }
 
     /// Has `batch` keep the ledgers that can be made from those here.

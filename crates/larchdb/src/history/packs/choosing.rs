@@ -24,6 +24,12 @@ pub struct Packing {
     reached: Option<CommitId>,
 }
 
+impl Packing {
+    pub fn commits_done(&self) -> u64 {
+        self.done.len()
+    }
+}
+
 impl Stored for Packing {
     fn trees(&mut self) -> Vec<&mut Tree> {
         vec![&mut self.done.0, &mut self.goal.0]
@@ -62,7 +68,7 @@ fn with_goal(session: &Session) -> Result<Option<Packing>> {
     // A ledger that a commit names is kept in any case, so the goal takes no room.
     let goal = match newest.at_rank(session, old.min(newest.len() - 1))? {
         _ if old == newest.len() => Some(newest),
-        Some((id, _)) => COMMITS.get(session, &id)?.map(|held| held.ledger),
+        Some((id, _)) => COMMITS.if_here(session, &id)?.map(|held| held.ledger),
         None => None,
     };
     Ok(goal.filter(|goal| goal.len() >= least).map(|goal| Packing { goal, ..packing }))

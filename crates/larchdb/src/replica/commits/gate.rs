@@ -182,7 +182,13 @@ impl<'a> Gate<'a> {
     pub fn review(depot: &Replica) -> Result<(Session, Verdict)> {
         loop {
             let (session, mut batch) = (depot.session()?, Batch::default());
-            let verdict = Reviewer::new(depot, &session)?.verdict()?;
+            let verdict = match Reviewer::new(depot, &session)?.verdict() {
+                Err(Error::HistoryToCome(needed)) => {
+                    crate::replica::arrears::put_off_review(&session, needed)?;
+                    continue;
+                }
+                verdict => verdict?,
+            };
             Commits::read(&session)?.hold(&mut batch, &verdict.holds)?;
             verdict.approved.iter().for_each(|id| APPROVED.set(&mut batch, id, &()));
             if batch.is_empty() {

@@ -28,7 +28,7 @@ pub(super) fn save_again(edit: &mut HeadEdit, stranded: &BTreeSet<CommitId>) -> 
     let (session, device) = (&edit.session.clone(), edit.replica);
     let mut left_out = LeftOut::from_iter(stranded.iter().map(|&id| (id, Tree::EMPTY)));
     leave_out_what_was_taken_back(edit, &mut left_out)?;
-    let notices = Notices::read(session, device.name(), device.now())?;
+    let notices = Notices::read(session, device.name())?;
     if notices.iter().any(|notice| stranded.first().is_some_and(|first| *first < notice.commit)) {
         leave_out_what_is_gone(session, current(session)?.mainline, &mut left_out)?;
     }

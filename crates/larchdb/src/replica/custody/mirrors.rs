@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::note_missing_copies;
 use crate::Result;
 use crate::encoding::encode;
-use crate::history::{KeptLedger, Ledger, MainlineId, Stored, plain_record, tables};
+use crate::history::{Arrears, KeptLedger, Ledger, MainlineId, Stored, plain_record, tables};
 use crate::replica::steps::step::check_depots_word;
 use crate::replica::{Replica, commit_if_any, current};
 use crate::tables::{DEPOTS_AT, MIRRORED, MIRRORED_WORD};
@@ -103,7 +103,11 @@ impl Replica {
                 Some(old) if old.other == other => old.mainline != shared.id(),
                 _ => shared.ledger.len() > on_two_depots(&session, &roster)?.len(),
             };
-            if is_news && current(&session)?.mainline.ledger.covers(&session, shared.ledger)? {
+            if is_news
+                && !Arrears::exist(&session)?
+                && current(&session)?.mainline.ledger.covers(&session, shared.ledger)?
+            {
+                tables::ARREARS.expect_unchanged(&mut batch, &session, &())?;
                 let own = self.identity(&session)?;
                 let signature = own.sign(SIGNED_AS, &encode(&(shared.id(), other)));
                 let word =

@@ -5,14 +5,13 @@
 
 use std::collections::HashSet;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::OnceLock;
 
 use itertools::Itertools;
-use larch_tree::{Edit, Tree};
-use rayon::{ThreadPool, ThreadPoolBuilder};
+use larch_tree::{Edit, Nodes, Tree};
 
+use super::Rewriters;
 use crate::Result;
-use crate::history::{Edits, State, Version};
+use crate::history::{Edits, State};
 use crate::replica::{Branch, HeadEdit, Snapshot, undo};
 
 /// Undo keeps the keys of a round in one record.
@@ -20,7 +19,6 @@ const MOST_KEY_BYTES: usize = 64 << 10;
 /// Fewer edits, of fewer bytes, are quicker on the thread that leads, and too few for the tree to use a pool.
 const FEWEST_TO_SHARE: usize = 8;
 const FEWEST_BYTES_TO_SHARE: usize = 256 << 10;
-const MOST_THREADS: usize = 4;
 /// The tree shares a longer list among the caller's pool, where this thread could take up a save that waits for it.
 const MOST_TO_LOOK_UP: usize = 1000;
 
@@ -39,16 +37,25 @@ impl Save {
     }
 }
 
-/// Threads of their own, since in the global pool a small save would wait behind a merge or a collection.
-#[derive(Default)]
-pub struct Rewriters(OnceLock<ThreadPool>);
+fn edit_count(saves: &[Save]) -> usize {
+    saves.iter().map(|save| save.sorted.len()).sum()
+}
+
+/// Whether all of their work is best shared among the rewriters.
+pub fn are_many_small(saves: &[Save]) -> bool {
+    saves.len() >= FEWEST_TO_SHARE && edit_count(saves) <= MOST_TO_LOOK_UP
+}
 
 impl Rewriters {
     /// Gives each save's outcome. One that fails leaves the others alone. They must be all that `edit` does.
     pub fn apply(&self, edit: &mut HeadEdit, saves: &[Save]) -> Vec<Outcome> {
         let keys = saves.iter().flat_map(|save| &save.sorted).map(|edit| edit.key.clone());
-        if saves.iter().map(|save| save.sorted.len()).sum::<usize>() <= MOST_TO_LOOK_UP {
-            edit.confine_to(keys.sorted().dedup().collect());
+        if edit_count(saves) <= MOST_TO_LOOK_UP {
+            // This also brings the leaves into the cache.
+            let nodes = edit.session.for_small_saves();
+            edit.confine_to(keys.sorted().dedup().collect(), |earlier, keys| {
+                self.share(keys, |some| earlier.touches(&nodes, some))
+            });
         }
         let mut outcomes = Vec::with_capacity(saves.len());
         // A guard is most likely to hold before the other saves are made.
@@ -73,7 +80,8 @@ impl Rewriters {
         edits.sort_unstable_by_key(|edit| &edit.key);
         let bounds = edit.bounds();
         edits.iter().try_for_each(|it| bounds.require_key(&it.key))?;
-        let (nodes, before) = (&edit.session, edit.head.working);
+        let (small_saves, before) = (edit.session.for_small_saves(), edit.head.working);
+        let nodes: &dyn Nodes = if edits.len() <= MOST_TO_LOOK_UP { &small_saves } else { &edit.session };
         let has_conflicts = !before.conflicts.is_empty();
         let states =
             edits.iter().map(|it| Ok((it.key.clone(), State::Settled(it.value.clone()), has_conflicts)));
@@ -88,28 +96,6 @@ impl Rewriters {
         let keys = |(_, save): &(usize, &Save)| save.sorted.iter().map(|edit| edit.key.clone()).collect();
         undo::save_shared(edit, after, round.iter().map(keys).collect());
         Snapshot::of_branch(edit.session.clone(), edit.head.clone(), &edit.name)
-    }
-
-    fn in_pool(&self, rewrite: impl FnOnce() -> Result<Version> + Send) -> Result<Version> {
-        let pool = self.pool()?;
-        if rayon::current_thread_index().is_none() {
-            return pool.install(rewrite);
-        }
-        // A thread of another pool runs that pool's jobs while it waits for rayon, and they may be saves to this
-        // branch. So it waits for a plain thread.
-        std::thread::scope(|scope| {
-            let between = std::thread::Builder::new().spawn_scoped(scope, || pool.install(rewrite))?;
-            between.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
-        })
-    }
-
-    fn pool(&self) -> Result<&ThreadPool> {
-        if let Some(pool) = self.0.get() {
-            return Ok(pool);
-        }
-        let threads = std::thread::available_parallelism()?.get().min(MOST_THREADS);
-        let pool = ThreadPoolBuilder::new().num_threads(threads).build().map_err(std::io::Error::other)?;
-        Ok(self.0.get_or_init(|| pool))
     }
 }
 

@@ -1,6 +1,6 @@
 //! Groups with known members, which threads alone could not be made to form.
 
-use super::{Rewriters, Save};
+use super::{Group, Rewriters, Save, SaveQueues, Word};
 use crate::replica::{HeadEdit, undo};
 use crate::{Branch, Edit, ErrorKind, KeyRange, Replica, Result, Snapshot};
 
@@ -184,4 +184,46 @@ fn a_stint_notes_the_same_keys_whether_or_not_it_is_told_which_were_saved() {
             assert_eq!(expected != before, returns_a_key);
         }
     }
+}
+
+#[test]
+fn groups_on_two_branches_lose_no_confirmed_save_to_a_power_cut() {
+    for seed in 0..12 {
+        let (disk, dir) = (larch_store::MemoryDisk::new(), std::path::Path::new("/depot"));
+        let machine = || crate::Environment { disk: std::sync::Arc::new(disk.clone()), ..Default::default() };
+        let replica = Replica::init_in(machine(), dir, "depot-1").unwrap();
+        let branches = ["north", "south"].map(|name| replica.create_branch(name, "main").unwrap());
+        disk.power_off_after(40 + seed * 7);
+        let key = |thread: usize, turn: usize| format!("{turn:03}/{thread:02}");
+        let confirmed = std::thread::scope(|threads| {
+            let writers =
+                Vec::from_iter(branches.iter().cycle().take(24).enumerate().map(|(thread, branch)| {
+                    let is_saved = move |turn: &usize| branch.put(key(thread, *turn), "surveyed").is_ok();
+                    threads.spawn(move || (0..).take_while(is_saved).count())
+                }));
+            Vec::from_iter(writers.into_iter().map(|writer| writer.join().unwrap()))
+        });
+        drop((replica, branches));
+        disk.crash(seed);
+        let replica = Replica::open_in(machine(), dir).unwrap();
+        let versions = ["north", "south"].map(|name| replica.snapshot(name).unwrap());
+        for (thread, count) in confirmed.into_iter().enumerate() {
+            let has = |turn| versions[thread % 2].get(key(thread, turn)).unwrap().is_some();
+            assert!((0..count).all(has) && !has(count + 1), "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn each_save_of_a_large_group_gets_its_own_answer() {
+    let (_dir, branch) = branch();
+    let key = |n: usize| if n % 5 == 3 { "k".repeat(2000) } else { format!("key{n}") };
+    let (queues, saves) = (SaveQueues::default(), (0..20).map(|n| save(&branch, &format!("{}={n}", key(n)))));
+    queues.next.lock().insert("survey".into(), Group { saves: saves.collect(), ..Group::default() });
+    for (n, word) in queues.lead(&branch).into_iter().enumerate() {
+        let Word::Done(outcome) = word else { panic!("save {n} needs no commit") };
+        let value = outcome.unwrap().ok().map(|version| version.get(key(n)).unwrap().unwrap());
+        assert_eq!(value, (n % 5 != 3).then(|| n.to_string().into()));
+    }
+    assert_eq!((branch.snapshot().unwrap().len(), queues.next.lock().len()), (18, 0));
 }

@@ -9,6 +9,8 @@ pub(crate) mod save_times;
 
 use larch_store::{Batch, Session, Store};
 
+use crate::history::PAST_0_3;
+pub use crate::history::keep_out_0_3;
 use crate::replica::Lock;
 use crate::replica::rescue::unless_damaged;
 use crate::tables::{IDENTITY, ORDER, STEPS_DONE};
@@ -27,6 +29,8 @@ const STEPS: &[Step] = &[
 
 /// Added to the count of steps on a device. A release that would take it for a full van then refuses to open it.
 const ON_A_DEVICE: u64 = 1 << 32;
+
+const MARKS: u64 = ON_A_DEVICE | PAST_0_3;
 
 pub fn mark_as_device(session: &Session, batch: &mut Batch, is_device: bool) -> Result<()> {
     let done = STEPS_DONE.get(session, &())?.unwrap_or(0) & !ON_A_DEVICE;
@@ -66,7 +70,7 @@ pub fn migrated(store: Store) -> Result<Store> {
 }
 
 fn steps_left(session: &Session) -> Result<&'static [Step]> {
-    let done = STEPS_DONE.get(session, &())?.unwrap_or(0) & !ON_A_DEVICE;
+    let done = STEPS_DONE.get(session, &())?.unwrap_or(0) & !MARKS;
     let newer = || Error::Invalid("the replica's records are newer than this program: upgrade Larch".into());
     usize::try_from(done).ok().and_then(|done| STEPS.get(done..)).ok_or_else(newer)
 }
@@ -78,7 +82,7 @@ fn run_steps(store: &Store) -> Result<()> {
         step(&session, &mut batch)?;
         // A step that found nothing to do can safely run again, so it costs no sync.
         if !batch.is_empty() || left.is_empty() {
-            let kind = STEPS_DONE.get(&session, &())?.unwrap_or(0) & ON_A_DEVICE;
+            let kind = STEPS_DONE.get(&session, &())?.unwrap_or(0) & MARKS;
             STEPS_DONE.set(&mut batch, &(), &(kind | (STEPS.len() - left.len()) as u64));
             session.commit(batch)?;
         }

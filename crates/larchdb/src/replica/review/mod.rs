@@ -179,7 +179,7 @@ impl Review<'_> {
 
     /// On a van, the times in the last week that another member rejected or reverted its work, oldest first.
     pub fn taken_back(self) -> Result<Vec<TakenBack>> {
-        Notices::read(&self.0.session()?, self.0.name(), self.0.now())
+        Notices::recent(&self.0.session()?, self.0.name(), self.0.now())
     }
 
     /// On a van, the holds that its work waits for, when a depot last said. On a depot, all that it has found.

@@ -1,4 +1,4 @@
-//! What a van knows of the fate of its own work. Nothing is decided by it, but when a wait ends.
+//! What a van knows of the fate of its own work. It decides when a wait ends, and what a device saves again.
 
 use std::collections::BTreeMap;
 
@@ -84,13 +84,18 @@ impl std::fmt::Display for TakenBack {
     }
 }
 
+/// A member's highest few, in order. They never expire, since a device may have to save its edits again at any age.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Notices(Vec<TakenBack>);
 
 impl Notices {
-    /// Those of the last week about `member`, oldest first.
-    pub fn read(session: &Session, member: &str, now: u64) -> Result<Vec<TakenBack>> {
-        let Notices(mut all) = TAKEN_BACK.get(session, &member.into())?.unwrap_or_default();
+    pub fn read(session: &Session, member: &str) -> Result<Vec<TakenBack>> {
+        Ok(TAKEN_BACK.get(session, &member.into())?.unwrap_or_default().0)
+    }
+
+    /// Those that a crew is still shown.
+    pub fn recent(session: &Session, member: &str, now: u64) -> Result<Vec<TakenBack>> {
+        let mut all = Notices::read(session, member)?;
         all.retain(|it| now.saturating_sub(it.heard) < days(NOTICE_DAYS));
         Ok(all)
     }
@@ -98,13 +103,15 @@ impl Notices {
     /// A device's ledger lacks others' commits, so its server tells it.
     pub fn hear(device: &Replica, told: Vec<TakenBack>) -> Result<()> {
         let (session, mut batch) = (device.session()?, Batch::default());
-        Notices::add(&session, &mut batch, device.name(), told, device.now())?;
+        let told = told.into_iter().map(|it| TakenBack { heard: device.now(), ..it }).collect();
+        Notices::add(&session, &mut batch, device.name(), told)?;
         commit_if_any(&session, batch)
     }
 
-    fn add(session: &Session, batch: &mut Batch, member: &str, told: Vec<TakenBack>, now: u64) -> Result<()> {
-        let known = Notices::read(session, member, now)?;
-        let all = known.iter().cloned().chain(told).unique_by(|it| it.commit).tail(MOST_TOLD).collect_vec();
+    fn add(session: &Session, batch: &mut Batch, member: &str, told: Vec<TakenBack>) -> Result<()> {
+        let known = Notices::read(session, member)?;
+        let all = known.iter().cloned().chain(told).unique_by(|it| it.commit);
+        let all = all.sorted_by_key(|it| it.commit).tail(MOST_TOLD).collect_vec();
         if all != known {
             TAKEN_BACK.set(batch, &member.into(), &Notices(all));
         }
@@ -120,7 +127,8 @@ impl Notices {
     ) -> Result<()> {
         let mut fresh = BTreeMap::<String, Vec<TakenBack>>::new();
         // To a clone, none of history is news.
-        for gained in new.purposes_since(session, if old.len() == 0 { new } else { old }) {
+        let heard = if old.len() == 0 { 0 } else { now };
+        for gained in new.purposes_since(session, old) {
             let (commit, summary, purpose) = gained?;
             let member = match &purpose {
                 Purpose::Rejects(work) | Purpose::RevertsSome(work) => Some(work.author.clone()),
@@ -142,10 +150,10 @@ impl Notices {
                     is_rejection,
                     keys,
                     message,
-                    heard: now,
+                    heard,
                 });
             }
         }
-        fresh.into_iter().try_for_each(|(member, told)| Notices::add(session, batch, &member, told, now))
+        fresh.into_iter().try_for_each(|(member, told)| Notices::add(session, batch, &member, told))
     }
 }

@@ -90,10 +90,13 @@ impl DiskBudget<'_> {
     /// Gives up what must go for `need`, in order. Says whether the least that it needs is then free.
     pub fn make_room(self, need: Need) -> Result<bool> {
         self.give_up_cache_for(need.most)?;
+        if self.unreserved()? < need.least && self.0.usual_leeway()? == larch_store::Leeway::Wide {
+            self.0.gc_for_room()?;
+        }
         if self.unreserved()? < need.most && is_any_to_spare(&self.0.holdings().measure()?) {
             if self.unreserved()? < need.least {
                 self.wait_for_readers()?;
-                self.0.gc()?;
+                self.0.gc_for_room()?;
             }
             self.give_up_copies(need, None)?;
         }

@@ -50,7 +50,8 @@ impl Node {
     }
 
     async fn note_mainline_of(&self, depot: &Peer) -> Result<()> {
-        let (theirs, certificate) = (depot.state().mainline(), depot.certificate.clone());
+        let Some(theirs) = depot.state().whole_mainline() else { return Ok(()) };
+        let certificate = depot.certificate.clone();
         if depot.state().noted_mainline == Some(theirs) {
             return Ok(());
         }

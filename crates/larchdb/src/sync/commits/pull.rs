@@ -48,6 +48,9 @@ impl Node {
                 break;
             }
             self.report_failure("fetching a commit", &error);
+            if peer.may_have_yet_to_take(&error) {
+                self.update_peer(peer, |state| state.steps.cannot_supply = true);
+            }
             if error.is_own_fault() {
                 self.update_peer(peer, |state| state.conduct.note_own_failure_to_store());
             }

@@ -32,7 +32,9 @@ impl Depot {
                 self.update_peer(&leader, |state| state.conduct.pass_over(Instant::now()));
                 break;
             }
-            let is_idle = !pulse.beat().await && self.work(Depot::could_be_merging).await?;
+            let is_idle = !pulse.beat().await
+                && self.held_until().is_none()
+                && self.work(Depot::could_be_merging).await?;
             // So a leader must be twice as slow as this depot to lose by it.
             patience.note(Instant::now(), if is_idle { Sign::Idle } else { Sign::Traffic });
         }
@@ -41,7 +43,7 @@ impl Depot {
 
     /// Whether this depot has time on its hands and no merge under way, though there is work that no leader would hold back.
     fn could_be_merging(&self) -> Result<bool> {
-        if self.coders.are_all_busy() || Lock::Mainline.try_take(self.replica.store())?.is_none() {
+        if self.is_swamped() || Lock::Mainline.try_take(self.replica.store())?.is_none() {
             return Ok(false);
         }
         let session = self.replica.session()?;

@@ -3,14 +3,12 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::channel::mpsc;
-use futures::future::try_join;
-use futures::{FutureExt, StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use larch_store::Batch;
 
-use crate::history::CommitId;
 use crate::history::packs::{Checked, OldCommits};
+use crate::history::{CommitId, KeptLedger, LedgerName};
 use crate::limits::limits;
 use crate::replica::{Lock, commit_if_any, current};
 use crate::sync::depot::Depot;
@@ -21,33 +19,48 @@ use crate::{Error, Result};
 
 /// So many are asked for ahead, which keeps a far link and both ends' cores busy.
 const BATCHES_AT_ONCE: usize = 4;
+const WIDEST_GAP: u64 = 16;
 
 impl Depot {
-    /// Takes the small ones of the ascending commits that mainline has and this depot is `lacking`, if they are many.
-    /// Each batch is durable, so a clone that is cut goes on from there.
+    /// Takes the small ones of the ascending commits that mainline has and this depot is `lacking`, where many lie
+    /// together. Each batch is durable, so work that is cut goes on from there.
     pub(super) async fn take_old_commits(&self, source: &Peer, lacking: &[CommitId]) -> Result<()> {
-        let most = limits().commits_packed_at_once;
-        if lacking.len() < most {
-            return Ok(());
-        }
-        let fetch = |some: Arc<[CommitId]>| async move {
-            let first = some[0];
-            let after = self.work(move |depot| depot.commit_before(first)).await?;
-            Ok::<_, Error>((self.ask_for_old(source, after, some.clone()).await?, some))
-        };
-        let parts = Vec::from_iter(lacking.chunks(most).map(Arc::from));
-        let (checked, mut arrivals) = mpsc::channel(0);
-        let fetching = stream::iter(parts).map(fetch).buffered(BATCHES_AT_ONCE).map(Ok).forward(checked);
-        let keeping = async {
-            while let Some(batch) = arrivals.next().await {
-                let (mut old, some) = batch?;
-                while let Some(after) = self.keep_old(source, old).await? {
-                    old = self.ask_for_old(source, Some(after), Arc::clone(&some)).await?;
-                }
+        let lacking = lacking.to_vec();
+        let batches = self.work(move |depot| depot.batches_of(&lacking)).await?;
+        let taking = stream::iter(batches.into_iter().rev()).map(|some| self.take_batch(source, some));
+        match taking.buffer_unordered(BATCHES_AT_ONCE).try_collect().await {
+            // Larch 0.2 does not know the request, and gives commits one at a time.
+            Err(error @ Error::Net(larch_net::Error::Refused(_))) => {
+                tracing::debug!(%error, "history does not come in batches");
+                Ok(())
             }
-            Ok::<_, Error>(())
-        };
-        try_join(fetching.map(Ok), keeping).await.map(drop)
+            taken => taken,
+        }
+    }
+
+    /// The source sends all of a range, so one ends where this depot has many.
+    fn batches_of(&self, lacking: &[CommitId]) -> Result<Vec<Arc<[CommitId]>>> {
+        let (session, most) = (self.replica.session()?, limits().commits_packed_at_once);
+        let keys = lacking.iter().map(|id| id.to_bytes().into()).collect_vec();
+        let ranks = current(&session)?.mainline.ledger.0.ranks(&session, &keys)?;
+        let ranked = ranks.into_iter().zip(lacking).collect_vec();
+        let runs = ranked.chunk_by(|low, high| high.0 - low.0 <= WIDEST_GAP).flat_map(|run| run.chunks(most));
+        Ok(runs
+            .filter(|run| run.len() > most / 256)
+            .map(|run| run.iter().map(|it| *it.1).collect())
+            .collect())
+    }
+
+    async fn take_batch(&self, source: &Peer, some: Arc<[CommitId]>) -> Result<()> {
+        let first = some[0];
+        let mut after = self.work(move |depot| depot.commit_before(first)).await?;
+        loop {
+            let old = self.ask_for_old(source, after, some.clone()).await?;
+            after = self.keep_old(source, after, old).await?;
+            if after.is_none() {
+                return Ok(());
+            }
+        }
     }
 
     fn commit_before(&self, id: CommitId) -> Result<Option<CommitId>> {
@@ -82,29 +95,20 @@ impl Depot {
     async fn keep_old(
         &self,
         source: &Peer,
+        after: Option<CommitId>,
         (old, commits): (OldCommits, Vec<Checked>),
     ) -> Result<Option<CommitId>> {
         let cut_after = old.cut_after;
-        let naming =
-            commits.iter().map(|(held, _)| held).unique_by(|held| held.commit.ledger).cloned().collect_vec();
-        let keeping = self.write(move |depot| {
+        let named = commits.iter().map(|(held, _)| (held.commit.ledger, held.id.height));
+        let named = named.unique_by(|(root, _)| *root).collect_vec();
+        self.take_ledgers(source, Vec::from_iter(old.first_base().zip(after.map(|id| id.height)))).await?;
+        self.work(move |depot| {
             let (session, mut batch) = (depot.replica.session()?, Batch::default());
             old.keep_ledgers(&session, &mut batch)?;
-            commit_if_any(&session, batch)?;
-            let (session, mut left) = (depot.replica.session()?, Vec::new());
-            for held in naming {
-                if !LEDGERS.has(&session, &held.commit.ledger)? {
-                    // A commit has seen about those that are lower.
-                    let ranks =
-                        current(&session)?.mainline.ledger.0.ranks(&session, &[held.id.to_bytes().into()])?;
-                    left.push((held.commit, ranks[0]));
-                }
-            }
-            Ok(left)
-        });
-        for (commit, length) in keeping.await? {
-            self.ledger_named_by(source, &commit, length).await?;
-        }
+            commit_if_any(&session, batch)
+        })
+        .await?;
+        self.take_ledgers(source, named).await?;
         self.write(move |depot| {
             let _turn = depot.replica.lock(Lock::Packs)?;
             let (session, mut batch) = (depot.replica.session()?, Batch::default());
@@ -113,5 +117,21 @@ impl Depot {
         })
         .await?;
         Ok(cut_after)
+    }
+
+    /// Fetches those that are not here, one by one.
+    pub(super) async fn take_ledgers(&self, source: &Peer, names: Vec<LedgerName>) -> Result<()> {
+        let (reader, own) = self.open_mainline().await?;
+        let sessions = [reader.clone()];
+        let if_lacking = move |name: LedgerName| Ok((!LEDGERS.has(&reader, &name.0)?).then_some(name));
+        let sorting =
+            self.work(|_| names.into_iter().map(if_lacking).flatten_ok().collect::<Result<Vec<_>>>());
+        for name in sorting.await? {
+            let (session, ledger) = self.fetch_ledger(source, name, own.ledger, &sessions).await?;
+            let (mut batch, kept) = (Batch::default(), sessions.clone());
+            LEDGERS.set(&mut batch, &name.0, &KeptLedger { ledger });
+            self.work(move |_| session.commit(batch).map(|()| drop(kept))).await?;
+        }
+        Ok(())
     }
 }

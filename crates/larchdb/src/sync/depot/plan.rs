@@ -7,7 +7,7 @@ use larch_store::Session;
 
 use crate::history::{CommitId, Ledger, MainlineId, tables};
 use crate::replica::commits::Gate;
-use crate::replica::{current, retained};
+use crate::replica::retained;
 use crate::sync::depot::Depot;
 use crate::sync::link::message::{Intent, PlanStep, Request, ask};
 use crate::sync::link::peer::{Peer, PeerState};
@@ -27,9 +27,15 @@ pub struct TheirSteps {
     pub(super) planned_after_news: Option<u64>,
     /// If no chain of steps leads from our mainline to its own: the commits that only it has merged.
     pub(super) merged_apart: Vec<CommitId>,
+    /// Whether neither had been at the other's mainline, when they were last compared.
+    is_forked: bool,
     /// Steps that it has begun and we have not, and how many commits it will have after its last.
     pub(super) intents: VecDeque<Intent>,
     pub(super) intended: u64,
+    /// Whether it has refused a commit of its mainline, as one that it has yet to take.
+    pub cannot_supply: bool,
+    /// When a leap to its mainline last came to nothing.
+    pub(super) failed_leap: Option<tokio::time::Instant>,
 }
 
 impl TheirSteps {
@@ -49,6 +55,18 @@ impl PeerState {
     /// How many commits its mainline will hold once the steps that it has begun are done.
     pub(super) fn commits_soon(&self) -> u64 {
         self.commits().max(self.steps.intended)
+    }
+
+    /// Has the way to its mainline worked out afresh.
+    pub(super) fn plan_again(&mut self) {
+        self.steps.planned = None;
+    }
+
+    /// Whether it is at our `mainline`, or steps that both make lead from the one to the other.
+    pub(super) fn is_on_chain_of(&self, mainline: MainlineId) -> bool {
+        // Until its first news it seems to be at the empty mainline, which is on every chain.
+        let is_compared = self.steps.planned_after_news.is_some_and(|news| news > 0);
+        self.mainline() == mainline || is_compared && !self.steps.is_forked
     }
 
     /// Whether the peer has said that it merged the commit, and so must have it.
@@ -75,9 +93,15 @@ impl Depot {
             Some((view.mainline, self.unplanned(depot, view)?, news_heard))
         };
         let (ours, theirs, news_heard) = self.until(Some(depot), standing).await;
-        let has_been_there =
-            self.work(move |node| retained(&node.replica.session()?, theirs)).await?.is_some();
-        let (plan, merged_apart) = if has_been_there {
+        if self.leap_if_far_behind(depot).await? {
+            return Ok(());
+        }
+        let session = self.open_session().await?;
+        let earlier =
+            self.work(move |_| retained(&session, theirs).map(|it| it.map(|it| (session, it)))).await?;
+        let mut is_forked = false;
+        let (plan, merged_apart) = if let Some((session, earlier)) = earlier {
+            self.offer_merged_beyond(depot, earlier.ledger, vec![session]).await?;
             (Vec::new(), Vec::new())
         } else {
             // A plan stops at a mainline that the depot has dropped, or when it grows long. A link that stays goes on
@@ -87,7 +111,10 @@ impl Depot {
             };
             match ask::<Option<_>>(&depot.caller, &Request::Plan { from: ours }).await?.filter(is_enough) {
                 Some(plan) => (plan, Vec::new()),
-                None => self.plan_by_ledger(depot).await?,
+                None => {
+                    (is_forked, depot.state().steps.is_forked) = (true, true);
+                    self.plan_by_ledger(depot).await?
+                }
             }
         };
         let merged = Vec::from_iter(plan.iter().flat_map(|step| &step.commits).chain(&merged_apart).copied());
@@ -99,7 +126,7 @@ impl Depot {
             state.wanted.add(merged.filter(|id| !view.inbox.contains_key(id)));
             (state.steps.plan, state.steps.merged_apart, state.steps.planned) =
                 (plan, merged_apart, Some((ours, theirs)));
-            state.steps.planned_after_news = Some(news_heard);
+            (state.steps.planned_after_news, state.steps.is_forked) = (Some(news_heard), is_forked);
             state.pull_in_order_of_steps();
         });
         self.coders.reconsider();
@@ -120,9 +147,10 @@ impl Depot {
     async fn plan_by_ledger(&self, depot: &Peer) -> Result<(Vec<PlanStep>, Vec<CommitId>)> {
         tracing::debug!(peer = depot.name(), "depots share no mainline, so ledgers are compared");
         let (head, roots) = self.borrow_head(depot, true).await?;
-        let mut sessions = vec![self.replica.session()?];
-        let ours = current(&sessions[0])?.mainline;
+        let (session, ours) = self.open_mainline().await?;
+        let mut sessions = vec![session];
         let theirs = Ledger(self.fetch_tree(depot, roots[0], ours.ledger.0, &mut sessions).await?);
+        self.offer_merged_beyond(depot, theirs, sessions.clone()).await?;
         let difference = self.work(move |_| ours.ledger.difference(&sessions[1], theirs)).await?;
         // Merging never takes a commit out, so no step leads to a mainline that wrote off one of ours.
         let is_ahead =

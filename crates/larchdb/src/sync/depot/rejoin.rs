@@ -20,13 +20,21 @@ pub struct Rejoin {
 impl Depot {
     /// `None` while the links can wait for all such commits to be merged at once.
     pub(in crate::sync) fn rejoinable(&self, view: &View) -> Option<Rejoin> {
-        let mut commits = BTreeSet::new();
+        let (mut commits, mut are_more_coming) = (BTreeSet::new(), false);
         for depot in self.depots() {
-            commits.extend(depot.state().steps.merged_apart.iter().filter(|id| view.inbox.contains_key(id)));
+            let state = depot.state();
+            commits.extend(state.steps.merged_apart.iter().filter(|id| view.inbox.contains_key(id)));
+            let is_coming = |id| {
+                !view.inbox.contains_key(id) && (state.wanted.contains(id) || state.pulling.contains(id))
+            };
+            are_more_coming |= state.steps.merged_apart.iter().any(is_coming);
         }
         let backlog = view.edits_in(&commits);
         let pacing = self.state.pacing.lock();
-        (backlog >= pacing.affordable()).then(|| Rejoin { commits, edits: pacing.next_step(backlog) })
+        // No new step is due that would take them along.
+        let is_whole = self.is_apart() && backlog > 0 && !are_more_coming;
+        (is_whole || backlog >= pacing.affordable())
+            .then(|| Rejoin { commits, edits: pacing.next_step(backlog) })
     }
 
     /// All that a depot had merged apart, once its count of commits says that it has since merged ours. Comparing

@@ -59,7 +59,8 @@ impl Depot {
         }
         let intents = self.state.intents.lock();
         let untold = intents.iter().filter(|it| it.commits_after > told.intended).cloned().collect();
-        told.intended = intents.last().map_or(told.intended, |it| it.commits_after);
+        // A step that was cut short may be followed by one that ends lower.
+        told.intended = intents.iter().map(|it| it.commits_after).max().unwrap_or(told.intended);
         untold
     }
 

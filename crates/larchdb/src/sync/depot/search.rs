@@ -22,7 +22,7 @@ impl Depot {
         let mut before = BTreeSet::new();
         loop {
             self.until(None, |view| {
-                let may_wait = !view.inbox.is_empty() || !view.accepted.is_empty();
+                let may_wait = !view.inbox.is_empty() || !view.accepted.is_empty() || view.lacks_history;
                 (!before.is_empty() || may_wait || *self.search.lock() != Search::default()).then_some(())
             })
             .await;
@@ -40,6 +40,7 @@ impl Depot {
         Ok(needed
             .into_iter()
             .chain(view.accepted.clone())
+            .chain(self.state.unsupplied.lock().clone())
             .filter(|id| !view.inbox.contains_key(id))
             .collect())
     }
@@ -66,7 +67,10 @@ impl Depot {
         let session = self.replica.session()?;
         let sought = self.search.lock().sought.clone();
         let ledger = current(&session)?.mainline.ledger;
-        let is_here = |id| Ok(ledger.lists(&session, id)? || tables::INBOX.has(&session, &id)?);
+        let awaited = &self.view().awaited_history;
+        let is_here = |id| {
+            Ok(ledger.lists(&session, id)? && !awaited.contains(&id) || tables::INBOX.has(&session, &id)?)
+        };
         sought.into_iter().map(is_here).process_results(|mut found| found.contains(&false))
     }
 

@@ -5,9 +5,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use crate::encoding::encode;
+use crate::exchange::leap::Indexes;
 use crate::exchange::no_delta::NoDelta;
 use crate::exchange::route::{Holdings, MOST_HOLDINGS};
-use crate::history::packs::OldCommits;
+use crate::history::packs::{NamedInPack, OfferedPack, OldCommits};
+use crate::replica::inherited_dates::InheritedDates;
 use crate::sync::Node;
 use crate::sync::commits::receive::Form;
 use crate::sync::depot::plan::plan_from;
@@ -69,6 +71,28 @@ impl Node {
                 };
                 let _turn = self.coders.turn(0, || false).await;
                 encode(&self.work(gather).await?)
+            }
+            Request::Packs { ends } => {
+                peer.certificate.require_depot()?;
+                let packs =
+                    self.work(move |node| OfferedPack::between(&node.replica.session()?, ends)).await?;
+                self.lent_commits.lend_packs(&packs);
+                encode(&packs)
+            }
+            Request::NamedInPack { ledgers, signers } => {
+                peer.certificate.require_depot()?;
+                let gather =
+                    move |node: &Node| NamedInPack::gather(&node.replica.session()?, &ledgers, &signers);
+                encode(&self.work(gather).await?)
+            }
+            Request::Dates { already } => {
+                peer.certificate.require_depot()?;
+                let session = self.open_session().await?;
+                encode(&self.work(move |_| InheritedDates::read(&session)?.page(&session, already)).await?)
+            }
+            Request::Indexes => {
+                peer.certificate.require_depot()?;
+                encode(&self.work(|node| Indexes::read(&node.replica.session()?)).await?)
             }
             Request::Roots { is_for_ledger } => {
                 let name = peer.name().to_owned();

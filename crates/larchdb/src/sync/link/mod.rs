@@ -8,6 +8,7 @@ pub(super) mod dialling;
 pub(crate) mod directions;
 pub(super) mod errands;
 pub(super) mod greeting;
+pub(super) mod in_hand;
 pub(super) mod lend;
 pub(crate) mod message;
 pub(super) mod orders;

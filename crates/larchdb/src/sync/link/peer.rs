@@ -14,8 +14,10 @@ use crate::history::{CommitId, Mainline, MainlineId};
 use crate::replica::custody::Mirrored;
 use crate::sync::commits::bases::HeldByPeer;
 use crate::sync::commits::ledgers::LastLedger;
+use crate::sync::commits::right_of_way::RoomAhead;
 use crate::sync::commits::wanted::Wanted;
 use crate::sync::depot::plan::TheirSteps;
+use crate::sync::link::in_hand::Forecast;
 use crate::sync::link::roster_news::ToldFacts;
 use crate::sync::step::Step;
 use crate::sync::van::source::{Source, Taker};
@@ -38,6 +40,7 @@ pub struct Peer {
     /// How much of the link's traffic is in the sightings already.
     pub counted: Mutex<Traffic>,
     pub changed: Notify,
+    pub room_ahead: RoomAhead,
     pub mainlines: HeldByPeer,
     pub last_ledger: LastLedger,
     pub attachments: crate::sync::attachments::AttachmentLink,
@@ -79,6 +82,8 @@ pub struct PeerState {
     pub has_slice_news: bool,
     /// Whether it has told this device that it has lost touch with the other depots.
     pub is_cut_off: bool,
+    /// Whether it is a depot that has yet to take some commits of its mainline.
+    pub lacks_history: bool,
     pub conduct: Conduct,
     pub steps: TheirSteps,
     pub source: Source,
@@ -116,8 +121,10 @@ pub struct Told {
     pub found: BTreeSet<CommitId>,
     pub addresses: crate::sync::link::addresses::Addresses,
     pub is_behind: bool,
+    pub lacks_history: bool,
     pub is_disk_down: bool,
     pub is_resting: bool,
+    pub forecast: Option<Forecast>,
 }
 
 impl Told {
@@ -194,6 +201,7 @@ impl Peer {
     ) -> Peer {
         let (changed, state) = (Notify::new(), Mutex::default());
         Peer {
+            room_ahead: RoomAhead::default(),
             certificate,
             caller,
             is_brief,
@@ -216,6 +224,11 @@ impl Peer {
 
     pub fn can(&self, ability: &str) -> bool {
         self.abilities.contains(ability)
+    }
+
+    /// Whether it can merge by a rule that this release cannot.
+    pub fn knows_later_rules(&self) -> bool {
+        self.abilities.difference(&crate::sync::link::message::abilities()).any(|it| it.starts_with("rule "))
     }
 
     /// The version of Larch that it says it runs, fit for a metric's label. Larch 0.2 does not say.

@@ -2,7 +2,7 @@
 
 use larch_net::Caller;
 use larch_store::Session;
-use larch_transfer::fetch_tree;
+use larch_transfer::fetch_tree_giving_way;
 use larch_tree::{Hash, Tree};
 use tokio::task::JoinHandle;
 
@@ -10,6 +10,8 @@ use crate::Result;
 use crate::history::Version;
 use crate::sync::link::peer::Peer;
 use crate::sync::{Event, Node};
+
+const FULL_SPEED_ONE_SECOND_IN: u64 = 4;
 
 /// A fetch ends with its caller, unless its link was cut. It then has to store what had arrived.
 struct Fetching<T>(JoinHandle<T>, Caller);
@@ -31,11 +33,27 @@ impl Node {
         have: Tree,
         sessions: &mut Vec<Session>,
     ) -> Result<Tree> {
+        self.fetch_tree_gently(peer, (wanted, have), sessions, |_| false).await
+    }
+
+    /// The same, slowly for as long as the node `is_busy`.
+    pub(in crate::sync) async fn fetch_tree_gently(
+        &self,
+        peer: &Peer,
+        trees: (Hash, Tree),
+        sessions: &mut Vec<Session>,
+        is_busy: fn(&Node) -> bool,
+    ) -> Result<Tree> {
         let (node, caller) = (self.clone(), peer.caller.clone());
         let kept = (sessions.clone(), self.tree_fetches.clone().read_owned().await);
         let task = tokio::spawn(async move {
             let (_kept, progress) = (kept, |done, total| node.report(Event::Copying { done, total }));
-            fetch_tree(node.replica.store(), &caller, wanted, have, node.replica.now(), &progress).await
+            let (store, now) = (node.replica.store(), node.replica.now());
+            // A fleet may be busy all day, and one request at a time would then never end.
+            let began = tokio::time::Instant::now();
+            let gives_way =
+                || !began.elapsed().as_secs().is_multiple_of(FULL_SPEED_ONE_SECOND_IN) && is_busy(&node);
+            fetch_tree_giving_way(store, &caller, trees, now, &progress, &gives_way).await
         });
         let (session, tree) = match (&mut Fetching(task, peer.caller.clone()).0).await {
             Ok(fetched) => fetched?,

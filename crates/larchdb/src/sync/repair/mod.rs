@@ -15,7 +15,7 @@ use crate::replica::rescue::unless_damaged;
 use crate::sync::Node;
 use crate::sync::commits::receive::Form;
 use crate::sync::link::peer::{Failure, Peer};
-use crate::tables::LEDGERS;
+use crate::tables::{ARREARS, LEDGERS};
 use crate::{Error, Result};
 
 const SCRUB_EVERY: Duration = Duration::from_secs(60);
@@ -123,6 +123,9 @@ impl Node {
         let rescue = move |node: &Node| {
             if damaged.is_empty() {
                 return node.replica.take_back_set_aside().map(|()| damaged);
+            }
+            if damaged.iter().any(|it| ARREARS.key_in(&it.record).is_some()) {
+                node.replica.list_arrears_afresh()?;
             }
             unless_damaged(node.replica.set_damaged_packs_aside(&damaged))?;
             unless_damaged(node.replica.rescue_every_branch())?;

@@ -6,6 +6,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use crate::sync::Node;
+use crate::sync::node::TAKING_HISTORY;
 use crate::sync::role::Acting;
 use crate::{Error, ErrorKind, Result};
 
@@ -43,6 +44,8 @@ pub struct Health {
     pub is_disk_full: bool,
     /// Whether commits cannot merge, because they were built on others that no depot in reach has.
     pub has_stuck_work: bool,
+    /// Whether this is a depot with history to come that no depot in reach gives it.
+    pub lacks_history: bool,
     /// Whether the fleet refuses this replica, because it is revoked or its certificate has expired.
     pub is_shut_out: bool,
     /// Whether this is a depot that knows of a member on which replicas may disagree, as its revoker is revoked too.
@@ -66,8 +69,8 @@ impl TaskFailures {
 }
 
 impl Health {
-    /// Those of `failing`, `damaged`, `disk_full`, `waiting`, `shut_out`, `disputed`, `unconfirmed`, `clock`, `blocked`
-    /// and `stalled` that apply. None means healthy.
+    /// Those of `failing`, `damaged`, `disk_full`, `waiting`, `shut_out`, `disputed`, `unconfirmed`, `clock`, `blocked`,
+    /// `lacks_history` and `stalled` that apply. None means healthy.
     pub fn problems(&self) -> Vec<&'static str> {
         let is_failing = self.failures.iter().any(TaskFailures::is_failing);
         let all = [
@@ -75,6 +78,7 @@ impl Health {
             ("damaged", self.damaged_nodes > 0),
             ("disk_full", self.is_disk_full),
             ("waiting", self.has_stuck_work),
+            ("lacks_history", self.lacks_history),
             ("shut_out", self.is_shut_out),
             ("disputed", self.has_dispute),
             ("unconfirmed", self.is_unconfirmed),
@@ -105,7 +109,8 @@ impl Troubles {
 }
 
 /// In these, malformed data may be the peer's. If it is this disk's, the scrub that follows finds it.
-const PEERS_WORK: [&str; 3] = ["admitting a peer", "fetching a commit", "comparing mainlines"];
+const PEERS_WORK: [&str; 4] =
+    ["admitting a peer", "fetching a commit", "comparing mainlines", TAKING_HISTORY];
 
 impl Node {
     /// How this node is faring. It is cheap enough to ask often.
@@ -132,6 +137,7 @@ impl Node {
             damaged_nodes: troubles.damaged_nodes,
             is_disk_full,
             has_stuck_work,
+            lacks_history: matches!(self.acting(), Acting::Depot(depot) if depot.has_no_source_of_history()),
             is_shut_out: shut_out.is_some(),
             has_dispute,
             is_unconfirmed,

@@ -92,7 +92,7 @@ impl Follower {
         // A collection may drop any other mainline.
         if !may_fit()? && step.starts_at(self.view().mainline) {
             self.replica.despite_full_disk(|| give_up_downloads(&self.replica))?;
-            self.replica.gc()?;
+            self.replica.gc_for_room()?;
         }
         if may_fit()? {
             return Ok(None);
@@ -236,7 +236,7 @@ impl Node {
             replica.despite_full_disk(|| replica.drop_old_history(false))?;
             replica.despite_full_disk(|| give_up_downloads(replica))?;
             let in_the_way = replica.store().open_sessions()?;
-            replica.gc().map(|_| (used_when_full, in_the_way))
+            replica.gc_for_room().map(|_| (used_when_full, in_the_way))
         });
         let (used_when_full, in_the_way) = giving_up.await?;
         // A job runs on after its try has failed, and its session keeps all that the try had brought. So does any reader's.
@@ -251,7 +251,7 @@ impl Node {
                 }
             };
             timeout(SESSIONS_END_WITHIN, ending).await.ok().transpose()?;
-            self.write(|node| node.replica.gc()).await?;
+            self.write(|node| node.replica.gc_for_room()).await?;
         }
         Ok(used_when_full)
     }

@@ -1,5 +1,7 @@
 //! How a van finds out which steps take it to a peer's head.
 
+use std::ops::Range;
+
 use itertools::Itertools;
 
 use crate::exchange::no_delta::NoDelta;
@@ -16,6 +18,9 @@ use crate::{Error, Result};
 const LEAST_OWN_WORK: u64 = 256 << 10;
 /// Linked vans fetch the usual steps from each other too, and give that up only for more.
 const LEAST_OWN_WORK_AMONG_VANS: u64 = 4 << 20;
+/// Work that has been uploaded twice, as after a failover, is spared a third crossing even if it is this small. A step
+/// that is much of so little is too short to gain by trading.
+const SMALL_WORK: Range<u64> = 2 << 10..32 << 10;
 /// A van that follows a forked chain gets its own chain's commits again when the two meet. So it waits for them to
 /// meet, unless the other has this many times the edits, which bounds both the waste and the wait.
 const FORK_WORTH_FOLLOWING: u64 = 3;
@@ -35,6 +40,11 @@ impl Follower {
         let room = setbacks.room_for_steps(self.room().await?);
         let own_work = match self.least_own_work().filter(|_| peer.is_depot() && setbacks.failed.is_empty()) {
             None => None,
+            Some(least) if self.view().own.first().is_some_and(|&id| self.requests.has_gone_twice(id)) => {
+                let work =
+                    self.work(|node| node.own_work(&node.replica.session()?, SMALL_WORK.start)).await?;
+                work.filter(|work| work.bytes >= least || SMALL_WORK.contains(&work.bytes))
+            }
             Some(least) => self.work(move |node| node.own_work(&node.replica.session()?, least)).await?,
         };
         let view = self.view();

@@ -86,6 +86,10 @@ impl Van {
             let (mut patience, mut reported) = (Patience::new(Awaited::Depot, Instant::now()), None);
             let mut before = self.milestones(depot);
             while let Some((owed, sign)) = self.look_at(depot, &mut pulse).await {
+                if owed == Owed::Download {
+                    // It may need telling how much is left.
+                    depot.changed.notify_waiters();
+                }
                 // A depot that only waits for the leader has nothing to be busy with.
                 let is_usual = sign == Sign::Idle && owed == Owed::Merge;
                 let sign = if is_usual { Sign::Busy } else { depot.excusing(sign) };

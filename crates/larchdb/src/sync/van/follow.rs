@@ -20,7 +20,6 @@ use crate::exchange::setbacks::{Setbacks, Shortage};
 use crate::exchange::step::{Claim, Step};
 use crate::exchange::stream::Voucher;
 use crate::history::{Ledger, Mainline};
-use crate::replica::current;
 use crate::sync::link::announce::DEPOT_GRACE;
 use crate::sync::link::peer::Peer;
 use crate::sync::link::pulse::BEAT;
@@ -28,6 +27,7 @@ use crate::sync::role::NodeWith;
 use crate::sync::room::fitting::Tried;
 use crate::sync::van::apply::{Ended, LOOK_EVERY};
 use crate::sync::van::ask_the_way::Way;
+use crate::sync::van::depot_first::DepotFirst;
 use crate::sync::van::pace::Pace;
 use crate::sync::van::stream::Taking;
 use crate::sync::view::View;
@@ -187,13 +187,19 @@ impl Follower {
 
     async fn queue_steps(&self, queue: Queue) -> Result<Option<Failed>> {
         let unapplied = &self.state.unapplied;
+        let mut offers = DepotFirst::default();
         loop {
-            let source = self.until(None, |view| {
-                (self.best_source(view, self.peers()).map(|(peer, head)| (peer, Offer::Head(head))))
-                    .or_else(|| self.next_coming(view).map(|(peer, step)| (peer, Offer::Coming(step))))
-                    .or_else(|| self.next_part(view).map(|(peer, part)| (peer, Offer::Part(part))))
+            let source = offers.next(self, |view, peers| {
+                (self.best_source(view, peers.clone()).map(|(peer, head)| (peer, Offer::Head(head))))
+                    .or_else(|| {
+                        self.next_coming(view, &peers).map(|(peer, step)| (peer, Offer::Coming(step)))
+                    })
+                    .or_else(|| self.next_part(view, &peers).map(|(peer, part)| (peer, Offer::Part(part))))
             });
-            let Ok((peer, offer)) = timeout(ASK_AGAIN_AFTER, source).await else { continue };
+            let Ok((peer, offer)) = timeout(ASK_AGAIN_AFTER, source).await else {
+                offers = DepotFirst::default();
+                continue;
+            };
             let head = match offer {
                 Offer::Head(head) => head,
                 Offer::Part(voucher) => {
@@ -377,8 +383,8 @@ impl Follower {
         if head.claim.to != announced.claim.to {
             self.give_up_on(peer, announced);
         }
-        let mut sessions = vec![self.replica.session()?];
-        let ours = current(&sessions[0])?.mainline;
+        let (session, ours) = self.open_mainline().await?;
+        let mut sessions = vec![session];
         let ledger = Ledger(self.fetch_tree(peer, ledger, ours.ledger.0, &mut sessions).await?);
         let reader = sessions[1].clone();
         if !self.work(move |_| ledger.succeeds(&reader, ours.ledger)).await? {

@@ -3,6 +3,7 @@
 mod apply;
 mod ask_the_way;
 mod carriers;
+mod depot_first;
 mod failover;
 pub(super) mod follow;
 mod news;

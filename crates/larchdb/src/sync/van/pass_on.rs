@@ -39,7 +39,7 @@ impl Van {
 
 impl Follower {
     /// With no depot in reach: a step that another van is downloading, and that follows on from what is queued here.
-    pub(in crate::sync) fn next_coming(&self, view: &View) -> Option<(Arc<Peer>, Step)> {
+    pub(in crate::sync) fn next_coming(&self, view: &View, among: &[Arc<Peer>]) -> Option<(Arc<Peer>, Step)> {
         let from = self.state.unapplied.lock().back().map_or(view.mainline, |step| step.claim.to);
         let setbacks = self.setbacks();
         let follows_on = |step: &&Step| {
@@ -52,6 +52,6 @@ impl Follower {
             let step = *van.state().source.coming.iter().find(follows_on)?;
             Some((van, step))
         };
-        self.peers().into_iter().filter(|_| self.depots().is_empty()).find_map(offer)
+        among.iter().filter(|_| self.depots().is_empty()).cloned().find_map(offer)
     }
 }

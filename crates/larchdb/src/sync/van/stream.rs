@@ -84,7 +84,7 @@ impl Follower {
 
     /// The next part after the queued steps. With a new source the van starts from the first, and finds those that it
     /// has on its shelf.
-    pub(super) fn next_part(&self, view: &View) -> Option<(Arc<Peer>, Voucher)> {
+    pub(super) fn next_part(&self, view: &View, among: &[Arc<Peer>]) -> Option<(Arc<Peer>, Voucher)> {
         let from = self.state.unapplied.lock().back().map_or(view.mainline, |step| step.claim.to);
         let serves = |peer: &Arc<Peer>| !peer.caller.is_closed() && peer.state().counts();
         let offer = |peer: Arc<Peer>, is_next: &dyn Fn(&Voucher) -> bool| {
@@ -97,7 +97,7 @@ impl Follower {
             Some((source, stream, taken)) => {
                 offer(source, &|it| (it.stream, it.number as usize) == (stream, taken))
             }
-            None => (self.peers().into_iter().filter(serves))
+            None => (among.iter().filter(|peer| serves(peer)).cloned())
                 .find_map(|peer| offer(peer, &|it| (it.stream.from, it.number) == (from, 0))),
         }
     }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
+use crate::sync::link::in_hand::Forecast;
 use crate::sync::link::message::News;
 
 /// Word that an end is busy comes every few seconds, and may be delayed on a full link.
@@ -18,6 +19,8 @@ pub struct Conduct {
     pub is_disk_down: bool,
     /// Whether it is a van that lets small steps go by.
     pub is_resting: bool,
+    /// What it last said of its download, if it is a van.
+    pub forecast: Option<Forecast>,
     /// Whether it has failed to store one of our commits, and has taken none since. What it is sent is then wasted.
     pub cannot_store: bool,
     /// Whether it has said so since that was last stored.
@@ -35,6 +38,7 @@ impl Conduct {
         self.is_behind = news.is_behind.unwrap_or(self.is_behind);
         self.is_disk_down = news.is_disk_down.unwrap_or(self.is_disk_down);
         self.is_resting = news.is_resting.unwrap_or(self.is_resting);
+        self.forecast = news.in_hand.map(|it| it.forecast(now)).or(self.forecast);
         self.cannot_store = news.cannot_store || self.cannot_store && news.taken.is_empty();
         self.has_unnoted_refusal |= news.cannot_store;
         self.busy_at = news.is_busy.then_some(now).or(self.busy_at);

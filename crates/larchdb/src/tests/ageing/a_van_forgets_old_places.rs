@@ -12,7 +12,9 @@ use super::old_commits_are_packed::serving;
 use super::{Ager, Shape};
 use crate::replica::arrivals::Order;
 use crate::replica::days;
+use crate::replica::indexing::count_on_a_van;
 use crate::sync::{CloneOptions, Node, clone_over};
+use crate::tables::TOTALS;
 use crate::tests::support::main_of;
 use crate::{Environment, Limits, Replica, Role, work};
 
@@ -21,7 +23,7 @@ const PER_DAY: u64 = 10;
 #[test]
 fn old_commits_stay_in_the_log_and_recent_ones_keep_their_dates() {
     static CLOCK: AtomicU64 = AtomicU64::new(1_800_000_000);
-    Limits { placed_commits: 25, ..Limits::REAL }.simulate();
+    Limits { placed_commits: 25, commits_between_totals: 4, ..Limits::REAL }.simulate();
     let environment = || Environment {
         disk: Arc::new(MemoryDisk::new()),
         clock: Arc::new(|| CLOCK.load(Relaxed)),
@@ -47,6 +49,10 @@ fn old_commits_stay_in_the_log_and_recent_ones_keep_their_dates() {
             .unwrap();
         van.gc().unwrap();
         assert!((day.min(7) * PER_DAY..=17 * PER_DAY).contains(&placed()), "{} on day {day}", placed());
+        count_on_a_van(&van).unwrap();
+        assert!(!TOTALS.keys(&van.session().unwrap()).unwrap().is_empty());
+        let overview = Node::brief(&van, Arc::new(drop)).unwrap().overview().unwrap();
+        assert_eq!((overview.recent_commits, overview.recent_edits), (PER_DAY, 4 * PER_DAY), "day {day}");
 
         let (main, original) = (main_of(&van), main_of(&depot));
         let log: Vec<_> = main.log().unwrap().map(|it| it.unwrap().id).collect();

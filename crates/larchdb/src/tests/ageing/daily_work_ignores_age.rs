@@ -39,6 +39,26 @@ fn sixteen_times_the_commits_cost_under_twice_the_work() {
     }
 }
 
+#[test]
+fn an_old_copy_of_a_busy_van_finds_its_twins_without_reading_its_other_commits() {
+    Limits { unpacked_commits: 20, commits_packed_at_once: 64, ..SMALL }.simulate();
+    let depot = in_memory(&MemoryDisk::new());
+    let ager = Ager::new(&depot, Shape::new(8, 400, 32), 0);
+    ager.age(&depot, 1600, || ());
+    let first = depot.snapshot("first").unwrap();
+    let (session, base) = (first.nodes(), first.head().mainline);
+    let (sight, now) = (Sight::new(session, &[]), current(session).unwrap().mainline.ledger);
+    let late = ager.commit((&depot, session), 0, base, [("late".into(), "work".into())].into());
+    // With no stint of their own, commits are twins if they began on the same mainline.
+    let own = now.commits(session, &[]).map(Result::unwrap).filter(|(_, it)| it.author == "van-0");
+    let twins =
+        own.map(|(id, _)| id).filter(|id| held(session, *id).unwrap().ledger == base.ledger).collect_vec();
+    let missed = CommitSet::between(&sight, base.ledger, now).unwrap();
+    let found = sight.tiers().unwrap().akin_to(&sight, &missed, &[&late]).unwrap();
+    assert!(!twins.is_empty() && twins.iter().all(|id| found.contains(id)));
+    assert!(found.len() < twins.len() + 10, "{} for {} twins", found.len(), twins.len());
+}
+
 /// Compares the index with the commits' own changes, for what each of several ledgers had not seen.
 fn assert_index_is_right(depot: &Replica) {
     let session = depot.session().unwrap();

@@ -11,8 +11,14 @@ use crate::{Environment, KeyRange, Limits, Replica, Result, Snapshot};
 
 #[test]
 fn every_date_reads_as_it_did_in_whole_and_in_part() {
+    let whole = Limits { commits_in_a_tier: 32, ..Limits::REAL };
+    read_every_date(whole);
+    read_every_date(Limits { unpacked_commits: 8, commits_packed_at_once: 16, unbound_steps: 2, ..whole });
+}
+
+fn read_every_date(limits: Limits) {
     static CLOCK: AtomicU64 = AtomicU64::new(1 << 30);
-    Limits { commits_in_a_tier: 32, ..Limits::REAL }.simulate();
+    limits.simulate();
     let (disk, clock) = (Arc::new(MemoryDisk::new()), Arc::new(|| CLOCK.load(Relaxed)));
     let environment = Environment { disk, clock, ..Environment::default() };
     let depot = Replica::init_in(environment, "/depot".as_ref(), "depot-1").unwrap();
@@ -27,7 +33,11 @@ fn every_date_reads_as_it_did_in_whole_and_in_part() {
     let mut seen = Vec::new();
     let mut note = || {
         let mainline = depot.status().unwrap().mainline;
-        seen.push((CLOCK.fetch_add(60, Relaxed) + 30, mainline.stamp(), read(&mainline)));
+        seen.push((
+            CLOCK.fetch_add(60, Relaxed) + 30,
+            (mainline.stamp(), mainline.watch_cursor()),
+            read(&mainline),
+        ));
     };
     ager.age(&depot, 60, &mut note);
     let (session, mut batch) = (depot.session().unwrap(), Batch::default());
@@ -40,9 +50,10 @@ fn every_date_reads_as_it_did_in_whole_and_in_part() {
     depot.gc().unwrap();
 
     assert!(seen.iter().any(|(_, _, (_, conflicts, _))| !conflicts.is_empty()));
-    for (time, stamp, part) in seen {
+    for (time, (stamp, cursor), part) in seen {
         let revision = format!("main@{}", jiff::Timestamp::from_second(time as i64).unwrap());
         assert_eq!(depot.snapshot(&revision).unwrap().stamp(), stamp, "{revision}");
         assert_eq!(read(&depot.snapshot_of(&revision, range.clone()).unwrap()), part, "{revision}");
+        depot.watch_since("main", &cursor).map(drop).unwrap();
     }
 }

@@ -18,7 +18,7 @@ use crate::{Environment, Limits, Replica, Role, Settings};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const FLEET: Shape = Shape::new(2000, 200, 100);
+const FLEET: Shape = Shape { is_hurried: true, ..Shape::new(2000, 200, 100) };
 /// That makes about a million commits a day.
 const SECONDS_PER_STEP: u64 = 9;
 const STEPS_PER_COLLECTION: u64 = 1000;
@@ -67,20 +67,31 @@ fn live_size(replica: &Replica) -> u64 {
 type Row = (&'static str, String);
 
 /// A first backup, and an update after more commits.
-fn backups(ager: &Ager, depot: &Replica, scratch: &Path, clock: &AtomicU64) -> [Row; 3] {
+fn backups(ager: &Ager, depot: &Replica, scratch: &Path, clock: &AtomicU64) -> [Row; 4] {
     let dir = scratch.join("backup");
     let first = seconds(|| drop(depot.update_backup(&dir).unwrap()));
-    let commits = depot.status().unwrap().mainline_commits + COMMITS_BETWEEN_BACKUPS;
-    ager.age(depot, commits, || _ = clock.fetch_add(SECONDS_PER_STEP, Relaxed));
-    depot.gc().unwrap();
-    let before = bytes_written();
+    let work_on = || {
+        let commits = depot.status().unwrap().mainline_commits + COMMITS_BETWEEN_BACKUPS;
+        ager.age(depot, commits, || _ = clock.fetch_add(SECONDS_PER_STEP, Relaxed));
+        depot.gc().unwrap();
+        bytes_written()
+    };
+    let before = work_on();
     let update = seconds(|| drop(depot.update_backup(&dir).unwrap()));
     let written = (bytes_written() - before) / 1_000_000;
+    // Only the store says how much was new.
+    let (backup, store) =
+        (larch_store::Store::open(depot.environment().disk.clone(), &dir).unwrap(), depot.store());
+    let before = work_on();
+    let new = store.update_backup(store.session().unwrap(), &backup, Default::default()).unwrap();
+    let ratio = (bytes_written() - before) as f64 / new as f64;
+    drop(backup);
     fs::remove_dir_all(dir).unwrap();
     [
         ("A first `backup`", first),
         ("`backup --update` after 3,000 more commits", update),
         ("What that writes", format!("{written} MB")),
+        ("What the next update writes, against the bytes of its new nodes", format!("{ratio:.2} times")),
     ]
 }
 
@@ -89,27 +100,28 @@ fn bytes_written() -> u64 {
     counts.lines().find_map(|line| line.strip_prefix("wchar: ")).unwrap().parse().unwrap()
 }
 
+fn processor_ticks() -> u64 {
+    let stat = fs::read_to_string("/proc/self/stat").unwrap();
+    stat.rsplit_once(") ")
+        .unwrap()
+        .1
+        .split(' ')
+        .skip(11)
+        .take(2)
+        .map(|it| it.parse::<u64>().unwrap())
+        .sum::<u64>()
+}
+
 /// A new server first joins the steps that the ager has left.
 fn wait_until_idle() {
-    let ticks = || {
-        let stat = fs::read_to_string("/proc/self/stat").unwrap();
-        stat.rsplit_once(") ")
-            .unwrap()
-            .1
-            .split(' ')
-            .skip(11)
-            .take(2)
-            .map(|it| it.parse::<u64>().unwrap())
-            .sum::<u64>()
-    };
     let mut last = 0;
-    while std::mem::replace(&mut last, ticks()) + IDLE_TICKS < last {
+    while std::mem::replace(&mut last, processor_ticks()) + IDLE_TICKS < last {
         std::thread::sleep(Duration::from_secs(3));
     }
 }
 
 /// Over loopback, with both ends in this process.
-fn clones(depot: &Replica, environment: &Environment, scratch: &Path, turn: usize) -> [Row; 5] {
+fn clones(depot: &Replica, environment: &Environment, scratch: &Path, turn: usize) -> Vec<Row> {
     let served = serve(depot, &[]);
     wait_until_idle();
     let join = |name: &str, role| {
@@ -126,9 +138,21 @@ fn clones(depot: &Replica, environment: &Environment, scratch: &Path, turn: usiz
     ];
     let ([van_time, depot_time], second) = (times, second.unwrap());
     let step = seconds(|| {
-        home(&second).put("first", "step").unwrap();
+        home(&second).put("first step", turn.to_string()).unwrap();
         assert_eq!(second.integrate().unwrap().commits, 1);
     });
+    let (commits, ticks) = (second.history_to_come().unwrap().map_or(1, |it| it.commits), processor_ticks());
+    let (started, mut packs_took) = (Instant::now(), None);
+    let taking = serve(&second, &[&served.address]);
+    while let Some(left) = second.history_to_come().unwrap() {
+        if left.commits < 100 {
+            packs_took.get_or_insert_with(|| (started.elapsed().as_secs_f64(), processor_ticks() - ticks));
+        }
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    let (all_took, (packs_took, ticks)) = (started.elapsed().as_secs_f64(), packs_took.unwrap_or_default());
+    drop(taking);
+    let [each, work] = [packs_took, ticks as f64 / 100.0].map(|seconds| seconds * 1e6 / commits as f64);
     let van = van.unwrap();
     van.set_settings(&Settings { version_days: 0, ..van.settings().unwrap() }).unwrap();
     let van_size = live_size(&van);
@@ -137,15 +161,18 @@ fn clones(depot: &Replica, environment: &Environment, scratch: &Path, turn: usiz
         home(&van).commit("").unwrap();
     }
     van.sync(&served.address).unwrap();
-    [
+    vec![
         ("A van's clone", van_time),
         ("Its live bytes, with the data", format!("{} MB", van_size / 1_000_000)),
         (
             "Each small commit of its own",
             format!("{} B", live_size(&van).saturating_sub(van_size) / OWN_COMMITS),
         ),
-        ("A depot's clone", depot_time),
+        ("A depot's clone, until it merges and serves", depot_time),
         ("Its first step", step),
+        ("Its older commits, in the background", format!("{packs_took:.2} s, {each:.1} µs each")),
+        ("Processor time of both ends for each", format!("{work:.1} µs")),
+        ("Then the first load", format!("{:.2} s", all_took - packs_took)),
     ]
 }
 
@@ -186,6 +213,10 @@ fn print_the_costs_of_age() {
             }
         });
         rows.push(("`gc`", format!("{:.0} ms", milliseconds(|| _ = depot.gc().unwrap()))));
+        rows.push((
+            "`gc` again, with nothing to free",
+            spread((0..REPEATS).map(|_| milliseconds(|| _ = depot.gc().unwrap()))),
+        ));
         let now = (depot.status().unwrap().mainline_commits, live_size(&depot));
         rows.push((
             "Live bytes for each commit since the last column",
@@ -210,7 +241,7 @@ fn print_the_costs_of_age() {
         let scratch = tempfile::tempdir().unwrap();
         rows.extend(backups(&ager, &open(), scratch.path(), &clock));
         // A server's threads would pack.
-        if packs {
+        if packs && setting("LARCH_NO_CLONES").is_none() {
             rows.extend(clones(&open(), &environment, scratch.path(), turn));
         }
         let status = fs::read_to_string("/proc/self/status").unwrap();

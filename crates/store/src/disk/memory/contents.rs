@@ -65,6 +65,10 @@ impl Contents {
         }
     }
 
+    pub fn forget_unsynced(&mut self) {
+        self.unsynced.clear();
+    }
+
     /// As on Linux, a failed sync marks the pages clean: they stay readable, and some are never written.
     pub fn fail_sync(&mut self, rng: &mut impl Rng) {
         let survival = [0.0, 0.5, 0.9, 1.0][rng.random_range(0..4)];

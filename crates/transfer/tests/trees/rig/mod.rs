@@ -128,7 +128,7 @@ pub fn head(session: &Session) -> Tree {
     session.get(b"head").unwrap().map_or(Tree::EMPTY, |record| record.trees[0])
 }
 
-fn set_head(session: &Session, tree: Tree) -> larch_store::Result<()> {
+pub fn set_head(session: &Session, tree: Tree) -> larch_store::Result<()> {
     let mut batch = Batch::default();
     batch.set(b"head", Record { trees: vec![tree], data: Bytes::new() });
     session.commit(batch)

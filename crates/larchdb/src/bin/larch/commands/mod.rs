@@ -31,6 +31,9 @@ use crate::context::Context;
 use crate::options::{Expect, Revision};
 
 #[derive(Subcommand)]
+// Building only the options of the command that runs makes a run quicker. A doc comment on a struct of options would
+// then replace the help that is given here, so those have plain comments.
+#[command(defer = true)]
 pub enum Command {
     /// Found a fleet, with a new replica as its first depot
     Init(fleet::Init),

@@ -150,6 +150,7 @@ pub fn verify(context: &mut Context, Verify { repair_from }: Verify) -> Result<(
     let attachments = &verified.attachments;
     let land = damaged.is_empty().then(|| replica.snapshot(replica.default_branch())?.land());
     let larchdb::Land { leftovers, holes } = land.transpose()?.unwrap_or_default();
+    let history = replica.history_to_come()?;
     let row = || {
         Row::new()
             .with("nodes", nodes)
@@ -160,6 +161,7 @@ pub fn verify(context: &mut Context, Verify { repair_from }: Verify) -> Result<(
             .texts("damaged_attachments", &attachments.damaged)
             .texts("leftovers", &leftovers)
             .texts("holes", &holes)
+            .with("history_to_come", history.map_or(0, |it| it.commits))
     };
     let finding = match damaged.len() + verified.damaged_deltas.len() + attachments.damaged.len() {
         0 => "all sound".into(),
@@ -172,6 +174,11 @@ pub fn verify(context: &mut Context, Verify { repair_from }: Verify) -> Result<(
             if files > 0 { format!(", and {}", show::count(files, "attachment")) } else { String::new() };
         format!("Checked {}, {}{files}: {finding}", show::count(nodes, "node"), DecimalBytes(bytes))
     })?;
+    if let Some(history) = history {
+        context
+            .out
+            .note(format_args!("only what is here was checked. {}", super::status::history_line(history)));
+    }
     for key in &leftovers {
         context.out.note(format_args!(
             "{key:?} is left over from a split or join, and may cover the same land as another record"

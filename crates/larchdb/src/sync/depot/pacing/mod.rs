@@ -12,9 +12,8 @@ use tokio::time::Instant;
 use crate::limits::limits;
 use crate::replica::LARGEST_STEP;
 use crate::sync::budget::Budget;
+use crate::sync::link::in_hand::Forecast;
 
-/// A night starts with this many edits. A smaller step spends too many of its bytes on teaching the codec.
-pub const SMALLEST_STEP: u64 = 3_000;
 /// A van has nothing new to read until a step is whole.
 const LONGEST_STEP: Duration = Duration::from_secs(90);
 /// While the vans have plenty in hand, late commits share a step. They wait for this share of the time in hand,
@@ -41,6 +40,8 @@ const IDLE: Duration = Duration::from_secs(10);
 /// day does not make a mainline a second.
 const SMALL_STEP_EVERY: Duration = Duration::from_secs(3);
 const SMALL_STEP_BURST: u32 = 40;
+/// Vans trade well only while they have this long a download in hand, since a piece takes seconds to pass along.
+const RESERVE: Duration = Duration::from_secs(6);
 const MOST_AHEAD: usize = 256;
 /// How often a depot looks at how far its vans have come, while they are busy.
 pub const LOOK_AT_VANS_EVERY: Duration = Duration::from_millis(50);
@@ -68,6 +69,8 @@ pub struct Pacing {
     bytes: f64,
     /// Bytes a second that the vans download and apply, once that has been seen tonight.
     van_rate: Option<f64>,
+    /// What one of the quicker vans says of its download, while most have one.
+    forecast: Option<Forecast>,
     ahead: VecDeque<Ahead>,
     /// When the vans reached the step before the first of `ahead`.
     reached_at: Instant,
@@ -90,6 +93,7 @@ impl Pacing {
             encoding_seconds,
             bytes,
             van_rate: None,
+            forecast: None,
             ahead: VecDeque::new(),
             reached_at: now,
             spell: (now, 0.0),
@@ -110,7 +114,11 @@ impl Pacing {
         let most = backlog.min(self.taken_in_time(self.van_rate));
         let is_slow =
             seconds((self.merging_seconds + self.encoding_seconds) * plain as f64) >= STEADY_WORK / 2;
-        if most >= fewest && (plain >= fewest / 2 || is_slow && plain > SMALLEST_STEP) { most } else { plain }
+        if most >= fewest && (plain >= fewest / 2 || is_slow && plain > limits().smallest_step) {
+            most
+        } else {
+            plain
+        }
     }
 
     /// What a step should have while commits queue for the depot's cores. Small steps would take the cores from them,
@@ -171,16 +179,36 @@ impl Pacing {
         whole
             .min(fitting(self.encoded_at(), self.encoding_seconds))
             .min(self.largest_step(self.fastest_rate()))
-            .max(SMALLEST_STEP)
+            .max(limits().smallest_step)
     }
 
     /// Whether a leader may have a reason to leave `backlog` edits waiting for seconds.
     pub fn may_hold_back(&self, backlog: u64) -> bool {
-        if backlog < SMALLEST_STEP {
+        if backlog < limits().smallest_step {
             self.small_steps.ready_at().max(self.gathered_at()) > Instant::now()
         } else {
             backlog < self.affordable()
         }
+    }
+
+    /// The fewest edits that renew the vans' reserve.
+    pub fn short_step(&self) -> u64 {
+        let edits = |rate| (RESERVE.as_secs_f64() * rate / self.bytes) as u64;
+        let rate = self.forecast.map(|it| it.bytes_a_second as f64).or(self.fastest_rate());
+        rate.map_or(u64::MAX, edits).max(limits().smallest_step)
+    }
+
+    /// When a step of `edits` must begin, for the vans to keep their reserve.
+    pub fn needed_at(&self, edits: u64) -> Instant {
+        let (now, work) =
+            (Instant::now(), seconds((self.merging_seconds + self.encoding_seconds) * edits as f64));
+        let dry_at = self.links_dry_at().unwrap_or_else(|| self.done_at(self.fastest_rate()));
+        now + (dry_at - now).saturating_sub(RESERVE + work)
+    }
+
+    /// Brings `due` forward if the vans would run low by then, and `backlog` is enough to matter.
+    pub fn keeping_reserve(&self, due: Instant, backlog: u64) -> Instant {
+        if backlog >= self.short_step() { due.min(self.needed_at(backlog)) } else { due }
     }
 
     /// Until when a step that could be larger waits for more commits.
@@ -199,9 +227,28 @@ impl Pacing {
 
     /// When vans of that speed should have every step that is merged. With none, steps count as instant.
     fn done_at(&self, rate: Option<f64>) -> Instant {
-        self.ahead.iter().fold(self.reached_at, |free_at, step| {
+        let applied_at = self.taken_at(self.reached_at, 0, rate);
+        self.links_dry_at().map_or(applied_at, |dry_at| dry_at.max(applied_at))
+    }
+
+    /// When they should have downloaded them all, by their own word.
+    fn links_dry_at(&self) -> Option<Instant> {
+        self.forecast.map(|it| self.taken_at(it.dry_at, it.commits, Some(it.bytes_a_second as f64)))
+    }
+
+    /// When vans that have `commits` at `start` should have the later steps.
+    fn taken_at(&self, start: Instant, commits: u64, rate: Option<f64>) -> Instant {
+        self.ahead.iter().filter(|step| step.commits > commits).fold(start, |free_at, step| {
             free_at.max(step.ready_at) + seconds(rate.map_or(0.0, |rate| step.bytes / rate))
         })
+    }
+
+    /// Takes what each van has last said.
+    pub fn vans_forecast(&mut self, all: Vec<Option<Forecast>>) {
+        let is_live = |it: &Forecast| it.dry_at.elapsed() < RESERVE;
+        let mut live = Vec::from_iter(all.iter().flatten().copied().filter(is_live));
+        live.sort_unstable();
+        self.forecast = live.get(live.len() / 4).copied().filter(|_| 2 * live.len() > all.len());
     }
 
     /// When the steps merged so far should all be encoded.
@@ -217,6 +264,11 @@ impl Pacing {
     /// Whether the vans are taking steps, so that more may be wanted at any moment.
     pub fn are_vans_busy(&self) -> bool {
         !self.ahead.is_empty() && !self.is_idle(Instant::now())
+    }
+
+    /// Whether they are taking steps, or had a long download until moments ago.
+    pub fn is_night(&self) -> bool {
+        self.are_vans_busy() || self.forecast.is_some_and(|it| it.dry_at.elapsed() < IDLE)
     }
 
     fn is_idle(&self, at: Instant) -> bool {
@@ -251,7 +303,7 @@ impl Pacing {
             }
             let bytes = if step.commits == commits { bytes as f64 } else { 0.0 };
             // A tiny step is nearly all overhead, and says nothing of what an edit costs.
-            if bytes > 0.0 && step.edits >= SMALLEST_STEP {
+            if bytes > 0.0 && step.edits >= limits().smallest_step {
                 self.encoding_seconds = took.as_secs_f64() / step.edits as f64;
                 self.bytes = bytes / step.edits as f64;
             }
@@ -270,7 +322,7 @@ impl Pacing {
             self.reached_at = Instant::now();
         }
         self.spell.1 += bytes;
-        if shows_speed && commits.is_some() && edits >= SMALLEST_STEP && bytes > 0.0 {
+        if shows_speed && commits.is_some() && edits >= limits().smallest_step && bytes > 0.0 {
             self.van_rate = Some(bytes / took.as_secs_f64());
         }
     }

@@ -95,7 +95,7 @@ async fn small_edits_after_large_ones_do_not_spoil_the_next_night() {
         pacing.vans_reached(Some(commits));
     }
     tokio::time::advance(Duration::from_secs(3600)).await;
-    assert_eq!(pacing.next_step(DAY), SMALLEST_STEP);
+    assert_eq!(pacing.next_step(DAY), limits().smallest_step);
     assert!(!pacing.may_hold_back(1_000_000) && !pacing.are_vans_busy());
 }
 
@@ -120,7 +120,7 @@ async fn steps_grow_before_the_vans_have_shown_their_speed() {
         pacing.merged(commits, edits, took);
         pacing.published(commits, BYTES * edits, took);
     }
-    assert_eq!(pacing.affordable(), SMALLEST_STEP);
+    assert_eq!(pacing.affordable(), limits().smallest_step);
     tokio::time::advance(Duration::from_millis(500)).await;
     assert_eq!(pacing.affordable(), 30_000 * MOST_GROWTH);
 }
@@ -175,7 +175,7 @@ async fn a_stream_begins_just_in_time_and_takes_all_that_vans_can_in_the_longest
     assert!(pacing.next_step(3_000_000) < 1_200_000);
     assert_eq!(pacing.next_stream(3_000_000), 3_000_000);
     assert!((3_700_000..3_900_000).contains(&pacing.next_stream(DAY)));
-    assert_eq!(Pacing::new().next_stream(DAY), SMALLEST_STEP, "a night starts with a small step");
+    assert_eq!(Pacing::new().next_stream(DAY), limits().smallest_step, "a night starts with a small step");
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,0 +1,62 @@
+//! How many bytes of stored steps lie between each member's mainline and the newest.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use itertools::Itertools;
+use larch_store::Session;
+
+use super::step::steps_from;
+use super::volumes::Volume;
+use crate::Result;
+use crate::history::MainlineId;
+use crate::tables::VOLUMES;
+
+pub struct Distances<'a> {
+    session: &'a Session,
+    /// It lets all members share one walk of the chain.
+    known: BTreeMap<MainlineId, Option<u64>>,
+    /// By the commits at their ends, each with the bytes of the route through all the later ones.
+    volumes: BTreeMap<u64, (Volume, u64)>,
+}
+
+impl<'a> Distances<'a> {
+    pub fn to(session: &'a Session, newest: MainlineId) -> Result<Distances<'a>> {
+        let (all, mut bytes): (Vec<_>, _) = (VOLUMES.all(session).try_collect()?, 0);
+        let volumes = all.into_iter().rev().map(|(commits, volume)| {
+            bytes += volume.route_bytes;
+            (commits, (volume, bytes - volume.route_bytes))
+        });
+        Ok(Distances { session, known: BTreeMap::from([(newest, Some(0))]), volumes: volumes.collect() })
+    }
+
+    /// Within a volume this goes by the number of `commits`, so that no member costs more for being far behind.
+    pub fn bytes_from(&mut self, start: MainlineId, commits: u64) -> Result<Option<u64>> {
+        let within =
+            self.volumes.range(commits.saturating_add(1)..).next().zip(self.volumes.values().next_back());
+        let Some(((&end, &(volume, later)), &(last, _))) = within else {
+            return self.along_unbound_steps(start);
+        };
+        if commits < volume.commits_before {
+            return Ok(None);
+        }
+        let share = u128::from(volume.route_bytes) * u128::from(end - commits)
+            / u128::from(end - volume.commits_before);
+        Ok(self.along_unbound_steps(last.end)?.map(|rest| rest + later + share as u64))
+    }
+
+    fn along_unbound_steps(&mut self, start: MainlineId) -> Result<Option<u64>> {
+        let (mut path, mut visited, mut at) = (Vec::new(), BTreeSet::new(), start);
+        while !self.known.contains_key(&at) && visited.insert(at) {
+            let furthest = steps_from(self.session, at)?.into_iter().max_by_key(|step| step.claim.commits);
+            let Some(step) = furthest else { break };
+            path.push((at, step.claim.parcel));
+            at = step.claim.to;
+        }
+        let mut bytes = self.known.get(&at).copied().flatten();
+        for (from, parcel) in path.into_iter().rev() {
+            bytes = bytes.zip(parcel).map(|(bytes, parcel)| bytes.saturating_add(parcel.bytes));
+            self.known.insert(from, bytes);
+        }
+        Ok(bytes)
+    }
+}
