@@ -19,18 +19,18 @@ impl Key for Id {
 
 schema! {
     /// Those that must stay here, and be passed on, because too few depots have them.
-    OWED_ATTACHMENTS = "attachments/owed/", Id => Holding;
+    OWED_ATTACHMENTS = "attachments/owed/", Id => Holding, Derived;
     /// On a depot: those that another depot has too.
-    KEPT_ATTACHMENTS = "attachments/kept/", Id => Holding;
+    KEPT_ATTACHMENTS = "attachments/kept/", Id => Holding, Derived;
     /// Those that may be dropped.
-    CACHED_ATTACHMENTS = "attachments/cached/", Id => Holding;
+    CACHED_ATTACHMENTS = "attachments/cached/", Id => Holding, Derived;
     /// Owed and kept ones whose files are damaged or missing.
-    DAMAGED_ATTACHMENTS = "attachments/damaged/", Id => ();
+    DAMAGED_ATTACHMENTS = "attachments/damaged/", Id => (), Derived;
     /// What readers have asked the serving process to fetch.
-    WANTED_ATTACHMENTS = "attachments/wanted/", Id => Want;
+    WANTED_ATTACHMENTS = "attachments/wanted/", Id => Want, Derived;
     /// On a depot: the last that other depots' bundles brought. Its own bundles say that it has them.
-    ATTACHMENTS_BY_BUNDLE = "attachments/by-bundle", () => Vec<Id>;
-    PURGES = "attachments/purged/", Id => Purge;
-    PURGE_SUMS = "attachments/purge-sums", () => PurgeSums;
-    ATTACHMENT_SUMMARY = "attachments/summary", () => Summary;
+    ATTACHMENTS_BY_BUNDLE = "attachments/by-bundle", () => Vec<Id>, Derived;
+    PURGES = "attachments/purged/", Id => Purge, Checked(PURGES_ASIDE);
+    PURGE_SUMS = "attachments/purge-sums", () => PurgeSums, Derived;
+    ATTACHMENT_SUMMARY = "attachments/summary", () => Summary, Derived;
 }

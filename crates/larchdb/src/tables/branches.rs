@@ -7,37 +7,37 @@ use crate::history::{BranchHead, CommitId, FormerStates, Stint, Withdrawals, Wor
 use crate::replica::{save_times, undo};
 
 schema! {
-    BRANCHES = "branch/", String => BranchHead, Rescue;
-    TAGS = "tag/", String => BranchHead, Fetch;
+    BRANCHES = "branch/", String => BranchHead, Checked(HEADS_ASIDE), Rescue;
+    TAGS = "tag/", String => BranchHead, Checked(TAGS_ASIDE), Fetch;
     /// For each branch that has saves which are not yet a commit.
-    SAVE_TIMES = "saved/", String => save_times::SaveTimes;
+    SAVE_TIMES = "saved/", String => save_times::SaveTimes, Derived;
     /// For each branch that has many pending commits. A record that is stale or missing costs only time.
-    FORMER_STATES = "former/", String => FormerStates, Drop;
+    FORMER_STATES = "former/", String => FormerStates, Derived, Drop;
     /// For each branch that has pending commits. A record that is stale or missing costs only time.
-    WITHDRAWALS = "withdrawals/", String => Withdrawals, Drop;
+    WITHDRAWALS = "withdrawals/", String => Withdrawals, Derived, Drop;
     /// Branches whose work was unsealed when the replica was found to be a copy.
-    DOUBTED = "doubted/", String => ();
+    DOUBTED = "doubted/", String => (), Derived;
     /// For each branch that has saved since its last commit.
-    STINTS = "stint/", String => Stint;
+    STINTS = "stint/", String => Stint, Derived;
     /// For a branch that has followed mainline beneath its saves: the head that they will be committed on. Without it
     /// they are committed on the newer one, which has the same states for their keys.
-    STINT_STARTS = "stint-start/", String => BranchHead, Drop;
+    STINT_STARTS = "stint-start/", String => BranchHead, Derived, Drop;
     /// Local commits whose merge into the default branch is undone, by the last word that a commit gave on them.
-    UNMERGED = "unmerged/", CommitId => ();
+    UNMERGED = "unmerged/", CommitId => (), Derived;
     /// The words that the default branch's next commit will give.
-    UNTOLD_WORDS = "untold-word/", CommitId => Word;
+    UNTOLD_WORDS = "untold-word/", CommitId => Word, Derived;
     /// Each branch's moves that can be undone.
-    MOVES = "undo/", undo::Place => undo::Move, Wait;
+    MOVES = "undo/", undo::Place => undo::Move, Derived, Wait;
     /// Versions that have left that log since the last collection, by branch and the store's sequence.
-    PASSED = "passed/", (String, u64) => crate::replica::watch::passed::Passed, Wait;
+    PASSED = "passed/", (String, u64) => crate::replica::watch::passed::Passed, Derived, Wait;
     /// Versions of other crews' branches that have been read since the last collection, by stamp.
-    CREW_CURSORS = "crew-cursor/", Hash => crate::replica::watch::passed::CrewCursor;
+    CREW_CURSORS = "crew-cursor/", Hash => crate::replica::watch::passed::CrewCursor, Derived;
     /// The commit that holds a move, and the moves below it down to the next entry.
-    HELD_BY = "undo-held/", undo::Place => CommitId;
+    HELD_BY = "undo-held/", undo::Place => CommitId, Derived;
     /// The commit of joins that a save made as it was saved, which is as much a part of it as the move.
-    RESTATED_BY = "undo-restated/", undo::Place => CommitId;
+    RESTATED_BY = "undo-restated/", undo::Place => CommitId, Derived;
     /// A merge can be undone only while it has a record here. Sending its commits removes that.
-    MERGES = "undo-merge/", undo::Place => undo::merges::Merge, Wait;
+    MERGES = "undo-merge/", undo::Place => undo::merges::Merge, Derived, Wait;
 }
 
 /// [`MOVES`] as format 1 laid it out, which only migration reads.

@@ -5,5 +5,5 @@ use crate::bundle::BulkBase;
 
 schema! {
     /// The mainline to write bulk commits against, after a recipient has lacked the usual one.
-    BULK_BASE = "bulk-base", () => BulkBase;
+    BULK_BASE = "bulk-base", () => BulkBase, Derived;
 }

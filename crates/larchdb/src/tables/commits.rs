@@ -15,17 +15,17 @@ pub const COMMITS: HeldCommits = HeldCommits;
 schema! {
     written by Owner;
     /// The commits that have records of their own. Read them through [`COMMITS`].
-    UNPACKED = "commit/", CommitId => HeldCommit, Rescue;
+    UNPACKED = "commit/", CommitId => HeldCommit, Checked(COMMITS_ASIDE), Rescue;
     /// Held commits whose changes are whole trees.
-    BULK = "bulk/", CommitId => ();
+    BULK = "bulk/", CommitId => (), Derived;
     /// Held commits that are bound for mainline and not yet in this replica's.
-    INBOX = "inbox/", CommitId => ();
+    INBOX = "inbox/", CommitId => (), Checked(INBOX_ASIDE);
     /// On a depot: the commits of the inbox that wait for an operator, each with its own hold or the one that it is behind.
-    HOLDS = "under-review/", CommitId => Hold;
+    HOLDS = "under-review/", CommitId => Hold, Derived;
     /// The rejections that have been here, by the member whose work each rejects and then by its id.
-    REJECTIONS = "rejection/", Bytes => CommitId;
+    REJECTIONS = "rejection/", Bytes => CommitId, Derived;
     /// Commits of revoked keys, which stay out of the inbox, with their authors' names. Not all are held.
-    BARRED = "barred/", CommitId => Author;
+    BARRED = "barred/", CommitId => Author, Standing;
     /// Commits that mainline lacks, with the depot that merged or accepted each.
-    ACCEPTED = "accepted/", CommitId => PublicKey;
+    ACCEPTED = "accepted/", CommitId => PublicKey, Derived;
 }

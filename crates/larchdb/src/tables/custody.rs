@@ -8,32 +8,32 @@ use crate::replica::{custody, room, undo};
 
 schema! {
     /// The newest ledger known to be on two depots.
-    MIRRORED = "mirrored", () => KeptLedger, Drop;
+    MIRRORED = "mirrored", () => KeptLedger, Derived, Drop;
     /// The depot's word for that. Larch 0.2 had none, and counted a lone depot as two.
-    MIRRORED_WORD = "two-depots", () => custody::Mirrored;
+    MIRRORED_WORD = "two-depots", () => custody::Mirrored, Derived;
     /// On a depot: what it has in common with each other depot.
-    DEPOTS_AT = "depot-at/", String => custody::InCommon, Drop;
+    DEPOTS_AT = "depot-at/", String => custody::InCommon, Derived, Drop;
     /// On a van: the commits that each replica has last said that depots lack.
-    SOUGHT = "sought/", String => custody::Sought;
+    SOUGHT = "sought/", String => custody::Sought, Derived;
     /// On a van: the commits of its mainline that it has yet to take a second copy of.
-    UNKEPT = "unkept/", CommitId => ();
+    UNKEPT = "unkept/", CommitId => (), Derived;
     /// Those of them that did not fit, with the room for copies that there was.
-    TOO_LARGE = "too-large/", CommitId => u64;
+    TOO_LARGE = "too-large/", CommitId => u64, Derived;
     /// The ledger up to which Larch 0.2 had asked for those. [`UNKEPT`] goes on from there.
-    ASKED_UP_TO = "safekept", () => KeptLedger, Drop;
+    ASKED_UP_TO = "safekept", () => KeptLedger, Derived, Drop;
     /// On a van: where each van stood that has answered its bundles.
-    NEIGHBOURS = "neighbour/", String => crate::bundle::Neighbour;
+    NEIGHBOURS = "neighbour/", String => crate::bundle::Neighbour, Derived;
     /// The second copies that a van has had to drop.
-    GIVEN_UP = "given-up", () => custody::GivenUp;
+    GIVEN_UP = "given-up", () => custody::GivenUp, Derived;
     /// The commits here that have not yet been seen in mainline.
-    UNFILED = "unfiled/", CommitId => ();
+    UNFILED = "unfiled/", CommitId => (), Derived;
     /// How many the others are on a van, and what they take.
-    TALLY = "copies-tally", () => custody::Tally;
+    TALLY = "copies-tally", () => custody::Tally, Derived;
     /// The free bytes that the disk should reach once the copies that were last dropped have been collected.
-    ROOM_DUE = "room-due", () => u64;
+    ROOM_DUE = "room-due", () => u64, Derived;
     /// What each author's commits of the last day have taken of this disk.
-    AUTHORS_DAYS = "authors-day/", String => room::Day;
+    AUTHORS_DAYS = "authors-day/", String => room::Day, Derived;
     /// The last large commit of this van's that a depot could not store, and the last that went into a bundle.
-    REFUSED_TIP = "refused-tip", () => undo::Tip;
-    BUNDLED_TIP = "bundled-tip", () => undo::Tip;
+    REFUSED_TIP = "refused-tip", () => undo::Tip, Derived;
+    BUNDLED_TIP = "bundled-tip", () => undo::Tip, Derived;
 }

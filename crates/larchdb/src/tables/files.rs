@@ -7,15 +7,15 @@ use crate::history::{exports, imports};
 
 schema! {
     /// What each export showed, by its id.
-    EXPORTS = "export/", String => exports::Shown, Wait;
+    EXPORTS = "export/", String => exports::Shown, Standing, Wait;
     /// What imports of exports have brought to each branch, in order.
-    IMPORTS = "import/", imports::Place => imports::Returned, Wait;
+    IMPORTS = "import/", imports::Place => imports::Returned, Derived, Wait;
     /// Word of each branch's imports, for its next commit to carry.
-    NOTICES = "import-notices/", String => imports::Waiting;
+    NOTICES = "import-notices/", String => imports::Waiting, Derived;
     /// What exports showed before their rows had stamps. Nothing reads these, and a collection removes them.
-    BASELINES = "baseline/", () => (), Wait;
+    BASELINES = "baseline/", () => (), Derived, Wait;
     /// The layouts of imported files.
-    LAYOUTS = "layout/", u64 => layouts::Kept;
+    LAYOUTS = "layout/", u64 => layouts::Kept, Standing;
     /// The check-ins that each branch has saved lately.
-    CHECKINS = "checkins/", String => Tokens;
+    CHECKINS = "checkins/", String => Tokens, Derived;
 }

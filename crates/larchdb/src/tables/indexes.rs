@@ -5,7 +5,7 @@ use crate::replica::indexes::{Built, Wanted};
 
 schema! {
     /// The indexes that have been asked for, by what they are of.
-    INDEXES_WANTED = "search-wanted/", String => Wanted;
+    INDEXES_WANTED = "search-wanted/", String => Wanted, Standing;
     /// Their entries.
-    INDEXES_BUILT = "search-built/", String => Built, Drop;
+    INDEXES_BUILT = "search-built/", String => Built, Derived, Drop;
 }

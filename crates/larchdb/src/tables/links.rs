@@ -6,23 +6,23 @@ use crate::replica::{KnownDepots, LinkSettings, Tickets, Underway};
 
 schema! {
     /// What an operator has said about the links.
-    LINKS = "links", () => LinkSettings;
+    LINKS = "links", () => LinkSettings, Standing;
     /// Where depots take connections.
-    KNOWN_DEPOTS = "known-depots", () => KnownDepots;
+    KNOWN_DEPOTS = "known-depots", () => KnownDepots, Standing;
     /// What the links last knew of work on its way.
-    UNDERWAY = "underway", () => Underway;
+    UNDERWAY = "underway", () => Underway, Derived;
     /// The waits that have begun and ended.
-    TICKETS = "waits", () => Tickets;
+    TICKETS = "waits", () => Tickets, Derived;
     /// How each member stood when it was last linked.
-    SIGHTINGS = "sighting/", String => sightings::Sighting;
+    SIGHTINGS = "sighting/", String => sightings::Sighting, Derived;
     /// Changes with every write of those, so that a server reads them again only after another process has written.
-    SIGHTINGS_EDITION = "sightings-edition", () => larch_tree::Hash;
+    SIGHTINGS_EDITION = "sightings-edition", () => larch_tree::Hash, Derived;
     /// On a depot: what each member last offered, so that a cut upload is remembered.
-    OFFERED = "last-offers/", String => sightings::Offered;
+    OFFERED = "last-offers/", String => sightings::Offered, Derived;
     /// On a depot: each van's last bundle, which may show that those offers are gone.
-    BUNDLED = "last-bundle/", String => sightings::Bundled;
+    BUNDLED = "last-bundle/", String => sightings::Bundled, Derived;
     /// On a depot: when it last applied a bundle of each van's.
-    BUNDLE_TIMES = "last-bundle-time/", String => sightings::BundleTime;
+    BUNDLE_TIMES = "last-bundle-time/", String => sightings::BundleTime, Derived;
     /// The version of Larch that each member ran when it was last linked.
-    VERSIONS = "last-version/", String => sightings::LarchVersion;
+    VERSIONS = "last-version/", String => sightings::LarchVersion, Derived;
 }

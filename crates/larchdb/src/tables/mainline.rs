@@ -9,54 +9,54 @@ use crate::replica::{arrivals, old_places, overnight, totals};
 
 schema! {
     /// The replica's current mainline.
-    MAINLINE = "mainline", () => Retained, Fetch;
+    MAINLINE = "mainline", () => Retained, Checked(MAINLINE_ASIDE), Fetch;
     /// Recent mainlines, the current one included.
-    RETAINED = "retained/", MainlineId => Retained, SetAside;
+    RETAINED = "retained/", MainlineId => Retained, Derived, SetAside;
     /// The number of the last mainline that was retained.
-    LAST_NUMBER = "last-mainline", () => u64;
+    LAST_NUMBER = "last-mainline", () => u64, Derived;
     /// On a depot: the mainline that followed each one.
-    NEXT = "next/", MainlineId => MainlineId;
+    NEXT = "next/", MainlineId => MainlineId, Derived;
     /// Mainlines that are kept because the next one lost much, and when each was replaced.
-    BEFORE_LOSS = "before-loss/", MainlineId => u64;
+    BEFORE_LOSS = "before-loss/", MainlineId => u64, Derived;
     /// What mainline has gained since the last night began.
-    OVERNIGHT = "overnight", () => overnight::Overnight;
+    OVERNIGHT = "overnight", () => overnight::Overnight, Derived;
     /// Counted from 1, in the order that the mainlines became current here.
-    ARRIVALS = "arrival/", u64 => arrivals::Arrival;
+    ARRIVALS = "arrival/", u64 => arrivals::Arrival, Derived;
     /// The last arrival of each second, under the complement of that time so that the latest comes first.
-    DATES = "date/", u64 => u64;
+    DATES = "date/", u64 => u64, Derived;
     /// The number of the first arrival that was filed there.
-    FIRST_DATED = "first-dated", () => u64;
+    FIRST_DATED = "first-dated", () => u64, Derived;
     /// The root of each arrival's ledger, under the complement of its number.
-    ARRIVAL_LEDGERS = "arrival-ledger/", u64 => Hash;
+    ARRIVAL_LEDGERS = "arrival-ledger/", u64 => Hash, Derived;
     /// The order in which mainline took its commits here.
-    ORDER = "commit-order", () => arrivals::Order, SetAside;
+    ORDER = "commit-order", () => arrivals::Order, Derived, SetAside;
     /// On a depot: each member's work so far, under the complement of how many commits that order had.
-    TOTALS = "totals/", u64 => totals::Totals, Drop;
+    TOTALS = "totals/", u64 => totals::Totals, Derived, Drop;
     /// On a van: how far it will next forget that order.
-    NEXT_FORGOTTEN = "next-forgotten", () => old_places::Milestone, Drop;
+    NEXT_FORGOTTEN = "next-forgotten", () => old_places::Milestone, Derived, Drop;
     /// No commit that has lost its place there came later than this.
-    UNDATED_UNTIL = "undated-until", () => u64;
+    UNDATED_UNTIL = "undated-until", () => u64, Derived;
     /// Ledgers by root. They outlive their mainlines, because late commits name them.
-    LEDGERS = "ledger/", Hash => KeptLedger, Drop;
+    LEDGERS = "ledger/", Hash => KeptLedger, Derived, Drop;
     /// A depot's index of who wrote each key, under the complement of the mainline's number so
     /// that the newest comes first.
-    RUNS = "run/", u64 => Run, Drop;
+    RUNS = "run/", u64 => Run, Derived, Drop;
     /// The same for the commits that Larch 0.2 cloned a depot with, under the first of each run.
-    CLONED_RUNS = "cloned-run/", CommitId => Run, Drop;
+    CLONED_RUNS = "cloned-run/", CommitId => Run, Derived, Drop;
     /// The index of older commits, under the root of the ledger that each tier starts from.
-    TIERS = "tier/", Hash => Tier, Drop;
+    TIERS = "tier/", Hash => Tier, Derived, Drop;
     /// Tiers that are being made from several.
-    TIER_MERGES = "tier-merge/", Hash => TierMerge, Drop;
+    TIER_MERGES = "tier-merge/", Hash => TierMerge, Derived, Drop;
     /// What each write added to a wide conflict. A record that is missing costs only time.
-    SLIM_JOINS = "slim-joins", () => SlimJoins, Drop;
+    SLIM_JOINS = "slim-joins", () => SlimJoins, Derived, Drop;
     /// On a depot: each commit that another gives a word on, with that other.
-    DOUBTERS = "doubter/", Pair => ();
+    DOUBTERS = "doubter/", Pair => (), Derived;
     /// The same pairs the other way round.
-    SUSPECTS = "suspect/", Pair => ();
+    SUSPECTS = "suspect/", Pair => (), Derived;
     /// The commits that share a stint, under a name for it.
-    TWINS = "twins/", (Hash, CommitId) => ();
+    TWINS = "twins/", (Hash, CommitId) => (), Derived;
     /// The same, by commit.
-    TWIN_NAMES = "twin-name/", CommitId => Hash;
+    TWIN_NAMES = "twin-name/", CommitId => Hash, Derived;
     /// The ledger for which those four are complete. A record that is stale or missing costs only time.
-    FORKS_INDEXED = "forks-indexed", () => ForksIndexed;
+    FORKS_INDEXED = "forks-indexed", () => ForksIndexed, Derived;
 }

@@ -11,27 +11,27 @@ use crate::replica::members::{invitations, keepsake, membership, recovery, revoc
 
 schema! {
     /// Numbered in the order that this replica learned them.
-    FACTS = "fact/", u64 => Fact;
+    FACTS = "fact/", u64 => Fact, Checked(FACTS_ASIDE);
     /// By the hash of their secret.
-    INVITATIONS = "invitation/", Hash => invitations::Invited;
+    INVITATIONS = "invitation/", Hash => invitations::Invited, Grant;
     /// A revoked replica is refused before it is told any facts, so it has only a peer's word for it.
-    TURNED_AWAY = "turned-away", () => membership::TurnedAway;
+    TURNED_AWAY = "turned-away", () => membership::TurnedAway, Derived;
     /// When a depot found that it had been restored.
-    RESTORED = "roster-restored", () => u64;
+    RESTORED = "roster-restored", () => u64, Derived;
     /// When any replica last found that. Meeting another depot does not remove it.
-    WENT_BACK = "went-back", () => u64;
+    WENT_BACK = "went-back", () => u64, Derived;
     /// What each lately restored depot gave this replica to show it again, by its key.
-    KEEPSAKES = "keepsake/", String => keepsake::Keepsake;
+    KEEPSAKES = "keepsake/", String => keepsake::Keepsake, Derived;
     /// Where a depot keeps its revocations outside its directory. Earlier builds keep none.
-    REVOCATION_RECORD = "revocation-record", () => revocation_record::KeptRecord;
+    REVOCATION_RECORD = "revocation-record", () => revocation_record::KeptRecord, Derived;
     /// What the depot makes of the rulings in that record.
-    RECORDED_RULINGS = "recorded-rulings", () => revocation_record::RecordedRulings;
+    RECORDED_RULINGS = "recorded-rulings", () => revocation_record::RecordedRulings, Derived;
     /// On a depot that cannot rely on that record, until an operator confirms its members.
-    HOLD = "hold", () => ();
+    HOLD = "hold", () => (), Derived;
     /// The facts by which revoked depots struck back, and which this replica was ignoring under Larch 0.1.
-    VOID_ANSWERS = "void-answers", () => BTreeSet<FactId>;
+    VOID_ANSWERS = "void-answers", () => BTreeSet<FactId>, Derived;
     /// The fleet's recovery key. Absent until a replica of format 1 first learns a fact.
-    RECOVERY = "recovery", () => recovery::Recovery;
+    RECOVERY = "recovery", () => recovery::Recovery, Standing;
     /// Where this replica wrote that key's secret, so that it can say while the file is still there.
-    KEY_FILE = "key-file", () => PathBuf;
+    KEY_FILE = "key-file", () => PathBuf, Standing;
 }

@@ -9,29 +9,29 @@ use crate::replica::{Policy, PolicyWord, Settings, copies};
 
 schema! {
     /// Written last by `init` and `clone`, so a replica without it answers no reads.
-    IDENTITY = "identity", () => Identity;
+    IDENTITY = "identity", () => Identity, Checked(IDENTITY_ASIDE);
     /// How many steps of migration have run. Format 1 has no such record.
-    STEPS_DONE = "migrated", () => u64;
+    STEPS_DONE = "migrated", () => u64, Derived;
     /// What tells the replica from a copy of it. One of format 1 has none until it is first written.
-    LIFE = "life", () => copies::Life;
+    LIFE = "life", () => copies::Life, Derived;
     /// In a backup, until it has been verified. It does not open meanwhile.
-    UNFINISHED_BACKUP = "unfinished-backup", () => ();
+    UNFINISHED_BACKUP = "unfinished-backup", () => (), Derived;
     /// How long this replica keeps old versions and changes.
-    SETTINGS = "settings", () => Settings;
+    SETTINGS = "settings", () => Settings, Standing;
     /// The settings that depots make for the whole fleet.
-    POLICY = "policy", () => Policy;
+    POLICY = "policy", () => Policy, Standing;
     /// On a van: a depot's word for those.
-    POLICY_WORD = "word-for-policy", () => PolicyWord;
+    POLICY_WORD = "word-for-policy", () => PolicyWord, Standing;
     /// The key of a clone that is under way.
-    JOINING = "joining", () => joining::Joining;
+    JOINING = "joining", () => joining::Joining, Derived;
     /// A mainline of this fleet for a clone to start from.
-    SEED = "seed", () => joining::Seed, Drop;
+    SEED = "seed", () => joining::Seed, Derived, Drop;
     /// A depot's word for that mainline.
-    SEED_STEP = "vouched-seed", () => step::Step;
+    SEED_STEP = "vouched-seed", () => step::Step, Derived;
     /// Contents that no depot vouches for. They only save a clone fetching the keys that mainline has too.
-    LIKENESS = "likeness", () => joining::Likeness, Drop;
+    LIKENESS = "likeness", () => joining::Likeness, Derived, Drop;
     /// A digest of the invitation that a finished clone used.
-    JOINED_WITH = "joined-with", () => Hash;
+    JOINED_WITH = "joined-with", () => Hash, Derived;
     /// The key that is replacing this replica's.
-    NEXT_KEY = "rekeying", () => joining::NextKey;
+    NEXT_KEY = "rekeying", () => joining::NextKey, Standing;
 }

@@ -93,6 +93,10 @@ impl<K: Key, V: Stored, Owner> Table<K, V, Owner> {
         Table(prefix, PhantomData)
     }
 
+    pub(super) const fn prefix(&self) -> &'static str {
+        self.0
+    }
+
     pub fn name(&self, key: &K) -> Vec<u8> {
         [self.0.as_bytes(), &key.to_name()].concat()
     }

@@ -8,69 +8,40 @@ pub(in crate::replica) mod identity;
 mod mainline;
 
 use itertools::Itertools;
-use larch_store::{Batch, Later, Record, SET_ASIDE};
+use larch_store::{Batch, Later};
 
 use super::unless_damaged;
 use crate::replica::commit_if_any;
-use crate::tables::{
-    BARRED, BRANCHES, COMMITS_ASIDE, EXPORTS, FACTS, FACTS_ASIDE, HEAD, HEAD_STEP_ASIDE, HEADS_ASIDE,
-    IDENTITY, IDENTITY_ASIDE, INBOX, INBOX_ASIDE, Key, LINKS, LOST, MAINLINE, MAINLINE_ASIDE, POLICY,
-    RECOVERY, REPLACED, SETTINGS, Stored, TAGS, TAGS_ASIDE, Table, UNSURE,
-};
+use crate::tables::{FACTS_ASIDE, IDENTITY, IDENTITY_ASIDE, PURGES_ASIDE, TAGS_ASIDE, name_after_salvage};
 use crate::{Replica, Result};
 
 /// Adds to `batch` the `later` records that nothing could make again.
 pub fn keep_later(later: Later, batch: &mut Batch) {
-    for (name, record) in later.into_iter().filter_map(|(name, record)| Some((name, record?))) {
-        keep(&name, record, batch);
-    }
-}
-
-fn keep(name: &[u8], record: Record, batch: &mut Batch) {
-    fn moved<K: Key, V: Stored, O>(name: &[u8], from: Table<K, V, O>, to: Table<K, V>) -> Option<Vec<u8>> {
-        from.key_in(name).map(|key| to.name(&key))
-    }
-    fn kept<K: Key, V: Stored, O>(name: &[u8], table: Table<K, V, O>) -> Option<Vec<u8>> {
-        table.key_in(name).map(|_| name.into())
-    }
-    let places = [
-        moved(name, BRANCHES, HEADS_ASIDE),
-        moved(name, TAGS, TAGS_ASIDE),
-        moved(name, crate::tables::UNPACKED, COMMITS_ASIDE),
-        moved(name, INBOX, INBOX_ASIDE),
-        moved(name, MAINLINE, MAINLINE_ASIDE),
-        moved(name, HEAD, HEAD_STEP_ASIDE),
-        moved(name, FACTS, FACTS_ASIDE),
-        moved(name, IDENTITY, IDENTITY_ASIDE),
-        // These rest on no other record.
-        kept(name, SETTINGS),
-        kept(name, POLICY),
-        kept(name, crate::tables::REVIEW_POLICY),
-        kept(name, crate::tables::APPROVED),
-        kept(name, LINKS),
-        kept(name, RECOVERY),
-        kept(name, BARRED),
-        kept(name, LOST),
-        kept(name, UNSURE),
-        kept(name, REPLACED),
-        kept(name, EXPORTS),
-        name.starts_with(SET_ASIDE.as_bytes()).then(|| name.into()),
-    ];
-    if let Some(place) = places.into_iter().flatten().next() {
-        batch.set(place, record);
-    }
+    let kept = later.into_iter().filter_map(|(name, record)| name_after_salvage(&name).zip(record));
+    kept.for_each(|(name, record)| batch.set(name, record));
 }
 
 impl Replica {
     /// Each part needs those before it.
     pub(super) fn take_back_later(&self) -> Result<()> {
         self.take_back_members()?;
+        self.take_back_purges()?;
         unless_damaged(self.take_back_mainline())?;
         self.take_back_commits()?;
         for name in TAGS_ASIDE.keys(&self.session()?)? {
             unless_damaged(self.take_back_tag(&name))?;
         }
         self.take_back_heads()
+    }
+
+    fn take_back_purges(&self) -> Result<()> {
+        let (session, mut batch) = (self.session()?, Batch::default());
+        for item in PURGES_ASIDE.all(&session) {
+            let (id, purge) = item?;
+            self.attachments().hear_purges(vec![purge])?;
+            PURGES_ASIDE.remove(&mut batch, &id);
+        }
+        commit_if_any(&session, batch)
     }
 
     /// Admissions and revocations, and this replica's own new key. They are checked as a peer's would be.
