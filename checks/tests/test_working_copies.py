@@ -7,13 +7,15 @@ import itertools
 import json
 import os
 import subprocess
+import urllib.error
 import urllib.request
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
 import geopandas
+import larchdb
 import pytest
 import shapely
 
@@ -46,6 +48,7 @@ class Fleet:
     folder: Path
     address: str = ""
     url: str = ""
+    notes: list[str] = field(default_factory=list)
 
     @property
     def file(self) -> Path:
@@ -68,6 +71,7 @@ class Fleet:
         request = urllib.request.Request(f"{self.url}/v1/{path}", body, {"Authorization": f"Bearer {token}"})
         with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request) as reply:
             self.file.write_bytes(reply.read())
+            self.notes = json.loads(reply.headers.get("Larch-Notes", "[]"))
             return dict(json.loads(reply.headers.get("Larch-Counts", "{}")))
 
     def checkin(self, replica: str = "van-1") -> list[int]:
@@ -259,3 +263,42 @@ def test_two_splits_of_a_parcel_conflict_and_one_is_left(fleet: Fleet) -> None:
     assert fleet.larch("van-1", "conflicts") == fleet.larch("van-1", "verify")[0]["leftovers"] == []
     fleet.larch("van-1", "put", parent, before[parent])
     assert fleet.larch("van-1", "verify")[0]["leftovers"] == [parent]
+
+
+def test_a_killed_checkins_save_is_found_while_an_idle_program_has_the_replica(fleet: Fleet) -> None:
+    fleet.larch("van-1", "checkout", fleet.file, "--prefix", DISTRICT)
+    before = fleet.values("van-1")
+    with larchdb.open(fleet.folder / "van-1") as idle:
+        assert len(idle.branch()) == len(before)
+        sql(fleet.file, "UPDATE work SET MAP = MAP || '?' WHERE fid = 2")
+        kill = ["strace", "-fo", "/dev/null", "-e", "inject=fdatasync:signal=KILL:when=1"]
+        checkin = [str(fleet.program), "checkin", str(fleet.file)]
+        assert subprocess.run([*kill, *checkin], cwd=fleet.folder / "van-1", timeout=600).returncode
+        sql(fleet.file, "UPDATE work SET MAP = rtrim(MAP, '?') WHERE fid = 2")
+        fleet.checkin()
+    assert fleet.values("van-1") == before
+
+
+def test_no_output_replaces_a_working_copy_or_inherits_a_journal(fleet: Fleet) -> None:
+    fleet.larch("van-1", "checkout", fleet.file, "--prefix", DISTRICT)
+    before, other = fleet.file.read_bytes(), fleet.folder / "other.gpkg"
+    other.with_name("other.gpkg-wal").write_text("left by an editor that was killed")
+    for file in (fleet.file, other):
+        for command in (["export", "-o"], ["bundle", "create"]):
+            with pytest.raises(AssertionError, match="may hold edits"):
+                fleet.larch("van-1", *command, file)
+        with larchdb.open(fleet.folder / "van-1") as van, pytest.raises(larchdb.InvalidError):
+            van.export(file)
+    assert fleet.file.read_bytes() == before and not other.exists()
+
+
+def test_http_refuses_a_file_without_its_wal_and_passes_on_notes(fleet: Fleet) -> None:
+    fleet.fetch(f"checkout?prefix={DISTRICT}&name=work.gpkg")
+    sql(fleet.file, "PRAGMA journal_mode = WAL")
+    with pytest.raises(urllib.error.HTTPError) as refusal:
+        fleet.fetch("checkin", fleet.file.read_bytes())
+    assert b"WAL mode" in refusal.value.read()
+    sql(fleet.file, "PRAGMA journal_mode = DELETE")
+    run("ogr2ogr", "-update", "-nln", "caf\u00e9s", fleet.file, fleet.folder / "parcels.geojsonl")
+    fleet.fetch("checkin", fleet.file.read_bytes())
+    assert fleet.notes == ['the layer "caf\u00e9s" is not checked in; only "work" is']

@@ -201,6 +201,7 @@ class Replica:
         target = Path(path).resolve()
         if target.exists() and not target.is_file():
             raise InvalidError(f"{path} is not an ordinary file")
+        self._replica.check_may_be_replaced(str(target))
         with tempfile.TemporaryDirectory(prefix="larch-export-", dir=target.parent) as folder:
             partial, keys = Path(folder, target.name), ((prefix, start, stop), bbox)
             report = self._replica.export(self._name(revision), str(partial), Path(path).name, format, keys)
@@ -208,6 +209,7 @@ class Replica:
                 os.fsync(file)
             if target.exists():
                 shutil.copymode(target, partial)
+            self._replica.check_may_be_replaced(str(target))
             partial.replace(target)
         return Exported(*report)
 

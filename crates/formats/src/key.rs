@@ -61,8 +61,21 @@ impl KeyPattern {
         let made = self.fields().map(text).collect::<Option<Vec<_>>>().and_then(|texts| self.fill(texts));
         match made {
             Some(made) => id_of(&made) == id_of(&String::from_utf8_lossy(key)),
-            None => key.starts_with(self.parts[0].0.as_bytes()) && key.ends_with(self.ending.as_bytes()),
+            None => self.can_make(key),
         }
+    }
+
+    /// Whether `key` has the pattern's own text, in order.
+    pub fn can_make(&self, key: &[u8]) -> bool {
+        let inner = key
+            .strip_prefix(self.parts[0].0.as_bytes())
+            .and_then(|it| it.strip_suffix(self.ending.as_bytes()));
+        let rest = inner.and_then(|inner| {
+            self.parts[1..].iter().try_fold(inner, |rest, (text, _)| {
+                Some(&rest[memchr::memmem::find(rest, text.as_bytes())? + text.len()..])
+            })
+        });
+        rest.is_some()
     }
 
     /// The key of a row. A stamp can prove that the spaces around an id belong to it.

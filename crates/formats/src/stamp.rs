@@ -37,6 +37,17 @@ pub struct ExportId {
 }
 
 impl ExportId {
+    /// The `turn` that marks an export of only the records in a box. Any release can read a stamp that has it.
+    pub fn turn_of_a_box(&self) -> [u8; 2] {
+        let [first, second] = short_hash(&self.view);
+        [first | 1, second]
+    }
+
+    /// Whether it showed only the records in a box.
+    pub fn is_of_a_box(&self) -> bool {
+        self.turn == self.turn_of_a_box()
+    }
+
     /// The id that is displayed so.
     pub fn parse(text: &str) -> Option<ExportId> {
         Some(Stamp::parse(&[text.as_bytes(), &[DIGITS[0]; 16]].concat())?.export)

@@ -120,7 +120,8 @@ pub fn means(cell: ValueRef, json: &str) -> bool {
             Kind::Empty => false,
             Kind::Text => text_of(json).unwrap_or(json.into()) == text,
             Kind::Truth => text.eq_ignore_ascii_case(json),
-            Kind::Integer | Kind::Real => text.parse().is_ok_and(is_number),
+            // Programs drop leading zeros, and never add them.
+            Kind::Integer | Kind::Real => is_json(text) && text.parse().is_ok_and(is_number),
             Kind::Json => {
                 text == json
                     || (is_json(text) && canonical(text).is_some_and(|it| Some(it) == canonical(json)))

@@ -4,14 +4,17 @@ use std::path::Path;
 
 use itertools::Itertools;
 use larch_geometry::{self as geometry, Blob};
+use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
 use rusqlite::config::DbConfig;
 use rusqlite::functions::{Context, FunctionFlags};
 use rusqlite::types::Value;
-use rusqlite::{Connection, OpenFlags, params, params_from_iter};
+use rusqlite::{Connection, ErrorCode, OpenFlags, params, params_from_iter};
 
 use crate::columns::Kind;
+use crate::error::refusal;
+use crate::read::Table;
 use crate::schema::{Row, Schema, UNDEFINED, WGS_84};
-use crate::{Bounds, Result, rtree};
+use crate::{Bounds, Result, guard, rtree};
 
 /// The columns that Larch adds after those of the fields.
 pub type OwnColumns = [(&'static str, Kind)];
@@ -28,13 +31,33 @@ pub fn name_for(file_name: Option<&str>) -> String {
     if is_reserved || stem.contains('\0') { "features".into() } else { stem.into() }
 }
 
-pub fn open(path: &Path) -> Result<Connection> {
+fn connect(path: &Path) -> Result<Connection> {
+    guard::check_may_be_opened(path)?;
     // SQLite would take some relative names for URIs.
-    let path = Path::new(".").join(path);
-    let file = Connection::open_with_flags(
-        path,
-        OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX,
-    )?;
+    let (path, flags) = (Path::new(".").join(path), OpenFlags::SQLITE_OPEN_NO_MUTEX);
+    let file = Connection::open_with_flags(&path, flags | OpenFlags::SQLITE_OPEN_READ_WRITE)?;
+    let failure =
+        file.pragma_query(None, "schema_version", |_| Ok(())).err().and_then(|it| it.sqlite_error_code());
+    if !matches!(failure, Some(ErrorCode::CannotOpen | ErrorCode::ReadOnly)) {
+        return Ok(file);
+    }
+    // Even to read a file in WAL mode, SQLite makes others beside it, unless it is told that nothing can change.
+    if let Some(journal) = guard::journals(&path).next() {
+        return Err(refusal(format!(
+            "the GeoPackage's folder is read-only, and {} may hold edits; copy both files elsewhere",
+            journal.display()
+        )));
+    }
+    let uri =
+        format!("file:{}?immutable=1", percent_encode(path.as_os_str().as_encoded_bytes(), NON_ALPHANUMERIC));
+    Ok(Connection::open_with_flags(
+        uri,
+        flags | OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_URI,
+    )?)
+}
+
+pub fn open(path: &Path) -> Result<Connection> {
+    let file = connect(path)?;
     file.execute_batch("PRAGMA foreign_keys = OFF")?;
     // A view in the place of a table could take for ever to read.
     file.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_VIEW, false)?;
@@ -101,6 +124,10 @@ pub fn remove(file: &Connection, name: &str) -> Result<()> {
     Ok(())
 }
 
+fn columns_of<'a>(schema: &'a Schema, own: &'a OwnColumns) -> impl Iterator<Item = (&'a str, Kind)> {
+    schema.columns.iter().map(|it| (&it.name[..], it.kind)).chain(own.iter().copied())
+}
+
 /// Adds rows to a layer.
 pub struct Writer {
     name: String,
@@ -115,12 +142,26 @@ pub struct Writer {
 impl Writer {
     pub fn of_existing(name: &str, schema: &Schema, own: &OwnColumns) -> Writer {
         let cells = ", ?".repeat(schema.columns.len() + own.len());
-        let insert = format!("INSERT INTO {} VALUES (?, ?{cells})", quote(name));
+        let columns = columns_of(schema, own).map(|(name, _)| format!(", {}", quote(name))).join("");
+        let insert = format!("INSERT INTO {} (fid, geom{columns}) VALUES (?, ?{cells})", quote(name));
         Writer { name: name.into(), insert, extent: None, numbers: 0, unindexed: None }
     }
 
     pub fn create(file: &Connection, name: &str, schema: &Schema, own: &OwnColumns) -> Result<Writer> {
-        let columns = schema.columns.iter().map(|it| (&it.name[..], it.kind)).chain(own.iter().copied());
+        Writer::in_place_of(None, file, name, schema, own)
+    }
+
+    /// The columns of the `earlier` table keep their places, since a program that has it open writes cells by place.
+    pub fn in_place_of(
+        earlier: Option<&Table>,
+        file: &Connection,
+        name: &str,
+        schema: &Schema,
+        own: &OwnColumns,
+    ) -> Result<Writer> {
+        earlier.map_or(Ok(()), |table| remove(file, &table.name))?;
+        let place = |name| earlier.and_then(|table| table.position(name)).unwrap_or(usize::MAX);
+        let columns = columns_of(schema, own).sorted_by_key(|(name, _)| place(name));
         let columns = columns.map(|(name, kind)| format!(", {} {}", quote(name), kind.sql())).join("");
         let (kind, srs) = (geometry::TYPES[schema.geometry.unwrap_or(0)].to_uppercase(), schema.srs());
         define_system(file, srs)?;

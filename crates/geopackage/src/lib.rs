@@ -4,6 +4,7 @@
 
 mod columns;
 mod error;
+pub mod guard;
 mod layer;
 mod read;
 mod rtree;
@@ -14,5 +15,5 @@ mod write;
 pub use error::{Error, Result};
 pub use larch_geometry::Bounds;
 pub use read::{Features, MAGIC};
-pub use working_copy::{Choice, Conflict, Edit, Edits, Extent, Origin, Side, Token, WorkingCopy};
+pub use working_copy::{Choice, Conflict, Doubt, Edit, Edits, Extent, Origin, Side, Token, WorkingCopy};
 pub use write::export;

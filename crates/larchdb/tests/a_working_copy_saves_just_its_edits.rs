@@ -44,7 +44,7 @@ impl Work {
         file.prepare(query).unwrap().query_map([], |row| row.get(0)).unwrap().try_collect().unwrap()
     }
 
-    fn try_checkin(&self, options: CheckinOptions) -> larchdb::Result<CheckedIn> {
+    pub fn try_checkin(&self, options: CheckinOptions) -> larchdb::Result<CheckedIn> {
         files::checkin(&self.branch, &self.path, options, || Ok(()))
     }
 
@@ -61,7 +61,7 @@ impl Work {
     }
 }
 
-fn counts(done: &CheckedIn) -> [u64; 4] {
+pub fn counts(done: &CheckedIn) -> [u64; 4] {
     [done.added, done.changed, done.deleted, done.refreshed]
 }
 
@@ -71,14 +71,14 @@ pub fn lot(key: &str, owner: &str, usage: &str) -> String {
     )
 }
 
-fn depot_with(values: impl IntoIterator<Item = (String, String)>) -> (tempfile::TempDir, Replica) {
+pub fn depot_with(values: impl IntoIterator<Item = (String, String)>) -> (tempfile::TempDir, Replica) {
     let dir = tempfile::tempdir().unwrap();
     let depot = Replica::init(dir.path().join("depot"), "depot-1").unwrap();
     home(&depot).save(values.into_iter().map(|(key, value)| Edit::put(key, value))).unwrap();
     (dir, depot)
 }
 
-fn six_lots() -> (tempfile::TempDir, Work) {
+pub fn six_lots() -> (tempfile::TempDir, Work) {
     let (dir, depot) =
         depot_with(["a", "b", "c", "d", "e", "f"].map(|key| (key.into(), lot(key, "Ines", "wood"))));
     (dir, Work::of(&depot, &Extent::default()))
@@ -299,15 +299,15 @@ fn the_packed_index_finds_what_a_scan_does() {
 }
 
 /// Each lot's owner and use.
-type Lots = BTreeMap<String, [String; 2]>;
+pub type Lots = BTreeMap<String, [String; 2]>;
 
-fn lots_in(work: &Work) -> Lots {
+pub fn lots_in(work: &Work) -> Lots {
     let rows = work.texts("SELECT lot || ' ' || owner || ' ' || use FROM work");
     let rows = rows.iter().map(|row| row.split(' ').map(String::from).collect_tuple().unwrap());
     rows.map(|(key, owner, usage)| (key, [owner, usage])).collect()
 }
 
-fn cells(value: &[u8]) -> [String; 2] {
+pub fn cells(value: &[u8]) -> [String; 2] {
     let feature: serde_json::Value = serde_json::from_slice(value).unwrap();
     ["owner", "use"].map(|name| feature["properties"][name].as_str().unwrap().into())
 }

@@ -169,6 +169,7 @@ impl Branch {
         interruptibly(py, move |abandoned| {
             let named =
                 |error: io::Error| io::Error::new(error.kind(), format!("{}: {error}", path.display()));
+            files::check_may_be_opened(&path)?;
             let read = files::read_at(
                 Some(&path),
                 Abandonable(File::open(&path).map_err(named)?, abandoned),

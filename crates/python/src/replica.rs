@@ -192,6 +192,10 @@ impl Replica {
         Stream::new(self.read(py, |replica| replica.show(commit))?, |view| Ok(Box::new(view.marks(keys.0)?)))
     }
 
+    fn check_may_be_replaced(&self, py: Python, path: PathBuf) -> Result<()> {
+        self.run(py, move |_| larchdb::files::check_may_be_replaced(&path))
+    }
+
     /// Writes the file at `path`, which will be called `name`.
     fn export(
         &self,

@@ -8,6 +8,7 @@ mod change;
 mod ids;
 mod lay;
 mod merge;
+mod place;
 mod receipt;
 mod restore;
 mod shape;
@@ -21,6 +22,7 @@ use bytes::Bytes;
 
 pub use ids::{is_respellable_id, lookalike_keys, respelt_from};
 pub use merge::{Merged, merge};
+pub use place::Place;
 pub use receipt::{Edits, Receipt, Sifted};
 pub use shape::Shape;
 pub use whole::WholeValues;

@@ -102,6 +102,8 @@ pub struct Import {
     pub strays: BTreeSet<EntryDigest>,
     /// The entries that it could have had. Only Larch's own rows can hold anything.
     pub capacity: Capacity,
+    /// How its keys were made, if they were made from fields. It could have had no others.
+    pub key: Option<KeyPattern>,
     /// Whether it marks some values as provisional, as an export does.
     pub has_marks: bool,
     /// Whether some id has accents or line ends, which can be coded in several ways.
@@ -310,7 +312,7 @@ impl Intake {
             None => Capacity::Anything,
         };
         let whole_values = (key.is_none() && !options.as_text).then_some(WholeValues { is_table });
-        let overlay = key.filter(|_| !options.as_text).map(|key| Overlay {
+        let overlay = key.clone().filter(|_| !options.as_text).map(|key| Overlay {
             key,
             unit,
             has_broken_geometry: self.has_broken_geometry,
@@ -329,6 +331,7 @@ impl Intake {
             exports,
             strays: self.strays,
             capacity,
+            key,
             has_marks,
             has_lookalike_ids,
             rows,

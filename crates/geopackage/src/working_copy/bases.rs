@@ -2,6 +2,8 @@
 //!
 //! A refresh keeps those that it replaces. A script may still hold the old rows, and write them back with more edits.
 
+use std::ops::RangeInclusive;
+
 use bytes::Bytes;
 use rusqlite::{Connection, Params, params};
 
@@ -13,6 +15,8 @@ pub struct Base {
     pub key: String,
     /// The number of its row, when that was last written.
     pub fid: Option<i64>,
+    /// The first generation that showed it.
+    pub since: i64,
     /// The first generation that no longer showed it.
     pub until: Option<i64>,
     /// There is none for a new row that is not saved yet, or once the row's deletion is.
@@ -23,6 +27,15 @@ impl Base {
     pub fn bytes(&self) -> usize {
         self.value.as_ref().map_or(0, Bytes::len)
     }
+}
+
+/// What a base was until a check-in saved an edit of it.
+pub struct Earlier {
+    /// That of the file at that check-in.
+    pub generation: i64,
+    /// If not, a program had written the whole layer.
+    pub was_edited_in_place: bool,
+    pub value: Option<Bytes>,
 }
 
 #[derive(Clone, Copy)]
@@ -38,14 +51,21 @@ impl Bases<'_> {
 
     pub fn add(
         self,
+        least_id: i64,
         key: &str,
         value: Option<&[u8]>,
         fid: Option<i64>,
         (since, until): (i64, Option<i64>),
     ) -> Result<i64> {
-        let mut insert =
-            self.0.prepare_cached("INSERT INTO gpkg_larch_bases VALUES (NULL, ?, ?, ?, ?, ?)")?;
-        Ok(insert.insert(params![key, fid, since, until, value])?)
+        let mut insert = self.0.prepare_cached("INSERT INTO gpkg_larch_bases VALUES (?, ?, ?, ?, ?, ?)")?;
+        Ok(insert.insert(params![
+            least_id.max(self.highest_id()?.saturating_add(1)),
+            key,
+            fid,
+            since,
+            until,
+            value
+        ])?)
     }
 
     /// Lends the bases that meet `condition` to `read`.
@@ -55,11 +75,12 @@ impl Bases<'_> {
         values: impl Params,
         read: impl FnOnce(&mut dyn Iterator<Item = Base>) -> T,
     ) -> Result<T> {
-        let select = format!("SELECT id, key, fid, until, value FROM gpkg_larch_bases WHERE {condition}");
+        let select =
+            format!("SELECT id, key, fid, since, until, value FROM gpkg_larch_bases WHERE {condition}");
         let mut select = self.0.prepare_cached(&select)?;
         let bases = select.query_map(values, |row| {
-            let (id, key, fid, until, value): (_, _, _, _, Option<Vec<u8>>) = row.try_into()?;
-            Ok(Base { id, key, fid, until, value: value.map(Bytes::from) })
+            let (id, key, fid, since, until, value): (_, _, _, _, _, Option<Vec<u8>>) = row.try_into()?;
+            Ok(Base { id, key, fid, since, until, value: value.map(Bytes::from) })
         })?;
         Ok(itertools::process_results(bases, |mut bases| read(&mut bases))?)
     }
@@ -72,9 +93,39 @@ impl Bases<'_> {
         self.select("key = ? AND until ISNULL ORDER BY id DESC", [key], |found| found.next())
     }
 
-    pub fn in_generation(self, key: &str, generation: i64) -> Result<Option<Base>> {
-        let condition = "key = ?1 AND since <= ?2 AND (until ISNULL OR until > ?2) ORDER BY id DESC";
-        self.select(condition, params![key, generation], |found| found.next())
+    /// The first that any of these generations had.
+    pub fn first_in(self, key: &str, generations: RangeInclusive<i64>) -> Result<Option<Base>> {
+        let condition =
+            "key = ?1 AND since <= ?3 AND (until ISNULL OR until > ?2) ORDER BY max(since, ?2), id DESC";
+        self.select(condition, params![key, generations.start(), generations.end()], |found| found.next())
+    }
+
+    /// Whether a current one has that number for its row.
+    pub fn have_fid(self, fid: i64) -> Result<bool> {
+        self.select("fid = ? AND until ISNULL", [fid], |found| found.next().is_some())
+    }
+
+    /// The keys that check-ins have saved in this generation. No refresh has followed, so each was cut short.
+    pub fn saved_in(self, generation: i64) -> Result<Vec<String>> {
+        let condition = "id IN (SELECT base FROM gpkg_larch_earlier WHERE generation = ?)";
+        self.select(condition, [generation], |found| found.map(|base| base.key).collect())
+    }
+
+    /// What a base was before each saved edit of it, oldest first.
+    pub fn earlier(self, id: i64) -> Result<Vec<Earlier>> {
+        let select =
+            "SELECT generation, in_place, value FROM gpkg_larch_earlier WHERE base = ? ORDER BY rowid";
+        let mut select = self.0.prepare_cached(select)?;
+        let all = select.query_and_then([id], |row| {
+            let (generation, was_edited_in_place, value): (_, _, Option<Vec<u8>>) = row.try_into()?;
+            Ok(Earlier { generation, was_edited_in_place, value: value.map(Bytes::from) })
+        })?;
+        all.collect()
+    }
+
+    pub fn highest_id(self) -> Result<i64> {
+        let mut select = self.0.prepare_cached("SELECT ifnull(max(id), 0) FROM gpkg_larch_bases")?;
+        Ok(select.query_row([], |row| row.get(0))?)
     }
 
     /// Lends the current ones, in order of key.
@@ -123,13 +174,19 @@ impl Bases<'_> {
         Ok(())
     }
 
-    pub fn settle_intent(self, was_saved: bool) -> Result<()> {
-        if was_saved {
-            self.0.execute_batch(
-                "UPDATE gpkg_larch_bases SET value = (SELECT value FROM gpkg_larch_intents WHERE base = id)
-                 WHERE id IN (SELECT base FROM gpkg_larch_intents)",
-            )?;
-        }
+    pub fn take_in_intents(self, generation: i64, in_place: bool) -> Result<()> {
+        self.0.execute(
+            "INSERT INTO gpkg_larch_earlier SELECT id, ?, ?, value FROM gpkg_larch_bases
+             WHERE id IN (SELECT base FROM gpkg_larch_intents)",
+            params![generation, in_place],
+        )?;
+        Ok(self.0.execute_batch(
+            "UPDATE gpkg_larch_bases SET value = (SELECT value FROM gpkg_larch_intents WHERE base = id)
+             WHERE id IN (SELECT base FROM gpkg_larch_intents)",
+        )?)
+    }
+
+    pub fn forget_intents(self) -> Result<()> {
         Ok(self.0.execute_batch("DELETE FROM gpkg_larch_intents")?)
     }
 }

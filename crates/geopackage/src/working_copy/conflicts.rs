@@ -1,5 +1,7 @@
 //! The layer of conflicts: a feature for each side, and a column that chooses one.
 
+use std::collections::{HashMap, HashSet};
+
 use bytes::Bytes;
 use itertools::Itertools;
 use larch_formats::feature::{KEY, Record, excerpt};
@@ -9,7 +11,7 @@ use rusqlite::types::Value;
 
 use super::About;
 use super::bases::Bases;
-use super::rows::text_at;
+use super::rows::{Cells, Reader, text_at};
 use crate::Result;
 use crate::columns::Kind;
 use crate::error::refusal;
@@ -20,6 +22,8 @@ use crate::schema::lies_in;
 pub const LAYER: &str = "larch_conflicts";
 const KEEP: &str = "larch_keep";
 const SIDE: &str = "larch_side";
+/// What the row of a deletion shows, or of a value that is no feature.
+const NO_FEATURE: &[u8] = br#"{"geometry":null,"properties":{},"type":"Feature"}"#;
 const OWN: &OwnColumns = &[
     (KEY, Kind::Text),
     ("larch_authors", Kind::Text),
@@ -63,6 +67,7 @@ pub struct Choice {
     /// The key in conflict.
     pub key: String,
     side: String,
+    fid: i64,
 }
 
 impl Choice {
@@ -72,12 +77,13 @@ impl Choice {
     }
 }
 
+fn table_in(file: &Connection) -> Result<Option<Table>> {
+    layer::has_table(file, LAYER)?.then(|| Table::read(file, LAYER)).transpose()
+}
+
 /// Each side that the layer shows, with whether it is marked.
 fn shown(file: &Connection) -> Result<Vec<(Choice, bool)>> {
-    if !layer::has_table(file, LAYER)? {
-        return Ok(Vec::new());
-    }
-    let table = Table::read(file, LAYER)?;
+    let Some(table) = table_in(file)? else { return Ok(Vec::new()) };
     let columns = [KEY, SIDE, KEEP].map(|name| table.position(name));
     let mut select = file.prepare(&table.select("NOTNULL"))?;
     let sides = select.query_and_then([], |row| {
@@ -92,12 +98,53 @@ fn shown(file: &Connection) -> Result<Vec<(Choice, bool)>> {
                 )));
             }
         };
-        Ok((Choice { key, side }, is_marked))
+        Ok((Choice { key, side, fid: row.get(0)? }, is_marked))
     })?;
     sides.collect()
 }
 
-pub(super) fn choices(file: &Connection) -> Result<Vec<Choice>> {
+/// Refuses any edit of the layer but a mark, since the next refresh would wipe it.
+fn check_is_unedited(file: &Connection, about: &About, notes: &mut Vec<String>) -> Result<()> {
+    let mut select = file.prepare("SELECT name, feature FROM gpkg_larch_sides")?;
+    let mut sides: HashMap<String, Option<Vec<u8>>> =
+        select.query_map([], |row| row.try_into())?.try_collect()?;
+    // Larch 0.3.0 kept no record of what the layer showed.
+    let (Some(schema), Some(table)) = (&about.conflicts_schema, table_in(file)?) else { return Ok(()) };
+    let refuse = |what: String| {
+        Err(refusal(format!(
+            "{what} in the layer {LAYER}, where only {KEEP} is checked in. Make that edit in {:?}, and undo or delete it here",
+            about.layer
+        )))
+    };
+    let known = || schema.columns.iter().map(|it| &it.name[..]).chain(OWN.iter().map(|(name, _)| *name));
+    if let Some((name, _)) =
+        table.columns.iter().find(|(name, _)| !known().any(|it| it.eq_ignore_ascii_case(name)))
+    {
+        return refuse(format!("the column {name:?} was added"));
+    }
+    let (reader, mut select) = (Reader::new(schema, &table), file.prepare(&table.select("NOTNULL"))?);
+    let (mut rows, mut names) = (select.query([])?, HashSet::new());
+    while let Some(row) = rows.next()? {
+        let fid: i64 = row.get(0)?;
+        let Some(name) = text_at(row, table.position(SIDE)).filter(|name| names.insert(name.clone())) else {
+            return refuse(format!("feature {fid} was added"));
+        };
+        // A script may have written back the sides of a conflict that has changed since.
+        let Some(feature) = sides.remove(&name) else { continue };
+        let feature = feature.map_or(Bytes::from_static(NO_FEATURE), Bytes::from);
+        if reader.lay(&Cells::of(row), Some(&feature)).as_ref() != Ok(&feature) {
+            return refuse(format!("feature {fid} was edited"));
+        }
+    }
+    notes.extend(
+        (!sides.is_empty())
+            .then(|| format!("deleting a row of {LAYER} settles nothing; set {KEEP} on the side to keep")),
+    );
+    Ok(())
+}
+
+pub(super) fn choices(file: &Connection, about: &About, notes: &mut Vec<String>) -> Result<Vec<Choice>> {
+    check_is_unedited(file, about, notes)?;
     let choices =
         shown(file)?.into_iter().filter_map(|(choice, is_marked)| is_marked.then_some(choice)).collect_vec();
     if let Some(key) = choices.iter().map(|choice| &choice.key).duplicates().next() {
@@ -113,7 +160,7 @@ pub(super) fn choices(file: &Connection) -> Result<Vec<Choice>> {
 /// It is made `afresh` after the main layer has been, since programs open a file's first layer.
 pub(super) fn show(
     file: &Connection,
-    about: &About,
+    about: &mut About,
     conflicts: impl Iterator<Item = larch_tree::Result<Conflict>>,
     afresh: bool,
 ) -> Result<u64> {
@@ -131,20 +178,33 @@ pub(super) fn show(
         }
     }
     let wanted = own.iter().flat_map(Conflict::side_names).map(|name| (name, false));
-    if !afresh && wanted.eq(shown(file)?.into_iter().map(|(choice, is_marked)| (choice.side, is_marked))) {
+    let earlier = shown(file)?;
+    if !afresh && wanted.eq(earlier.iter().map(|(choice, is_marked)| (choice.side.clone(), *is_marked))) {
         return Ok(own.len() as u64);
     }
+    // A side keeps its number, and no other ever gets it, since an open program saves a mark by number.
+    for (Choice { fid, side, .. }, _) in earlier.iter().filter(|_| about.conflicts_schema.is_none()) {
+        file.execute("INSERT OR REPLACE INTO gpkg_larch_sides VALUES (?, ?, NULL)", (fid, side))?;
+    }
+    let names = serde_json::Value::from_iter(own.iter().flat_map(Conflict::side_names)).to_string();
+    file.execute("DELETE FROM gpkg_larch_sides WHERE name NOT IN (SELECT value FROM json_each(?))", [names])?;
+    let mut number = file.prepare(
+        "INSERT INTO gpkg_larch_sides VALUES (NULL, ?1, ?2) ON CONFLICT DO UPDATE SET feature = ?2 RETURNING fid",
+    )?;
+    let table = table_in(file)?;
     layer::remove(file, LAYER)?;
     if !own.is_empty() {
-        let mut writer = Writer::create(file, LAYER, &schema, OWN)?;
+        let mut writer = Writer::in_place_of(table.as_ref(), file, LAYER, &schema, OWN)?;
         let sides =
             own.iter().flat_map(|it| it.sides.iter().zip(it.side_names()).map(|side| (&it.key, side)));
-        for (fid, (key, (Side { value, authors, note: given }, name))) in (1..).zip(sides) {
+        for (key, (Side { value, authors, note: given }, name)) in sides {
             let (feature, note) = match value.as_ref().map(|value| (schema.admit(key, value), value)) {
                 Some((Ok(feature), _)) => (feature, None),
                 Some((Err(_), value)) => (Record::default(), Some(excerpt(value))),
                 None => (Record::default(), Some("deleted".to_owned())),
             };
+            let fid =
+                number.query_row((&name, value.as_deref().filter(|_| note.is_none())), |row| row.get(0))?;
             let key = String::from_utf8_lossy(key).into_owned();
             let cells: [Value; 5] = [
                 key.into(),
@@ -157,5 +217,6 @@ pub(super) fn show(
         }
         writer.finish(file)?;
     }
+    about.conflicts_schema = (!own.is_empty()).then_some(schema);
     Ok(own.len() as u64)
 }

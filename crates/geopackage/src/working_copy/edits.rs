@@ -1,21 +1,34 @@
 //! Finding what has been done to a working copy's rows.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use bytes::Bytes;
 use itertools::Itertools;
 use larch_formats::feature::{KEY, KeyPattern, Record, excerpt};
-use rusqlite::{Connection, params};
+use rusqlite::params;
 
+use super::age::{Age, Label};
 use super::bases::{Base, Bases};
 use super::batches::map_in_batches;
+use super::old_rows::{Compared, Versions};
 use super::rows::{Cells, Reader, as_copy, key_of, text_at};
-use super::{About, Choice, LABEL, PARENTS, Token, WorkingCopy, conflicts, pragma};
+use super::{Choice, LABEL, PARENTS, Token, WorkingCopy};
 use crate::error::refusal;
 use crate::layer::quote;
 use crate::read::Table;
 use crate::schema::Schema;
 use crate::{Error, Result};
+
+/// Why nothing proves that an edit's author saw what it would replace.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Doubt {
+    /// Its row was not read from this file, or has lost its label.
+    UnknownAge,
+    /// It takes back an edit that was checked in, or else its row never had that edit.
+    TakesBack,
+    /// Other work changed the feature while a program had the file open, perhaps with this edit unsaved.
+    MayHaveBeenUnsaved,
+}
 
 /// What a crew has done to one key.
 pub struct Edit {
@@ -27,6 +40,8 @@ pub struct Edit {
     pub edited: Option<Bytes>,
     /// The keys that its row names as those that it was split or joined from.
     pub parents: Vec<String>,
+    /// With one, the edit may join a conflict but must replace nothing.
+    pub doubt: Option<Doubt>,
     base_id: Option<i64>,
     /// The number of its row, if that does not name this base yet.
     unlabelled: Option<i64>,
@@ -36,12 +51,14 @@ pub struct Edit {
 pub struct Edits {
     /// It names the file as it was last refreshed or recovered. Copies that were made since then share it.
     pub file: Token,
+    /// What copies may call it since check-ins were cut short. Only its own branch knows whether each was saved.
+    pub other_names: BTreeSet<Token>,
     /// In order of key.
     pub edits: Vec<Edit>,
     /// The sides that are marked in the layer of conflicts.
     pub choices: Vec<Choice>,
-    /// Whether over half of the features are deleted, and the layer is left two or more short.
-    pub deletes_most: bool,
+    /// Why the deletions look like a slip, if they do.
+    pub suspect_deletions: Option<String>,
     /// What the file's owner may want to know.
     pub notes: Vec<String>,
     pub(super) table: Table,
@@ -51,8 +68,9 @@ pub struct Edits {
     pub(super) is_tracked: bool,
     /// The keys whose rows must be written afresh, each with its row's number if it has a row.
     pub(super) dirty: BTreeMap<String, Option<i64>>,
-    /// The generation that the rows were read from. It is an earlier one if a program has written old rows back.
-    seen: i64,
+    pub(super) age: Age,
+    /// The keys that have work which the rows are too old to show, and which stays.
+    pub(super) outdated: Vec<String>,
 }
 
 /// A row that is new, is a copy, or has been given another key.
@@ -60,6 +78,17 @@ struct Stranger {
     fid: i64,
     key: String,
     value: Bytes,
+    source: Source,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Source {
+    /// It was drawn, or made from a feature with another key.
+    New,
+    /// It has the key that Larch writes, and no label.
+    LostLabel,
+    /// It is another working copy's row for this key.
+    OtherFile,
 }
 
 /// What Larch's own columns say of a row.
@@ -67,7 +96,7 @@ struct Labels {
     fid: i64,
     typed: Option<String>,
     named_parents: Option<String>,
-    base: Option<Base>,
+    label: Label,
 }
 
 fn in_row(fid: i64, key: Option<&str>) -> impl Fn(String) -> Error {
@@ -81,13 +110,14 @@ impl WorkingCopy {
     /// Compares the touched rows with their bases, or all rows if the triggers may have missed some. `each_row` can
     /// report progress, or fail to call it off.
     pub fn edits(&self, mut each_row: impl FnMut() -> std::io::Result<()>) -> Result<Edits> {
-        let (WorkingCopy { file, about }, bases) = (self, Bases(&self.file));
+        let (WorkingCopy { file, about, .. }, bases) = (self, Bases(&self.file));
         let mut found = self.survey()?;
         let (schema, pattern) =
             (found.schema.clone(), about.key.as_deref().map(KeyPattern::parse).transpose()?);
         let reader = Reader::new(&schema, &found.table);
         let [label_at, key_at, parents_at] = [LABEL, KEY, PARENTS].map(|name| found.table.position(name));
         let (mut keys, mut strangers, mut parents) = (HashMap::new(), Vec::new(), BTreeMap::new());
+        let (mut renamed, mut copied) = (HashSet::new(), HashSet::new());
 
         let mut select = file.prepare(&found.table.select(if found.is_tracked {
             "IN gpkg_larch_touched"
@@ -95,32 +125,29 @@ impl WorkingCopy {
             "NOTNULL"
         }))?;
         let rows = select.query_and_then([], |row| -> Result<_> {
-            let id = text_at(row, label_at).and_then(|label| label.strip_prefix(&about.tag)?.parse().ok());
-            let base = id.map(|id| bases.by_id(id)).transpose()?.flatten();
+            let fid = row.get(0)?;
+            let label = Label::read(self, fid, text_at(row, label_at))?;
             let [typed, named_parents] = [key_at, parents_at].map(|at| text_at(row, at));
-            Ok((Cells::of(row), Labels { fid: row.get(0)?, typed, named_parents, base }))
+            Ok((Cells::of(row), Labels { fid, typed, named_parents, label }))
         })?;
         let laid = map_in_batches(
             rows,
             |row| {
-                row.as_ref().map_or(0, |(cells, it)| cells.bytes() + it.base.as_ref().map_or(0, Base::bytes))
+                row.as_ref().map_or(0, |(cells, it)| cells.bytes() + it.label.base().map_or(0, Base::bytes))
             },
             |row| {
                 row.map(|(cells, it)| {
-                    (reader.lay(&cells, it.base.as_ref().and_then(|base| base.value.as_ref())), it)
+                    (reader.lay(&cells, it.label.base().and_then(|base| base.value.as_ref())), cells, it)
                 })
             },
         );
         for row in laid {
             each_row().map_err(larch_formats::Error::Io)?;
-            let (value, Labels { fid, typed, named_parents, base }) = row?;
-            found.seen = base
-                .as_ref()
-                .and_then(|base| base.until)
-                .map_or(found.seen, |until| found.seen.min(until - 1));
-            let base = base.filter(|base| base.value.is_some());
+            let (value, cells, Labels { fid, typed, named_parents, label }) = row?;
+            label.base().inspect(|base| found.age.learn_from(base));
+            let base = label.base().filter(|base| base.value.is_some());
             let value = value.map_err(in_row(fid, typed.as_deref()))?;
-            let key = key_of_row(pattern.as_ref(), base.as_ref(), typed, &value).ok_or_else(|| {
+            let key = key_of_row(pattern.as_ref(), base, typed.clone(), &value).ok_or_else(|| {
                 let fields = pattern.iter().flat_map(KeyPattern::fields).join(" and ");
                 refusal(format!(
                     "feature {fid} has no key; fill in {}",
@@ -134,38 +161,51 @@ impl WorkingCopy {
                 return Err(shared_key(&key, other, fid));
             }
             parents.extend(named_parents.map(|cell| (key.clone(), cell)));
-            match base.filter(|base| base.key == key) {
-                // After a check-in that was cut short, even a row that equals its base may be out of date.
-                Some(base)
-                    if found.is_tracked || base.until.is_some() || base.value.as_ref() != Some(&value) =>
-                {
-                    found.dirty.insert(key.clone(), Some(fid));
-                    found.add(key, Some(base), Some(value), None);
+            copied
+                .extend(base.filter(|it| it.until.is_none() && it.fid != Some(fid)).map(|it| it.key.clone()));
+            let source = match label {
+                Label::Own(base) if base.key == key => {
+                    // After a check-in that was cut short, even a row that equals its base may be out of date.
+                    if found.is_tracked
+                        || found.dirty.contains_key(&key)
+                        || base.until.is_some()
+                        || base.value.as_ref() != Some(&value)
+                    {
+                        let lay = |over: Option<&Bytes>| match over == base.value.as_ref() {
+                            true => Ok(value.clone()),
+                            false => reader.lay(&cells, over).map_err(in_row(fid, Some(&key))),
+                        };
+                        let compared = self.versions(&base, &found.age)?.compare(None, lay)?;
+                        found.add((key, Some(fid)), Some(base.id), compared, false);
+                    }
+                    continue;
                 }
-                Some(_) => {}
-                None => strangers.push(Stranger { fid, key, value: as_copy(value) }),
-            }
+                Label::Own(base) => {
+                    renamed.insert(base.key);
+                    Source::New
+                }
+                Label::Blank if pattern.is_some() && typed.as_ref() == Some(&key) => Source::LostLabel,
+                Label::Foreign if typed.is_none_or(|typed| typed == key) => Source::OtherFile,
+                Label::Blank | Label::Foreign => Source::New,
+            };
+            strangers.push(Stranger { fid, key, value: as_copy(value), source });
         }
 
+        let mut has_rows_of_unknown_age = false;
         let mut select = file.prepare(&found.table.select("= ?"))?;
-        for Stranger { fid, key, mut value } in strangers {
-            // A row in the place of one that has gone is an edit of that record.
-            let base = bases.in_generation(&key, found.seen)?;
-            if let Some(old) = base.as_ref().and_then(|base| base.value.as_ref()) {
-                value = select
-                    .query_row([fid], |row| Ok(reader.lay(&Cells::of(row), Some(old))))?
-                    .map_err(in_row(fid, Some(&key)))?;
-            }
-            found.dirty.insert(key.clone(), Some(fid));
-            found.add(key, base, Some(value), Some(fid));
+        for stranger in strangers {
+            let cells = select.query_row([stranger.fid], |row| Ok(Cells::of(row)))?;
+            has_rows_of_unknown_age |=
+                self.add_stranger(&mut found, stranger, |over| reader.lay(&cells, over))?;
         }
 
         let is_missing = |key: &String| !keys.contains_key(key);
-        let missing = match found.is_tracked {
-            true => found.dirty.keys().filter(|key| is_missing(key)).cloned().collect(),
-            false => bases.all(|all| all.map(|base| base.key).filter(is_missing).collect())?,
-        };
-        found.add_deletions(bases, missing)?;
+        let mut missing: BTreeSet<_> = found.dirty.keys().filter(|key| is_missing(key)).cloned().collect();
+        if !found.is_tracked {
+            bases.all(|all| missing.extend(all.map(|base| base.key).filter(is_missing)))?;
+        }
+        self.add_deletions(&mut found, missing, has_rows_of_unknown_age)?;
+        self.doubt_edits_of_unseen_work(&mut found, &copied)?;
         found.edits.sort_unstable_by(|a, b| a.key.cmp(&b.key));
         for edit in &mut found.edits {
             edit.parents = parents.remove(&edit.key).as_deref().map(keys_in).unwrap_or_default();
@@ -174,58 +214,84 @@ impl WorkingCopy {
             .keys()
             .map(|key| format!("{key:?} is not new or changed, so its {PARENTS} is passed over"));
         found.notes.extend(unused.take(10));
+        found.notes.extend((!found.outdated.is_empty()).then(|| {
+            format!(
+                "the layer was written from rows that may be older than the work on {} ({} in all), so that work stays. \
+                 To change or delete it, read the layer again",
+                found.outdated.iter().take(10).map(|key| format!("{:?}", excerpt(key.as_bytes()))).join(", "),
+                found.outdated.len()
+            )
+        }));
+        found.suspect_deletions = self.suspect_deletions(&found, &renamed)?;
         Ok(found)
     }
 
-    /// Finds the layer, and what has become of its columns.
-    fn survey(&self) -> Result<Edits> {
-        let WorkingCopy { file, about } = self;
-        let mut layers = Table::names(file, "features")?;
-        layers.retain(|name| name != conflicts::LAYER);
-        // A file's only layer may have been renamed.
-        let own = layers.iter().position(|name| *name == about.layer || layers.len() == 1);
-        let own = own.ok_or_else(|| refusal(format!("the layer {:?} is gone", about.layer)))?;
-        let table = Table::read(file, &layers.remove(own))?;
-        if table.srs != about.schema.srs() {
-            return Err(refusal(
-                "the layer has lost the coordinate system that it was checked out in; convert it back",
-            ));
+    pub(super) fn versions(&self, base: &Base, age: &Age) -> Result<Versions> {
+        Ok(Versions {
+            latest: base.value.clone(),
+            earlier: Bases(&self.file).earlier(base.id)?,
+            generation: self.about.generation,
+            is_rewritten: age.is_rewritten(),
+        })
+    }
+
+    /// A row in the place of one that has gone is an edit of that record. It returns whether the row's age is unknown.
+    fn add_stranger(
+        &self,
+        found: &mut Edits,
+        Stranger { fid, key, value, source }: Stranger,
+        lay: impl Fn(Option<&Bytes>) -> Result<Bytes, String>,
+    ) -> Result<bool> {
+        let (bases, age) = (Bases(&self.file), &found.age);
+        let lay = |over: Option<&Bytes>| lay(over).map_err(in_row(fid, Some(&key)));
+        let may_be_old = source != Source::New || age.is_unknown();
+        let mut base = bases.first_in(&key, age.generations())?;
+        if base.is_none() && may_be_old {
+            base = bases.first_in(&key, 0..=self.about.generation)?;
         }
-        if about.generation > 0 && table.position(LABEL).is_none() {
-            return Err(refusal(format!(
-                "the column {LABEL} is gone, so nothing shows how old the rows are; write them with it"
-            )));
+        let versions = base.as_ref().map(|base| self.versions(base, age)).transpose()?;
+        let is_of_unknown_age = source == Source::OtherFile
+            || (may_be_old && versions.as_ref().is_some_and(|it| !it.began_unlabelled()));
+        let compared = match base.as_ref().zip(versions) {
+            _ if is_of_unknown_age => {
+                base = bases.current(&key)?;
+                let shown = base.as_ref().and_then(|base| base.value.clone());
+                let edited = if shown.is_some() { lay(shown.as_ref())? } else { value };
+                Compared { doubt: Some(Doubt::UnknownAge), ..Compared::plain(shown, Some(edited)) }
+            }
+            Some((base, versions))
+                if base.since <= *age.generations().start() || versions.began_unlabelled() =>
+            {
+                versions.compare(Some(value), lay)?
+            }
+            _ => {
+                base = None;
+                Compared::plain(None, Some(value))
+            }
+        };
+        // A label would pass for proof of its age, if this check-in were cut short.
+        found.add((key, Some(fid)), base.map(|base| base.id), compared, !is_of_unknown_age);
+        Ok(is_of_unknown_age)
+    }
+
+    pub(super) fn note_intent(&self, found: &Edits) -> Result<()> {
+        let (WorkingCopy { file, about, .. }, Table { name, fid, .. }) = (self, &found.table);
+        let relabel = format!("UPDATE {} SET {LABEL} = ?, {KEY} = ? WHERE {} = ?", quote(name), quote(fid));
+        for column in [LABEL, KEY].into_iter().filter(|column| found.table.position(column).is_none()) {
+            file.execute_batch(&format!("ALTER TABLE {} ADD COLUMN {column} TEXT", quote(name)))?;
         }
-        let ignored = |name| format!("the layer {name:?} is not checked in; only {:?} is", table.name);
-        let mut notes = layers.iter().map(ignored).collect_vec();
-        let dropped = about.schema.columns.iter().filter(|column| table.position(&column.name).is_none());
-        notes.extend(dropped.map(|it| {
-            format!("the column {:?} was missing, and is back; to clear a field, empty its cells", it.name)
-        }));
-        let mut schema = about.schema.clone();
-        for (name, kind) in &table.columns {
-            let is_known = schema.columns.iter().any(|column| column.name.eq_ignore_ascii_case(name));
-            if !is_known && !name.to_ascii_lowercase().starts_with("larch_") {
-                schema.add_field(name, *kind)?;
-                if !schema.columns.iter().any(|column| column.name == *name) {
-                    return Err(refusal(format!("a new column may not be called {name:?}; rename it")));
-                }
+        let (bases, seen) = (Bases(file), *found.age.generations().start());
+        for Edit { key, edited, base_id, unlabelled, .. } in &found.edits {
+            let generations = (seen, (seen < about.generation).then_some(seen + 1));
+            let add =
+                || bases.add(self.first_id, key, None, unlabelled.filter(|_| found.is_tracked), generations);
+            let id = base_id.map_or_else(add, Ok)?;
+            bases.intend(id, edited.as_deref())?;
+            if let Some(fid) = unlabelled {
+                file.prepare_cached(&relabel)?.execute(params![about.label(id), key, fid])?;
             }
         }
-        let is_tracked = pragma(file, "schema_version")? == about.schema_version;
-        let touched = if is_tracked { Bases(file).touched()? } else { Vec::new() };
-        Ok(Edits {
-            file: about.name(),
-            edits: Vec::new(),
-            choices: conflicts::choices(file)?,
-            deletes_most: false,
-            notes,
-            table,
-            schema,
-            is_tracked,
-            dirty: touched.into_iter().map(|key| (key, None)).collect(),
-            seen: about.generation,
-        })
+        Ok(())
     }
 }
 
@@ -259,46 +325,20 @@ fn key_of_row(
 }
 
 impl Edits {
-    fn add(&mut self, key: String, base: Option<Base>, edited: Option<Bytes>, unlabelled: Option<i64>) {
-        let (base_id, base) = base.map_or((None, None), |base| (Some(base.id), base.value));
+    /// Takes in a key, with the number of its row if it has one.
+    pub(super) fn add(
+        &mut self,
+        (key, fid): (String, Option<i64>),
+        base_id: Option<i64>,
+        compared: Compared,
+        needs_label: bool,
+    ) {
+        let Compared { base, edited, doubt, lacks_an_edit } = compared;
+        self.dirty.insert(key.clone(), fid);
+        self.outdated.extend(lacks_an_edit.then(|| key.clone()));
         if base != edited {
-            self.edits.push(Edit { key, base, edited, parents: Vec::new(), base_id, unlabelled });
+            let unlabelled = fid.filter(|_| needs_label);
+            self.edits.push(Edit { key, base, edited, parents: Vec::new(), doubt, base_id, unlabelled });
         }
-    }
-
-    /// Only a record that the rows' author has seen is deleted.
-    fn add_deletions(&mut self, bases: Bases, missing: Vec<String>) -> Result<()> {
-        let (edits, mut unseen) = (self.edits.len(), Vec::new());
-        for key in missing {
-            let base = bases.in_generation(&key, self.seen)?;
-            unseen.extend(base.is_none().then(|| excerpt(key.as_bytes())));
-            self.dirty.insert(key.clone(), None);
-            self.add(key, base, None, None);
-        }
-        let deleted = self.edits.len() - edits;
-        let added = self.edits.iter().filter(|edit| edit.base.is_none()).count();
-        self.deletes_most = deleted > added + 1 && !bases.number_at_least(2 * deleted)?;
-        self.notes.extend(unseen.first().map(|key| {
-            format!("the layer was written from rows that are older than {key:?}, so that is not deleted ({} in all)", unseen.len())
-        }));
-        Ok(())
-    }
-
-    pub(super) fn note_intent(&self, file: &Connection, about: &About) -> Result<()> {
-        let (bases, Table { name, fid, .. }) = (Bases(file), &self.table);
-        let relabel = format!("UPDATE {} SET {LABEL} = ?, {KEY} = ? WHERE {} = ?", quote(name), quote(fid));
-        for column in [LABEL, KEY].into_iter().filter(|column| self.table.position(column).is_none()) {
-            file.execute_batch(&format!("ALTER TABLE {} ADD COLUMN {column} TEXT", quote(name)))?;
-        }
-        for Edit { key, edited, base_id, unlabelled, .. } in &self.edits {
-            let generations = (self.seen, (self.seen < about.generation).then_some(self.seen + 1));
-            let add = || bases.add(key, None, unlabelled.filter(|_| self.is_tracked), generations);
-            let id = base_id.map_or_else(add, Ok)?;
-            bases.intend(id, edited.as_deref())?;
-            if let Some(fid) = unlabelled {
-                file.prepare_cached(&relabel)?.execute(params![about.label(id), key, fid])?;
-            }
-        }
-        Ok(())
     }
 }

@@ -3,21 +3,28 @@
 //! A check-in [opens](WorkingCopy::open) it, finds its [edits](WorkingCopy::edits), [notes](WorkingCopy::intend) that
 //! it is about to save them, saves them elsewhere, and [refreshes](WorkingCopy::refresh) the file. It may stop anywhere.
 
+mod age;
 mod bases;
 mod batches;
 mod conflicts;
+mod deletions;
 mod edits;
+mod old_rows;
 mod refresh;
 mod rows;
+mod survey;
+mod unseen;
 
+use std::collections::BTreeSet;
 use std::ops::Bound;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use age::Writing;
 use bases::Bases;
 use bytes::Bytes;
 pub use conflicts::{Choice, Conflict, Side};
-pub use edits::{Edit, Edits};
+pub use edits::{Doubt, Edit, Edits};
 use larch_formats::feature::{KEY, KeyPattern, Record};
 use larch_formats::{LeftOut, Source};
 use larch_tree::KeyRange;
@@ -30,7 +37,7 @@ use crate::error::refusal;
 use crate::layer::{self, OwnColumns, Writer, quote};
 use crate::schema::{Row, Schema, Survey};
 use crate::write::each_feature;
-use crate::{Bounds, Result};
+use crate::{Bounds, Result, guard};
 
 /// Programs list no table as a layer if its name starts with `gpkg_`.
 pub(crate) const ABOUT: &str = "gpkg_larch_about";
@@ -69,6 +76,9 @@ pub struct Origin {
     pub fleet: String,
     /// What finds the version again.
     pub cursor: String,
+    /// Where in history it stood. Larch 0.3.0 left this out.
+    #[serde(default)]
+    pub standing: serde_json::Value,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -78,6 +88,8 @@ struct About {
     tag: String,
     layer: String,
     schema: Schema,
+    /// That of the layer of conflicts, while there is one.
+    conflicts_schema: Option<Schema>,
     range: (Bound<Bytes>, Bound<Bytes>),
     bbox: Option<Bounds>,
     key: Option<String>,
@@ -89,6 +101,21 @@ struct About {
     intent: Option<Token>,
     /// The last save that was cut short, and that the bases have since taken in.
     recovered: Option<Token>,
+    /// Whether the intended edits were made in the rows as they lay.
+    #[serde(default)]
+    is_intent_in_place: bool,
+    /// How the layer had been written by the time of the last intent, when the triggers began afresh.
+    #[serde(default)]
+    writing: Writing,
+    /// The same, since the last intent that is known to be saved.
+    #[serde(default)]
+    unsaved_writing: Writing,
+    /// See [`Edits::other_names`].
+    #[serde(default)]
+    other_names: BTreeSet<Token>,
+    /// The programs that had the file open when other work last changed it.
+    #[serde(default)]
+    open_in: BTreeSet<String>,
 }
 
 impl About {
@@ -102,9 +129,11 @@ impl About {
 
     /// See [`Edits::file`].
     fn name(&self) -> Token {
-        larch_formats::short_hash(
-            &[self.label(self.generation).as_bytes(), &self.recovered.unwrap_or_default()].concat(),
-        )
+        self.name_after(self.recovered.unwrap_or_default())
+    }
+
+    fn name_after(&self, save: Token) -> Token {
+        larch_formats::short_hash(&[self.label(self.generation).as_bytes(), &save].concat())
     }
 
     fn store(&self, file: &Connection) -> Result<()> {
@@ -116,6 +145,7 @@ impl About {
     /// Ends a transaction after which the layer equals its bases.
     fn commit_clean(&mut self, file: &Connection) -> Result<()> {
         (self.schema_version, self.intent) = (pragma(file, "schema_version")?, None);
+        (self.writing, self.unsaved_writing, self.other_names) = Default::default();
         self.store(file)?;
         Ok(file.execute_batch("DELETE FROM gpkg_larch_touched WHERE true; COMMIT")?)
     }
@@ -125,10 +155,13 @@ fn pragma(file: &Connection, name: &str) -> Result<i64> {
     Ok(file.pragma_query_value(None, name, |row| row.get(0))?)
 }
 
+/// A null among the touched rows says that the layer has been empty.
 fn track_edits(file: &Connection, layer: &str) -> Result<()> {
-    for (event, rows) in
-        [("insert", "(NEW.fid)"), ("update", "(OLD.fid), (NEW.fid)"), ("delete", "(OLD.fid)")]
-    {
+    let deleted = format!(
+        "(OLD.fid); INSERT INTO gpkg_larch_touched SELECT NULL WHERE NOT EXISTS (SELECT 1 FROM {})",
+        quote(layer)
+    );
+    for (event, rows) in [("insert", "(NEW.fid)"), ("update", "(OLD.fid), (NEW.fid)"), ("delete", &deleted)] {
         file.execute_batch(&format!(
             "DROP TRIGGER IF EXISTS larch_{event};
              CREATE TRIGGER larch_{event} AFTER {event} ON {} BEGIN INSERT INTO gpkg_larch_touched VALUES {rows}; END",
@@ -142,6 +175,11 @@ fn track_edits(file: &Connection, layer: &str) -> Result<()> {
 pub struct WorkingCopy {
     file: Connection,
     about: About,
+    path: PathBuf,
+    /// Whether another program's `-wal` file was there when it was opened.
+    had_wal: bool,
+    /// New bases are numbered from here. It is random, so that two copies of a file never give one label two meanings.
+    first_id: i64,
 }
 
 impl WorkingCopy {
@@ -163,6 +201,7 @@ impl WorkingCopy {
             tag: format!("r{:x}_", u64::from_le_bytes(token) >> 24),
             layer: layer::name_for(file_name),
             schema,
+            conflicts_schema: None,
             range: (start, end),
             bbox,
             key: key.or(key_fields.pop().filter(|field| key_fields.is_empty() && !field.contains('{'))),
@@ -170,9 +209,14 @@ impl WorkingCopy {
             schema_version: 0,
             intent: None,
             recovered: None,
+            is_intent_in_place: false,
+            writing: Writing::InPlace,
+            unsaved_writing: Writing::InPlace,
+            other_names: BTreeSet::new(),
+            open_in: BTreeSet::new(),
         };
         let mut file = layer::start_file(path)?;
-        file.execute_batch(include_str!("tables.sql"))?;
+        file.execute_batch(concat!(include_str!("tables.sql"), include_str!("later_tables.sql")))?;
         file.execute(&format!("INSERT INTO {ABOUT} VALUES (?, '')"), [FORMAT])?;
         let mut writer = Writer::create(&file, &about.layer, &about.schema, OWN)?;
 
@@ -186,7 +230,7 @@ impl WorkingCopy {
         };
         let (output, rows, labels) = (&mut file, &mut writer, &about);
         let insert = move |fid, (key, value, mut row): (String, Vec<u8>, Row)| {
-            let base = Bases(output).add(&key, Some(&value), Some(fid), (0, None))?;
+            let base = Bases(output).add(1, &key, Some(&value), Some(fid), (0, None))?;
             row.cells.extend(labels.own_cells(key, base));
             rows.add(output, fid, row)
         };
@@ -199,13 +243,15 @@ impl WorkingCopy {
         writer.finish(&file)?;
         Bases(&file).index()?;
         track_edits(&file, &about.layer)?;
-        conflicts::show(&file, &about, conflicts, true)?;
+        conflicts::show(&file, &mut about, conflicts, true)?;
         about.commit_clean(&file)?;
         Ok(count)
     }
 
-    /// Opens and locks the working copy at `path`.
-    pub fn open(path: &Path) -> Result<WorkingCopy> {
+    /// Opens and locks the working copy at `path`, for the check-in that has this `token`.
+    pub fn open(path: &Path, token: Token) -> Result<WorkingCopy> {
+        let had_wal =
+            guard::journals(path).any(|name| name.as_os_str().as_encoded_bytes().ends_with(b"-wal"));
         let file = layer::open(path)?;
         // A commit is the removal of a journal, which only this setting syncs.
         file.execute_batch("PRAGMA synchronous = EXTRA")?;
@@ -224,7 +270,10 @@ impl WorkingCopy {
         }
         let about =
             serde_json::from_str(&json).map_err(|error| refusal(format!("{ABOUT} is damaged: {error}")))?;
-        Ok(WorkingCopy { file, about })
+        file.execute_batch(include_str!("later_tables.sql"))?;
+        let gap = i64::from(u32::from_le_bytes(larch_formats::short_hash(&token)));
+        let first_id = Bases(&file).highest_id()?.saturating_add(gap);
+        Ok(WorkingCopy { file, about, path: path.into(), had_wal, first_id })
     }
 
     /// The version that it last showed.
@@ -238,20 +287,32 @@ impl WorkingCopy {
         KeyRange { start, end }
     }
 
+    /// Whether there is anything to [`recover`](WorkingCopy::recover).
+    pub fn was_cut_short(&self) -> bool {
+        self.about.intent.is_some()
+    }
+
     /// Takes account of an earlier check-in that stopped after [`intend`](WorkingCopy::intend).
     pub fn recover(&mut self, was_saved: impl FnOnce(Token) -> bool) -> Result<()> {
         let Some(token) = self.about.intent.take() else { return Ok(()) };
         let was_saved = was_saved(token);
+        self.about.other_names.extend([self.about.name(), self.about.name_after(token)]);
         if was_saved {
-            self.about.recovered = Some(token);
+            (self.about.recovered, self.about.unsaved_writing) = (Some(token), Writing::InPlace);
+            Bases(&self.file).take_in_intents(self.about.generation, self.about.is_intent_in_place)?;
         }
-        Bases(&self.file).settle_intent(was_saved)
+        Bases(&self.file).forget_intents()
     }
 
     /// Notes durably that `edits` are about to be saved under `token`. If that happens, they are edits no longer.
     pub fn intend(&mut self, edits: &Edits, token: Token) -> Result<()> {
-        edits.note_intent(&self.file, &self.about)?;
-        self.about.intent = Some(token);
+        self.note_intent(edits)?;
+        if edits.age.writing == Writing::Replaced && edits.table.fid == "fid" {
+            track_edits(&self.file, &edits.table.name)?;
+        }
+        self.file.execute_batch("DELETE FROM gpkg_larch_touched WHERE fid ISNULL")?;
+        (self.about.writing, self.about.unsaved_writing) = (edits.age.writing, edits.age.unsaved_writing);
+        (self.about.intent, self.about.is_intent_in_place) = (Some(token), !edits.age.is_rewritten());
         self.about.store(&self.file)?;
         let others_commits = pragma(&self.file, "data_version")?;
         self.file.execute_batch("COMMIT; BEGIN IMMEDIATE")?;

@@ -13,7 +13,8 @@ use super::bases::{Base, Bases};
 use super::batches::map_in_batches;
 use super::{Conflict, Edits, OWN, Origin, WorkingCopy, conflicts, track_edits};
 use crate::Result;
-use crate::layer::{self, Writer, quote};
+use crate::layer::{Writer, quote};
+use crate::read::Table;
 use crate::schema::lies_in;
 
 /// A row to write afresh, or to remove.
@@ -43,6 +44,10 @@ impl WorkingCopy {
         self.recover(|_| true)?;
         let renewals = self.renewals(&edits, source, changed.filter(|_| edits.is_tracked))?;
         let news = renewals.iter().filter(|it| it.is_news()).count();
+        let changed = renewals.iter().filter(|it| it.is_news());
+        let changed = changed
+            .filter_map(|it| Some((&it.key[..], it.old.as_ref()?.value.as_ref()?, it.value.as_ref()?)));
+        self.note_unseen_work(&edits, &changed.collect_vec())?;
         let mut schema = edits.schema.clone();
         for feature in renewals.iter().filter_map(|it| Record::parse(it.value.as_ref()?)) {
             schema.add(&feature)?;
@@ -54,9 +59,9 @@ impl WorkingCopy {
         let fresh = self.renew_bases(&edits, &renewals)?;
         match keeps_table {
             true => self.replace_rows(&edits, &renewals, fresh)?,
-            false => self.rebuild_layer()?,
+            false => self.rebuild_layer(&edits.table)?,
         }
-        let conflicts = conflicts::show(&self.file, &self.about, conflicts, !keeps_table)?;
+        let conflicts = conflicts::show(&self.file, &mut self.about, conflicts, !keeps_table)?;
         self.about.commit_clean(&self.file)?;
         Ok((news as u64, conflicts))
     }
@@ -125,17 +130,31 @@ impl WorkingCopy {
     fn renew_bases(&self, edits: &Edits, renewals: &[Renewal]) -> Result<Vec<Base>> {
         let (bases, generation) = (Bases(&self.file), self.about.generation);
         let mut highest = edits.dirty.values().flatten().copied().fold(bases.highest_fid()?, i64::max);
+        renewals.iter().flat_map(|it| &it.old).try_for_each(|old| bases.retire(old.id, generation))?;
+        let rows = renewals
+            .iter()
+            .filter(|it| it.value.is_some())
+            .map(|it| (it, edits.fid_of(&it.key, it.old.as_ref())));
         let mut fresh = Vec::new();
-        for Renewal { key, old, value } in renewals {
-            old.iter().try_for_each(|old| bases.retire(old.id, generation))?;
-            if value.is_some() {
-                let fid = edits.fid_of(key, old.as_ref()).or_else(|| {
+        // Those that have a number of their own come first, since a new row may have been written under it.
+        for (Renewal { key, value, .. }, own) in rows.sorted_by_key(|(_, own)| own.is_none()) {
+            let fid = Some(match (own, edits.dirty.get(key)) {
+                (Some(own), _) => own,
+                (None, Some(&Some(written))) if !bases.have_fid(written)? => written,
+                (None, _) => {
                     highest = highest.saturating_add(1);
-                    Some(highest)
-                });
-                let id = bases.add(key, value.as_deref(), fid, (generation, None))?;
-                fresh.push(Base { id, key: key.clone(), fid, until: None, value: value.clone() });
-            }
+                    highest
+                }
+            });
+            let id = bases.add(self.first_id, key, value.as_deref(), fid, (generation, None))?;
+            fresh.push(Base {
+                id,
+                key: key.clone(),
+                fid,
+                since: generation,
+                until: None,
+                value: value.clone(),
+            });
         }
         Ok(fresh)
     }
@@ -153,11 +172,13 @@ impl WorkingCopy {
     }
 
     /// This gives a layer that a program has rewritten its types, its index and its triggers again.
-    fn rebuild_layer(&self) -> Result<()> {
-        let WorkingCopy { file, about } = self;
-        layer::remove(file, &about.layer)?;
-        let writer = Writer::create(file, &about.layer, &about.schema, OWN)?;
+    fn rebuild_layer(&self, earlier: &Table) -> Result<()> {
+        let WorkingCopy { file, about, .. } = self;
+        let writer = Writer::in_place_of(Some(earlier), file, &about.layer, &about.schema, OWN)?;
         Bases(file).all(|bases| self.write_rows(writer, bases))??;
+        // No row that is drawn later may get the number of one that has gone.
+        let numbered = (Bases(file).highest_fid()?, &about.layer);
+        file.execute("UPDATE sqlite_sequence SET seq = max(seq, ?) WHERE name = ?", numbered)?;
         track_edits(file, &about.layer)
     }
 
@@ -174,7 +195,7 @@ impl WorkingCopy {
 }
 
 impl Edits {
-    /// A program that rewrites a layer numbers its rows afresh, and those numbers are not kept.
+    /// A program that rewrites a layer numbers its rows afresh, so they get their old numbers back.
     fn fid_of(&self, key: &str, base: Option<&Base>) -> Option<i64> {
         self.dirty.get(key).filter(|_| self.is_tracked).map_or(base.and_then(|base| base.fid), |found| *found)
     }

@@ -113,18 +113,27 @@ impl Replica {
         // No replica may take it for an export of the whole range.
         let view = area.map_or(view, |area| short_hash(&encode(&(view, area))));
         let plain = ExportId { format: *format, fleet: origins::fleet_of(self), view, turn: [0; 2] };
+        let marked = |id: ExportId| match area {
+            Some(_) => ExportId { turn: id.turn_of_a_box(), ..id },
+            None if id.is_of_a_box() => ExportId { turn: id.turn.map(|byte| !byte), ..id },
+            None => id,
+        };
         if *format == Format::JsonLines {
             let last =
                 Shown::all(session)?.into_iter().find(|(id, _)| ExportId { turn: [0; 2], ..*id } == plain);
             // Damage to old commits must not keep a replica from giving up its data.
             let is_overtaken =
                 |(_, shown): &(_, Shown)| shown.may_be_overtaken(session, from.head()).unwrap_or(true);
-            let id = last.as_ref().map_or(plain, |(id, _)| *id);
+            let id = marked(last.as_ref().map_or(plain, |(id, _)| *id));
             if !Imports::exist(session, id)? && !last.as_ref().is_some_and(is_overtaken) {
                 return Ok(id);
             }
         }
-        Ok(ExportId { turn: short_hash(&encode(&(self.name(), Shown::next_number(session)?))), ..plain })
+        let turn = (self.name(), Shown::next_number(session)?);
+        Ok(marked(match area {
+            Some(_) => ExportId { view: short_hash(&encode(&(view, turn))), ..plain },
+            None => ExportId { turn: short_hash(&encode(&turn)), ..plain },
+        }))
     }
 
     fn note_export(

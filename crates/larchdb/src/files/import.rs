@@ -150,6 +150,7 @@ impl Branch {
                 overlay,
                 whole_values: file.whole_values,
                 capacity: &file.capacity,
+                key: file.key.as_ref(),
                 origins: &origins,
                 fleet: origins::fleet_of(&self.replica),
                 is_plain,

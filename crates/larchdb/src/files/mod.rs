@@ -20,7 +20,7 @@ pub(crate) mod working_copy;
 use std::fmt;
 
 use bytes::Bytes;
-pub use geopackage::{read, read_at};
+pub use geopackage::{check_may_be_opened, check_may_be_replaced, read, read_at};
 pub use larch_formats::fit::Respelt;
 pub use larch_formats::{Error as FileError, Format, Import, Keep, LeftOut, ReadOptions, Totals};
 pub use larch_geopackage::{Bounds, Extent};

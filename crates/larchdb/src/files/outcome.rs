@@ -4,6 +4,7 @@ use std::ops::Bound;
 
 use bytes::Bytes;
 use itertools::Itertools;
+use larch_formats::feature::KeyPattern;
 use larch_formats::fit::{
     Edits, Merged, Overlay, Receipt, Respelt, Shape, WholeValues, is_respellable_id, merge,
 };
@@ -41,6 +42,8 @@ pub enum Doubt {
     UnknownRecord,
     /// The file lacks the key, and its export is not known here.
     UnknownExport,
+    /// The same, for an export of a box. No option deletes such a key, which may have lain outside.
+    UnknownBox,
     /// The cell has been imported before.
     ImportedBefore,
     /// It would settle a conflict whose sides the export did not show.
@@ -92,6 +95,7 @@ pub struct Judge<'a> {
     pub overlay: Option<&'a Overlay>,
     pub whole_values: Option<WholeValues>,
     pub capacity: &'a Capacity,
+    pub key: Option<&'a KeyPattern>,
     pub origins: &'a Origins,
     /// The [`ExportId::fleet`] of this replica's exports.
     pub fleet: [u8; 2],
@@ -264,7 +268,7 @@ impl Judge<'_> {
 
     /// A file may delete a key only if each of its exports that covers the key showed the same for it.
     fn base_of_lacking(&self, key: &[u8], current: Option<&Bytes>) -> Result<Base<'_>> {
-        if parent_of(key).is_some() {
+        if parent_of(key).is_some() || self.key.is_some_and(|pattern| !pattern.can_make(key)) {
             return Ok(Base::Spared);
         }
         let fits = |capacity: &Capacity| current.is_none_or(|value| capacity.holds(key, value));
@@ -277,7 +281,18 @@ impl Judge<'_> {
             if !may_delete && (origin.shown.is_none() || self.if_stale == IfStale::Overwrite) {
                 continue;
             }
-            let Some(shown) = &origin.shown else { return Ok(Base::Unproven(Doubt::UnknownExport)) };
+            let shown = match (&origin.shown, self.if_stale) {
+                (Some(shown), _) => shown,
+                (None, _) if !id.is_of_a_box() => return Ok(Base::Unproven(Doubt::UnknownExport)),
+                (None, IfStale::MergeIfSure) => return Ok(Base::Unproven(Doubt::UnknownBox)),
+                (None, _) => continue,
+            };
+            if id.is_of_a_box()
+                && !(shown.covers_key(key) && shown.get(self.session, key)?.is_some())
+                && origin.receipts.get(self.session, key)?.is_empty()
+            {
+                continue;
+            }
             if !shown.range().contains(key) && self.if_stale == IfStale::Overwrite {
                 return Ok(Base::Stored);
             }

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use larch_formats::fit::Shape;
-use larch_formats::{Import, Row};
+use larch_formats::{EntryDigest, Import, Row, STAMP, Stamp};
 use larch_tree::Edit;
 
 use crate::history::superseded::{MOST_BYTES, too_large};
@@ -10,16 +10,31 @@ use crate::{Branch, Error, Result, Snapshot};
 
 /// [`Branch::supersede`], with the records of a file that has been [read](super::read). They take their types and
 /// their coordinate system from the old ones, as new rows of an import do. It also returns how many there were.
+///
+/// A file whose stamps show that it was made from another value of an old key is refused.
 pub fn supersede(branch: &Branch, old: &[Bytes], file: Import) -> Result<(u64, Snapshot)> {
     if file.bytes > MOST_BYTES as u64 {
         return Err(too_large());
     }
-    let (version, mut shape, mut new) = (branch.snapshot()?, Shape::default(), Vec::new());
+    let mut count = 0;
+    let saved = branch
+        .supersede_with(old, |version| records(version, old, file).inspect(|new| count = new.len() as u64))?;
+    Ok((count, saved))
+}
+
+fn records(version: &Snapshot, old: &[Bytes], file: Import) -> Result<Vec<(Bytes, Bytes)>> {
+    let (mut parents, mut shape, mut new) = (Vec::new(), Shape::default(), Vec::new());
     for key in old {
-        version.get(key)?.inspect(|value| shape.add(value));
+        parents.extend(
+            version
+                .get(key)?
+                .inspect(|value| shape.add(value))
+                .map(|value| (key, Stamp::digest_of(key, &value))),
+        );
     }
     for row in file.edits.rows() {
         let Row { edit: Edit { key, value }, marks } = row?;
+        marks.stamp.map_or(Ok(()), |stamp| check_is_current(stamp.entry(), &parents))?;
         let value = match (value, &file.overlay) {
             (None, _) if old.contains(&key) => continue,
             (None, _) => {
@@ -35,5 +50,19 @@ pub fn supersede(branch: &Branch, old: &[Bytes], file: Import) -> Result<(u64, S
         };
         new.push((key, value));
     }
-    Ok((new.len() as u64, branch.supersede(old, new)?))
+    Ok(new)
+}
+
+/// Later work on a parent cannot be merged, since nothing tells which of the pieces it is about.
+fn check_is_current(exported: EntryDigest, parents: &[(&Bytes, EntryDigest)]) -> Result<()> {
+    match parents.iter().find(|(_, stored)| stored.0 == exported.0) {
+        Some((key, _)) if parents.iter().all(|(_, stored)| *stored != exported) => {
+            Err(Error::Invalid(format!(
+                "\"{}\" has changed since the file was exported, and the new records would undo that. Export it again, \
+             or give them that change and empty their {STAMP}",
+                key.escape_ascii()
+            )))
+        }
+        _ => Ok(()),
+    }
 }

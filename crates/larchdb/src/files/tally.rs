@@ -197,6 +197,10 @@ impl<'a> Tally<'a> {
                 Doubt::UnknownExport => {
                     "this replica cannot tell what the export showed, though the exporting one may, for"
                 }
+                Doubt::UnknownBox => {
+                    "the export was of a box, and only the exporting replica knows what lay in it, so no option here \
+                     deletes"
+                }
                 Doubt::ImportedBefore => {
                     "an edit from this export was saved before, and Larch cannot tell whether this file corrects it \
                      or is another copy, for"

@@ -159,7 +159,7 @@ impl Replica {
     }
 
     /// Only a transaction holds one branch while it waits for another.
-    pub(super) fn lock_branch(&self, branch: &str) -> Result<Locked> {
+    pub(crate) fn lock_branch(&self, branch: &str) -> Result<Locked> {
         let (lock, inside) = (Lock::Branch(branch), self.transactions_of_this_thread());
         if inside.is_empty() {
             return self.lock(lock);

@@ -33,17 +33,29 @@ impl Branch {
         old: impl IntoIterator<Item = impl AsRef<[u8]>>,
         new: impl IntoIterator<Item = (impl AsRef<[u8]>, impl AsRef<[u8]>)>,
     ) -> Result<Snapshot> {
+        let new = Vec::from_iter(
+            new.into_iter()
+                .map(|(key, value)| [key.as_ref(), value.as_ref()].map(Bytes::copy_from_slice).into()),
+        );
+        self.supersede_with(old, |_| Ok(new))
+    }
+
+    /// The same, with records that are made under the branch's lock, from the version that they will be saved on.
+    pub(crate) fn supersede_with(
+        &self,
+        old: impl IntoIterator<Item = impl AsRef<[u8]>>,
+        make: impl FnOnce(&Snapshot) -> Result<Vec<(Bytes, Bytes)>>,
+    ) -> Result<Snapshot> {
         let old: BTreeSet<_> = old.into_iter().map(|key| as_text(key.as_ref())).try_collect()?;
-        let new =
-            new.into_iter().map(|(key, value)| Ok((as_text(key.as_ref())?, value.as_ref().to_vec().into())));
-        let new = new.collect::<Result<BTreeMap<String, Bytes>>>()?;
-        if old.is_empty() || new.is_empty() {
-            return Err(Error::Invalid(
-                "a split or join needs at least one old key and one new record".into(),
-            ));
-        }
         self.transaction(|save| {
             let start = save.start().clone();
+            let new = make(&start)?.into_iter().map(|(key, value)| Ok((as_text(&key)?, value)));
+            let new = new.collect::<Result<BTreeMap<String, Bytes>>>()?;
+            if old.is_empty() || new.is_empty() {
+                return Err(Error::Invalid(
+                    "a split or join needs at least one old key and one new record".into(),
+                ));
+            }
             let settled = |key: Bytes| match start.state(&key)? {
                 State::Settled(value) => Ok(value),
                 State::Conflict(_) => Err(Error::InConflict { key }),

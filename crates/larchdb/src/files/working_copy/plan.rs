@@ -1,21 +1,24 @@
 //! What a working copy's edits do to one version.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use larch_formats::fit::{Merged, merge};
-use larch_geopackage::{Choice, Edits};
+use larch_geopackage::{Choice, Doubt, Edits};
 use larch_tree::Edit;
 
 use super::families::families;
 use super::receipts::Copies;
 use super::{CheckedIn, as_shown};
+use crate::files::rows::Keys;
 use crate::replica::Effect;
 use crate::{Error, Result, Snapshot, State};
 
 pub struct Plan {
     pub writes: BTreeMap<Bytes, (Edit, Effect)>,
     pub report: CheckedIn,
+    /// The keys whose choices settle nothing.
+    pub passed_over: BTreeSet<String>,
 }
 
 impl Plan {
@@ -31,11 +34,30 @@ impl Plan {
             notes: found.notes.clone(),
             saved: version,
         };
-        let mut plan = Plan { writes: BTreeMap::new(), report };
+        let mut plan = Plan { writes: BTreeMap::new(), report, passed_over: BTreeSet::new() };
         found.choices.iter().try_for_each(|choice| plan.choose(choice))?;
         found.edits.iter().try_for_each(|edit| plan.merge(edit, copies.may_have_saved(edit)?))?;
         families(&found.edits)?.iter().try_for_each(|family| plan.record(family))?;
+        plan.explain_doubts(found);
         Ok(plan)
+    }
+
+    fn explain_doubts(&mut self, found: &Edits) {
+        let mut doubts = BTreeMap::<Doubt, Keys>::new();
+        for edit in found.edits.iter().filter(|edit| self.writes.contains_key(edit.key.as_bytes())) {
+            edit.doubt.inspect(|doubt| doubts.entry(*doubt).or_default().add(edit.key.as_bytes()));
+        }
+        for (doubt, keys) in doubts {
+            let cause = match doubt {
+                Doubt::UnknownAge => "the rows may be older than what is stored",
+                Doubt::TakesBack => {
+                    "the rows may take back an edit that was checked in, or may never have had it"
+                }
+                Doubt::MayHaveBeenUnsaved => "other work on them arrived while a program had the file open",
+            };
+            let keys = keys.named().unwrap_or_default();
+            self.report.notes.push(format!("both sides are kept as a conflict on {keys}, since {cause}"));
+        }
     }
 
     pub(super) fn write(&mut self, key: Bytes, value: Option<Bytes>, effect: Effect) {
@@ -50,6 +72,7 @@ impl Plan {
             State::Settled(_) => None,
         };
         self.report.resolved += u64::from(chosen.is_some());
+        self.passed_over.extend(chosen.is_none().then(|| choice.key.clone()));
         match chosen {
             Some(value) => self.write(key, value, Effect::Replaces),
             None => self.report.notes.push(format!(
@@ -66,7 +89,7 @@ impl Plan {
         let chosen = self.writes.get(&key).map(|(chosen, _)| State::Settled(chosen.value.clone()));
         let is_chosen = chosen.is_some();
         let state = chosen.map_or_else(|| self.report.saved.state(&key), Ok)?;
-        if base.is_none() && state.value().is_some() && !state.holds(&edit.edited) {
+        if base.is_none() && edit.doubt.is_none() && state.value().is_some() && !state.holds(&edit.edited) {
             return Err(Error::Invalid(format!(
                 "a new feature has the key {:?}, which is taken; give it another",
                 edit.key
@@ -84,7 +107,9 @@ impl Plan {
         }
         let effect = match state.is_conflict() {
             true => Effect::Joins(None),
-            false if (clashes || is_repeat) && !is_chosen => Effect::Joins(Some(edit.base.clone())),
+            false if (clashes || is_repeat || edit.doubt.is_some()) && !is_chosen => {
+                Effect::Joins(Some(edit.base.clone()))
+            }
             false => Effect::Replaces,
         };
         self.write(key, value, effect);

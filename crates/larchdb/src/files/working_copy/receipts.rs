@@ -55,7 +55,14 @@ impl<'a> Copies<'a> {
         let imports = Imports::of(session, branch);
         let (receipts, mut notices) = (imports.receipts(&file)?, Vec::new());
         if !edits.edits.is_empty() {
-            let is_news = |notice: &Notice| notice.is_of(&file) && !receipts.include(notice);
+            let others =
+                edits.other_names.iter().map(hex::encode).map(|name| Ok((imports.receipts(&name)?, name)));
+            let others = others.collect::<Result<Vec<_>>>()?;
+            let is_news = |notice: &Notice| {
+                let mut names =
+                    others.iter().map(|(receipts, name)| (receipts, name)).chain([(&receipts, &file)]);
+                names.any(|(receipts, name)| notice.is_of(name) && !receipts.include(notice))
+            };
             notices.extend(imports.waiting_notices()?.into_notices().filter(is_news));
             let shown = origin_in(session, cursor)?.map_or(Ledger::default(), |(it, _)| it.ledger);
             let pending = head.pending(session, &[])?.into_iter();
@@ -69,9 +76,13 @@ impl<'a> Copies<'a> {
     }
 
     /// Whether a copy may have saved the edit already, in whole or in part.
-    pub fn may_have_saved(&self, Edit { key, base, edited, .. }: &Edit) -> Result<bool> {
-        Ok(self.notices.iter().any(|notice| notice.covers(key.as_bytes()))
-            || self.receipts.get(self.session, key.as_bytes())?.brought(edited.as_ref(), base.as_ref()))
+    pub fn may_have_saved(&self, edit: &Edit) -> Result<bool> {
+        Ok(self.notices.iter().any(|notice| notice.covers(edit.key.as_bytes())) || self.has_saved(edit)?)
+    }
+
+    /// The same, for the copies that were checked in on this branch.
+    pub fn has_saved(&self, Edit { key, base, edited, .. }: &Edit) -> Result<bool> {
+        Ok(self.receipts.get(self.session, key.as_bytes())?.brought(edited.as_ref(), base.as_ref()))
     }
 
     /// Records `edits`, after whose save the branch has made so many `moves`.

@@ -58,7 +58,7 @@ pub fn checkout(context: &mut Context, Checkout { file, range, bbox, key }: Chec
 pub struct Checkin {
     /// The working copy
     file: PathBuf,
-    /// Save even if that deletes most of its features
+    /// Save even what looks like a slip, such as deleting most of its features
     #[arg(long)]
     force: bool,
     /// Say what would be added, changed and deleted, and change nothing

@@ -1,0 +1,71 @@
+//! The cells of a record, and which of them two records differ in.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use itertools::Itertools;
+
+use super::merge::is_equal;
+use crate::json::{Fields, Record};
+use crate::short_hash;
+
+/// A field, or one of a feature's own members.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Place {
+    is_member: bool,
+    pub(super) name: String,
+}
+
+impl Place {
+    /// Those in which two values differ. A value that is no record has none.
+    pub fn changed(old: &[u8], new: &[u8]) -> BTreeSet<Place> {
+        let [old, new] = [old, new].map(|value| Record::parse(value).unwrap_or_default());
+        Place::all([&old, &new]).into_iter().filter(|it| !is_same(it.get(&old), it.get(&new))).collect()
+    }
+
+    /// The record `into`, with what `from` has in `places`.
+    pub fn copy(places: &BTreeSet<Place>, from: &Bytes, into: &Bytes) -> Bytes {
+        let differing = Place::changed(from, into);
+        if differing.is_subset(places) {
+            return from.clone();
+        }
+        let [source, mut record] = [from, into].map(|value| Record::parse(value).unwrap_or_default());
+        differing.intersection(places).for_each(|place| place.set(&mut record, place.get(&source)));
+        record.into_json().into()
+    }
+
+    pub(super) fn all(records: [&Record; 2]) -> Vec<Place> {
+        let place =
+            |is_member| move |name: &std::borrow::Cow<str>| Place { is_member, name: name.to_string() };
+        let of = |record: &Record| {
+            let members = record.members.iter().flat_map(Fields::keys).map(place(true));
+            record.fields.keys().map(place(false)).chain(members).collect_vec()
+        };
+        records.into_iter().flat_map(of).sorted().dedup().collect()
+    }
+
+    /// A short name that can be stored.
+    pub fn digest(&self) -> [u8; 8] {
+        short_hash(&[&[u8::from(self.is_member)], self.name.as_bytes()].concat())
+    }
+
+    pub(super) fn get<'r>(&self, record: &'r Record) -> Option<&'r str> {
+        if self.is_member {
+            record.member(&self.name)
+        } else {
+            record.fields.get(&self.name[..]).map(|json| &json[..])
+        }
+    }
+
+    pub(super) fn set(&self, record: &mut Record, json: Option<&str>) {
+        let fields = if self.is_member { record.members.get_or_insert_default() } else { &mut record.fields };
+        match json {
+            Some(json) => fields.insert(self.name.clone().into(), json.to_owned().into()),
+            None => fields.remove(&self.name[..]),
+        };
+    }
+}
+
+pub(super) fn is_same(a: Option<&str>, b: Option<&str>) -> bool {
+    is_equal(a.unwrap_or("null"), b.unwrap_or("null"))
+}

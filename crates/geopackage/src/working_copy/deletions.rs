@@ -1,0 +1,88 @@
+//! Which of the features that have no row are deleted, and whether that looks meant.
+
+use std::collections::{BTreeSet, HashSet};
+
+use bytes::Bytes;
+use larch_formats::feature::Record;
+use larch_formats::short_hash;
+
+use super::age::Writing;
+use super::bases::Bases;
+use super::old_rows::Compared;
+use super::{Doubt, Edits, WorkingCopy};
+use crate::Result;
+use crate::layer::quote;
+
+/// A program that writes a whole layer may leave out so many features unasked, however large the layer is.
+const MOST_LEFT_OUT: usize = 1000;
+
+fn outline_of(value: Option<&Bytes>) -> Option<[u8; 16]> {
+    Record::parse(value?)?
+        .member("geometry")
+        .filter(|json| *json != "null")
+        .map(|json| short_hash(json.as_bytes()))
+}
+
+impl WorkingCopy {
+    /// Only a record that the rows' author has seen is deleted.
+    pub(super) fn add_deletions(
+        &self,
+        found: &mut Edits,
+        missing: BTreeSet<String>,
+        has_rows_of_unknown_age: bool,
+    ) -> Result<()> {
+        let added = found.edits.iter().filter(|edit| edit.base.is_none());
+        let new_outlines: HashSet<_> = added.filter_map(|edit| outline_of(edit.edited.as_ref())).collect();
+        let seen = *found.age.generations().start();
+        for key in missing {
+            let Some(base) = Bases(&self.file).first_in(&key, seen..=seen)? else {
+                found.add(
+                    (key, None),
+                    None,
+                    Compared { lacks_an_edit: true, ..Compared::plain(None, None) },
+                    false,
+                );
+                continue;
+            };
+            let mut compared = self.versions(&base, &found.age)?.compare_absence();
+            // Whoever has its outline under another key has seen it.
+            compared
+                .doubt
+                .take_if(|_| outline_of(base.value.as_ref()).is_some_and(|it| new_outlines.contains(&it)));
+            if has_rows_of_unknown_age && found.age.writing != Writing::InPlace {
+                compared.doubt = Some(Doubt::UnknownAge);
+            }
+            found.add((key, None), Some(base.id), compared, false);
+        }
+        Ok(())
+    }
+
+    /// A feature that was `renamed`, split or joined is not gone.
+    pub(super) fn suspect_deletions(
+        &self,
+        found: &Edits,
+        renamed: &HashSet<String>,
+    ) -> Result<Option<String>> {
+        let parents: HashSet<_> = found.edits.iter().flat_map(|edit| &edit.parents).collect();
+        let deleted = found.edits.iter().filter(|edit| edit.edited.is_none());
+        let gone =
+            deleted.filter(|edit| !parents.contains(&edit.key) && !renamed.contains(&edit.key)).count();
+        if gone > 1 && !Bases(&self.file).number_at_least(2 * gone)? {
+            return Ok(Some("most of the working copy's features are gone".into()));
+        }
+        let may_be_cut_short = found.age.writing != Writing::InPlace
+            && (gone > MOST_LEFT_OUT || (gone > 0 && self.is_unfinished(&found.table.name)?));
+        Ok(may_be_cut_short.then(|| {
+            format!("the layer was written again without {gone} of its features, perhaps by a program that was stopped")
+        }))
+    }
+
+    /// GDAL commits a large layer in parts, and records its extent only after the last.
+    fn is_unfinished(&self, layer: &str) -> Result<bool> {
+        let has_no_extent = "SELECT 1 FROM gpkg_contents WHERE table_name = ? AND min_x ISNULL";
+        let has_rows = format!("SELECT 1 FROM {}", quote(layer));
+        Ok(self.about.schema.geometry.is_some()
+            && self.file.prepare(has_no_extent)?.exists([layer])?
+            && self.file.prepare(&has_rows)?.exists([])?)
+    }
+}

@@ -1,0 +1,70 @@
+//! Work that reaches the file while another program has it open.
+//!
+//! QGIS keeps unsaved edits in memory, and later writes just those cells into the row with that number. The row then
+//! has its new label, though the edit was made from the old record. Nothing in the file tells that from an edit that was
+//! made after reloading. So until that program has closed the file, an edit of such work replaces nothing.
+
+use std::collections::{BTreeSet, HashSet};
+
+use bytes::Bytes;
+use itertools::Itertools;
+use larch_formats::fit::Place;
+use rusqlite::params;
+
+use super::age::Writing;
+use super::{Doubt, Edits, WorkingCopy};
+use crate::{Result, guard};
+
+/// Stands for an editor that cannot be seen, such as another user's.
+const UNKNOWN_PROGRAM: &str = "unknown";
+
+impl WorkingCopy {
+    /// A row that has been `copied` with its new label was read after it changed.
+    pub(super) fn doubt_edits_of_unseen_work(
+        &self,
+        found: &mut Edits,
+        copied: &HashSet<String>,
+    ) -> Result<()> {
+        if self.about.open_in.is_empty() || found.age.writing == Writing::Replaced {
+            return Ok(());
+        }
+        let mut select = self.file.prepare("SELECT cell FROM gpkg_larch_unseen WHERE key = ?")?;
+        for edit in found.edits.iter_mut().filter(|edit| edit.doubt.is_none() && !copied.contains(&edit.key))
+        {
+            let unseen: Vec<[u8; 8]> = select.query_map([&edit.key], |row| row.get(0))?.try_collect()?;
+            let Some(base) = edit.base.as_ref().filter(|_| !unseen.is_empty()) else { continue };
+            let replaces =
+                |edited: &Bytes| Place::changed(base, edited).iter().any(|it| unseen.contains(&it.digest()));
+            edit.doubt = edit.edited.as_ref().is_none_or(replaces).then_some(Doubt::MayHaveBeenUnsaved);
+        }
+        Ok(())
+    }
+
+    /// `news` has the old and the new record of each key that other work changes in the file.
+    pub(super) fn note_unseen_work(&mut self, found: &Edits, news: &[(&str, &Bytes, &Bytes)]) -> Result<()> {
+        if news.is_empty() && self.about.open_in.is_empty() {
+            return Ok(());
+        }
+        let programs = self.other_programs();
+        if programs.is_disjoint(&self.about.open_in) {
+            self.file.execute_batch("DELETE FROM gpkg_larch_unseen")?;
+        }
+        let mut insert = self.file.prepare("INSERT OR IGNORE INTO gpkg_larch_unseen VALUES (?, ?)")?;
+        for (key, old, new) in news.iter().filter(|_| !programs.is_empty()) {
+            for place in Place::changed(old, new) {
+                insert.execute(params![key, place.digest()])?;
+            }
+        }
+        // Whoever settles a conflict has seen its sides.
+        let mut forget = self.file.prepare("DELETE FROM gpkg_larch_unseen WHERE key = ?")?;
+        found.choices.iter().try_for_each(|choice| forget.execute([&choice.key]).map(drop))?;
+        self.about.open_in = programs;
+        Ok(())
+    }
+
+    fn other_programs(&self) -> BTreeSet<String> {
+        let mut programs = guard::programs_with(&self.path);
+        programs.extend((programs.is_empty() && self.had_wal).then(|| UNKNOWN_PROGRAM.into()));
+        programs
+    }
+}

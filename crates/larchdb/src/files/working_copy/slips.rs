@@ -1,0 +1,76 @@
+//! What a check-in refuses unless it is forced.
+
+use std::fmt;
+
+use larch_formats::fit::Place;
+use larch_geopackage::{Doubt, Edit, Edits, Origin};
+
+use super::receipts::Copies;
+use super::standing;
+use crate::files::rows::Keys;
+use crate::{Branch, Result, Snapshot};
+
+pub struct Slip {
+    pub problem: String,
+    advice: &'static str,
+}
+
+impl fmt::Display for Slip {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        write!(out, "{}. {}, add --force", self.problem, self.advice)
+    }
+}
+
+/// All of them, since one option lets them all through.
+pub fn find(
+    (found, origin): (&Edits, &Origin),
+    copies: &Copies,
+    branch: &Branch,
+    version: &Snapshot,
+) -> Result<Vec<Slip>> {
+    if found.edits.is_empty() && found.choices.is_empty() {
+        return Ok(Vec::from_iter(other_branch(origin, branch, version)?));
+    }
+    let (mut of_unknown_age, mut premature) = (Keys::default(), Keys::default());
+    let is_covered = standing::is_covered(origin, branch, version)?;
+    for edit in &found.edits {
+        if edit.doubt == Some(Doubt::UnknownAge) {
+            of_unknown_age.add(edit.key.as_bytes());
+        }
+        if !is_covered && would_leave_no_write(edit, version)? && !copies.has_saved(edit)? {
+            premature.add(edit.key.as_bytes());
+        }
+    }
+    let slips = [
+        other_branch(origin, branch, version)?,
+        premature.named().map(|keys| Slip {
+            problem: format!("the file shows work that {} may not have yet, so its corrections of {keys} cannot be saved here", branch.name()),
+            advice: "Sync first, or check the file in where it came from. To drop those corrections",
+        }),
+        of_unknown_age.named().map(|keys| Slip {
+            problem: format!("nothing shows how old the rows for {keys} are, since larch_row is empty, gone or from another working copy"),
+            advice: "Make the edits in rows that were read from this file. To save each difference as one side of a conflict",
+        }),
+        found.suspect_deletions.clone().map(|problem| Slip { problem, advice: "If they are to be deleted" }),
+    ];
+    Ok(slips.into_iter().flatten().collect())
+}
+
+fn other_branch(origin: &Origin, branch: &Branch, version: &Snapshot) -> Result<Option<Slip>> {
+    Ok(standing::other_local_branch(origin, branch, version)?.map(|name| Slip {
+        problem: format!("the working copy is of the branch {name}, and not of {}", branch.name()),
+        advice: "Name its own branch with -b. To move the file and its edits to this one",
+    }))
+}
+
+/// Whether the version has some part of the edit already, perhaps only because it lacks what that part corrects.
+fn would_leave_no_write(Edit { key, base, edited, .. }: &Edit, version: &Snapshot) -> Result<bool> {
+    let state = version.state(key)?;
+    Ok(match (base, edited, state.value()) {
+        _ if state.holds(edited) => true,
+        (Some(base), Some(edited), Some(stored)) => {
+            !Place::changed(base, edited).is_subset(&Place::changed(stored, edited))
+        }
+        _ => false,
+    })
+}

@@ -1,0 +1,84 @@
+//! Where in history the version that a working copy shows stood, in terms that any replica can check.
+
+use itertools::Itertools;
+use larch_geopackage::Origin;
+use serde::{Deserialize, Serialize};
+
+use crate::history::{CommitId, Slice, held, tables};
+use crate::replica::watch::resume::origin_in;
+use crate::{Branch, Result, Snapshot, names};
+
+#[derive(Serialize, Deserialize)]
+pub struct Standing {
+    member: String,
+    branch: String,
+    /// How many commits the fleet's mainline had.
+    merged: u64,
+    /// The last of those, and the newest that it lacked.
+    newest: Vec<CommitId>,
+    /// The least height of a commit that holds its saves, if some were in none.
+    saves_height: Option<u32>,
+}
+
+fn merged_commits(version: &Snapshot) -> Result<u64> {
+    let ledger = version.head().mainline.ledger;
+    Ok(Slice::under(version.nodes(), ledger)?.map_or(ledger.len(), |slice| slice.of.commits))
+}
+
+/// What a file that shows `version` records of it.
+pub fn origin(branch: &Branch, version: &Snapshot) -> Result<Origin> {
+    let (session, head, replica) = (version.nodes(), version.head(), &branch.replica);
+    let ledger = head.mainline.ledger;
+    let last = ledger.len().checked_sub(1).map(|rank| ledger.at_rank(session, rank)).transpose()?.flatten();
+    let last = last.map(|(id, _)| id).filter(|id| *id != Slice::ENTRY);
+    let standing = Standing {
+        member: replica.name().into(),
+        branch: branch.name().into(),
+        merged: merged_commits(version)?,
+        newest: last.into_iter().chain(head.tips.iter().copied()).collect(),
+        saves_height: head.has_saves().then(|| ledger.next_height(session, &head.tips)).transpose()?,
+    };
+    let (fleet, cursor) = (replica.fleet().to_string(), version.watch_cursor());
+    Ok(Origin { fleet, cursor, standing: serde_json::json!(standing) })
+}
+
+/// The local branch of this replica that the file shows, if that is another than `branch`.
+pub fn other_local_branch(origin: &Origin, branch: &Branch, version: &Snapshot) -> Result<Option<String>> {
+    let (replica, Ok(shown)) = (&branch.replica, Standing::deserialize(&origin.standing)) else {
+        return Ok(None);
+    };
+    let is_other = shown.member == replica.name()
+        && ![branch.name(), replica.default_branch()].contains(&&shown.branch[..])
+        && !names::is_shared(&shown.branch);
+    Ok((is_other && tables::BRANCHES.has(version.nodes(), &shown.branch)?).then_some(shown.branch))
+}
+
+/// Whether `version` of `branch` is known to have all the work that the file shows.
+pub fn is_covered(origin: &Origin, branch: &Branch, version: &Snapshot) -> Result<bool> {
+    let (session, head) = (version.nodes(), version.head());
+    let (ledger, pending) = (head.mainline.ledger, head.pending(session, &[])?);
+    let has_all = |ids: &[CommitId]| {
+        let merged = ids.iter().filter(|id| !pending.contains(id)).map(|id| ledger.lists(session, *id));
+        merged.process_results(|mut merged| merged.all(|is_merged| is_merged))
+    };
+    let Ok(shown) = Standing::deserialize(&origin.standing) else {
+        let Some((mainline, tips)) = origin_in(session, &origin.cursor)? else { return Ok(false) };
+        return Ok(ledger.covers(session, mainline.ledger)? && has_all(&tips)?);
+    };
+    if merged_commits(version)? < shown.merged || !has_all(&shown.newest)? {
+        return Ok(false);
+    }
+    let is_same_branch = shown.member == branch.replica.name() && shown.branch == branch.name();
+    let Some(height) = shown.saves_height.filter(|_| !(is_same_branch && head.has_saves())) else {
+        return Ok(true);
+    };
+    let pending = pending
+        .iter()
+        .filter(|id| id.height >= height)
+        .map(|&id| Ok((id, held(session, id)?.commit.summary)));
+    let merged = (0..ledger.len()).rev().map(|rank| ledger.at_rank(session, rank)).flatten_ok();
+    let merged = merged.take_while(|commit| !commit.as_ref().is_ok_and(|(id, _)| id.height < height));
+    pending
+        .chain(merged)
+        .process_results(|mut later| later.any(|(_, summary)| summary.author == shown.member))
+}

@@ -1,0 +1,31 @@
+# Proof in working copies
+
+**The rule.** A check-in changes or deletes a record only with proof that the writer saw it. Without proof it keeps both sides, or refuses.
+
+## Who made an edit
+
+Everybody who reads a row gets the same label. So a row that lacks a checked-in edit may be taking it back, or may never have had it.
+
+| The edit was made | A later row without it |
+|---|---|
+| In place, as the triggers show | Is older, since a program that edits in place has the refreshed row. The edit stays, and is named |
+| By writing the whole layer | Could be either. It makes a conflict, as an import refuses the same doubt |
+| By writing the whole layer, and its check-in was killed | Takes it back. Nothing had confirmed the edit, and the same write would have removed it from the file |
+
+A third value in such a cell replaces the second, because one frame must be able to go on editing. Two frames of one generation give the very same bytes, so no rule can serve both.
+Nor can any tell an edit that was made in a rewritten layer, before its check-in, from the rewriter's own.
+
+Check-ins share receipts, notices and the merge with imports, but not the judging of rows. An import must search for a row's base, and a working copy holds it.
+
+## Edits that QGIS has not saved
+
+QGIS 3.22 has a `-wal` file from **Toggle Editing** until its first save. After that it holds the file open for reading, with no lock, whether or not it has unsaved edits.
+
+| Option | Result |
+|---|---|
+| Skip the refresh while there is a `-wal` | Misses every edit after the first save |
+| Skip it while the file is open | A crew that keeps QGIS open never sees other work |
+| Give a changed row a new number | The unsaved edit has no row to go to |
+| **Refresh, and doubt edits of those cells while that program has the file** | Chosen. It costs a needless conflict when the crew had reloaded |
+
+Programs are found through `/proc`. One on another machine, or of another user, shows only by its `-wal`.
