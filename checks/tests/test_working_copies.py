@@ -268,14 +268,14 @@ def test_two_splits_of_a_parcel_conflict_and_one_is_left(fleet: Fleet) -> None:
 def test_a_killed_checkins_save_is_found_while_an_idle_program_has_the_replica(fleet: Fleet) -> None:
     fleet.larch("van-1", "checkout", fleet.file, "--prefix", DISTRICT)
     before = fleet.values("van-1")
-    with larchdb.open(fleet.folder / "van-1") as idle:
-        assert len(idle.branch()) == len(before)
-        sql(fleet.file, "UPDATE work SET MAP = MAP || '?' WHERE fid = 2")
-        kill = ["strace", "-fo", "/dev/null", "-e", "inject=fdatasync:signal=KILL:when=1"]
-        checkin = [str(fleet.program), "checkin", str(fleet.file)]
-        assert subprocess.run([*kill, *checkin], cwd=fleet.folder / "van-1", timeout=600).returncode
-        sql(fleet.file, "UPDATE work SET MAP = rtrim(MAP, '?') WHERE fid = 2")
-        fleet.checkin()
+    idle = larchdb.open(fleet.folder / "van-1")
+    assert len(idle.branch()) == len(before)
+    sql(fleet.file, "UPDATE work SET MAP = MAP || '?' WHERE fid = 2")
+    kill = ["strace", "-fo", "/dev/null", "-e", "inject=fdatasync:signal=KILL:when=1"]
+    checkin = [str(fleet.program), "checkin", str(fleet.file)]
+    assert subprocess.run([*kill, *checkin], cwd=fleet.folder / "van-1", timeout=600).returncode
+    sql(fleet.file, "UPDATE work SET MAP = rtrim(MAP, '?') WHERE fid = 2")
+    fleet.checkin()
     assert fleet.values("van-1") == before
 
 
@@ -287,8 +287,8 @@ def test_no_output_replaces_a_working_copy_or_inherits_a_journal(fleet: Fleet) -
         for command in (["export", "-o"], ["bundle", "create"]):
             with pytest.raises(AssertionError, match="may hold edits"):
                 fleet.larch("van-1", *command, file)
-        with larchdb.open(fleet.folder / "van-1") as van, pytest.raises(larchdb.InvalidError):
-            van.export(file)
+        with pytest.raises(larchdb.InvalidError):
+            larchdb.open(fleet.folder / "van-1").export(file)
     assert fleet.file.read_bytes() == before and not other.exists()
 
 
