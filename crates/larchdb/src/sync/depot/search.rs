@@ -9,6 +9,7 @@ use tokio::time::sleep;
 use crate::Result;
 use crate::history::{CommitId, tables};
 use crate::limits::limits;
+use crate::replica::coverage::place_strays;
 use crate::replica::inbox;
 use crate::replica::{Underway, current};
 use crate::sync::commits::missing::Search;
@@ -27,6 +28,7 @@ impl Depot {
             })
             .await;
             sleep(LOOK_EVERY).await;
+            self.work(|depot| place_strays(&depot.replica)).await?;
             let missing = self.missing().await?;
             before.extend(&self.search.lock().sought);
             self.seek(&before & &missing);
