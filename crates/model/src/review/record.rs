@@ -7,6 +7,7 @@ use larchdb::{Bytes, CommitId, Hash, KeyRange, LogEntry, Mark, Replica, Role, Sn
 
 use super::{KEYS, MOST_DELETES, MOST_EDITS, NAMED};
 use crate::Fault;
+use crate::oracle::cancellations;
 use crate::violation::Checked;
 
 type Commits = BTreeSet<CommitId>;
@@ -28,6 +29,8 @@ struct Deed {
     merged: Commits,
     pending: Commits,
     is_rejection: bool,
+    /// Whether it can withdraw a withdrawal, as a rejection and part of an operator's revert can.
+    overrules: bool,
     writes: BTreeMap<Bytes, Write>,
 }
 
@@ -43,6 +46,8 @@ pub struct Record {
     accepted: Commits,
     /// Writes that have stood in some depot's mainline.
     released: BTreeSet<(CommitId, Bytes)>,
+    /// For each commit, those with which it first merged anywhere.
+    first_steps: BTreeMap<CommitId, Commits>,
     stamps: BTreeMap<Commits, Hash>,
     pub happened: BTreeSet<String>,
 }
@@ -89,11 +94,14 @@ impl Record {
                 let (key, mark) = marked?;
                 let write = writes.entry(key).or_default();
                 write.targets.extend(mark.targets());
+                write.adds &= write.targets.is_empty();
                 write.gives.retain(|_| !matches!(mark, Mark::Withdraw(_)));
             }
             let (date, is_rejection) = (summary.time / 86_400, summary.message.ends_with("a slip"));
-            self.deeds
-                .insert(id, Deed { author: summary.author, date, merged, pending, is_rejection, writes });
+            let overrules = is_rejection || !cancellations(&commit)?.is_empty();
+            let deed =
+                Deed { author: summary.author, date, merged, pending, is_rejection, overrules, writes };
+            self.deeds.insert(id, deed);
         }
         Ok(())
     }
@@ -139,7 +147,8 @@ impl Record {
     }
 
     fn is_withdrawn(&self, id: CommitId, key: &[u8], among: &Commits) -> bool {
-        self.writes(among, key).any(|(by, it)| it.targets.contains(&id) && !self.is_rejected(by, key, among))
+        let naming = |id| self.writes(among, key).filter(move |(_, it)| it.targets.contains(&id));
+        naming(id).any(|(by, _)| !naming(by).any(|(it, _)| self.deeds[&it].overrules))
     }
 
     /// A write shows unless it is withdrawn, or a standing write was shown it or something that had replaced it.
@@ -172,12 +181,29 @@ impl Record {
             .unless(found.is_subset(&allowed), || format!("{name} is {found:?}, and not within {allowed:?}"))
     }
 
-    /// The writes of a commit that review looks at: all but those which take back its author's pending ones.
-    fn reviewed(&self, id: CommitId) -> impl Iterator<Item = (&Bytes, &Write)> {
+    /// The writes of a commit that review looks at, if it merges along with the `others`: all but those which take back
+    /// its author's own among them.
+    fn reviewed<'a>(
+        &'a self,
+        id: CommitId,
+        others: &'a Commits,
+    ) -> impl Iterator<Item = (&'a Bytes, &'a Write)> {
         let deed = &self.deeds[&id];
-        let is_own = move |it: &CommitId| deed.pending.contains(it) && self.deeds[it].author == deed.author;
+        let is_own = move |it: &CommitId| others.contains(it) && self.deeds[it].author == deed.author;
         let writes = deed.writes.iter().filter(|_| deed.author.starts_with('v'));
         writes.filter(move |(_, it)| it.targets.is_empty() || !it.targets.iter().all(is_own))
+    }
+
+    /// Whether the write is of a kind that was rejected in its commit or beneath it, before its crew heard of that.
+    fn continues_a_slip(&self, id: CommitId, write: &Write, among: &Commits) -> bool {
+        let deed = &self.deeds[&id];
+        let unheard =
+            among.iter().filter(|it| !deed.saw(it)).map(|it| &self.deeds[it]).filter(|it| it.is_rejection);
+        unheard.flat_map(|it| &it.writes).any(|(key, rejection)| {
+            let beneath = rejection.targets.iter().filter(|it| **it == id || deed.pending.contains(it));
+            let own = beneath.map(|it| &self.deeds[it]).filter(|it| it.author == deed.author);
+            own.map(|it| &it.writes[key]).any(|it| !it.adds && !write.adds && (write.deletes || !it.deletes))
+        })
     }
 
     /// `id`, and its author's commits of that date which it had seen.
@@ -193,7 +219,9 @@ impl Record {
 
     /// What a commit first brought into any mainline, in that `step`, was within its author's limits or was accepted.
     fn judge_release(&mut self, id: CommitId, step: &Commits) -> Checked {
-        let standing = self.reviewed(id).filter(|(key, _)| !self.is_withdrawn(id, key, step));
+        // Another depot may take the same commits in other steps.
+        let first_step = self.first_steps.entry(id).or_insert_with(|| step.clone()).clone();
+        let standing = self.reviewed(id, &first_step).filter(|(key, _)| !self.is_withdrawn(id, key, step));
         let fresh =
             standing.map(|(key, _)| (id, key.clone())).filter(|it| !self.released.contains(it)).collect_vec();
         self.released.extend(fresh.clone());
@@ -202,8 +230,9 @@ impl Record {
         }
         let (deed, day) = (&self.deeds[&id], self.day_until(id));
         let since_accepted = day.iter().rev().take_while(|it| !self.accepted.contains(it));
-        let written = since_accepted
-            .flat_map(|&it| self.reviewed(it).map(move |(key, write)| ((it, key.clone()), write)));
+        let written = since_accepted.flat_map(|&it| {
+            self.deeds[&it].writes.iter().map(move |(key, write)| ((it, key.clone()), write))
+        });
         let released = written.filter(|(it, _)| self.released.contains(it)).map(|it| it.1).collect_vec();
         for (_, key) in fresh {
             let write = &deed.writes[&key];
@@ -216,6 +245,21 @@ impl Record {
                 .unless(!is_leak, || format!("{id:?} brought {key:?}, and nobody accepted it"))?;
         }
         Ok(())
+    }
+
+    fn has_cause(&self, id: CommitId, here: &Commits, merged: &Commits) -> bool {
+        let (deed, waiting) = (&self.deeds[&id], here - merged);
+        let day = self.day_until(id).into_iter().flat_map(|it| self.reviewed(it, &waiting));
+        let day = day.map(|it| it.1).collect_vec();
+        // A wipe puts back the keys that its crew had just added.
+        let wiped = deed.writes.iter().filter(|(_, it)| it.deletes && !it.gives.is_empty());
+        self.reviewed(id, &waiting).chain(wiped).any(|(key, write)| {
+            deed.author == NAMED
+                || deed.pending.iter().any(|it| self.is_rejected(*it, key, here))
+                || self.continues_a_slip(id, write, here)
+                || write.deletes && day.iter().filter(|it| it.deletes).count() > MOST_DELETES
+                || !write.adds && day.iter().filter(|it| !it.adds).count() > MOST_EDITS
+        })
     }
 
     /// Nothing is held without cause, and nothing waits but for a missing commit or a held one that its branch had.
@@ -236,14 +280,11 @@ impl Record {
                 })?;
                 continue;
             }
-            let day =
-                self.day_until(id).into_iter().flat_map(|it| self.reviewed(it)).map(|it| it.1).collect_vec();
-            let has_cause = self.reviewed(id).any(|(key, write)| {
-                deed.author == NAMED
-                    || deed.pending.iter().any(|it| self.is_rejected(*it, key, &here))
-                    || write.deletes && day.iter().filter(|it| it.deletes).count() > MOST_DELETES
-                    || !write.adds && day.iter().filter(|it| !it.adds).count() > MOST_EDITS
-            });
+            // What one rejection names merges together.
+            let rejections = here.iter().map(|it| &self.deeds[it]).filter(|it| it.is_rejection);
+            let tied = rejections.filter(|it| it.pending.contains(&id)).flat_map(|it| &it.pending);
+            let has_cause =
+                tied.chain([&id]).any(|it| held.contains(it) && self.has_cause(*it, &here, merged));
             Fault::Stuck.unless(has_cause, || format!("{id:?} is held for no cause"))?;
         }
         let rejected =

@@ -49,6 +49,8 @@ pub enum Purpose {
     Tells,
     /// It joins these values, which a command gave to provisional keys that showed them already.
     Restates(Contents),
+    /// It is the part of a revert that cancels what a crew had taken back.
+    Cancels(Vec<Deed>),
 }
 
 #[derive(Clone)]
@@ -260,6 +262,7 @@ impl BranchModel {
                             || self.restated.contains(&(key.clone(), value.clone()))
                     })?
                 }
+                Purpose::Cancels(deeds) => deeds.clone(),
                 _ if is_first && !self.errand.is_empty() => self.errand.clone(),
                 Purpose::Seals if self.unpredicted().next().is_some() => {
                     self.unknown_deeds(history, &sight, &shown, &change)
