@@ -12,6 +12,7 @@ use hyper::header::{CONTENT_LENGTH, HeaderName};
 use hyper::{HeaderMap, StatusCode, Version};
 use tokio::sync::{mpsc, oneshot};
 
+use super::pass::Pass;
 use super::problem::{Outcome, Problem};
 use super::reply::{self, JSON_LINES, Reply};
 use super::room::{PIECE_BYTES, Permit, Share, in_pieces};
@@ -33,6 +34,7 @@ pub struct Lines {
     /// `None` is the end. A stream that lacks it is cut, so that no client can take it for whole.
     pieces: mpsc::Sender<Option<Bytes>>,
     turn: Permit,
+    pass: Pass,
     /// HTTP/1.0 has no chunks, so only a length can tell its end from a cut.
     needs_length: bool,
     /// While pieces are only counted: since when, and their bytes.
@@ -46,6 +48,7 @@ impl Lines {
         head: oneshot::Sender<Reply>,
         version: Version,
         turn: Permit,
+        pass: Pass,
     ) -> Lines {
         let (pieces, queued) = mpsc::channel(PIECES_AHEAD);
         let (headers, unsent_head) = (HeaderMap::new(), Some((head, queued)));
@@ -58,6 +61,7 @@ impl Lines {
             unsent_head,
             pieces,
             turn,
+            pass,
             needs_length,
             measuring: None,
         }
@@ -180,6 +184,7 @@ impl Writer<'_> {
             self.0.buffer = text;
         }
         if self.0.buffer.len() >= PIECE_BYTES {
+            self.0.pass.check().inspect_err(|_| self.0.buffer.clear())?;
             self.0.flush()?;
             self.0.take_turn();
         }

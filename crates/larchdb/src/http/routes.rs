@@ -445,6 +445,6 @@ impl Route {
         let has = |name| self.parameters().any(|it| it.name == name);
         self.method == "GET"
             || self.is_for_one_key()
-            || (self.method == "POST" && has("branch") && !has("name"))
+            || (self.method == "POST" && has("branch") && !matches!(self.path, "/v1/branches" | "/v1/tags"))
     }
 }

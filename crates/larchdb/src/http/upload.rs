@@ -13,6 +13,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout};
 
+use super::pass::Pass;
 use super::patience::PATIENCE;
 use super::problem::{Outcome, Problem};
 use crate::MAX_VALUE;
@@ -75,7 +76,6 @@ impl Turn {
 }
 
 /// A body. It is whole in `bytes`, unless it is a large file, which is read as it arrives.
-#[derive(Default)]
 pub struct Upload {
     pub bytes: Bytes,
     rest: Option<Incoming>,
@@ -84,12 +84,13 @@ pub struct Upload {
     /// How much longer the client may keep other bodies waiting. Bytes that arrive earn it back.
     patience: Duration,
     turn: Option<Turn>,
+    pass: Pass,
 }
 
 impl Upload {
-    pub fn new(body: Incoming, waits_for_continue: bool) -> Upload {
+    pub fn new(body: Incoming, waits_for_continue: bool, pass: Pass) -> Upload {
         let rest = (!body.is_end_stream()).then_some(body);
-        Upload { bytes: Bytes::new(), rest, waits_for_continue, patience: PATIENCE, turn: None }
+        Upload { bytes: Bytes::new(), rest, waits_for_continue, patience: PATIENCE, turn: None, pass }
     }
 
     pub async fn receive(&mut self, takes: Takes, limits: &Limits) -> Outcome<()> {
@@ -134,7 +135,9 @@ impl Upload {
         self.waits_for_continue = false;
         let failed = |why: &str| io::Error::other(format!("the request's body {why}, so nothing was saved"));
         let started = Instant::now();
-        match timeout(PATIENCE, body.frame()).await.map_err(|_| failed("stopped coming"))? {
+        let frame = timeout(PATIENCE, body.frame()).await.map_err(|_| failed("stopped coming"))?;
+        self.pass.check().map_err(|_| failed("came after its token was rotated"))?;
+        match frame {
             Some(frame) => {
                 let piece = frame.map_err(|_| failed("was cut short"))?.into_data().unwrap_or_default();
                 self.patience = renewed(self.patience, started.elapsed(), piece.len());

@@ -16,6 +16,7 @@ use crate::encoding::digest;
 use crate::http::call::Call;
 use crate::http::conditions::tag_of;
 use crate::http::problem::{Outcome, Problem};
+use crate::http::query::Query;
 use crate::http::reply;
 use crate::{
     Choice, ConflictFilter, Error, ErrorKind, Hash, KeyRange, Snapshot, StoredConflict, date_in_utc,
@@ -208,7 +209,11 @@ fn download(call: &Call, conflict: &StoredConflict, side: usize, seen: Hash) -> 
 
 /// Keeps one side of one conflict, or the newest of each that a page listed. They must be as the page showed them.
 pub fn resolve(call: &mut Call) -> Outcome {
-    let (form, search) = (forms::read(call)?, Search::of(call));
+    forms::decide_once(call, keep_sides)
+}
+
+fn keep_sides(call: &Call, form: Query) -> Outcome<(String, Markup)> {
+    let search = Search::of(call);
     let first = form.bytes("first").ok_or_else(|| Problem::invalid("the form names no conflict"))?;
     let (choice, filter) =
         match (form.required("choice")?, form.parsed::<usize>("choice"), form.bytes("last")) {
@@ -242,5 +247,5 @@ pub fn resolve(call: &mut Call) -> Outcome {
             @else if after.find_conflicts(&filter).next().is_some() { " The others stay open, because their newest side cannot be told." }
         }),
     };
-    forms::go_on(call, &search.link(call.query.bytes("from")), notice)
+    Ok((search.link(call.query.bytes("from")), notice))
 }
