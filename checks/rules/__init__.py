@@ -40,10 +40,7 @@ RULES: list[Rule] = [
     health.claims_hold,
 ]
 
-EXPECTED_TO_FAIL: list[Rule] = [turmoil.settled_lost_fields_stay_gone]
-"""Each is among the README's known issues. Its breaches are reported, and fail no run."""
 
-
-def judge(record: Record, rules: list[Rule] = RULES) -> dict[str, list[str]]:
+def judge(record: Record) -> dict[str, list[str]]:
     """The breaches of each rule that has any."""
-    return {rule.__name__: breaches for rule in rules if (breaches := list(rule(record)))}
+    return {rule.__name__: breaches for rule in RULES if (breaches := list(rule(record)))}

@@ -29,7 +29,7 @@ def own_writes_show(record: Record) -> Iterator[str]:
             for write in lineage.own_writes(read, register)[-1:]:
                 is_due = lineage.must_show(write, register, read.end)
                 is_due = is_due and not lineage.is_set_aside(write, register, read)
-                is_due = is_due and not lineage.may_mistake_a_kept_side(write, register, read)
+                is_due = is_due and not lineage.may_have_forgotten_a_kept_side(write, register, read)
                 if is_due and not lineage.accounts_for(write, register, shown, read.end, set()):
                     yield f"{register} shows {shown} on {_where(read)}, which hides {write}"
 
@@ -46,6 +46,8 @@ def no_stale_reads(record: Record) -> Iterator[str]:
             if is_provisional or rides_along(read, register):
                 continue
             for write in lineage.own_writes(read, register):
+                if lineage.is_set_aside(write, register, read):
+                    continue
                 for token in [] if write.sent.get("may_join") else seen_by(write, register):
                     if token and token in shown and not lineage.may_return(register, token, read.end):
                         yield f"{register} shows {token} on {_where(read)}, which was replaced by {write}"
@@ -59,7 +61,9 @@ def guards_hold(record: Record) -> Iterator[str]:
             saw = seen_by(write, register)
             if write.sent.get("guarded") and write.ok and None not in saw:
                 other = first.setdefault((write.replica, write.life, frozenset(saw)), write)
-                if other is not write and not any(lineage.may_return(register, it, write.end) for it in saw):
+                if other is write or lineage.is_set_aside(other, register, write):
+                    continue
+                if not any(lineage.may_return(register, it, write.end) for it in saw):
                     yield f"two guarded writes replaced {saw} of {register}:\n      {other}\n      {write}"
 
 
@@ -92,8 +96,7 @@ def nothing_is_lost(record: Record) -> Iterator[str]:
                     break
 
 
-def _comebacks(record: Record) -> Iterator[tuple[str, bool]]:
-    """Each with whether it is a side that a write-off made and a crew settled."""
+def nothing_comes_back(record: Record) -> Iterator[str]:
     lineage = Lineage(record)
     for checkpoint in lineage.checkpoints:
         time = checkpoint.start
@@ -106,18 +109,7 @@ def _comebacks(record: Record) -> Iterator[tuple[str, bool]]:
                 gone += [value_of(write, register)] if lineage.is_withdrawn(write, time) else []
                 for token in gone:
                     if token and token in shown and not lineage.may_return(register, token, time):
-                        yield (
-                            f"{register} has {token} at {time:.2f}, replaced by or withdrawn as {write}",
-                            len(shown) > 1 and lineage.settles_a_lost_field(write, register, token),
-                        )
-
-
-def nothing_comes_back(record: Record) -> Iterator[str]:
-    return (text for text, was_lost in _comebacks(record) if not was_lost)
-
-
-def settled_lost_fields_stay_gone(record: Record) -> Iterator[str]:
-    return (text for text, was_lost in _comebacks(record) if was_lost)
+                        yield f"{register} has {token} at {time:.2f}, replaced by or withdrawn as {write}"
 
 
 def mainline_keeps_its_commits(record: Record) -> Iterator[str]:

@@ -256,6 +256,7 @@ class Operator:
             replica.must("settings", "--version-days=0")
             if not self.fleet.plot.restores_all_depots:
                 replica.must("settings", "--change-days=0")
+                self.fleet.record.note("keeps no commits", replica.name, replica.life)
         if replica.is_depot:
             replica.must("settings", "--public-address", self.fleet.links[ANYONE, replica.name].address)
 

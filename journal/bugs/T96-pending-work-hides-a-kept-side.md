@@ -1,7 +1,5 @@
 # T96. Pending work hides a side that was kept
 
-**Open.** Larch 0.2 does the same. The script is `checks/open_bugs/merged-work-hides-a-kept-side.sh`.
-
 **How it shows.** A crew keeps `A` of the sides `A` and `B`, and that merges. Another crew has written `C` over both, unsent. A branch with that write on the new mainline reads `C`, with no mark.
 The depot then makes the conflict of `A` and `C`. A pending revert of the first `A` hides the kept one too, but that key is marked provisional.
 
@@ -9,4 +7,13 @@ The depot then makes the conflict of `A` and `C`. A pending revert of the first 
 
 **Harm.** In 12 histories, a plain write over such a view never replaced the hidden side.
 
-Once it is fixed, delete the rivals from `may_mistake_a_kept_side` in `checks/rules/lineage.py`.
+**Fix.** A van holds its own merged commits, so it can name some of mainline's writers after all. A branch now looks for those that a pending commit from elsewhere, or a reverted one, had not seen.
+Where mainline still has such a write's value, the value is that write's, and only work that had seen it replaces it. This changes no merge, and costs nothing while the branch has only its own ordinary commits.
+
+The first version left the test for a put-back going by values alone. So a save that resolved such a side away could be sealed as a put-back, and the side stayed. Seeds 173035783 and 173051019 found that.
+
+**What is left.** A van cannot read another crew's resolution, nor its own once it has dropped the commit. Values cannot tell: the pending write may have been shown just `A`, and mainline has just `A`.
+Mainline would have to name the writer of every value. Showing a conflict wherever an unread commit might have written the key would put nearly every pending key in conflict.
+So the turmoils' allowance remains, as `may_have_forgotten_a_kept_side`, but only for the vans that they run with `change-days 0`.
+
+**Tests.** `crates/model/tests/a_branch_shows_a_kept_side.rs`. After every step of every history, the oracle now requires a branch to show its own replica's merged writes.

@@ -44,10 +44,10 @@ print(len(list(items)), db.verify().damaged)
 
 # The daemon wants the GIL back once the exit is under way, while it is inside a native call.
 EXITING = """
-import gc, itertools, threading, time
-inside, exiting = threading.Event(), threading.Event()
+import gc, itertools, operator, queue, threading, time
+main_is_busy, inside, exiting = threading.Lock(), queue.SimpleQueue(), threading.Event()
 def wait(*_):
-    inside.set()
+    inside.put(None)
     exiting.wait()
 def readings():
     yield "k", "v"
@@ -71,8 +71,10 @@ def collected():
 main["before"] = "1"
 larchdb.records.Commit.__new__ = wait
 sys.modules["last"] = Last()
-threading.Thread(target=lambda: {work}, daemon=True).start()
-inside.wait()
+main_is_busy.acquire()
+threading.Thread(target=lambda: main_is_busy.acquire() and {work}, daemon=True).start()
+# No bytecode runs between these two calls, so the collector cannot run a `__del__` on this thread.
+list(map(operator.call, [main_is_busy.release, inside.get]))
 """
 
 IDLE_CHILD = """

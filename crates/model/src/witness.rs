@@ -31,6 +31,7 @@ pub struct Witness {
     pub keys: Keys,
     /// For each commit: the key that signed it, and the pending commits that it was made on.
     origins: BTreeMap<CommitId, (PublicKey, Commits)>,
+    authors: BTreeMap<CommitId, String>,
     /// The commits that each depot has ever merged, on any of its disks.
     merged_at: BTreeMap<String, Commits>,
     /// Saves of a value that the branch showed already. Each has the commits that had written its key by then.
@@ -105,6 +106,7 @@ impl Witness {
         let mut under = first_sight.pending.clone();
         for &id in &made {
             self.origins.insert(id, (replica.key(), under.clone()));
+            self.authors.insert(id, replica.name().into());
             under.insert(id);
         }
         if let Some(&first) = made.first() {
@@ -205,14 +207,30 @@ impl Witness {
         }
         for (name, notebook) in &machine.notebooks {
             self.require_saves_unmoved(notebook)?;
+            let delivered = self.delivered(machine, &notebook.sight);
             let mainline = self.mainlines.get(&notebook.origin.mainline);
             for (key, found) in &notebook.sealed {
                 let held = mainline.map(|(_, held)| &held[key]);
-                let verdict = self.oracle.judge_branch(&notebook.sight, key.as_bytes(), found, held);
+                let verdict =
+                    self.oracle.judge_branch(&notebook.sight, key.as_bytes(), found, held).and_then(|()| {
+                        self.oracle.judge_delivered(&notebook.sight, &delivered, key.as_bytes(), found)
+                    });
                 verdict.map_err(|wrong| wrong.fault.with(format_args!("on {name}, {}", wrong.detail)))?;
             }
         }
         Ok(())
+    }
+
+    /// The merged commits that this disk's default branch made, if it has kept them and has no pending work of a copy's.
+    fn delivered(&self, machine: &Machine, sight: &Sight) -> Commits {
+        let made = Commits::from_iter(machine.notebooks.values().flat_map(|it| &it.made).copied());
+        let is_a_copys = |id| self.authors.get(id).is_some_and(|it| it == machine.replica.name());
+        let can_tell = !machine.has_collected && !sight.pending.difference(&made).any(is_a_copys);
+        if can_tell {
+            &machine.notebooks[machine.replica.default_branch()].made & &sight.merged
+        } else {
+            Commits::new()
+        }
     }
 
     fn judge_mainline(&mut self, mainline: &Snapshot) -> Checked {

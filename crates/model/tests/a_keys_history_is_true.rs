@@ -29,3 +29,11 @@ fn a_save_is_no_put_back_once_a_twin_has_changed_what_lay_under_it() {
          v2 sync d1; v2 save A B; v1 set k B; d1 sync d2; v2 get d2; v2 put k A";
     ends("k=A|B", steps);
 }
+
+#[test]
+#[should_panic(expected = "the history of k says Axq|Cxp|Cyp where mainline held Axp|Axq|Cxp|Cyp")]
+fn a_join_by_field_has_a_line_with_every_side() {
+    let twins = "records; v2 set k ..q; v2 commit; v2 twin; v2+ undo; v2+ set k C..; v2 undo; v2 send d1; v2+ send d1";
+    let joined = "d2 set k ..q; d1 sync d2; v1 hear d1; d2 set k A..; d1 fields on; d1 import k .y.";
+    ends("j=-", &format!("{twins}; {joined}"));
+}

@@ -76,3 +76,13 @@ fn a_new_key_answers_for_work_that_a_restored_depot_has_lost() {
     ends("j=A", "v1 set j A; v1 send v2; d1 backup; v1 rekey d1; d1 restore; v1 rekey d1");
     ends("k=B", "v2 set k B; v2 send v1; d1 backup; v2 rekey d1; v2 rekey d1; v1 sync d1; d1 restore");
 }
+
+/// The last import is refused for both keys, and the crew answers with `--keep-mine`. Its row for `k` repeats a guess.
+#[test]
+fn a_kept_row_that_repeats_a_guess_is_saved() {
+    let added = "v1 set k -; v1 set j A; v2 set j B; v1 load d1; v1 export; v2 sync d1; d1 set j A";
+    let guessed = "v1 reimport k A; d1 integrate; d1 set k -; v1 revert 0; v1 sync d1; v1 revert 0";
+    for end in ["j=B", "k=A"] {
+        ends(end, &format!("{added}; {guessed}; v1 reimport j B"));
+    }
+}

@@ -17,7 +17,7 @@ macro_rules! in_parts {
             $(#[test]
             fn $part() {
                 let happened = crate::parts::share($seeds, PARTS, stringify!($part)).flat_map($play).collect();
-                crate::parts::pool(stringify!($name), PARTS, stringify!($part), happened).unwrap().inspect($check);
+                crate::parts::pool(module_path!(), PARTS, stringify!($part), happened).unwrap().inspect($check);
             })*
         }
     };

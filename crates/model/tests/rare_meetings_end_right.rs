@@ -19,10 +19,9 @@ fn a_row_that_is_added_to_the_newest_export_is_not_taken_for_an_edit_of_an_older
 }
 
 #[test]
-/// The last edit counts as not having seen the creation, so the two conflict once that turns up.
 fn a_record_keeps_its_fields_through_two_write_offs() {
     let first = "fields; v1 set j .x.; v1 sync d1; v2 load d1; v2 set j .y.; v2 send d3; d3 write-off";
-    ends("j=Ayp|Ayq", &format!("{first}; v2 load d3; v2 set j ..q; v2 send d2; d2 write-off"));
+    ends("j=Ayq", &format!("{first}; v2 load d3; v2 set j ..q; v2 send d2; d2 write-off"));
 }
 
 #[test]
@@ -43,7 +42,8 @@ fn a_rewritten_row_conflicts_with_a_deletion_though_an_older_export_lacks_it() {
 fn a_write_that_was_shown_a_written_off_field_hides_no_other_crews_work() {
     let resolved =
         "fields; v2 set j C..; v1 put j ..q; v2 send d1; v2 set j ..q; v2 sync d2; v1 sync d2; v1 set j ..q";
-    ends("j=-|Axq", &format!("{resolved}; d2 revert 1; v1 send d1; d1 write-off; v3 load d1; v3 set j -"));
+    // The crew was shown the lost `q`, and the lost record's owner had been replaced by its own author.
+    ends("j=-", &format!("{resolved}; d2 revert 1; v1 send d1; d1 write-off; v3 load d1; v3 set j -"));
     // The branch of its author waits for the written-off commit, and so shows the value that had replaced `Axq`.
     ends("j=-", &format!("{resolved}; d2 revert 1; v1 send d1; d1 write-off; v1 load d1; v1 set j -"));
     let disputed = "fields; v1 set k .y.; d2 set k Byp; v1 sync d2; d2 set k .._; v1 set k ..q; v1 load d2";
@@ -325,9 +325,7 @@ fn a_raw_copy_keeps_a_merged_field_that_its_branch_showed_already() {
     ends("k=Byp|Cyp", &format!("{merged}; v1 image; v1 restore; d1 set k C.."));
 }
 
-/// Expected to fail: seed 72003169.
 #[test]
-#[should_panic(expected = "though no field is in dispute")]
 fn reverts_around_a_written_off_edit_leave_no_needless_side() {
     let remade =
         "fields; v2 set j .~~; v2 sync d1; v2 revert 0; v2 sync d2; v2 set j C..; v1 set j .y.; v2 load d2";
@@ -432,4 +430,46 @@ fn an_added_row_that_repeats_a_wrong_guess_is_not_dropped_in_silence() {
 fn a_van_that_two_depots_revoke_and_rekey_apart_gets_back_in() {
     ends("k=B", "v1 set k B; d1 revoke v1; v1 rekey d2; d2 revoke v1; v1 sync d1; v1 rekey d1");
     ends("k=A", "d2 revoke v1; v1 rekey d1; v1 send d2; d1 revoke v1; v1 rekey d2");
+}
+
+#[test]
+fn a_save_stays_open_while_mainline_brings_the_vans_own_report() {
+    let reported =
+        "v1 set k D; v1 sync d1; v1 set k B; v1 send d2; d2 write-off; v1 load d2; v1 get d3; v1 send d2";
+    ends("j=C", &format!("{reported}; v1 set j C; v1 hear d2"));
+}
+
+#[test]
+fn a_row_that_repeats_a_doubts_side_needs_only_a_mainline_with_that_doubt() {
+    let doubted = "v3 set j B; v3 set j -; v3 mirror; v3 undo; v3+ send d1; v3 sync d3; v3 sync d1";
+    ends("j=-|B", &format!("{doubted}; v3 import j -; d3 set k -; v1 hear d3"));
+}
+
+#[test]
+fn a_repeated_record_may_end_with_its_fields_in_different_sides() {
+    let remade = "fields; v1 set j C..; v1 sync d1; v1 revert 0; v2 hear d1; v2 set j ..q; v1 set j A..";
+    ends("j=Axp|Cxp|Cxq", &format!("{remade}; v1 sync d2; v2 load d2; v2 set j .x."));
+}
+
+#[test]
+fn a_put_back_after_a_switch_speaks_only_for_the_field_that_it_takes_back() {
+    let switched =
+        "records; d1 fields on; d2 fields off; v2 load d2; v1 set k Byp; v1 sync d1; v1 set k ..q; v1 get v2";
+    ends("k=-|Ayp", &format!("{switched}; v1 mirror; v1+ sync d2; v2 set k .y.; d2 set k -; v1 set k Byp"));
+}
+
+/// Expected to fail.
+#[test]
+#[should_panic(expected = "k=Axp|Axq, where only ..p can stand")]
+fn a_copys_edit_of_a_guess_writes_no_field_that_it_showed_rightly() {
+    let merged = "records; v1 put k B..; d1 fields on; v1 load d1; v1/t set k .y.; v1 set k ..q; v1 merge t";
+    let copied = "v1 sync d2; v1/t set k .x.; v1 merge t; v1 image; v1 sync d1; v1 restore";
+    ends("k=Axp", &format!("{merged}; {copied}; d1 set k ..p; v1 set k A.."));
+}
+
+#[test]
+#[should_panic(expected = "k=Axp|Byq, where only A.. can stand")]
+fn a_doubted_correction_of_a_merge_has_the_fields_that_nobody_disputes() {
+    let merged = "fields; v3 set k ..q; v3/t set k ..p; d2 set k Byp; v3 sync d2; v3 merge t";
+    ends("k=Axp|Axq", &format!("{merged}; v3 import k ..q; v3 image; v3 sync d2; v3 restore; v3 set k Axp"));
 }

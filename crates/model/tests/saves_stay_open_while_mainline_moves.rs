@@ -44,3 +44,11 @@ fn a_sample_of_such_histories_passes() {
         assert_eq!(play(&history, false).violation, None, "seed {seed}");
     }
 }
+
+#[test]
+fn no_write_off_goes_beneath_a_save_though_the_commit_came_after_it() {
+    ends(
+        "j=C",
+        "v4 set k D; v4 sync d2; v4 set k A; v4 send d1; v2 set j C; d1 write-off; v2 hear d2; v2 hear d1",
+    );
+}

@@ -25,6 +25,7 @@ mod links;
 mod machine;
 mod membership;
 mod model;
+mod network_tasks;
 mod nights;
 mod outages;
 mod restating;
@@ -92,7 +93,7 @@ fn simulate<F: Future<Output = ()>>(verbosity: Verbosity, play: impl FnOnce() ->
     let _ = catch_unwind(AssertUnwindSafe(|| {
         let runtime = Builder::new_current_thread().enable_time().start_paused(true).build();
         let runtime = runtime.expect("a runtime without I/O needs nothing from the system");
-        LocalSet::new().block_on(&runtime, play());
+        runtime.block_on(network_tasks::watch(LocalSet::new().run_until(play())));
     }));
     trace::end()
 }

@@ -11,6 +11,7 @@ use tokio::time::{Instant, sleep};
 use crate::audit::holds;
 use crate::machine::Machine;
 use crate::model::Commits;
+use crate::network_tasks::serving;
 use crate::violation::Problem;
 use crate::wire::{Shape, Wire};
 use crate::world::World;
@@ -46,7 +47,7 @@ impl World {
         self.maybe_plan_link_fault(&connection);
         self.connections.retain(|connection| connection.wire.is_in_use());
         self.connections.push(connection);
-        self.spawn_on(to, async move { drop(node.converse(Link::over(far, key)).await) });
+        self.spawn_on(to, async move { drop(serving(node.converse(Link::over(far, key))).await) });
         Some(Link::over(near, far_key))
     }
 
@@ -94,7 +95,7 @@ impl World {
                 self.keep_any_link(index, &node, World::neighbour);
             }
         }
-        self.spawn_on(index, async move { match node.run().await {} });
+        self.spawn_on(index, async move { match serving(node.run()).await {} });
         Ok(())
     }
 
@@ -129,7 +130,7 @@ impl World {
                     link.ok_or_else(|| larchdb::Error::Peer("the peer is out of reach".into()))
                 }
             };
-            match node.keep_linked(count, dial).await {}
+            match serving(node.keep_linked(count, dial)).await {}
         });
     }
 

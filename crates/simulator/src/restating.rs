@@ -46,18 +46,18 @@ impl World {
         Ok(restated)
     }
 
-    /// By field, a record among the sides of a conflict that mainline does not have yet is a guess too.
+    /// In a conflict that mainline does not have yet, mainline's values are guesses too. By field, so is any record.
     fn is_a_side_worked_out_here(&self, index: usize, name: &str, (key, value): &(Bytes, Value)) -> bool {
         self.machines[index].known.branches.get(name).is_some_and(|model| {
             let shown = sides(&model.sealed.contents, key);
             // A pending write makes it another conflict than mainline's, even if the values come out the same.
             let writes_it = |&id: &CommitId| self.history.oracle.writes_of(id).any(|it| it.key == key);
-            self.history.grain != Grain::Whole
-                && matches!(value, Value::Record(_))
+            let merged = self.history.sides_on(model.sealed.origin.mainline, key);
+            let is_by_field = self.history.grain != Grain::Whole && matches!(value, Value::Record(_));
+            (is_by_field || merged.0.contains(value))
                 && shown.0.len() > 1
                 && shown.0.contains(value)
-                && (shown != self.history.sides_on(model.sealed.origin.mainline, key)
-                    || model.sealed.sight.pending.iter().any(writes_it))
+                && (shown != merged || model.sealed.sight.pending.iter().any(writes_it))
         })
     }
 

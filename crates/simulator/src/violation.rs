@@ -37,6 +37,8 @@ pub enum Check {
     SlicesAreTrue,
     /// A limited member holds no key beyond its limits.
     LimitsHold,
+    /// A server opens its store only in jobs, so that a hung disk stops none of its links.
+    DiskIsLeftToJobs,
     /// Nothing panics.
     NoPanic,
 }

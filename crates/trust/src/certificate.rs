@@ -249,7 +249,7 @@ impl Certificate {
     }
 
     /// The key that signed the member's own grant.
-    pub(crate) fn signer(&self) -> PublicKey {
+    pub fn signer(&self) -> PublicKey {
         self.issuers.last().map_or(self.founder, |issuer| issuer.key)
     }
 

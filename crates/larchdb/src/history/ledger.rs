@@ -1,7 +1,7 @@
 //! The ledger: the set of commits in a mainline, as a tree, so that equal sets have equal roots
 //! and two sets are compared in time proportional to their difference.
 
-use std::ops::Bound;
+use std::ops::{Bound, RangeInclusive};
 
 use bytes::Bytes;
 use itertools::Itertools;
@@ -67,6 +67,19 @@ impl Ledger {
     pub fn written_off_at(self, nodes: &dyn Nodes, height: u32) -> impl Iterator<Item = Result<CommitId>> {
         let entries = self.0.range(nodes, KeyRange::prefix(&height.to_be_bytes()[..]));
         entries.filter_ok(|(_, entry)| entry.is_empty()).map(|entry| CommitId::from_bytes(&entry?.0))
+    }
+
+    /// Whether a commit of those `heights` is written off, or one of the `more` that come just before them.
+    pub(super) fn has_written_off_near(
+        self,
+        nodes: &dyn Nodes,
+        heights: RangeInclusive<u32>,
+        more: usize,
+    ) -> Result<bool> {
+        let [low, end] = [*heights.start(), heights.end().saturating_add(1)].map(u32::to_be_bytes);
+        let before = self.0.range(nodes, (..&low[..]).into()).rev().take(more);
+        let entries = self.0.range(nodes, (&low[..]..&end[..]).into()).chain(before);
+        Ok(entries.process_results(|mut all| all.any(|(_, entry)| entry.is_empty()))?)
     }
 
     /// The merged commits of at least that height, highest first.
@@ -144,6 +157,21 @@ impl Ledger {
             let (summary, end) = Summary::from_entry(&entry)?;
             let purpose = Purpose::in_entry(&summary, end)?;
             Ok((id, summary, purpose))
+        })
+    }
+
+    /// The same for those of at least that height.
+    pub(super) fn purposes_from(
+        self,
+        nodes: &dyn Nodes,
+        height: u32,
+    ) -> impl Iterator<Item = Result<(CommitId, Summary, Purpose)>> {
+        let entries = self.0.range(nodes, (&height.to_be_bytes()[..]..).into());
+        entries.filter_ok(|(key, entry)| !entry.is_empty() && !is_slice(key)).map(|item| {
+            let (key, entry) = item?;
+            let (summary, end) = Summary::from_entry(&entry)?;
+            let purpose = Purpose::in_entry(&summary, end)?;
+            Ok((CommitId::from_bytes(&key)?, summary, purpose))
         })
     }
 

@@ -159,7 +159,7 @@ pub struct ShortId {
 }
 
 impl ShortId {
-    fn parse(text: &str) -> Option<ShortId> {
+    pub(super) fn parse(text: &str) -> Option<ShortId> {
         let (height, hash) = text.split_once('-')?;
         Some(ShortId { height: height.parse().ok()?, hash: hex::FromHex::from_hex(hash).ok()? })
     }

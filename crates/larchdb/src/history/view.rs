@@ -9,6 +9,7 @@ use bytes::Bytes;
 use itertools::Itertools;
 
 use super::contest::Contest;
+use super::delivered::{self, Delivered};
 use super::guesses::lists_any;
 use super::merge_pass::merge_writes;
 use super::past::{self, Past};
@@ -36,14 +37,19 @@ pub fn with_commits(
     let is_uncontested =
         |contest: &Contest| contest.lone_write().is_some_and(|(id, _)| current.contains(&id));
     let merged = Merged { sight, ledger: mainline.ledger, past: Answers::new([]) };
+    let pending = applied.iter().copied().chain(new.iter().map(|held| held.id));
+    let delivered = Delivered::new(sight, mainline.ledger, pending)?;
     let settle = |_: &[Bytes], contests: Vec<Contest>| {
+        let mut own_writers = delivered.writers(&contests)?;
         let mut known_writers = merged.writers_where_withdrawn(&contests)?;
         let contested = contests.iter().filter(|it| !is_uncontested(it)).map(|it| it.key().clone());
         let mut on_mainline = mainline.version.states(sight.session, &contested.collect_vec())?;
         Ok(contests.into_iter().map(move |contest| {
             let start = if is_uncontested(&contest) { None } else { on_mainline.next().transpose()? };
-            let is_moved =
-                |start: &State| contest.lone_write().is_none_or(|(_, update)| update.old != *start);
+            let own = own_writers.remove(contest.key()).unwrap_or_default();
+            let is_moved = |start: &State| {
+                !own.is_empty() || contest.lone_write().is_none_or(|(_, update)| update.old != *start)
+            };
             let Some(start) = start.filter(is_moved) else {
                 return Ok(contest.into_uncontested().expect("it has a lone write"));
             };
@@ -55,9 +61,9 @@ pub fn with_commits(
             let may_split =
                 |id: &CommitId| sight.commit(*id).map(|it| it.commit.merges_fields || !it.marks.is_empty());
             reader.keeps_objects =
-                writers.iter().map(may_split).process_results(|mut all| all.contains(&true))?;
+                writers.iter().chain(&own).map(may_split).process_results(|mut all| all.contains(&true))?;
             let acts = writers.into_iter().map(|id| reader.act(id).map(Act::slimmed)).try_collect()?;
-            Ok((contest.key().clone(), reader.restore(state(&reader, mainline, start, acts)?)?))
+            Ok((contest.key().clone(), reader.restore(state(&reader, mainline, start, acts, &own)?)?))
         }))
     };
     merge_writes(sight, version, new, &Writers::direct(sight, applied)?, None, settle, write_contents)
@@ -94,8 +100,14 @@ impl Merged<'_> {
 }
 
 /// The state that the ascending `pending` acts make of `start`, which is the key's on `mainline`. The acts and the
-/// result have `reader`'s stand-ins.
-pub fn state(reader: &KeyReader, mainline: Mainline, start: State, pending: Vec<Act>) -> Result<State> {
+/// result have `reader`'s stand-ins. `own` are some of the key's [`Delivered`] writers.
+pub fn state(
+    reader: &KeyReader,
+    mainline: Mainline,
+    start: State,
+    pending: Vec<Act>,
+    own: &[CommitId],
+) -> Result<State> {
     let (sight, start) = (reader.sight, &reader.shrink(start));
     if pending.iter().all(|act| act.is_format_1) {
         return state_in_format_1(sight, start, pending);
@@ -121,8 +133,11 @@ pub fn state(reader: &KeyReader, mainline: Mainline, start: State, pending: Vec<
                 }
             }
         }
-        // Without the withdrawn change, the best guess is what the author expected.
-        if lacks_a_change && act.old != act.new {
+        // Without the withdrawn change, the best guess is what the author expected, unless this crew has written since.
+        if lacks_a_change
+            && own.last().is_none_or(|own| act.targets.iter().any(|it| it.height >= own.height))
+            && act.old != act.new
+        {
             act.kind = Kind::Put;
         }
         // Mainline's value does not say which fields are accounted for, so only a depot can dispute those.
@@ -133,7 +148,14 @@ pub fn state(reader: &KeyReader, mainline: Mainline, start: State, pending: Vec<
         acts.extend((act.kind != Kind::Withdraw || merged_targets.contains(&merged)).then_some(act));
     }
     acts.sort_by_key(|act| act.id);
+    let first_write = acts.iter().find(|act| act.kind != Kind::Withdraw).filter(|_| !start.is_conflict());
+    let base = first_write.map_or(start, |act| &act.old).base();
+    let unheard = delivered::unheard(reader, own, &acts)?;
+    let credited = BTreeSet::from_iter(unheard.iter().map(|act| act.id));
+    acts.extend(unheard);
+    acts.sort_by_key(|act| act.id);
     let mut case = Case::on_a_branch(sight, start, &acts);
+    case.credit(&acts.iter().positions(|act| credited.contains(&act.id)).collect_vec());
     // A value that an original and its stand-in both wrote is the stand-in's, which then goes on claiming it.
     for rewound in [&(&stand_ins - &merged_targets), &merged_targets] {
         for (position, act) in acts.iter().enumerate().rev() {
@@ -142,10 +164,9 @@ pub fn state(reader: &KeyReader, mainline: Mainline, start: State, pending: Vec<
             }
         }
     }
-    let first_write = acts.iter().find(|act| act.kind != Kind::Withdraw).filter(|_| !start.is_conflict());
     let state = case.settle(|_| false)?.state;
     let own_base = acts.iter().rev().filter(|act| act.new.reads_like(&state)).find_map(Act::own_base);
-    Ok(state.with_base(own_base.or(first_write.map_or(start, |act| &act.old).base())))
+    Ok(state.with_base(own_base.or(base)))
 }
 
 /// Whether a device withdraws a stand-in, which it does once mainline has the original. That holds the same edit.

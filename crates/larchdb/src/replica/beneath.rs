@@ -41,7 +41,8 @@ impl HeadEdit<'_> {
         let Some(saves) = few(&session, beneath.sealed, self.head.working)?.filter(|_| is_plain) else {
             return Ok(());
         };
-        if !is_plain_step(&session, &start, mainline)? {
+        let written_off = beneath.mainline.ledger.difference(&session, mainline.ledger)?.written_off;
+        if !written_off.is_empty() || !is_plain_step(&session, &start, mainline)? {
             return Ok(());
         }
         let moved = beneath.joined(&session, &[], mainline, &[])?;
@@ -128,7 +129,7 @@ fn any_has_moved(
     Ok(false)
 }
 
-/// Whether `mainline` only adds commits to that of `start`, which guesses at no key, and leaves few edits pending.
+/// Whether `mainline` writes off no pending commit of `start`, which guesses at no key, and leaves few edits pending.
 fn is_plain_step(session: &Session, start: &BranchHead, mainline: Mainline) -> Result<bool> {
     let coverage = |it: Mainline| Slice::under(session, it.ledger).map(|slice| slice.map(|it| it.coverage));
     let mut edits = 0;
@@ -141,6 +142,5 @@ fn is_plain_step(session: &Session, start: &BranchHead, mainline: Mainline) -> R
     }
     Ok(edits <= MOST_EDITS as u64
         && coverage(start.mainline)? == coverage(mainline)?
-        && start.mainline.ledger.difference(session, mainline.ledger)?.written_off.is_empty()
         && Guesses::of(&Sight::new(session, &[]), start, Default::default())?.is_empty())
 }

@@ -9,7 +9,8 @@ use rand_chacha::ChaCha8Rng;
 
 use super::support::{home, in_memory};
 use crate::history::{
-    BranchHead, Change, Commit, HeldCommit, Inbox, Ledger, Mainline, Mark, Rules, Stint, Word, index,
+    BranchHead, Change, Commit, HeldCommit, Inbox, Ledger, Mainline, Mark, Rules, SettledSides, Stint, Word,
+    index,
 };
 use crate::replica::commits::Commits;
 use crate::replica::{current, held};
@@ -66,6 +67,7 @@ fn invent_history(depot: &Replica, random: &mut ChaCha8Rng, has_twins: bool) {
         if has_twins {
             commit.summary.author = "van".into();
             let rules = Rules::usual(commit.merges_fields).with(&any_stint(random, &commits));
+            let rules = if number % 2 == 1 { rules.with(&SettledSides) } else { rules };
             commit.rules = if is_old { Rules::default() } else { rules };
         }
         let marks =

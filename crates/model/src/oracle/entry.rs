@@ -302,6 +302,13 @@ impl Entry {
             if may_be_carried && field != WHOLE && !write.values.0.is_disjoint(&shown.0) {
                 replaces.may.extend(write.replaces.may.iter().cloned());
                 is_hidden = true;
+                // Under rule 10, a resolution replaces that field too, if it had seen an edit on top of it.
+                let is_carried = self.knew.iter().any(|&it| earlier[it].knew.contains(&at));
+                if is_carried && self.may_be_by_field() && self.deed.shown.is_conflict() {
+                    let carried = write.values.0.intersection(&shown.0).map(|it| (at, it.clone()));
+                    replaces.must.extend(carried.clone().filter(|_| self.edits_fields()));
+                    replaces.may.extend(carried);
+                }
             }
             // A field that a new object merely lacked is nothing to keep, once a crew that was shown so has removed the object.
             if earlier[at].creation_around(field).is_some()

@@ -313,6 +313,23 @@ impl Oracle {
         verdict.map_err(|wrong| Fault::WrongView.with(wrong.detail))
     }
 
+    /// Judges whether a branch hides a write of the `delivered` commits, which its own replica made and still holds.
+    pub fn judge_delivered(
+        &self,
+        sight: &Sight,
+        delivered: &Commits,
+        key: &[u8],
+        found: &Sides,
+    ) -> Result<(), Violation> {
+        if !self.is_touched(key, &sight.pending) || !self.is_touched(key, delivered) {
+            return Ok(());
+        }
+        let judge = |entries: &[Entry]| verdict::of_delivered(entries, sight, delivered, found);
+        let verdict = self.with_entries(key, &sight.merged, &sight.pending, judge);
+        verdict
+            .map_err(|wrong| Fault::WrongView.with(format_args!("{}, its crew's merged write", wrong.detail)))
+    }
+
     /// Judges deeds for which no commit was made. They must have had nothing to do.
     pub fn judge_unsealed(&self, deeds: &[Deed], sight: &Sight) -> Result<(), Violation> {
         deeds.iter().try_for_each(|deed| {

@@ -66,6 +66,27 @@ pub fn of_branch(entries: &[Entry], sight: &Sight, found: &Sides, on_mainline: O
     own.map_or(Ok(()), |own| case.allow_only(&Sides(own), &claims))
 }
 
+/// Requires the values that the `delivered` commits have on mainline, unless pending work has replaced them.
+pub fn of_delivered(entries: &[Entry], sight: &Sight, delivered: &Commits, found: &Sides) -> Checked {
+    let [mainline, branch] =
+        [Case::new(entries, |id| sight.merged.contains(id)), Case::new(entries, |id| sight.holds(id))];
+    // What lay under or beside a withdrawn write is only guessed.
+    let withdrawn = &taken_back(entries, &(&branch.present - &mainline.present)).may & &mainline.present;
+    let is_own = |(at, _): &&Claim| {
+        let entry = &entries[*at];
+        entry.commit.is_some_and(|id| delivered.contains(&id))
+            && entry.deed.intent == Intent::Put
+            && !entry.deed.written.is_conflict()
+            && entry.takes_back.may.is_empty()
+            && !entry.was_put_back
+            && withdrawn.is_subset(&entry.knew)
+    };
+    branch.fields().try_for_each(|field| {
+        let [merged, needed] = [&mainline, &branch].map(|case| case.claims(field).must);
+        require_all(found, field, needed.intersection(&merged).filter(is_own))
+    })
+}
+
 /// The fields in which a branch with that `sight` may be wrong to show what it does.
 pub fn open_to_doubt(entries: &[Entry], sight: &Sight, shown: &Sides) -> [bool; WHOLE] {
     let case = Case::new(entries, |id| sight.holds(id));

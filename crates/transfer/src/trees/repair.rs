@@ -47,7 +47,8 @@ pub async fn repair(store: &Store, peer: &Caller, damaged: &[Damage]) -> Result<
 
 /// The nodes of `batch`, all in one tree, that the peer has.
 async fn ask(store: &Store, peer: &Caller, batch: Vec<Damage>) -> Result<Vec<(Damage, Bytes)>> {
-    let (session, root, record) = (store.session()?, batch[0].root.hash(), batch[0].record.clone());
+    let (opener, root, record) = (store.clone(), batch[0].root.hash(), batch[0].record.clone());
+    let session = larch_net::glance(move || opener.session()).await?;
     // A node whose path cannot be read lies below other damage, or in a tree that has been collected since.
     let name = move |damage: Damage| Some((path_to(&session, &damage)?, damage));
     let (paths, batch): (Vec<_>, Vec<_>) = work(|| batch.into_iter().filter_map(name).unzip()).await;

@@ -148,6 +148,29 @@ impl<'a> Case<'a> {
         }
     }
 
+    /// Gives `acts`, which the starting state already includes, the parts of it that are still theirs.
+    /// Only a write that had seen the act then replaces those. They speak for nothing else.
+    pub fn credit(&mut self, acts: &[usize]) {
+        for &act in acts {
+            let (start, own) = (&self.claims[self.claims_of(None)], self.claims_of(Some(act)).start);
+            let (Claim { parts, covers, .. }, name) = (&self.claims[own], self.acts[act].id.short());
+            let is_its = |field: usize| {
+                let mut alike =
+                    start.iter().filter(|it| self.fields.around(field).all(|at| it.parts[at] == parts[at]));
+                // The sides of a dispute name their commits.
+                alike.clone().count() == start.len() || alike.any(|it| it.side.commits.contains(&name))
+            };
+            let kept = (0..parts.len()).map(|at| covers[at] && is_its(at)).collect_vec();
+            if kept.contains(&true) {
+                self.display_of[act] = self.displays.len();
+                self.displays.push(parts.iter().map(|&part| vec![part]).collect());
+                self.claims[own].covers = kept;
+            } else {
+                self.claims.remove(own);
+            }
+        }
+    }
+
     /// Takes a withdrawn act out of the starting state, which already includes it. A branch must do this by
     /// values, since it does not know who else has written the key.
     pub fn rewind(&mut self, act: usize) {
@@ -255,6 +278,15 @@ impl<'a> Case<'a> {
         self.acts[act].kind == Kind::Put
             && self.displays[self.display_of[act]][field].iter().any(|old| !old.is_object())
             && self.claims[self.claims_of(Some(act))].iter().all(|new| new.parts[field].is_object())
+    }
+
+    /// Whether `act` is under rule 10, and had seen a write on top of `lost`. Only a write-off can then have hidden that.
+    fn settles_lost(&self, act: usize, lost: usize) -> Result<bool> {
+        if !self.acts[act].settles_lost_work {
+            return Ok(false);
+        }
+        let carriers = (lost + 1..act).map(|other| Ok(self.saw(act, other)? && self.saw(other, lost)?));
+        carriers.process_results(|mut all| all.contains(&true))
     }
 
     fn saw(&self, act: usize, other: usize) -> Result<bool> {

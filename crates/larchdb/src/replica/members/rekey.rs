@@ -62,7 +62,10 @@ impl Replica {
                 new.certificate.key(),
             )?;
             IDENTITY.set(batch, &(), &new);
-            TURNED_AWAY.remove(batch, &());
+            // Only a key that another depot gave shows that the fleet takes this replica again.
+            if new.certificate.signer() != old.certificate.key() {
+                TURNED_AWAY.remove(batch, &());
+            }
             Ok(voucher.into_iter().chain([admission]).chain(adoption).chain(retirement).collect())
         })?;
         self.keep_key_twice();

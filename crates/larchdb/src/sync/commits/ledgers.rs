@@ -19,14 +19,18 @@ impl Node {
         commit: &Commit,
         length: u64,
     ) -> Result<(Session, Ledger)> {
-        if let Some(found) = self.kept_ledger(commit)? {
+        let kept = || {
+            let commit = commit.clone();
+            self.glance(move |node| node.kept_ledger(&commit))
+        };
+        if let Some(found) = kept().await? {
             return Ok(found);
         }
         let mut last = peer.last_ledger.lock().await;
-        if let Some(found) = self.kept_ledger(commit)? {
+        if let Some(found) = kept().await? {
             return Ok(found);
         }
-        let (mut sessions, previous) = (vec![self.replica.session()?], *last);
+        let (mut sessions, previous) = (vec![self.open_session().await?], *last);
         let reader = sessions[0].clone();
         let nearest = self.work(move |node| node.nearest_ledger(&reader, previous, length)).await?;
         let ledger = Ledger(self.fetch_tree(peer, commit.ledger, nearest.0, &mut sessions).await?);

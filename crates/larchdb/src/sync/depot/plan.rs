@@ -7,7 +7,7 @@ use larch_store::Session;
 
 use crate::history::{CommitId, Ledger, MainlineId, tables};
 use crate::replica::commits::Gate;
-use crate::replica::{current, retained};
+use crate::replica::retained;
 use crate::sync::depot::Depot;
 use crate::sync::link::message::{Intent, PlanStep, Request, ask};
 use crate::sync::link::peer::{Peer, PeerState};
@@ -120,8 +120,8 @@ impl Depot {
     async fn plan_by_ledger(&self, depot: &Peer) -> Result<(Vec<PlanStep>, Vec<CommitId>)> {
         tracing::debug!(peer = depot.name(), "depots share no mainline, so ledgers are compared");
         let (head, roots) = self.borrow_head(depot, true).await?;
-        let mut sessions = vec![self.replica.session()?];
-        let ours = current(&sessions[0])?.mainline;
+        let (session, ours) = self.open_mainline().await?;
+        let mut sessions = vec![session];
         let theirs = Ledger(self.fetch_tree(depot, roots[0], ours.ledger.0, &mut sessions).await?);
         let difference = self.work(move |_| ours.ledger.difference(&sessions[1], theirs)).await?;
         // Merging never takes a commit out, so no step leads to a mainline that wrote off one of ours.

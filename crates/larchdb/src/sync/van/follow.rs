@@ -20,7 +20,6 @@ use crate::exchange::setbacks::{Setbacks, Shortage};
 use crate::exchange::step::{Claim, Step};
 use crate::exchange::stream::Voucher;
 use crate::history::{Ledger, Mainline};
-use crate::replica::current;
 use crate::sync::link::announce::DEPOT_GRACE;
 use crate::sync::link::peer::Peer;
 use crate::sync::link::pulse::BEAT;
@@ -377,8 +376,8 @@ impl Follower {
         if head.claim.to != announced.claim.to {
             self.give_up_on(peer, announced);
         }
-        let mut sessions = vec![self.replica.session()?];
-        let ours = current(&sessions[0])?.mainline;
+        let (session, ours) = self.open_mainline().await?;
+        let mut sessions = vec![session];
         let ledger = Ledger(self.fetch_tree(peer, ledger, ours.ledger.0, &mut sessions).await?);
         let reader = sessions[1].clone();
         if !self.work(move |_| ledger.succeeds(&reader, ours.ledger)).await? {

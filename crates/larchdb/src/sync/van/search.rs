@@ -168,8 +168,8 @@ impl Van {
 
     /// The ledger that the depot has published, and the sessions that keep it.
     async fn published_ledger(&self, depot: &Peer) -> Result<(Vec<Session>, Ledger)> {
-        let mut sessions = vec![self.replica.session()?];
-        let (ours, mut theirs) = (current(&sessions[0])?.mainline.ledger, Ledger::default());
+        let (session, mainline) = self.open_mainline().await?;
+        let (mut sessions, ours, mut theirs) = (vec![session], mainline.ledger, Ledger::default());
         if depot.state().head.is_some() {
             let (_, [root, ..]) = self.borrow_head(depot, true).await?;
             theirs = Ledger(self.fetch_tree(depot, root, ours.0, &mut sessions).await?);

@@ -39,10 +39,16 @@ impl Van {
         if !is_cloned || !is_at_depot {
             return Ok(0);
         }
+        let copied = self.view().mainline;
         self.take_for_safekeeping(&[peer], true).await?;
         let own = self.work(|node| OwnWork::read(&node.replica, &node.replica.session()?)).await?;
         let waiting = own.commits.into_keys().filter(|id| offered.inbox.contains_key(id));
-        self.count_unmerged_at(peer, waiting.collect()).await
+        let unmerged = self.count_unmerged_at(peer, waiting.collect()).await?;
+        // A depot that lacked some of this van's mainline may have caught up only now.
+        if self.view().mainline != copied {
+            self.take_for_safekeeping(&[peer], true).await?;
+        }
+        Ok(unmerged)
     }
 
     async fn round(&self, peer: &Peer) -> Result<()> {

@@ -13,7 +13,7 @@ use super::Turn;
 use crate::parcels::message::{Notice, Request, encode};
 use crate::parcels::pace::{SLACK, window};
 use crate::parcels::push::Pushed;
-use crate::parcels::{PIECES, Parcel};
+use crate::parcels::{PIECE, PIECES, Parcel};
 
 /// Fewer bytes of a piece than this are no progress.
 const LEAST_PART: u64 = 1000;
@@ -111,6 +111,10 @@ impl Peer {
         let answered_bytes = self.caller.answered_bytes(crate::PIECES);
         if answered_bytes - self.answered_bytes >= LEAST_PART {
             self.answered_bytes = answered_bytes;
+            // With little waiting behind it, that piece is not worth fetching twice.
+            if self.asked_bytes() < 2 * PIECE {
+                self.last_answer = Some(Instant::now());
+            }
             self.fruitless_since = self.fruitless_since.map(|_| Instant::now());
         }
     }

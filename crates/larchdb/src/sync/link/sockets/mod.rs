@@ -74,7 +74,7 @@ impl Node {
 
     /// [`serve`](Node::serve), for a caller that has [taken the lock](Replica::lock_for_serving).
     pub async fn serve_under(&self, _alone: &ServeLock, options: &ServeOptions) -> Result<Infallible> {
-        let key = self.replica.identity(&self.replica.session()?)?.key;
+        let key = self.glance(|node| node.replica.identity(&node.replica.session()?)).await?.key;
         let (mut tasks, routes) = (JoinSet::new(), Routes::new(self.clone(), key.clone()));
         if let Some(address) = &options.listen {
             let socket = resolve(address)

@@ -1,0 +1,45 @@
+//! Pending work that replaces or withdraws one write must not hide an equal value that the crew has delivered since.
+//! The oracle judges the van's branch after every step.
+
+use crate::support::ends;
+
+#[test]
+fn beside_another_crews_unsent_write() {
+    for (start, [one, other, third]) in [("", ["B", "C", "D"]), ("fields; ", ["Bxp", "Cxp", "Dxp"])] {
+        let opened = format!("{start}v1 set k {one}; v1 sync d1; v2 load d1; v3 set k {other}; v3 sync d1");
+        let kept = format!("v2 set k {third}; v1 sync d1; v1 keep k 0; v1 sync d1; v2 send v1; v1 adopt v2");
+        ends(&format!("k={one}|{third}"), &format!("{opened}; {kept}"));
+        ends(&format!("k={one}|{third}"), &format!("{opened}; v2 load d1; {kept}"));
+    }
+}
+
+#[test]
+fn beside_a_local_branchs_write() {
+    ends("k=A|C", "v1/t set k C; v1 set k B; v1 sync d1; v1 set k A; v1 sync d1; v1 merge t");
+}
+
+#[test]
+fn after_a_revert_of_its_first_write() {
+    ends("k=B", "v1 set k B; v2 set k C; v2 sync d1; v1 sync d1; v1 keep k 0; v1 sync d1; v1 revert 1");
+}
+
+#[test]
+fn after_another_crews_revert_of_its_first_write() {
+    let kept = "v2 set k B; v1 set k C; v2 sync d1; v1 sync d1; v1 keep k 0; v1 sync d1";
+    ends("k=B", &format!("{kept}; v2 load d1; v2 revert 2; v2 send v1; v1 adopt v2"));
+}
+
+#[test]
+fn and_a_save_that_replaces_it_is_no_put_back() {
+    let local = "v2/t set k D; v2 merge t; v2/t set k -; v2/t commit; v2 undo; v2 set k D; v2/t set k B";
+    ends("k=-", &format!("{local}; v2 sync d1; v2 merge t; v2 set k -; v2 commit"));
+}
+
+/// Expected to fail.
+#[test]
+#[should_panic(expected = "on crew/v1, j=Ayp|Byp, where only A.. can stand")]
+fn but_not_one_that_an_equal_value_replaced_while_it_was_written_off() {
+    let kept = "fields; v2 set j B..; d1 set j .y.; v1 set j B..; v1 sync d1; v2 load d1; v2 set j .x.";
+    let written_off = "v2 send d2; d2 write-off; v2 load d2; v1 sync d2; d2 set j .y.";
+    ends("j=Ayp", &format!("{kept}; {written_off}; v2 set j A..; v2 send v1; v1 adopt v2; v1 get d2"));
+}
