@@ -36,6 +36,7 @@ impl Replica {
 
     /// [`gc`](Replica::gc), telling how far it has come.
     pub fn gc_observed(&self, on_progress: OnProgress) -> Result<Collected> {
+        self.attachments().sweep_if_able();
         // A full disk may refuse the records that drop history, and collecting is how it gets room.
         let dropped = self.drop_old_history(false);
         let collected = self.store().collect_observed(on_progress)?;

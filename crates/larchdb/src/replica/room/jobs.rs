@@ -58,7 +58,16 @@ impl DiskBudget<'_> {
             bytes += weight(&edit);
             start.push(edit);
         }
-        self.run_once(Need::at_least(bytes), || save(&mut start.into_iter().map(Ok).chain(edits)))
+        let (need, mut provided_for) = (Need::at_least(bytes), bytes);
+        let rest = edits.inspect(|edit| {
+            bytes += edit.as_ref().map_or(0, weight);
+            if bytes >= provided_for + READ_AHEAD {
+                provided_for = bytes;
+                // The save itself reports a lack of room.
+                _ = self.give_up_cache_for(need.likely());
+            }
+        });
+        self.run_once(need, || save(&mut start.into_iter().map(Ok).chain(rest)))
     }
 
     /// Runs a job that changes nothing if it fails, again and again while it fills the disk and more can give way.
@@ -89,7 +98,7 @@ impl DiskBudget<'_> {
 
     /// Gives up what must go for `need`, in order. Says whether the least that it needs is then free.
     pub fn make_room(self, need: Need) -> Result<bool> {
-        self.give_up_cache_for(need.most)?;
+        self.give_up_cache_for(need.likely())?;
         if self.unreserved()? < need.most && is_any_to_spare(&self.0.holdings().measure()?) {
             if self.unreserved()? < need.least {
                 self.wait_for_readers()?;
@@ -102,6 +111,7 @@ impl DiskBudget<'_> {
 
     /// Drops as much of the cache of attachments as stands in the way of so many bytes.
     pub fn give_up_cache_for(self, bytes: u64) -> Result<()> {
+        self.0.attachments().sweep_if_able();
         let short = bytes.saturating_add(OVERHEAD).saturating_sub(self.unreserved()?);
         self.0.despite_full_disk(|| self.0.attachments().give_way(short))
     }
