@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use larch_store::{Access, Disk, DiskFile, Lock};
+use larch_store::{Access, Disk, DiskFile, Lock, is_bad_sector};
 use larch_transfer::parcels::Writer;
 use larch_trust::Identity;
 
@@ -119,6 +119,21 @@ impl Folder {
 
     /// Opens the file in which an attachment arrives, with whatever has come before.
     pub fn receive(&self, label: Label) -> Result<Incoming> {
+        let mut found = self.reopen(label.clone())?;
+        if !found.has_bad_sector() {
+            return Ok(found);
+        }
+        // To write part of a block, a file system reads it first. So a bad sector cannot be mended in place.
+        let path = self.root.join(PARTIAL).join(format!("new-{}", label.id()));
+        let new = Claimed { folder: self.clone(), file: self.open_partial(&path)?, path, stays: false };
+        found.copy_pieces_to(&*new.file)?;
+        new.file.sync()?;
+        self.disk.put_in_place(&new.path, &self.partial_path(label.id()))?;
+        self.reopen(label)
+    }
+
+    /// The same, but leaves a file that cannot be read as it is, since the fault may pass.
+    pub fn reopen(&self, label: Label) -> Result<Incoming> {
         label.reference().layout()?;
         let pieces = Pieces::new(self.open_partial(&self.partial_path(label.id()))?, label.reference())?;
         Incoming::resume(self.clone(), label, pieces)
@@ -284,7 +299,16 @@ pub(crate) fn write_label(file: &dyn DiskFile, label: &Label) -> Result<()> {
     Ok(file.set_len(start + bytes.len() as u64)?)
 }
 
+pub(crate) fn is_label_unreadable(file: &dyn DiskFile) -> bool {
+    try_to_read_label(file).is_err_and(|error| is_bad_sector(&error))
+}
+
+/// `None` if it is damaged.
 fn read_label(file: &dyn DiskFile) -> io::Result<Option<Label>> {
+    try_to_read_label(file).or_else(|error| if is_bad_sector(&error) { Ok(None) } else { Err(error) })
+}
+
+fn try_to_read_label(file: &dyn DiskFile) -> io::Result<Option<Label>> {
     let (Some(end), mut length) = (file.size()?.checked_sub(4), [0; 4]) else { return Ok(None) };
     file.read_exact_at(&mut length, end)?;
     let length = u64::from(u32::from_le_bytes(length));

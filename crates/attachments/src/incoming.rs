@@ -3,10 +3,10 @@
 
 use std::ops::Range;
 
-use larch_store::is_bad_sector;
+use larch_store::DiskFile;
 use roaring::RoaringBitmap;
 
-use crate::folder::write_label;
+use crate::folder::{is_label_unreadable, write_label};
 use crate::{Error, Folder, Label, Pieces, Result, Staged};
 
 /// Pieces start on their way to the disk in runs of this many, so that the last sync is short.
@@ -29,14 +29,25 @@ impl Incoming {
     }
 
     fn find_pieces(&mut self, piece: u32) -> Result<()> {
-        match self.pieces.read_if_sound(piece) {
-            Ok(Some(_)) => {
-                self.missing.remove(piece);
-                self.pieces.layout.children(piece).try_for_each(|child| self.find_pieces(child))
-            }
-            Err(Error::Io(error)) if is_bad_sector(&error) => Ok(()),
-            unsound => unsound.map(drop),
+        if self.pieces.read_if_sound(piece)?.is_none() {
+            return Ok(());
         }
+        self.missing.remove(piece);
+        self.pieces.layout.children(piece).try_for_each(|child| self.find_pieces(child))
+    }
+
+    pub(crate) fn has_bad_sector(&self) -> bool {
+        self.pieces.has_met_bad_sector || is_label_unreadable(&*self.pieces.file)
+    }
+
+    /// Writes the pieces that have come to the same places in `file`.
+    pub(crate) fn copy_pieces_to(&mut self, file: &dyn DiskFile) -> Result<()> {
+        for piece in self.pieces.all().filter(|&piece| !self.missing.contains(piece)) {
+            if let Some(bytes) = self.pieces.read_if_sound(piece)? {
+                file.write_at(&bytes, self.pieces.layout.place(piece).0)?;
+            }
+        }
+        Ok(())
     }
 
     /// What is arriving.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
-use larch_store::DiskFile;
+use larch_store::{DiskFile, is_bad_sector};
 use larch_transfer::parcels::{Layout, parcel_id};
 use larch_tree::Hash;
 
@@ -20,11 +20,18 @@ pub struct Pieces {
     reference: Reference,
     /// Pieces of the manifest that have been checked. The disk could give other bytes the second time.
     manifest: BTreeMap<u32, Bytes>,
+    pub(crate) has_met_bad_sector: bool,
 }
 
 impl Pieces {
     pub(crate) fn new(file: Box<dyn DiskFile>, reference: Reference) -> Result<Pieces> {
-        Ok(Pieces { file, layout: reference.layout()?, reference, manifest: BTreeMap::new() })
+        Ok(Pieces {
+            file,
+            layout: reference.layout()?,
+            reference,
+            manifest: BTreeMap::new(),
+            has_met_bad_sector: false,
+        })
     }
 
     /// What it is the file of.
@@ -45,7 +52,13 @@ impl Pieces {
     pub(crate) fn read_if_sound(&mut self, piece: u32) -> Result<Option<Bytes>> {
         let (offset, length) = self.layout.place(piece);
         let mut bytes = vec![0; length];
-        let is_sound = self.file.read_patiently(&mut bytes, offset)? == length && self.fits(piece, &bytes)?;
+        let is_sound = match self.file.read_patiently(&mut bytes, offset) {
+            Err(error) if is_bad_sector(&error) => {
+                self.has_met_bad_sector = true;
+                false
+            }
+            read => read? == length && self.fits(piece, &bytes)?,
+        };
         Ok(is_sound.then(|| bytes.into()))
     }
 

@@ -1,8 +1,6 @@
 //! An attachment goes to two depots and to whoever asks, and no fault gives a wrong byte or loses it.
 #![allow(clippy::unwrap_used)]
 
-use std::io::Read;
-use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use larch_store::MemoryDisk;
@@ -10,48 +8,10 @@ use larchdb::bundle::Scope;
 use larchdb::sync::CloneOptions;
 use larchdb::{Access, Coverage, Error, ErrorKind, Goal, KeyRange, Reference, Replica, Role};
 
+use crate::support::photos::{PHOTO, any_file_holds, attach, file_of, flip, has, read, status};
 use crate::support::{Fleet, copy_dir, cut_after, eventually, home, main_of, noise, serve};
 
-const PHOTO: usize = 200_000;
 const PIECE: u64 = 32_000;
-
-fn attach(replica: &Replica, key: &str, seed: usize) -> Reference {
-    home(replica).attach(key, &noise(seed, PHOTO)[..]).unwrap().0
-}
-
-fn read(replica: &Replica, reference: &Reference, from: Option<&str>) -> larchdb::Result<Vec<u8>> {
-    let mut bytes = Vec::new();
-    let read = replica.attachments().open(reference, from)?.read_to_end(&mut bytes);
-    read.map(|_| bytes).map_err(|error| error.downcast().unwrap())
-}
-
-fn has(replica: &Replica, reference: &Reference) -> bool {
-    replica.attachments().is_here(reference).unwrap()
-}
-
-fn status(replica: &Replica) -> larchdb::AttachmentStatus {
-    replica.status().unwrap().attachments
-}
-
-fn file_of(replica: &Replica, reference: &Reference) -> PathBuf {
-    let id = reference.id.to_string();
-    replica.dir().join("attachments").join(&id[..2]).join(id)
-}
-
-fn flip(path: &Path, at: usize) {
-    let mut bytes = std::fs::read(path).unwrap();
-    bytes[at] ^= 1;
-    std::fs::write(path, bytes).unwrap();
-}
-
-fn any_file_holds(path: &Path, bytes: &[u8]) -> bool {
-    match std::fs::read_dir(path) {
-        Ok(mut entries) => entries.any(|entry| any_file_holds(&entry.unwrap().path(), bytes)),
-        Err(_) => {
-            std::fs::read(path).unwrap_or_default().chunks(4096).any(|page| page.starts_with(&bytes[..32]))
-        }
-    }
-}
 
 fn prefix(text: &str) -> Coverage {
     KeyRange::prefix(text.as_bytes()).into()

@@ -90,7 +90,7 @@ impl Luggage {
         Ok(())
     }
 
-    /// Takes it all in, as far as there is room. What is left out stays with the maker, which hears so in the reply.
+    /// Takes the files in, as far as there is room. What is left out stays with the maker, which hears so in the reply.
     fn unpack(
         &self,
         attachments: Attachments,
@@ -98,7 +98,6 @@ impl Luggage {
         reader: &mut Reader<impl Read>,
     ) -> Result<()> {
         let (is_keeper, is_from_depot) = (attachments.0.duties().keeps_history, maker.role() == Role::Depot);
-        attachments.hear_purges(self.purges.clone())?;
         for id in &self.files {
             let mut blocks = reader.blocks().map(|block| block.map_err(Error::from)).peekable();
             if (is_keeper || !is_from_depot)
@@ -108,6 +107,13 @@ impl Luggage {
             }
             blocks.try_for_each(|block| block.map(drop))?;
         }
+        Ok(())
+    }
+
+    /// Acts on the purges and the word of who keeps what. Both destroy files, so the bundle's news of members comes first.
+    pub fn heed(&self, attachments: Attachments, maker: &Certificate) -> Result<()> {
+        let (is_keeper, is_from_depot) = (attachments.0.duties().keeps_history, maker.role() == Role::Depot);
+        attachments.hear_purges(self.purges.clone())?;
         if is_from_depot {
             let keepers = Vec::from_iter(self.keepers.iter().unique_by(|it| it.0).cloned());
             attachments

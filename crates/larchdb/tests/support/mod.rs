@@ -4,6 +4,7 @@
 pub mod damage;
 pub mod frozen;
 pub mod members;
+pub mod photos;
 pub mod read_only;
 
 use std::collections::BTreeMap;

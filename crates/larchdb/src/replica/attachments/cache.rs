@@ -51,6 +51,11 @@ impl Attachments<'_> {
                 if is_done(freed, register.summary.total(Place::Cached)) {
                     break;
                 }
+                // A depot may have joined or left since this was given its place.
+                if register.place_of(&holding) != Place::Cached {
+                    register.update(id, |_| ())?;
+                    continue;
+                }
                 freed += holding.bytes;
                 register.remove(id)?;
             }

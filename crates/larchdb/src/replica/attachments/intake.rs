@@ -130,7 +130,7 @@ impl Attachments<'_> {
         }
         let label = self.folder().label_set_aside(id).ok().flatten();
         let Some(label) = label.filter(|it| it.check(self.0.fleet()).is_ok()) else { return Ok(false) };
-        let incoming = self.folder().receive(label)?;
+        let incoming = self.folder().reopen(label)?;
         if !incoming.is_whole() {
             return Ok(false);
         }

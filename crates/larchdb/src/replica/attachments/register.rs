@@ -162,8 +162,12 @@ impl Attachments<'_> {
 }
 
 impl Register<'_> {
+    pub(super) fn place_of(&self, holding: &Holding) -> Place {
+        holding.place(self.replica.duties().keeps_history, &self.depots)
+    }
+
     fn set(&mut self, id: Id, old: Option<(Place, Holding)>, new: Option<Holding>) {
-        let new = new.map(|it| (it.place(self.replica.duties().keeps_history, &self.depots), it));
+        let new = new.map(|it| (self.place_of(&it), it));
         if new == old {
             return;
         }

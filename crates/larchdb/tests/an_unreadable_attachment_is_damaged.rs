@@ -1,0 +1,30 @@
+//! Nobody vouches for a file that the disk cannot read, and a peer mends it.
+#![allow(clippy::unwrap_used)]
+
+use larch_store::{Disk, MemoryDisk};
+use larchdb::ErrorKind;
+
+use crate::support::photos::{PHOTO, attach, read, status};
+use crate::support::{Fleet, in_memory, noise, serve};
+
+#[test]
+fn a_bad_sector_is_damage_and_is_mended_in_a_new_file() {
+    let disk = MemoryDisk::new();
+    let depot = in_memory(&disk);
+    let fleet = Fleet { served: serve(&depot, &[]), depot, dir: tempfile::tempdir().unwrap() };
+    let crew = fleet.van("van-1");
+    let photo = attach(&crew, "photo", 1);
+    fleet.sync(&crew);
+    let file = disk.files().into_iter().find(|it| it.ends_with(photo.id.to_string())).unwrap();
+    let in_label = disk.file_len(&file).unwrap() - 10;
+    for (offset, kind) in [(100_000, ErrorKind::Damaged), (in_label, ErrorKind::Peer)] {
+        let before = disk.identity(&file).unwrap();
+        disk.spoil(&file, offset).unwrap();
+        assert_eq!(read(&fleet.depot, &photo, None).unwrap_err().kind(), kind);
+        assert_eq!(status(&fleet.depot).damaged, 1);
+
+        fleet.sync(&crew);
+        assert!(read(&fleet.depot, &photo, None).unwrap() == noise(1, PHOTO));
+        assert_ne!(disk.identity(&file).unwrap(), before);
+    }
+}
