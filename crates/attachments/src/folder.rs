@@ -15,6 +15,8 @@ use crate::error::unless_missing;
 use crate::{Error, Id, Incoming, Label, MAX_ATTACHMENT, Pieces, Reference, Result};
 
 const PARTIAL: &str = "partial";
+/// What begins the name of a file there that has no id yet.
+const NEW: &str = "new-";
 const LONGEST_LABEL: u64 = 1 << 20;
 /// What is read from a source at once.
 const GULP: usize = 1 << 20;
@@ -94,7 +96,7 @@ impl Folder {
         mut source: impl Read,
         mut before_writing: impl FnMut(u64) -> std::result::Result<(), E>,
     ) -> std::result::Result<Staged, E> {
-        let path = self.root.join(PARTIAL).join(format!("new-{}", hex::encode(nonce)));
+        let path = self.root.join(PARTIAL).join(format!("{NEW}{}", hex::encode(nonce)));
         let claimed = Claimed { folder: self.clone(), file: self.open_partial(&path)?, path, stays: false };
         let (mut writer, mut part, mut total) = (Writer::new(&*claimed.file), Vec::with_capacity(GULP), 0);
         loop {
@@ -207,6 +209,10 @@ impl Folder {
     ) -> std::result::Result<(), E> {
         let dir = self.root.join(PARTIAL);
         for name in unless_missing(self.disk.list(&dir)).map_err(Error::Io)?.unwrap_or_default() {
+            // A file server may keep folders of its own here.
+            if Id::parse(&name).is_none() && !name.starts_with(NEW) {
+                continue;
+            }
             let Some((found, _locked)) = self.unused(dir.join(&name), &name).map_err(Error::Io)? else {
                 continue;
             };

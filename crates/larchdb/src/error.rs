@@ -70,6 +70,14 @@ pub enum Error {
         "damage on this disk has cost some saves that were not yet sent, {0}; enter those again, as all other work is safe"
     )]
     EditsLost(String),
+    #[error(
+        "the backup in {} lacks {count} of the attachments, such as {first}, and has all else. They are damaged or \
+        missing here: mount their volume, or mend them with `larch verify --repair-from`, and then update the backup",
+        .dir.display()
+    )]
+    BackupLacks { dir: PathBuf, count: usize, first: String },
+    #[error("the backup in {} has {what}, or keep it and back up into a new directory", .dir.display())]
+    LastCopy { dir: PathBuf, what: String },
     #[error("malformed {0}")]
     Malformed(String),
     #[error("{0}")]
@@ -166,7 +174,7 @@ impl Error {
             | Error::MissingChange(_)
             | Error::MainlineBehind(_)
             | Error::WrittenOff(_) => ErrorKind::NotFound,
-            Error::Exists { .. } | Error::Invalid(_) => ErrorKind::Invalid,
+            Error::Exists { .. } | Error::LastCopy { .. } | Error::Invalid(_) => ErrorKind::Invalid,
             Error::Refused(
                 Refusal::NotARecoveryKey
                 | Refusal::NotAPublicKey
@@ -179,6 +187,7 @@ impl Error {
             }
             Error::Peer(_) | Error::PeerPaused | Error::Net(_) | Error::Transfer(_) => ErrorKind::Peer,
             Error::EditsLost(_)
+            | Error::BackupLacks { .. }
             | Error::Malformed(_)
             | Error::Delta(_)
             | Error::Tree(larch_tree::Error::Damaged { .. }) => ErrorKind::Damaged,

@@ -53,4 +53,5 @@ fn a_file_system_without_modes_is_refused_before_anything_is_copied() {
 
     let warnings = depot.back_up_anywhere(&copy).unwrap().membership().unwrap().warnings;
     assert!(warnings.concat().contains("Other users can read"));
+    assert!(depot.update_backup(&copy).unwrap_err().to_string().contains("secret key"));
 }

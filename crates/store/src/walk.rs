@@ -64,7 +64,7 @@ impl Marks {
         word.is_some_and(|word| word & (1 << (ordinal % 64)) != 0)
     }
 
-    fn remove(&mut self, place: Place) {
+    pub fn remove(&mut self, place: Place) {
         let (segment, ordinal) = split(place);
         if let Some(word) = self.0.get_mut(&segment).and_then(|ordinals| ordinals.0.get_mut(ordinal / 64)) {
             *word &= !(1 << (ordinal % 64));

@@ -31,9 +31,16 @@ impl FolderId {
 /// Files are private to whoever makes them, so one save by root could lock the service out of its replica.
 pub fn require_owner(dir: &Path) -> Result<()> {
     match dir.join("head").metadata().or_else(|_| dir.join("segments").metadata()).map(|about| about.uid()) {
-        Ok(owner) if owner != rustix::process::geteuid().as_raw() => {
+        Ok(owner)
+            if owner != rustix::process::geteuid().as_raw() && owner_of_new_files(dir) != Some(owner) =>
+        {
             Err(Error::OtherOwner { dir: dir.into(), owner })
         }
         _ => Ok(()),
     }
+}
+
+/// exFAT, and shares that map users, show one owner whoever writes.
+fn owner_of_new_files(dir: &Path) -> Option<u32> {
+    Some(tempfile::NamedTempFile::new_in(dir).ok()?.path().metadata().ok()?.uid())
 }

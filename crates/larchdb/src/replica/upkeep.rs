@@ -2,15 +2,13 @@
 
 use std::path::{Path, absolute};
 
-use larch_store::{Batch, Damage, OnProgress, Salvaged, Store};
+use larch_store::{Damage, OnProgress, Salvaged, Store};
 use larch_transfer::Flaw;
 use larch_tree::Hash;
 
 use super::rescue::salvage::identity::replace_lost_identity;
 use super::{Replica, copies, rescue};
-use crate::tables::{
-    COMMITS_ASIDE, HEADS_ASIDE, IDENTITY, INBOX_ASIDE, PACKS_ASIDE, TAGS_ASIDE, UNFINISHED_BACKUP, if_damaged,
-};
+use crate::tables::{COMMITS_ASIDE, HEADS_ASIDE, IDENTITY, INBOX_ASIDE, PACKS_ASIDE, TAGS_ASIDE, if_damaged};
 use crate::{Environment, Result};
 
 /// What [`Replica::verify`] found.
@@ -65,15 +63,6 @@ impl Replica {
             only_in_deleted_work,
             damaged_deltas,
             has_wrong_bytes,
-        })
-    }
-
-    /// Copies the store as of a moment that suits a backup.
-    pub(super) fn copy_store(&self, dir: &Path) -> Result<Store> {
-        self.despite_deleted_damage(|| {
-            let mut unfinished = Batch::default();
-            UNFINISHED_BACKUP.set(&mut unfinished, &(), &());
-            Ok(self.store().back_up_as_of(self.moment_for_backup()?, dir, unfinished)?)
         })
     }
 
@@ -134,6 +123,7 @@ impl Replica {
         }
         if salvaged.lost_commits {
             let replica = Replica::open_in(environment, dir)?;
+            replica.attachments().tidy_if_able();
             replica.take_back_set_aside()?;
             let session = replica.session()?;
             for id in INBOX_ASIDE.keys(&session)? {

@@ -19,6 +19,8 @@ schema! {
     LEFT_BY_RESCUE = "aside/left/", String => rescue::unsure::Left, Aside;
     /// Edits that a rescue could not read.
     EDITS_ASIDE = "aside/edits/", Hash => rescue::set_aside::Edits, Aside;
+    /// The ids of those that have not come back. These stay for good, since a backup may still have the edits.
+    LOSSES = "edits-lost/", Hash => (), Standing;
     /// Commits that could not be read, and that no branch needs. Here `arrived` is when each was set aside.
     COMMITS_ASIDE = "aside/commit/", CommitId => HeldCommit, Aside;
     /// Those of them that were bound for mainline.

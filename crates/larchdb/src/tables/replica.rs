@@ -16,6 +16,12 @@ schema! {
     LIFE = "life", () => copies::Life, Derived;
     /// In a backup, until it has been verified. It does not open meanwhile.
     UNFINISHED_BACKUP = "unfinished-backup", () => (), Derived;
+    /// In a backup: the mark of its moment.
+    BACKUP_MARK = "backup/mark", () => Hash, Derived;
+    /// The marks that this replica's backups have.
+    MARKS_OF_BACKUPS = "backup/made/", Hash => (), Derived;
+    /// In a backup: which of its files the next update reads again.
+    REREADING = "backup/rereading", () => crate::replica::backup::rereading::Rereading, Derived;
     /// How long this replica keeps old versions and changes.
     SETTINGS = "settings", () => Settings, Standing;
     /// The settings that depots make for the whole fleet.

@@ -1,8 +1,11 @@
 //! A copy of a store as it stood at one moment, made while it is in use.
 
+mod links;
 mod update;
 
 use std::path::Path;
+
+use larch_tree::Tree;
 
 use crate::catalog::Catalog;
 use crate::collect::{Haste, copy_live};
@@ -27,7 +30,7 @@ impl Store {
         let log = &self.core.log;
         Store::build(Directory::new(log.directory.disk.clone(), dir), Options::default(), |directory| {
             let mut walk = Walk::marking(&self.core);
-            mark_records(&mut walk, &session, &mut changes)?;
+            visit_records(&session, &mut changes, |trees| walk.mark(trees))?;
             for (&id, live) in &walk.into_marks()?.0 {
                 if !copy_live(&self.core, directory, id, live, Haste::Full)? {
                     return Err(damaged_node(&log.directory, id));
@@ -39,13 +42,17 @@ impl Store {
     }
 }
 
-/// Walks the records that a backup has. It adds the removal of the others to `changes`.
-fn mark_records(walk: &mut Walk, session: &Session, changes: &mut Batch) -> Result<()> {
-    walk.mark(&session.catalog().fold.trees())?;
+/// Visits the trees of the records that a backup has. It adds the removal of the others to `changes`.
+fn visit_records(
+    session: &Session,
+    changes: &mut Batch,
+    mut visit: impl FnMut(&[Tree]) -> Result<()>,
+) -> Result<()> {
+    visit(&session.catalog().fold.trees())?;
     let aside = SetAside::read(session)?;
     for item in session.scan(&[]) {
         let (name, record) = item?;
-        if aside.holds(&name, &record) { changes.remove(name) } else { walk.mark(&record.trees)? }
+        if aside.holds(&name, &record) { changes.remove(name) } else { visit(&record.trees)? }
     }
     Ok(())
 }

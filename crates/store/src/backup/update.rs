@@ -6,12 +6,13 @@
 use std::collections::BTreeMap;
 
 use itertools::Itertools;
-use larch_tree::Link;
+use larch_tree::{Link, Place};
 
 use super::damaged_node;
 use crate::collect::{Haste, copy_from, copy_live};
+use crate::error::unless_unreadable;
 use crate::processes::Word;
-use crate::segment::{REWRITE, SegmentId};
+use crate::segment::{Entry, REWRITE, SegmentId};
 use crate::store::Core;
 use crate::walk::{Marks, Ordinals, Walk};
 use crate::{Batch, Error, Result, Session, Store};
@@ -22,23 +23,36 @@ const COPIED_PER_REWRITTEN: u64 = 8;
 impl Store {
     /// Makes `backup` what [`back_up_as_of`](Store::back_up_as_of) would make now. It copies and rehashes only the nodes
     /// that are new. If it fails or is cut short, `backup` is the earlier backup or else the new one.
-    pub fn update_backup(&self, session: Session, backup: &Store, mut changes: Batch) -> Result<()> {
+    ///
+    /// It also reads each of the backup's segments whose number `is_due`, and copies again what has rotted there.
+    pub fn update_backup(
+        &self,
+        session: Session,
+        backup: &Store,
+        mut changes: Batch,
+        is_due: &dyn Fn(u64) -> bool,
+    ) -> Result<()> {
         let (source, target) = (&*self.core, &*backup.core);
         let _rewriting = target.rewrite_lock.lock()?;
         let wanted = marks_of(Walk::marking(source), &session, &mut changes)?;
-        let had = marks_of(Walk::marking(target), &backup.session()?, &mut Batch::default())?;
+        let (mut had, _) = reachable_in(backup)?;
         // The backup's own log must have a number that none of the original's segments has.
         let next = source.log.shared.get(Word::NextSegment);
         target.log.shared.update(Word::NextSegment, |own| own.max(next))?;
         backup.amend_backup(Batch::default())?;
 
         let mut update = || {
-            let copied = copy_new(source, target, &wanted, &had)?;
+            let copied = copy_new(source, target, &wanted, &mut had, is_due)?;
             let is_new = |link: &Link| !had.contains(link.place);
             let live = marks_of(Walk::inspecting(target, &is_new), &session, &mut changes)?;
             Ok::<_, Error>((copied, live))
         };
-        let (copied, live) = update().inspect_err(|_| _ = tidy(backup, &had, 0))?;
+        let (copied, live) = update().inspect_err(|_| {
+            // Below a damaged node may lie sound ones, which only this backup still has.
+            if let Ok((earlier, true)) = reachable_in(backup) {
+                _ = tidy(backup, &earlier, 0);
+            }
+        })?;
         backup.restart_with(&session, changes)?;
         // The update is done, and the next one tries again.
         _ = tidy(backup, &live, copied / COPIED_PER_REWRITTEN).inspect_err(
@@ -59,21 +73,69 @@ impl Store {
 }
 
 fn marks_of(mut walk: Walk, session: &Session, changes: &mut Batch) -> Result<Marks> {
-    super::mark_records(&mut walk, session, changes)?;
+    super::visit_records(session, changes, |trees| walk.mark(trees))?;
     walk.into_marks()
 }
 
-/// Returns the bytes that it wrote.
-fn copy_new(source: &Core, target: &Core, wanted: &Marks, had: &Marks) -> Result<u64> {
-    let (none, mut new) = (Ordinals::default(), BTreeMap::new());
-    for (&id, wanted) in &wanted.0 {
-        let (shared, lacking): (Vec<_>, Vec<_>) = wanted.iter().partition(|it| had.contains(id.place(*it)));
-        for place in shared.into_iter().map(|ordinal| id.place(ordinal)) {
-            if source.locate(place)?.1.fingerprint != target.locate(place)?.1.fingerprint {
+/// The places that a backup's records reach, but for inner nodes that cannot be read. Says whether there were none such.
+fn reachable_in(backup: &Store) -> Result<(Marks, bool)> {
+    let (session, unused) = (backup.session()?, &mut Batch::default());
+    if let Some(marks) = unless_unreadable(marks_of(Walk::marking(&backup.core), &session, unused))? {
+        return Ok((marks, true));
+    }
+    let (mut walk, mut damaged) = (Walk::inspecting(&backup.core, &|_| false), Vec::new());
+    super::visit_records(&session, unused, |trees| {
+        trees.iter().try_for_each(|tree| walk.find_damage(*tree).map(|found| damaged.extend(found)))
+    })?;
+    let mut marks = walk.into_marks()?;
+    damaged.iter().for_each(|node| marks.remove(node.link.place));
+    Ok((marks, false))
+}
+
+fn is_intact(core: &Core, place: Place) -> Result<bool> {
+    let check = || {
+        let (file, row) = core.locate(place)?;
+        Ok(Entry::is_intact(&row.read(&*file)?, row.fingerprint, place))
+    };
+    Ok(unless_unreadable(check())? == Some(true))
+}
+
+/// Whether the backup lists each of the `wanted` nodes of a segment as its original does.
+fn lists_all(source: &Core, target: &Core, id: SegmentId, wanted: &Ordinals, had: &Marks) -> Result<bool> {
+    let mut has_all = true;
+    for place in wanted.iter().map(|ordinal| id.place(ordinal)) {
+        let found = had.contains(place).then(|| unless_unreadable(target.locate(place))).transpose()?;
+        match found.flatten() {
+            Some((_, row)) if row.fingerprint == source.locate(place)?.1.fingerprint => {}
+            Some(_) if is_intact(target, place)? => {
                 return Err(Error::OtherBackup(target.log.directory.root.clone()));
             }
+            _ => has_all = false,
         }
-        new.extend((!lacking.is_empty()).then(|| (id, Ordinals::from_iter(lacking))));
+    }
+    Ok(has_all)
+}
+
+/// Copies what is new or has rotted, and takes the latter out of `had`. Returns the bytes that it wrote.
+fn copy_new(
+    source: &Core,
+    target: &Core,
+    wanted: &Marks,
+    had: &mut Marks,
+    is_due: &dyn Fn(u64) -> bool,
+) -> Result<u64> {
+    let (none, mut new) = (Ordinals::default(), BTreeMap::new());
+    for (&id, wanted) in &wanted.0 {
+        if lists_all(source, target, id, wanted, had)? && !is_due(id.0.into()) {
+            continue;
+        }
+        for place in had.0.get(&id).unwrap_or(&none).iter().map(|ordinal| id.place(ordinal)).collect_vec() {
+            if !is_intact(target, place)? {
+                had.remove(place);
+            }
+        }
+        let lacking = Ordinals::from_iter(wanted.iter().filter(|ordinal| !had.contains(id.place(*ordinal))));
+        new.extend((lacking.count() > 0).then_some((id, lacking)));
     }
     let (directory, mut bytes) = (&target.log.directory, 0);
     for (id, lacking) in new {

@@ -24,7 +24,7 @@ use parking_lot::{Condvar, Mutex};
 pub(crate) use frame::Position;
 pub(crate) use head::{ACKNOWLEDGED, DRAFT_HEAD, HEAD, read_head};
 pub(crate) use history::History;
-pub(crate) use rotate::create_first;
+pub(crate) use rotate::{FIRST_FRAME, create_first};
 pub use salvage::{Later, Salvaged};
 use tail::Tail;
 

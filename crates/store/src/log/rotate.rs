@@ -11,7 +11,7 @@ use crate::segment::{SegmentId, footer_bytes, write_footer};
 use crate::{Access, DiskFile, Guard, Options, Result};
 
 /// A second copy of the current log's first frame, without which none of the store could be found.
-pub(super) const FIRST_FRAME: &str = "run/first-frame";
+pub(crate) const FIRST_FRAME: &str = "run/first-frame";
 
 /// Makes a new log durable with its first frame, and returns the position after that.
 fn begin(

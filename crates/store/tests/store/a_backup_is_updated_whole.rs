@@ -14,7 +14,7 @@ fn backup_on(disk: &MemoryDisk) -> Result<Store> {
 }
 
 fn update(store: &Store, disk: &MemoryDisk) -> Result<()> {
-    store.update_backup(store.session()?, &backup_on(disk)?, Batch::default())
+    store.update_backup(store.session()?, &backup_on(disk)?, Batch::default(), &|_| true)
 }
 
 fn files_of_backup(disk: &MemoryDisk) -> Vec<(larch_store::FileId, u64)> {
@@ -128,4 +128,27 @@ fn a_backup_with_other_nodes_at_the_same_places_is_refused() {
     other.back_up(Path::new(BACKUP)).unwrap();
     assert!(matches!(update(&store, &disk), Err(Error::OtherBackup(_))));
     assert_eq!(load(&backup_on(&disk).unwrap(), "head").unwrap(), entries(0..100, 1));
+}
+
+#[test]
+fn rot_anywhere_in_a_sealed_segment_is_mended_and_so_is_a_lost_one() {
+    use larch_store::Disk;
+    let (start, [_, later]) = a_day_later();
+    update(&open(&start).unwrap(), &start).unwrap();
+    let mut sealed =
+        Vec::from_iter(start.files().into_iter().filter(|it| it.starts_with("/backup/segments")));
+    sealed.sort();
+    sealed.pop();
+    let mut spoilt = 0;
+    for path in sealed {
+        for at in (0..start.file_len(&path).unwrap()).step_by(499).map(Some).chain([None]) {
+            let disk = start.copy();
+            at.map_or_else(|| disk.remove(&path), |at| disk.flip(&path, at)).unwrap();
+            spoilt += usize::from(!backup_on(&disk).unwrap().verify().unwrap().damaged.is_empty());
+            update(&open(&disk).unwrap(), &disk).unwrap();
+            assert_sound(&backup_on(&disk).unwrap());
+            assert_eq!(load(&backup_on(&disk).unwrap(), "head").unwrap(), later);
+        }
+    }
+    assert!(spoilt > 20, "{spoilt}");
 }

@@ -3,6 +3,7 @@
 //! [`custody`] decides which a replica must keep, and the [`register`] records that. A file is durable before its record,
 //! and is removed before it, so a crash leaves at worst a file that [`upkeep`] takes in again, or one to fetch again.
 
+mod backup;
 mod cache;
 mod custody;
 mod intake;

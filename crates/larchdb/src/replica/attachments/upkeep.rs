@@ -26,7 +26,11 @@ pub struct VerifiedAttachments {
 
 impl Attachments<'_> {
     /// Calls `visit` for the records of a place, a page at a time, so that no session stays open for long.
-    fn each_page(self, place: Place, mut visit: impl FnMut(&[(Id, Holding)]) -> Result<()>) -> Result<()> {
+    pub(super) fn each_page(
+        self,
+        place: Place,
+        mut visit: impl FnMut(&[(Id, Holding)]) -> Result<()>,
+    ) -> Result<()> {
         let mut page = self.page(place, None, PAGE)?;
         while let Some(&(last, _)) = page.last() {
             visit(&page)?;
@@ -62,6 +66,15 @@ impl Attachments<'_> {
             }
         }
         Ok(())
+    }
+
+    /// The same, for work that must go on although the disk is full or the volume is away.
+    pub(in crate::replica) fn tidy_if_able(self) {
+        if self.has_folder()
+            && let Err(error) = self.tidy()
+        {
+            tracing::warn!(%error, "files of attachments that have no record are not taken in");
+        }
     }
 
     fn adopt(self, id: Id) -> Result<()> {
@@ -159,7 +172,7 @@ impl Attachments<'_> {
     }
 
     /// `None` if its file is not there.
-    fn is_sound(self, id: Id, mut on_read: impl FnMut(u64)) -> Result<Option<bool>> {
+    pub(super) fn is_sound(self, id: Id, mut on_read: impl FnMut(u64)) -> Result<Option<bool>> {
         let mut read = || {
             let Some((label, mut pieces)) = self.folder().open_labelled(id)? else { return Ok(None) };
             pieces.all().try_for_each(|piece| pieces.read(piece).map(|it| on_read(it.len() as u64)))?;
@@ -170,40 +183,6 @@ impl Attachments<'_> {
             Err(larch_attachments::Error::Io(error)) if is_bad_sector(&error) => Ok(Some(false)),
             outcome => Ok(outcome?),
         }
-    }
-
-    /// Gives `backup` the file of each attachment that is owed or kept by the records of `listed`.
-    pub(in crate::replica) fn copy_into(self, backup: Attachments, listed: Attachments) -> Result<()> {
-        let (from, to) = (self.folder(), backup.folder());
-        let copy = |&(id, _): &(Id, Holding)| {
-            match to.has(id).and_then(|is_there| Ok(is_there || from.copy_to(id, &to)?)) {
-                // One that no peer can mend must not stop every backup.
-                Ok(false) | Err(Damaged(_)) => {
-                    tracing::warn!(
-                        "the backup lacks attachment {id}, which is damaged or has just been dropped"
-                    );
-                    _ = self.noting_damage(id, Damaged(id));
-                }
-                copied => _ = copied?,
-            }
-            Ok(())
-        };
-        [Place::Owed, Place::Kept]
-            .into_iter()
-            .try_for_each(|place| listed.each_page(place, |page| page.iter().try_for_each(copy)))
-    }
-
-    /// On a backup that has been updated: removes the files of those that its original has purged or dropped.
-    pub(in crate::replica) fn remove_unlisted(self) -> Result<()> {
-        let (folder, session) = (self.folder(), self.0.session()?);
-        for first in (0..=u8::MAX).filter(|_| self.has_folder()) {
-            for id in folder.list(first)? {
-                if Holding::find(&session, id)?.is_none() {
-                    folder.remove(id)?;
-                }
-            }
-        }
-        folder.sweep(|_| Ok(true))
     }
 }
 

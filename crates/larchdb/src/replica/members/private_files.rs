@@ -11,23 +11,27 @@ impl Replica {
     /// [`back_up_anywhere`](Replica::back_up_anywhere), but it refuses a file system such as exFAT or NTFS that would
     /// let other users read the copy's secret key.
     pub fn back_up(&self, dir: impl AsRef<Path>) -> Result<Replica> {
-        let (disk, dir) = (&self.environment().disk, dir.as_ref());
-        disk.create_dir_all(dir)?;
-        if disk.list(dir)?.is_empty() {
-            // Only a real file tells: such file systems take any mode, and report the one that they were mounted with.
-            let probe = dir.join("mode-probe");
-            drop(disk.open(&probe, Access::CreateNew)?);
-            let is_exposed = is_readable_by_others(&probe);
-            disk.remove(&probe)?;
-            if is_exposed {
-                return Err(Error::Invalid(format!(
-                    "the file system of {} would let other users read this replica's secret key; mount it with \
-                     `-o umask=077`, use another, or give --expose-key if nobody else can reach it",
-                    dir.display()
-                )));
-            }
-        }
+        self.require_private(dir.as_ref())?;
         self.back_up_anywhere(dir)
+    }
+
+    /// Only a real file tells: such file systems take any mode, and report the one that they were mounted with.
+    pub(in crate::replica) fn require_private(&self, dir: &Path) -> Result<()> {
+        let disk = &self.environment().disk;
+        // Runs that overlap share the probe, and one that saw it would find the directory not empty.
+        let _turn = self.lock_backup(dir)?;
+        let probe = dir.join("mode-probe");
+        drop(disk.open(&probe, Access::Create)?);
+        let is_exposed = is_readable_by_others(&probe);
+        disk.remove(&probe)?;
+        if is_exposed {
+            return Err(Error::Invalid(format!(
+                "the file system of {} would let other users read this replica's secret key; mount it with \
+                `-o umask=077`, use another, or give --expose-key if nobody else can reach it",
+                dir.display()
+            )));
+        }
+        Ok(())
     }
 }
 

@@ -13,7 +13,7 @@ use crate::encoding::digest;
 use crate::history::{BranchHead, Change, CommitId, MainlineId, Stored, Update, Version, tables};
 use crate::replica::{HeadEdit, Lock, commit_if_any, copies, current, days};
 use crate::tables::{
-    ARRIVALS, COMMITS_ASIDE, EDITS_ASIDE, HEADS_ASIDE, INBOX_ASIDE, LEFT_BY_RESCUE, LOST, MOVES,
+    ARRIVALS, COMMITS_ASIDE, EDITS_ASIDE, HEADS_ASIDE, INBOX_ASIDE, LEFT_BY_RESCUE, LOSSES, LOST, MOVES,
     ORDERS_ASIDE, REPLACED_ASIDE, RESTATED_BY, RETAINED_ASIDE, TAGS_ASIDE, UNASKED, UNREAD_COMMITS, UNSURE,
     WENT_BACK,
 };
@@ -71,6 +71,7 @@ impl Edits {
     /// They are back, so they are no longer lost.
     fn forget(&self, session: &Session, batch: &mut Batch, id: Hash) -> Result<()> {
         EDITS_ASIDE.remove(batch, &id);
+        LOSSES.remove(batch, &id);
         for table in [LOST, UNSURE] {
             let Lost(mut gaps) = table.get(session, &self.branch)?.unwrap_or_default();
             // Another loss may have named the same range.
@@ -125,21 +126,29 @@ impl HeadEdit<'_> {
         left: Version,
         origin: Origin,
     ) -> Result<()> {
-        tracing::warn!(
-            branch = self.name,
-            "saves to {} cannot be read, and are set aside",
-            gaps.iter().join(", and to ")
-        );
-        for table in [LOST, UNSURE] {
-            let Lost(earlier) = table.get(&self.session, &self.name)?.unwrap_or_default();
-            table.set(&mut self.batch, &self.name, &Lost([earlier, gaps.clone()].concat()));
+        let id = digest("larch set aside", &(&self.name, change.roots()));
+        // With no gaps, the edits only wait for a device to hold their keys again.
+        if !gaps.is_empty() {
+            tracing::warn!(
+                branch = self.name,
+                "saves to {} cannot be read, and are set aside",
+                gaps.iter().join(", and to ")
+            );
+            for table in [LOST, UNSURE] {
+                let Lost(earlier) = table.get(&self.session, &self.name)?.unwrap_or_default();
+                table.set(&mut self.batch, &self.name, &Lost([earlier, gaps.clone()].concat()));
+            }
+            LEFT_BY_RESCUE.set(
+                &mut self.batch,
+                &self.name,
+                &Left { time: self.replica.now(), version: left },
+            );
         }
-        LEFT_BY_RESCUE.set(&mut self.batch, &self.name, &Left { time: self.replica.now(), version: left });
+        LOSSES.set(&mut self.batch, &id, &());
         if change.before == change.after {
             return Ok(());
         }
         UNASKED.set(&mut self.batch, &(), &());
-        let id = digest("larch set aside", &(&self.name, change.roots()));
         EDITS_ASIDE.set(
             &mut self.batch,
             &id,
@@ -158,7 +167,9 @@ impl HeadEdit<'_> {
     ) -> Result<(Change, Vec<Gap>)> {
         let session = self.session.clone();
         let (gaps, mut readable) = (unreadable(&session, change.before, change.after)?, change.before);
-        for range in around(&gaps) {
+        // A salvaged device may have gone back to before it held some of the keys.
+        let bounds = self.bounds();
+        for range in around(&gaps).into_iter().flat_map(|range| bounds.parts_of(range)) {
             readable = with_updates(&session, readable, change, range)?;
         }
         let arrived = Arrived::among(self, &origin.commits)?;

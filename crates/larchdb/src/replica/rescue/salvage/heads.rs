@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use itertools::Itertools;
 use larch_store::{Batch, Session};
-use larch_tree::{Edit, KeyRange, Tree};
+use larch_tree::{Coverage, Edit, KeyRange, Tree};
 
 use super::super::commits::{Replaced, keys_of, token};
 use super::super::ranges::{readable_mainline, readable_version, unreadable};
@@ -169,7 +169,7 @@ impl Replica {
         let own = is_worth_trying.then(|| unless_damaged(own())).transpose()?.flatten();
         let found = Change { before, after: own.unwrap_or(later.working) };
         let (mut rest, gaps) = edit.take_back(found, may_be_stale, &Origin::default())?;
-        let touched = keys_of(&session, changes.iter().copied(), &gaps)?;
+        let touched = edit.held_among(keys_of(&session, changes.iter().copied(), &gaps)?)?;
         let originals =
             ancestry.ids.into_iter().filter(|id| !earlier.ids.contains(id)).sorted().collect_vec();
         let saved = keys_of(&session, [Change { before, after: rest.before }].into_iter(), &[])?;
@@ -192,6 +192,14 @@ impl Replica {
 }
 
 impl HeadEdit<'_> {
+    fn held_among(&self, keys: Tree) -> Result<Tree> {
+        let (bounds, session) = (self.bounds(), &self.session);
+        let Some(slice) = bounds.slice()? else { return Ok(keys) };
+        let lacking = Coverage::all().without(&slice.coverage);
+        let others = lacking.ranges().flat_map(|range| keys.range(session, range));
+        Ok(keys.apply(session, others.map_ok(|(key, _)| Edit::delete(key)))?)
+    }
+
     /// Gives the branch a later head, whose `pending` commits are all here.
     fn adopt(&mut self, head: BranchHead, pending: BTreeSet<CommitId>) -> Result<()> {
         if self.is_home() {

@@ -5,12 +5,14 @@ use larch_store::Batch;
 use larch_tree::{Difference, Edit, KeyRange, Tree};
 
 use super::super::ranges::{readable_ledger, readable_mainline, unreadable};
-use crate::history::{BranchHead, Change, CommitId, Inbox, KeptLedger, Ledger, Mainline};
+use crate::history::{BranchHead, Change, CommitId, Inbox, KeptLedger, Ledger, Mainline, Slice};
 use crate::replica::commits::{Commits, Gate};
+use crate::replica::coverage::twin;
 use crate::replica::steps::forget_partial_step;
 use crate::replica::{HeadEdit, LARGEST_STEP, Lock, commit_if_any, current, first_step};
 use crate::tables::{
-    COMMITS, COMMITS_ASIDE, HEAD, HEAD_STEP_ASIDE, INBOX_ASIDE, LEDGERS, MAINLINE_ASIDE, TAGS_ASIDE,
+    COMMITS, COMMITS_ASIDE, HEAD, HEAD_STEP_ASIDE, INBOX_ASIDE, LEDGERS, MAINLINE_ASIDE, OVERNIGHT,
+    TAGS_ASIDE,
 };
 use crate::{Replica, Result};
 
@@ -36,6 +38,16 @@ impl Replica {
             self.install(&session, &mut batch, &kept)?;
             HEAD.set(&mut batch, &(), &step);
             forget_partial_step(&mut batch);
+        } else if self.is_fresh_copy(&session)?
+            && self.scope().is_partial()?
+            && let Some(later) = readable_mainline(&session, later)?.filter(|later| *later != old)
+            && Slice::under(&session, later.ledger)?.is_some()
+        {
+            // No step vouches for a device's slice. It was checked when it came.
+            twin::update(&session, &mut batch, later.ledger)?;
+            let kept = self.retain(&session, &mut batch, old, later)?;
+            self.install(&session, &mut batch, &kept)?;
+            OVERNIGHT.remove(&mut batch, &());
         }
         forget_later_mainline(&mut batch);
         Ok(session.commit(batch)?)

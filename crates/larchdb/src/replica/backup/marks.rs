@@ -1,0 +1,53 @@
+//! Proof that a replica has gone on from the moment of a backup.
+//!
+//! A replica that lacks something of its backup's has either deleted it, or been rolled back to before it was made.
+//! So each run gives its backup a mark, which the replica stores after that moment. A rollback takes the mark away too.
+
+use larch_store::{Batch, Session};
+use larch_tree::Hash;
+
+use crate::encoding::digest;
+use crate::replica::current;
+use crate::tables::{BACKUP_MARK, MARKS_OF_BACKUPS};
+use crate::{Replica, Result};
+
+#[derive(Clone, Copy, PartialEq)]
+pub struct Mark(Hash);
+
+impl Mark {
+    /// A backup has none if Larch 0.3.0 or earlier made it, or if its replica could not be written to.
+    pub fn of(backup: &Session) -> Result<Option<Mark>> {
+        Ok(BACKUP_MARK.get(backup, &())?.map(Mark))
+    }
+
+    pub fn is_known_in(self, replica: &Session) -> Result<bool> {
+        MARKS_OF_BACKUPS.has(replica, &self.0)
+    }
+
+    /// Stores a mark for `moment`, and adds it to the `changes` that make a backup of that.
+    pub fn leave(replica: &Replica, moment: &Session, changes: &mut Batch) -> Result<()> {
+        let mark =
+            digest("larch backup", &(moment.sequence(), replica.now(), current(moment)?.mainline.id()));
+        match replica.may_tidy() && try_to_commit(replica, |batch| MARKS_OF_BACKUPS.set(batch, &mark, &())) {
+            true => BACKUP_MARK.set(changes, &(), &mark),
+            false => BACKUP_MARK.remove(changes, &()),
+        }
+        Ok(())
+    }
+
+    /// For the mark that an `updated` backup had before.
+    pub fn forget(self, replica: &Replica, updated: &Replica) {
+        if updated.session().and_then(|it| Mark::of(&it)).is_ok_and(|mark| mark != Some(self)) {
+            try_to_commit(replica, |batch| MARKS_OF_BACKUPS.remove(batch, &self.0));
+        }
+    }
+}
+
+fn try_to_commit(replica: &Replica, change: impl Fn(&mut Batch)) -> bool {
+    let commit = || {
+        let mut batch = Batch::default();
+        change(&mut batch);
+        Ok(replica.session()?.commit(batch)?)
+    };
+    replica.despite_full_disk(commit).is_ok()
+}
