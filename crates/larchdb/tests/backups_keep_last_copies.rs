@@ -35,7 +35,8 @@ fn assert_whole(dir: &Path, attachments: u64) {
 
 #[test]
 fn a_rollback_costs_the_backup_nothing() {
-    let lost_work: [(&str, &dyn Fn(&Replica)); 3] = [
+    type Work = dyn Fn(&Replica);
+    let lost_work: [(&str, &Work); 3] = [
         ("commit", &|depot| drop(home(depot).put("survey", "done").unwrap())),
         ("commit", &|depot| drop(depot.create_branch("draft", "main").unwrap().put("a", "b").unwrap())),
         ("the tag spring", &|depot| drop(depot.tag("spring", "main").unwrap())),
