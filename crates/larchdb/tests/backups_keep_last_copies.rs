@@ -196,3 +196,13 @@ fn reading_an_attachment_that_a_backup_lacks_leaves_it_a_backup() {
     assert!(matches!(read, Err(Error::Unavailable { .. })));
     van.update_backup(&nightly).unwrap();
 }
+
+#[test]
+fn a_killed_first_backup_stops_no_later_one() {
+    for update in [Replica::update_backup, Replica::update_backup_anywhere] {
+        let (_dir, depot, nightly) = depot();
+        std::fs::create_dir(&nightly).and_then(|()| std::fs::write(nightly.join("mode-probe"), "")).unwrap();
+        update(&depot, nightly.clone()).unwrap();
+        assert_whole(&nightly, 0);
+    }
+}

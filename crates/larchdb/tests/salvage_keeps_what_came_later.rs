@@ -4,7 +4,7 @@
 use larchdb::Replica;
 
 use crate::a_device_holds_only_its_ranges::{assert_is_a_slice, device, keys};
-use crate::support::damage::ruin_every_copy;
+use crate::support::damage::{is_named, ruin_every_copy};
 use crate::support::*;
 
 const LOST: &str = "a-name-in-the-lost-part";
@@ -35,7 +35,10 @@ fn a_device_delivers_its_saves_in_a_range_that_it_added() {
         assert_eq!(tablet.scope().wanted().unwrap(), keys(0..200));
         match tablet.sync(&fleet.served.address) {
             // Without a part of that slice, it cannot tell whether it had other saves there.
-            Err(larchdb::Error::EditsLost(_)) if is_slice_lost => {}
+            Err(larchdb::Error::EditsLost(keys)) if is_slice_lost => {
+                assert!(is_named(&keys, &key(5)) && !is_named(&keys, &key(150)), "{keys}");
+                fleet.sync(&tablet);
+            }
             synced => drop(synced.unwrap()),
         }
         let merged = states(&main_of(&fleet.depot));

@@ -101,6 +101,7 @@ impl Replica {
     }
 
     fn copy_afresh(&self, dir: &Path) -> Result<Copied> {
+        self.remove_old_probe(dir);
         self.prepare_for_backup()?;
         let store = self.despite_deleted_damage(|| {
             let (session, mut changes) = (self.moment_for_backup()?, Batch::default());

@@ -7,6 +7,8 @@ use larch_store::Access;
 
 use crate::{Error, Replica, Result};
 
+const MODE_PROBE: &str = "mode-probe";
+
 impl Replica {
     /// [`back_up_anywhere`](Replica::back_up_anywhere), but it refuses a file system such as exFAT or NTFS that would
     /// let other users read the copy's secret key.
@@ -20,7 +22,8 @@ impl Replica {
         let disk = &self.environment().disk;
         // Runs that overlap share the probe, and one that saw it would find the directory not empty.
         let _turn = self.lock_backup(dir)?;
-        let probe = dir.join("mode-probe");
+        self.remove_old_probe(dir);
+        let probe = dir.join(MODE_PROBE);
         drop(disk.open(&probe, Access::Create)?);
         let is_exposed = is_readable_by_others(&probe);
         disk.remove(&probe)?;
@@ -32,6 +35,11 @@ impl Replica {
             )));
         }
         Ok(())
+    }
+
+    /// A run that was killed may have left its probe, with which `dir` would not count as empty.
+    pub(in crate::replica) fn remove_old_probe(&self, dir: &Path) {
+        _ = self.environment().disk.remove(&dir.join(MODE_PROBE));
     }
 }
 
