@@ -29,3 +29,5 @@ QGIS 3.22 has a `-wal` file from **Toggle Editing** until its first save. After 
 | **Refresh, and doubt edits of those cells while that program has the file** | Chosen. It costs a needless conflict when the crew had reloaded |
 
 Programs are found through `/proc`. One on another machine, or of another user, shows only by its `-wal`.
+
+A row that other work deletes is kept only while there is a `-wal`. Keeping it for as long as the file is open would leave every other crew's split parents on the map all day.

@@ -3,9 +3,11 @@
 `$PARCELS` may name a GeoJSON file of real parcels, with their id in `ML` and the text fields `MAP` and `LOT`.
 """
 
+import contextlib
 import itertools
 import json
 import os
+import sqlite3
 import subprocess
 import urllib.error
 import urllib.request
@@ -302,3 +304,15 @@ def test_http_refuses_a_file_without_its_wal_and_passes_on_notes(fleet: Fleet) -
     run("ogr2ogr", "-update", "-nln", "caf\u00e9s", fleet.file, fleet.folder / "parcels.geojsonl")
     fleet.fetch("checkin", fleet.file.read_bytes())
     assert fleet.notes == ['the layer "caf\u00e9s" is not checked in; only "work" is']
+
+
+def test_a_deleted_feature_waits_for_an_editors_unsaved_edit(fleet: Fleet) -> None:
+    fleet.larch("van-1", "checkout", fleet.file, "--prefix", DISTRICT)
+    with contextlib.closing(sqlite3.connect(fleet.file)) as editor:
+        editor.execute("PRAGMA journal_mode = WAL")
+        for (key,) in editor.execute("SELECT larch_key FROM work WHERE fid IN (2, 3)").fetchall():
+            fleet.larch("van-1", "delete", key)
+        assert "other work has deleted" in fleet.larch("van-1", "checkin", fleet.file)[0]["notes"][0]
+        sql(fleet.file, "UPDATE work SET MAP = 'saved late' WHERE fid = 2")
+    assert fleet.checkin()[:4] == [0, 1, 0, 1]
+    assert key not in set(geopandas.read_file(fleet.file, layer="work").larch_key)

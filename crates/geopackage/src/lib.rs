@@ -15,5 +15,7 @@ mod write;
 pub use error::{Error, Result};
 pub use larch_geometry::Bounds;
 pub use read::{Features, MAGIC};
-pub use working_copy::{Choice, Conflict, Doubt, Edit, Edits, Extent, Origin, Side, Token, WorkingCopy};
+pub use working_copy::{
+    Choice, Conflict, Doubt, Edit, Edits, Extent, Intended, Origin, Refreshed, Side, Token, WorkingCopy,
+};
 pub use write::export;

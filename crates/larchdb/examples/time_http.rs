@@ -188,9 +188,12 @@ fn writes(replica: &Replica, client: &Client, workload: Workload, keys: u64) -> 
     for size in [100, keys] {
         let edits = Vec::from_iter(workload.records(0..size).map(|(key, value)| Edit::put(key, value)));
         let mut file = Vec::new();
-        edits
-            .iter()
-            .for_each(|edit| rows::entry_row(&edit.key, edit.value.as_deref(), false).write_line(&mut file));
+        edits.iter().for_each(|edit| {
+            rows::Row::new()
+                .bytes("key", &edit.key)
+                .bytes("value", edit.value.as_deref().unwrap_or_default())
+                .write_line(&mut file)
+        });
         let empty = |n: u64| replica.create_branch(&format!("b{n}"), "empty");
         replica.create_branch("empty", "main")?.replace([])?;
         let http = |n| {

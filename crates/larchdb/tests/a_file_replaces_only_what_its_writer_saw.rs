@@ -197,6 +197,43 @@ fn a_replica_that_is_behind_the_file_drops_no_correction() {
 }
 
 #[test]
+fn an_edit_that_is_taken_back_after_a_kill_is_not_dropped_elsewhere() {
+    let fleet = fleet_with(["a", "b"]);
+    let work = Work::of(&fleet.van("van-1"), &Extent::default());
+    work.set("a", "owner", "typo").checkin_cut_short();
+    Work { branch: home(&fleet.depot), ..work.set("a", "owner", "Ines").copied("copy") }
+        .is_refused("of van-1 was cut short");
+    assert_eq!(text(&work.checkin().saved, "a"), Some(lot("a", "Ines", "wood")));
+}
+
+#[test]
+fn a_file_that_is_sent_again_is_not_told_to_double_its_new_feature() {
+    let (_dir, work) = six_lots();
+    work.draw("x").copied("sent").checkin();
+    work.branch.put("x", lot("x", "Wen", "wood")).unwrap();
+    assert_eq!(work.checkin().joined, ["x"]);
+}
+
+#[test]
+fn word_of_a_large_check_in_covers_its_keys_and_spares_others() {
+    for (count, spared) in [(65, "fid % 2 = 1"), (4001, "fid > 8002")] {
+        let fleet = fleet_with((0..2 * count + 9).map(key));
+        let (van, work) = (fleet.van("van-1"), Work::of(&fleet.depot, &Extent::default()));
+        work.sql(&format!("UPDATE work SET owner = 'typo' WHERE fid % 2 = 0 AND fid <= 2 * {count}"));
+        let other = Work { branch: home(&van), ..work.copied("copy") };
+        work.checkin();
+        let corrected = (0..count).map(|n| key(2 * n + 1)).collect_vec();
+        work.branch
+            .save(corrected.iter().map(|key| Edit::put(key.clone(), lot(key, "Ines", "wood"))))
+            .unwrap();
+        fleet.sync(&van);
+        assert!(
+            other.sql(&format!("UPDATE work SET use = 'farm' WHERE {spared}")).checkin().joined == corrected
+        );
+    }
+}
+
+#[test]
 fn a_trial_branchs_file_goes_to_no_other_branch_unasked() {
     let (dir, depot) = depot_with([("a".into(), lot("a", "Ines", "wood"))]);
     let (trial, path) = (depot.create_branch("trial", "main").unwrap(), dir.path().join("work.gpkg"));
@@ -255,6 +292,19 @@ fn replace_with(replica: &Replica, file: Import, if_stale: IfStale) -> larchdb::
     let options = ImportOptions { replace: Some(KeyRange::ALL), if_stale, ..ImportOptions::default() };
     let saved = home(replica).import_with(file, &options, || Ok(()))?.saved;
     Ok(states(&saved).keys().map(|key| String::from_utf8_lossy(key)).join(" "))
+}
+
+#[test]
+fn the_rows_of_a_scan_undo_no_later_work() {
+    let (dir, depot) = depot_with([("a".into(), "wrong".into()), ("b".into(), "demolished".into())]);
+    let mut scan = Vec::new();
+    for (key, value) in home(&depot).snapshot().unwrap().range(KeyRange::ALL).map(Result::unwrap) {
+        larchdb::rows::entry_row(&key, Some(&value), false).write_line(&mut scan);
+    }
+    home(&depot).save([Edit::put("a", "corrected"), Edit::delete("b")]).unwrap();
+    let file = files::read(&scan[..], &ReadOptions::default(), dir.path()).unwrap();
+    let refusal = home(&depot).import_file(file, false, || Ok(())).unwrap_err().to_string();
+    assert!(refusal.contains("meant to change 2 of the stored keys"), "{refusal}");
 }
 
 #[test]

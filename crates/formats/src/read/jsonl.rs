@@ -17,7 +17,7 @@ use crate::key::KeyPattern;
 use crate::marks::PROVISIONAL;
 use crate::pipeline::{PIECE_BYTES, convert};
 use crate::spelling::sheet::Guards;
-use crate::{Error, Marks, Result, Stamp};
+use crate::{Error, Marks, Result, STAMP, Stamp};
 
 /// The longest row that can be valid: every byte of it spelled as `\u0000`.
 const MAX_LINE: usize = 6 * (MAX_KEY + MAX_VALUE) + 1024;
@@ -150,6 +150,9 @@ fn add_row(parsed: &mut Parsed, line: u64, text: &str, has_guards: bool) -> Resu
     let key = bytes("key", &row.key, &row.key_base64, guards)?
         .ok_or_else(|| format!("there is no key. {SHAPE}"))?;
     let value = bytes("value", &row.value, &row.value_base64, guards)?;
+    if row.larch_base.is_some() {
+        parsed.note_columns([STAMP].into_iter());
+    }
     if row.conflict == Some(true) {
         parsed.note_columns([PROVISIONAL].into_iter());
     }

@@ -23,8 +23,8 @@ use crate::marks::{PROVISIONAL, mark_named};
 use crate::sort::{Chunk, Repeats};
 use crate::spelling::date::Orders;
 use crate::{
-    BadIds, Capacity, EntryDigest, Error, ExportId, Format, Layout, Lines, Marks, Result, Sorted, Sorter,
-    Stamp,
+    BadIds, Capacity, EntryDigest, Error, ExportId, Format, Layout, Lines, Marks, Result, STAMP, Sorted,
+    Sorter, Stamp,
 };
 
 /// The names of no more fields are noted, so that records which share none cannot fill memory.
@@ -106,6 +106,8 @@ pub struct Import {
     pub key: Option<KeyPattern>,
     /// Whether it marks some values as provisional, as an export does.
     pub has_marks: bool,
+    /// Whether some row has a place for a stamp, even a blank one. Larch then wrote it, so it may be out of date.
+    pub was_read_from_larch: bool,
     /// Whether some id has accents or line ends, which can be coded in several ways.
     pub has_lookalike_ids: bool,
     /// How many rows had a key, repeats included.
@@ -305,6 +307,7 @@ impl Intake {
         edits.late_crs = self.late_crs;
         let (has_marks, is_table) =
             (columns.iter().any(|name| mark_named(name) == Some(PROVISIONAL)), format == Format::Csv);
+        let was_read_from_larch = columns.contains(STAMP) || !exports.is_empty();
         let capacity = match key {
             Some(_) if self.has_features => Capacity::Features,
             Some(_) => Capacity::Records,
@@ -333,6 +336,7 @@ impl Intake {
             capacity,
             key,
             has_marks,
+            was_read_from_larch,
             has_lookalike_ids,
             rows,
             bytes: self.bytes,

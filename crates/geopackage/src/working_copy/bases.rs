@@ -174,6 +174,12 @@ impl Bases<'_> {
         Ok(())
     }
 
+    pub fn intents(self) -> Result<Vec<(String, Option<Vec<u8>>)>> {
+        let select =
+            "SELECT key, intent.value FROM gpkg_larch_intents AS intent JOIN gpkg_larch_bases ON base = id";
+        self.0.prepare(select)?.query_and_then([], |row| Ok(row.try_into()?))?.collect()
+    }
+
     pub fn take_in_intents(self, generation: i64, in_place: bool) -> Result<()> {
         self.0.execute(
             "INSERT INTO gpkg_larch_earlier SELECT id, ?, ?, value FROM gpkg_larch_bases

@@ -28,6 +28,7 @@ pub use edits::{Doubt, Edit, Edits};
 use larch_formats::feature::{KEY, KeyPattern, Record};
 use larch_formats::{LeftOut, Source};
 use larch_tree::KeyRange;
+pub use refresh::Refreshed;
 use rusqlite::Connection;
 use rusqlite::types::Value;
 use serde::{Deserialize, Serialize};
@@ -81,6 +82,14 @@ pub struct Origin {
     pub standing: serde_json::Value,
 }
 
+/// What a check-in was about to save.
+pub struct Intended {
+    /// Where.
+    pub place: String,
+    /// Each key, with its edited record.
+    pub values: Vec<(String, Option<Vec<u8>>)>,
+}
+
 #[derive(Serialize, Deserialize)]
 struct About {
     origin: Origin,
@@ -101,6 +110,9 @@ struct About {
     intent: Option<Token>,
     /// The last save that was cut short, and that the bases have since taken in.
     recovered: Option<Token>,
+    /// Where the intended save was to be made, in its owner's words.
+    #[serde(default)]
+    intended_for: String,
     /// Whether the intended edits were made in the rows as they lay.
     #[serde(default)]
     is_intent_in_place: bool,
@@ -116,6 +128,9 @@ struct About {
     /// The programs that had the file open when other work last changed it.
     #[serde(default)]
     open_in: BTreeSet<String>,
+    /// The keys that other work has deleted, whose rows an editor may still need.
+    #[serde(default)]
+    lingering: BTreeSet<String>,
 }
 
 impl About {
@@ -209,11 +224,13 @@ impl WorkingCopy {
             schema_version: 0,
             intent: None,
             recovered: None,
+            intended_for: String::new(),
             is_intent_in_place: false,
             writing: Writing::InPlace,
             unsaved_writing: Writing::InPlace,
             other_names: BTreeSet::new(),
             open_in: BTreeSet::new(),
+            lingering: BTreeSet::new(),
         };
         let mut file = layer::start_file(path)?;
         file.execute_batch(concat!(include_str!("tables.sql"), include_str!("later_tables.sql")))?;
@@ -292,6 +309,14 @@ impl WorkingCopy {
         self.about.intent.is_some()
     }
 
+    /// The place and the values of a check-in that was cut short in another `place`, which alone knows if it saved them.
+    pub fn intended_elsewhere(&self, place: &str) -> Result<Option<Intended>> {
+        let is_elsewhere = self.was_cut_short() && !["", place].contains(&&self.about.intended_for[..]);
+        let intended =
+            || Ok(Intended { place: self.about.intended_for.clone(), values: Bases(&self.file).intents()? });
+        is_elsewhere.then(intended).transpose()
+    }
+
     /// Takes account of an earlier check-in that stopped after [`intend`](WorkingCopy::intend).
     pub fn recover(&mut self, was_saved: impl FnOnce(Token) -> bool) -> Result<()> {
         let Some(token) = self.about.intent.take() else { return Ok(()) };
@@ -304,8 +329,9 @@ impl WorkingCopy {
         Bases(&self.file).forget_intents()
     }
 
-    /// Notes durably that `edits` are about to be saved under `token`. If that happens, they are edits no longer.
-    pub fn intend(&mut self, edits: &Edits, token: Token) -> Result<()> {
+    /// Notes durably that `edits` are about to be saved under `token` in some `place`. If that happens, they are edits no longer.
+    pub fn intend(&mut self, edits: &Edits, token: Token, place: String) -> Result<()> {
+        self.about.intended_for = place;
         self.note_intent(edits)?;
         if edits.age.writing == Writing::Replaced && edits.table.fid == "fid" {
             track_edits(&self.file, &edits.table.name)?;

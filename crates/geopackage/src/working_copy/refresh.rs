@@ -17,6 +17,16 @@ use crate::layer::{Writer, quote};
 use crate::read::Table;
 use crate::schema::lies_in;
 
+/// What a refresh did.
+pub struct Refreshed {
+    /// How many features other work has changed.
+    pub news: u64,
+    /// How many conflicts the file now shows.
+    pub conflicts: u64,
+    /// The features that other work has deleted. They stay while a program is editing, since it may have edits of them.
+    pub lingering: BTreeSet<String>,
+}
+
 /// A row to write afresh, or to remove.
 struct Renewal {
     key: String,
@@ -32,17 +42,22 @@ impl Renewal {
 
 impl WorkingCopy {
     /// Makes the file show `source`, in which `edits` have been saved. `changed` are the keys of its range that differ
-    /// from its [`origin`](WorkingCopy::origin), if that is known. It returns how many features other work has changed,
-    /// and how many conflicts the file now shows.
+    /// from its [`origin`](WorkingCopy::origin), if that is known.
     pub fn refresh(
         mut self,
         edits: Edits,
         (source, origin): (&impl Source, Origin),
         changed: Option<impl Iterator<Item = larch_tree::Result<Bytes>>>,
         conflicts: impl Iterator<Item = larch_tree::Result<Conflict>>,
-    ) -> Result<(u64, u64)> {
+    ) -> Result<Refreshed> {
         self.recover(|_| true)?;
-        let renewals = self.renewals(&edits, source, changed.filter(|_| edits.is_tracked))?;
+        let mut renewals = self.renewals(&edits, source, changed.filter(|_| edits.is_tracked))?;
+        let is_being_edited = self.is_being_edited();
+        let is_own = |key| edits.dirty.contains_key(key) || edits.choices.iter().any(|it| it.key == *key);
+        let lingering =
+            renewals.iter().filter(|it| is_being_edited && it.value.is_none() && !is_own(&it.key));
+        self.about.lingering = lingering.map(|it| it.key.clone()).collect();
+        renewals.retain(|it| !self.about.lingering.contains(&it.key));
         let news = renewals.iter().filter(|it| it.is_news()).count();
         let changed = renewals.iter().filter(|it| it.is_news());
         let changed = changed
@@ -63,7 +78,7 @@ impl WorkingCopy {
         }
         let conflicts = conflicts::show(&self.file, &mut self.about, conflicts, !keeps_table)?;
         self.about.commit_clean(&self.file)?;
-        Ok((news as u64, conflicts))
+        Ok(Refreshed { news: news as u64, conflicts, lingering: self.about.lingering })
     }
 
     fn renewals(
@@ -79,7 +94,7 @@ impl WorkingCopy {
         };
         // A feature that the crew has added outside its range stays in its file.
         keys.extend(bases.outermost(|key| !range.contains(key.as_bytes()))?);
-        keys.extend(edits.dirty.keys().cloned());
+        keys.extend(edits.dirty.keys().chain(&self.about.lingering).cloned());
         let mut renewals = Vec::new();
         for key in keys {
             let (old, at) = (bases.current(&key)?, Bound::Included(Bytes::from(key.clone())));

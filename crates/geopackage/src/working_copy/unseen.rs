@@ -62,6 +62,11 @@ impl WorkingCopy {
         Ok(())
     }
 
+    /// QGIS has a `-wal` file from the start of editing until at least its first save.
+    pub(super) fn is_being_edited(&self) -> bool {
+        self.had_wal && !guard::programs_with(&self.path).is_empty()
+    }
+
     fn other_programs(&self) -> BTreeSet<String> {
         let mut programs = guard::programs_with(&self.path);
         programs.extend((programs.is_empty() && self.had_wal).then(|| UNKNOWN_PROGRAM.into()));

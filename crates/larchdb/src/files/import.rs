@@ -34,7 +34,7 @@ impl Branch {
 
     /// Saves the edits in a file that has been [read](crate::files::read), all or none. What another program only
     /// respelt is no edit, and nor is an old value in an export that other work has overtaken. JSON Lines rows with no
-    /// stamps and no range to replace are ordinary writes. Any other file with no stamps changes, deletes or brings back a
+    /// `larch_base` and no range to replace are ordinary writes. Any other file with no stamps changes, deletes or brings back a
     /// record only if [`IfStale`] says so.
     ///
     /// An edit of a key in conflict joins the conflict, unless the branch is [`resolving`](Branch::resolving).
@@ -114,7 +114,7 @@ impl Branch {
                 Ok(())
             })?;
         }
-        let is_plain = is_list && !has_stamps && replaced.is_none();
+        let is_plain = is_list && !file.was_read_from_larch && replaced.is_none();
         let adds_only = !has_stamps && !is_plain && needs_proof;
         let earlier_exports = if adds_only { Shown::all_of(session, self.name())? } else { Vec::new() };
 

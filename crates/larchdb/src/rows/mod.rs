@@ -213,10 +213,12 @@ pub fn status_row(status: &Status, membership: &crate::Membership, replica: &Rep
         .with("warnings", &membership.warnings)
 }
 
-/// One entry of a scan. `value` is left out when only keys were asked for.
+/// One entry of a scan. `value` is left out when only keys were asked for. The blank stamp tells an import that the
+/// value is of some earlier time, and is not a program's own write.
 pub fn entry_row(key: &[u8], value: Option<&[u8]>, in_conflict: bool) -> Row {
     let row = Row::new().bytes("key", key);
-    let row = if let Some(value) = value { row.bytes("value", value) } else { row };
+    let row =
+        if let Some(value) = value { row.bytes("value", value).text(larch_formats::STAMP, "") } else { row };
     marked(row, in_conflict)
 }
 

@@ -87,9 +87,9 @@ impl Plan {
     fn merge(&mut self, edit: &larch_geopackage::Edit, is_repeat: bool) -> Result<()> {
         let (key, base, edited) = (Bytes::from(edit.key.clone()), edit.base.as_ref(), edit.edited.as_ref());
         let chosen = self.writes.get(&key).map(|(chosen, _)| State::Settled(chosen.value.clone()));
-        let is_chosen = chosen.is_some();
+        let (is_chosen, is_doubted) = (chosen.is_some(), is_repeat || edit.doubt.is_some());
         let state = chosen.map_or_else(|| self.report.saved.state(&key), Ok)?;
-        if base.is_none() && edit.doubt.is_none() && state.value().is_some() && !state.holds(&edit.edited) {
+        if base.is_none() && !is_doubted && state.value().is_some() && !state.holds(&edit.edited) {
             return Err(Error::Invalid(format!(
                 "a new feature has the key {:?}, which is taken; give it another",
                 edit.key
@@ -107,9 +107,7 @@ impl Plan {
         }
         let effect = match state.is_conflict() {
             true => Effect::Joins(None),
-            false if (clashes || is_repeat || edit.doubt.is_some()) && !is_chosen => {
-                Effect::Joins(Some(edit.base.clone()))
-            }
+            false if (clashes || is_doubted) && !is_chosen => Effect::Joins(Some(edit.base.clone())),
             false => Effect::Replaces,
         };
         self.write(key, value, effect);

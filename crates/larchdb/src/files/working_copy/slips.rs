@@ -3,7 +3,7 @@
 use std::fmt;
 
 use larch_formats::fit::Place;
-use larch_geopackage::{Doubt, Edit, Edits, Origin};
+use larch_geopackage::{Doubt, Edit, Edits, Intended, Origin};
 
 use super::receipts::Copies;
 use super::standing;
@@ -23,16 +23,13 @@ impl fmt::Display for Slip {
 
 /// All of them, since one option lets them all through.
 pub fn find(
-    (found, origin): (&Edits, &Origin),
+    (found, origin, elsewhere): (&Edits, &Origin, Option<&Intended>),
     copies: &Copies,
     branch: &Branch,
     version: &Snapshot,
 ) -> Result<Vec<Slip>> {
-    if found.edits.is_empty() && found.choices.is_empty() {
-        return Ok(Vec::from_iter(other_branch(origin, branch, version)?));
-    }
     let (mut of_unknown_age, mut premature) = (Keys::default(), Keys::default());
-    let is_covered = standing::is_covered(origin, branch, version)?;
+    let is_covered = found.edits.is_empty() || standing::is_covered(origin, branch, version)?;
     for edit in &found.edits {
         if edit.doubt == Some(Doubt::UnknownAge) {
             of_unknown_age.add(edit.key.as_bytes());
@@ -43,6 +40,7 @@ pub fn find(
     }
     let slips = [
         other_branch(origin, branch, version)?,
+        elsewhere.and_then(|intended| changed_since(intended, &found.edits)),
         premature.named().map(|keys| Slip {
             problem: format!("the file shows work that {} may not have yet, so its corrections of {keys} cannot be saved here", branch.name()),
             advice: "Sync first, or check the file in where it came from. To drop those corrections",
@@ -54,6 +52,24 @@ pub fn find(
         found.suspect_deletions.clone().map(|problem| Slip { problem, advice: "If they are to be deleted" }),
     ];
     Ok(slips.into_iter().flatten().collect())
+}
+
+/// If that check-in saved its edits, then taking one back here would save nothing. `edits` are in order of key.
+fn changed_since(intended: &Intended, edits: &[Edit]) -> Option<Slip> {
+    let mut changed = Keys::default();
+    for (key, value) in &intended.values {
+        let edit = edits.binary_search_by(|edit| edit.key.cmp(key));
+        if !edit.is_ok_and(|at| edits[at].edited.as_deref() == value.as_deref()) {
+            changed.add(key.as_bytes());
+        }
+    }
+    changed.named().map(|keys| Slip {
+        problem: format!(
+            "a check-in on {} was cut short, and may have saved edits of {keys} that the file no longer has",
+            intended.place
+        ),
+        advice: "Check the file in there. To let those edits stand",
+    })
 }
 
 fn other_branch(origin: &Origin, branch: &Branch, version: &Snapshot) -> Result<Option<Slip>> {

@@ -3,6 +3,7 @@
 
 mod cells;
 mod notices;
+mod sketch;
 
 use std::collections::BTreeSet;
 use std::fmt::Display;
@@ -146,12 +147,19 @@ impl<'a> Imports<'a> {
 
     /// The [`Summary::imports`](super::Summary::imports) of the branch's next commit, in at most `room` bytes.
     pub fn take_notices(&self, batch: &mut Batch, room: usize) -> Result<Option<String>> {
-        self.change_notices(batch, |waiting| waiting.take(room))
+        self.change_notices(batch, |waiting| self.with_sketches(waiting).take(room))
     }
 
     /// Whether one more notice might not fit in the next commit with its keys.
     pub fn fill_a_commit(&self) -> Result<bool> {
-        Ok(self.waiting_notices()?.fill(super::Summary::room_for_imports("")))
+        Ok(self.with_sketches(&mut self.waiting_notices()?).fill(super::Summary::room_for_imports("")))
+    }
+
+    fn with_sketches<'w>(&self, waiting: &'w mut Waiting) -> &'w mut Waiting {
+        let receipts = || Ok(self.all()?.into_iter().map(|(_, it)| (it.export, it.receipts)).collect());
+        // Damaged receipts must not stop a commit, and a notice with no sketch is always safe.
+        _ = waiting.sketch(self.session, receipts);
+        waiting
     }
 
     pub fn waiting_notices(&self) -> Result<Waiting> {

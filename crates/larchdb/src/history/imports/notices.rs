@@ -11,11 +11,12 @@ use larch_store::Session;
 use larch_tree::{KeyRange, Tree};
 use serde::{Deserialize, Serialize};
 
+use super::sketch::Sketch;
 use crate::Result;
 use crate::encoding::{decode_start, encode};
 use crate::history::{Summary, plain_record};
 
-/// Every van receives and keeps each notice, so one for more keys names none, and stands for them all.
+/// Every van receives and keeps each notice, so one for more keys has only a sketch of them.
 const MOST_KEYS: u64 = 64;
 /// Past this many, only the latest notice of each export waits.
 const MOST_WAITING: usize = 1000;
@@ -26,6 +27,9 @@ pub struct Notice {
     /// The start of the hash of its receipts. A branch that has those knows more than the notice says.
     pub receipts: [u8; 4],
     keys: Option<Vec<[u8; 3]>>,
+    /// In a commit it follows the rest, where Larch 0.3.0 passes it over. With neither, the notice is for every key.
+    #[serde(skip)]
+    sketch: Option<Sketch>,
 }
 
 /// The notices that no commit has carried yet, oldest first, each with the move of its import.
@@ -39,7 +43,7 @@ impl Notice {
         let keys =
             || receipts.range(session, KeyRange::ALL).map_ok(|(key, _)| short_hash(&key)).try_collect();
         let keys = (receipts.len() <= MOST_KEYS).then(keys).transpose()?;
-        Ok(Notice { export: export.to_string(), receipts: Notice::digest(receipts), keys })
+        Ok(Notice { export: export.to_string(), receipts: Notice::digest(receipts), keys, sketch: None })
     }
 
     pub fn digest(receipts: Tree) -> [u8; 4] {
@@ -49,7 +53,20 @@ impl Notice {
     /// Those that a commit carries. What cannot be read is left for later releases.
     pub fn all_in(summary: &Summary) -> impl Iterator<Item = Notice> {
         let words = summary.imports.iter().flat_map(|text| text.split(' '));
-        words.filter_map(|word| Some(decode_start(&hex::decode(word).ok()?).ok()?.0))
+        words.filter_map(|word| Notice::from_bytes(&hex::decode(word).ok()?))
+    }
+
+    pub(super) fn from_bytes(bytes: &[u8]) -> Option<Notice> {
+        let (notice, rest) = decode_start(bytes).ok()?;
+        Some(Notice { sketch: decode_start(rest).ok().map(|(sketch, _)| sketch), ..notice })
+    }
+
+    pub(super) fn to_bytes(&self) -> Vec<u8> {
+        [&encode(self)[..], &self.sketch.as_ref().map(encode).unwrap_or_default()].concat()
+    }
+
+    pub(super) fn for_every_key(&self) -> Notice {
+        Notice { keys: None, sketch: None, ..self.clone() }
     }
 
     pub fn export(&self) -> Option<ExportId> {
@@ -62,6 +79,7 @@ impl Notice {
 
     pub fn covers(&self, key: &[u8]) -> bool {
         self.keys.as_ref().is_none_or(|keys| keys.contains(&short_hash(key)))
+            && self.sketch.as_ref().is_none_or(|sketch| sketch.may_include(key))
     }
 }
 
@@ -72,7 +90,22 @@ impl Waiting {
 
     /// A quarter is left for one more, and for the commit's message.
     pub(super) fn fill(&self, room: usize) -> bool {
-        self.0.iter().map(|(_, notice)| 2 * encode(notice).len() + 1).sum::<usize>() > room / 4 * 3
+        self.0.iter().map(|(_, notice)| 2 * notice.to_bytes().len() + 1).sum::<usize>() > room / 4 * 3
+    }
+
+    /// Sketches are not stored while they wait, but made from the branch's `receipts`.
+    pub(super) fn sketch(
+        &mut self,
+        session: &Session,
+        receipts: impl Fn() -> Result<Vec<(String, Tree)>>,
+    ) -> Result<()> {
+        for (_, notice) in self.0.iter_mut().filter(|(_, notice)| notice.keys.is_none()) {
+            let own = receipts()?
+                .into_iter()
+                .find(|(file, tree)| notice.is_of(file) && Notice::digest(*tree) == notice.receipts);
+            notice.sketch = own.map(|(_, tree)| Sketch::of(session, tree)).transpose()?;
+        }
+        Ok(())
     }
 
     pub fn into_notices(self) -> impl Iterator<Item = Notice> {
@@ -95,11 +128,11 @@ impl Waiting {
 
     /// Any notice that does not fit in `room` bytes even without its keys waits for the commit after.
     pub(super) fn take(&mut self, mut room: usize) -> Option<String> {
-        let (word, mut words) = (|notice: &Notice| hex::encode(encode(notice)), Vec::new());
+        let (word, mut words) = (|notice: &Notice| hex::encode(notice.to_bytes()), Vec::new());
         self.keep_latest();
         let has_room = self.0.iter().map(|(_, notice)| word(notice).len() + 1).sum::<usize>() <= room;
         self.0.retain(|(_, notice)| {
-            let word = word(&Notice { keys: notice.keys.clone().filter(|_| has_room), ..notice.clone() });
+            let word = if has_room { word(notice) } else { word(&notice.for_every_key()) };
             let Some(left) = room.checked_sub(word.len() + 1) else { return true };
             room = left;
             words.push(word);
