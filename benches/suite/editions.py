@@ -63,9 +63,13 @@ def cambridge(folder: Path, scratch: Path) -> Editions:
         larch(replica, "import", file, "--key", "ML", "--keep", "last", "--skip-missing", *as_edition)
         rows.append(larch(replica, "--json", "scan"))
     old, new = map(parse, rows)
-    change = [
+    return Editions(_rows_between({}, old), _rows_between(old, new))
+
+
+def _rows_between(old: dict[bytes, bytes | None], new: dict[bytes, bytes | None]) -> bytes:
+    rows = (
         {"key": key.decode(), **({"value": value.decode()} if (value := new.get(key)) else {"delete": True})}
         for key in sorted(old | new)
         if old.get(key) != new.get(key)
-    ]
-    return Editions(rows[0], "".join(json.dumps(row) + "\n" for row in change).encode())
+    )
+    return "".join(json.dumps(row, ensure_ascii=False, separators=(",", ":")) + "\n" for row in rows).encode()
