@@ -1,6 +1,6 @@
 //! The parts of a GeoJSON feature, for formats that live in other crates.
 
-pub use crate::crs::system;
+pub use crate::crs::{definition_in, system};
 pub use crate::error::excerpt;
 pub use crate::fit::value::canonical;
 pub use crate::geometry::check as check_geometry;

@@ -93,7 +93,9 @@ fn a_missing_number_from_python_is_null() {
 fn a_sequence_has_one_feature_on_each_line() {
     let spread = B.replace(',', ",\n");
     let file = export(Format::GeoJsonLines, &puts(&[("12", &spread), ("a", A)])).unwrap();
-    assert_eq!(support::unstamped(&file), format!("{B}\n{A}\n"));
+    let [b, a] =
+        [B, A].map(|it| it.replace(r#","type":"Feature""#, "").replacen('{', r#"{"type":"Feature","#, 1));
+    assert_eq!(support::unstamped(&file), format!("{b}\n{a}\n"));
 }
 
 #[test]

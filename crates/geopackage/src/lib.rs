@@ -6,9 +6,11 @@ mod columns;
 mod error;
 pub mod guard;
 mod layer;
+mod legend;
 mod read;
 mod rtree;
 mod schema;
+mod system;
 mod working_copy;
 mod write;
 

@@ -5,20 +5,20 @@ use std::io::{self, Read};
 use std::path::Path;
 
 use itertools::Itertools;
-use larch_formats::feature::{Fields, KeyPattern, Record, quoted};
+use larch_formats::STAMP;
+use larch_formats::feature::{Fields, KeyPattern, Record};
 use rusqlite::types::ValueRef;
 use rusqlite::{Connection, OptionalExtension};
 
 use crate::columns::Kind;
 use crate::error::refusal;
 use crate::layer::{self, quote};
-use crate::schema::{UNDEFINED, WGS_84};
-use crate::write::field_of;
+use crate::legend::Legend;
+use crate::system::{self, UNDEFINED};
 use crate::{Result, working_copy};
 
 /// How every GeoPackage starts.
 pub const MAGIC: &[u8] = b"SQLite format 3\0";
-const WGS_84_WITH_HEIGHTS: i32 = 4979;
 const PIECE_BYTES: usize = 1 << 20;
 
 /// A layer as the file describes it.
@@ -26,10 +26,10 @@ pub(crate) struct Table {
     pub name: String,
     pub fid: String,
     geometry: Option<String>,
-    /// EPSG's number for its coordinate system, or [`UNDEFINED`].
+    /// The file's number for its coordinate system.
     pub srs: i32,
-    /// The well-known text of a system that has no such number.
-    definition: Option<String>,
+    /// That system as a `crs` member, unless it is undefined.
+    pub crs: Option<String>,
     pub columns: Vec<(String, Kind)>,
 }
 
@@ -44,29 +44,36 @@ impl Table {
     }
 
     pub fn read(file: &Connection, name: &str) -> Result<Table> {
-        let about = "SELECT column_name, iif(upper(organization) = 'EPSG', organization_coordsys_id, NULL),
-                iif(srs_name LIKE 'undefined%', NULL, definition)
-            FROM gpkg_geometry_columns LEFT JOIN gpkg_spatial_ref_sys USING (srs_id) WHERE table_name = ?";
-        let about = file.query_row(about, [name], |row| row.try_into()).optional()?;
-        let (geometry, code, definition): (Option<String>, Option<i32>, Option<String>) =
-            about.unwrap_or_default();
-        let (mut fid, mut columns) = (None, Vec::new());
-        let mut all = file.prepare("SELECT name, type, pk FROM pragma_table_info(?)")?;
-        for column in all.query_map([name], |row| <(String, String, bool)>::try_from(row))? {
-            match column? {
-                (name, _, true) => fid = Some(name),
-                (name, ..) if geometry.as_ref().is_some_and(|it| it.eq_ignore_ascii_case(&name)) => {}
-                (name, declared, _) => columns.push((name, Kind::declared(&declared))),
-            }
-        }
+        let about = "SELECT column_name, srs_id FROM gpkg_geometry_columns WHERE table_name = ?";
+        let about: Option<(String, i32)> = file.query_row(about, [name], |row| row.try_into()).optional()?;
+        let (geometry, srs) = about.unzip();
+        // Unlike `table_info`, this lists generated columns.
+        let mut all = file.prepare("SELECT name, type, pk FROM pragma_table_xinfo(?) WHERE hidden != 1")?;
+        let all: Vec<(String, String, bool)> = all.query_map([name], |row| row.try_into())?.try_collect()?;
+        let is_hidden_number = |alias: &&str| {
+            all.iter().all(|(own, ..)| !own.eq_ignore_ascii_case(alias))
+                && file.prepare(&format!("SELECT {alias} FROM {}", quote(name))).is_ok()
+        };
+        // Any other primary key is data.
+        let fid = match all.iter().filter(|(.., is_key)| *is_key).at_most_one() {
+            Ok(None) => None,
+            Ok(Some((own, declared, _))) if declared.eq_ignore_ascii_case("INTEGER") => Some(&own[..]),
+            _ => ["rowid", "_rowid_", "oid"].into_iter().find(is_hidden_number),
+        };
+        let fid = fid.ok_or_else(|| {
+            refusal(format!("the layer {name:?} is not a table with a primary key and numbered rows"))
+        })?;
+        let is_field =
+            |own: &str| own != fid && !geometry.as_ref().is_some_and(|it| it.eq_ignore_ascii_case(own));
+        let columns = all.iter().filter(|(own, ..)| is_field(own));
+        let srs = srs.unwrap_or(UNDEFINED);
         Ok(Table {
             name: name.into(),
-            fid: fid
-                .ok_or_else(|| refusal(format!("the layer {name:?} is not a table with a primary key")))?,
+            fid: fid.into(),
+            columns: columns.map(|(own, declared, _)| (own.clone(), Kind::declared(declared))).collect(),
+            crs: if geometry.is_some() { system::read(file, srs)? } else { None },
             geometry,
-            srs: code.map_or(UNDEFINED, |code| if code == WGS_84_WITH_HEIGHTS { WGS_84 } else { code }),
-            definition: definition.filter(|_| code.is_none()),
-            columns,
+            srs,
         })
     }
 
@@ -101,6 +108,7 @@ pub struct Features {
     /// Each column's field, and whether its nulls are written. A null otherwise stands for a field that the record
     /// lacks, but then a column that somebody has emptied would not be seen at all.
     fields: Vec<(String, bool)>,
+    legend: Legend,
     has_fid_in_key: bool,
     next_fid: Option<i64>,
     separator: &'static str,
@@ -108,7 +116,8 @@ pub struct Features {
 }
 
 impl Features {
-    /// Opens `layer`, or the file's only one. The rows' numbers are left out, unless `key` is made from them.
+    /// Opens `layer`, or the file's only one. The rows' numbers are left out, unless `key` is made from them and no
+    /// field has their name.
     pub fn open(path: &Path, layer: Option<&str>, key: Option<&str>) -> Result<Features> {
         let file = layer::open(path)?;
         file.execute_batch("PRAGMA query_only = ON; BEGIN")?;
@@ -125,24 +134,30 @@ impl Features {
         };
         let mut table = Table::read(&file, name)?;
         table.columns.retain(|(name, _)| ![working_copy::LABEL, working_copy::PARENTS].contains(&&name[..]));
-        let mut fields = Vec::new();
+        let (legend, mut fields) = (Legend::read(&file)?, Vec::new());
+        let is_export = table.position(STAMP).is_some();
         for (column, _) in &table.columns {
             let filled = format!("SELECT 1 FROM {} WHERE {} NOTNULL", quote(name), quote(column));
-            fields.push((field_of(&file, column)?, !file.prepare(&filled)?.exists([])?));
+            fields.push((legend.field_of(column, is_export), !file.prepare(&filled)?.exists([])?));
         }
-        let system = match table.srs {
-            UNDEFINED => table.definition.clone(),
-            code => Some(format!("urn:ogc:def:crs:EPSG::{code}")),
-        };
-        let crs = system
-            .map(|name| format!(r#""crs":{{"type":"name","properties":{{"name":{}}}}},"#, quoted(&name)));
+        let crs = table.crs.as_ref().map(|crs| format!(r#""crs":{crs},"#));
         let start = match table.geometry {
             Some(_) => format!(r#"{{"type":"FeatureCollection",{}"features":["#, crs.unwrap_or_default()),
             None => "[".into(),
         };
-        let has_fid_in_key = key.map(KeyPattern::parse).transpose()?.is_some_and(|key| key.uses(&table.fid));
+        let has_fid_in_key = key.map(KeyPattern::parse).transpose()?.is_some_and(|key| key.uses(&table.fid))
+            && fields.iter().all(|(field, _)| *field != table.fid);
         let ready = start.into_bytes().into();
-        Ok(Features { file, table, fields, has_fid_in_key, next_fid: Some(i64::MIN), separator: "", ready })
+        Ok(Features {
+            file,
+            table,
+            fields,
+            legend,
+            has_fid_in_key,
+            next_fid: Some(i64::MIN),
+            separator: "",
+            ready,
+        })
     }
 
     fn read_piece(&mut self, first: i64) -> Result<()> {
@@ -166,10 +181,15 @@ impl Features {
 
     fn record(&self, fid: i64, row: &rusqlite::Row) -> Result<String, String> {
         let mut record = Record::default();
-        for (at, ((_, kind), (field, shows_null))) in self.table.columns.iter().zip(&self.fields).enumerate()
+        for (at, ((column, kind), (field, shows_null))) in
+            self.table.columns.iter().zip(&self.fields).enumerate()
         {
             let cell = row.get_ref_unwrap(Table::FIRST_CELL + at);
             if *shows_null || cell != ValueRef::Null {
+                let stamp = || row.get_ref_unwrap(self.table.position(STAMP)?).as_str().ok();
+                let shows_json =
+                    self.legend.shows_json(&self.file, column, stamp).map_err(|error| error.to_string())?;
+                let kind = if shows_json && *kind == Kind::Text { Kind::Json } else { *kind };
                 let json = kind.json(cell, "null").map_err(|problem| format!("{field:?} {problem}"))?;
                 record.fields.insert(field.into(), json.into());
             }

@@ -10,12 +10,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::columns::Kind;
 use crate::error::refusal;
+use crate::system::{UNDEFINED, number_of};
 use crate::{Bounds, Result};
 
 /// SQLite allows 2,000, and the layer has some of its own.
 const MOST_COLUMNS: usize = 1990;
-pub const WGS_84: i32 = 4326;
-pub const UNDEFINED: i32 = -1;
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Column {
@@ -47,7 +46,10 @@ impl Schema {
             )));
         }
         let mut name = field.replace('\0', " ");
-        while is_reserved(&name) || self.columns.iter().any(|it| it.name.eq_ignore_ascii_case(&name)) {
+        if needs_underscore(&name) {
+            name.insert(0, '_');
+        }
+        while self.columns.iter().any(|it| it.name.eq_ignore_ascii_case(&name)) {
             name.insert(0, '_');
         }
         self.columns.push(Column { name, field: field.into(), kind });
@@ -63,10 +65,9 @@ impl Schema {
         self.geometry = self.geometry.into_iter().chain(kind).reduce(|a, b| if a == b { a } else { 0 });
     }
 
-    /// The number of the coordinate system in the file, which is EPSG's.
+    /// The number of the coordinate system in the file.
     pub fn srs(&self) -> i32 {
-        let code = |name: String| name.strip_prefix("EPSG:")?.parse().ok().filter(|code| *code > 0);
-        system(self.crs.as_deref()).map_or(WGS_84, |name| code(name).unwrap_or(UNDEFINED))
+        number_of(self.crs.as_deref())
     }
 
     /// The entry as a feature of this layer, or why it cannot be one.
@@ -90,9 +91,10 @@ impl Schema {
     }
 }
 
-/// Whether a layer, or a program that reads it, has another use for the name.
-fn is_reserved(name: &str) -> bool {
-    let name = name.to_ascii_lowercase();
+/// Whether a layer, or a program that reads it, has another use for the name. `_fid` gets one too, so that the column
+/// `_fid` always shows `fid`.
+pub fn needs_underscore(field: &str) -> bool {
+    let name = field.trim_start_matches('_').to_ascii_lowercase();
     name.starts_with("larch_") || matches!(&name[..], "" | "fid" | "geom" | "geometry" | "rowid")
 }
 

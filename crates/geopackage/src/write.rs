@@ -6,10 +6,10 @@ use bytes::Bytes;
 use larch_formats::feature::{KEY, PROVISIONAL, Record, excerpt};
 use larch_formats::{LeftOut, STAMP, Source, Stamp, WriteOptions, fold_parts};
 use rusqlite::types::Value;
-use rusqlite::{Connection, OptionalExtension};
 
 use crate::columns::Kind;
 use crate::layer::{self, Writer};
+use crate::legend::Legend;
 use crate::schema::{Schema, Survey, lies_in};
 use crate::{Bounds, Result};
 
@@ -27,34 +27,28 @@ pub fn export(
     let own = Vec::from_iter(own.filter_map(|(name, is_needed)| is_needed.then_some((name, Kind::Text))));
     let mut file = layer::start_file(path)?;
     let mut writer = Writer::create(&file, &layer::name_for(file_name), &schema, &own)?;
+    Legend::write(&file, &schema)?;
     let make = |key: &[u8], value: &[u8], feature: &Record| {
         let sides = if source.has_conflicts() { source.sides(key)? } else { None };
         let stamp = Stamp::new(options.export, key, value, sides).to_string();
-        let own =
-            [Some(String::from_utf8_lossy(key).into()), sides.map(|_| "provisional".into()), Some(stamp)];
+        let own = [
+            Some(String::from_utf8_lossy(key).into()),
+            sides.map(|_| "provisional".into()),
+            Some(stamp.clone()),
+        ];
         let own = own.into_iter().zip(is_needed).filter(|(_, is_needed)| *is_needed);
-        Ok(schema.row(feature, own.map(|(text, _)| text.map_or(Value::Null, Value::Text))))
+        let row = schema.row(feature, own.map(|(text, _)| text.map_or(Value::Null, Value::Text)));
+        Ok((row, stamp, Legend::json_among_text(&schema, feature)))
     };
     let (output, rows) = (&mut file, &mut writer);
-    let count =
-        each_feature(source, (&schema, None), make, move |fid, row| rows.add(output, fid, row), left_out)?;
+    let insert = move |fid, (row, stamp, json): (_, String, Vec<&str>)| {
+        json.iter().try_for_each(|column| Legend::note_json(output, column, &stamp))?;
+        rows.add(output, fid, row)
+    };
+    let count = each_feature(source, (&schema, None), make, insert, left_out)?;
     writer.finish(&file)?;
-    for column in schema.columns.iter().filter(|column| column.name != column.field) {
-        file.execute_batch(
-            "CREATE TABLE IF NOT EXISTS gpkg_larch_fields (name TEXT PRIMARY KEY, field TEXT)",
-        )?;
-        file.execute("INSERT INTO gpkg_larch_fields VALUES (?, ?)", [&column.name, &column.field])?;
-    }
     file.execute_batch("COMMIT")?;
     Ok(count)
-}
-
-/// The field that a column shows. An export notes those whose own names no column may have.
-pub(crate) fn field_of(file: &Connection, column: &str) -> Result<String> {
-    let noted =
-        || file.query_row("SELECT field FROM gpkg_larch_fields WHERE name = ?", [column], |row| row.get(0));
-    let field = if layer::has_table(file, "gpkg_larch_fields")? { noted().optional()? } else { None };
-    Ok(field.unwrap_or_else(|| column.into()))
 }
 
 /// Gives `sink` what `make` makes of each feature that the layer shows, numbered from 1. It fails if no entry is a feature.

@@ -138,7 +138,8 @@ fn an_export_has_the_column_order_and_the_members_of_the_file_that_was_imported(
     larch.ok("export -o out.geojsonl");
     let line = larch.text("out.geojsonl");
     let stamp = &serde_json::from_str::<serde_json::Value>(&line).unwrap()["properties"]["larch_base"];
-    assert_eq!(line, point("", &format!(r#""larch_base":{stamp},"n":"a""#), "4,5") + "\n");
+    let start = r#"{"type":"Feature","geometry":{"coordinates":[4,5],"type":"Point"}"#;
+    assert_eq!(line, format!(r#"{start},"properties":{{"larch_base":{stamp},"n":"a"}}}}"#) + "\n");
 }
 
 #[test]

@@ -347,7 +347,7 @@ fn members_that_are_kept_against_the_file_are_named() {
         larch.ok(&format!("export -o {file}"));
         assert!(passed_over(file).is_empty(), "{file}");
     }
-    larch.edit("work.geojsonl", "work.geojsonl", &[("[1,2,3,4]", "[0,0,9,9]"), (r#""title":"T","#, "")]);
+    larch.edit("work.geojsonl", "work.geojsonl", &[("[1,2,3,4]", "[0,0,9,9]"), (r#","title":"T""#, "")]);
     assert_eq!(passed_over("work.geojsonl"), ["bbox", "title"]);
     let cell = format!("\"{}\"", crs[r#""crs":"#.len()..].replace('"', "\"\""));
     larch.edit("work.csv", "work.csv", &[(&cell, "")]);

@@ -78,6 +78,7 @@ mod every_night_ends;
 mod fields_merge_one_by_one;
 mod first_pieces_are_pushed;
 mod format_1_still_opens;
+mod geopackages_keep_their_meaning;
 mod history_gives_what_mainline_held;
 mod http_conditional_writes_lose_no_update;
 mod http_ignores_nothing_that_it_is_sent;

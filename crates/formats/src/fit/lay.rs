@@ -162,8 +162,13 @@ impl Laying<'_> {
             let has_start = || stored.get(..start.len()).is_some_and(|stored| is_alike(stored, start));
             name.len() == SHAPEFILE_NAME && stored.len() > SHAPEFILE_NAME && has_start()
         };
-        let is_source =
-            |stored: &&str| (is_alike(name, stored) || is_cut(stored)) && !self.overlay.has_column(stored);
+        // A GeoPackage export puts underscores before a name that differs from another only in its case.
+        let bare =
+            if self.exported_as() == Some(Format::GeoPackage) { name.trim_start_matches('_') } else { name };
+        let is_source = |stored: &&str| {
+            (is_alike(name, stored) || is_alike(bare, stored) || is_cut(stored))
+                && !self.overlay.has_column(stored)
+        };
         let mut stored = old.fields.keys().map(|name| &name[..]).chain(self.shape.field_names());
         match stored.find(is_source).filter(|_| !self.is_edition) {
             Some(stored) => Err(format!(

@@ -54,11 +54,22 @@ impl<'a> Record<'a> {
 
     /// The record, with its members in order of name.
     pub fn into_json(self) -> String {
+        self.written(|mut members| {
+            members.insert("type".into(), "\"Feature\"".into());
+            object(&members)
+        })
+    }
+
+    /// GDAL knows a sequence of features by how it starts, and otherwise reads only the first.
+    pub(crate) fn into_json_with_type_first(self) -> String {
+        self.written(|members| format!(r#"{{"type":"Feature",{}"#, &object(&members)[1..]))
+    }
+
+    fn written(self, with_type: impl FnOnce(Fields) -> String) -> String {
         let Some(mut members) = self.members else { return object(&self.fields) };
         members.entry("geometry".into()).or_insert("null".into());
         members.insert("properties".into(), object(&self.fields).into());
-        members.insert("type".into(), "\"Feature\"".into());
-        object(&members)
+        with_type(members)
     }
 }
 

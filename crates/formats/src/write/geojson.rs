@@ -79,7 +79,7 @@ fn as_written(
     {
         record.fields.extend(text.map(|text| (name.into(), quoted(text).into())));
     }
-    Ok(record.into_json().into_bytes())
+    Ok(record.into_json_with_type_first().into_bytes())
 }
 
 fn usual_crs(source: &impl Source) -> Result<Option<String>> {

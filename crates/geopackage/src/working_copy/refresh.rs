@@ -67,7 +67,7 @@ impl WorkingCopy {
         for feature in renewals.iter().filter_map(|it| Record::parse(it.value.as_ref()?)) {
             schema.add(&feature)?;
         }
-        let keeps_table = edits.is_tracked && schema == self.about.schema;
+        let keeps_table = edits.is_tracked && schema == self.about.schema && edits.table.srs == schema.srs();
         self.about.generation += i64::from(!renewals.is_empty());
         (self.about.schema, self.about.origin) = (schema, origin);
         self.about.layer.clone_from(&edits.table.name);

@@ -1,6 +1,7 @@
 //! What has become of a working copy's layer as a whole.
 
 use itertools::Itertools;
+use larch_formats::feature::system;
 
 use super::age::{Age, Writing};
 use super::bases::Bases;
@@ -8,6 +9,7 @@ use super::{Edits, OWN, WorkingCopy, conflicts, pragma};
 use crate::Result;
 use crate::error::refusal;
 use crate::read::Table;
+use crate::system::is_unlisted;
 
 impl WorkingCopy {
     fn writing(&self, layer: &str) -> Result<Writing> {
@@ -29,7 +31,12 @@ impl WorkingCopy {
         let own = layers.iter().position(|name| *name == about.layer || layers.len() == 1);
         let own = own.ok_or_else(|| refusal(format!("the layer {:?} is gone", about.layer)))?;
         let table = Table::read(file, &layers.remove(own))?;
-        if table.srs != about.schema.srs() {
+        let checked_out = about.schema.crs.as_deref();
+        let has_its_system = match table.crs.as_deref() {
+            None => is_unlisted(checked_out),
+            found => system(found) == system(checked_out),
+        };
+        if !has_its_system {
             return Err(refusal(
                 "the layer has lost the coordinate system that it was checked out in; convert it back",
             ));
