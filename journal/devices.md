@@ -33,6 +33,8 @@ the contents, the conflicts and the ledger's entries.
 
 ## A ledger that nobody has
 
+This is how 0.3.0 did it. It lost data, and [one id for a commit](one-id-for-a-commit.md) has replaced it.
+
 A commit names its ledger by hash, and a device cannot supply the tree. The server looks in its own records, in the device's
 pin, and then asks its peers. If a depot finds it nowhere, the device cherry-picks those commits onto that depot's mainline and
 writes the originals off for itself, in one batch. Sealing them as joins would have been as safe, but would have made a conflict

@@ -228,7 +228,7 @@ fn a_served_device_keeps_up_and_fails_over() {
 }
 
 #[test]
-fn work_on_a_mainline_that_was_lost_is_saved_again() {
+fn work_on_a_mainline_that_a_depot_lacks_waits_for_the_depots_to_meet() {
     let fleet = Fleet::with_keys(100);
     let (tablet, second) = (device(&fleet, "tablet", &keys(0..10)), fleet.join("depot-2", Role::Depot));
     home(&tablet).put(key(1), "on a mainline that both had").unwrap();
@@ -243,10 +243,17 @@ fn work_on_a_mainline_that_was_lost_is_saved_again() {
     home(&second).put(key(5), "the depot's").unwrap();
 
     let other = serve(&second, &[]);
+    let shown = home(&tablet).snapshot().unwrap().root();
+    assert!(tablet.sync(&other.address).unwrap().commits_stuck > 0);
+    assert_eq!(home(&tablet).snapshot().unwrap().root(), shown);
+    let delays = tablet.transfers().unwrap().unwrap().delays;
+    assert!(delays[0].contains("stays here until depot-2 has synced with depot"), "{delays:?}");
+    home(&tablet).merge("draft").unwrap();
+
+    fleet.sync(&second);
     let synced = tablet.sync(&other.address).unwrap();
     assert!(synced.is_same_mainline && synced.commits_waiting == 0, "{synced:?}");
-    home(&tablet).merge("draft").unwrap();
-    assert_eq!(tablet.sync(&other.address).unwrap().commits_waiting, 0);
+    assert_eq!(tablet.scope().obstacle().unwrap(), None);
     let is_whole = |replica: &Replica| {
         let expected =
             [(1, "on a mainline that both had"), (3, "merged only there"), (4, "never sent"), (6, "drafted")];
@@ -256,7 +263,6 @@ fn work_on_a_mainline_that_was_lost_is_saved_again() {
     assert!(is_whole(&second));
     assert_is_a_slice(&tablet, &second);
 
-    // The first depot was only cut off.
     fleet.sync(&second);
     assert!(fleet.sync(&tablet).is_same_mainline);
     assert!(is_whole(&tablet) && has(&tablet, 2, "lost with the depot"));
@@ -264,13 +270,14 @@ fn work_on_a_mainline_that_was_lost_is_saved_again() {
 }
 
 #[test]
-fn undo_takes_back_none_of_the_edits_that_were_saved_again() {
+fn undo_takes_back_none_of_the_edits_that_were_given_a_footing() {
     let fleet = Fleet::with_keys(100);
     let (tablet, second) = (device(&fleet, "tablet", &keys(0..10)), fleet.join("depot-2", Role::Depot));
     home(&fleet.depot).put(key(0), "lost with the depot").unwrap();
     fleet.sync(&tablet);
     commit_edit(&home(&tablet), Edit::put(key(1), "saved"));
     (2..4).for_each(|number| drop(home(&tablet).put(key(number), "saved").unwrap()));
+    second.revoke(fleet.depot.name()).unwrap();
     let other = serve(&second, &[]);
     tablet.sync(&other.address).unwrap();
     home(&tablet).put(key(4), "later").unwrap();
@@ -451,7 +458,7 @@ fn a_new_van_that_has_begun_work_can_finish_from_a_seed() {
 }
 
 #[test]
-fn an_original_comes_back_for_the_van_that_built_on_it() {
+fn a_commit_comes_back_for_the_van_that_built_on_it() {
     for device_saw_the_fix in [false, true] {
         let fleet = Fleet::with_keys(100);
         let (van, tablet) = (fleet.van("van"), device(&fleet, "tablet", &keys(0..200)));
@@ -481,7 +488,6 @@ fn an_original_comes_back_for_the_van_that_built_on_it() {
         home(&tablet).put(key(4), "saved since").unwrap();
         tablet.scope().set(&keys(50..60)).unwrap();
         tablet.sync(&served.address).unwrap();
-        assert!(van.sync(&served.address).unwrap().commits_stuck > 0);
         eventually("the van's work merges", || {
             tablet.sync(&served.address).unwrap();
             van.sync(&served.address).unwrap().commits_waiting == 0
@@ -497,7 +503,7 @@ fn an_original_comes_back_for_the_van_that_built_on_it() {
 }
 
 #[test]
-fn work_is_saved_again_though_a_van_shows_the_depot_the_mainline_that_it_has_lost() {
+fn work_merges_though_a_van_shows_the_depot_the_mainline_that_it_has_lost() {
     let fleet = Fleet::with_keys(100);
     let tablet = device(&fleet, "tablet", &keys(0..10));
     let restored = fleet.depot.back_up_anywhere(fleet.dir.path().join("backup")).unwrap();
@@ -554,7 +560,7 @@ fn a_sync_repeats_neither_its_ranges_nor_its_own_edits() {
 }
 
 #[test]
-fn edits_that_were_reverted_or_rejected_are_not_saved_again() {
+fn edits_that_were_reverted_or_rejected_do_not_return_by_way_of_another_depot() {
     for is_rejected in [false, true] {
         let fleet = Fleet::with_keys(100);
         let (tablet, second) = (device(&fleet, "tablet", &keys(0..10)), fleet.join("depot-2", Role::Depot));
@@ -576,8 +582,10 @@ fn edits_that_were_reverted_or_rejected_are_not_saved_again() {
         fleet.sync(&tablet);
         home(&tablet).put(key(2), "good").unwrap();
         fleet.sync(&tablet);
-        drop(fleet.served);
         tablet.sync(&serve(&second, &[]).address).unwrap();
+        assert!(has(&second, 1, "value 1"));
+        fleet.sync(&second);
+        second.integrate().unwrap();
         assert!(has(&second, 1, "value 1") && has(&second, 2, "good"), "{is_rejected}");
     }
 }

@@ -8,17 +8,17 @@ use larchdb::{Access, ErrorKind, Replica, Result};
 use crate::a_device_holds_only_its_ranges::{assert_is_a_slice, device, keys};
 use crate::support::*;
 
-fn file(maker: &Replica, scope: Scope) -> Result<Vec<u8>> {
+pub fn file(maker: &Replica, scope: Scope) -> Result<Vec<u8>> {
     let mut file = Vec::new();
     maker.write_bundle(&scope, &mut file).map(|_| file)
 }
 
-fn answer(server: &Replica, request: &[u8]) -> Result<Vec<u8>> {
+pub fn answer(server: &Replica, request: &[u8]) -> Result<Vec<u8>> {
     server.apply_bundle(request)?;
     file(server, Scope::Reply(Box::new(Bundle::read(request)?)))
 }
 
-fn round(device: &Replica, server: &Replica) -> Applied {
+pub fn round(device: &Replica, server: &Replica) -> Applied {
     device.apply_bundle(&answer(server, &file(device, Scope::Commits).unwrap()).unwrap()[..]).unwrap()
 }
 
@@ -121,7 +121,7 @@ fn rounds_by_file_bring_its_work_back_to_a_restored_depot() {
 }
 
 #[test]
-fn a_save_that_is_in_mainline_twice_still_shows_after_a_round() {
+fn a_save_that_was_offered_to_two_depots_still_shows_after_a_round() {
     let fleet = Fleet::with_keys(100);
     let (tablet, second) =
         (device(&fleet, "tablet", &keys(0..200)), fleet.join("depot-2", larchdb::Role::Depot));
@@ -151,19 +151,24 @@ fn its_bundles_reach_a_depot_that_merged_apart_from_the_last() {
         .apply_bundle(&answer(&second, &file(&fleet.depot, Scope::Commits).unwrap()).unwrap()[..])
         .unwrap();
     home(&tablet).put(key(2), "corrected").unwrap();
-    assert_eq!([(); 3].map(|()| round(&tablet, &fleet.depot).commits_stuck), [1, 1, 0]);
+    assert_eq!(round(&tablet, &fleet.depot).commits_stuck, 1);
+    fleet
+        .depot
+        .apply_bundle(&answer(&second, &file(&fleet.depot, Scope::Commits).unwrap()).unwrap()[..])
+        .unwrap();
+    assert_eq!(round(&tablet, &fleet.depot).commits_stuck, 0);
     assert_eq!([value(&tablet, 1), value(&fleet.depot, 2)], ["apart", "corrected"]);
     assert_eq!(main_of(&fleet.depot).conflict_count(), 0);
 }
 
 #[test]
-fn a_restored_depot_gets_back_more_commits_than_one_bundle_has() {
+fn a_restored_depot_gets_back_all_its_commits_in_the_second_round() {
     let fleet = Fleet::with_keys(100);
     let tablet = device(&fleet, "tablet", &keys(0..100));
     let restored = fleet.depot.back_up_anywhere(fleet.dir.path().join("backup")).unwrap();
     (0..70).for_each(|it| _ = commit_edit(&home(&tablet), larchdb::Edit::put(key(it), "the device's")));
     round(&tablet, &fleet.depot);
-    for is_last in [false, false, true] {
+    for is_last in [false, true] {
         assert_eq!(round(&tablet, &restored).commits_stuck == 0, is_last);
         assert_eq!(home(&tablet).snapshot().unwrap().root(), main_of(&fleet.depot).root());
     }

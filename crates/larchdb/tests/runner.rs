@@ -9,6 +9,7 @@ mod a_depot_that_went_back_notices;
 mod a_device_holds_only_its_ranges;
 mod a_device_keeps_in_step_by_bundles;
 mod a_device_says_what_it_lacks_in_every_interface;
+mod a_devices_commit_keeps_one_id;
 mod a_dying_process_is_waited_for;
 mod a_file_replaces_only_what_its_writer_saw;
 mod a_guard_covers_all_that_a_call_does;

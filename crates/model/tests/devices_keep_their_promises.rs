@@ -6,7 +6,12 @@ use larch_model::{invent_devices, play_devices, shrink_devices};
 
 use crate::parts::in_parts;
 
-const MUST_HAPPEN: [&str; 7] = ["add", "drop", "cut", "merge", "restore", "no depot in reach", "saved twice"];
+const MUST_HAPPEN: [&str; 8] = ["add", "drop", "cut", "merge", "restore", "destroy", "flip", "a footing"];
+
+/// Plays the history of that seed, and a harsh one.
+fn play_two(seed: u64) -> Vec<String> {
+    [seed, seed + 1_000_000].map(play_seed).concat()
+}
 
 fn play_seed(seed: u64) -> Vec<String> {
     let history = invent_devices(seed);
@@ -20,7 +25,7 @@ fn all_happened(happened: &BTreeSet<String>) {
     MUST_HAPPEN.iter().for_each(|kind| assert!(happened.contains(*kind), "no seed led to {kind:?}"));
 }
 
-in_parts!(a_sample_passes, 0..80, play_seed, all_happened, a b c d);
+in_parts!(a_sample_passes, 0..80, play_two, all_happened, a b c d);
 
 #[track_caller]
 fn ends_with_no_needless_side(history: &str) -> BTreeSet<String> {
@@ -30,14 +35,14 @@ fn ends_with_no_needless_side(history: &str) -> BTreeSet<String> {
 }
 
 #[test]
-fn a_sync_that_is_cut_while_a_repeat_is_withdrawn_hides_no_save() {
+fn a_sync_that_is_cut_after_a_change_of_depots_hides_no_save() {
     let twice = "v1 put c; v1 sync d2; t1 sync d2; t1 put b; t1 post d2; t1 sync d1; d1 sync d2";
     let cut = |bytes| ends_with_no_needless_side(&format!("{twice}; t1 cut d1 {bytes}")).contains("cut");
     assert!((400..).step_by(120).take_while(|&bytes| cut(bytes)).count() > 2);
 }
 
 #[test]
-fn edits_that_are_saved_again_replace_what_they_had_replaced() {
+fn edits_that_go_to_another_depot_replace_what_they_had_replaced() {
     let apart = "d1 put c; t1 sync d1; v1 put a; v1 sync d2";
     ends_with_no_needless_side(&format!("{apart}; t1 put a; t1 commit; t1 put a; t1 sync d2"));
     ends_with_no_needless_side(&format!("{apart}; t1 oops a; t1 sync d2"));
@@ -54,7 +59,7 @@ fn withdrawing_an_original_does_not_bring_back_the_one_before() {
 }
 
 #[test]
-fn a_deletion_outlasts_being_saved_again_where_the_key_is_absent() {
+fn a_deletion_outlasts_a_depot_where_the_key_is_absent() {
     for history in [
         "v1 put b; v1 sync d1; t1 sync d1; t1 delete b; t1 sync d2",
         "t1 delete a; t1 sync d1; v1 sync d1; t1 put a; t1 round v1; t1 delete a; t1 sync d2",
@@ -64,7 +69,7 @@ fn a_deletion_outlasts_being_saved_again_where_the_key_is_absent() {
 }
 
 #[test]
-fn a_revert_is_saved_again_as_a_revert() {
+fn a_revert_outlasts_a_change_of_depots() {
     ends_with_no_needless_side("v1 put b; v1 sync d1; t1 slip d2 b");
     ends_with_no_needless_side(
         "t2 put a; t3 put a; t2 sync d1; t3 sync d2; t2 round d2; t2 slip d2 a; t2 round d1",
@@ -79,15 +84,13 @@ fn a_device_that_goes_back_and_forth_keeps_one_copy_of_its_edit() {
 }
 
 #[test]
-fn a_slip_stays_reverted_however_often_it_is_saved_again() {
+fn a_slip_stays_reverted_however_often_the_device_changes_depots() {
     let slip = "v1 put c; t1 oops c; t1 sync d1; v1 sync d2; t1 slip d1 a";
     ends_with_no_needless_side(&format!("{slip}; t1 sync d2; t1 sync d1; t1 sync d2; t1 sync d1"));
 }
 
-/// Expected to fail: S143.
 #[test]
-#[should_panic(expected = "FalseConflict")]
-fn a_value_that_was_undone_is_no_side_once_it_is_saved_again() {
+fn a_value_that_was_undone_is_no_side_at_another_depot() {
     ends_with_no_needless_side(
         "v1 put a; t1 slip d2 a; t1 delete a; v1 sync d1; t1 oops a; t3 delete a; t3 sync d1",
     );

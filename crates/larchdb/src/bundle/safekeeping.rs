@@ -83,7 +83,8 @@ impl Safekept {
         let mut commits = Vec::new();
         for id in ids.into_iter().rev() {
             if own.has_merged(session, id)? && !mirrored.has_merged(session, id)? {
-                commits.extend(tables::COMMITS.get(session, &id)?);
+                let held = tables::COMMITS.get(session, &id)?;
+                commits.extend(held.filter(|it| request.outlook.knows_footings || !it.lacks_its_ledger()));
             }
         }
         Ok(Safekept { commits, ends, names_ends: true, has_left_garbage: false })

@@ -9,7 +9,7 @@ use larch_tree::KeyRange;
 
 use super::index::keys_written;
 use super::past::Past;
-use super::{Ledger, Mainline, Sight, Version};
+use super::{Footing, Ledger, Mainline, Sight, Version};
 use crate::Result;
 use crate::streams::batches;
 
@@ -48,12 +48,16 @@ fn keys_that_may_differ(
     }
     let sight = Sight::new(session, &[]).within(later);
     // A commit can put another's writes in doubt without writing their keys.
-    let doubted = sight.forks()?.suspected_since(&sight, earlier)?.iter().copied().collect();
+    let mut doubted = sight.forks()?.suspected_since(&sight, earlier)?.as_ref().clone();
+    // A footing changes what another had seen, and with that whom it doubts.
+    let footed = Footing::given_between(session, earlier, later)?.into_iter().collect();
+    doubted.extend(sight.forks()?.suspects_of(&sight, &footed)?);
+    doubted.extend(footed);
     // One that was written off and then turned up changes what others had seen.
     for lost in sight.tiers()?.written_off(session, earlier)? {
         if later.has_merged(session, lost)? {
             earlier = Ledger::default();
         }
     }
-    keys_written(&sight, (earlier, later), doubted, range).map(Either::Right)
+    keys_written(&sight, (earlier, later), Vec::from_iter(doubted), range).map(Either::Right)
 }

@@ -14,7 +14,7 @@ use crate::tables::{NEXT, REPLACED};
 use crate::{Error, Result};
 
 /// Every later commit is higher than one that was written off, so a false height could use them all up.
-const LONGEST_LOST_CHAIN: u32 = 1 << 20;
+pub(super) const LONGEST_LOST_CHAIN: u32 = 1 << 20;
 
 /// What [`Replica::integrate`] did.
 #[derive(Clone, Debug)]
@@ -35,6 +35,7 @@ impl Replica {
     pub fn integrate_observed(&self, on_progress: OnProgress) -> Result<Integrated> {
         self.require_depot()?;
         self.seal_default_branch()?;
+        super::coverage::place_strays(self)?;
         let (mut commits, mut done) = (0, 0u64);
         let mut choose = |session: &Session, mainline: Mainline| {
             let ready = Inbox::read(session, mainline.ledger)?.ready;

@@ -5,7 +5,7 @@ use larch_trust::PublicKey;
 
 use super::{Table, schema};
 use crate::history::packs::HeldCommits;
-use crate::history::{CommitId, HeldCommit};
+use crate::history::{CommitId, HeldCommit, Pair};
 use crate::replica::commits::{Author, Owner};
 use crate::replica::review::Hold;
 
@@ -24,6 +24,8 @@ schema! {
     HOLDS = "under-review/", CommitId => Hold, Derived;
     /// The rejections that have been here, by the member whose work each rejects and then by its id.
     REJECTIONS = "rejection/", Bytes => CommitId, Derived;
+    /// Each commit that has been given a footing, with that footing.
+    FOOTINGS = "footing/", Pair => (), Derived;
     /// Commits of revoked keys, which stay out of the inbox, with their authors' names. Not all are held.
     BARRED = "barred/", CommitId => Author, Standing;
     /// Commits that mainline lacks, with the depot that merged or accepted each.

@@ -2,18 +2,19 @@
 
 use itertools::Itertools;
 use larch_store::{Batch, MemoryDisk};
-use larch_tree::Tree;
+use larch_tree::{KeyRange, Tree};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::support::{home, in_memory};
 use crate::history::{
-    BranchHead, Change, Commit, HeldCommit, Inbox, Ledger, Mainline, Mark, Rules, SettledSides, Stint, Word,
-    index,
+    BranchHead, Change, Commit, Footing, HeldCommit, Inbox, Ledger, Mainline, Mark, Rules, SettledSides,
+    Stint, Word, earlier_version, index,
 };
 use crate::replica::commits::Commits;
 use crate::replica::{current, held};
+use crate::tables::INBOX;
 use crate::{Replica, Side, State, Update};
 
 fn any_state(random: &mut ChaCha8Rng) -> State {
@@ -44,7 +45,7 @@ fn any_stint(random: &mut ChaCha8Rng, commits: &[HeldCommit]) -> Stint {
 }
 
 /// Fills the inbox with commits of both formats, whose ledgers, parents, old values and marks are drawn at random.
-fn invent_history(depot: &Replica, random: &mut ChaCha8Rng, has_twins: bool) {
+fn invent_history(depot: &Replica, random: &mut ChaCha8Rng, has_twins: bool, footings: usize) {
     home(depot).put("first", "").unwrap();
     let first = home(depot).commit("").unwrap().unwrap();
     let (session, mut batch) = (depot.session().unwrap(), Batch::default());
@@ -55,7 +56,10 @@ fn invent_history(depot: &Replica, random: &mut ChaCha8Rng, has_twins: bool) {
         let ledger = Ledger::default().with(&session, &seen).unwrap();
         let update =
             |key: &'static str| Update { key: key.into(), old: any_state(random), new: any_state(random) };
-        let change = Change::default().with(&session, &["a", "b", "c"].map(update)).unwrap();
+        let mut updates = Vec::from(["a", "b", "c"].map(update));
+        // Otherwise any later commit would settle the footed one's keys afresh.
+        updates.retain(|_| footings == 0 || random.random_ratio(2, 3));
+        let change = Change::default().with(&session, &updates).unwrap();
         let mut commit = commits[0].commit.clone();
         commit.parents = commits.iter().map(|it| it.id).filter(|_| random.random_ratio(1, 5)).collect();
         commit.height = ledger.next_height(&session, &commit.parents).unwrap();
@@ -79,23 +83,71 @@ fn invent_history(depot: &Replica, random: &mut ChaCha8Rng, has_twins: bool) {
         Commits::share(&mut batch, held.id);
         commits.push(held);
     }
+    for number in 0..footings {
+        let footed = commits[1..].choose(random).unwrap().id;
+        let seen = commits
+            .iter()
+            .filter(|it| it.id.height < footed.height && random.random())
+            .cloned()
+            .collect_vec();
+        let (ledger, change) = (Ledger::default().with(&session, &seen).unwrap(), Change::default());
+        let mut commit = commits[0].commit.clone();
+        (commit.ledger, commit.change) = (ledger.hash(), Change::digest(&change.roots()));
+        commit.height = ledger.next_height(&session, &[]).unwrap();
+        (commit.summary.author, commit.rules) =
+            (format!("depot-{number}"), commit.rules.with(&Footing(footed)));
+        let held = HeldCommit { id: commit.id(), commit, change, ledger, ..commits[0].clone() };
+        Commits::store(&mut batch, &held);
+        Commits::share(&mut batch, held.id);
+    }
+    session.commit(batch).unwrap();
+}
+
+/// Adds a commit that writes off some of those in the inbox, which then turn up all the same.
+fn write_some_off(depot: &Replica, random: &mut ChaCha8Rng) {
+    let (session, mut batch) = (depot.session().unwrap(), Batch::default());
+    let (all, change) = (INBOX.keys(&session).unwrap(), Change::default());
+    let mut all_held = all.iter().map(|&id| held(&session, id).unwrap());
+    let first = all_held.find(|it| it.author() == depot.name()).unwrap();
+    let writes_off = all.choose_multiple(random, 4).copied().sorted().collect();
+    let commit = Commit { writes_off, change: Change::digest(&change.roots()), ..first.commit.clone() };
+    Commits::share(&mut batch, commit.id());
+    Commits::store(&mut batch, &HeldCommit { id: commit.id(), commit, change, ..first });
     session.commit(batch).unwrap();
 }
 
 #[test]
 fn whatever_the_order_and_the_size_of_the_steps() {
-    assert_depots_agree(false);
+    assert_depots_agree(false, 0, false);
 }
 
 #[test]
 fn also_if_they_claim_to_be_twins() {
-    assert_depots_agree(true);
+    assert_depots_agree(true, 0, false);
 }
 
-fn assert_depots_agree(has_twins: bool) {
+#[test]
+fn also_if_footings_come_before_or_after_their_commits() {
+    assert_depots_agree(false, 5, false);
+}
+
+#[test]
+fn also_if_twins_have_footings() {
+    assert_depots_agree(true, 5, false);
+}
+
+#[test]
+fn also_if_footings_meet_write_offs() {
+    assert_depots_agree(true, 5, true);
+}
+
+fn assert_depots_agree(has_twins: bool, footings: usize, has_a_write_off: bool) {
     for seed in 0..1000u64 {
         let (disk, mut random) = (MemoryDisk::new(), ChaCha8Rng::seed_from_u64(seed));
-        invent_history(&in_memory(&disk), &mut random, has_twins);
+        invent_history(&in_memory(&disk), &mut random, has_twins, footings);
+        if has_a_write_off {
+            write_some_off(&in_memory(&disk), &mut random);
+        }
         let with_tiers = seed.is_multiple_of(2).then_some((1, true));
         let ways = [1, 1, 3, 20].map(|most| (most, false)).into_iter().chain(with_tiers);
         let mainlines = ways.map(|(most, has_tiers)| {
@@ -107,12 +159,22 @@ fn assert_depots_agree(has_twins: bool) {
                     Ok(Inbox::sort(session, mainline.ledger, some.collect())?.ready)
                 })
             };
-            let mut merged = 0;
-            while merged < 11 {
+            let (mut merged, mut halfway) = (0, None);
+            while merged < 11 + footings + usize::from(has_a_write_off) {
+                let session = depot.session().unwrap();
+                if footings > 0 && merged <= 12 {
+                    halfway = Some((current(&session).unwrap().mainline, session));
+                }
                 merged += step().unwrap();
                 while has_tiers && index::tend(&depot.session().unwrap(), index::Urgency::Now).unwrap() {}
             }
-            current(&depot.session().unwrap()).unwrap().mainline.id()
+            let session = depot.session().unwrap();
+            let last = current(&session).unwrap().mainline;
+            if let Some((then, _kept)) = halfway {
+                let by_date = earlier_version(&session, last, then.ledger, KeyRange::ALL).unwrap();
+                assert_eq!(by_date.roots(), then.version.roots(), "seed {seed}");
+            }
+            last.id()
         });
         let mainlines = mainlines.collect_vec();
         assert!(mainlines.iter().all_equal(), "seed {seed}: {mainlines:?}");

@@ -33,13 +33,18 @@ const GROUPS: [&[&str]; 11] = [
     &["T gc", "D gc"],
 ];
 
+/// From this seed on, histories have these steps too. The earlier seeds stay as they were.
+const FIRST_HARSH_SEED: u64 = 1_000_000;
+const HARSH: [&str; 5] = ["v1 flip D K", "D backup", "D restore", "d2 destroy", "T delete K"];
+
 /// A history for that seed, such as `t1 put a; t1 drop a; t1 sync d1`.
 pub fn invent_devices(seed: u64) -> String {
     let mut random = Random::new(seed);
     let mut below = |count: usize| random.below(count as u64) as usize;
     let devices = &[["t1", "t2", LIMITED], [LIMITED, "t1", "t2"]][below(2)][..=below(3)];
     let (depots, keys) = (&["d1", "d2"][..[1, 2, 2][below(3)]], &KEYS[..=below(KEYS.len())]);
-    let forms = ALWAYS.iter().chain(GROUPS.into_iter().filter(|_| below(2) == 0).flatten()).collect_vec();
+    let mut forms = ALWAYS.iter().chain(GROUPS.into_iter().filter(|_| below(2) == 0).flatten()).collect_vec();
+    forms.extend(HARSH.iter().filter(|_| seed >= FIRST_HARSH_SEED));
     let steps = (0..[15, 30, 45][below(3)]).map(|_| {
         let words = forms[below(forms.len())].split(' ').map(|word| match word {
             "T" => devices[below(devices.len())].into(),

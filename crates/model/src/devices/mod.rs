@@ -10,10 +10,10 @@ mod wire;
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
-use larchdb::{Access, Coverage, KeyRange, LogEntry, Role};
+use larchdb::{Access, Coverage, KeyRange, MainlineId, Role};
 
 pub use self::invent::invent_devices;
-use self::record::{Record, Values, shown, values};
+use self::record::{Record, Site, Values, shown};
 use crate::machine::{Clock, Image, Machine};
 use crate::search::shrink_text;
 use crate::violation::Checked;
@@ -22,11 +22,9 @@ use crate::{Fault, Violation};
 const KEYS: [&str; 3] = ["a", "b", "c"];
 const LIMITED: &str = "t3";
 const BEYOND_THE_LIMIT: &str = "c";
-/// From the messages of a device's commits.
-const SAVED_AGAIN: &str = "no depot in reach";
-const WITHDRAWN: &str = "saved twice";
-/// Enough for edits to be saved again, for their originals to be sought, and for one of the two to be withdrawn.
-const MOST_ROUNDS: usize = 16;
+/// From the message of a footing.
+const FOOTING: &str = "whose mainline is lost";
+const MOST_ROUNDS: usize = 12;
 
 /// Plays a history, and then has all work reach everyone. Gives the kinds of thing that happened.
 pub fn play_devices(history: &str, is_verbose: bool) -> Checked<BTreeSet<String>> {
@@ -55,7 +53,10 @@ fn is_device(name: &str) -> bool {
 #[derive(Default)]
 struct Field {
     machines: BTreeMap<String, Machine>,
-    backups: BTreeMap<String, Image>,
+    backups: BTreeMap<String, (Image, BTreeSet<MainlineId>)>,
+    /// The mainlines that each depot has had.
+    mainlines: BTreeMap<String, BTreeSet<MainlineId>>,
+    destroyed: Option<String>,
     /// The last reply that was made for each device.
     replies: BTreeMap<String, Vec<u8>>,
     clock: Clock,
@@ -71,7 +72,9 @@ impl Field {
         for key in ["a", "c"] {
             let value = field.record.new_value(key);
             first.replica.branch("main")?.put(key, &value)?;
-            field.record.note_write("main", key, Some(value), &Values::new());
+            let mainline = first.replica.snapshot("main")?.origin().mainline;
+            let site = Site { branch: "main", key, mainline, is_on_a_device: false };
+            field.record.note_write(&site, Some(value), &Values::new());
         }
         first.replica.integrate()?;
         for name in ["d2", "v1", "t1", "t2", LIMITED].into_iter().filter(|name| history.contains(name)) {
@@ -90,11 +93,15 @@ impl Field {
             field.machines.insert(name.into(), machine);
         }
         field.machines.insert("d1".into(), first);
+        field.judge("", &["d1", "d2"])?;
         Ok(field)
     }
 
     fn take(&mut self, step: &str) -> Checked {
         let words = step.split_whitespace().collect_vec();
+        if words.iter().any(|&it| Some(it) == self.destroyed.as_deref()) {
+            return Ok(());
+        }
         self.clock.tick(1);
         let outcome = self.act(&words).and_then(|has_acted| {
             self.happened.extend(has_acted.then(|| words[1].into()));
@@ -107,7 +114,9 @@ impl Field {
         for Machine { replica, .. } in words.iter().rev().filter_map(|name| self.machines.get(*name)) {
             if replica.role() == Role::Depot {
                 replica.integrate()?;
-                self.record.note_mainline(&replica.snapshot("main")?)?;
+                let main = replica.snapshot("main")?;
+                self.mainlines.entry(replica.name().into()).or_default().insert(main.origin().mainline);
+                self.record.note_mainline(&main)?;
             }
             if self.is_verbose {
                 let (home, status) = (replica.snapshot(replica.default_branch())?, replica.status()?);
@@ -151,9 +160,10 @@ impl Field {
             } else if is_level {
                 return Ok(());
             }
-            // After a restore nobody may have the mainline under an original. Writing it off must lose no edit.
-            let (depot, awaited) = (&self.machines["d1"].replica, self.machines["d1"].awaited()?);
-            if !awaited.is_empty() && self.happened.contains("restore") {
+            // An operator writes off only what no machine has any more.
+            let (depot, mut awaited) = (&self.machines["d1"].replica, self.machines["d1"].awaited()?);
+            awaited.retain(|id| !self.machines.values().any(|it| it.holds(id)));
+            if !awaited.is_empty() {
                 depot.write_off(&awaited)?;
                 self.happened.insert("write-off".into());
             }
@@ -167,27 +177,30 @@ impl Field {
             let is_done = main? == home? && replica.scope().held()? == replica.scope().wanted()?;
             Fault::Stuck.unless(is_done, || format!("{name} lacks its ranges of mainline"))?;
         }
-        let depot = &self.machines["d1"].replica;
-        let (mainline, mut written, mut in_doubt) = (depot.snapshot("main")?, Vec::new(), Values::new());
-        for entry in mainline.log()? {
-            let LogEntry { id, summary, .. } = entry?;
-            if summary.message.contains(SAVED_AGAIN) {
-                in_doubt.extend(self.record.under_slips.values().flatten().cloned());
-                in_doubt.extend(self.record.overwritten_by(&summary.author));
-            }
-            let kinds = [SAVED_AGAIN, WITHDRAWN].into_iter();
-            self.happened.extend(kinds.filter(|it| summary.message.contains(it)).map(String::from));
-            for change in depot.show(&id.to_string())?.changes(KeyRange::ALL)? {
-                let (update, _) = change?;
-                let is_a_write = !summary.message.contains(WITHDRAWN);
-                written
-                    .extend((&values(&update.new) - &values(&update.old)).into_iter().filter(|_| is_a_write));
-            }
+        let mainline = self.machines["d1"].replica.snapshot("main")?;
+        if mainline.log()?.process_results(|mut all| all.any(|it| it.summary.message.contains(FOOTING)))? {
+            self.happened.insert("a footing".into());
+            self.judge_a_new_depot()?;
         }
-        // A write that saw one copy of an edit does not replace the other.
-        in_doubt.extend(written.into_iter().duplicates());
-        let has_extra = self.record.judge_end(&mainline, &in_doubt)?;
+        let has_extra = self.record.judge_end(&mainline)?;
         self.happened.extend(has_extra.then(|| "a needless side".into()));
         Ok(())
+    }
+
+    /// It can be cloned, and makes of each key's whole history what the first does. A revert has both replay that.
+    fn judge_a_new_depot(&self) -> Checked {
+        let first = &self.machines["d1"];
+        let new = first.enlist("d3", Role::Depot, &self.clock)?;
+        let main = new.replica.branch("main")?.resolving();
+        KEYS.iter().try_for_each(|key| main.put(key, "a slip").map(drop))?;
+        for slip in main.commit("")?.iter().map(ToString::to_string) {
+            new.replica.integrate()?;
+            main.revert(&slip)?;
+        }
+        new.replica.integrate()?;
+        new.sync(first)?;
+        let [ours, theirs] =
+            [first, &new].map(|it| it.replica.integrate().map(|it| it.main.origin().mainline));
+        Fault::WrongView.unless(ours? == theirs?, || "a new depot merges otherwise than the first".into())
     }
 }

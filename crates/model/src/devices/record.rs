@@ -1,8 +1,8 @@
-//! What the crews of a history wrote and were shown. Every value is written once, so it names its write.
+//! What the crews of a history wrote and were shown. A value names its write, unless the van has made it recur.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use larchdb::{ErrorKind, KeyRange, MainlineId, Replica, Snapshot, State};
+use larchdb::{CommitId, ErrorKind, KeyRange, MainlineId, Replica, Snapshot, State};
 
 use super::KEYS;
 use crate::Fault;
@@ -19,15 +19,35 @@ pub type Shown = BTreeMap<&'static str, Values>;
 pub struct Record {
     /// The writes that nobody has replaced, by value: the key, and the branch that has them.
     standing: BTreeMap<String, (String, String)>,
-    /// What each write replaced, itself or by way of its crew's earlier ones, which may be in the same commit.
-    replaced: BTreeMap<String, Values>,
-    /// Each value with the other branches that replaced it, and any that deleted it.
-    overwritten: BTreeSet<(String, String)>,
+    /// Each write's branch, and the values of other branches that it replaced.
+    replaced: BTreeMap<String, (String, Values)>,
+    /// Each of another crew's values that a device replaced, with the mainline on which it did.
+    overwritten: BTreeSet<(String, MainlineId)>,
+    /// The values that were replaced and then written again, each with the commit that did so.
+    recurred: BTreeMap<String, CommitId>,
     /// What each reverted write had replaced. That stays replaced for anyone who builds on the write.
     pub under_slips: BTreeMap<String, Values>,
-    deleted: BTreeSet<String>,
+    deletions: Vec<Deletion>,
     written: usize,
-    mainlines: BTreeMap<MainlineId, Shown>,
+    mainlines: BTreeMap<MainlineId, (Shown, BTreeSet<CommitId>)>,
+    /// The mainlines that no depot had any more, after one was restored or destroyed.
+    lost: BTreeSet<MainlineId>,
+}
+
+/// Where a write was made.
+pub struct Site<'a> {
+    pub branch: &'a str,
+    pub key: &'a str,
+    pub mainline: MainlineId,
+    pub is_on_a_device: bool,
+}
+
+/// One that its own branch has not replaced.
+struct Deletion {
+    key: String,
+    branch: String,
+    /// It removed a value of mainline's, and no write since was shown an absence, which may have been this one.
+    surely_stands: bool,
 }
 
 pub fn values(state: &State) -> Values {
@@ -75,29 +95,54 @@ impl Record {
         under.flat_map(|it| self.with_those_under_slips(it)).chain(shown.iter().cloned()).collect()
     }
 
-    pub fn note_write(&mut self, branch: &str, key: &str, value: Option<String>, seen: &Values) {
-        let seen = self.with_those_under_slips(seen);
-        let mut replaced = seen.clone();
+    pub fn note_write(&mut self, site: &Site, value: Option<String>, seen: &Values) {
+        let &Site { branch, key, mainline, is_on_a_device } = site;
+        let (mut seen, under) = (self.with_those_under_slips(seen), self.mainlines.get(&mainline));
+        let has_merged = |id| under.is_some_and(|(_, commits)| commits.contains(id));
+        seen.retain(|it| !is_on_a_device || self.recurred.get(it).is_none_or(has_merged));
+        let is_mainlines =
+            |it: &String| it != ABSENT && under.is_some_and(|(shown, _)| shown[key].contains(it));
+        let surely_stands = seen.iter().any(is_mainlines) && !seen.contains(ABSENT);
+
+        // What it replaces of other crews', itself or by way of its own crew's earlier writes.
+        let mut replaced = Values::new();
         for old in &seen {
-            let is_own = self.standing.remove(old).is_some_and(|(_, writer)| writer == branch);
-            self.overwritten.extend((!is_own).then(|| (old.clone(), branch.into())));
-            replaced.extend(self.replaced.get(old).filter(|_| is_own).into_iter().flatten().cloned());
+            self.standing.remove(old);
+            match self.replaced.get(old).filter(|(writer, _)| writer == branch) {
+                Some((_, earlier)) => replaced.extend(earlier.iter().cloned()),
+                None => _ = replaced.insert(old.clone()),
+            }
+        }
+        let named = |old: &String| if old == ABSENT { label(key) } else { old.clone() };
+        self.overwritten.extend(replaced.iter().filter(|_| is_on_a_device).map(|old| (named(old), mainline)));
+        if seen.contains(ABSENT) && (value.is_some() || seen.len() > 1) {
+            self.deletions.retain(|it| it.key != key || it.branch != branch);
+            self.deletions.iter_mut().filter(|it| it.key == key).for_each(|it| it.surely_stands = false);
         }
         match value {
             Some(value) => {
-                self.replaced.insert(value.clone(), replaced);
+                self.replaced.insert(value.clone(), (branch.into(), replaced));
                 self.standing.insert(value, (key.into(), branch.into()));
             }
-            None => {
-                self.overwritten.extend(replaced.into_iter().map(|old| (old, branch.into())));
-                self.deleted.insert(key.into());
-            }
+            None => self.deletions.push(Deletion { key: key.into(), branch: branch.into(), surely_stands }),
         }
     }
 
-    /// The values that a device's edits may fail to replace when it saves them again, on a mainline that lacks those.
-    pub fn overwritten_by<'a>(&'a self, device: &'a str) -> impl Iterator<Item = String> + 'a {
-        self.overwritten.iter().filter(move |(_, branch)| branch.ends_with(device)).map(|it| it.0.clone())
+    /// Whether a write of that value can be told from the first by the commit alone.
+    pub fn may_recur(&self, value: &String) -> bool {
+        let is_near_a_slip =
+            self.under_slips.iter().any(|(slip, under)| slip == value || under.contains(value));
+        value != ABSENT && !self.recurred.contains_key(value) && !is_near_a_slip
+    }
+
+    pub fn note_recurrence(&mut self, value: String, commit: CommitId) {
+        self.overwritten.retain(|(old, _)| *old != value);
+        self.recurred.insert(value, commit);
+    }
+
+    /// The depots are left with just the mainlines that are `kept`.
+    pub fn note_loss(&mut self, kept: &BTreeSet<MainlineId>) {
+        self.lost.extend(self.mainlines.keys().filter(|id| !kept.contains(id)));
     }
 
     pub fn note_merge(&mut self, from: &str, into: &str) {
@@ -116,13 +161,14 @@ impl Record {
             let whole = full.find_map(|it| it.snapshot(&id.to_string()).ok());
             self.note_mainline(&whole.ok_or_else(|| Fault::WrongView.with("it names an unknown mainline"))?)?;
         }
-        let whole = &self.mainlines[&id];
+        let whole = &self.mainlines[&id].0;
         let is_slice = held.iter().all(|(key, values)| whole[key] == *values);
         Fault::WrongView.unless(is_slice, || format!("{held:?} is no slice of {whole:?}"))
     }
 
     pub fn note_mainline(&mut self, whole: &Snapshot) -> Checked {
-        self.mainlines.insert(whole.origin().mainline, shown(whole)?);
+        let commits = whole.log()?.map(|entry| entry.map(|it| it.id)).collect::<Result<_, _>>()?;
+        self.mainlines.insert(whole.origin().mainline, (shown(whole)?, commits));
         Ok(())
     }
 
@@ -141,18 +187,26 @@ impl Record {
         })
     }
 
-    /// Mainline has just the writes that nobody replaced. Says whether it also has a side that is `in_doubt`.
-    pub fn judge_end(&self, mainline: &Snapshot, in_doubt: &Values) -> Checked<bool> {
+    /// Mainline has just the writes that nobody replaced. Says whether it also has a needless side: another crew's write
+    /// that a device replaced on a mainline which was then lost, so that nothing shows that it had seen that write.
+    pub fn judge_end(&self, mainline: &Snapshot) -> Checked<bool> {
+        let is_in_doubt =
+            |value: &String| self.overwritten.iter().any(|(old, on)| old == value && self.lost.contains(on));
         let mut has_extra = false;
         for (key, found) in shown(mainline)? {
             let due = self.standing.iter().filter(|(_, it)| it.0 == key).map(|(value, _)| value.clone());
-            let due = Values::from_iter(due);
+            let deletions = Vec::from_iter(self.deletions.iter().filter(|it| it.key == key));
+            let due = Values::from_iter(
+                due.chain(deletions.iter().any(|it| it.surely_stands).then(|| ABSENT.into())),
+            );
             let detail = || format!("{key} ends as {found:?}, where {due:?} stand");
             Fault::Lost.unless(due.is_subset(&found), detail)?;
             let mut extra = &found - &due;
-            extra.retain(|it| it != ABSENT || !(due.is_empty() || self.deleted.contains(key)));
-            Fault::CameBack.unless(extra.is_empty() || found.len() > 1, detail)?;
-            Fault::FalseConflict.unless(extra.is_subset(in_doubt), detail)?;
+            extra.retain(|it| it != ABSENT || !due.is_empty() && deletions.is_empty());
+            let has_a_slip = extra.iter().any(|it| self.under_slips.contains_key(it));
+            Fault::CameBack.unless(extra.is_empty() || found.len() > 1 && !has_a_slip, detail)?;
+            let is_excused = |it: &String| is_in_doubt(&if it == ABSENT { label(key) } else { it.clone() });
+            Fault::FalseConflict.unless(extra.iter().all(is_excused), detail)?;
             has_extra |= !extra.is_empty();
         }
         Ok(has_extra)

@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
+use itertools::Itertools;
 use larchdb::bundle::{Bundle, Scope};
 use larchdb::sync::Link;
 use larchdb::{Edit, ErrorKind, KeyRange, Replica};
 
-use super::record::{label, shown, values};
+use super::record::{Site, label, shown, values};
 use super::wire::Wire;
 use super::{BEYOND_THE_LIMIT, Field, LIMITED, is_device, ranges};
 use crate::Fault;
@@ -72,13 +73,31 @@ impl Field {
             ("slip", [_, key], Some(peer)) => {
                 let (branch, value) = (replica.branch(home)?.resolving(), self.record.new_value(key));
                 let Some(seen) = shown(&branch.snapshot()?)?.remove(key) else { return Ok(false) };
+                let site = site(&replica, home, key)?;
                 branch.commit("").and_then(|_| branch.put(key, &value))?;
                 sync(machine, peer, usize::MAX)?;
                 if revert_the_write_of(&replica, &value)? {
                     self.record.under_slips.insert(value, seen);
                 } else {
-                    self.record.note_write(home, key, Some(value), &seen);
+                    self.record.note_write(&site, Some(value), &seen);
                 }
+            }
+            ("flip", [_, key], Some(peer)) => {
+                let branch = replica.branch(home)?;
+                let only = values(&branch.snapshot()?.state(key)?).into_iter().exactly_one().ok();
+                let Some(old) = only.filter(|it| self.record.may_recur(it)) else { return Ok(false) };
+                let between = self.record.new_value(key);
+                branch.put(key, &between)?;
+                self.record.note_write(&site(&replica, home, key)?, Some(between), &[old.clone()].into());
+                sync(machine, peer, usize::MAX)?;
+                // Until that write has merged, the old value would only take it back.
+                if !branch.snapshot()?.origin().commits.is_empty() {
+                    return Ok(false);
+                }
+                let seen = values(&branch.snapshot()?.state(key)?);
+                branch.resolving().put(key, &old)?;
+                self.record.note_write(&site(&replica, home, key)?, Some(old.clone()), &seen);
+                self.record.note_recurrence(old, branch.commit("")?.ok_or_else(unknown)?);
             }
             ("commit", [], _) => return Ok(replica.branch(home)?.commit("")?.is_some()),
             ("add", [BEYOND_THE_LIMIT], _) if name == LIMITED => {
@@ -88,12 +107,23 @@ impl Field {
             ("add", [_], _) => replica.scope().add(&ranges(rest))?,
             ("drop", [_], _) => replica.scope().remove(&ranges(rest))?,
             ("gc", [], _) => _ = replica.gc()?,
-            ("backup", [], _) => _ = self.backups.insert(name.into(), machine.back_up()?),
+            ("backup", [], _) => {
+                _ = self.backups.insert(name.into(), (machine.back_up()?, self.mainlines[name].clone()))
+            }
             ("restore", [], _) => {
-                let Some(image) = self.backups.get(name) else { return Ok(false) };
+                let Some((image, mainlines)) = self.backups.get(name) else { return Ok(false) };
                 let restored = Machine::open(image, Default::default(), &self.clock)?;
                 restored.replica.confirm_members()?;
                 self.machines.insert(name.into(), restored);
+                self.mainlines.insert(name.into(), mainlines.clone());
+                self.go_on_after_a_loss()?;
+            }
+            ("destroy", [], _) => {
+                self.machines.remove(name);
+                self.replies.retain(|_, reply| Bundle::read(&reply[..]).is_ok_and(|it| it.maker != name));
+                self.mainlines.remove(name);
+                self.destroyed = Some(name.into());
+                self.go_on_after_a_loss()?;
             }
             ("sync", [_], Some(peer)) => return sync(machine, peer, usize::MAX),
             ("cut", [_, bytes], Some(peer)) => {
@@ -123,6 +153,17 @@ impl Field {
         Ok(true)
     }
 
+    fn go_on_after_a_loss(&mut self) -> Checked {
+        self.record.note_loss(&self.mainlines.values().flatten().copied().collect());
+        let depot = &self.machines["d1"].replica;
+        for member in
+            depot.members()?.iter().filter(|it| Some(&it.name) == self.destroyed.as_ref() && !it.revoked)
+        {
+            depot.revoke(&member.name)?;
+        }
+        Ok(())
+    }
+
     fn write(&mut self, replica: &Replica, branch: &str, key: &str, is_put: bool) -> Checked<bool> {
         let (writer, value) =
             (replica.branch(branch)?.resolving(), is_put.then(|| self.record.new_value(key)));
@@ -135,9 +176,14 @@ impl Field {
                 .map(|()| false);
         };
         saved?;
-        self.record.note_write(branch, key, value, &seen);
+        self.record.note_write(&site(replica, branch, key)?, value, &seen);
         Ok(true)
     }
+}
+
+fn site<'a>(replica: &Replica, branch: &'a str, key: &'a str) -> Checked<Site<'a>> {
+    let mainline = replica.snapshot(branch)?.origin().mainline;
+    Ok(Site { branch, key, mainline, is_on_a_device: is_device(replica.name()) })
 }
 
 /// False if it was cut, or a van could not carry the work.

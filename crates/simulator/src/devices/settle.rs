@@ -15,7 +15,6 @@ use crate::world::{Shared, World};
 use crate::{Check, Violation, trace};
 
 const LOOK_EVERY: Duration = Duration::from_secs(5);
-const OPERATOR_AFTER: Duration = Duration::from_secs(200);
 const SETTLED_WITHIN: Duration = Duration::from_secs(900);
 
 pub async fn settle(world: &Shared) {
@@ -63,11 +62,6 @@ impl World {
             mainlines.extend(self.machines[index].known.mainline.filter(|_| is_full));
         }
         let unsettled = unsettled.or((mainlines.len() > 1).then(|| "full replicas differ".into()))?;
-        // The manual's remedy for an original that its device cannot hand back.
-        if self.progressed.elapsed() > OPERATOR_AFTER && were_saved_again() {
-            let written_off = self.write_off(0, "operator: writes off an original", |_| true);
-            self.judge(0, written_off);
-        }
         for index in self.all(|it| !it.serves && !unsettled.ends_with("syncing")) {
             self.any(|it| it.role == Role::Depot).inspect(|&depot| self.sync(index, depot));
         }
@@ -82,12 +76,10 @@ impl World {
     fn check_writes(&self) -> Checked {
         let kept_its_disk = |index: usize| index == 0 || self.machines[index].lost_disks == 0;
         let writes = &self.among_devices.as_ref().expect("a record").writes;
-        writes.judge(&self.last_contents()?, kept_its_disk, were_saved_again())
+        let has_lost_a_depot = self.machines.iter().any(|it| it.role == Role::Depot && it.lost_disks > 0);
+        let may_lose_sight = |index: usize| has_lost_a_depot && self.machines[index].device.is_some();
+        writes.judge(&self.last_contents()?, kept_its_disk, may_lose_sight)
     }
-}
-
-fn were_saved_again() -> bool {
-    trace::count("their edits are saved again") > 0
 }
 
 fn lack_of(replica: &Replica, whole: &Contents) -> larchdb::Result<Option<&'static str>> {

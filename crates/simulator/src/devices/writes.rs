@@ -26,12 +26,12 @@ pub struct Writes(pub Vec<Write>);
 
 impl Writes {
     /// Judges the last mainline. Only the writes of machines that `kept_its_disk` are sure to be there.
-    /// With `were_saved_again`, a value that was replaced may be back as a side, which is the price of never guessing.
+    /// Another machine's value may be back as a side, if the machine that replaced it `may_lose_sight` of its mainline.
     pub fn judge(
         &self,
         last: &Contents,
         kept_its_disk: impl Fn(usize) -> bool,
-        were_saved_again: bool,
+        may_lose_sight: impl Fn(usize) -> bool,
     ) -> Checked {
         let holds = |key: &Bytes, value: &Option<Bytes>| last.get(key).is_some_and(|it| it.contains(value));
         for write in &self.0 {
@@ -49,7 +49,11 @@ impl Writes {
                 self.0.iter().all(|it| it.value != *value || kept_its_disk(it.machine))
             };
             let is_back = |it: &&Option<Bytes>| it.is_some() && holds(key, it) && is_sent_once(it);
-            let back = replaces.iter().find(is_back).filter(|_| !were_saved_again);
+            let is_excused = |old: &Option<Bytes>| {
+                let is_own = self.0.iter().any(|it| it.value == *old && it.machine == write.machine);
+                may_lose_sight(write.machine) && !is_own && last[key].len() > 1
+            };
+            let back = replaces.iter().filter(is_back).find(|old| !is_excused(old));
             Check::WritesStand
                 .require(back.is_none(), || format!("{key:?} has {back:?}, which {value:?} replaced"))?;
         }
@@ -77,7 +81,7 @@ mod tests {
             is_acknowledged: true,
         };
         let writes = Writes(vec![write("old", &[]), write("a", &["old"]), write("b", &["old"])]);
-        let passes = |held| writes.judge(&[("key".into(), values(held))].into(), |_| true, false).is_ok();
+        let passes = |held| writes.judge(&[("key".into(), values(held))].into(), |_| true, |_| false).is_ok();
         let ends: [&[_]; 4] = [&["a", "b"], &["a"], &["a", "b", "old"], &["a", "b", "c"]];
         assert_eq!(ends.map(passes), [true, false, false, false]);
     }

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::form::{self, Signer, signer_of};
 use super::{Additions, COMMITS_PER_TASK, Outline, read_each};
 use crate::encoding::{decode, encode};
-use crate::history::{CommitId, HeldCommit, KeptLedger, Ledger, Purpose};
+use crate::history::{CommitId, Footing, HeldCommit, KeptLedger, Ledger, Purpose};
 use crate::tables::{COMMITS, LEDGERS, MAINLINE, PACKED_LEDGERS, SIGNERS};
 use crate::{Error, Result};
 
@@ -67,7 +67,7 @@ impl OldCommits {
                 Some(Outline::Packed(commit, bytes)) => Some((id, commit.ledger, None, Some(bytes))),
                 Some(Outline::Held(held)) => {
                     let bytes = form::pack(session, &held)?;
-                    Some((id, held.commit.ledger, Some(held), bytes))
+                    Some((id, held.ledger.hash(), Some(held), bytes))
                 }
                 None => None,
             })
@@ -138,8 +138,10 @@ impl OldCommits {
                 let held = form::unpack(session, (id, &bytes), certificate)?;
                 let packed = (form::signer_in(id, &bytes)?, bytes.into());
                 held.commit.require_known_rules()?;
-                // A rejection is listed elsewhere too, which the usual way of storing sees to.
-                Ok(Purpose::of(&held.commit).rejected().is_none().then_some((held, packed)))
+                // These are listed elsewhere too, which the usual way of storing sees to.
+                let is_listed =
+                    Purpose::of(&held.commit).rejected().is_some() || held.commit.rules.has::<Footing>();
+                Ok((!is_listed).then_some((held, packed)))
             },
         );
         unpacked.filter_map(Result::transpose).collect()

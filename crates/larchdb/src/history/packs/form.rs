@@ -34,7 +34,7 @@ pub fn pack(session: &Session, held: &HeldCommit) -> Result<Option<Vec<u8>>> {
         let (signer, signature) = (signer_of(&commit.certificate), held.signature);
         Some(Header { around: [first, second, third], signer, signature })
     });
-    let Some(header) = header.filter(|_| !commit.bulk) else { return Ok(None) };
+    let Some(header) = header.filter(|_| !commit.bulk && !held.lacks_its_ledger()) else { return Ok(None) };
     let trees = [&change.before.trees()[..], &change.after.trees(), &[held.marks]].concat();
     Ok(session.pack(&Record { trees, data: encode(&header) })?)
 }

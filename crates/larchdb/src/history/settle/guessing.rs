@@ -26,7 +26,7 @@ pub fn restate_wrong_guesses(sight: &Sight, start: Option<&State>, acts: &mut [A
         for other in earlier {
             if sight.saw(act.id, other.id)? { seen.push(other.clone()) } else { unseen.push(other.id) }
         }
-        run = Some(Run { last: act.id, ledger: sight.commit(act.id)?.commit.ledger, unseen });
+        run = Some(Run { last: act.id, ledger: sight.commit(act.id)?.ledger.hash(), unseen });
         // A doubt does not make a guess wrong. Restating the doubted field would settle its conflict unasked.
         seen.iter_mut().for_each(|other| other.doubt = None);
         let truth = Case::new(sight, start, &seen).settle(|_| false)?.state;
@@ -51,7 +51,7 @@ impl Run {
     fn goes_on_with(&mut self, sight: &Sight, act: &Act) -> Result<bool> {
         let news = self.unseen.iter().map(|&other| sight.saw(act.id, other));
         let belongs = act.is_on_a_guess
-            && sight.commit(act.id)?.commit.ledger == self.ledger
+            && sight.commit(act.id)?.ledger.hash() == self.ledger
             && sight.saw(act.id, self.last)?
             && !news.process_results(|mut seen| seen.contains(&true))?;
         if belongs {

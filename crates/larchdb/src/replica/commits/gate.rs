@@ -9,6 +9,7 @@ use super::admission::{self, Admission, Bar, Facts, Needs, Place};
 use super::{CommitState, Commits};
 use crate::history::{Commit, CommitId, HeldCommit, Inbox, held};
 use crate::replica::commit_if_any;
+use crate::replica::coverage::with_its_ledger;
 use crate::replica::mainline::Move;
 use crate::replica::review::{Reviewer, Verdict};
 use crate::tables::{ACCEPTED, APPROVED, BARRED, BRANCHES, COMMITS, INBOX, UNKEPT};
@@ -130,7 +131,7 @@ impl<'a> Gate<'a> {
                 UNKEPT.remove(&mut batch, &held.id);
             }
             Access::require_allowed(holding, held)?;
-            Commits::store(&mut batch, held);
+            Commits::store(&mut batch, with_its_ledger(holding, held)?.as_ref().unwrap_or(held));
             match gate.place(held.id, &held.commit.certificate)? {
                 Place::Barred(_) => {
                     Commits::bar(&mut batch, held.id, held.author());

@@ -51,6 +51,12 @@ impl Replica {
 }
 
 impl Scope {
+    /// What this device waits for, in a sentence for its crew, if the last depot that it synced with lacked its mainline.
+    pub fn obstacle(&self) -> Result<Option<String>> {
+        let session = self.0.session()?;
+        crate::tables::HITCH.get(&session, &())?.map(|hitch| hitch.describe(&self.0, &session)).transpose()
+    }
+
     /// Whether the replica is a device.
     pub fn is_partial(&self) -> Result<bool> {
         SCOPE.has(&self.0.session()?, &())

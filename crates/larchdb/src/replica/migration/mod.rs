@@ -10,6 +10,7 @@ pub(crate) mod save_times;
 use larch_store::{Batch, Session, Store};
 
 use crate::replica::Lock;
+use crate::replica::commits::Commits;
 use crate::replica::rescue::unless_damaged;
 use crate::tables::{IDENTITY, ORDER, STEPS_DONE};
 use crate::{Error, Replica, Result};
@@ -23,6 +24,7 @@ const STEPS: &[Step] = &[
     |session, batch| if_readable(save_times::date_unsealed_saves(session, batch)),
     |session, batch| if_readable(arrivals::date_retained_mainlines(session, batch)),
     doubts::put_doubts_into_words,
+    |session, batch| if_readable(Commits::list_waiting_footings(session, batch)),
 ];
 
 /// Added to the count of steps on a device. A release that would take it for a full van then refuses to open it.

@@ -201,7 +201,10 @@ impl<'a> Reviewer<'a> {
         let mut compared = BTreeSet::new();
         for id in INBOX.keys(sight.session)? {
             let held = sight.commit(id)?;
-            if !self.policy.members.contains(held.author()) && compared.insert(held.commit.ledger) {
+            // A footing's ledger was never any depot's.
+            let counts = !self.policy.members.contains(held.author())
+                && !held.commit.rules.has::<crate::history::Footing>();
+            if counts && compared.insert(held.commit.ledger) {
                 ledgers.push(ledger.difference(sight.session, held.ledger)?.gained);
             }
         }

@@ -9,6 +9,7 @@ use tokio::time::sleep;
 use crate::Result;
 use crate::history::{CommitId, tables};
 use crate::limits::limits;
+use crate::replica::coverage::place_strays;
 use crate::replica::inbox;
 use crate::replica::{Underway, current};
 use crate::sync::commits::missing::Search;
@@ -51,11 +52,14 @@ impl Depot {
         });
     }
 
-    /// The commits that others in the inbox wait for.
+    /// The commits that others in the inbox wait for. One that has waited too long for a footing is given a new one.
     pub(in crate::sync) async fn needed(&self) -> Result<Vec<CommitId>> {
         self.work(|node| {
             let session = node.replica.session()?;
             let waiting = inbox(&session)?.waiting;
+            if waiting.iter().any(|(held, _)| held.lacks_its_ledger()) {
+                place_strays(&node.replica)?;
+            }
             Ok(waiting.into_iter().flat_map(|(_, needs)| needs).collect())
         })
         .await

@@ -62,6 +62,10 @@ impl Node {
                 peer.certificate.require_depot()?;
                 encode(&self.work(move |node| plan_from(&node.replica.session()?, from)).await?)
             }
+            Request::Ledger { root } => {
+                peer.certificate.require_depot()?;
+                encode(&self.searching(move |search| search.finding(root)).await?)
+            }
             Request::OldCommits { after, through } => {
                 peer.certificate.require_depot()?;
                 let gather = move |node: &Node| {

@@ -114,6 +114,9 @@ pub fn sync(context: &mut Context, Exchange { address }: Exchange) -> Result<()>
         hold => hold.into_iter().for_each(|hold| context.out.note(hold)),
     }
     if commits_stuck > 0 {
+        if let Some(obstacle) = replica.scope().obstacle()? {
+            return Err(Waiting(obstacle).into());
+        }
         return Err(Waiting(
             format!(
                 "{} cannot merge yet: this was built on work that {peer} lacks, or that a revoked member made, or \

@@ -1,0 +1,119 @@
+//! The depots' [search](LedgerSearch) for devices' mainlines, by file. A bundle asks, and the other's next one answers.
+
+use bytes::Bytes;
+use itertools::Itertools;
+use larch_store::Batch;
+use larch_tree::{Edit, Hash, KeyRange};
+use larch_trust::{Certificate, Role};
+use serde::{Deserialize, Serialize};
+
+use super::header::Bundle;
+use crate::history::{Ledger, plain_record};
+use crate::replica::commit_if_any;
+use crate::replica::coverage::{Finding, LedgerSearch};
+use crate::tables::ASKED_LEDGERS;
+use crate::{Error, Result};
+
+/// A bundle gives no further ledger once it has so many entries. The next round brings the rest.
+const ENOUGH_ENTRIES: usize = 1 << 15;
+
+plain_record!(Asked);
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Asked {
+    roots: Vec<Hash>,
+    /// Ledgers that the asker has, from which the answers can start.
+    landmarks: Vec<Hash>,
+}
+
+/// What one depot's bundle says to the others.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LedgerNews {
+    asked: Asked,
+    answers: Vec<Answer>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Answer {
+    root: Hash,
+    finding: Finding,
+    /// If the maker has the ledger: another, and the entries in which it differs from that.
+    base: Hash,
+    entries: Vec<(Bytes, Option<Bytes>)>,
+}
+
+impl LedgerNews {
+    pub fn of(
+        search: &LedgerSearch,
+        request: Option<&Bundle>,
+        landmarks: &[Hash],
+    ) -> Result<Option<LedgerNews>> {
+        if !search.depot.duties().merges || request.is_some_and(|it| it.role != Role::Depot) {
+            return Ok(None);
+        }
+        let questions: Vec<Asked> = match request {
+            Some(request) => request.outlook.ledger_news.iter().map(|it| it.asked.clone()).collect(),
+            None => ASKED_LEDGERS.all(search.session).map_ok(|(_, asked)| asked).try_collect()?,
+        };
+        let answers: Vec<_> =
+            questions.iter().map(|asked| asked.answer(search)).flatten_ok().try_collect()?;
+        let asked = Asked { roots: search.questions_for(None)?, landmarks: landmarks.into() };
+        Ok((!asked.roots.is_empty() || !answers.is_empty()).then_some(LedgerNews { asked, answers }))
+    }
+
+    /// On a depot, given the bundle of another.
+    pub fn hear(news: Option<&LedgerNews>, search: &LedgerSearch, maker: &Certificate) -> Result<()> {
+        let (session, name, mut batch) = (search.session, maker.name().to_owned(), Batch::default());
+        match news.map(|it| &it.asked).filter(|it| !it.roots.is_empty()) {
+            Some(asked) => ASKED_LEDGERS.set(&mut batch, &name, asked),
+            None if ASKED_LEDGERS.has(session, &name)? => ASKED_LEDGERS.remove(&mut batch, &name),
+            None => {}
+        }
+        let mut last = Ledger::default();
+        for Answer { root, finding, base, entries } in news.iter().flat_map(|it| &it.answers) {
+            if finding.is_here {
+                // An answer to a third depot may start from a ledger that this one lacks.
+                let Some(base) = search.here(*base)?.or(Some(last).filter(|it| it.hash() == *base)) else {
+                    continue;
+                };
+                let edits = entries.iter().cloned().map(|(key, value)| Ok(Edit { key, value }));
+                last = Ledger(base.0.apply(session, edits)?);
+                if last.hash() != *root {
+                    return Err(Error::Malformed("bundle: a ledger does not have its root".into()));
+                }
+                search.keep(&mut batch, last)?;
+            }
+            search.hear(&mut batch, maker.key(), *root, *finding)?;
+        }
+        commit_if_any(session, batch)
+    }
+}
+
+impl Asked {
+    fn answer(&self, search: &LedgerSearch) -> Result<Vec<Answer>> {
+        let mut bases: Vec<_> =
+            self.landmarks.iter().map(|&root| search.here(root)).flatten_ok().try_collect()?;
+        let (mut answers, mut given) = (Vec::new(), 0);
+        for &root in &self.roots {
+            let (mut base, mut entries) = (Ledger::default(), Vec::new());
+            if let Some(ledger) = search.here(root)? {
+                if given >= ENOUGH_ENTRIES {
+                    continue;
+                }
+                base = bases
+                    .iter()
+                    .copied()
+                    .min_by_key(|it| it.len().abs_diff(ledger.len()))
+                    .unwrap_or_default();
+                entries = base
+                    .0
+                    .diff(search.session, ledger.0, KeyRange::ALL)
+                    .map_ok(|it| (it.key, it.new))
+                    .try_collect()?;
+                (given, bases) = (given + entries.len(), vec![ledger]);
+            }
+            answers.push(Answer { root, finding: search.finding(root)?, base: base.hash(), entries });
+        }
+        Ok(answers)
+    }
+}

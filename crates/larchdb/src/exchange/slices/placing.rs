@@ -1,0 +1,169 @@
+//! Giving a device's commits their ledgers as they arrive, by link or by bundle. A device has only the hashes.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use itertools::Itertools;
+use larch_store::Session;
+use larch_tree::{Hash, KeyRange, Tree};
+use larch_trust::Signature;
+use serde::{Deserialize, Serialize};
+
+use super::Cutter;
+use crate::history::{Change, Commit, CommitId, HeldCommit, Ledger, Slice};
+use crate::replica::commits::Commits;
+use crate::replica::coverage::{footing_for, has_footing, stray};
+use crate::replica::inbox;
+use crate::tables::{COMMITS, INBOX};
+use crate::{Replica, Result};
+
+/// So many commits of the inbox are looked at, for a ledger of which the wanted one is the lower part.
+const MOST_COMMITS_TRIED: usize = 32;
+
+/// What a device knows that one of its commits had seen.
+#[derive(Serialize, Deserialize)]
+pub struct Seen {
+    /// Ledgers that the commit's own covers, newest first.
+    trail: Vec<Hash>,
+    /// How the device's own commits in that ledger differ from those of the last `Seen` in the same call or bundle.
+    gained: Vec<CommitId>,
+    lost: Vec<CommitId>,
+}
+
+/// On a device: tells what each commit of one call or bundle had seen.
+#[derive(Default)]
+pub struct Witness(Ledger);
+
+impl Witness {
+    pub fn seen_by(&mut self, session: &Session, held: &HeldCommit) -> Result<Seen> {
+        let change = std::mem::replace(&mut self.0, held.ledger).difference(session, held.ledger)?;
+        let lost = [change.lost, change.written_off].concat();
+        Ok(Seen { trail: Slice::trail(session, held.ledger)?, gained: change.gained, lost })
+    }
+}
+
+/// On a server: places the commits of one call or bundle, lowest first.
+#[derive(Default)]
+pub struct Placer {
+    /// What the next commit had seen. There is no trail if the device has not said.
+    trail: Option<Vec<Hash>>,
+    own: BTreeSet<CommitId>,
+    /// They may not be stored yet.
+    placed: BTreeMap<CommitId, HeldCommit>,
+    /// Those that must wait on the device.
+    pub unplaced: BTreeSet<CommitId>,
+}
+
+pub struct Placed {
+    /// With no change yet.
+    pub held: HeldCommit,
+    /// A new footing, to be stored with it.
+    pub footing: Option<HeldCommit>,
+}
+
+impl Placer {
+    /// Call it for every commit, even one that is not to be placed.
+    pub fn hear(&mut self, seen: Option<Seen>) {
+        self.trail = seen.map(|Seen { trail, gained, lost }| {
+            self.own.extend(gained);
+            lost.iter().for_each(|id| _ = self.own.remove(id));
+            trail
+        });
+    }
+
+    /// `None` if the commit must wait until the depots have found its ledger, or know that to be lost.
+    pub fn place(
+        &mut self,
+        cutter: &Cutter,
+        session: &Session,
+        commit: Commit,
+        signature: Signature,
+    ) -> Result<Option<Placed>> {
+        let (id, found) = (commit.id(), self.ledger_for(cutter, session, &commit)?);
+        let is_on_unplaced = commit.parents.iter().any(|it| self.unplaced.contains(it));
+        let Some((ledger, footing)) = found.filter(|_| !is_on_unplaced) else {
+            self.unplaced.insert(id);
+            return Ok(None);
+        };
+        commit.check_ledger(session, ledger, ledger)?;
+        let (arrived, change, marks) = (cutter.server.now(), Change::default(), Tree::EMPTY);
+        let held = HeldCommit { id, commit, signature, arrived, change, ledger, marks };
+        self.placed.insert(id, held.clone());
+        Ok(Some(Placed { held, footing }))
+    }
+
+    /// The ledger to store the commit with, and any footing that it needs.
+    fn ledger_for(
+        &self,
+        cutter: &Cutter,
+        session: &Session,
+        commit: &Commit,
+    ) -> Result<Option<(Ledger, Option<HeldCommit>)>> {
+        let here = cutter.ledger_here(session, commit.ledger)?;
+        if let Some(ledger) = here.map_or_else(|| ledger_below(session, commit), |it| Ok(Some(it)))? {
+            return Ok(Some((ledger, None)));
+        } else if has_footing(session, commit.id())? {
+            return Ok(Some((Ledger::default(), None)));
+        }
+        let part =
+            self.trail.as_ref().map(|trail| self.surely_seen(cutter, session, trail, commit)).transpose()?;
+        if let Some(whole) = part.filter(|it| it.hash() == commit.ledger) {
+            return Ok(Some((whole, None)));
+        }
+        // A footing would leave out the device's earlier commits that still wait, and so conflict with them.
+        let is_due = cutter.search(session).is_lost(commit.ledger)? && self.unplaced.is_empty();
+        let footing = part.filter(|_| is_due).map(|part| footing_for(cutter.server, session, commit, part));
+        Ok(footing.transpose()?.map(|footing| (Ledger::default(), Some(footing))))
+    }
+
+    /// A part of the commit's ledger: the newest of its `trail` that mainline covers, with the device's commits since.
+    fn surely_seen(
+        &self,
+        cutter: &Cutter,
+        session: &Session,
+        trail: &[Hash],
+        commit: &Commit,
+    ) -> Result<Ledger> {
+        let (base, mut since) = (cutter.search(session).newest_covered(trail)?, Vec::new());
+        for id in self.own.iter().take_while(|id| id.height < commit.height) {
+            if !base.has_merged(session, *id)? {
+                let held = self
+                    .placed
+                    .get(id)
+                    .cloned()
+                    .map_or_else(|| COMMITS.get(session, id), |it| Ok(Some(it)))?;
+                since.extend(held.filter(|held| held.author() == cutter.device.name()));
+            }
+        }
+        base.with(session, &since)
+    }
+}
+
+/// Whether a server needs the commit from its device.
+pub fn is_lacking(session: &Session, id: CommitId) -> Result<bool> {
+    Ok(!Commits::read(session)?.state(id)?.is_admitted() || stray(session, id)?.is_some())
+}
+
+/// Those of a device's `commits` that work in a depot's inbox waits for.
+pub fn sought_among(
+    server: &Replica,
+    session: &Session,
+    commits: &BTreeSet<CommitId>,
+) -> Result<BTreeSet<CommitId>> {
+    let may_seek = server.duties().merges && !commits.is_empty();
+    let waiting = if may_seek { inbox(session)?.waiting } else { Vec::new() };
+    Ok(waiting.into_iter().flat_map(|(_, needs)| needs).filter(|id| commits.contains(id)).collect())
+}
+
+/// The ledger of a commit that other work waits for is often just the lower part of that work's.
+fn ledger_below(session: &Session, commit: &Commit) -> Result<Option<Ledger>> {
+    let lower = KeyRange::from(..commit.height.to_be_bytes()).into();
+    let later = INBOX.all(session).filter_ok(|(id, ())| id.height > commit.height);
+    for item in later.take(MOST_COMMITS_TRIED) {
+        let Some(held) = COMMITS.get(session, &item?.0)? else { continue };
+        let ledger = Ledger(held.ledger.0.slice(session, &lower)?);
+        if ledger.hash() == commit.ledger {
+            return Ok(Some(ledger));
+        }
+    }
+    Ok(None)
+}

@@ -1,0 +1,150 @@
+//! A depot's search for a mainline that a device has named, by link or by bundle.
+//!
+//! A device has only the hash of a ledger, and depots that have met do not know each other's earlier ones. So a depot
+//! asks every other. A mainline is *lost* once each has said that its own does not cover it.
+
+use std::collections::BTreeSet;
+
+use larch_store::{Batch, Session};
+use larch_tree::Hash;
+use larch_trust::PublicKey;
+use serde::{Deserialize, Serialize};
+
+use crate::history::{KeptLedger, Ledger, plain_record};
+use crate::replica::members::calendar::Expired;
+use crate::replica::{commit_if_any, current};
+use crate::tables::{LEDGERS, SOUGHT_LEDGERS};
+use crate::{Replica, Result};
+
+plain_record!(Sought);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Sought {
+    since: u64,
+    /// The depots that have said that their mainlines do not cover it.
+    lacked_by: BTreeSet<PublicKey>,
+}
+
+/// What a depot can say of a ledger.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Fate {
+    /// Its own mainline has all of it.
+    Covered,
+    /// Another depot's may.
+    Sought {
+        is_here: bool,
+    },
+    Lost {
+        is_here: bool,
+    },
+}
+
+/// A depot's answer to another that seeks a ledger.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Finding {
+    pub is_here: bool,
+    pub is_covered: bool,
+}
+
+pub struct LedgerSearch<'a> {
+    pub depot: &'a Replica,
+    pub session: &'a Session,
+}
+
+impl LedgerSearch<'_> {
+    pub fn here(&self, root: Hash) -> Result<Option<Ledger>> {
+        let kept = LEDGERS.get(self.session, &root)?.map(|kept| kept.ledger);
+        let mut all = kept.into_iter().chain([current(self.session)?.mainline.ledger, Ledger::default()]);
+        Ok(all.find(|ledger| ledger.hash() == root))
+    }
+
+    /// The ledger, if mainline has all of it.
+    pub fn covered(&self, root: Hash) -> Result<Option<Ledger>> {
+        let Some(ledger) = self.here(root)? else { return Ok(None) };
+        Ok(current(self.session)?.mainline.ledger.covers(self.session, ledger)?.then_some(ledger))
+    }
+
+    /// The first of a device's `trail` that mainline has all of, or else the empty ledger.
+    pub fn newest_covered(&self, trail: &[Hash]) -> Result<Ledger> {
+        Ok(trail.iter().find_map(|&root| self.covered(root).transpose()).transpose()?.unwrap_or_default())
+    }
+
+    pub fn finding(&self, root: Hash) -> Result<Finding> {
+        Ok(Finding { is_here: self.here(root)?.is_some(), is_covered: self.covered(root)?.is_some() })
+    }
+
+    pub fn fate(&self, root: Hash) -> Result<Fate> {
+        let Finding { is_here, is_covered: false } = self.finding(root)? else { return Ok(Fate::Covered) };
+        let lacked_by = SOUGHT_LEDGERS.get(self.session, &root)?.map(|it| it.lacked_by).unwrap_or_default();
+        // An earlier key of this depot's own belongs to the disk that this one has replaced.
+        let roster = self.depot.roster(self.session)?;
+        let answered = roster.depots().filter(|it| lacked_by.contains(&it.key())).map(|it| it.name());
+        let answered = BTreeSet::from_iter(answered.chain([self.depot.name()]));
+        let is_lost = self.depot.duties().merges && roster.depots().all(|it| answered.contains(it.name()));
+        Ok(if is_lost { Fate::Lost { is_here } } else { Fate::Sought { is_here } })
+    }
+
+    /// Whether the ledger is lost. If that is still open, the other depots are asked from now on.
+    pub fn is_lost(&self, root: Hash) -> Result<bool> {
+        let fate = self.fate(root)?;
+        if matches!(fate, Fate::Sought { .. }) && self.depot.duties().merges {
+            let (session, mut batch) = (self.depot.session()?, Batch::default());
+            if !SOUGHT_LEDGERS.has(&session, &root)? {
+                SOUGHT_LEDGERS.set(
+                    &mut batch,
+                    &root,
+                    &Sought { since: self.depot.now(), lacked_by: BTreeSet::new() },
+                );
+            }
+            commit_if_any(&session, batch)?;
+        }
+        Ok(matches!(fate, Fate::Lost { .. }))
+    }
+
+    /// The ledgers to ask that `other` depot for, or any.
+    pub fn questions_for(&self, other: Option<PublicKey>) -> Result<Vec<Hash>> {
+        let mut open = Vec::new();
+        for item in SOUGHT_LEDGERS.all(self.session) {
+            let (root, Sought { lacked_by, .. }) = item?;
+            if other.is_none_or(|it| !lacked_by.contains(&it))
+                && matches!(self.fate(root)?, Fate::Sought { .. })
+            {
+                open.push(root);
+            }
+        }
+        Ok(open)
+    }
+
+    /// Has `batch` keep a ledger that a peer has given.
+    pub fn keep(&self, batch: &mut Batch, ledger: Ledger) -> Result<()> {
+        // It fails for a tree that is no ledger.
+        current(self.session)?.mainline.ledger.difference(self.session, ledger)?;
+        LEDGERS.set(batch, &ledger.hash(), &KeptLedger { ledger });
+        Ok(())
+    }
+
+    /// Has `batch` note the answer of an `other` depot. If that has the ledger, it must have given it.
+    pub fn hear(&self, batch: &mut Batch, other: PublicKey, root: Hash, finding: Finding) -> Result<()> {
+        if let Some(mut sought) = SOUGHT_LEDGERS.get(self.session, &root)?
+            && !finding.is_covered
+            && sought.lacked_by.insert(other)
+        {
+            SOUGHT_LEDGERS.set(batch, &root, &sought);
+        }
+        Ok(())
+    }
+}
+
+impl Sought {
+    /// A device that still needs one of them names it again.
+    pub(super) fn forget(session: &Session, batch: &mut Batch, expired: &Expired) -> Result<()> {
+        for item in SOUGHT_LEDGERS.all(session) {
+            let (root, sought) = item?;
+            if expired.contains(&sought.since) {
+                SOUGHT_LEDGERS.remove(batch, &root);
+            }
+            batch.take_if_long().map_or(Ok(()), |part| session.commit(part))?;
+        }
+        Ok(())
+    }
+}
