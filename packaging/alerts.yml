@@ -17,6 +17,10 @@ groups:
         expr: larch_disk_free_bytes < 0.2 * larch_disk_used_bytes
         for: 30m
         annotations: { summary: "Free space is under a fifth of the replica's size" }
+      - alert: LarchAttachmentsDiskLow
+        expr: larch_attachment_free_bytes < 0.2 * sum without (place) (larch_attachment_bytes)
+        for: 30m
+        annotations: { summary: "Free space on the volume for attachments is under a fifth of their size" }
       - alert: LarchCommitsWaiting
         expr: larch_waiting_commits > 0
         for: 24h
@@ -54,6 +58,10 @@ groups:
       - alert: LarchVanAway
         expr: time() - max by (member) (larch_member_seen_timestamp_seconds{role="van"}) > 3 * 86400
         annotations: { summary: "No depot has seen {{ $labels.member }} for three days" }
+      - alert: LarchVanNeverSeen
+        expr: max by (member) (larch_member_connected{role="van"} and on (instance) larch_info{role="depot"}) unless on (member) larch_member_seen_timestamp_seconds
+        for: 3d
+        annotations: { summary: "For three days, no depot that is running has ever seen {{ $labels.member }}" }
       - alert: LarchWorkUndelivered
         expr: larch_undelivered_commits > 0 and on (instance) larch_info{role="depot"}
         for: 12h

@@ -5,6 +5,7 @@ from abc import abstractmethod
 from collections.abc import ItemsView, Iterable, Iterator, KeysView, Mapping, MutableMapping, ValuesView
 from contextlib import AbstractContextManager
 from itertools import chain
+from operator import itemgetter
 from typing import TYPE_CHECKING, Any, Protocol, TypeAlias, TypeVar, overload, runtime_checkable
 
 from .errors import ConflictError
@@ -66,10 +67,10 @@ class Ordered(Mapping[Any, bytes]):
         """The items whose keys begin with `prefix` and have `start <= key < stop`, where those are given."""
 
     def _keys(self, reverse: bool) -> Iterator[bytes]:
-        return (key for key, _ in self.scan(reverse=reverse))
+        return map(itemgetter(0), self.scan(reverse=reverse))
 
     def _values(self, reverse: bool) -> Iterator[bytes]:
-        return (value for _, value in self.scan(reverse=reverse))
+        return map(itemgetter(1), self.scan(reverse=reverse))
 
     def __getitem__(self, key: Data) -> bytes:
         value = self._get(key)

@@ -27,7 +27,7 @@ def attach(branch: _native.Branch, key: Data, file: Readable | str | os.PathLike
             return attach(branch, key, opened)
     if not hasattr(file, "read"):
         raise InvalidError("attach takes a path or a file object; wrap bytes in io.BytesIO")
-    upload = branch.attach(key)
+    upload = branch.attach(key, _bytes_left(file))
     try:
         while True:
             part: object = file.read(_PART)
@@ -38,6 +38,13 @@ def attach(branch: _native.Branch, key: Data, file: Readable | str | os.PathLike
                 return upload.finish()
     finally:
         upload.abandon()
+
+
+def _bytes_left(file: Readable) -> int:
+    """0 if that cannot be told without reading."""
+    if isinstance(file, io.BufferedReader) and isinstance(file.raw, io.FileIO) and file.seekable():
+        return max(0, os.fstat(file.fileno()).st_size - file.tell())
+    return 0
 
 
 def _text(reference: str | bytes) -> str:

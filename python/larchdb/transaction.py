@@ -1,7 +1,7 @@
 """Several reads and writes as one save."""
 
 import heapq
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import AbstractContextManager, nullcontext
 from itertools import chain
 from operator import itemgetter
@@ -77,4 +77,21 @@ class Transaction(Writable):
         )
         stored = self.start.scan(prefix, start=start, stop=stop, reverse=reverse)
         kept = (item for item in stored if item[0] not in writes)
-        return iter(heapq.merge(kept, written, key=itemgetter(0), reverse=reverse))
+        return _whole(heapq.merge(kept, written, key=itemgetter(0), reverse=reverse))
+
+
+def _whole(items: Iterable[tuple[bytes, bytes]]) -> Iterator[tuple[bytes, bytes]]:
+    """A generator ends quietly once an exception has passed through it. This goes on failing."""
+    has_ended = False
+
+    def every_item() -> Iterator[tuple[bytes, bytes]]:
+        nonlocal has_ended
+        yield from items
+        has_ended = True
+
+    def end() -> tuple[bytes, bytes] | None:
+        if not has_ended:
+            raise InvalidError("an exception cut this iterator short; read again from the start")
+        return None
+
+    return chain(every_item(), iter(end, None))

@@ -1,6 +1,8 @@
 """A key's history, read as it is needed."""
 
 from collections.abc import Iterator
+from operator import attrgetter
+from typing import TYPE_CHECKING
 
 from . import _native
 from .records import Write
@@ -13,8 +15,13 @@ class Writes(Iterator[Write]):
         self._writes = writes
         self._unsearched = unsearched
 
-    def __next__(self) -> Write:
-        return next(self._writes)
+    if TYPE_CHECKING:
+
+        def __next__(self) -> Write: ...
+
+    else:
+        # A signal in a method of Python's would drop the write in hand.
+        __next__ = property(attrgetter("_writes.__next__"))
 
     @property
     def commits_not_here(self) -> int:

@@ -212,3 +212,27 @@ def test_two_handles_on_one_folder_are_one_replica(depot: Replica, main: Branch,
     assert list(main.diff(depot.snapshot())) == []
     with pytest.raises(InvalidError, match="one replica"):
         main.diff(larchdb.init(tmp_path / "other").snapshot())
+
+
+@pytest.mark.parametrize("kind", ["scan", "keys", "values", "writes"])
+def test_an_interrupted_iterator_is_whole_or_goes_on_failing(main: Branch, kind: str) -> None:
+    for value in "123":
+        main.update({"a": value, "c": value})
+        main.commit("")
+    with main.transaction() as entries:
+        entries["b"] = "new"
+        makers: dict[str, Callable[[], Iterator[object]]] = {
+            "scan": entries.scan,
+            "keys": lambda: iter(entries),
+            "values": lambda: iter(entries.values()),
+            "writes": lambda: entries.start.writes("a"),
+        }
+        for step in itertools.count():
+            items, read = makers[kind](), list[object]()
+            with suppress(KeyboardInterrupt), signalled(step, interrupt) as ran:
+                read.extend(items)
+            with suppress(InvalidError):
+                read.extend(items)
+                assert len(read) == 3
+            if not ran:
+                break

@@ -54,3 +54,12 @@ def test_a_file_that_fails_saves_nothing(main: larchdb.Branch, tmp_path: Path) -
         main.attachment("photo")
     main.attach("photo", tmp_path / "empty")
     assert main.attachment("photo").read() == b""
+
+
+def test_a_file_over_the_limit_is_refused_unread(main: larchdb.Branch, tmp_path: Path) -> None:
+    with open(tmp_path / "film", "wb") as sparse:
+        sparse.truncate((16 << 30) + 1)
+    with open(tmp_path / "film", "rb") as file:
+        with pytest.raises(larchdb.InvalidError, match="16 GiB"):
+            main.attach("film", file)
+        assert file.tell() == 0

@@ -2,7 +2,6 @@
 
 use std::fmt::Write;
 
-use geo_traits::to_geo::ToGeoGeometry;
 use geo_traits::{
     CoordTrait, Dimensions, GeometryCollectionTrait, GeometryTrait, GeometryType, LineStringTrait,
     MultiLineStringTrait, MultiPointTrait, MultiPolygonTrait, PointTrait, PolygonTrait,
@@ -12,6 +11,7 @@ use larch_formats::json::Object;
 use wkb::reader::Wkb;
 
 use crate::Bounds;
+use crate::outline::outline;
 
 /// By their numbers in well-known binary. The first stands for any.
 pub const TYPES: [&str; 8] = [
@@ -83,7 +83,8 @@ impl Blob {
 
     /// Whether the geometry itself touches the box.
     pub fn touches(&self, area: Bounds) -> bool {
-        self.bounds.is_some_and(|own| own.touches(area, || read_binary(&self.bytes)?.try_to_geometry()))
+        let own = self.bounds.filter(|own| own.meets(area));
+        own.is_some_and(|own| read_binary(&self.bytes).is_some_and(|it| own.touches(area, || outline(&it))))
     }
 }
 

@@ -48,12 +48,12 @@ impl Bounds {
     }
 
     /// Whether a geometry that has these bounds touches `area`. It is made only if the boxes do not tell.
-    pub(crate) fn touches(self, area: Bounds, geometry: impl FnOnce() -> Option<geo::Geometry>) -> bool {
+    pub(crate) fn touches(self, area: Bounds, geometry: impl FnOnce() -> geo::Geometry) -> bool {
         let exactly = |geometry: geo::Geometry| match area.low == area.high {
             true => geometry.intersects(&geo::Coord::from(area.low)),
             false => geometry.intersects(&geo::Rect::new(area.low, area.high)),
         };
-        self.meets(area) && (area.union(self) == area || geometry().is_none_or(exactly))
+        self.meets(area) && (area.union(self) == area || exactly(geometry()))
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod blob;
 mod bounds;
+mod outline;
 mod place;
 
 pub use blob::{Blob, TYPES, to_json, type_of};

@@ -1,11 +1,11 @@
 //! Finding the geometry in a stored value.
 
 use geo::CoordsIter;
-use geo_traits::to_geo::ToGeoGeometry;
 use larch_formats::json::{Object, text_of};
 
 use crate::Bounds;
 use crate::blob::{Blob, MAX_DEPTH, read_binary};
+use crate::outline::outline;
 
 /// What programs call a table's column of geometries, in any case.
 const COLUMNS: [&str; 8] = ["geometry", "geom", "the_geom", "wkt", "wkb", "wkb_geometry", "shape", "outline"];
@@ -51,14 +51,11 @@ impl<'a> Place<'a> {
             return Some(Place(Written::Plain(value)));
         }
         let object = Object::parse(value).ok()?;
-        let column = |wanted: &&str| {
-            let mut members = object.0.iter().map(|(name, json)| (name, json.get()));
-            members.find(|(name, json)| name.eq_ignore_ascii_case(wanted) && json.starts_with(['{', '"']))
-        };
+        let own = object.get("geometry").filter(|json| json.starts_with('{'));
         let is_geometry = || object.get("coordinates").or(object.get("geometries")).is_some();
         let whole = || is_geometry().then(|| str::from_utf8(value).ok())?;
-        let own = object.get("geometry").filter(|json| json.starts_with('{'));
-        Some(Place(Written::Json(own.or_else(|| Some(COLUMNS.iter().find_map(column)?.1)).or_else(whole)?)))
+        let property = || column_of(&Object::parse(object.get("properties")?.as_bytes()).ok()?);
+        Some(Place(Written::Json(own.or_else(|| column_of(&object)).or_else(whole).or_else(property)?)))
     }
 
     /// If so, they have the same [`bounds`](Place::bounds).
@@ -75,8 +72,10 @@ impl<'a> Place<'a> {
     pub fn bounds(self) -> Option<Bounds> {
         match self.0 {
             Written::Feature { coordinates, .. } => around(positions(str::from_utf8(coordinates).ok()?)),
-            Written::Json(json) if !json.starts_with('"') => Blob::of(json, 0)?.bounds,
-            _ => bounds_of(&self.well_known()?),
+            _ => match self.read()? {
+                Shape::Json(blob) => blob.bounds,
+                Shape::WellKnown(geometry) => bounds_of(&geometry),
+            },
         }
     }
 
@@ -87,30 +86,51 @@ impl<'a> Place<'a> {
                 self.bounds().is_some_and(|own| own.meets(area))
                     && Place::parse(value).is_some_and(|it| it.touches(area))
             }
-            Written::Json(json) if !json.starts_with('"') => {
-                Blob::of(json, 0).is_some_and(|it| it.touches(area))
-            }
-            _ => self
-                .well_known()
-                .is_some_and(|it| bounds_of(&it).is_some_and(|own| own.touches(area, || Some(it)))),
+            _ => self.read().is_some_and(|shape| match shape {
+                Shape::Json(blob) => blob.touches(area),
+                Shape::WellKnown(it) => bounds_of(&it).is_some_and(|own| own.touches(area, || it)),
+            }),
         }
     }
 
-    fn well_known(self) -> Option<geo::Geometry> {
+    fn read(self) -> Option<Shape> {
         match self.0 {
-            Written::Json(string) => read(text_of(string).ok()?.as_bytes()),
+            Written::Json(string) if string.starts_with('"') => read(text_of(string).ok()?.trim().as_bytes()),
+            Written::Json(json) => read_json(json),
             Written::Plain(bytes) => read(bytes),
             Written::Feature { .. } => None,
         }
     }
 }
 
-fn read(bytes: &[u8]) -> Option<geo::Geometry> {
-    match bytes {
-        [0 | 1, ..] | [b'G', b'P', 0, ..] => read_binary(bytes)?.try_to_geometry(),
-        [b'0', b'0' | b'1', ..] => read_binary(&hex::decode(bytes.trim_ascii()).ok()?)?.try_to_geometry(),
-        text => read_text(str::from_utf8(text).ok()?.trim()),
-    }
+enum Shape {
+    Json(Blob),
+    WellKnown(geo::Geometry),
+}
+
+fn column_of<'a>(record: &Object<'a>) -> Option<&'a str> {
+    COLUMNS.iter().find_map(|wanted| {
+        let named = record.0.iter().filter(|(name, _)| name.eq_ignore_ascii_case(wanted));
+        named.map(|(_, json)| json.get()).find(|json| json.starts_with(['{', '"']))
+    })
+}
+
+fn read(bytes: &[u8]) -> Option<Shape> {
+    Some(Shape::WellKnown(match bytes {
+        [b'{', ..] => return read_json(str::from_utf8(bytes).ok()?),
+        [0 | 1, ..] | [b'G', b'P', 0, ..] => outline(&read_binary(bytes)?),
+        // PostgreSQL starts the hex of a `bytea` so.
+        [b'\\', b'x', digits @ ..] | digits @ [b'0', b'0' | b'1', ..] => {
+            outline(&read_binary(&hex::decode(digits.trim_ascii()).ok()?)?)
+        }
+        text => read_text(str::from_utf8(text).ok()?.trim())?,
+    }))
+}
+
+/// A geometry, or that of a feature.
+fn read_json(json: &str) -> Option<Shape> {
+    let of_feature = || Blob::of(Object::parse(json.as_bytes()).ok()?.get("geometry")?, 0);
+    Blob::of(json, 0).or_else(of_feature).map(Shape::Json)
 }
 
 fn read_text(text: &str) -> Option<geo::Geometry> {
@@ -124,7 +144,23 @@ fn read_text(text: &str) -> Option<geo::Geometry> {
         depth <= MAX_DEPTH
     };
     let is_whole = text.ends_with(')') && text.bytes().all(is_shallow);
-    is_whole.then(|| text.parse::<wkt::Wkt<f64>>().ok()?.try_into().ok())?
+    let parse = |text: &str| text.parse::<wkt::Wkt<f64>>().ok();
+    Some(outline(&is_whole.then(|| parse(text).or_else(|| parse(&flattened(text)?)))??))
+}
+
+/// Well-known text in two dimensions. PostGIS writes heights with no `Z` to announce them, which the reader refuses.
+fn flattened(text: &str) -> Option<String> {
+    let is_number = |word: &str| word.parse::<f64>().is_ok();
+    let pieces = text.split_inclusive(['(', ',', ')']).map(|piece| {
+        let (words, end) = piece.split_at(piece.len() - 1);
+        match Vec::from_iter(words.split_whitespace())[..] {
+            [x, y, ref more @ ..] if is_number(x) => {
+                (more.len() <= 2 && more.iter().all(|it| is_number(it))).then(|| format!("{x} {y}{end}"))
+            }
+            _ => Some(piece.into()),
+        }
+    });
+    pieces.collect()
 }
 
 /// The first two numbers of each innermost list.
@@ -168,6 +204,15 @@ mod tests {
             TEXT.to_lowercase(),
             format!(" SRID=4326;GEOMETRYCOLLECTION({TEXT})\n"),
             "POLYGON Z ((0 0 1, 9 0 1, 9 9 1, 0 9 1), (4 4 1, 6 4 1, 6 6 1, 4 6 1))".into(),
+            "SRID=4326;POLYGON((0 0 1,9 0 1,9 9 1,0 9 1),(4 4 1,6 4 1,6 6 1,4 6 1))".into(),
+            format!("GEOMETRYCOLLECTION(POINT EMPTY, {TEXT})"),
+            format!(
+                r#"{{"type":"GeometryCollection","geometries":[{{"type":"Point","coordinates":[]}},{JSON}]}}"#
+            ),
+            format!(r#"{{"geom":{JSON:?}}}"#),
+            format!(r#"{{"geom":{{"type":"Feature","geometry":{JSON}}}}}"#),
+            format!(r#"{{"geometry":null,"properties":{{"wkt":"{TEXT}"}}}}"#),
+            format!(r"\x{}", hex::encode(binary)),
             format!(r#"{{"geom":null,"WKT":"{TEXT}"}}"#),
             format!(r#"{{"the_geom":"{}"}}"#, hex::encode_upper(&with_system)),
         ];

@@ -23,6 +23,7 @@ SETUP = """
     CREATE TABLE IF NOT EXISTS larch_records (key bytea PRIMARY KEY, value bytea, conflict boolean);
     CREATE TABLE IF NOT EXISTS larch_position (cursor text)
 """
+COUNT = "SELECT count(*) FROM larch_records"
 PUT = """
     INSERT INTO larch_records VALUES (%s, %s, %s)
     ON CONFLICT (key) DO UPDATE SET value = excluded.value, conflict = excluded.conflict
@@ -50,8 +51,17 @@ def load(database: psycopg.Connection) -> str:
             *lines, rest = (rest + part).split(b"\n")
             for row in map(json.loads, lines):
                 table.write_row((field(row, "key"), field(row, "value"), row.get("conflict", False)))
+    # Behind a proxy, only the bytes that are still due may show that the scan was cut.
+    if rest or scan.length:
+        raise ConnectionError("the scan was cut short")
     database.execute("INSERT INTO larch_position VALUES (%s)", [stamp])
     return stamp
+
+
+def start_over(database: psycopg.Connection) -> None:
+    database.rollback()
+    database.execute("DELETE FROM larch_position")
+    database.commit()
 
 
 def follow(database: psycopg.Connection) -> None:
@@ -62,11 +72,15 @@ def follow(database: psycopg.Connection) -> None:
         watch = get(f"watch?since={cursor}")
     except HTTPError as error:
         if error.code == HTTPStatus.GONE:
-            database.execute("DELETE FROM larch_position")
-            database.commit()
+            start_over(database)
         raise
+    is_counted = False
     for row in map(json.loads, watch):
         if "change" not in row:
+            if not is_counted and database.execute(COUNT).fetchone() != (row["keys"],):
+                start_over(database)
+                raise ValueError("the table does not have the keys of its version")
+            is_counted = True
             database.execute("UPDATE larch_position SET cursor = %s", [row["cursor"]])
             database.commit()
         elif row["change"] == "deleted":

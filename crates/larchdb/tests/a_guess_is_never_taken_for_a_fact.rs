@@ -313,3 +313,16 @@ fn a_file_that_replaces_all_deletes_a_key_that_is_guessed_to_be_absent() {
         story.ends_as("-|B");
     }
 }
+
+#[test]
+fn a_scan_is_modified_when_its_guess_is_confirmed() {
+    let mut story = Story::whole(RIGHT_GUESS);
+    let served = http_support::Served::of(story.replica("v1"), tempfile::tempdir().unwrap());
+    let guessed = served.client.ok("GET /v1/scan");
+    served.client.send("GET /v1/scan", &[("If-Match", guessed.header("etag"))], "").is(200);
+    story.then("v1 sync");
+    let confirmed =
+        served.client.send("GET /v1/scan", &[("If-None-Match", guessed.header("etag"))], "").is(200);
+    assert!(guessed.text().contains("provisional") && !confirmed.text().contains("provisional"));
+    served.client.send("GET /v1/scan", &[("If-None-Match", confirmed.header("etag"))], "").is(304);
+}

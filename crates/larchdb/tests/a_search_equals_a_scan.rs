@@ -83,11 +83,20 @@ fn check(replica: &Replica, version: &Snapshot, random: &mut ChaCha8Rng) -> Opti
         let area = (round % 3 > 0).then_some([x, y, x + size, y + size]);
         let owner = (round % 3 == 0 || round == 11).then(|| random.random_range(0..300).to_string());
         let range = if round % 5 == 4 { (key(150)..key(700)).into() } else { KeyRange::ALL };
-        let expected = all.iter().filter(|((edges, own), record)| {
+        let fits = |(edges, own): &(Option<[f64; 4]>, _)| {
             let meets = |[w, s, e, n]: [f64; 4]| {
                 edges.is_some_and(|it| it[0] <= e && w <= it[2] && it[1] <= n && s <= it[3])
             };
-            range.contains(&record.key) && area.is_none_or(meets) && (owner.is_none() || *own == owner)
+            area.is_none_or(meets) && (owner.is_none() || owner == *own)
+        };
+        let expected = all.iter().filter(|(shown, record)| {
+            let by_a_side = || match version.state(&record.key).unwrap() {
+                larchdb::State::Conflict(it) => {
+                    it.iter().flat_map(|side| &side.value).any(|it| fits(&edges_and_owner(it)))
+                }
+                _ => false,
+            };
+            range.contains(&record.key) && (fits(shown) || record.in_conflict && by_a_side())
         });
         let fields = Vec::from_iter(owner.clone().map(|owner| ("owner".into(), owner)));
         let query = Query { area: area.map(|it| Bounds::new(it).unwrap()), fields };
@@ -336,4 +345,14 @@ fn the_command_line_and_http_find_the_same() {
     }
     scratch.fails(4, "-C d index add field", "with its name");
     assert_eq!(scratch.ok("-C d export --bbox=-95,-95,-85,-94").lines().count(), 2);
+}
+
+#[test]
+fn a_conflict_is_found_by_any_of_its_sides() {
+    let served = crate::http_support::Served::new();
+    served.collide("7", [r#"{"owner":"Ines"}"#, r#"{"owner":"Omar"}"#]);
+    let found = |owner| served.client.ok(&format!("GET /v1/find?where=owner%3D{owner}")).lines().len();
+    assert_eq!(["Ines", "Omar", "Uma"].map(found), [1, 1, 0]);
+    served.client.ok("POST /v1/indexes?index=field&field=owner");
+    assert_eq!(["Ines", "Omar", "Uma"].map(found), [1, 1, 0]);
 }

@@ -91,3 +91,79 @@ fn vans_that_outnumber_the_files_take_turns() {
     let _linked = Vec::from_iter(vans.iter().map(|van| support::serve(van, &[&address])));
     eventually("every van had every crew's work", || vans.iter().all(|van| main_of(van).len() == 6));
 }
+
+#[test]
+fn writes_behind_a_transaction_leave_places_for_reads() {
+    let larch = Scratch::with_depot();
+    let (_server, client, _) = serve(&larch, 256);
+    let depot = Replica::open(larch.path("depot")).unwrap();
+    let crowd = |_: &mut larchdb::Transaction| {
+        let mut writes = Vec::new();
+        // The server asks for a body only once the request has its place.
+        while writes.last().is_none_or(|it| status_line(it).contains("100")) {
+            if let Some(socket) = writes.last_mut() {
+                socket.write_all(b"v").unwrap();
+            }
+            writes.push(client.raw("PUT /v1/value?key=k", "Content-Length: 1\r\nExpect: 100-continue"));
+        }
+        assert!(writes.len() > 8);
+        client.ok("GET /v1/root");
+        Ok::<_, larchdb::Error>(())
+    };
+    home(&depot).transaction(crowd).unwrap();
+}
+
+#[test]
+fn checkouts_that_come_at_once_hold_bounded_memory() {
+    let larch = Scratch::with_depot();
+    let line = Vec::from_iter((0..60).map(|it| format!("[{it}.123456,{it}.654321]"))).join(",");
+    let feature = |lot| {
+        format!(
+            r#"{{"type":"Feature","properties":{{"lot":{lot}}},"geometry":{{"type":"LineString","coordinates":[{line}]}}}}"#
+        )
+    };
+    larch.write("lots.geojsonl", Vec::from_iter((0..5000).map(feature)).join("\n"));
+    larch.ok("import lots.geojsonl --key lot");
+    let (server, client, _) = serve(&larch, 1024);
+    let unread = Vec::from_iter((0..60).map(|_| client.raw("GET /v1/checkout", "Connection: close")));
+    assert!(unread.iter().all(|it| status_line(it).contains("200")));
+    assert!(server.peak_mib() < 400, "they took {} MiB", server.peak_mib());
+}
+
+#[test]
+fn a_search_whose_client_may_have_gone_gives_way() {
+    let served = http_support::Served::new();
+    served.fill(1_000_000);
+    let abandon = |_| {
+        let socket = served.client.raw("GET /v1/find?where=owner%3Dnobody", "Accept: */*");
+        socket.shutdown(std::net::Shutdown::Write).map(|()| socket).unwrap()
+    };
+    eventually("one was called off", || {
+        let statuses = Vec::from_iter(Vec::from_iter((0..64).map(abandon)).iter().map(status_line));
+        statuses.iter().any(|it| it.contains("503"))
+    });
+    assert!(status_line(&abandon(0)).contains("200"));
+}
+
+#[test]
+fn unread_checkouts_leave_room_on_the_disk() {
+    let (fleet, disk) = (support::Fleet::with_keys(1), larch_store::MemoryDisk::new());
+    let van = fleet.van_on("van", &disk);
+    let feature =
+        format!(r#"{{"geometry":null,"properties":{{"note":"{}"}},"type":"Feature"}}"#, "x".repeat(4000));
+    home(&van).save((0..3000).map(|lot| larchdb::Edit::put(format!("lot/{lot}"), feature.clone()))).unwrap();
+    std::fs::create_dir_all(van.dir()).unwrap();
+    let served = http_support::Served::of(van, tempfile::tempdir().unwrap());
+    let (client, line) = (&served.client, "GET /v1/checkout?prefix=lot/");
+    let size = client.ok(line).body.len() as u64;
+    disk.set_capacity(Some(disk.used_bytes() + size * 3 / 2));
+    let unread = std::cell::RefCell::new(None);
+    eventually("one has its room", || {
+        status_line(unread.borrow_mut().insert(client.raw(line, "Connection: close"))).contains("200")
+    });
+    client.call(line).is(503);
+    drop(unread);
+    eventually("the room was freed", || client.call(line).status == 200);
+    disk.set_capacity(Some(disk.used_bytes() + size / 2));
+    eventually("it is too large alone", || client.call(line).status == 507);
+}

@@ -117,3 +117,12 @@ fn a_batch_is_saved_only_if_each_rows_condition_holds() {
     save(r#""key":"c""#).is(412);
     assert_eq!(client.ok("GET /v1/scan").column("value"), ["2", "2", "1"]);
 }
+
+#[test]
+fn an_import_takes_a_guard() {
+    let served = Served::new();
+    let before = served.client.ok("GET /v1/root");
+    let import = |row| served.client.send("POST /v1/import", &[("If-Match", before.header("etag"))], row);
+    import(r#"{"key":"a","value":"1"}"#).is(200);
+    import(r#"{"key":"b","value":"1"}"#).is(412);
+}

@@ -57,3 +57,23 @@ fn an_address_beyond_loopback_is_refused_without_tls() {
     let refused = HttpServer::start(&node, &HttpOptions { address: "0.0.0.0:0".into(), tls: None });
     assert!(refused.err().unwrap().to_string().contains("in clear"));
 }
+
+#[test]
+fn rotating_ends_a_body_and_a_scan_that_are_under_way() {
+    use std::io::{Read, Write};
+
+    let served = Served::new();
+    served.fill(300_000);
+    let mut scan = served.client.stream("GET /v1/scan");
+    scan.next().unwrap().unwrap();
+    let mut save = served.client.raw("POST /v1/save", "Transfer-Encoding: chunked\r\nExpect: 100-continue");
+    let mut go_on = [0; 25];
+    save.read_exact(&mut go_on).unwrap();
+    assert_eq!(&go_on, b"HTTP/1.1 100 Continue\r\n\r\n");
+    let token = Token::rotate(&served.replica).unwrap();
+    let row = r#"{"key":"late","value":"1"}"#;
+    save.write_all(format!("{:x}\r\n{row}\r\n0\r\n\r\n", row.len()).as_bytes()).unwrap();
+    assert!(crate::http_support::status_line(&save).contains("400"));
+    served.client.authorized_by(&format!("Bearer {}", token.full())).call("GET /v1/value?key=late").is(404);
+    assert!(scan.any(|line| line.is_err()));
+}

@@ -121,6 +121,45 @@ fn tonights_work_is_counted_and_a_silent_van_is_named() {
 }
 
 #[test]
+fn a_van_whose_earlier_work_waits_or_merges_is_still_silent() {
+    let (dir, later, real) =
+        (tempfile::tempdir().unwrap(), Arc::new(AtomicU64::new(0)), Environment::default().clock);
+    let offset = later.clone();
+    let environment =
+        Environment { clock: Arc::new(move || real() + offset.load(SeqCst)), ..Environment::default() };
+    let depot = Replica::init_in(environment, &dir.path().join("depot"), "depot-1").unwrap();
+    home(&depot).save((0..1100).map(|it| Edit::put(key(it), "old"))).unwrap();
+    depot.integrate().unwrap();
+    let fleet = Fleet { served: serve(&depot, &[]), depot, dir };
+    let van = fleet.van("van");
+    home(&van).save((0..1100).map(|it| Edit::delete(key(it)))).unwrap();
+    fleet.sync(&van);
+    let Fleet { served, depot, dir: _dir } = fleet;
+    drop(served);
+    later.store(3 * 86_400, SeqCst);
+    let served = page_of(&depot);
+    let assert_is_silent = || {
+        assert_has(&words_of(&served.client.ok("GET /").text()), &["1 not heard from tonight"]);
+        assert_has(&words_of(&served.client.ok("GET /vans?standing=absent").text()), &["1 van"]);
+    };
+    assert_is_silent();
+    served.client.ok(&format!("POST /v1/accept?commit={}", depot.status().unwrap().held[0].commit));
+    assert_is_silent();
+}
+
+#[test]
+fn the_disks_use_counts_attachments() {
+    let served = Served::new();
+    let used = || {
+        let metrics = served.client.ok("GET /metrics").text();
+        between(&metrics, "\nlarch_disk_used_bytes ", "\n")[0].parse::<u64>().unwrap()
+    };
+    let before = used();
+    home(&served.replica).attach("photo", &crate::support::noise(1, 30 << 20)[..]).unwrap();
+    assert!(used() >= before + (30 << 20));
+}
+
+#[test]
 fn counts_that_seem_to_disagree_are_explained() {
     let fleet = Fleet::with_keys(1);
     let van = fleet.van("stolen");
@@ -219,7 +258,7 @@ fn the_list_is_filtered_counted_and_paged() {
     while let Some(page) = path.map(|path| served.client.ok(&format!("GET /{path}")).text()) {
         assert_has(&words_of(&page), &["60 of 91 open conflicts", "owner 60"]);
         listed.extend(
-            between(&page, "href=\"conflict?key=Lot%2D", "\"")
+            between(&page, "field=owner&amp;key=Lot%2D", "\"")
                 .into_iter()
                 .map(|it| it.parse::<usize>().unwrap()),
         );
@@ -267,10 +306,24 @@ fn a_side_is_kept_only_from_this_page_with_the_full_token_and_as_it_was_shown() 
     home(&served.replica).merge("late").unwrap();
     assert_has(&form.press(&operator), &["Nothing was changed", "1 open conflict"]);
     let form = Form::on(&operator, "/conflict?key=k", "Keep side 2");
+    let late = Form::on(&operator, "/conflict?key=k", "Keep side 2");
     served.collide("unrelated", ["1", "2"]);
     assert_has(&form.press(&operator), &["Resolved 1 conflict", "1 open conflict"]);
     assert_eq!(text(&main_of(&served.replica), "k").unwrap(), "one");
-    assert_has(&form.press(&operator), &["Nothing was changed"]);
+    assert_has(&late.press(&operator), &["Nothing was changed"]);
+    // A double click sends the form again.
+    home(&served.replica).put("k", "since").unwrap();
+    assert_has(&form.press(&operator), &["Resolved 1 conflict", "1 open conflict"]);
+    assert_eq!(text(&main_of(&served.replica), "k").unwrap(), "since");
+}
+
+#[test]
+fn a_conflicts_own_page_leads_back_to_its_filtered_list() {
+    let served = Served::new();
+    ["a1", "a2", "b"].into_iter().for_each(|key| served.collide(key, ["1", "2"]));
+    let list = served.client.ok("GET /conflicts?prefix=a").text();
+    let own = format!("/conflict?{}", between(&list, "href=\"conflict?", "\"")[0].replace("&amp;", "&"));
+    assert_has(&Form::on(&served.client, &own, "Keep side 1").press(&served.client), &["1 of 2 open"]);
 }
 
 #[test]
@@ -352,10 +405,11 @@ fn held_work_is_shown_and_decided_unless_more_has_come() {
     assert_has(&stale.press(&operator), &["Nothing was changed", "Keys of its 1 later commit"]);
     assert_eq!(main_of(&fleet.depot).len(), 2000);
 
-    let mut form = Form::on(&operator, &path, "Reject");
+    let [mut form, late] = [(); 2].map(|()| Form::on(&operator, &path, "Reject"));
     form.body = form.body.replace("message=", "message=It+is+%3Cstill%3E+there");
     assert_has(&form.press(&operator), &["Rejected 1,501 edits in 2 commits by careless", "1 commit held"]);
-    assert_has(&form.press(&operator), &["Nothing was changed", "not held any more"]);
+    assert_has(&form.press(&operator), &["Rejected 1,501 edits in 2 commits by careless", "1 commit held"]);
+    assert_has(&late.press(&operator), &["Nothing was changed", "not held any more"]);
     let main = main_of(&fleet.depot);
     assert_eq!((main.len(), text(&main, &key(1999)).unwrap()), (2000, "good".into()));
     fleet.sync(&careless);

@@ -219,7 +219,10 @@ impl Branch {
         interruptibly(py, move |_| Ok(branch.supersede(old, new)?.into()))
     }
 
-    fn attach(&self, key: Data) -> Result<crate::attachments::Upload> {
+    fn attach(&self, key: Data, least_bytes: u64) -> Result<crate::attachments::Upload> {
+        if least_bytes > larchdb::MAX_ATTACHMENT {
+            return Err(crate::errors::invalid("an attachment may have at most 16 GiB"));
+        }
         crate::attachments::Upload::start(self.branch.get()?.clone(), key.0)
     }
 

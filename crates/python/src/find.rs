@@ -66,7 +66,7 @@ fn marked(found: &Found) -> Items<'_, Match> {
 }
 
 pub fn matches(found: Found) -> Result<Stream> {
-    if found.unindexed().is_none() || found.version().len() < LONG_SCAN {
+    if found.is_narrow() || found.version().len() < LONG_SCAN {
         return Stream::new(found, |found| Ok(marked(found)));
     }
     let (send, received) = mpsc::sync_channel(MATCHES_AHEAD);

@@ -54,6 +54,10 @@ impl Replica {
         let has_conflicts = from.stored_conflicts(range.clone()).next().transpose()?.is_some();
         let guess = from.guesses()?.keys(range.clone()).next().transpose()?;
         let mut source = Selection::new(&from, range.clone());
+        let progress = |keys| {
+            progress(keys);
+            Ok(())
+        };
         (source.has_conflicts, source.progress) = (has_conflicts, &progress);
         source.omits_lineage = options.format != Format::JsonLines;
         let scan_note = source.keep_within(self, area)?;

@@ -17,8 +17,8 @@ pub struct Selection<'a> {
     pub(super) found: Option<Found>,
     pub(super) has_conflicts: bool,
     pub(super) omits_lineage: bool,
-    /// It is told how many more keys have been read.
-    pub(super) progress: &'a (dyn Fn(u64) + Sync),
+    /// It is told how many more keys have been read, and can fail to call the work off.
+    pub(super) progress: &'a (dyn Fn(u64) -> std::io::Result<()> + Sync),
 }
 
 impl<'a> Selection<'a> {
@@ -30,7 +30,7 @@ impl<'a> Selection<'a> {
             found: None,
             has_conflicts: false,
             omits_lineage: false,
-            progress: &|_| (),
+            progress: &|_| Ok(()),
         }
     }
 
@@ -49,7 +49,7 @@ impl Source for Selection<'_> {
             Some(found) => Either::Left(found.parts(keys)),
             None => Either::Right(all().map(|part| Ok(part??))),
         };
-        parts.inspect(move |_| (self.progress)(keys))
+        parts.map(move |part| (self.progress)(keys).map_err(|it| crate::Error::from(it).into()).and(part))
     }
 
     fn entries(&self, range: KeyRange) -> impl Iterator<Item = Entry> {

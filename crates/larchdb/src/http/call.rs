@@ -6,6 +6,8 @@ use bytes::Bytes;
 use hyper::HeaderMap;
 
 use super::conditions::{Conditions, tag_of};
+use super::connections::Seat;
+use super::pass::Pass;
 use super::problem::{Outcome, Problem};
 use super::query::Query;
 use super::server::Shared;
@@ -16,6 +18,8 @@ use crate::{Branch, Error, Replica, Snapshot};
 pub struct Call {
     pub shared: Arc<Shared>,
     pub access: Access,
+    pub pass: Pass,
+    pub seat: Arc<Seat>,
     pub query: Query,
     pub headers: HeaderMap,
     pub conditions: Conditions,

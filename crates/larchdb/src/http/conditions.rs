@@ -7,6 +7,9 @@ use super::problem::{Outcome, Problem};
 use super::reply::{self, Reply, STAMP};
 use crate::{Error, Hash, Snapshot};
 
+/// Ends the tag of an answer that has provisional rows.
+pub const MARKED: &str = "-provisional";
+
 #[derive(Clone)]
 pub struct Conditions {
     pub if_match: Option<Tags>,
@@ -42,11 +45,13 @@ impl Conditions {
         if self.is_empty() || !read.status().is_success() {
             return read;
         }
-        let tag = |name| read.headers().get(name)?.to_str().ok()?.trim_matches('"').parse().ok();
+        let text = |name| Some(read.headers().get(name)?.to_str().ok()?.trim_matches('"'));
+        let tag = |name| text(name)?.trim_end_matches(MARKED).parse().ok();
+        let is_marked = text(ETAG).is_some_and(|it| it.ends_with(MARKED));
         let fits = |tags: &Tags| tags.has_star || tags.matches(tag(ETAG)) || tags.matches(tag(STAMP));
         if !self.if_match.as_ref().is_none_or(fits) {
             Problem::from(Error::Unmet).reply()
-        } else if self.if_none_match.as_ref().is_some_and(fits) {
+        } else if !is_marked && self.if_none_match.as_ref().is_some_and(fits) {
             reply::with_status(StatusCode::NOT_MODIFIED, read.map(|_| reply::Body::default()))
         } else {
             read
@@ -76,6 +81,8 @@ impl Tags {
                     )));
                 }
             };
+            let quoted =
+                quoted.strip_suffix(MARKED.as_bytes()).filter(|_| name == IF_MATCH).unwrap_or(quoted);
             tags.listed.extend(hex::FromHex::from_hex(quoted).map(Hash));
         }
         Ok(headers.contains_key(name).then_some(tags))

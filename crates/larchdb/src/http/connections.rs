@@ -12,6 +12,7 @@ use tokio::sync::Notify;
 use super::patience::Look;
 use super::problem::{Outcome, Problem};
 use super::room::Share;
+use super::turns::Turn;
 
 pub const MOST_CONNECTIONS: usize = 1024;
 /// A socket, and the four descriptors of a runtime.
@@ -49,6 +50,7 @@ struct Occupant {
 pub struct Seat {
     pub room: Share,
     has_shown_token: AtomicBool,
+    has_stopped_sending: AtomicBool,
     all: Arc<Connections>,
     number: u64,
     dismissal: Arc<Notify>,
@@ -73,7 +75,14 @@ impl Connections {
             number,
             Occupant { idle_since: Some(Instant::now()), is_owed: false, dismissal: dismissal.clone() },
         );
-        Seat { room, has_shown_token: false.into(), all: self.clone(), number, dismissal }
+        Seat {
+            room,
+            has_shown_token: false.into(),
+            has_stopped_sending: false.into(),
+            all: self.clone(),
+            number,
+            dismissal,
+        }
     }
 
     /// How long a connection has to send its request, when others are waiting for its place.
@@ -116,10 +125,22 @@ impl Seat {
         self.all.open.lock().seats.entry(self.number).and_modify(|occupant| occupant.is_owed = is_owed);
     }
 
-    /// An eighth of the places never go to such work, so that `/health` can always get in.
-    pub fn begin_work(self: &Arc<Self>) -> Outcome<AtWork> {
+    pub fn note_stopped_sending(&self) {
+        self.has_stopped_sending.store(true, Relaxed);
+    }
+
+    /// A client that has shut its sending side looks just like one that has gone, so it is served only while nobody waits.
+    pub fn check_deserves(&self, turn: &Turn) -> Outcome<()> {
+        let is_in_the_way = turn.is_wanted() && self.has_stopped_sending.load(Relaxed);
+        if is_in_the_way { Err(Problem::busy("long requests are in progress")) } else { Ok(()) }
+    }
+
+    /// An eighth of the places never go to such work, so that `/health` can always get in. Writes may wait for a
+    /// transaction, so they leave another eighth to reads.
+    pub fn begin_work(self: &Arc<Self>, is_read: bool) -> Outcome<AtWork> {
         let Open { seats, at_work, .. } = &mut *self.all.open.lock();
-        let has_room = *at_work < self.all.most - self.all.most.div_ceil(8);
+        let kept = self.all.most.div_ceil(8) * if is_read { 1 } else { 2 };
+        let has_room = *at_work + kept < self.all.most;
         let occupant = seats.get_mut(&self.number).filter(|_| has_room);
         occupant.ok_or_else(|| Problem::busy("requests are in progress"))?.idle_since = None;
         *at_work += 1;

@@ -3,50 +3,48 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use base64::prelude::{BASE64_STANDARD, Engine};
 use hyper::body::Incoming;
 use hyper::header::{self, HeaderName, HeaderValue};
 use hyper::http::request::Parts;
-use hyper::{HeaderMap, Method, Request, StatusCode};
+use hyper::{Method, Request, StatusCode};
 use itertools::Itertools;
 use tokio::sync::oneshot;
 
-use super::Token;
 use super::api::value::is_for_a_small_value;
 use super::call::Call;
 use super::conditions::Conditions;
 use super::connections::Seat;
 use super::lines::Lines;
 use super::page::errors::Reader;
+use super::pass::Pass;
 use super::problem::{Outcome, Problem, TASK};
 use super::query::Query;
 use super::reply::{self, Reply};
-use super::room::Share;
 use super::routes::{Audience, Handler, ROUTES, Route};
 use super::server::Shared;
 use super::token::Access;
 use super::upload::{Takes, Upload, check_plain};
-use crate::Replica;
 
 const ON_EVERY_REPLY: [(HeaderName, &str); 2] =
     [(header::CACHE_CONTROL, "no-store"), (header::X_CONTENT_TYPE_OPTIONS, "nosniff")];
 
 pub async fn answer(shared: Arc<Shared>, seat: Arc<Seat>, request: Request<Incoming>) -> Reply {
     let (started, (head, body)) = (Instant::now(), request.into_parts());
-    let upload = Upload::new(body, head.headers.contains_key(header::EXPECT));
     let method = if head.method == Method::HEAD { "GET" } else { head.method.as_str() };
     let at_path = || ROUTES.iter().filter(|route| route.path == head.uri.path());
     let route = at_path().find(|route| route.method == method);
     let reader = Reader::of(&head);
     let stray = if matches!(reader, Reader::Program) { Audience::Programs } else { Audience::Browsers };
     let audience = at_path().next().map_or(stray, |route| route.audience);
+    let pass = Pass::of(shared.node.replica(), &head.headers, audience);
+    let upload = Upload::new(body, head.headers.contains_key(header::EXPECT), pass.clone());
 
-    let mut reply = match (admit(shared.node.replica(), &head.headers, audience), route) {
+    let mut reply = match (pass.check(), route) {
         (Err(problem), _) => challenge(reader.tell(&problem), audience),
         (Ok(Access::Read), Some(route)) if route.method != "GET" => {
             reader.tell(&Problem::new(StatusCode::FORBIDDEN, "refused", "this token may only read"))
         }
-        (Ok(access), Some(route)) => attend(shared.clone(), &seat, route, (head, access), upload)
+        (Ok(access), Some(route)) => attend(shared.clone(), &seat, route, (head, access, pass), upload)
             .await
             .unwrap_or_else(|it| reader.tell(&it)),
         (Ok(_), None) if at_path().next().is_none() => reader.not_found(head.uri.path()),
@@ -58,28 +56,6 @@ pub async fn answer(shared: Arc<Shared>, seat: Arc<Seat>, request: Request<Incom
     shared.requests.note(operation, status, started.elapsed());
     tracing::debug!(operation, status, micros = started.elapsed().as_micros() as u64, "answered");
     reply
-}
-
-/// A browser resends a Basic password unasked, from any site, so only pages take one, and their forms need a seal too.
-pub fn admit(replica: &Replica, headers: &HeaderMap, audience: Audience) -> Outcome<Access> {
-    if audience == Audience::Anyone {
-        return Ok(Access::Read);
-    }
-    let offered = headers.get(header::AUTHORIZATION).and_then(|it| it.to_str().ok()?.split_once(' '));
-    let offered = offered.and_then(|(scheme, text)| match audience {
-        _ if scheme.eq_ignore_ascii_case("bearer") => Some(text.trim().into()),
-        Audience::Browsers if scheme.eq_ignore_ascii_case("basic") => {
-            let pair = BASE64_STANDARD.decode(text.trim()).ok()?;
-            pair.rsplit(|&byte| byte == b':').next().map(Vec::from)
-        }
-        _ => None,
-    });
-    // The file is read each time, so that a rotation takes effect at once. If it is gone, no one is admitted.
-    offered.and_then(|offered: Vec<u8>| Token::read(replica).ok()?.allows(&offered)).ok_or_else(|| {
-        let message = "this needs the token that `larch token` prints: send `Authorization: Bearer TOKEN`, \
-                       or give it to the status page as the password";
-        Problem::new(StatusCode::UNAUTHORIZED, "unauthorized", message)
-    })
 }
 
 fn challenge(mut reply: Reply, audience: Audience) -> Reply {
@@ -98,11 +74,12 @@ async fn attend(
     shared: Arc<Shared>,
     seat: &Arc<Seat>,
     route: &'static Route,
-    (head, access): (Parts, Access),
+    (head, access, pass): (Parts, Access, Pass),
     upload: Upload,
 ) -> Outcome {
     // Whoever has no token gains no hold on a connection.
-    let at_work = (route.audience != Audience::Anyone).then(|| seat.begin_work()).transpose()?;
+    let at_work =
+        (route.audience != Audience::Anyone).then(|| seat.begin_work(route.method == "GET")).transpose()?;
     let conditions = Conditions::of(&head.headers)?;
     if !route.is_conditional() && !conditions.is_empty() {
         return Err(Problem::invalid("this operation takes neither If-Match nor If-None-Match"));
@@ -110,26 +87,35 @@ async fn attend(
         return Err(Problem::invalid("this answer can change under one ETag, so If-None-Match is refused"));
     }
     check_plain(&head.headers)?;
-    let reply = run(shared, &seat.room, route, (head, access), conditions.clone(), upload).await?;
+    let reply = run(shared, seat, route, (head, access, pass), conditions.clone(), upload).await?;
     let is_judged = route.method != "GET" || route.is_for_one_key();
     Ok(reply::keeping(at_work, if is_judged { reply } else { conditions.judge(reply) }))
 }
 
 async fn run(
     shared: Arc<Shared>,
-    room: &Share,
+    seat: &Arc<Seat>,
     route: &'static Route,
-    (head, access): (Parts, Access),
+    (head, access, pass): (Parts, Access, Pass),
     conditions: Conditions,
     mut upload: Upload,
 ) -> Outcome {
     let query = Query::parse(head.uri.query().unwrap_or_default(), route.parameters())?;
     let is_stream = matches!(route.handler, Handler::Lines(_));
     upload.receive(route.takes, &shared.uploads).await?;
-    let turn = if route.makes_rows() { shared.room.turn().await } else { None };
+    let turn = if route.makes_rows() { Some(shared.room.turn().await) } else { None };
     let (lines_turn, _whole_turn) = if is_stream { (turn, None) } else { (None, turn) };
     let reader = Reader::of(&head);
-    let mut call = Call { shared: shared.clone(), access, query, headers: head.headers, conditions, upload };
+    let mut call = Call {
+        shared: shared.clone(),
+        access,
+        pass: pass.clone(),
+        seat: seat.clone(),
+        query,
+        headers: head.headers,
+        conditions,
+        upload,
+    };
     // Streams and files need the connection to keep moving. And the allocator keeps what a large row
     // took for the thread that made it, which must not be one that a connection keeps alive.
     let needs_thread = is_stream
@@ -138,7 +124,6 @@ async fn run(
         || route.gives == reply::GEOPACKAGE
         || (route.makes_rows() && !is_for_a_small_value(&call));
     let (done, answered) = oneshot::channel();
-    let lines_room = room.clone();
     let work = move || {
         let problem = match route.handler {
             Handler::Whole(handle) => match handle(&mut call) {
@@ -149,7 +134,7 @@ async fn run(
                 }
             },
             Handler::Lines(handle) => {
-                let mut lines = Lines::new(call.shared.clone(), lines_room, done, head.version, lines_turn);
+                let mut lines = Lines::new(&call, done, head.version, lines_turn);
                 let outcome = handle(&call, &mut lines);
                 lines.finish(&outcome);
                 let Err(problem) = outcome else { return };
@@ -168,5 +153,7 @@ async fn run(
     let reply = answered.await.map_err(|_| {
         Problem::new(StatusCode::INTERNAL_SERVER_ERROR, "bug", "the request failed; see the log")
     })?;
-    if route.method == "GET" { room.hold(reply).await } else { Ok(reply) }
+    let reply = if route.method == "GET" { seat.room.hold(reply).await? } else { reply };
+    // Lines check the pass themselves, so that they can say why they end.
+    Ok(if is_stream { reply } else { pass.guard(reply) })
 }

@@ -12,10 +12,14 @@ use hyper::header::{CONTENT_LENGTH, HeaderName};
 use hyper::{HeaderMap, StatusCode, Version};
 use tokio::sync::{mpsc, oneshot};
 
+use super::call::Call;
+use super::connections::Seat;
+use super::pass::Pass;
 use super::problem::{Outcome, Problem};
 use super::reply::{self, JSON_LINES, Reply};
-use super::room::{PIECE_BYTES, Permit, Share, in_pieces};
+use super::room::{PIECE_BYTES, in_pieces};
 use super::server::Shared;
+use super::turns::Turn;
 use crate::Snapshot;
 use crate::rows::Row;
 
@@ -27,12 +31,13 @@ const MEASURE_WITHIN: Duration = Duration::from_secs(45);
 pub struct Lines {
     pub headers: HeaderMap,
     shared: Arc<Shared>,
-    room: Share,
+    seat: Arc<Seat>,
     buffer: Vec<u8>,
     unsent_head: Option<(oneshot::Sender<Reply>, mpsc::Receiver<Option<Bytes>>)>,
     /// `None` is the end. A stream that lacks it is cut, so that no client can take it for whole.
     pieces: mpsc::Sender<Option<Bytes>>,
-    turn: Permit,
+    turn: Option<Turn>,
+    pass: Pass,
     /// HTTP/1.0 has no chunks, so only a length can tell its end from a cut.
     needs_length: bool,
     /// While pieces are only counted: since when, and their bytes.
@@ -40,24 +45,19 @@ pub struct Lines {
 }
 
 impl Lines {
-    pub fn new(
-        shared: Arc<Shared>,
-        room: Share,
-        head: oneshot::Sender<Reply>,
-        version: Version,
-        turn: Permit,
-    ) -> Lines {
+    pub fn new(call: &Call, head: oneshot::Sender<Reply>, version: Version, turn: Option<Turn>) -> Lines {
         let (pieces, queued) = mpsc::channel(PIECES_AHEAD);
         let (headers, unsent_head) = (HeaderMap::new(), Some((head, queued)));
         let needs_length = version < Version::HTTP_11;
         Lines {
             headers,
-            shared,
-            room,
+            shared: call.shared.clone(),
+            seat: call.seat.clone(),
             buffer: Vec::new(),
             unsent_head,
             pieces,
             turn,
+            pass: call.pass.clone(),
             needs_length,
             measuring: None,
         }
@@ -69,6 +69,11 @@ impl Lines {
 
     pub fn mark_provisional(&mut self) {
         reply::mark_provisional(&mut self.headers);
+        self.tag_as_marked();
+    }
+
+    pub fn tag_as_marked(&mut self) {
+        reply::tag_as_marked(&mut self.headers);
     }
 
     pub fn set_header(&mut self, name: &'static str, value: &str) {
@@ -125,7 +130,7 @@ impl Lines {
 
     fn take_turn(&mut self) {
         if self.turn.is_none() {
-            self.turn = self.shared.pool.block_on(self.shared.room.turn());
+            self.turn = Some(self.shared.pool.block_on(self.shared.room.turn()));
         }
     }
 
@@ -137,7 +142,7 @@ impl Lines {
             let is_wanted = self.unsent_head.as_ref().is_some_and(|(head, _)| !head.is_closed());
             return if is_wanted && since.elapsed() < MEASURE_WITHIN { Ok(()) } else { Err(too_long()) };
         }
-        let room = self.room.reserve(text.len())?;
+        let room = self.seat.room.reserve(text.len())?;
         self.turn = None;
         match room {
             None if text.is_empty() => Ok(()),
@@ -171,6 +176,15 @@ impl Writer<'_> {
         rows.into_iter().try_for_each(|row| self.row(row?))
     }
 
+    /// Long work that makes few rows calls this often, so that others get their turns.
+    pub fn give_way(&mut self) -> Outcome<()> {
+        if let Some(turn) = self.0.turn.take() {
+            self.0.seat.check_deserves(&turn)?;
+        }
+        self.0.take_turn();
+        self.0.pass.check().map(drop)
+    }
+
     pub fn text(&mut self, mut text: Vec<u8>) -> Outcome<()> {
         if text.len() < PIECE_BYTES {
             self.0.buffer.extend(text);
@@ -180,6 +194,7 @@ impl Writer<'_> {
             self.0.buffer = text;
         }
         if self.0.buffer.len() >= PIECE_BYTES {
+            self.0.pass.check().inspect_err(|_| self.0.buffer.clear())?;
             self.0.flush()?;
             self.0.take_turn();
         }

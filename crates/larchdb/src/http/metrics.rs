@@ -60,6 +60,13 @@ pub fn serve(call: &mut Call) -> Outcome {
     let (status, health, overview) = (call.replica().status()?, node.health()?, node.overview()?);
     let (policy, version) = (call.replica().review().policy()?, env!("CARGO_PKG_VERSION"));
     let who = format!("name={:?},role=\"{}\",version={version:?}", status.name, status.role);
+    let attached = places(&status.attachments).iter().map(|(_, it)| it.bytes).sum::<u64>();
+    let own_volume = call.replica().attachments().room_on_own_volume()?;
+    out.family(
+        "attachment_free_bytes",
+        "Room left for attachments, if they have a volume of their own",
+        own_volume.map(|it| ("", it)),
+    );
     out.family("info", "This replica", [(who, 1)]);
     for (name, help, value) in [
         ("healthy", "1 if the health check passes", health.problems().is_empty().into()),
@@ -94,7 +101,11 @@ pub fn serve(call: &mut Call) -> Outcome {
             overview.undelivered_commits(),
         ),
         ("uncommitted_edits", "Keys saved since the last commit", status.unsealed_edits),
-        ("disk_used_bytes", "The size of the replica's store", status.usage.disk_bytes),
+        (
+            "disk_used_bytes",
+            "The size of the replica's store, and of attachments on the same disk",
+            status.usage.disk_bytes + if own_volume.is_none() { attached } else { 0 },
+        ),
         ("disk_free_bytes", "Room left on its file system", status.usage.free_bytes),
         ("link_sent_bytes_total", "Bytes sent to peers", overview.traffic.sent),
         ("link_received_bytes_total", "Bytes received from peers", overview.traffic.received),
@@ -127,15 +138,18 @@ fn held_deletions(status: &Status) -> u64 {
         .deleted
 }
 
-fn add_attachments(out: &mut Exposition, status: &AttachmentStatus) {
-    let places = [
+fn places(status: &AttachmentStatus) -> [(&'static str, crate::AttachmentCount); 5] {
+    [
         ("undelivered", status.undelivered),
         ("carried", status.carried),
         ("on_one_depot", status.on_one_depot),
         ("kept", status.kept),
         ("cached", status.cached),
-    ];
-    let places = places.map(|(place, it)| (format!("place={place:?}"), it));
+    ]
+}
+
+fn add_attachments(out: &mut Exposition, status: &AttachmentStatus) {
+    let places = places(status).map(|(place, it)| (format!("place={place:?}"), it));
     out.family(
         "attachments",
         "Attachments here, by how far they have got",

@@ -53,6 +53,21 @@ impl Problem {
     }
 }
 
+/// Keeps the server's reason for calling off work that knows only I/O errors.
+#[derive(Default)]
+pub struct Refusal(parking_lot::Mutex<Option<Problem>>);
+
+impl Refusal {
+    pub fn note(&self, check: Outcome<()>) -> std::io::Result<()> {
+        check.map_err(|problem| std::io::Error::other(self.0.lock().insert(problem).message.clone()))
+    }
+
+    /// The outcome of that work.
+    pub fn or<T>(&self, outcome: Result<T, impl Into<Problem>>) -> Outcome<T> {
+        outcome.map_err(|error| self.0.lock().take().unwrap_or_else(|| error.into()))
+    }
+}
+
 impl From<Error> for Problem {
     fn from(error: Error) -> Problem {
         let message = error.to_string();

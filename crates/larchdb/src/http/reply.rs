@@ -7,7 +7,7 @@ use hyper::body::Frame;
 use hyper::header::{CONTENT_LENGTH, CONTENT_TYPE, ETAG, HeaderName, HeaderValue};
 use hyper::{HeaderMap, StatusCode};
 
-use super::conditions::version_tag;
+use super::conditions::{MARKED, version_tag};
 use crate::rows::Row;
 use crate::{Hash, Snapshot};
 
@@ -81,6 +81,14 @@ pub fn name_version(headers: &mut HeaderMap, version: &Snapshot) {
 
 pub fn mark_provisional(headers: &mut HeaderMap) {
     set(headers, HeaderName::from_static("larch-provisional"), true);
+}
+
+/// Marks on rows can change while their version does not, so such an answer is never "not modified".
+pub fn tag_as_marked(headers: &mut HeaderMap) {
+    if let Some(tag) = headers.get(ETAG).and_then(|it| it.to_str().ok()) {
+        let marked = format!("\"{}{MARKED}\"", tag.trim_matches('"').trim_end_matches(MARKED));
+        set(headers, ETAG, marked);
+    }
 }
 
 pub fn set_tag(headers: &mut HeaderMap, tag: Hash) {

@@ -8,10 +8,13 @@ use std::sync::{Arc, Weak};
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use hyper::body::Body;
+use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::problem::{Outcome, Problem};
 use super::reply::{self, Reply};
+use super::spools::{Claim, Spools};
+use super::turns::{Turn, Turns};
 
 /// Replies go to the socket in pieces of this size.
 pub const PIECE_BYTES: usize = 128 << 10;
@@ -19,11 +22,12 @@ pub const PIECE_BYTES: usize = 128 << 10;
 const FREE_BYTES: usize = 4 * PIECE_BYTES;
 const MOST_HELD_BYTES: usize = 384 << 20;
 const MOST_MAKERS: usize = 8;
-
-pub type Permit = Option<OwnedSemaphorePermit>;
+const MOST_COPIERS: usize = 2;
 
 pub struct Room {
-    makers: Arc<Semaphore>,
+    makers: Arc<Turns>,
+    copiers: Arc<Turns>,
+    spools: Arc<Mutex<Spools>>,
     held_bytes: Arc<Semaphore>,
 }
 
@@ -33,6 +37,9 @@ pub struct Share {
     held_bytes: Arc<Semaphore>,
     /// Each of its reservations has a weak reference to this.
     holder: Arc<()>,
+    spools: Arc<Mutex<Spools>>,
+    /// And each of its files to this.
+    file_holder: Arc<()>,
 }
 
 /// Room that is free again when this is dropped.
@@ -44,27 +51,46 @@ pub struct Reservation {
 impl Default for Room {
     fn default() -> Room {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let [makers, held_bytes] =
-            [cores.clamp(2, MOST_MAKERS), MOST_HELD_BYTES].map(|it| Arc::new(Semaphore::new(it)));
-        Room { makers, held_bytes }
+        Room {
+            makers: Turns::new(cores.clamp(2, MOST_MAKERS)),
+            copiers: Turns::new(MOST_COPIERS),
+            spools: Arc::default(),
+            held_bytes: Semaphore::new(MOST_HELD_BYTES).into(),
+        }
     }
 }
 
 impl Room {
     /// A turn at making rows. It is never held while waiting for a client.
-    pub async fn turn(&self) -> Permit {
-        self.makers.clone().acquire_owned().await.ok()
+    pub async fn turn(&self) -> Turn {
+        self.makers.take(1).await
+    }
+
+    /// The same for reading or writing the features of a working copy.
+    pub async fn turn_at_a_copy(&self) -> Turn {
+        self.copiers.take(1).await
     }
 
     pub fn share(&self) -> Share {
-        Share { held_bytes: self.held_bytes.clone(), holder: Arc::default() }
+        Share {
+            held_bytes: self.held_bytes.clone(),
+            holder: Arc::default(),
+            spools: self.spools.clone(),
+            file_holder: Arc::default(),
+        }
     }
 }
 
 impl Share {
     /// Whether it holds room, while too little is left for the largest reply.
     pub fn is_in_the_way(&self) -> bool {
-        Arc::weak_count(&self.holder) > 0 && self.held_bytes.available_permits() < MOST_HELD_BYTES / 2
+        (Arc::weak_count(&self.holder) > 0 && self.held_bytes.available_permits() < MOST_HELD_BYTES / 2)
+            || (Arc::weak_count(&self.file_holder) > 0 && self.spools.lock().are_short_of_room())
+    }
+
+    /// Room on the disk for a temporary file.
+    pub fn claim(&self) -> Claim {
+        Claim::new(self.spools.clone(), Arc::downgrade(&self.file_holder))
     }
 
     /// Room for `bytes` of text, and for the values that it was made from. Any two replies fit together.

@@ -194,6 +194,7 @@ const HELD_PAGE: &[Parameter] =
 const CONFLICT_PAGE: &[Parameter] = &[
     KEY,
     SKIP,
+    RANGE[0],
     parameter("side", Number, "In place of the page, give this side's value, counting from 1"),
     parameter("seen", Text, "But only if the sides are still those of the page that had this link"),
 ];
@@ -385,7 +386,7 @@ pub const ROUTES: &[Route] = &[
         .is("conflicts_page", "text/html", "The status page's list of conflicts"),
     route("POST", "/conflicts", Whole(page::conflicts::resolve), &[PAGE_RANGE, CONFLICTS]).open_to(Audience::Browsers).taking(Takes::Form)
         .is("conflicts_form", "text/html", "Resolve from the status page"),
-    route("GET", "/conflict", Whole(page::conflicts::one), &[CONFLICT_PAGE]).open_to(Audience::Browsers)
+    route("GET", "/conflict", Whole(page::conflicts::one), &[CONFLICT_PAGE, CONFLICTS]).open_to(Audience::Browsers)
         .is("conflict_page", "text/html", "The status page of one conflict"),
     route("GET", "/metrics", Whole(metrics::serve), &[])
         .is("metrics", "text/plain", "Metrics for Prometheus"),
@@ -445,6 +446,6 @@ impl Route {
         let has = |name| self.parameters().any(|it| it.name == name);
         self.method == "GET"
             || self.is_for_one_key()
-            || (self.method == "POST" && has("branch") && !has("name"))
+            || (self.method == "POST" && has("branch") && !matches!(self.path, "/v1/branches" | "/v1/tags"))
     }
 }

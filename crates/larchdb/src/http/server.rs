@@ -52,6 +52,7 @@ pub(super) struct Shared {
     pub watch_began: Notify,
     pub parallel_scans: Semaphore,
     pub room: Room,
+    pub decided: super::page::forms::Decided,
     pub uploads: upload::Limits,
     pub requests: metrics::Requests,
     pub notices: super::page::forms::Notices,
@@ -92,6 +93,7 @@ impl HttpServer {
             conflicts: Default::default(),
             notices: Default::default(),
             room: Room::default(),
+            decided: Default::default(),
             uploads: upload::Limits::default(),
         });
         runtime.spawn(api::watch::follow_store(shared.clone()));

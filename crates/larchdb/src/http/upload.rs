@@ -10,11 +10,12 @@ use hyper::body::{Body, Incoming};
 use hyper::header::{CONTENT_ENCODING, CONTENT_RANGE, HeaderName, TRANSFER_ENCODING};
 use hyper::{HeaderMap, StatusCode};
 use tokio::runtime::Handle;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout};
 
+use super::pass::Pass;
 use super::patience::PATIENCE;
 use super::problem::{Outcome, Problem};
+use super::turns::{Turn, Turns};
 use crate::MAX_VALUE;
 
 /// A body up to this size needs no turn.
@@ -38,44 +39,18 @@ pub enum Takes {
 }
 
 pub struct Limits {
-    held_bytes: Arc<Limit>,
-    streamed_files: Arc<Limit>,
+    held_bytes: Arc<Turns>,
+    streamed_files: Arc<Turns>,
 }
 
 impl Default for Limits {
     fn default() -> Limits {
-        let [held_bytes, streamed_files] = [MOST_HELD_BYTES, MOST_STREAMED_FILES]
-            .map(|most| Arc::new(Limit { left: Semaphore::new(most).into(), waiters: Arc::default() }));
+        let [held_bytes, streamed_files] = [MOST_HELD_BYTES, MOST_STREAMED_FILES].map(Turns::new);
         Limits { held_bytes, streamed_files }
     }
 }
 
-struct Limit {
-    left: Arc<Semaphore>,
-    /// Each body that waits has a clone.
-    waiters: Arc<()>,
-}
-
-struct Turn {
-    limit: Arc<Limit>,
-    _taken: Option<OwnedSemaphorePermit>,
-}
-
-impl Limit {
-    async fn take(self: &Arc<Self>, amount: usize) -> Turn {
-        let _waiting = self.waiters.clone();
-        Turn { limit: self.clone(), _taken: self.left.clone().acquire_many_owned(amount as u32).await.ok() }
-    }
-}
-
-impl Turn {
-    fn is_wanted(&self) -> bool {
-        Arc::strong_count(&self.limit.waiters) > 1
-    }
-}
-
 /// A body. It is whole in `bytes`, unless it is a large file, which is read as it arrives.
-#[derive(Default)]
 pub struct Upload {
     pub bytes: Bytes,
     rest: Option<Incoming>,
@@ -84,12 +59,13 @@ pub struct Upload {
     /// How much longer the client may keep other bodies waiting. Bytes that arrive earn it back.
     patience: Duration,
     turn: Option<Turn>,
+    pass: Pass,
 }
 
 impl Upload {
-    pub fn new(body: Incoming, waits_for_continue: bool) -> Upload {
+    pub fn new(body: Incoming, waits_for_continue: bool, pass: Pass) -> Upload {
         let rest = (!body.is_end_stream()).then_some(body);
-        Upload { bytes: Bytes::new(), rest, waits_for_continue, patience: PATIENCE, turn: None }
+        Upload { bytes: Bytes::new(), rest, waits_for_continue, patience: PATIENCE, turn: None, pass }
     }
 
     pub async fn receive(&mut self, takes: Takes, limits: &Limits) -> Outcome<()> {
@@ -134,7 +110,9 @@ impl Upload {
         self.waits_for_continue = false;
         let failed = |why: &str| io::Error::other(format!("the request's body {why}, so nothing was saved"));
         let started = Instant::now();
-        match timeout(PATIENCE, body.frame()).await.map_err(|_| failed("stopped coming"))? {
+        let frame = timeout(PATIENCE, body.frame()).await.map_err(|_| failed("stopped coming"))?;
+        self.pass.check().map_err(|_| failed("came after its token was rotated"))?;
+        match frame {
             Some(frame) => {
                 let piece = frame.map_err(|_| failed("was cut short"))?.into_data().unwrap_or_default();
                 self.patience = renewed(self.patience, started.elapsed(), piece.len());

@@ -1,8 +1,10 @@
 //! Searching by place and by field, and the indexes for that.
 
+use parking_lot::Mutex;
+
 use crate::http::call::Call;
 use crate::http::lines::Lines;
-use crate::http::problem::{Outcome, Problem};
+use crate::http::problem::{Outcome, Problem, Refusal};
 use crate::http::reply;
 use crate::rows::{entry_row, index_row, provisional, subject_row};
 use crate::{Bounds, Query, Subject};
@@ -32,12 +34,21 @@ pub fn find(call: &Call, lines: &mut Lines) -> Outcome<()> {
         lines.set_header("larch-scanned", reason.name());
     }
     let (guesses, has_values) = (version.guesses()?, !call.query.flag("keys"));
-    lines.rows(|| {
-        found.matches().take(call.query.limit()).map(|record| {
-            let record = record?;
+    if !guesses.is_empty() {
+        lines.tag_as_marked();
+    }
+    let turn = call.shared.parallel_scans.try_acquire();
+    let found = if turn.is_ok() { found } else { found.sparing_memory() };
+    lines.whole(|out| {
+        let (out, refusal) = (Mutex::new(out), Refusal::default());
+        for record in found.matches_observed(|_| refusal.note(out.lock().give_way())).take(call.query.limit())
+        {
+            let record = refusal.or(record)?;
             let row = entry_row(&record.key, has_values.then_some(&record.value[..]), record.in_conflict);
-            Ok(provisional(row, guesses.contains(&record.key)? || version.may_lack_save_of(&record.key)?))
-        })
+            let is_marked = guesses.contains(&record.key)? || version.may_lack_save_of(&record.key)?;
+            out.lock().row(provisional(row, is_marked))?;
+        }
+        Ok(())
     })
 }
 

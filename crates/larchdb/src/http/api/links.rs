@@ -5,11 +5,9 @@ use std::time::{Duration, Instant};
 use futures::FutureExt;
 
 use crate::http::call::Call;
-use crate::http::dispatch::admit;
 use crate::http::lines::Lines;
 use crate::http::problem::Outcome;
 use crate::http::reply;
-use crate::http::routes::Audience;
 use crate::rows::{Row, attachments_row, link_settings_row, transfers_row};
 
 const LINE_EVERY: Duration = Duration::from_secs(1);
@@ -30,7 +28,7 @@ pub fn wait(call: &Call, lines: &mut Lines) -> Outcome<()> {
         if is_reached || pause.is_zero() || is_unwanted {
             return Ok(());
         }
-        admit(replica, &call.headers, Audience::Programs)?;
+        call.pass.check()?;
     }
 }
 

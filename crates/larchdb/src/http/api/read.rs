@@ -24,6 +24,9 @@ pub fn scan(call: &Call, lines: &mut Lines) -> Outcome<()> {
     if version.may_lack_saves(&call.query.range()) {
         lines.mark_provisional();
     }
+    if !version.guesses()?.is_empty() {
+        lines.tag_as_marked();
+    }
     lines.whole(|out| write_scan(call, &version, out))
 }
 
@@ -63,7 +66,12 @@ fn write_scan(call: &Call, version: &Snapshot, out: &mut Writer) -> Outcome<()> 
 pub fn count(call: &mut Call) -> Outcome {
     let version = call.snapshot()?;
     let row = Row::new().with("count", version.count(call.query.range())?);
-    Ok(read_from(&version, provisional(row, version.may_lack_saves(&call.query.range()))))
+    let is_marked = version.may_lack_saves(&call.query.range());
+    let mut reply = read_from(&version, provisional(row, is_marked));
+    if is_marked {
+        reply::tag_as_marked(reply.headers_mut());
+    }
+    Ok(reply)
 }
 
 pub fn root(call: &mut Call) -> Outcome {

@@ -8,10 +8,8 @@ use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::http::call::Call;
-use crate::http::dispatch::admit;
 use crate::http::lines::Lines;
 use crate::http::problem::Outcome;
-use crate::http::routes::Audience;
 use crate::http::server::Shared;
 use crate::rows::{Row, position_row, provisional, update_row};
 use crate::{Changed, Snapshot};
@@ -56,7 +54,7 @@ pub fn watch(call: &Call, lines: &mut Lines) -> Outcome<()> {
         if is_over {
             return Ok(());
         }
-        admit(replica, &call.headers, Audience::Programs)?;
+        call.pass.check()?;
         quiet_until = match watch.poll()? {
             Some(Changed { old, new }) => report(call, lines, Some(old), &new)?,
             None if Instant::now() >= quiet_until => report(call, lines, None, watch.position())?,

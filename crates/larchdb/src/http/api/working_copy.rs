@@ -1,13 +1,18 @@
 //! Working copies, for a device that has no replica.
 
+use std::io::{self, BufReader, Read};
+
 use hyper::header::HeaderName;
 use itertools::Itertools;
 
 use crate::files::geopackage::Spool;
 use crate::files::{CheckinOptions, Extent, working_copy};
 use crate::http::call::Call;
-use crate::http::problem::{Outcome, Problem};
+use crate::http::problem::{Outcome, Problem, Refusal};
 use crate::http::reply::{self, GEOPACKAGE};
+use crate::http::room::PIECE_BYTES;
+use crate::http::spools::Claim;
+use crate::http::turns::Turn;
 use crate::rows::Row;
 use crate::{Error, Snapshot};
 
@@ -16,9 +21,19 @@ pub fn checkout(call: &mut Call) -> Outcome {
     let bbox = query.text("bbox").map(str::parse).transpose().map_err(Problem::invalid)?;
     let extent = Extent { range: query.range(), bbox, key: query.parsed("key") };
     let spool = Spool::new(call.replica().dir()).map_err(Error::from)?;
-    let done = working_copy::fill(&branch, (&spool.path, query.text("name")), &extent, |_| ())?;
+    let (claim, turn, refusal) = (call.seat.room.claim(), take_turn(call), Refusal::default());
+    let seat = &call.seat;
+    let check = || {
+        seat.check_deserves(&turn)?;
+        claim.grow_to(spool.path.metadata().map_err(Error::from)?.len(), &branch.replica)
+    };
+    check()?;
+    let file = (&*spool.path, query.text("name"));
+    let done = working_copy::fill(&branch, file, &extent, |_| refusal.note(check()));
+    let done = refusal.or(done)?;
+    check()?;
     send(
-        spool,
+        (spool, claim),
         &done.from,
         Row::new().with("checked_out", done.keys).with("left_out", done.left_out_count),
         &done.notes,
@@ -28,13 +43,35 @@ pub fn checkout(call: &mut Call) -> Outcome {
 pub fn checkin(call: &mut Call) -> Outcome {
     let options = CheckinOptions { force: call.query.flag("force"), dry_run: call.query.flag("dry_run") };
     let branch = call.branch()?;
-    let spool = Spool::of(&mut call.upload, branch.replica.dir())?;
+    let (claim, refusal, mut bytes) = (call.seat.room.claim(), Refusal::default(), 0);
+    let count = |more| {
+        bytes += more;
+        refusal.note(claim.grow_to(bytes, &branch.replica))
+    };
+    let upload = BufReader::with_capacity(PIECE_BYTES, Counted(&mut call.upload, count));
+    let spool = Spool::of(upload, branch.replica.dir());
+    let (spool, _turn) = (refusal.or(spool)?, take_turn(call));
     let done = working_copy::checkin(&branch, &spool.path, options, || Ok(()))?;
-    send(spool, &done.saved, done.row(), &done.notes)
+    send((spool, claim), &done.saved, done.row(), &done.notes)
 }
 
-fn send(file: Spool, version: &Snapshot, counts: Row, notes: &[String]) -> Outcome {
+fn take_turn(call: &Call) -> Turn {
+    call.shared.pool.block_on(call.shared.room.turn_at_a_copy())
+}
+
+/// A reader that tells how much each read gave.
+struct Counted<R, F>(R, F);
+
+impl<R: Read, F: FnMut(u64) -> io::Result<()>> Read for Counted<R, F> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let length = self.0.read(buffer)?;
+        (self.1)(length as u64).map(|()| length)
+    }
+}
+
+fn send((file, claim): (Spool, Claim), version: &Snapshot, counts: Row, notes: &[String]) -> Outcome {
     let (length, pieces) = file.into_pieces().map_err(Error::from)?;
+    claim.count(length as u64);
     let mut reply = reply::sized(reply::whole(GEOPACKAGE, ""), length, pieces);
     reply::name_version(reply.headers_mut(), version);
     reply::set(
@@ -45,7 +82,7 @@ fn send(file: Spool, version: &Snapshot, counts: Row, notes: &[String]) -> Outco
     if !notes.is_empty() {
         reply::set(reply.headers_mut(), HeaderName::from_static("larch-notes"), as_header(notes));
     }
-    Ok(reply)
+    Ok(reply::keeping(claim, reply))
 }
 
 /// A JSON list in printable ASCII, short enough for a proxy's buffer.

@@ -35,12 +35,28 @@ use super::{dispatch, reply};
 const BUFFER_BYTES: usize = 128 << 10;
 /// The kernel would otherwise hold megabytes for each slow reader.
 const MOST_UNSENT_BYTES: u32 = 256 << 10;
-/// A client that shuts its sending side still gets its answer. That looks the same as leaving, so it ends these, which
-/// would otherwise keep a place for nobody.
-const ENDLESS: [&str; 2] = ["/v1/watch", "/v1/wait"];
 const LOOK_FOR_CLIENT_EVERY: Duration = Duration::from_millis(100);
 const JUDGE_EVERY: Duration = Duration::from_secs(1);
 const LAST_WORDS_WITHIN: Duration = Duration::from_secs(2);
+
+/// How long a request may last. A client that shuts its sending side still gets its answer. That looks the same as
+/// leaving, so it ends an endless request, and lets a long one give way.
+#[derive(Clone, Copy, PartialEq)]
+enum Length {
+    Short,
+    Long,
+    Endless,
+}
+
+impl Length {
+    fn of(path: &str) -> Length {
+        match path {
+            "/v1/watch" | "/v1/wait" => Length::Endless,
+            "/v1/find" | "/v1/checkout" => Length::Long,
+            _ => Length::Short,
+        }
+    }
+}
 
 #[derive(PartialEq)]
 enum End {
@@ -83,11 +99,11 @@ async fn converse(
     shared: &Arc<Shared>,
     seat: &Arc<Seat>,
 ) -> End {
-    let (is_endless, replies) = (watch::Sender::new(false), Arc::new(Replies::default()));
+    let (length, replies) = (watch::Sender::new(Length::Short), Arc::new(Replies::default()));
     let mut stream = Screened::new(stream, replies.clone());
     let service = service_fn(|request: hyper::Request<_>| {
-        let is_this_endless = ENDLESS.contains(&request.uri().path());
-        is_endless.send_if_modified(|is| std::mem::replace(is, is_this_endless) != is_this_endless);
+        let this = Length::of(request.uri().path());
+        length.send_if_modified(|it| std::mem::replace(it, this) != this);
         let (under_way, answer) = (replies.begin(), dispatch::answer(shared.clone(), seat.clone(), request));
         async { Ok::<_, Infallible>(reply::keeping(under_way, answer.await)) }
     });
@@ -98,7 +114,7 @@ async fn converse(
         let mut connection = pin!(builder.serve_connection(TokioIo::new(&mut stream), service));
         tokio::select! { biased;
             served = &mut connection => Some(served),
-            () = until_client_leaves(socket, &is_endless) => None,
+            () = until_client_leaves(socket, seat, &length) => None,
             () = shared.stopped() => {
                 connection.as_mut().graceful_shutdown();
                 timeout(GRACE_AT_STOP, connection).await.ok()
@@ -137,16 +153,21 @@ async fn until_given_up(socket: BorrowedFd<'_>, seat: &Seat) {
     }
 }
 
-async fn until_client_leaves(socket: BorrowedFd<'_>, is_endless: &watch::Sender<bool>) {
-    let has_stopped_sending =
-        || poll(&mut [PollFd::new(&socket, PollFlags::RDHUP)], Some(&Timespec::default())) == Ok(1);
+async fn until_client_leaves(socket: BorrowedFd<'_>, seat: &Seat, length: &watch::Sender<Length>) {
     loop {
-        _ = is_endless.subscribe().wait_for(|is| *is).await;
+        _ = length.subscribe().wait_for(|it| *it != Length::Short).await;
         sleep(LOOK_FOR_CLIENT_EVERY).await;
-        if *is_endless.borrow() && has_stopped_sending() {
-            return;
+        if has_stopped_sending(socket) {
+            seat.note_stopped_sending();
+            if *length.borrow() == Length::Endless {
+                return;
+            }
         }
     }
+}
+
+fn has_stopped_sending(socket: BorrowedFd) -> bool {
+    poll(&mut [PollFd::new(&socket, PollFlags::RDHUP)], Some(&Timespec::default())) == Ok(1)
 }
 
 async fn until_delivered(socket: BorrowedFd<'_>) {

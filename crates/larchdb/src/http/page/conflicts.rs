@@ -11,11 +11,12 @@ use super::forms::{self, Seal};
 use super::search::{Found, PER_PAGE, Search};
 use super::sides::{MOST_SIDES, Sides};
 use super::words::{count, number, sentence};
-use super::{Facts, deadline, frame, link, text};
+use super::{Facts, deadline, frame, text};
 use crate::encoding::digest;
 use crate::http::call::Call;
 use crate::http::conditions::tag_of;
 use crate::http::problem::{Outcome, Problem};
+use crate::http::query::Query;
 use crate::http::reply;
 use crate::{
     Choice, ConflictFilter, Error, ErrorKind, Hash, KeyRange, Snapshot, StoredConflict, date_in_utc,
@@ -33,7 +34,7 @@ pub fn list(call: &mut Call) -> Outcome {
     let Found { summary, is_counted, mut keys, skipped, neighbours: [previous, mut next] } =
         search.run(call, version, from)?;
     let back = search.link(from);
-    let articles = in_brief(version, &keys, seal.as_ref().map(|seal| (seal, &back[..])))?;
+    let articles = in_brief(version, (&search, &keys), seal.as_ref().map(|seal| (seal, &back[..])))?;
     next = keys.split_off(articles.len()).into_iter().next().or(next);
     let field = |name, kind, label| html! { label { (label) input type=(kind) name=(name) value=(search.text(name)); } };
     let days = summary.days.iter().rev().take(MOST_FACETS).map(|(&day, &count)| {
@@ -100,7 +101,11 @@ fn facet(title: &str, counts: Vec<(Search, String, u64)>, all: usize) -> Markup 
 }
 
 /// The conflicts of the first few `keys`. With a seal, each has buttons, which lead back to the given page.
-pub fn in_brief(version: &Snapshot, keys: &[Bytes], form: Option<(&Seal, &str)>) -> Outcome<Vec<Markup>> {
+pub fn in_brief(
+    version: &Snapshot,
+    (search, keys): (&Search, &[Bytes]),
+    form: Option<(&Seal, &str)>,
+) -> Outcome<Vec<Markup>> {
     let (mut articles, mut bytes_read, deadline) = (Vec::new(), 0, deadline());
     for key in keys {
         let Some(conflict) = version.stored_conflict(key)?.filter(|_| bytes_read <= MOST_BYTES_READ) else {
@@ -111,7 +116,7 @@ pub fn in_brief(version: &Snapshot, keys: &[Bytes], form: Option<(&Seal, &str)>)
         let keep = |position| html! { @if let Some((seal, back)) = form { (keep(seal, back, key, seen, position)) } };
         articles.push(html! {
             article {
-                h3.text { a href=(link("conflict", &[("key", key)])) { (title(&conflict)) } }
+                h3.text { a href=(search.link_to(key)) { (title(&conflict)) } }
                 (sides.show(true, deadline, keep))
             }
         });
@@ -157,12 +162,11 @@ pub fn one(call: &mut Call) -> Outcome {
         return download(call, &conflict, side, seen);
     }
     let sides = Sides::read(&conflict, Some(call.query.parsed("skip").unwrap_or(0)))?;
-    let ([before, after], back) = (sides.left_out(), link("conflicts", &[("from", &key)]));
+    let search = Search::of(call);
+    let ([before, after], back) = (sides.left_out(), search.link(Some(&key)));
+    let own = search.link_to(&key);
     let with = |name, value: usize| {
-        link(
-            "conflict",
-            &[("key", &key), (name, value.to_string().as_bytes()), ("seen", seen.to_string().as_bytes())],
-        )
+        format!("{own}{}{name}={value}&seen={seen}", if own.contains('?') { '&' } else { '?' })
     };
     let actions = |position| {
         html! {
@@ -208,7 +212,11 @@ fn download(call: &Call, conflict: &StoredConflict, side: usize, seen: Hash) -> 
 
 /// Keeps one side of one conflict, or the newest of each that a page listed. They must be as the page showed them.
 pub fn resolve(call: &mut Call) -> Outcome {
-    let (form, search) = (forms::read(call)?, Search::of(call));
+    forms::decide_once(call, keep_sides)
+}
+
+fn keep_sides(call: &Call, form: Query) -> Outcome<(String, Markup)> {
+    let search = Search::of(call);
     let first = form.bytes("first").ok_or_else(|| Problem::invalid("the form names no conflict"))?;
     let (choice, filter) =
         match (form.required("choice")?, form.parsed::<usize>("choice"), form.bytes("last")) {
@@ -242,5 +250,5 @@ pub fn resolve(call: &mut Call) -> Outcome {
             @else if after.find_conflicts(&filter).next().is_some() { " The others stay open, because their newest side cannot be told." }
         }),
     };
-    forms::go_on(call, &search.link(call.query.bytes("from")), notice)
+    Ok((search.link(call.query.bytes("from")), notice))
 }

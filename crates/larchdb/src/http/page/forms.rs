@@ -60,8 +60,26 @@ pub fn read_only_hint() -> Markup {
     html! { p.hint { "This token may only read. To decide here, sign in with the one that " code { "larch token" } " prints." } }
 }
 
+/// The last few forms that were sent, each with the page that it led to.
+#[derive(Default)]
+pub struct Decided(Mutex<VecDeque<(blake3::Hash, String)>>);
+
+/// Has a form decided, one at a time. One that is sent again, as by a double click, gets its first answer.
+pub fn decide_once(call: &Call, decide: impl FnOnce(&Call, Query) -> Outcome<(String, Markup)>) -> Outcome {
+    // No two pages have the same seal.
+    let (form, name) = (read(call)?, blake3::hash(&call.upload.bytes));
+    let mut decided = call.shared.decided.0.lock();
+    if let Some((_, page)) = decided.iter().find(|it| it.0 == name) {
+        return Ok(redirect(page));
+    }
+    let (page, notice) = decide(call, form)?;
+    decided.truncate(MOST_NOTICES);
+    decided.push_front((name, with_notice(call, &page, notice)));
+    Ok(redirect(&decided[0].1))
+}
+
 /// The fields of a form that came from one of this server's pages.
-pub fn read(call: &Call) -> Outcome<Query> {
+fn read(call: &Call) -> Outcome<Query> {
     let form = Query::parse(&String::from_utf8_lossy(&call.upload.bytes), FIELDS.iter())?;
     let is_from_here = call.headers.get("sec-fetch-site").is_none_or(|site| site == "same-origin");
     if !is_from_here || !Token::read(call.replica())?.has_sealed(form.text("seal").unwrap_or_default()) {
@@ -83,13 +101,13 @@ pub fn not_done(why: Markup) -> Markup {
     html! { section.notice.bad role="alert" { b { "Nothing was changed." } " " (why) } }
 }
 
-/// Sends the browser on to `page`, which then shows `notice`. So reloading it decides nothing.
-pub fn go_on(call: &Call, page: &str, notice: Markup) -> Outcome {
+/// A link to `page` that shows `notice`. The browser is sent on to it, so reloading decides nothing.
+fn with_notice(call: &Call, page: &str, notice: Markup) -> String {
     let [a, b, c, d, ..] = (call.replica().environment().random)();
     let (number, mut notices) = (u32::from_le_bytes([a, b, c, d]), call.shared.notices.0.lock());
     notices.truncate(MOST_NOTICES);
     notices.push_front((number, notice));
-    Ok(redirect(&format!("{page}{}notice={number}", if page.contains('?') { '&' } else { '?' })))
+    format!("{page}{}notice={number}", if page.contains('?') { '&' } else { '?' })
 }
 
 pub fn notice(call: &Call) -> Option<Markup> {

@@ -13,6 +13,7 @@ use super::{Facts, deadline, frame, link, members, pages};
 use crate::encoding::digest;
 use crate::http::call::Call;
 use crate::http::problem::{Outcome, Problem};
+use crate::http::query::Query;
 use crate::rows::Change;
 use crate::{
     CommitId, ErrorKind, FieldCounts, Hash, HeldWork, Hold, HoldReason, KeyRange, Rejected, Role, Status,
@@ -180,12 +181,16 @@ fn edits(call: &Call, commit: CommitId) -> Outcome<Markup> {
 }
 
 pub fn decide(call: &mut Call) -> Outcome {
-    let (form, replica) = (forms::read(call)?, call.replica());
+    forms::decide_once(call, accept_or_reject)
+}
+
+fn accept_or_reject(call: &Call, form: Query) -> Outcome<(String, Markup)> {
+    let replica = call.replica();
     let commit = replica.review().commit(form.required("commit")?)?;
     let again = format!("held?commit={commit}");
     if seen(&replica.status()?, commit).is_none_or(|now| form.parsed("seen") != Some(now)) {
         let why = html! { "After the page showed this work, the crew sent more, or somebody decided about it. This is how it stands now." };
-        return forms::go_on(call, &again, forms::not_done(why));
+        return Ok((again, forms::not_done(why)));
     }
     let range = KeyRange::prefix(form.bytes("prefix").map_or(&[], |it| it));
     let outcome = match form.required("choice")? {
@@ -194,9 +199,9 @@ pub fn decide(call: &mut Call) -> Outcome {
         _ => return Err(Problem::invalid("the form neither accepts nor rejects")),
     };
     match outcome {
-        Ok(text) => forms::go_on(call, "held", forms::done(text)),
+        Ok(text) => Ok(("held".into(), forms::done(text))),
         Err(error) if error.kind() == ErrorKind::Invalid => {
-            forms::go_on(call, &again, forms::not_done(sentence(&error.to_string())))
+            Ok((again, forms::not_done(sentence(&error.to_string()))))
         }
         Err(error) => Err(error.into()),
     }

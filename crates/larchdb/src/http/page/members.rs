@@ -32,7 +32,9 @@ pub fn serve(call: &mut Call) -> Outcome {
     let all = || overview.members.iter().filter(|it| it.role == Role::Van);
     let wanted = name.trim().to_lowercase();
     let mut vans = all()
-        .filter(|van| standing.is_empty() || van.standing.name() == standing)
+        .filter(|van| {
+            standing.is_empty() || Standing::ALL.iter().any(|it| it.name() == standing && van.counts_as(*it))
+        })
         .filter(|van| version.is_empty() || van.version.as_deref() == Some(version))
         .filter(|van| wanted.is_empty() || van.name.to_lowercase().contains(&wanted))
         .collect_vec();

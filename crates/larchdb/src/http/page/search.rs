@@ -17,7 +17,7 @@ const MOST_COUNTED_UNASKED: u64 = 10_000;
 const NAMES: [&str; 5] = ["prefix", "author", "field", "since", "until"];
 
 /// The filter as a form has it, where an empty field sets no test.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct Search([Bytes; NAMES.len()]);
 
 /// One page of what passes a filter.
@@ -56,17 +56,22 @@ impl Search {
 
     /// The address of its page that starts at `from`.
     pub fn link(&self, from: Option<&Bytes>) -> String {
-        self.link_with(from.map(|key| ("from", key)))
+        self.link_with("conflicts", from.map(|key| ("from", key)))
     }
 
     /// The address of its first page, with the counts however long they take.
     pub fn link_to_counts(&self) -> String {
-        self.link_with(Some(("count", &"true".into())))
+        self.link_with("conflicts", Some(("count", &"true".into())))
     }
 
-    fn link_with(&self, more: Option<(&'static str, &Bytes)>) -> String {
+    /// The address of one conflict, which leads back to this list.
+    pub fn link_to(&self, key: &Bytes) -> String {
+        self.link_with("conflict", Some(("key", key)))
+    }
+
+    fn link_with(&self, page: &str, more: Option<(&'static str, &Bytes)>) -> String {
         let given = NAMES.into_iter().zip(&self.0).chain(more);
-        link("conflicts", &given.map(|(name, value)| (name, &value[..])).collect_vec())
+        link(page, &given.map(|(name, value)| (name, &value[..])).collect_vec())
     }
 
     pub fn filter(&self) -> Outcome<ConflictFilter> {

@@ -20,7 +20,7 @@ pub fn serve(call: &mut Call) -> Outcome {
     let Facts { status, membership, overview } = &facts;
     let members = overview.members.iter().filter(|it| it.standing != Standing::Revoked);
     let (vans, depots): (Vec<_>, Vec<_>) = members.partition(|it| it.role == Role::Van);
-    let standing = |standing| vans.iter().copied().filter(|van| van.standing == standing).collect_vec();
+    let standing = |standing| vans.iter().copied().filter(|van| van.counts_as(standing)).collect_vec();
     let deleters = overview.members.iter().filter(|it| it.role == Role::Van && it.recent_deleted > 0);
     let deleters = deleters.sorted_by_key(|it| Reverse(it.recent_deleted)).collect_vec();
     let first_few = |title, all: &[&MemberStatus], query| {
@@ -55,7 +55,7 @@ pub fn serve(call: &mut Call) -> Outcome {
         @if !conflicts.is_empty() {
             section {
                 h2 { "Open conflicts" a href="conflicts" { "All " (number(status.branch.conflict_count())) } }
-                @for article in conflicts::in_brief(&status.branch, &conflicts, None)? { (article) }
+                @for article in conflicts::in_brief(&status.branch, (&Default::default(), &conflicts), None)? { (article) }
             }
         }
     };
@@ -84,7 +84,8 @@ fn tonight(overview: &Overview, vans: &[&MemberStatus]) -> Markup {
                     @for &(standing, share) in &shares { @if share > 0 { i.(standing.name()) style={ "flex-grow:" (share) } {} } }
                 }
                 p.legend {
-                    @for (standing, share) in shares {
+                    @for (standing, _) in shares {
+                        @let share = how_many(&|van| van.counts_as(standing));
                         @if share > 0 { a.(standing.name()) href={ "vans?standing=" (standing.name()) } { (number(share)) " " (members::label(standing).to_lowercase()) } }
                     }
                     span {

@@ -45,6 +45,13 @@ pub struct AttachmentStatus {
 }
 
 impl Attachments<'_> {
+    /// The room left for them, unless they share the store's disk.
+    #[cfg(feature = "http")]
+    pub(crate) fn room_on_own_volume(self) -> Result<Option<u64>> {
+        let (room, folder) = (self.0.room(), self.folder());
+        (!room.is_shared_with(folder.root())).then(|| room.for_attachments(folder.root())).transpose()
+    }
+
     /// How they stand.
     pub fn status(self) -> Result<AttachmentStatus> {
         let session = self.0.session()?;

@@ -1,5 +1,6 @@
 //! Searching a version. Indexes say which keys to read, and each value is then tested as a scan would test it.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::ops::Bound;
 
@@ -10,7 +11,7 @@ use larch_index::{Query, Rect, Span};
 use larch_tree::{Coverage, Difference, KeyRange};
 use rayon::prelude::*;
 
-use super::{Built, Effort, discard, note_failure};
+use super::{Built, Effort, built_name, discard, note_failure};
 use crate::tables::{INDEXES_BUILT, INDEXES_WANTED};
 use crate::{Replica, Result, Snapshot};
 
@@ -20,6 +21,7 @@ const MOST_SPANS: usize = 1 << 19;
 const SPANS_PER_PART: usize = 48;
 const KEYS_PER_PART: u64 = 1024;
 const MOST_PARTS_AHEAD: usize = 32;
+const FEW_PARTS_AHEAD: usize = 4;
 /// A longer value that is found ahead of its turn is read again.
 const LONGEST_KEPT: usize = 4096;
 /// A search that has to test more differences than this brings the index up to date.
@@ -64,7 +66,7 @@ impl fmt::Display for Unindexed {
 pub struct Match {
     /// The key.
     pub key: Bytes,
-    /// The value, which is provisional if the key is in conflict. Other sides are not searched.
+    /// The value, which is provisional if the key is in conflict. It may be another side that matches.
     pub value: Bytes,
     /// Whether the key is in conflict.
     pub in_conflict: bool,
@@ -134,6 +136,9 @@ pub struct Found {
     ranges: Ranges,
     query: Query,
     unindexed: Option<Unindexed>,
+    /// The keys in conflict of which any side meets the query.
+    by_a_side: BTreeSet<Bytes>,
+    spares_memory: bool,
 }
 
 impl Replica {
@@ -156,19 +161,24 @@ impl Replica {
         version.bounds.require_range(&range)?;
         let (session, mut effort) = (version.nodes(), None);
         let held = Coverage::from_iter(version.bounds.parts_of(range));
+        let by_a_side = matching_conflicts(version, &query, &held)?;
         let (mut ranges, mut reason) = (Ranges::all_of(version, held), Unindexed::NoIndex);
         for (subject, rect) in query.conditions() {
-            let name = subject.to_string();
+            let name = built_name(&subject);
             if ranges.scanned.is_empty() && ranges.cuts.is_empty() {
                 break;
             }
             let Some(built) = INDEXES_BUILT.get(session, &name)? else {
-                reason = if INDEXES_WANTED.has(session, &name)? { Unindexed::Lost } else { reason };
+                reason =
+                    if INDEXES_WANTED.has(session, &subject.to_string())? { Unindexed::Lost } else { reason };
                 continue;
             };
             let mut behind = 0;
             match built.search(version, (&query, rect), &ranges.keys, &mut behind) {
-                Ok(Some(spans)) => ranges.narrow(&built.keys, spans),
+                Ok(Some(mut spans)) => {
+                    spans.extend(by_a_side.iter().map(span_of));
+                    ranges.narrow(&built.keys, spans);
+                }
                 Ok(None) => reason = Unindexed::TooMany,
                 // If the version itself is damaged, the scan says so.
                 Err(error) if error.is_on_this_disk() => {
@@ -190,8 +200,24 @@ impl Replica {
             _ = self.indexes().update_with(effort, &|_| Ok(())).inspect_err(note_failure);
         }
         let unindexed = (!ranges.scanned.is_empty()).then_some(reason);
-        Ok(Found { ranges, query, unindexed })
+        Ok(Found { ranges, query, unindexed, by_a_side, spares_memory: false })
     }
+}
+
+fn span_of(key: &Bytes) -> Span {
+    (key.clone(), [&key[..], &[0]].concat().into())
+}
+
+/// No index has the sides that a version does not show, so each conflict is read.
+fn matching_conflicts(snapshot: &Snapshot, query: &Query, keys: &Coverage) -> Result<BTreeSet<Bytes>> {
+    let (version, nodes, mut found) = (snapshot.version(), snapshot.nodes(), BTreeSet::new());
+    for item in keys.ranges().flat_map(|range| version.conflicts.range(nodes, range)) {
+        let (key, entry) = item?;
+        if version.conflict(nodes, &entry)?.values().flatten().any(|side| query.matches(side)) {
+            found.insert(Bytes::copy_from_slice(&key));
+        }
+    }
+    Ok(found)
 }
 
 impl Built {
@@ -222,7 +248,7 @@ impl Built {
             let Difference { key, new, .. } = difference?;
             *behind += 1;
             if new.is_some_and(|value| query.matches(&value)) {
-                spans.push((key.clone(), [&key[..], &[0]].concat().into()));
+                spans.push(span_of(&key));
             }
             if spans.len() > MOST_SPANS {
                 return Ok(None);
@@ -243,6 +269,17 @@ impl Found {
         self.unindexed
     }
 
+    /// Whether indexes have left only a few keys to read.
+    pub fn is_narrow(&self) -> bool {
+        self.unindexed.is_none() && self.ranges.cuts.len() < MOST_PARTS_AHEAD
+    }
+
+    /// Looks only a little way ahead, and keeps no value for later.
+    #[cfg(feature = "http")]
+    pub(crate) fn sparing_memory(self) -> Found {
+        Found { spares_memory: true, ..self }
+    }
+
     /// The records, ascending. All cores look ahead for them. Stop at the first error.
     pub fn matches(&self) -> impl Iterator<Item = Result<Match>> + Send {
         self.matches_observed(|_| Ok(()))
@@ -254,15 +291,17 @@ impl Found {
         progress: impl Fn(u64) -> std::io::Result<()> + Send + 'a,
     ) -> impl Iterator<Item = Result<Match>> + Send + 'a {
         let (mut parts, mut ahead) = (self.ranges.parts(KEYS_PER_PART), 1);
+        let (most_ahead, longest_kept) =
+            if self.spares_memory { (FEW_PARTS_AHEAD, 0) } else { (MOST_PARTS_AHEAD, LONGEST_KEPT) };
         let in_part = move |part: larch_tree::Result<KeyRange>| {
-            let short = |value: Bytes| (value.len() <= LONGEST_KEPT).then(|| Bytes::copy_from_slice(&value));
+            let short = |value: Bytes| (value.len() <= longest_kept).then(|| Bytes::copy_from_slice(&value));
             let found =
                 self.entries(part?).map_ok(|(key, value)| (Bytes::copy_from_slice(&key), short(value)));
             found.collect::<larch_tree::Result<Vec<_>>>()
         };
         let batches = std::iter::from_fn(move || {
             let some = parts.by_ref().take(ahead).collect_vec();
-            ahead = MOST_PARTS_AHEAD.min(2 * ahead);
+            ahead = most_ahead.min(2 * ahead);
             match some.len() {
                 0 => None,
                 1 => Some(some.into_iter().map(in_part).collect_vec()),
@@ -286,6 +325,8 @@ impl Found {
     }
 
     pub(crate) fn entries(&self, part: KeyRange) -> impl Iterator<Item = Entry> {
-        self.ranges.entries(part).filter_ok(|(_, value)| self.query.matches(value))
+        self.ranges
+            .entries(part)
+            .filter_ok(|(key, value)| self.query.matches(value) || self.by_a_side.contains(key))
     }
 }

@@ -109,6 +109,7 @@ impl Indexes<'_> {
         }
         INDEXES_WANTED.remove(&mut batch, &name);
         INDEXES_BUILT.remove(&mut batch, &name);
+        INDEXES_BUILT.remove(&mut batch, &built_name(subject));
         Ok(session.commit(batch)?)
     }
 
@@ -166,6 +167,10 @@ impl Indexes<'_> {
         }
         let mut batch = Batch::default();
         INDEXES_WANTED.expect_unchanged(&mut batch, &session, &name)?;
+        let (outdated, name) = (name, built_name(&wanted.subject));
+        if outdated != name && INDEXES_BUILT.has(&session, &outdated)? {
+            discard(&session, &outdated)?;
+        }
         let mut built = INDEXES_BUILT.get(&session, &name)?.filter(|built| built.keys == wanted.keys);
         let is_kept = |built: &Built| effort == Effort::Following || !built.has_too_many_strays();
         let version = Snapshot::new(session.clone(), newest[1].clone()).skipping_gaps();
@@ -209,11 +214,16 @@ impl Indexes<'_> {
 
 impl Wanted {
     fn described(&self, session: &Session) -> Result<Index> {
-        let built = INDEXES_BUILT.get(session, &self.subject.to_string())?;
+        let built = INDEXES_BUILT.get(session, &built_name(&self.subject))?;
         let is_built = built.as_ref().is_some_and(|built| built.keys == self.keys);
         let bytes = built.map_or(0, |built| built.bytes());
         Ok(Index { subject: self.subject.clone(), keys: self.keys.clone(), is_built, bytes })
     }
+}
+
+/// An index of places from 0.3.0 lacks some forms of geometry, so it is not found under this name, and is made again.
+fn built_name(subject: &Subject) -> String {
+    if *subject == Subject::Place { "place 2".into() } else { subject.to_string() }
 }
 
 /// The next update that may scan makes it again.

@@ -7,7 +7,7 @@ use larch_store::{Batch, Session};
 use larch_tree::Difference;
 use parking_lot::Mutex;
 
-use super::{Built, Indexes, commit_unless_overtaken, note_failure};
+use super::{Built, Indexes, built_name, commit_unless_overtaken, note_failure};
 use crate::Result;
 use crate::history::Mainline;
 use crate::tables::INDEXES_BUILT;
@@ -30,7 +30,10 @@ impl<'a> Indexes<'a> {
         let covers = |built: &Built| {
             mainlines.iter().all(|it| built.covers(session, it.version.contents).unwrap_or(false))
         };
-        let all = INDEXES_BUILT.all(session).map_while(Result::ok).map(|(_, built)| built);
+        let all = INDEXES_BUILT
+            .all(session)
+            .map_while(Result::ok)
+            .filter_map(|(name, it)| (name == built_name(&it.subject)).then_some(it));
         Strays {
             indexes: self,
             session,
@@ -62,7 +65,7 @@ impl Strays<'_> {
         let (session, dir) = (self.session, self.indexes.0.dir());
         let store = |mut built: Built, mut strays: Vec<Stray>| {
             let (name, mut writer, mut batch) =
-                (built.subject.to_string(), RunWriter::new(session, dir), Batch::default());
+                (built_name(&built.subject), RunWriter::new(session, dir), Batch::default());
             if strays.len() as u64 > built.most_at_once().min(MOST_STRAYS as u64)
                 || built.covers(session, contents)?
             {

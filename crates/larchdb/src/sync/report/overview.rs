@@ -76,6 +76,8 @@ pub struct MemberStatus {
     pub role: Role,
     /// How it compares.
     pub standing: Standing,
+    /// Whether it is absent, or would be but for work that it offered earlier.
+    pub is_silent: bool,
     /// Whether it is linked to this replica now.
     pub is_connected: bool,
     /// When it last was, in Unix seconds.
@@ -107,6 +109,11 @@ pub struct MemberStatus {
 }
 
 impl MemberStatus {
+    /// A member whose earlier work waits can be absent as well.
+    pub fn counts_as(&self, standing: Standing) -> bool {
+        self.standing == standing || standing == Standing::Absent && self.is_silent
+    }
+
     /// Its recent edits, as keys added, changed and deleted.
     pub fn recent_counts(&self) -> FieldCounts {
         let (added, deleted) = (self.recent_added, self.recent_deleted);
@@ -188,7 +195,12 @@ impl Node {
                 Some(_) => Standing::Behind,
             };
             let has_called = link.is_some() || seen.max(bundled) >= Some(night_began);
-            let is_silent = !has_called && work.is_none_or(|work| work.recent_commits == 0);
+            // Work that came on an earlier night may have merged only now, after a review.
+            let came_earlier = |work: &Work| {
+                sighting.is_some_and(|seen| work.made <= seen.time || seen.offered.0.contains(&work.newest))
+            };
+            let is_silent =
+                !has_called && work.is_none_or(|work| work.recent_commits == 0 || came_earlier(work));
             let undelivered =
                 sighting.map(|seen| self.count_undelivered(&session, mainline.ledger, (name, seen), work));
             let commits_to_fetch = undelivered.unwrap_or(Ok(0))?.max(link.copied().unwrap_or(0));
@@ -208,6 +220,8 @@ impl Node {
             let recent = work.map(|work| work.recent).unwrap_or_default();
             members.push(MemberStatus {
                 standing,
+                is_silent: standing == Standing::Absent
+                    || is_silent && matches!(standing, Standing::Sending | Standing::Waiting),
                 is_connected: link.is_some(),
                 seen,
                 version: sighting.and_then(|seen| Some(seen.version.clone()?.0)),
