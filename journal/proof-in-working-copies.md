@@ -8,11 +8,11 @@ Everybody who reads a row gets the same label. So a row that lacks a checked-in 
 
 | The edit was made | A later row without it |
 |---|---|
-| In place, as the triggers show | Is older, since a program that edits in place has the refreshed row. The edit stays, and is named |
+| In place, as the triggers show | Could be either, since a frame may be read between an edit and its check-in. It makes a conflict. Taking it for older [lost corrections](bugs/F475-rows-that-lack-an-edit.md) |
 | By writing the whole layer | Could be either. It makes a conflict, as an import refuses the same doubt |
 | By writing the whole layer, and its check-in was killed | Takes it back. Nothing had confirmed the edit, and the same write would have removed it from the file |
 
-A third value in such a cell replaces the second, because one frame must be able to go on editing. Two frames of one generation give the very same bytes, so no rule can serve both.
+A third value in such a cell replaces the second, because one frame must be able to go on editing. That holds only while it lacks no other edit. Otherwise two frames of one generation give the very same bytes, so no rule can serve both.
 Nor can any tell an edit that was made in a rewritten layer, before its check-in, from the rewriter's own.
 
 Check-ins share receipts, notices and the merge with imports, but not the judging of rows. An import must search for a row's base, and a working copy holds it.

@@ -8,6 +8,8 @@ use crate::stamp::{STAMP, Stamp};
 pub const PROVISIONAL: &str = "larch_conflict";
 /// The property in which a GeoJSON export gives keys that no other property holds.
 pub const KEY: &str = "larch_key";
+/// The column in which a working copy names each row's base.
+pub const LABEL: &str = "larch_row";
 /// A shapefile keeps so many letters of a name.
 pub(crate) const SHAPEFILE_NAME: usize = 10;
 /// As many as a table can have.

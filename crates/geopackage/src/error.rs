@@ -22,6 +22,9 @@ impl From<rusqlite::Error> for Error {
             Some(ErrorCode::DatabaseBusy | ErrorCode::DatabaseLocked) => {
                 refusal("another program is using the GeoPackage; save your edits there, and try again")
             }
+            Some(ErrorCode::OperationInterrupted) => {
+                refusal("a trigger in the GeoPackage takes too long; drop it")
+            }
             Some(ErrorCode::DiskFull) => failed(io::ErrorKind::StorageFull),
             Some(ErrorCode::SystemIoFailure) => failed(io::ErrorKind::Other),
             Some(ErrorCode::ReadOnly) => refusal("the GeoPackage or its folder is read-only"),

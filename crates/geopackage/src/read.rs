@@ -103,6 +103,8 @@ pub(crate) fn geometry_in(cell: ValueRef) -> Result<String, String> {
 
 /// A layer, which reads as a GeoJSON feature collection. One with no geometry reads as an array of objects.
 pub struct Features {
+    /// Whether the layer has a working copy's labels, which are left out.
+    pub has_labels: bool,
     file: Connection,
     table: Table,
     /// Each column's field, and whether its nulls are written. A null otherwise stands for a field that the record
@@ -133,6 +135,7 @@ impl Features {
             return Err(refusal(format!("the file's layers are {names:?}: choose one with --layer")));
         };
         let mut table = Table::read(&file, name)?;
+        let has_labels = table.position(working_copy::LABEL).is_some();
         table.columns.retain(|(name, _)| ![working_copy::LABEL, working_copy::PARENTS].contains(&&name[..]));
         let (legend, mut fields) = (Legend::read(&file)?, Vec::new());
         let is_export = table.position(STAMP).is_some();
@@ -149,6 +152,7 @@ impl Features {
             && fields.iter().all(|(field, _)| *field != table.fid);
         let ready = start.into_bytes().into();
         Ok(Features {
+            has_labels,
             file,
             table,
             fields,

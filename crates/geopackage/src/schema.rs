@@ -1,10 +1,13 @@
 //! What a layer needs in order to show some features: its columns, its type of geometry and its coordinate system.
 
 use std::collections::BTreeMap;
+use std::ops::Bound;
 
+use bytes::Bytes;
 use larch_formats::feature::{Record, system, text_of};
 use larch_formats::{Source, fold_parts};
 use larch_geometry::{self as geometry, Blob};
+use larch_tree::KeyRange;
 use rusqlite::types::Value;
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +18,9 @@ use crate::{Bounds, Result};
 
 /// SQLite allows 2,000, and the layer has some of its own.
 const MOST_COLUMNS: usize = 1990;
+/// How many entries are searched for the system of a range that has none.
+const NEIGHBOURS: usize = 1000;
+pub const OTHER_SYSTEM: &str = "has another coordinate system than the other features";
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Column {
@@ -61,6 +67,15 @@ impl Schema {
         feature.fields.iter().try_for_each(|(field, json)| self.add_field(field, Kind::of(json)))
     }
 
+    /// Whether its columns can show the feature with the types that they have.
+    pub fn has_columns_for(&self, feature: &Record) -> bool {
+        feature.fields.iter().all(|(field, json)| {
+            let is_wide_enough =
+                |kind: Kind| kind == Kind::Empty || kind.with(Kind::of(json)).sql() == kind.sql();
+            self.columns.iter().any(|column| column.field == *field && is_wide_enough(column.kind))
+        })
+    }
+
     fn add_geometry(&mut self, kind: Option<usize>) {
         self.geometry = self.geometry.into_iter().chain(kind).reduce(|a, b| if a == b { a } else { 0 });
     }
@@ -76,7 +91,7 @@ impl Schema {
         let (own, layers) = (feature.member("crs"), self.crs.as_deref());
         match own == layers || system(own) == system(layers) {
             true => Ok(feature),
-            false => Err("has another coordinate system than the other features"),
+            false => Err(OTHER_SYSTEM),
         }
     }
 
@@ -106,6 +121,16 @@ pub struct Row {
 fn feature_in<'a>(key: &[u8], value: &'a [u8]) -> Result<Record<'a>, &'static str> {
     str::from_utf8(key).map_err(|_| "has a key that is not text")?;
     Record::parse(value).filter(|record| record.members.is_some()).ok_or("is not a GeoJSON feature")
+}
+
+/// The `crs` of the first feature from `start` on, or else of the very first.
+pub fn crs_near(source: &impl Source, start: Bound<Bytes>) -> Option<String> {
+    let ranges = [KeyRange { start, end: Bound::Unbounded }, KeyRange::ALL];
+    // A device may not hold them.
+    let mut entries = ranges
+        .into_iter()
+        .flat_map(|range| source.entries(range).map_while(|entry| entry.ok()).take(NEIGHBOURS));
+    entries.find_map(|(key, value)| Some(feature_in(&key, &value).ok()?.member("crs").map(Into::into)))?
 }
 
 pub fn lies_in(feature: &Record, area: Option<Bounds>) -> bool {

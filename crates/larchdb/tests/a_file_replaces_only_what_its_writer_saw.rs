@@ -126,15 +126,84 @@ fn a_frame_deletes_no_feature_that_it_never_had() {
 }
 
 #[test]
-fn an_old_frame_leaves_what_another_program_checked_in() {
+fn a_frame_that_lacks_edits_made_in_place_keeps_both_sides() {
     let (_dir, work) = six_lots();
     let frame = work.copied("frame");
     work.set("b", "owner", "Wen").set("c", "owner", "Wen").erase("d").draw("g").checkin();
-    let done = work.write(frame.set("b", "use", "farm")).checkin();
-    assert_eq!((counts(&done), text(&done.saved, "b")), ([0, 1, 0, 1], Some(lot("b", "Wen", "farm"))));
-    assert!(done.notes.concat().contains("(4 in all)"), "{done:?}");
-    assert_eq!(work.write(frame.set("c", "owner", "Omar")).checkin().joined, ["c"]);
-    assert_eq!((&work.keys()[..], &lots_in(&work)["b"][0][..]), ("a b c e f g", "Wen"));
+    let done = work.write(frame.set("c", "owner", "Omar")).checkin();
+    assert_eq!(
+        (done.saved.conflict_count(), &done.joined[..]),
+        (4, &["b", "c", "d", "g"].map(Into::into)[..])
+    );
+    let sides = ["Ines", "Wen"].map(|owner| Some(lot("b", owner, "wood").into()));
+    assert_eq!(states(&done.saved)[&b"b"[..]], sides);
+    assert_eq!(counts(&work.write(&frame).checkin())[..3], [0; 3]);
+}
+
+#[test]
+fn a_second_frame_replaces_no_cell_of_the_first() {
+    let (_dir, work) = six_lots();
+    let (first, second) = (work.copied("first"), work.copied("second"));
+    work.write(first.set("b", "owner", "Wen").set("c", "owner", "Wen")).checkin();
+    assert_eq!(work.write(second.set("b", "owner", "Omar")).checkin().joined, ["b", "c"]);
+}
+
+#[test]
+fn a_pasted_row_is_kept_and_dates_no_other_edit() {
+    let (_dir, work) = six_lots();
+    let clipboard = work.copied("clipboard");
+    let paste = |key| {
+        let path = clipboard.path.display();
+        work.sql(&format!(
+            "ATTACH '{path}' AS old; INSERT INTO main.work SELECT * FROM old.work WHERE lot = '{key}'"
+        ))
+    };
+    work.erase("a").erase("d").draw("g").set("b", "owner", "Wen").checkin();
+    clipboard.set("a", "lot", "x");
+    let done = paste("x").erase("g").erase("b").checkin();
+    assert_eq!((counts(&done), done.joined.len()), ([1, 0, 2, 0], 0));
+    work.branch.put("h", lot("h", "Wen", "wood")).unwrap();
+    work.checkin();
+    assert_eq!(paste("d").erase("h").checkin().joined, ["d", "h"]);
+}
+
+#[test]
+fn an_emptied_layer_takes_no_old_rows_for_new() {
+    let (_dir, work) = six_lots();
+    work.branch.put("b", lot("b", "Wen", "wood")).unwrap();
+    work.checkin();
+    work.sql("DELETE FROM work WHERE true");
+    ["a", "b", "c", "d", "e", "f"]
+        .iter()
+        .fold(&work, |work, key| work.draw(key))
+        .is_refused("how old the rows");
+}
+
+#[test]
+fn other_work_does_not_pass_for_the_check_in_that_a_branch_lacks() {
+    let fleet = fleet_with(["a", "b"]);
+    let (work, trial) =
+        (Work::of(&fleet.depot, &Extent::default()), fleet.depot.create_branch("trial", "main").unwrap());
+    work.set("a", "owner", "Typo").checkin();
+    trial.put("b", lot("b", "Wen", "wood")).unwrap();
+    trial.commit("").unwrap();
+    Work { branch: trial, ..work }.set("a", "owner", "Ines").is_refused("may not have yet");
+}
+
+#[test]
+fn a_join_supersedes_no_later_work_on_either_parent() {
+    let fleet = fleet_with(["a", "b"]);
+    let (main, exported) = (home(&fleet.depot), export(&fleet.depot, None));
+    let join =
+        |text: &str| files::supersede(&main, &["a".into(), "b".into()], read(&fleet.depot, text, "lot"));
+    let joined = exported.lines().next().unwrap().replace("\"a\"", "\"ab\"");
+    main.put("b", lot("b", "Wen", "wood")).unwrap();
+    assert!(join(&joined).unwrap_err().to_string().contains("\"b\" has changed"));
+    assert!(
+        join(&joined.replace("larch_base", "larch_row")).unwrap_err().to_string().contains("working copy")
+    );
+    main.put("b", lot("b", "Ines", "wood")).unwrap();
+    join(&joined).unwrap();
 }
 
 #[test]

@@ -7,7 +7,7 @@ use larchdb::Edit;
 use larchdb::files::{self, Extent, ReadOptions};
 use rusqlite::Connection;
 
-use crate::a_working_copy_saves_just_its_edits::{Work, depot_with, lot, six_lots};
+use crate::a_working_copy_saves_just_its_edits::{Work, copy, depot_with, lot, six_lots};
 use crate::support::*;
 
 fn clash(work: &Work, key: &str) {
@@ -111,4 +111,41 @@ fn a_file_in_wal_mode_is_read_where_nothing_can_be_made_beside_it() {
         files::read_at(Some(&path), File::open(&path).unwrap(), &options, dir.path()).unwrap().rows,
         6
     );
+}
+
+#[test]
+fn a_copy_that_shares_an_unsaved_edit_proves_nothing() {
+    let (_dir, work) = six_lots();
+    let _editor = File::open(&work.path).unwrap();
+    work.branch.put("b", lot("b", "Wen", "wood")).unwrap();
+    work.checkin();
+    assert_eq!(work.set("b", "owner", "Omar").sql(&copy("b", "x")).checkin().joined, ["b"]);
+    work.sql("UPDATE larch_conflicts SET larch_keep = owner = 'Wen'");
+    let done = work.set("b", "owner", "Ada").checkin();
+    assert_eq!((done.saved.conflict_count(), done.notes), (0, vec![]));
+}
+
+#[test]
+fn renumbered_rows_keep_their_places_beside_a_new_column() {
+    let (_dir, work) = six_lots();
+    work.sql("ALTER TABLE work ADD note TEXT; UPDATE work SET lot = iif(fid = 1, 'b', 'a') WHERE fid < 3")
+        .checkin();
+    assert_eq!(work.texts("SELECT lot FROM work ORDER BY fid LIMIT 2"), ["b", "a"]);
+}
+
+#[test]
+fn columns_change_only_once_the_file_is_closed() {
+    let with_area = |key: &str, area| lot(key, "Ines", "wood").replace("\"wood\"", area);
+    let (_dir, depot) = depot_with([("a".into(), with_area("a", "3"))]);
+    let work = Work::of(&depot, &Extent::default());
+    let editor = File::open(&work.path).unwrap();
+    work.branch.put("b", with_area("b", "3.75")).unwrap();
+    work.branch.put("c", with_area("c", "3").replace("use", "zone")).unwrap();
+    let done = work.checkin();
+    assert!(
+        done.refreshed == 0 && done.notes.concat().contains("\"b\", \"c\" needs other columns"),
+        "{done:?}"
+    );
+    drop(editor);
+    assert_eq!(work.checkin().refreshed, 2);
 }

@@ -390,3 +390,18 @@ fn a_day_of_edits_and_syncs_matches_a_model() {
         }
     }
 }
+
+#[test]
+fn a_file_is_refreshed_after_its_device_drops_a_range() {
+    use crate::a_device_holds_only_its_ranges::{device, keys};
+    let fleet = Fleet::with_keys(0);
+    home(&fleet.depot).save((0..4).map(|n| Edit::put(key(n), lot(&key(n), "Ines", "wood")))).unwrap();
+    fleet.depot.integrate().unwrap();
+    let tablet = device(&fleet, "tablet", &keys(0..4));
+    let work = Work::of(&tablet, &Extent { range: (key(0)..key(4)).into(), ..Extent::default() });
+    tablet.scope().set(&keys(0..2)).unwrap();
+    home(&fleet.depot).put(key(0), lot(&key(0), "Wen", "wood")).unwrap();
+    fleet.sync(&tablet);
+    let done = work.checkin();
+    assert!(done.refreshed == 1 && done.notes.concat().contains("no longer holds"), "{done:?}");
+}

@@ -109,3 +109,25 @@ fn a_sequence_of_features_starts_as_gdal_expects() {
     let text = std::fs::read_to_string(export(&depot, Format::GeoJsonLines).path).unwrap();
     assert!(text.starts_with(r#"{"type":"Feature","#), "{text}");
 }
+
+#[test]
+fn an_empty_checkout_has_its_neighbours_system_and_names_what_it_cannot_show() {
+    let (_dir, depot) = depot_with([lot_in("a", "EPSG:27700")]);
+    let work = Work::of(&depot, &Extent { range: KeyRange::prefix(b"b"), ..Extent::default() });
+    work.branch.put("b1", lot_in("b1", "EPSG:27700").1).unwrap();
+    work.branch.put("b2", lot("b2", "Ines", "wood")).unwrap();
+    assert!(work.checkin().notes.concat().contains("cannot show \"b2\""));
+    assert_eq!(work.texts("SELECT lot FROM work"), ["b1"]);
+}
+
+#[test]
+fn an_endless_trigger_ends_its_check_in() {
+    let (_dir, depot) = depot_with([("a".into(), lot("a", "Ines", "wood"))]);
+    Work::of(&depot, &Extent::default())
+        .set("a", "use", "farm")
+        .sql(
+            "CREATE TRIGGER own AFTER UPDATE ON gpkg_larch_about BEGIN
+             SELECT (WITH n(i) AS (SELECT 1 UNION ALL SELECT i FROM n) SELECT count(*) FROM n); END",
+        )
+        .is_refused("takes too long");
+}

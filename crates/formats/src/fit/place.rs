@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 
-use bytes::Bytes;
 use itertools::Itertools;
 
 use super::merge::is_equal;
@@ -23,17 +22,6 @@ impl Place {
         Place::all([&old, &new]).into_iter().filter(|it| !is_same(it.get(&old), it.get(&new))).collect()
     }
 
-    /// The record `into`, with what `from` has in `places`.
-    pub fn copy(places: &BTreeSet<Place>, from: &Bytes, into: &Bytes) -> Bytes {
-        let differing = Place::changed(from, into);
-        if differing.is_subset(places) {
-            return from.clone();
-        }
-        let [source, mut record] = [from, into].map(|value| Record::parse(value).unwrap_or_default());
-        differing.intersection(places).for_each(|place| place.set(&mut record, place.get(&source)));
-        record.into_json().into()
-    }
-
     pub(super) fn all(records: [&Record; 2]) -> Vec<Place> {
         let place =
             |is_member| move |name: &std::borrow::Cow<str>| Place { is_member, name: name.to_string() };
@@ -42,6 +30,11 @@ impl Place {
             record.fields.keys().map(place(false)).chain(members).collect_vec()
         };
         records.into_iter().flat_map(of).sorted().dedup().collect()
+    }
+
+    /// Whether it is a feature's geometry, or follows from that.
+    pub fn is_outline(&self) -> bool {
+        self.is_member && matches!(&self.name[..], "geometry" | "bbox")
     }
 
     /// A short name that can be stored.

@@ -19,7 +19,7 @@ use bytes::Bytes;
 use crate::error::{EXAMPLES, excerpt};
 use crate::fit::{Overlay, WholeValues};
 use crate::key::KeyPattern;
-use crate::marks::{PROVISIONAL, mark_named};
+use crate::marks::{LABEL, PROVISIONAL, mark_named};
 use crate::sort::{Chunk, Repeats};
 use crate::spelling::date::Orders;
 use crate::{
@@ -108,6 +108,8 @@ pub struct Import {
     pub has_marks: bool,
     /// Whether some row has a place for a stamp, even a blank one. Larch then wrote it, so it may be out of date.
     pub was_read_from_larch: bool,
+    /// Whether its rows were taken from a working copy, which alone knows how old they are.
+    pub is_of_a_working_copy: bool,
     /// Whether some id has accents or line ends, which can be coded in several ways.
     pub has_lookalike_ids: bool,
     /// How many rows had a key, repeats included.
@@ -307,6 +309,7 @@ impl Intake {
         edits.late_crs = self.late_crs;
         let (has_marks, is_table) =
             (columns.iter().any(|name| mark_named(name) == Some(PROVISIONAL)), format == Format::Csv);
+        let is_of_a_working_copy = columns.contains(LABEL);
         let was_read_from_larch = columns.contains(STAMP) || !exports.is_empty();
         let capacity = match key {
             Some(_) if self.has_features => Capacity::Features,
@@ -337,6 +340,7 @@ impl Intake {
             key,
             has_marks,
             was_read_from_larch,
+            is_of_a_working_copy,
             has_lookalike_ids,
             rows,
             bytes: self.bytes,

@@ -92,7 +92,7 @@ impl Age {
 
     /// Whether nothing shows that the rows' writer has ever read this file.
     pub fn is_unknown(&self) -> bool {
-        self.writing == Writing::Replaced && self.earliest.is_none()
+        self.writing != Writing::InPlace && self.earliest.is_none()
     }
 
     /// The rows' writer is only sure to have seen the first.

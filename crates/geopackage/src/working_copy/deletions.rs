@@ -36,10 +36,15 @@ impl WorkingCopy {
         let seen = *found.age.generations().start();
         for key in missing {
             let Some(base) = Bases(&self.file).first_in(&key, seen..=seen)? else {
+                // Rows that were deleted one by one were there to be seen, though some old rows say otherwise.
+                let shown =
+                    Bases(&self.file).current(&key)?.filter(|_| found.age.writing == Writing::InPlace);
+                found.outdated.extend(shown.is_none().then(|| key.clone()));
+                let (id, value) = shown.map(|base| (base.id, base.value)).unzip();
                 found.add(
                     (key, None),
-                    None,
-                    Compared { lacks_an_edit: true, ..Compared::plain(None, None) },
+                    id,
+                    Compared::plain(value.flatten(), None).taking_back_if(true),
                     false,
                 );
                 continue;

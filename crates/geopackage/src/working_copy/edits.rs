@@ -7,7 +7,7 @@ use itertools::Itertools;
 use larch_formats::feature::{KEY, KeyPattern, Record, excerpt};
 use rusqlite::params;
 
-use super::age::{Age, Label};
+use super::age::{Age, Label, Writing};
 use super::bases::{Base, Bases};
 use super::batches::map_in_batches;
 use super::old_rows::{Compared, Versions};
@@ -43,6 +43,7 @@ pub struct Edit {
     /// With one, the edit may join a conflict but must replace nothing.
     pub doubt: Option<Doubt>,
     base_id: Option<i64>,
+    follows_a_rewrite: bool,
     /// The number of its row, if that does not name this base yet.
     unlabelled: Option<i64>,
 }
@@ -117,7 +118,7 @@ impl WorkingCopy {
         let reader = Reader::new(&schema, &found.table);
         let [label_at, key_at, parents_at] = [LABEL, KEY, PARENTS].map(|name| found.table.position(name));
         let (mut keys, mut strangers, mut parents) = (HashMap::new(), Vec::new(), BTreeMap::new());
-        let (mut renamed, mut copied) = (HashSet::new(), HashSet::new());
+        let (mut renamed, mut copied) = (HashSet::new(), HashMap::new());
 
         let mut select = file.prepare(&found.table.select(if found.is_tracked {
             "IN gpkg_larch_touched"
@@ -144,7 +145,6 @@ impl WorkingCopy {
         for row in laid {
             each_row().map_err(larch_formats::Error::Io)?;
             let (value, cells, Labels { fid, typed, named_parents, label }) = row?;
-            label.base().inspect(|base| found.age.learn_from(base));
             let base = label.base().filter(|base| base.value.is_some());
             let value = value.map_err(in_row(fid, typed.as_deref()))?;
             let key = key_of_row(pattern.as_ref(), base, typed.clone(), &value).ok_or_else(|| {
@@ -154,6 +154,9 @@ impl WorkingCopy {
                     if fields.is_empty() { KEY } else { &fields }
                 ))
             })?;
+            // A feature that is pasted under another key may have been on the clipboard for any time.
+            let shows_age = |base: &&Base| base.key == key || found.age.writing != Writing::InPlace;
+            label.base().filter(shows_age).inspect(|base| found.age.learn_from(base));
             let may_be_untouched = found.is_tracked && !found.dirty.contains_key(&key);
             let untouched =
                 if may_be_untouched { bases.current(&key)?.and_then(|base| base.fid) } else { None };
@@ -161,14 +164,17 @@ impl WorkingCopy {
                 return Err(shared_key(&key, other, fid));
             }
             parents.extend(named_parents.map(|cell| (key.clone(), cell)));
-            copied
-                .extend(base.filter(|it| it.until.is_none() && it.fid != Some(fid)).map(|it| it.key.clone()));
+            copied.extend(
+                base.filter(|it| it.until.is_none() && it.fid != Some(fid) && it.key != key)
+                    .map(|it| (it.key.clone(), value.clone())),
+            );
             let source = match label {
                 Label::Own(base) if base.key == key => {
                     // After a check-in that was cut short, even a row that equals its base may be out of date.
                     if found.is_tracked
                         || found.dirty.contains_key(&key)
                         || base.until.is_some()
+                        || (found.age.writing == Writing::InPlace && base.fid != Some(fid))
                         || base.value.as_ref() != Some(&value)
                     {
                         let lay = |over: Option<&Bytes>| match over == base.value.as_ref() {
@@ -205,6 +211,7 @@ impl WorkingCopy {
             bases.all(|all| missing.extend(all.map(|base| base.key).filter(is_missing)))?;
         }
         self.add_deletions(&mut found, missing, has_rows_of_unknown_age)?;
+        found.doubt_edits_of_another_frame();
         self.doubt_edits_of_unseen_work(&mut found, &copied)?;
         found.edits.sort_unstable_by(|a, b| a.key.cmp(&b.key));
         for edit in &mut found.edits {
@@ -325,6 +332,15 @@ fn key_of_row(
 }
 
 impl Edits {
+    /// Rows that lack one of the edits that were checked in may never have had the others.
+    fn doubt_edits_of_another_frame(&mut self) {
+        if self.edits.iter().any(|edit| edit.doubt == Some(Doubt::TakesBack)) {
+            for edit in self.edits.iter_mut().filter(|edit| edit.follows_a_rewrite) {
+                edit.doubt.get_or_insert(Doubt::TakesBack);
+            }
+        }
+    }
+
     /// Takes in a key, with the number of its row if it has one.
     pub(super) fn add(
         &mut self,
@@ -333,12 +349,20 @@ impl Edits {
         compared: Compared,
         needs_label: bool,
     ) {
-        let Compared { base, edited, doubt, lacks_an_edit } = compared;
+        let Compared { base, edited, doubt, follows_a_rewrite } = compared;
         self.dirty.insert(key.clone(), fid);
-        self.outdated.extend(lacks_an_edit.then(|| key.clone()));
         if base != edited {
             let unlabelled = fid.filter(|_| needs_label);
-            self.edits.push(Edit { key, base, edited, parents: Vec::new(), doubt, base_id, unlabelled });
+            self.edits.push(Edit {
+                key,
+                base,
+                edited,
+                parents: Vec::new(),
+                doubt,
+                base_id,
+                follows_a_rewrite,
+                unlabelled,
+            });
         }
     }
 }

@@ -4,6 +4,7 @@
 //! it is about to save them, saves them elsewhere, and [refreshes](WorkingCopy::refresh) the file. It may stop anywhere.
 
 mod age;
+mod allowance;
 mod bases;
 mod batches;
 mod conflicts;
@@ -21,14 +22,16 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use age::Writing;
+use allowance::Allowance;
 use bases::Bases;
 use bytes::Bytes;
 pub use conflicts::{Choice, Conflict, Side};
 pub use edits::{Doubt, Edit, Edits};
+pub(crate) use larch_formats::feature::LABEL;
 use larch_formats::feature::{KEY, KeyPattern, Record};
 use larch_formats::{LeftOut, Source};
 use larch_tree::KeyRange;
-pub use refresh::Refreshed;
+pub use refresh::{Refreshed, Staleness};
 use rusqlite::Connection;
 use rusqlite::types::Value;
 use serde::{Deserialize, Serialize};
@@ -36,14 +39,12 @@ use serde::{Deserialize, Serialize};
 use crate::columns::Kind;
 use crate::error::refusal;
 use crate::layer::{self, OwnColumns, Writer, quote};
-use crate::schema::{Row, Schema, Survey};
+use crate::schema::{Row, Schema, Survey, crs_near};
 use crate::write::each_feature;
 use crate::{Bounds, Result, guard};
 
 /// Programs list no table as a layer if its name starts with `gpkg_`.
 pub(crate) const ABOUT: &str = "gpkg_larch_about";
-/// The column that names each row's base.
-pub(crate) const LABEL: &str = "larch_row";
 /// The column in which a crew names the features that a row was split or joined from.
 pub(crate) const PARENTS: &str = "larch_parents";
 const OWN: &OwnColumns = &[(KEY, Kind::Text), (PARENTS, Kind::Text), (LABEL, Kind::Text)];
@@ -128,7 +129,7 @@ struct About {
     /// The programs that had the file open when other work last changed it.
     #[serde(default)]
     open_in: BTreeSet<String>,
-    /// The keys that other work has deleted, whose rows an editor may still need.
+    /// The keys that the last refresh left [stale](Refreshed::stale).
     #[serde(default)]
     lingering: BTreeSet<String>,
 }
@@ -191,7 +192,9 @@ pub struct WorkingCopy {
     file: Connection,
     about: About,
     path: PathBuf,
-    /// Whether another program's `-wal` file was there when it was opened.
+    allowance: Allowance,
+    /// Whether another program's `-wal` file was there when it was opened. QGIS has one from the start of editing until
+    /// at least its first save.
     had_wal: bool,
     /// New bases are numbered from here. It is random, so that two copies of a file never give one label two meanings.
     first_id: i64,
@@ -199,18 +202,22 @@ pub struct WorkingCopy {
 
 impl WorkingCopy {
     /// Fills the empty file at `path` with the features of `source`, which holds the range of `extent`, and counts
-    /// them. The layer is named after `file_name`, and its columns come in `order`.
+    /// them. The layer is named after `file_name`, and its columns come in `order`. With no features, it has
+    /// the coordinate system of their neighbours in the `whole` version.
     pub fn create(
         (path, file_name): (&Path, Option<&str>),
         (origin, token): (Origin, Token),
         (extent, order): (&Extent, &[String]),
-        source: &impl Source,
+        (source, whole): (&impl Source, &impl Source),
         conflicts: impl Iterator<Item = larch_tree::Result<Conflict>>,
         left_out: impl FnMut(LeftOut) + Send,
     ) -> Result<u64> {
         let Extent { range: KeyRange { start, end }, bbox, key } = extent.clone();
         let pattern = key.as_deref().map(KeyPattern::parse).transpose()?;
-        let Survey { schema, mut key_fields, .. } = Survey::of(source, bbox, order)?;
+        let Survey { mut schema, mut key_fields, .. } = Survey::of(source, bbox, order)?;
+        if schema == Schema::default() {
+            schema.crs = crs_near(whole, start.clone());
+        }
         let mut about = About {
             origin,
             tag: format!("r{:x}_", u64::from_le_bytes(token) >> 24),
@@ -269,11 +276,12 @@ impl WorkingCopy {
     pub fn open(path: &Path, token: Token) -> Result<WorkingCopy> {
         let had_wal =
             guard::journals(path).any(|name| name.as_os_str().as_encoded_bytes().ends_with(b"-wal"));
-        let file = layer::open(path)?;
+        let mut file = layer::open(path)?;
         // A commit is the removal of a journal, which only this setting syncs.
         file.execute_batch("PRAGMA synchronous = EXTRA")?;
         // Each time that changed pages overflow the cache, the journal is synced twice. This is 64 MiB.
         file.execute_batch("PRAGMA cache_size = -65536; BEGIN IMMEDIATE")?;
+        let allowance = Allowance::impose(&mut file)?;
         if !layer::has_table(&file, ABOUT)? {
             return Err(refusal(
                 "this is no working copy. If a program saved one under a new name, put its layer back with \
@@ -290,7 +298,7 @@ impl WorkingCopy {
         file.execute_batch(include_str!("later_tables.sql"))?;
         let gap = i64::from(u32::from_le_bytes(larch_formats::short_hash(&token)));
         let first_id = Bases(&file).highest_id()?.saturating_add(gap);
-        Ok(WorkingCopy { file, about, path: path.into(), had_wal, first_id })
+        Ok(WorkingCopy { file, about, path: path.into(), allowance, had_wal, first_id })
     }
 
     /// The version that it last showed.

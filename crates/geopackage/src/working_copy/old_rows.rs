@@ -13,16 +13,16 @@ pub struct Compared {
     pub base: Option<Bytes>,
     pub edited: Option<Bytes>,
     pub doubt: Option<Doubt>,
-    /// The row is older than another program's edit, which stays.
-    pub lacks_an_edit: bool,
+    /// It changes a cell again that an earlier writing of the whole layer changed, perhaps from the same rows.
+    pub follows_a_rewrite: bool,
 }
 
 impl Compared {
     pub fn plain(base: Option<Bytes>, edited: Option<Bytes>) -> Compared {
-        Compared { base, edited, doubt: None, lacks_an_edit: false }
+        Compared { base, edited, doubt: None, follows_a_rewrite: false }
     }
 
-    fn taking_back_if(self, takes_back: bool) -> Compared {
+    pub fn taking_back_if(self, takes_back: bool) -> Compared {
         Compared { doubt: takes_back.then_some(Doubt::TakesBack), ..self }
     }
 }
@@ -42,29 +42,22 @@ impl Versions {
         self.earlier.first().map_or(&self.latest, |first| &first.value).is_none()
     }
 
-    /// What the file showed, if every edit since was made in place. A program that writes old rows made none of those.
-    fn before_edits_in_place(&self) -> Option<&Option<Bytes>> {
-        let is_done_in_place = |it: &Earlier| it.was_edited_in_place && it.generation < self.generation;
-        self.earlier.first().filter(|_| self.earlier.iter().all(is_done_in_place)).map(|first| &first.value)
-    }
-
-    /// The values that the row may have for never having had an edit. After a check-in that was cut short, the crew
-    /// carries on with the same rows, and can take an edit back as if it had never been saved.
-    fn outdated(&self) -> impl Iterator<Item = &Option<Bytes>> {
-        let counts =
-            |it: &&Earlier| it.generation < self.generation || (it.was_edited_in_place && self.is_rewritten);
-        self.earlier.iter().filter(counts).map(|it| &it.value)
+    /// The edits that the row may never have had, each with the value that it left. After a check-in that was cut short,
+    /// the crew carries on with the same rows, and can take an edit back as if it had never been saved.
+    fn perhaps_unseen(&self) -> impl Iterator<Item = (&Earlier, &Option<Bytes>)> {
+        let left = self.earlier.iter().skip(1).map(|next| &next.value).chain([&self.latest]);
+        let edits = self.earlier.iter().zip(left);
+        edits.filter(|(it, _)| {
+            it.generation < self.generation || (it.was_edited_in_place && self.is_rewritten)
+        })
     }
 
     /// For a key that has no row.
     pub fn compare_absence(&self) -> Compared {
-        match self.before_edits_in_place().filter(|_| self.latest.is_some()) {
-            Some(shown) => {
-                Compared { lacks_an_edit: shown.is_none(), ..Compared::plain(shown.clone(), None) }
-            }
-            None => Compared::plain(self.latest.clone(), None)
-                .taking_back_if(self.outdated().any(Option::is_none)),
-        }
+        let takes_back = self.perhaps_unseen().any(|(it, _)| it.was_edited_in_place || it.value.is_none());
+        let follows_a_rewrite = self.perhaps_unseen().next().is_some();
+        Compared { follows_a_rewrite, ..Compared::plain(self.latest.clone(), None) }
+            .taking_back_if(takes_back)
     }
 
     /// `lay` gives a record the row's cells. A row that does not name this base comes with its value `as_new`.
@@ -75,37 +68,30 @@ impl Versions {
     ) -> Result<Compared, E> {
         let Some(latest) = &self.latest else {
             let last = self.earlier.iter().rev().find_map(|it| it.value.as_ref());
-            return Ok(match (self.before_edits_in_place(), as_new) {
-                (Some(Some(shown)), None) => {
-                    let edited = lay(Some(shown))?;
-                    Compared {
-                        lacks_an_edit: edited == shown,
-                        ..Compared::plain(Some(shown.clone()), Some(edited))
-                    }
-                }
-                (_, as_new) => Compared::plain(None, Some(as_new.map_or_else(|| lay(last), Ok)?))
-                    .taking_back_if(self.outdated().any(Option::is_some)),
-            });
+            let takes_back = self.perhaps_unseen().any(|(it, _)| it.value.is_some());
+            return Ok(
+                Compared::plain(None, Some(as_new.map_or_else(|| lay(last), Ok)?)).taking_back_if(takes_back)
+            );
         };
         let edited = lay(Some(latest))?;
         if self.earlier.is_empty() || edited == latest {
             return Ok(Compared::plain(Some(latest.clone()), Some(edited)));
         }
         let cells = Place::changed(latest, &edited);
-        let mut takes_back = match self.before_edits_in_place() {
-            Some(Some(shown)) => {
-                let base = Place::copy(&cells, shown, latest);
-                let edited = lay(Some(&base))?;
-                let lacks_an_edit = !cells.is_subset(&Place::changed(&base, &edited));
-                return Ok(Compared { lacks_an_edit, ..Compared::plain(Some(base), Some(edited)) });
+        let (mut takes_back, mut follows_a_rewrite) = (false, false);
+        for (Earlier { value, was_edited_in_place, .. }, left) in self.perhaps_unseen() {
+            let overlaps = value
+                .as_ref()
+                .zip(left.as_ref())
+                .is_none_or(|(old, new)| !cells.is_disjoint(&Place::changed(old, new)));
+            // A program that writes old rows made no edit in place.
+            takes_back |= overlaps && *was_edited_in_place;
+            follows_a_rewrite |= overlaps;
+            if let Some(old) = value {
+                takes_back |= !cells.is_subset(&Place::changed(old, &lay(Some(old))?));
             }
-            // Another program added the feature, and this one may have chosen the same key.
-            Some(None) => true,
-            None => false,
-        };
-        for old in self.outdated().flatten() {
-            takes_back |= !cells.is_subset(&Place::changed(old, &lay(Some(old))?));
         }
-        Ok(Compared::plain(Some(latest.clone()), Some(edited)).taking_back_if(takes_back))
+        Ok(Compared { follows_a_rewrite, ..Compared::plain(Some(latest.clone()), Some(edited)) }
+            .taking_back_if(takes_back))
     }
 }

@@ -1,21 +1,23 @@
 //! Bringing a working copy up to date, once its edits are saved.
 
-use std::collections::BTreeSet;
+use std::cell::LazyCell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
 use bytes::Bytes;
 use itertools::{EitherOrBoth, Itertools};
 use larch_formats::Source;
 use larch_formats::feature::Record;
-use larch_tree::KeyRange;
+use larch_tree::{Coverage, KeyRange};
 
+use super::age::Writing;
 use super::bases::{Base, Bases};
 use super::batches::map_in_batches;
 use super::{Conflict, Edits, OWN, Origin, WorkingCopy, conflicts, track_edits};
-use crate::Result;
 use crate::layer::{Writer, quote};
 use crate::read::Table;
-use crate::schema::lies_in;
+use crate::schema::{OTHER_SYSTEM, lies_in};
+use crate::{Result, guard};
 
 /// What a refresh did.
 pub struct Refreshed {
@@ -23,8 +25,21 @@ pub struct Refreshed {
     pub news: u64,
     /// How many conflicts the file now shows.
     pub conflicts: u64,
-    /// The features that other work has deleted. They stay while a program is editing, since it may have edits of them.
-    pub lingering: BTreeSet<String>,
+    /// The keys whose rows are not up to date.
+    pub stale: BTreeMap<String, Staleness>,
+}
+
+/// Why a refresh left a key out.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Staleness {
+    /// Other work has deleted it, and a program that is editing the file may have an edit of it.
+    Deleted,
+    /// It needs a new column or a wider one, and a program that has the file open would go on writing the old ones.
+    OtherColumns,
+    /// It is a feature in another coordinate system than the layer.
+    OtherSystem,
+    /// The source does not hold the key.
+    NotHeld,
 }
 
 /// A row to write afresh, or to remove.
@@ -42,22 +57,23 @@ impl Renewal {
 
 impl WorkingCopy {
     /// Makes the file show `source`, in which `edits` have been saved. `changed` are the keys of its range that differ
-    /// from its [`origin`](WorkingCopy::origin), if that is known.
+    /// from its [`origin`](WorkingCopy::origin), if that is known. Only the keys that are `held` are read.
     pub fn refresh(
         mut self,
         edits: Edits,
         (source, origin): (&impl Source, Origin),
+        held: &Coverage,
         changed: Option<impl Iterator<Item = larch_tree::Result<Bytes>>>,
         conflicts: impl Iterator<Item = larch_tree::Result<Conflict>>,
     ) -> Result<Refreshed> {
         self.recover(|_| true)?;
-        let mut renewals = self.renewals(&edits, source, changed.filter(|_| edits.is_tracked))?;
-        let is_being_edited = self.is_being_edited();
-        let is_own = |key| edits.dirty.contains_key(key) || edits.choices.iter().any(|it| it.key == *key);
-        let lingering =
-            renewals.iter().filter(|it| is_being_edited && it.value.is_none() && !is_own(&it.key));
-        self.about.lingering = lingering.map(|it| it.key.clone()).collect();
-        renewals.retain(|it| !self.about.lingering.contains(&it.key));
+        let keys = self.keys_to_compare(&edits, (source, held), changed.filter(|_| edits.is_tracked))?;
+        let (keys, not_held): (Vec<_>, Vec<_>) =
+            keys.into_iter().partition(|key| held.contains(key.as_bytes()));
+        let mut stale = BTreeMap::from_iter(not_held.into_iter().map(|key| (key, Staleness::NotHeld)));
+        let renewals = self.renewals(&edits, source, keys, &mut stale)?;
+        self.about.lingering = stale.keys().cloned().collect();
+        self.allowance.grant(renewals.iter().flat_map(|it| &it.value).map(Bytes::len).sum());
         let news = renewals.iter().filter(|it| it.is_news()).count();
         let changed = renewals.iter().filter(|it| it.is_news());
         let changed = changed
@@ -78,32 +94,59 @@ impl WorkingCopy {
         }
         let conflicts = conflicts::show(&self.file, &mut self.about, conflicts, !keeps_table)?;
         self.about.commit_clean(&self.file)?;
-        Ok(Refreshed { news: news as u64, conflicts, lingering: self.about.lingering })
+        Ok(Refreshed { news: news as u64, conflicts, stale })
+    }
+
+    fn keys_to_compare(
+        &self,
+        edits: &Edits,
+        (source, held): (&impl Source, &Coverage),
+        changed: Option<impl Iterator<Item = larch_tree::Result<Bytes>>>,
+    ) -> Result<BTreeSet<String>> {
+        let (bases, range) = (Bases(&self.file), self.range());
+        let mut keys = match changed {
+            Some(changed) => changed.filter_map_ok(|key| String::from_utf8(key.into()).ok()).try_collect()?,
+            None => self.differing_keys(source, held)?,
+        };
+        // A feature that the crew has added outside its range stays in its file.
+        keys.extend(bases.outermost(|key| !range.contains(key.as_bytes()))?);
+        keys.extend(edits.dirty.keys().chain(&self.about.lingering).cloned());
+        Ok(keys)
     }
 
     fn renewals(
         &self,
         edits: &Edits,
         source: &impl Source,
-        changed: Option<impl Iterator<Item = larch_tree::Result<Bytes>>>,
+        keys: Vec<String>,
+        stale: &mut BTreeMap<String, Staleness>,
     ) -> Result<Vec<Renewal>> {
-        let (bases, range) = (Bases(&self.file), self.range());
-        let mut keys = match changed {
-            Some(changed) => changed.filter_map_ok(|key| String::from_utf8(key.into()).ok()).try_collect()?,
-            None => self.differing_keys(source)?,
-        };
-        // A feature that the crew has added outside its range stays in its file.
-        keys.extend(bases.outermost(|key| !range.contains(key.as_bytes()))?);
-        keys.extend(edits.dirty.keys().chain(&self.about.lingering).cloned());
-        let mut renewals = Vec::new();
+        let (bases, mut renewals) = (Bases(&self.file), Vec::new());
+        let is_open = LazyCell::new(|| !guard::programs_with(&self.path).is_empty());
         for key in keys {
             let (old, at) = (bases.current(&key)?, Bound::Included(Bytes::from(key.clone())));
             let entry = source.entries(KeyRange { start: at.clone(), end: at }).next().transpose()?;
+            if entry
+                .as_ref()
+                .is_some_and(|(key, value)| edits.schema.admit(key, value).err() == Some(OTHER_SYSTEM))
+            {
+                stale.insert(key.clone(), Staleness::OtherSystem);
+            }
             let value =
                 entry.filter(|(key, value)| self.shows(key, value, old.is_some())).map(|(_, value)| value);
             let renewal = Renewal { key, old, value };
-            if renewal.is_news() || edits.dirty.contains_key(&renewal.key) {
-                renewals.push(renewal);
+            let is_own = edits.dirty.contains_key(&renewal.key);
+            if !is_own && !renewal.is_news() {
+                continue;
+            }
+            let hindrance = match renewal.value.as_deref().and_then(Record::parse) {
+                _ if is_own || edits.choices.iter().any(|it| it.key == renewal.key) || !*is_open => None,
+                None => self.had_wal.then_some(Staleness::Deleted),
+                Some(feature) => (!edits.schema.has_columns_for(&feature)).then_some(Staleness::OtherColumns),
+            };
+            match hindrance {
+                Some(staleness) => _ = stale.entry(renewal.key).or_insert(staleness),
+                None => renewals.push(renewal),
             }
         }
         // Rows that were read before this refresh must be known as old, even if it only adds others.
@@ -125,9 +168,10 @@ impl WorkingCopy {
             .is_ok_and(|feature| is_in_file || lies_in(&feature, self.about.bbox))
     }
 
-    fn differing_keys(&self, source: &impl Source) -> Result<BTreeSet<String>> {
+    fn differing_keys(&self, source: &impl Source, held: &Coverage) -> Result<BTreeSet<String>> {
         Ok(Bases(&self.file).all(|bases| {
-            source.entries(self.range()).process_results(|entries| {
+            let parts = held.intersection(&self.range().into()).ranges();
+            parts.flat_map(|part| source.entries(part)).process_results(|entries| {
                 let pairs = bases.merge_join_by(entries, |base, (key, _)| base.key.as_bytes().cmp(key));
                 let differing = pairs.filter_map(|pair| match pair {
                     EitherOrBoth::Both(base, (_, value)) if base.value.as_ref() == Some(&value) => None,
@@ -203,6 +247,7 @@ impl WorkingCopy {
             Some((fid?, about.schema.row(&Record::parse(&value?)?, about.own_cells(key, id))))
         };
         for (fid, row) in map_in_batches(bases, Base::bytes, row_of).flatten() {
+            self.allowance.grant(row.cells.len());
             writer.add(&self.file, fid, row)?;
         }
         writer.finish(&self.file)
@@ -212,6 +257,9 @@ impl WorkingCopy {
 impl Edits {
     /// A program that rewrites a layer numbers its rows afresh, so they get their old numbers back.
     fn fid_of(&self, key: &str, base: Option<&Base>) -> Option<i64> {
-        self.dirty.get(key).filter(|_| self.is_tracked).map_or(base.and_then(|base| base.fid), |found| *found)
+        self.dirty
+            .get(key)
+            .filter(|_| self.is_tracked || self.age.writing == Writing::InPlace)
+            .map_or(base.and_then(|base| base.fid), |found| *found)
     }
 }

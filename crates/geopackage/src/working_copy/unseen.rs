@@ -4,7 +4,7 @@
 //! has its new label, though the edit was made from the old record. Nothing in the file tells that from an edit that was
 //! made after reloading. So until that program has closed the file, an edit of such work replaces nothing.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashMap};
 
 use bytes::Bytes;
 use itertools::Itertools;
@@ -19,23 +19,31 @@ use crate::{Result, guard};
 const UNKNOWN_PROGRAM: &str = "unknown";
 
 impl WorkingCopy {
-    /// A row that has been `copied` with its new label was read after it changed.
+    /// A row that has been `copied` with its new label was read after it changed. Where the copy has the edit too, that
+    /// may have hidden the change.
     pub(super) fn doubt_edits_of_unseen_work(
         &self,
         found: &mut Edits,
-        copied: &HashSet<String>,
+        copied: &HashMap<String, Bytes>,
     ) -> Result<()> {
         if self.about.open_in.is_empty() || found.age.writing == Writing::Replaced {
             return Ok(());
         }
         let mut select = self.file.prepare("SELECT cell FROM gpkg_larch_unseen WHERE key = ?")?;
-        for edit in found.edits.iter_mut().filter(|edit| edit.doubt.is_none() && !copied.contains(&edit.key))
-        {
+        for edit in found.edits.iter_mut().filter(|edit| edit.doubt.is_none()) {
             let unseen: Vec<[u8; 8]> = select.query_map([&edit.key], |row| row.get(0))?.try_collect()?;
             let Some(base) = edit.base.as_ref().filter(|_| !unseen.is_empty()) else { continue };
-            let replaces =
-                |edited: &Bytes| Place::changed(base, edited).iter().any(|it| unseen.contains(&it.digest()));
-            edit.doubt = edit.edited.as_ref().is_none_or(replaces).then_some(Doubt::MayHaveBeenUnsaved);
+            let mut hidden = copied.get(&edit.key).map(|copy| Place::changed(base, copy));
+            if let Some(edited) = &edit.edited {
+                let apart =
+                    copied.get(&edit.key).map(|copy| Place::changed(edited, copy)).unwrap_or_default();
+                hidden = Some(&Place::changed(base, edited) - &apart);
+            } else if let Some(hidden) = &mut hidden {
+                // The pieces of a split have other outlines.
+                hidden.retain(|place| !place.is_outline());
+            }
+            let replaces = hidden.is_none_or(|cells| cells.iter().any(|it| unseen.contains(&it.digest())));
+            edit.doubt = replaces.then_some(Doubt::MayHaveBeenUnsaved);
         }
         Ok(())
     }
@@ -60,11 +68,6 @@ impl WorkingCopy {
         found.choices.iter().try_for_each(|choice| forget.execute([&choice.key]).map(drop))?;
         self.about.open_in = programs;
         Ok(())
-    }
-
-    /// QGIS has a `-wal` file from the start of editing until at least its first save.
-    pub(super) fn is_being_edited(&self) -> bool {
-        self.had_wal && !guard::programs_with(&self.path).is_empty()
     }
 
     fn other_programs(&self) -> BTreeSet<String> {

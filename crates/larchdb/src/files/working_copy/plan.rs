@@ -44,7 +44,11 @@ impl Plan {
 
     fn explain_doubts(&mut self, found: &Edits) {
         let mut doubts = BTreeMap::<Doubt, Keys>::new();
-        for edit in found.edits.iter().filter(|edit| self.writes.contains_key(edit.key.as_bytes())) {
+        for edit in found
+            .edits
+            .iter()
+            .filter(|edit| matches!(self.writes.get(edit.key.as_bytes()), Some((_, Effect::Joins(_)))))
+        {
             edit.doubt.inspect(|doubt| doubts.entry(*doubt).or_default().add(edit.key.as_bytes()));
         }
         for (doubt, keys) in doubts {

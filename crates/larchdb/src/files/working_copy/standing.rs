@@ -4,7 +4,8 @@ use itertools::Itertools;
 use larch_geopackage::Origin;
 use serde::{Deserialize, Serialize};
 
-use crate::history::{CommitId, Slice, held, tables};
+use crate::history::imports::{Imports, Notice};
+use crate::history::{CommitId, Slice, Summary, held, tables};
 use crate::replica::watch::resume::origin_in;
 use crate::{Branch, Result, Snapshot, names};
 
@@ -18,6 +19,8 @@ pub struct Standing {
     newest: Vec<CommitId>,
     /// The least height of a commit that holds its saves, if some were in none.
     saves_height: Option<u32>,
+    /// The name that the file had at its last check-in, if that is among those saves.
+    checked_in_as: Option<String>,
 }
 
 fn merged_commits(version: &Snapshot) -> Result<u64> {
@@ -25,13 +28,15 @@ fn merged_commits(version: &Snapshot) -> Result<u64> {
     Ok(Slice::under(version.nodes(), ledger)?.map_or(ledger.len(), |slice| slice.of.commits))
 }
 
-/// What a file that shows `version` records of it.
-pub fn origin(branch: &Branch, version: &Snapshot) -> Result<Origin> {
+/// What a file that shows `version` records of it. It may have been `checked_in_as` some name.
+pub fn origin(branch: &Branch, version: &Snapshot, checked_in_as: Option<String>) -> Result<Origin> {
     let (session, head, replica) = (version.nodes(), version.head(), &branch.replica);
     let ledger = head.mainline.ledger;
     let last = ledger.len().checked_sub(1).map(|rank| ledger.at_rank(session, rank)).transpose()?.flatten();
     let last = last.map(|(id, _)| id).filter(|id| *id != Slice::ENTRY);
+    let mut waiting = Imports::of(&replica.session()?, branch.name()).waiting_notices()?.into_notices();
     let standing = Standing {
+        checked_in_as: checked_in_as.filter(|name| waiting.any(|notice| notice.is_of(name))),
         member: replica.name().into(),
         branch: branch.name().into(),
         merged: merged_commits(version)?,
@@ -40,6 +45,10 @@ pub fn origin(branch: &Branch, version: &Snapshot) -> Result<Origin> {
     };
     let (fleet, cursor) = (replica.fleet().to_string(), version.watch_cursor());
     Ok(Origin { fleet, cursor, standing: serde_json::json!(standing) })
+}
+
+pub fn checked_in_as(origin: &Origin) -> Option<String> {
+    Standing::deserialize(&origin.standing).ok()?.checked_in_as
 }
 
 /// The local branch of this replica that the file shows, if that is another than `branch`.
@@ -68,7 +77,16 @@ pub fn is_covered(origin: &Origin, branch: &Branch, version: &Snapshot) -> Resul
     if merged_commits(version)? < shown.merged || !has_all(&shown.newest)? {
         return Ok(false);
     }
-    let is_same_branch = shown.member == branch.replica.name() && shown.branch == branch.name();
+    // A replica that was restored has other saves under the same names.
+    let receipts =
+        shown.checked_in_as.as_ref().map(|name| Imports::of(session, branch.name()).receipts(name));
+    let is_same_branch = shown.member == branch.replica.name()
+        && shown.branch == branch.name()
+        && receipts.transpose()?.is_none_or(|it| it.exist());
+    let holds_saves = |summary: &Summary| match &shown.checked_in_as {
+        Some(name) => Notice::all_in(summary).any(|notice| notice.is_of(name)),
+        None => summary.author == shown.member,
+    };
     let Some(height) = shown.saves_height.filter(|_| !(is_same_branch && head.has_saves())) else {
         return Ok(true);
     };
@@ -78,7 +96,5 @@ pub fn is_covered(origin: &Origin, branch: &Branch, version: &Snapshot) -> Resul
         .map(|&id| Ok((id, held(session, id)?.commit.summary)));
     let merged = (0..ledger.len()).rev().map(|rank| ledger.at_rank(session, rank)).flatten_ok();
     let merged = merged.take_while(|commit| !commit.as_ref().is_ok_and(|(id, _)| id.height < height));
-    pending
-        .chain(merged)
-        .process_results(|mut later| later.any(|(_, summary)| summary.author == shown.member))
+    pending.chain(merged).process_results(|mut later| later.any(|(_, summary)| holds_saves(&summary)))
 }

@@ -57,6 +57,11 @@ pub struct Receipts {
 }
 
 impl Receipts {
+    /// Whether the file has come back to this branch at all.
+    pub fn exist(&self) -> bool {
+        !self.digests.is_empty()
+    }
+
     /// Whether the notice is of one of this branch's own imports.
     pub fn include(&self, notice: &Notice) -> bool {
         self.digests.contains(&notice.receipts)
