@@ -40,3 +40,9 @@ A replica that has not heard cannot refuse. Refusing every revert of a split wou
 So whatever takes a change back writes the lineage of all its keys, children too, and the ordinary rules make the conflict. With reverts on branches that are a day behind in two histories of five, the test passed 1,200.
 
 Crews that give one new key to parts of unrelated parcels make an ordinary conflict on that key. Lineage does not help there, and the test names children after a parent.
+
+## Edits
+
+An edit has no record of the change that it followed, and one key can stand for different land. Naming leftovers in `verify` missed every case with a kept key.
+Taking a split back whenever an edit of its parent is kept would delete pieces that the office had not looked at.
+So a ruling opens a conflict wherever an edit and the right land cannot both stay. Two features with one geometry are taken for the same land.

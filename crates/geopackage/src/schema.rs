@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 
 use bytes::Bytes;
+use itertools::Itertools;
 use larch_formats::feature::{Record, system, text_of};
 use larch_formats::{Source, fold_parts};
 use larch_geometry::{self as geometry, Blob};
@@ -142,8 +143,8 @@ pub fn lies_in(feature: &Record, area: Option<Bounds>) -> bool {
 #[derive(Default)]
 pub struct Survey {
     pub schema: Schema,
-    /// The fields that hold the key in every feature.
-    pub key_fields: Vec<String>,
+    /// The fields that end the key in every feature, each with the one text that comes before it.
+    key_fields: Vec<(String, String)>,
     features: u64,
 }
 
@@ -171,12 +172,32 @@ impl Survey {
         Ok(survey)
     }
 
-    fn add(&mut self, key: &[u8], feature: &Record) -> Result<()> {
-        if self.features == 0 {
-            self.key_fields = feature.fields.keys().map(|field| field.to_string()).collect();
+    pub fn has_key_field(&self) -> bool {
+        self.key_fields.iter().any(|(prefix, _)| prefix.is_empty())
+    }
+
+    /// The pattern that makes every feature's key, if one field holds more of it than any other does.
+    pub fn key_pattern(&self) -> Option<String> {
+        match self.key_fields.iter().min_set_by_key(|(prefix, _)| prefix.len())[..] {
+            [(prefix, field)] if prefix.contains(['{', '}']) || field.contains(['{', '}']) => None,
+            [(prefix, field)] if prefix.is_empty() => Some(field.clone()),
+            [(prefix, field)] if !field.is_empty() => Some(format!("{prefix}{{{field}}}")),
+            _ => None,
         }
-        let text = |field: &str| text_of(feature.fields.get(field)?).ok();
-        self.key_fields.retain(|field| text(field).is_some_and(|text| text.as_bytes() == key));
+    }
+
+    fn add(&mut self, key: &[u8], feature: &Record) -> Result<()> {
+        let prefix = |field: &str| {
+            let text = text_of(feature.fields.get(field)?).ok().filter(|text| !text.is_empty())?;
+            let prefix = str::from_utf8(key).ok()?.strip_suffix(&*text)?;
+            (!prefix.ends_with(char::is_alphanumeric)).then_some(prefix)
+        };
+        if self.features == 0 {
+            let found =
+                feature.fields.keys().filter_map(|field| Some((prefix(field)?.into(), field.to_string())));
+            self.key_fields = found.collect();
+        }
+        self.key_fields.retain(|(before, field)| prefix(field) == Some(before));
         self.features += 1;
         self.schema.add(feature)
     }

@@ -21,8 +21,8 @@ pub fn export(
     source: &impl Source,
     left_out: impl FnMut(LeftOut) + Send,
 ) -> Result<u64> {
-    let Survey { schema, key_fields, .. } = Survey::of(source, None, &options.layout.columns)?;
-    let is_needed = [key_fields.is_empty(), source.has_conflicts(), true];
+    let survey = Survey::of(source, None, &options.layout.columns)?;
+    let (is_needed, schema) = ([!survey.has_key_field(), source.has_conflicts(), true], survey.schema);
     let own = [KEY, PROVISIONAL, STAMP].into_iter().zip(is_needed);
     let own = Vec::from_iter(own.filter_map(|(name, is_needed)| is_needed.then_some((name, Kind::Text))));
     let mut file = layer::start_file(path)?;

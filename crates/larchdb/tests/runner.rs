@@ -133,3 +133,4 @@ mod watches_and_proofs_cover_conflicts;
 mod weighing;
 mod withdrawn_writes_leave_no_trace;
 mod work_gets_home_from_a_bad_disk;
+mod wrong_land_is_always_a_conflict;

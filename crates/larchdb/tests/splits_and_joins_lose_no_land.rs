@@ -116,6 +116,8 @@ fn a_child_that_has_been_worked_on_is_spared_and_reported() {
     let leftovers =
         |version: larchdb::Result<larchdb::Snapshot>| version.unwrap().leftovers().unwrap().iter().join(" ");
     assert_eq!(leftovers(choose(&main, "B", "N")), "E1 E2 W");
+    assert_eq!(open(&main).map(|(key, _)| key).collect_vec(), ["E1", "E2", "W"]);
+    assert_eq!(leftovers(main.resolve(KeyRange::ALL, &Choice::Provisional).map(|it| it.1)), "E1 E2 W");
     assert_eq!(map(&main), "A=12 C=56 D=78 E1=4 E2= N=4 S=3 W=3x");
     assert_eq!(leftovers(main.save(["E1", "E2", "W"].map(Edit::delete))), "");
     assert_eq!(leftovers(main.put("B", "34")), "B");

@@ -29,6 +29,11 @@ pub trait Source: Sync {
         false
     }
 
+    /// The ids of the splits and joins that this key has been a parent in, oldest first.
+    fn lineage(&self, _key: &str) -> larch_tree::Result<Vec<String>> {
+        Ok(Vec::new())
+    }
+
     /// A digest of this key's sides, if it is in conflict.
     fn sides(&self, _key: &[u8]) -> larch_tree::Result<Option<SidesDigest>> {
         Ok(None)

@@ -5,7 +5,7 @@
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
-use rusqlite::{Connection, Params, params};
+use rusqlite::{Connection, OptionalExtension, Params, params};
 
 use crate::Result;
 
@@ -121,6 +121,21 @@ impl Bases<'_> {
             Ok(Earlier { generation, was_edited_in_place, value: value.map(Bytes::from) })
         })?;
         all.collect()
+    }
+
+    pub fn note_lineage(self, id: i64, changes: &[String]) -> Result<()> {
+        if !changes.is_empty() {
+            self.0
+                .prepare_cached("REPLACE INTO gpkg_larch_lineages VALUES (?, ?)")?
+                .execute((id, changes.join(" ")))?;
+        }
+        Ok(())
+    }
+
+    pub fn lineage(self, id: i64) -> Result<Vec<String>> {
+        let mut select = self.0.prepare_cached("SELECT ids FROM gpkg_larch_lineages WHERE base = ?")?;
+        let ids: Option<String> = select.query_row([id], |row| row.get(0)).optional()?;
+        Ok(ids.unwrap_or_default().split_whitespace().map(String::from).collect())
     }
 
     pub fn highest_id(self) -> Result<i64> {

@@ -9,6 +9,7 @@ use larch_formats::short_hash;
 use super::age::Writing;
 use super::bases::Bases;
 use super::old_rows::Compared;
+use super::parents::Offspring;
 use super::{Doubt, Edits, WorkingCopy};
 use crate::Result;
 use crate::layer::quote;
@@ -63,15 +64,11 @@ impl WorkingCopy {
     }
 
     /// A feature that was `renamed`, split or joined is not gone.
-    pub(super) fn suspect_deletions(
-        &self,
-        found: &Edits,
-        renamed: &HashSet<String>,
-    ) -> Result<Option<String>> {
+    pub(super) fn suspect_deletions(&self, found: &Edits, renamed: &Offspring) -> Result<Option<String>> {
         let parents: HashSet<_> = found.edits.iter().flat_map(|edit| &edit.parents).collect();
         let deleted = found.edits.iter().filter(|edit| edit.edited.is_none());
         let gone =
-            deleted.filter(|edit| !parents.contains(&edit.key) && !renamed.contains(&edit.key)).count();
+            deleted.filter(|edit| !parents.contains(&edit.key) && !renamed.contains_key(&edit.key)).count();
         if gone > 1 && !Bases(&self.file).number_at_least(2 * gone)? {
             return Ok(Some("most of the working copy's features are gone".into()));
         }

@@ -1,16 +1,17 @@
 //! Finding what has been done to a working copy's rows.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use bytes::Bytes;
 use itertools::Itertools;
-use larch_formats::feature::{KEY, KeyPattern, Record, excerpt};
+use larch_formats::feature::{KEY, KeyPattern, Record, excerpt, text_of};
 use rusqlite::params;
 
 use super::age::{Age, Label, Writing};
 use super::bases::{Base, Bases};
 use super::batches::map_in_batches;
 use super::old_rows::{Compared, Versions};
+use super::parents::Offspring;
 use super::rows::{Cells, Reader, as_copy, key_of, text_at};
 use super::{Choice, LABEL, PARENTS, Token, WorkingCopy};
 use crate::error::refusal;
@@ -42,7 +43,9 @@ pub struct Edit {
     pub parents: Vec<String>,
     /// With one, the edit may join a conflict but must replace nothing.
     pub doubt: Option<Doubt>,
-    base_id: Option<i64>,
+    /// The ids of the splits and joins of this key that the crew saw, if the file knows.
+    pub lineage: Option<Vec<String>>,
+    pub(super) base_id: Option<i64>,
     follows_a_rewrite: bool,
     /// The number of its row, if that does not name this base yet.
     unlabelled: Option<i64>,
@@ -60,6 +63,8 @@ pub struct Edits {
     pub choices: Vec<Choice>,
     /// Why the deletions look like a slip, if they do.
     pub suspect_deletions: Option<String>,
+    /// Why some row seems to need another key than it has, if one does.
+    pub misfiled: Option<String>,
     /// What the file's owner may want to know.
     pub notes: Vec<String>,
     pub(super) table: Table,
@@ -118,7 +123,7 @@ impl WorkingCopy {
         let reader = Reader::new(&schema, &found.table);
         let [label_at, key_at, parents_at] = [LABEL, KEY, PARENTS].map(|name| found.table.position(name));
         let (mut keys, mut strangers, mut parents) = (HashMap::new(), Vec::new(), BTreeMap::new());
-        let (mut renamed, mut copied) = (HashSet::new(), HashMap::new());
+        let (mut offspring, mut copied) = (Offspring::new(), HashMap::new());
 
         let mut select = file.prepare(&found.table.select(if found.is_tracked {
             "IN gpkg_larch_touched"
@@ -187,19 +192,26 @@ impl WorkingCopy {
                     continue;
                 }
                 Label::Own(base) => {
-                    renamed.insert(base.key);
+                    offspring.entry(base.key).or_default().push(key.clone());
                     Source::New
                 }
                 Label::Blank if pattern.is_some() && typed.as_ref() == Some(&key) => Source::LostLabel,
                 Label::Foreign if typed.is_none_or(|typed| typed == key) => Source::OtherFile,
                 Label::Blank | Label::Foreign => Source::New,
             };
-            strangers.push(Stranger { fid, key, value: as_copy(value), source });
+            strangers.push(Stranger { fid, key, value, source });
         }
 
         let mut has_rows_of_unknown_age = false;
         let mut select = file.prepare(&found.table.select("= ?"))?;
-        for stranger in strangers {
+        let is_gone =
+            |key: &String| !keys.contains_key(key) && (!found.is_tracked || found.dirty.contains_key(key));
+        let renamed = offspring.iter().filter(|(old, new)| new.len() == 1 && is_gone(old));
+        let renamed = BTreeSet::from_iter(renamed.flat_map(|(_, new)| new));
+        for mut stranger in strangers {
+            if !renamed.contains(&stranger.key) {
+                stranger.value = as_copy(stranger.value);
+            }
             let cells = select.query_row([stranger.fid], |row| Ok(Cells::of(row)))?;
             has_rows_of_unknown_age |=
                 self.add_stranger(&mut found, stranger, |over| reader.lay(&cells, over))?;
@@ -215,12 +227,11 @@ impl WorkingCopy {
         self.doubt_edits_of_unseen_work(&mut found, &copied)?;
         found.edits.sort_unstable_by(|a, b| a.key.cmp(&b.key));
         for edit in &mut found.edits {
-            edit.parents = parents.remove(&edit.key).as_deref().map(keys_in).unwrap_or_default();
+            edit.lineage =
+                edit.base_id.filter(|_| about.has_lineages).map(|id| bases.lineage(id)).transpose()?;
         }
-        let unused = parents
-            .keys()
-            .map(|key| format!("{key:?} is not new or changed, so its {PARENTS} is passed over"));
-        found.notes.extend(unused.take(10));
+        found.name_parents(parents, &offspring, pattern.as_ref());
+        found.misfiled = found.edits.iter().filter(|_| pattern.is_none()).find_map(misfiled);
         found.notes.extend((!found.outdated.is_empty()).then(|| {
             format!(
                 "the layer was written from rows that may be older than the work on {} ({} in all), so that work stays. \
@@ -229,7 +240,7 @@ impl WorkingCopy {
                 found.outdated.len()
             )
         }));
-        found.suspect_deletions = self.suspect_deletions(&found, &renamed)?;
+        found.suspect_deletions = self.suspect_deletions(&found, &offspring)?;
         Ok(found)
     }
 
@@ -302,10 +313,14 @@ impl WorkingCopy {
     }
 }
 
-/// Keys with commas between them, or a JSON list of keys.
-fn keys_in(cell: &str) -> Vec<String> {
-    let split = || cell.split(',').map(str::trim).filter(|key| !key.is_empty()).map(String::from).collect();
-    serde_json::from_str(cell).unwrap_or_else(|_| split())
+/// For a file that does not know how its keys are made.
+fn misfiled(Edit { key, base, edited, .. }: &Edit) -> Option<String> {
+    let (old, new) = (Record::parse(base.as_ref()?)?, Record::parse(edited.as_ref()?)?);
+    let id = key.rsplit('/').next()?;
+    let holds_id = |json: &str| text_of(json).is_ok_and(|text| text == id);
+    let (field, _) = old.fields.iter().find(|(_, json)| holds_id(json))?;
+    (!new.fields.values().any(|json| holds_id(json)))
+        .then(|| format!("{key:?} has another {field:?} now, but would stay under its old key"))
 }
 
 fn shared_key(key: &str, first: i64, second: i64) -> Error {
@@ -358,6 +373,7 @@ impl Edits {
                 base,
                 edited,
                 parents: Vec::new(),
+                lineage: None,
                 doubt,
                 base_id,
                 follows_a_rewrite,

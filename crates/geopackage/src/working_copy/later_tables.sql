@@ -16,3 +16,5 @@ CREATE TABLE IF NOT EXISTS gpkg_larch_sides (
     name TEXT NOT NULL UNIQUE,
     feature BLOB
 );
+-- The ids of the splits and joins that a base's key had been through, with spaces between them.
+CREATE TABLE IF NOT EXISTS gpkg_larch_lineages (base INTEGER PRIMARY KEY, ids TEXT NOT NULL);

@@ -11,6 +11,7 @@ mod conflicts;
 mod deletions;
 mod edits;
 mod old_rows;
+mod parents;
 mod refresh;
 mod rows;
 mod survey;
@@ -61,7 +62,7 @@ pub struct Extent {
     /// A box that they must touch.
     pub bbox: Option<Bounds>,
     /// The field that holds the key, or a pattern such as `roads/{TOWN}/{ID}`. The default is the field that holds
-    /// it in every feature, if there is just one.
+    /// it in every feature, alone or after a prefix such as `parcel/`, if there is just one.
     pub key: Option<String>,
 }
 
@@ -132,6 +133,9 @@ struct About {
     /// The keys that the last refresh left [stale](Refreshed::stale).
     #[serde(default)]
     lingering: BTreeSet<String>,
+    /// Whether every base has its lineage noted. Larch 0.3.0 notes none, and drops this.
+    #[serde(default)]
+    has_lineages: bool,
 }
 
 impl About {
@@ -214,7 +218,8 @@ impl WorkingCopy {
     ) -> Result<u64> {
         let Extent { range: KeyRange { start, end }, bbox, key } = extent.clone();
         let pattern = key.as_deref().map(KeyPattern::parse).transpose()?;
-        let Survey { mut schema, mut key_fields, .. } = Survey::of(source, bbox, order)?;
+        let survey = Survey::of(source, bbox, order)?;
+        let (key, mut schema) = (key.or_else(|| survey.key_pattern()), survey.schema);
         if schema == Schema::default() {
             schema.crs = crs_near(whole, start.clone());
         }
@@ -226,7 +231,7 @@ impl WorkingCopy {
             conflicts_schema: None,
             range: (start, end),
             bbox,
-            key: key.or(key_fields.pop().filter(|field| key_fields.is_empty() && !field.contains('{'))),
+            key,
             generation: 0,
             schema_version: 0,
             intent: None,
@@ -238,6 +243,7 @@ impl WorkingCopy {
             other_names: BTreeSet::new(),
             open_in: BTreeSet::new(),
             lingering: BTreeSet::new(),
+            has_lineages: true,
         };
         let mut file = layer::start_file(path)?;
         file.execute_batch(concat!(include_str!("tables.sql"), include_str!("later_tables.sql")))?;
@@ -250,11 +256,12 @@ impl WorkingCopy {
             if !pattern_fits.load(Relaxed) && rows::key_of(pattern.as_ref(), feature).as_ref() == Some(&key) {
                 pattern_fits.store(true, Relaxed);
             }
-            Ok((key, value.to_vec(), about.schema.row(feature, [])))
+            Ok((source.lineage(&key)?, key, value.to_vec(), about.schema.row(feature, [])))
         };
         let (output, rows, labels) = (&mut file, &mut writer, &about);
-        let insert = move |fid, (key, value, mut row): (String, Vec<u8>, Row)| {
+        let insert = move |fid, (lineage, key, value, mut row): (Vec<String>, String, Vec<u8>, Row)| {
             let base = Bases(output).add(1, &key, Some(&value), Some(fid), (0, None))?;
+            Bases(output).note_lineage(base, &lineage)?;
             row.cells.extend(labels.own_cells(key, base));
             rows.add(output, fid, row)
         };

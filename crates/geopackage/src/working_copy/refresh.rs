@@ -47,6 +47,7 @@ struct Renewal {
     key: String,
     old: Option<Base>,
     value: Option<Bytes>,
+    lineage: Vec<String>,
 }
 
 impl Renewal {
@@ -134,9 +135,12 @@ impl WorkingCopy {
             }
             let value =
                 entry.filter(|(key, value)| self.shows(key, value, old.is_some())).map(|(_, value)| value);
-            let renewal = Renewal { key, old, value };
+            let lineage = source.lineage(&key)?;
+            let has_other_lineage =
+                old.as_ref().map(|old| bases.lineage(old.id)).transpose()?.is_some_and(|it| it != lineage);
+            let renewal = Renewal { key, old, value, lineage };
             let is_own = edits.dirty.contains_key(&renewal.key);
-            if !is_own && !renewal.is_news() {
+            if !is_own && !renewal.is_news() && !has_other_lineage {
                 continue;
             }
             let hindrance = match renewal.value.as_deref().and_then(Record::parse) {
@@ -153,7 +157,12 @@ impl WorkingCopy {
         if !renewals.is_empty() {
             for old in [bases.all(|all| all.next())?, bases.last()?].into_iter().flatten() {
                 if renewals.iter().all(|it| it.key != old.key) {
-                    renewals.push(Renewal { key: old.key.clone(), value: old.value.clone(), old: Some(old) });
+                    renewals.push(Renewal {
+                        key: old.key.clone(),
+                        value: old.value.clone(),
+                        lineage: bases.lineage(old.id)?,
+                        old: Some(old),
+                    });
                 }
             }
         }
@@ -196,7 +205,7 @@ impl WorkingCopy {
             .map(|it| (it, edits.fid_of(&it.key, it.old.as_ref())));
         let mut fresh = Vec::new();
         // Those that have a number of their own come first, since a new row may have been written under it.
-        for (Renewal { key, value, .. }, own) in rows.sorted_by_key(|(_, own)| own.is_none()) {
+        for (Renewal { key, value, lineage, .. }, own) in rows.sorted_by_key(|(_, own)| own.is_none()) {
             let fid = Some(match (own, edits.dirty.get(key)) {
                 (Some(own), _) => own,
                 (None, Some(&Some(written))) if !bases.have_fid(written)? => written,
@@ -206,6 +215,11 @@ impl WorkingCopy {
                 }
             });
             let id = bases.add(self.first_id, key, value.as_deref(), fid, (generation, None))?;
+            bases.note_lineage(id, lineage)?;
+            // A script that goes on with its old rows has seen its own split.
+            if let Some(own) = edits.of(key).filter(|it| it.edited == *value).and_then(|it| it.base_id) {
+                bases.note_lineage(own, lineage)?;
+            }
             fresh.push(Base {
                 id,
                 key: key.clone(),

@@ -73,6 +73,7 @@ impl WorkingCopy {
             edits: Vec::new(),
             choices: conflicts::choices(file, about, &mut notes)?,
             suspect_deletions: None,
+            misfiled: None,
             notes,
             table,
             schema,

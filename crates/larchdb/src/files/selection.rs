@@ -6,7 +6,7 @@ use larch_formats::{Entry, SidesDigest, Source, short_hash};
 use larch_tree::{Hash, KeyRange};
 
 use crate::encoding::encode;
-use crate::history::superseded::parent_of;
+use crate::history::superseded::{Lineage, lineage_key, parent_of};
 use crate::{Bounds, Found, Query, Replica, Result, Snapshot};
 
 /// A range of one version, which all cores can read at once through [`larch_formats::fold_parts`].
@@ -62,6 +62,15 @@ impl Source for Selection<'_> {
 
     fn has_conflicts(&self) -> bool {
         self.has_conflicts
+    }
+
+    fn lineage(&self, key: &str) -> larch_tree::Result<Vec<String>> {
+        let key = lineage_key(key);
+        if self.snapshot.coverage().is_some_and(|held| !held.contains(&key)) {
+            return Ok(Vec::new());
+        }
+        let value = self.snapshot.version().contents.get(self.snapshot.nodes(), &key)?;
+        Ok(Lineage::read(value.as_ref()).changes.into_iter().map(|change| change.id).collect())
     }
 
     fn sides(&self, key: &[u8]) -> larch_tree::Result<Option<SidesDigest>> {

@@ -125,11 +125,24 @@ pub(super) fn with_rulings(edit: &HeadEdit, after: Version, how: Settled) -> Res
         bounds.require_key(key)?;
         if is_given(key) { after } else { before }.state(session, key)
     });
+    let mut parents = Vec::new();
     for difference in before.conflicts.diff(session, after.conflicts, KeyRange::ALL) {
         let Difference { key, new: None, .. } = difference? else { continue };
-        if let Some(parent) = parent_of(&key).filter(|_| !ruling.writes.contains_key(&key)) {
-            ruling.resolve(parent, &Lineage::read(after.contents.get(session, &key)?.as_ref()))?;
+        match (parent_of(&key), str::from_utf8(&key)) {
+            (Some(parent), _) if !ruling.writes.contains_key(&key) => {
+                ruling.resolve(parent, &Lineage::read(after.contents.get(session, &key)?.as_ref()))?
+            }
+            (None, Ok(key)) if bounds.require_key(&lineage_key(key)).is_ok() => parents
+                .extend(before.contents.get_unloaded(session, &lineage_key(key))?.map(|_| key.to_owned())),
+            _ => {}
         }
+    }
+    parents.retain(|key| {
+        !ruling.writes.contains_key(key.as_bytes()) && !ruling.doubts.contains_key(key.as_bytes())
+    });
+    for key in parents {
+        let chosen = after.contents.get(session, key.as_bytes())?;
+        ruling.keep_side(&key, &before.state(session, key.as_bytes())?, &chosen)?;
     }
     for (key, value) in ruling.writes.iter().filter(|_| how == Settled::ByValue) {
         let given = after.state(session, key)?;
@@ -156,6 +169,12 @@ pub(super) fn with_rulings(edit: &HeadEdit, after: Version, how: Settled) -> Res
             .filter(|(key, _)| key.len() <= crate::MAX_KEY)
             .map(|(key, value)| (key, State::Settled(value))),
     );
+    for (key, side) in ruling.doubts {
+        let earlier = before.state(session, &key)?;
+        let state = states.remove(&key).map_or_else(|| after.state(session, &key), Ok)?;
+        let is_callers_own = is_given(&key) && !earlier.holds(&state.value().cloned());
+        states.insert(key, if is_callers_own { state } else { state.joined(&side, edit.replica.name()) });
+    }
     after.apply(session, states.into_iter().map(Ok))
 }
 

@@ -6,22 +6,24 @@ use bytes::Bytes;
 use larch_geopackage::Edit;
 
 use super::plan::Plan;
-use crate::history::superseded::{Entries, Lineage, Succession, lineage_key};
+use crate::history::superseded::{Entries, Lineage, Succession, is_same_land, lineage_key};
 use crate::replica::Effect;
-use crate::{Error, Result};
+use crate::{Error, Result, Snapshot, State};
 
 /// The groups of edits that are linked by naming parents. `edits` are in order of key.
-pub fn families(edits: &[Edit]) -> Result<Vec<Vec<&Edit>>> {
+pub fn families<'a>(edits: &'a [Edit], version: &Snapshot) -> Result<Vec<Vec<&'a Edit>>> {
     let mut links = BTreeMap::<usize, Vec<usize>>::new();
     for (child, edit) in edits.iter().enumerate() {
         for name in &edit.parents {
+            // A script may have written back a cell that an earlier check-in has dealt with.
+            if edit.base.is_some() && is_recorded(name, &edit.key, version)? {
+                continue;
+            }
             match edits.binary_search_by(|it| it.key.cmp(name)).ok().filter(|at| edits[*at].base.is_some()) {
                 Some(parent) => {
                     links.entry(child).or_default().push(parent);
                     links.entry(parent).or_default().push(child);
                 }
-                // A script may have written back a cell that an earlier check-in has dealt with.
-                None if edit.base.is_some() => {}
                 None => {
                     return Err(Error::Invalid(format!(
                         "{:?} names {name:?} as a parent, but this check-in neither deletes nor changes such a feature",
@@ -43,6 +45,17 @@ pub fn families(edits: &[Edit]) -> Result<Vec<Vec<&Edit>>> {
     Ok(families)
 }
 
+fn is_recorded(parent: &str, child: &str, version: &Snapshot) -> Result<bool> {
+    let key = lineage_key(parent);
+    if version.coverage().is_some_and(|held| !held.contains(&key)) {
+        return Ok(false);
+    }
+    Ok(version.state(key)?.values().any(|side| {
+        let Lineage { changes, overruled, .. } = Lineage::read(side.as_ref());
+        changes.iter().chain(&overruled).any(|change| change.after(child).is_some())
+    }))
+}
+
 impl Plan {
     /// Adds the lineage of a family whose edits are in the plan already.
     pub(super) fn record(&mut self, family: &[&Edit]) -> Result<()> {
@@ -52,25 +65,25 @@ impl Plan {
         let version = self.report.saved.clone();
         let (mut from, mut into) = (Entries::default(), Entries::default());
         let (mut lineages, mut effects) = (BTreeMap::new(), Vec::new());
-        for Edit { key, base, edited, .. } in family {
+        for Edit { key, base, edited, lineage: seen, .. } in family {
             let planned = self.writes.get(key.as_bytes());
             let value = planned.map_or(edited, |(write, _)| &write.value);
             into.0.extend(value.clone().map(|value| (key.clone(), value)));
             let Some(base) = base else { continue };
-            let (current, state) = (version.get(key)?, version.state(lineage_key(key))?);
+            let (parent, state) = (version.state(key)?, version.state(lineage_key(key))?);
             let replaces = matches!(planned, Some((_, Effect::Replaces)));
-            let mut lineage = Lineage::read(state.value());
-            let unseen = first_unseen(&lineage, base, replaces).filter(|_| current.as_ref() != Some(base));
-            lineage.changes.truncate(unseen.unwrap_or(usize::MAX));
-            effects.push(match unseen {
+            let stored = Lineage::read(state.value());
+            let lineage = as_seen(stored.clone(), (key, &Some(base.clone())), seen.as_deref(), &parent);
+            let is_current = lineage == stored && parent.value().is_some();
+            effects.push(match is_current {
                 _ if state.is_conflict() => Effect::Joins(None),
-                Some(_) => Effect::Joins(Some(lineage.value())),
-                None => Effect::Replaces,
+                false => Effect::Joins(Some(lineage.value())),
+                true => Effect::Replaces,
             });
             lineages.insert(&key[..], lineage);
             from.0.insert(
                 key.clone(),
-                current.filter(|_| replaces && unseen.is_none()).unwrap_or(base.clone()),
+                parent.value().filter(|_| replaces && is_current).unwrap_or(base).clone(),
             );
         }
         let stored = |key: &str| Ok(Lineage::read(version.get(lineage_key(key))?.as_ref()));
@@ -83,12 +96,31 @@ impl Plan {
     }
 }
 
-/// Where the changes begin that the crew had not seen, for a parent that is no longer its `base`. If that is not plain,
-/// and the crew's edit does not simply `replace` the parent, a needless conflict is better than none.
-fn first_unseen(lineage: &Lineage, base: &Bytes, replaces: bool) -> Option<usize> {
-    let has_base = |entries: &Entries| entries.0.values().any(|value| value == base);
-    let (last, changes) = (lineage.changes.len().checked_sub(1)?, || lineage.changes.iter());
-    let made_base = changes().rposition(|change| has_base(&change.into)).map(|at| at + 1);
-    let first = changes().rposition(|change| has_base(&change.from)).or(made_base);
-    first.or((!replaces).then_some(last)).filter(|first| *first <= last)
+/// A parent's lineage as it was when the crew read its `base`. Where the file has not noted what was `seen`, a needless
+/// conflict is better than none.
+fn as_seen(
+    mut lineage: Lineage,
+    (key, base): (&str, &Option<Bytes>),
+    seen: Option<&[String]>,
+    now: &State,
+) -> Lineage {
+    let (changes, last) = (&lineage.changes, lineage.changes.len().saturating_sub(1));
+    let made_base = changes.iter().rposition(|it| it.after(key) == *base).map(|at| at + 1);
+    let replaced_base = changes.iter().rposition(|it| is_same_land(&it.before(key), base));
+    let is_intact = now.values().all(|side| is_same_land(side, base));
+    let guess = if is_intact { changes.len() } else { replaced_base.max(made_base).unwrap_or(last) };
+    let is_seen = |change: &&Succession| seen.is_some_and(|seen| seen.contains(&change.id));
+    let noted = changes.iter().take_while(is_seen).count().max(made_base.unwrap_or(0));
+    lineage.changes.truncate(match seen {
+        None => guess,
+        // The file showed one side, which may be an edit that knew nothing of those changes.
+        Some(_) if now.is_conflict() => noted.min(guess),
+        Some(_) => noted,
+    });
+    let withdrawn = seen.into_iter().flatten().filter_map(|id| {
+        let at = lineage.overruled.iter().position(|change| change.id == *id)?;
+        Some(lineage.overruled.remove(at))
+    });
+    lineage.changes.extend(withdrawn);
+    lineage
 }

@@ -37,7 +37,7 @@ impl Plan {
         let mut plan = Plan { writes: BTreeMap::new(), report, passed_over: BTreeSet::new() };
         found.choices.iter().try_for_each(|choice| plan.choose(choice))?;
         found.edits.iter().try_for_each(|edit| plan.merge(edit, copies.may_have_saved(edit)?))?;
-        families(&found.edits)?.iter().try_for_each(|family| plan.record(family))?;
+        families(&found.edits, &plan.report.saved)?.iter().try_for_each(|family| plan.record(family))?;
         plan.explain_doubts(found);
         Ok(plan)
     }

@@ -49,6 +49,10 @@ pub fn find(
             problem: format!("nothing shows how old the rows for {keys} are, since larch_row is empty, gone or from another working copy"),
             advice: "Make the edits in rows that were read from this file. To save each difference as one side of a conflict",
         }),
+        found.misfiled.clone().map(|problem| Slip {
+            problem,
+            advice: "Put its new key in larch_key, and next time give `checkout` a --key. To keep the old key",
+        }),
         found.suspect_deletions.clone().map(|problem| Slip { problem, advice: "If they are to be deleted" }),
     ];
     Ok(slips.into_iter().flatten().collect())

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use itertools::Itertools;
 
-use super::{Lineage, Succession};
+use super::{Lineage, Succession, is_same_land};
 
 #[derive(Default)]
 pub struct Family {
@@ -14,6 +14,8 @@ pub struct Family {
     writers: BTreeMap<String, BTreeSet<String>>,
     /// The ids of those that do not stand.
     pub fallen: BTreeSet<String>,
+    /// Those that had fallen before this ruling.
+    pub had_fallen: BTreeSet<String>,
     pub reverted: BTreeSet<String>,
 }
 
@@ -29,7 +31,7 @@ impl Family {
         self.writers.get(key).into_iter().flatten().map(|id| &self.changes[id])
     }
 
-    fn stands(&self, change: &Succession) -> bool {
+    pub fn stands(&self, change: &Succession) -> bool {
         !self.fallen.contains(&change.id)
     }
 
@@ -40,12 +42,45 @@ impl Family {
         })
     }
 
-    /// Whether that parent is there to be replaced. One that was edited after it was made is spared, and so still is.
+    /// The makers that fit that parent best. One that fell earlier and made other land may only have had the same key.
+    fn likeliest_makers(&self, change: &Succession, key: &str) -> Vec<&Succession> {
+        let fit = |maker: &&Succession| {
+            let (made, replaced) = (maker.after(key), change.before(key));
+            (made == replaced, is_same_land(&made, &replaced))
+        };
+        let is_related = |maker: &&Succession| {
+            fit(maker).1
+                || !self.had_fallen.contains(&maker.id)
+                || self.stands(maker)
+                || self.had_fallen.contains(&change.id)
+        };
+        self.makers(change, key).filter(is_related).max_set_by_key(fit)
+    }
+
+    /// Whether that parent is there to be replaced.
     fn has_parent(&self, change: &Succession, key: &str) -> bool {
-        let mut makers =
-            self.makers(change, key).filter(|maker| maker.after(key) == change.before(key)).peekable();
+        let makers = self.likeliest_makers(change, key);
         change.follows(key).is_none_or(|id| !self.fallen.contains(id))
-            && (makers.peek().is_none() || makers.any(|maker| self.stands(maker)))
+            && (makers.is_empty() || makers.iter().any(|maker| self.stands(maker)))
+    }
+
+    /// The fallen changes whose children carry an edit of an earlier child that has fallen too. It is nowhere else.
+    pub fn carriers_of_edits(&self) -> BTreeSet<String> {
+        let mut carriers = BTreeSet::new();
+        loop {
+            let carries = |change: &Succession, key: &str| {
+                let has_edit = |maker: &Succession| {
+                    maker.after(key) != change.before(key) || carriers.contains(&maker.id)
+                };
+                self.likeliest_makers(change, key).iter().any(|maker| !self.stands(maker) && has_edit(maker))
+            };
+            let mut others =
+                self.changes.values().filter(|it| !self.stands(it) && !carriers.contains(&it.id));
+            match others.find(|it| it.parents().any(|key| carries(it, key))) {
+                Some(change) => carriers.insert(change.id.clone()),
+                None => return carriers,
+            };
+        }
     }
 
     /// Takes just these changes back, and whatever was built on them.
@@ -78,8 +113,9 @@ impl Family {
     pub fn value(&self, key: &str, sides: &[Option<Bytes>]) -> Option<Option<Bytes>> {
         let standing = self.writers(key).filter(|change| self.stands(change));
         let replaces = |later: &Succession, earlier: &Succession| {
-            let is_its_child =
-                || later.before(key) == earlier.after(key) || self.makers(later, key).count() == 1;
+            let is_its_child = || {
+                is_same_land(&later.before(key), &earlier.after(key)) || self.makers(later, key).count() == 1
+            };
             later.follows(key) == Some(&earlier.id)
                 || (later.before(key).is_some()
                     && later.follows(key) == earlier.last_afterwards(key)

@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use itertools::Itertools;
 pub use larch_formats::LINEAGE_SUFFIX;
+use larch_formats::feature::{Record, is_same_geometry};
 pub use ruling::Ruling;
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +26,15 @@ pub fn lineage_key(parent: &str) -> Bytes {
 
 pub fn parent_of(key: &[u8]) -> Option<&str> {
     str::from_utf8(key.strip_suffix(LINEAGE_SUFFIX.as_bytes())?).ok()
+}
+
+/// Whether two values surely stand for the same land: they are equal, or are features with one geometry.
+pub fn is_same_land(first: &Option<Bytes>, second: &Option<Bytes>) -> bool {
+    let outline = |value: &Option<Bytes>| {
+        let feature = Record::parse(value.as_ref()?)?;
+        feature.member("geometry").filter(|json| *json != "null").map(String::from)
+    };
+    first == second || outline(first).zip(outline(second)).is_some_and(|(a, b)| is_same_geometry(&a, &b))
 }
 
 pub fn too_large() -> Error {
@@ -123,11 +133,11 @@ impl Succession {
         self.parents().merge(self.into.0.keys()).dedup()
     }
 
-    fn before(&self, key: &str) -> Option<Bytes> {
+    pub fn before(&self, key: &str) -> Option<Bytes> {
         self.from.0.get(key).cloned()
     }
 
-    fn after(&self, key: &str) -> Option<Bytes> {
+    pub fn after(&self, key: &str) -> Option<Bytes> {
         self.into.0.get(key).cloned()
     }
 

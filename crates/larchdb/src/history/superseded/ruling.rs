@@ -6,7 +6,7 @@ use bytes::Bytes;
 use itertools::Itertools;
 
 use super::family::Family;
-use super::{Lineage, Succession, lineage_key};
+use super::{Lineage, Succession, is_same_land, lineage_key};
 use crate::history::State;
 use crate::{Error, Result};
 
@@ -17,6 +17,8 @@ pub struct Ruling<F> {
     /// A side to add to each lineage that stays in conflict, since no commit can remove just some sides. It says which
     /// changes have fallen, and keeps the conflict open if another replica chooses one of them meanwhile.
     pub joins: BTreeMap<Bytes, Option<Bytes>>,
+    /// A side to add after those writes, wherever an edit and the right land cannot both be kept.
+    pub doubts: BTreeMap<Bytes, Option<Bytes>>,
 }
 
 fn ids<'a>(changes: impl IntoIterator<Item = &'a Succession>) -> BTreeSet<String> {
@@ -25,7 +27,7 @@ fn ids<'a>(changes: impl IntoIterator<Item = &'a Succession>) -> BTreeSet<String
 
 impl<F: Fn(&[u8]) -> Result<State>> Ruling<F> {
     pub fn new(state: F) -> Self {
-        Ruling { state, writes: BTreeMap::new(), joins: BTreeMap::new() }
+        Ruling { state, writes: BTreeMap::new(), joins: BTreeMap::new(), doubts: BTreeMap::new() }
     }
 
     /// Resolves the lineage of `parent` for `chosen`. The changes on its other sides are taken back.
@@ -56,9 +58,38 @@ impl<F: Fn(&[u8]) -> Result<State>> Ruling<F> {
 
         in_question.extend(&had_fallen ^ &family.fallen);
         self.writes.insert(lineage_key(parent), None);
+        let carriers = family.carriers_of_edits();
         for key in in_question.iter().flat_map(|id| family.changes[id].keys()).unique() {
-            self.settle_record(&family, key, &had_fallen)?;
+            self.settle_record(&family, key, &carriers)?;
             self.settle_lineage(&family, key)?;
+        }
+        Ok(())
+    }
+
+    /// Follows up the choice of a side in the conflict that a record `was` in. If that side was written without knowing
+    /// of a split or join of the record, then whether that change stands is a conflict too.
+    pub fn keep_side(&mut self, key: &str, was: &State, chosen: &Option<Bytes>) -> Result<()> {
+        let Ok([mut lineage]) = <[Lineage; 1]>::try_from(self.lineages(key)?) else { return Ok(()) };
+        let Some(last) = lineage.changes.last().filter(|_| was.holds(chosen)) else { return Ok(()) };
+        let mut due = last.after(key);
+        if due.is_none() && chosen.is_some() {
+            // A later change may have used the key again.
+            due = self.family_of(key)?.0.value(key, std::slice::from_ref(chosen)).flatten();
+        }
+        if is_same_land(chosen, &due) {
+            return Ok(());
+        }
+        let replacing = |value: &Option<Bytes>| {
+            lineage.changes.iter().rposition(|it| is_same_land(&it.before(key), value))
+        };
+        let has_lost_to_it = was.values().any(|side| is_same_land(side, &due));
+        let older_base = was.base().filter(|base| has_lost_to_it && !is_same_land(base, &due));
+        let first_unseen = replacing(chosen)
+            .or_else(|| replacing(&older_base?))
+            .or((has_lost_to_it && due.is_none()).then(|| lineage.changes.len() - 1));
+        if let Some(first_unseen) = first_unseen {
+            lineage.changes.truncate(first_unseen);
+            self.doubts.insert(lineage_key(key), lineage.value());
         }
         Ok(())
     }
@@ -93,24 +124,37 @@ impl<F: Fn(&[u8]) -> Result<State>> Ruling<F> {
                 }
             }
         }
+        family.had_fallen.clone_from(&family.fallen);
         Ok((family, in_question))
     }
 
-    /// A value that no split, join or ruling has put there is somebody's edit, and stays.
-    fn settle_record(&mut self, family: &Family, key: &str, had_fallen: &BTreeSet<String>) -> Result<()> {
-        let sides = self.values(key)?;
+    /// A value that no split, join or ruling has put there is somebody's edit, and stays. If it may stand for other
+    /// land than is due, it stays as one side of a conflict.
+    fn settle_record(&mut self, family: &Family, key: &str, carriers: &BTreeSet<String>) -> Result<()> {
+        let (sides, name) = (self.values(key)?, Bytes::from(key.to_owned()));
         let Some(due) = family.value(key, &sides) else { return Ok(()) };
         let explains = |change: &Succession, side: &Option<Bytes>| {
-            *side == change.after(key)
-                || (*side == change.before(key) && (side.is_some() || had_fallen.contains(&change.id)))
+            (*side == change.after(key) && (side.is_none() || !carriers.contains(&change.id)))
+                || (*side == change.before(key) && (side.is_some() || family.had_fallen.contains(&change.id)))
         };
-        let edits = sides.iter().filter(|side| !family.writers(key).any(|change| explains(change, side)));
-        let is_claimed = family.writers(key).any(|change| !family.fallen.contains(&change.id));
-        match edits.at_most_one() {
-            Ok(None) => self.writes.insert(key.to_owned().into(), due),
-            Ok(Some(edit)) if !(is_claimed && sides.contains(&due)) => {
-                self.writes.insert(key.to_owned().into(), edit.clone())
-            }
+        let (explained, edits): (Vec<_>, Vec<_>) =
+            sides.iter().partition(|side| family.writers(key).any(|change| explains(change, side)));
+        let may_be_misplaced_by =
+            |edit: &Option<Bytes>, change: &Succession| match (family.stands(change), change.after(key)) {
+                (true, _) => is_same_land(edit, &change.before(key)) && edit.is_some(),
+                (false, made) => made.is_some() && (is_same_land(edit, &made) || !explained.contains(&&made)),
+            };
+        let is_doubtful = edits.iter().any(|edit| {
+            !is_same_land(edit, &due)
+                && (due.is_none() || family.writers(key).any(|it| may_be_misplaced_by(edit, it)))
+        });
+        let is_claimed = family.writers(key).any(|change| family.stands(change));
+        self.doubts.remove(&name);
+        match edits[..] {
+            [] => self.writes.insert(name, due),
+            _ if sides.contains(&due) && (is_claimed || is_doubtful) => None,
+            _ if is_doubtful => self.doubts.insert(name, due),
+            [edit] => self.writes.insert(name, edit.clone()),
             _ => None,
         };
         Ok(())

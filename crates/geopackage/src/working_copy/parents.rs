@@ -1,0 +1,92 @@
+//! Which features each row was split or joined from.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use larch_formats::feature::{KeyPattern, Record, quoted, text_of};
+use larch_geometry::Blob;
+use serde_json::value::RawValue;
+
+use super::rows::key_of;
+use super::{Edit, Edits, PARENTS};
+use crate::Bounds;
+use crate::system::UNDEFINED;
+
+/// For each key, the other keys that its row or copies of it have been given.
+pub type Offspring = BTreeMap<String, Vec<String>>;
+
+impl Edits {
+    fn position(&self, key: &str) -> Option<usize> {
+        self.edits.binary_search_by(|edit| edit.key[..].cmp(key)).ok()
+    }
+
+    pub(super) fn of(&self, key: &str) -> Option<&Edit> {
+        Some(&self.edits[self.position(key)?])
+    }
+
+    /// `cells` has each row's [`PARENTS`], by its key. A piece that names none is a child of the feature that it was cut from.
+    pub(super) fn name_parents(
+        &mut self,
+        cells: BTreeMap<String, String>,
+        offspring: &Offspring,
+        pattern: Option<&KeyPattern>,
+    ) {
+        for (parent, copies) in offspring {
+            for at in self.pieces_of(parent, copies) {
+                self.edits[at].parents = vec![parent.clone()];
+            }
+        }
+        let mut unused = Vec::new();
+        for (key, cell) in cells {
+            let Some(at) = self.position(&key) else {
+                unused.push(format!("{key:?} is not new or changed, so its {PARENTS} is passed over"));
+                continue;
+            };
+            let as_key = |name: String| match self.of(&name) {
+                Some(_) => name,
+                None => key_for_id(&name, &self.edits[at], pattern).unwrap_or(name),
+            };
+            self.edits[at].parents = names_in(&cell).into_iter().map(as_key).collect();
+        }
+        self.notes.extend(unused.into_iter().take(10));
+    }
+
+    /// A GIS program gives each piece a copy of the row, and a smaller outline.
+    fn pieces_of(&self, parent: &String, copies: &[String]) -> Vec<usize> {
+        let Some((whole, bounds)) = self.of(parent).and_then(|edit| outline(&edit.base)) else {
+            return Vec::new();
+        };
+        let is_piece = |at: &usize| {
+            let Edit { key, base, edited, .. } = &self.edits[*at];
+            (base.is_none() || key == parent)
+                && outline(edited).is_some_and(|(own, within)| own != whole && bounds.union(within) == bounds)
+        };
+        let pieces = Vec::from_iter(
+            copies.iter().chain([parent]).filter_map(|key| self.position(key)).filter(is_piece),
+        );
+        let is_cut =
+            self.position(parent).is_some_and(|at| self.edits[at].edited.is_none() || pieces.contains(&at));
+        if is_cut && pieces.len() > 1 { pieces } else { Vec::new() }
+    }
+}
+
+fn outline(value: &Option<Bytes>) -> Option<(Vec<u8>, Bounds)> {
+    let blob = Blob::of(Record::parse(value.as_ref()?)?.member("geometry")?, UNDEFINED)?;
+    Some((blob.bytes, blob.bounds?))
+}
+
+/// Names with commas between them, or a JSON list of texts and numbers.
+fn names_in(cell: &str) -> Vec<String> {
+    match serde_json::from_str::<Vec<&RawValue>>(cell) {
+        Ok(items) => items.iter().map(|it| text_of(it.get()).unwrap_or(it.get().into()).into()).collect(),
+        Err(_) => cell.split(',').map(str::trim).filter(|key| !key.is_empty()).map(String::from).collect(),
+    }
+}
+
+/// A crew may name a parent by its id alone, as `7` for `parcel/7`. The rest of its key is then as the child's.
+fn key_for_id(id: &str, child: &Edit, pattern: Option<&KeyPattern>) -> Option<String> {
+    let pattern = pattern.filter(|pattern| !pattern.can_make(id.as_bytes()))?;
+    let mut sibling = Record::parse(child.edited.as_ref()?)?;
+    sibling.fields.insert(pattern.fields().last()?.into(), quoted(id).into());
+    key_of(Some(pattern), &sibling)
+}
