@@ -310,7 +310,7 @@ class Synced(NamedTuple):
 
     `commits_stuck` are those of them that a depot was given and cannot merge until it gets work that they
     were built on, or until an operator decides about those in `held`. `write_off_tags` keep mainlines from
-    which a write-off took values.
+    which a write-off took values. `unconfirmed` says what this replica holds that the peer, a depot, lacks.
     """
 
     peer: str
@@ -322,6 +322,7 @@ class Synced(NamedTuple):
     commits_stuck: int
     write_off_tags: list[str]
     held: tuple[Hold, ...]
+    unconfirmed: list[str]
 
 
 class Remaining(NamedTuple):

@@ -368,13 +368,20 @@ class Replica:
             raise InvalidError("give an address to listen on, or peers to dial")
         return Server(self._writer().serve(listen, peers, discover))
 
-    def wait(self, until: Literal["delivered", "current"], timeout: float | None = None) -> bool:
+    def wait(
+        self,
+        until: Literal["delivered", "current"],
+        timeout: float | None = None,
+        *,
+        except_local: bool = False,
+    ) -> bool:
         """On a van, waits until a depot has all its work, or until it also has the depot's mainline.
 
         Gives `False` if `timeout` seconds pass first. This or another process must serve the van.
+        `"delivered"` raises `RefusedError` if work is only on a local branch or tag, unless `except_local`.
         """
         deadline = time.monotonic() + (math.inf if timeout is None else timeout)
-        wait = self._writer().start_wait(until)
+        wait = self._writer().start_wait(until, except_local)
         while not wait.wait_briefly(deadline - time.monotonic()):
             if time.monotonic() >= deadline:
                 return False

@@ -15,7 +15,7 @@ pub enum Error {
     TooLarge,
     #[error(
         "attachment {0} is damaged on this disk; reading it again, or `larch verify --repair-from ADDRESS`, mends it \
-        from a peer that has it"
+        from a peer that has it. If none has, attach the file again"
     )]
     Damaged(Id),
     #[error("a piece that was sent of attachment {0} does not match its hash")]

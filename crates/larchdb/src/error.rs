@@ -65,6 +65,8 @@ pub enum Error {
     )]
     Held(Box<crate::Hold>),
     #[error("{0}")]
+    Unconfirmed(Box<crate::Unconfirmed>),
+    #[error("{0}")]
     Invalid(String),
     #[error(
         "damage on this disk has cost some saves that were not yet sent, {0}; enter those again, as all other work is safe"
@@ -182,9 +184,11 @@ impl Error {
                 | Refusal::NameTaken { .. }
                 | Refusal::InvitationDamaged,
             ) => ErrorKind::Invalid,
-            Error::Refused(_) | Error::Held(_) | Error::Paused | Error::OtherOwner { .. } => {
-                ErrorKind::Refused
-            }
+            Error::Refused(_)
+            | Error::Held(_)
+            | Error::Unconfirmed(_)
+            | Error::Paused
+            | Error::OtherOwner { .. } => ErrorKind::Refused,
             Error::Peer(_) | Error::PeerPaused | Error::Net(_) | Error::Transfer(_) => ErrorKind::Peer,
             Error::EditsLost(_)
             | Error::BackupLacks { .. }

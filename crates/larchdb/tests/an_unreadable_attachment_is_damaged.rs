@@ -28,3 +28,18 @@ fn a_bad_sector_is_damage_and_is_mended_in_a_new_file() {
         assert_ne!(disk.identity(&file).unwrap(), before);
     }
 }
+
+#[test]
+fn verify_reads_each_attachment_once_while_their_records_move() {
+    let fleet = Fleet::with_keys(1);
+    let second = fleet.join("depot-2", larchdb::Role::Depot);
+    attach(&second, "photo", 1);
+    let once = std::sync::Once::new();
+    let hand_over = |progress: larch_store::Progress| {
+        if progress.total == PHOTO as u64 {
+            once.call_once(|| _ = crate::support::photos::round(&second, &fleet.depot));
+        }
+    };
+    assert_eq!(second.verify_observed(Some(&hand_over)).unwrap().attachments.sound.count, 1);
+    assert_eq!(status(&second).kept.count, 1);
+}

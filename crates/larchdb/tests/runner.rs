@@ -18,6 +18,7 @@ mod a_message_decides_nothing;
 mod a_name_never_shadows_an_id;
 mod a_purge_destroys_just_what_it_should;
 mod a_restored_depot_forgets_no_revocation;
+mod a_retiring_depot_hands_everything_over;
 mod a_search_equals_a_scan;
 mod a_slip_waits_for_an_operator;
 mod a_slow_download_outlasts_collections;

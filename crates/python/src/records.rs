@@ -149,6 +149,7 @@ impl Record for Synced {
             held,
             is_same_mainline,
             traffic,
+            unconfirmed,
             ..
         } = self;
         let (sent, received) = (traffic.sent, traffic.received);
@@ -163,7 +164,8 @@ impl Record for Synced {
                 received,
                 commits_stuck,
                 write_off_tags,
-                held.to_python(py)?
+                held.to_python(py)?,
+                unconfirmed.parts()
             )
         )
     }

@@ -421,9 +421,10 @@ impl Replica {
         self.run(py, move |replica| replica.set_merges_fields(merges_fields))
     }
 
-    fn start_wait(&self, py: Python, until: &str) -> Result<Wait> {
+    fn start_wait(&self, py: Python, until: &str, except_local: bool) -> Result<Wait> {
         let goal = until.parse()?;
-        Ok(Wait(Unforked::new(self.run(py, move |replica| replica.start_wait(goal))?)))
+        let wait = self.run(py, move |replica| replica.start_wait(goal))?;
+        Ok(Wait(Unforked::new(if except_local { wait.except_local() } else { wait })))
     }
 
     fn set_paused(&self, py: Python, is_paused: bool) -> Result<()> {

@@ -33,7 +33,8 @@ impl World {
         trace::note("wait: starts", format_args!("{goal:?}"));
         let wait = self.judge(index, replica.start_wait(goal).map_err(Problem::from));
         self.end_turn(index, "waiting");
-        let wait = wait.filter(|_| self.machines[index].is_on)?;
+        // Crews keep local branches, and the wait is judged by the crew's own.
+        let wait = wait.filter(|_| self.machines[index].is_on)?.except_local();
         let depots = self.all(|it| it.role == Role::Depot).into_iter();
         let depots =
             depots.map(|at| (at, self.machines[at].lost_disks, self.machines[at].known.commits.clone()));

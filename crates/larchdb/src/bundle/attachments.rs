@@ -13,13 +13,15 @@ use super::outlook::Outlook;
 use super::stream::{Reader, Writer};
 use super::write::Scope;
 use crate::encoding::{decode, encode};
-use crate::replica::attachments::{Attachments, Offered, Place, PurgeSums};
-use crate::tables::{ATTACHMENTS_BY_BUNDLE, PURGES};
+use crate::replica::attachments::{Attachments, Offered, Place, PurgeSums, Source};
+use crate::tables::{ATTACHMENTS_BY_BUNDLE, ATTACHMENTS_TO_HAND_OVER, PURGES};
 use crate::tagged::tagged;
-use crate::{Error, Replica, Result};
+use crate::{Error, Replica, Result, Unconfirmed};
 
-/// The most attachments that one bundle carries or asks about. The next has the rest.
+/// The most attachments that one bundle carries. The next has the rest.
 const MOST: usize = 16_384;
+/// The most that it asks about, so that the answers fit a header. Any beyond stay unconfirmed.
+const MOST_ASKED: usize = 500_000;
 
 tagged! {
     #[derive(Clone, Debug, Default, PartialEq)]
@@ -32,12 +34,19 @@ tagged! {
         /// Each is a list of blocks: its label and then its pieces, or fewer if it could not be read.
         4 => files: Vec<Id>,
         5 => purge_sums: Option<PurgeSums>,
+        /// A reply gets no reply, so a depot answers its questions in the bundle that begins the next round.
+        6 => is_reply: bool,
     }
 }
 
 impl Luggage {
-    /// `None` if there is nothing to say, as on a replica that has met no attachment.
-    pub fn pack(attachments: Attachments, session: &Session, scope: &Scope) -> Result<Option<Luggage>> {
+    /// `None` if there is nothing to say, as on a replica that has met no attachment. The files take at most `room`.
+    pub fn pack(
+        attachments: Attachments,
+        session: &Session,
+        scope: &Scope,
+        room: u64,
+    ) -> Result<Option<Luggage>> {
         attachments.recall_purges()?;
         attachments.place_again()?;
         let (is_keeper, sums) = (attachments.0.duties().keeps_history, PurgeSums::read(session)?);
@@ -49,27 +58,51 @@ impl Luggage {
             let told = PURGES.keys(session)?.into_iter().map(|id| attachments.purge_to_tell(session, id));
             luggage.purges = told.flatten_ok().try_collect()?;
         }
-        if matches!(scope, Scope::Whole) {
-            return Ok(Some(luggage).filter(|it| *it != Luggage::default()));
-        }
         let is_for_depots = match request {
-            Some(Bundle { role, .. }) => *role == Role::Depot,
+            _ if matches!(scope, Scope::Whole) => false,
+            // A device carries nothing for others.
+            Some(Bundle { role, outlook, .. }) => *role == Role::Depot || !is_keeper && outlook.ask.is_none(),
             None => !is_keeper || matches!(scope, Scope::Commits),
         };
         if is_for_depots && (!is_keeper || attachments.depots(session)?.len() > 1) {
-            let owed = attachments.page(Place::Owed, None, MOST)?;
-            luggage.files = owed.iter().filter(|(_, it)| it.depots.is_empty()).map(|it| it.0).collect();
-            luggage.asked =
-                owed.iter().map(|it| it.0).chain(attachments.latest_with_a_lone_depot(MOST)?).collect();
+            luggage.load(attachments, session, request.is_some(), room)?;
         }
         if is_keeper {
             let brought =
-                ATTACHMENTS_BY_BUNDLE.get(session, &())?.filter(|_| is_for_depots).unwrap_or_default();
-            for &id in theirs.iter().flat_map(|it| &it.asked).take(2 * MOST).chain(&brought).unique() {
+                ATTACHMENTS_BY_BUNDLE.get(session, &())?.filter(|_| is_for_depots || request.is_none());
+            let asked = theirs.iter().flat_map(|it| &it.asked).take(MOST_ASKED);
+            for &id in asked.chain(brought.iter().flatten()).unique() {
                 luggage.keepers.push((id, attachments.keepers(&attachments.0.session()?, id)?));
             }
         }
         Ok(Some(luggage).filter(|it| *it != Luggage::default()))
+    }
+
+    /// Chooses the files, and asks about all that a depot should have, since it may have lost any of them.
+    fn load(
+        &mut self,
+        attachments: Attachments,
+        session: &Session,
+        is_reply: bool,
+        mut room: u64,
+    ) -> Result<()> {
+        let is_keeper = attachments.0.duties().keeps_history;
+        let lacked = BTreeSet::from_iter(ATTACHMENTS_TO_HAND_OVER.get(session, &())?.unwrap_or_default());
+        for place in Place::ALL.into_iter().filter(|&it| it == Place::Owed || !(is_keeper && is_reply)) {
+            attachments.each_page(&[place], |page| {
+                for (id, holding) in page.iter().filter(|it| it.1.source != Source::Fetched) {
+                    let is_due = holding.depots.is_empty() || lacked.contains(id);
+                    if is_due && self.files.len() < MOST && holding.bytes <= room {
+                        self.files.push(*id);
+                        room -= holding.bytes;
+                    }
+                    self.asked.extend((self.asked.len() < MOST_ASKED).then_some(id));
+                }
+                Ok(())
+            })?;
+        }
+        self.is_reply = is_reply && !self.asked.is_empty();
+        Ok(())
     }
 
     fn write_files(&self, attachments: Attachments, writer: &mut Writer<impl Write>) -> Result<()> {
@@ -121,13 +154,41 @@ impl Luggage {
                 .despite_full_disk(|| attachments.note_keepers(&keepers, is_keeper.then(|| maker.key())))?;
             attachments.trim_cache()?;
         }
-        if is_from_depot && is_keeper && !self.files.is_empty() {
+        let to_answer: &[Id] = match (is_from_depot, self.is_reply) {
+            (true, _) => &self.files,
+            (false, true) => &self.asked,
+            (false, false) => &[],
+        };
+        if is_keeper && !to_answer.is_empty() {
             attachments.0.update_record(&ATTACHMENTS_BY_BUNDLE, |ids| {
-                *ids = self.files.iter().chain(&*ids).copied().unique().take(MOST).collect();
+                *ids = to_answer.iter().chain(&*ids).copied().unique().take(MOST).collect();
             })?;
         }
         Ok(())
     }
+}
+
+/// On a depot that has applied another's reply: what it holds and that one lacks. Its next bundle carries those files.
+pub fn left_after_reply(depot: &Replica, outlook: &Outlook, maker: &Certificate) -> Result<Unconfirmed> {
+    let (mut left, mut lacked, nothing) = (Unconfirmed::read(depot)?, Vec::new(), Luggage::default());
+    let reply = outlook.attachments.as_ref().unwrap_or(&nothing);
+    let kept = reply.keepers.iter().filter(|it| it.1.contains(&maker.key())).map(|it| &it.0);
+    let confirmed = BTreeSet::from_iter(kept.chain(&reply.files));
+    depot.attachments().each_page(&Place::HELD, |page| {
+        for (id, holding) in page.iter().filter(|it| !confirmed.contains(&it.0)) {
+            left.attachments.add(holding.bytes);
+            lacked.extend((lacked.len() < MOST).then_some(*id));
+        }
+        Ok(())
+    })?;
+    depot.update_record(&ATTACHMENTS_TO_HAND_OVER, |ids| ids.clone_from(&lacked))?;
+    let session = depot.session()?;
+    if PurgeSums::read(&session)? != reply.purge_sums.clone().unwrap_or_default() {
+        let theirs = BTreeSet::from_iter(reply.purges.iter().map(|it| it.id));
+        left.purges = PURGES.keys(&session)?.iter().filter(|id| !theirs.contains(id)).count() as u64;
+    }
+    left.obstacle = Some(format!("another round carries them, if {} has room", maker.name()));
+    Ok(left)
 }
 
 /// Ends a bundle with its files.

@@ -15,7 +15,7 @@ use super::step::{check_depots_word, steps_from};
 use crate::Result;
 use crate::encoding::encode;
 use crate::history::{CommitId, Mainline, MainlineId, tables};
-use crate::replica::commits::Commits;
+use crate::replica::commits::{CommitState, Commits};
 use crate::replica::{Holder, OwnWork, current};
 
 const SIGNED_AS: &str = "larch receipt";
@@ -104,6 +104,19 @@ impl Exchange {
             }
         }
         Ok(Some(lacking))
+    }
+
+    /// Those of them that it does not even keep aside, and has not written off.
+    pub fn not_held(&self, question: &Question) -> Result<Option<Vec<CommitId>>> {
+        let Some(lacking) = self.lacking(question)? else { return Ok(None) };
+        let session = self.replica.session()?;
+        let (commits, mut absent) = (Commits::read(&session)?, Vec::new());
+        for id in lacking {
+            let state = commits.state(id)?;
+            absent
+                .extend((!state.is_here() && !matches!(state, CommitState::WrittenOff { .. })).then_some(id));
+        }
+        Ok(Some(absent))
     }
 
     pub fn sign_receipt(&self, question: &Question, finding: Finding) -> Result<Receipt> {

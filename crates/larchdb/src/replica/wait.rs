@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::review::HeardHolds;
 use super::transfers::OwnWork;
-use super::{Replica, current, retained};
+use super::{Replica, Unconfirmed, current, retained};
 use crate::history::{CommitId, Mainline, MainlineId, plain_record, tables};
 use crate::tables::TICKETS;
 use crate::{Error, Result};
@@ -50,6 +50,7 @@ impl Tickets {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Goal {
     /// At some moment during the wait, a depot held all the work of the default branch, and all that was attached here.
+    /// If something else is only here, such as a local branch, the wait ends with [`Error::Unconfirmed`].
     Delivered,
     /// That work is in mainline too, and the default branch has all the mainline that a depot had at some
     /// moment during the wait. If the depot holds some of the work for review, the wait ends with [`Error::Held`]
@@ -76,10 +77,16 @@ pub struct Wait {
     ticket: u64,
     /// How many waits for any goal had begun, with this one.
     number: u64,
+    excuses_local: bool,
 }
 
 impl Wait {
     const POLL_EVERY: Duration = Duration::from_millis(50);
+
+    /// Lets it succeed although local branches and tags, or other crews' attachments that a depot refuses, are only here.
+    pub fn except_local(self) -> Wait {
+        Wait { excuses_local: true, ..self }
+    }
 
     /// Waits for at most `timeout`, and says whether the goal has been reached.
     pub fn at_most(&self, timeout: Duration) -> Result<bool> {
@@ -103,6 +110,11 @@ impl Wait {
             let hold = HeardHolds::awaited(&self.replica, &self.replica.session()?)?.into_iter().next();
             if let Some(hold) = hold.filter(|_| self.goal == Goal::Current) {
                 return Err(Error::Held(hold.into()));
+            }
+            if self.goal == Goal::Delivered && !self.excuses_local {
+                let left = Unconfirmed::read(&self.replica)?;
+                let is_on_its_way = left.attachments.count > 0 && left.obstacle.is_none();
+                return if is_on_its_way { Ok(false) } else { left.require_none().map(|()| true) };
             }
         }
         Ok(is_closed)
@@ -130,6 +142,7 @@ impl Replica {
             goal,
             ticket: tickets.0[goal as usize].taken,
             number: tickets.taken(),
+            excuses_local: false,
         })
     }
 

@@ -28,8 +28,10 @@ schema! {
     DAMAGED_ATTACHMENTS = "attachments/damaged/", Id => (), Derived;
     /// What readers have asked the serving process to fetch.
     WANTED_ATTACHMENTS = "attachments/wanted/", Id => Want, Derived;
-    /// On a depot: the last that other depots' bundles brought. Its own bundles say that it has them.
+    /// On a depot: the last that other depots' bundles brought, or vans' replies asked about. Its own bundles say who has them.
     ATTACHMENTS_BY_BUNDLE = "attachments/by-bundle", () => Vec<Id>, Derived;
+    /// On a depot: some that the last depot to reply lacked. Its next bundle carries them.
+    ATTACHMENTS_TO_HAND_OVER = "attachments/to-hand-over", () => Vec<Id>, Derived;
     PURGES = "attachments/purged/", Id => Purge, Checked(PURGES_ASIDE);
     PURGE_SUMS = "attachments/purge-sums", () => PurgeSums, Derived;
     ATTACHMENT_SUMMARY = "attachments/summary", () => Summary, Derived;

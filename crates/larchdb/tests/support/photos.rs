@@ -54,3 +54,7 @@ pub fn round(first: &Replica, other: &Replica) -> Applied {
     let request = other.apply_bundle(&bundle(first, Scope::Commits)[..]).unwrap().bundle;
     first.apply_bundle(&bundle(other, Scope::Reply(request.into()))[..]).unwrap()
 }
+
+pub fn lose_volume(depot: &Replica) {
+    std::fs::remove_dir_all(depot.dir().join("attachments")).unwrap();
+}

@@ -46,7 +46,13 @@ pub fn report(error: &anyhow::Error, json: bool) -> ExitCode {
     let named = crate::named::failure();
     let error = named.as_ref().unwrap_or(error);
     let (code, name) = match error.chain().find_map(kind) {
-        _ if matches!(error.downcast_ref(), Some(larchdb::Error::Held(_))) => (11, "waiting"),
+        _ if matches!(
+            error.downcast_ref(),
+            Some(larchdb::Error::Held(_) | larchdb::Error::Unconfirmed(_))
+        ) =>
+        {
+            (11, "waiting")
+        }
         None if error.is::<Waiting>() => (11, "waiting"),
         None => (1, "file"),
         Some(ErrorKind::NotFound) => (3, "not_found"),
@@ -89,6 +95,9 @@ fn advice(error: &larchdb::Error) -> Option<&'static str> {
         }
         larchdb::Error::NotHeld(_) => {
             "`larch scope` lists its ranges, and `larch scope add` adds one at the next sync"
+        }
+        larchdb::Error::Unconfirmed(it) if !it.local_work.is_empty() => {
+            "if this replica stays, add --except-local"
         }
         Paused => "run `larch resume`",
         Refused(Refusal::NotOwner { .. }) => "save on this replica's own branch, and a depot will merge it",

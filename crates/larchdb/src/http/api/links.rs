@@ -16,6 +16,7 @@ pub fn wait(call: &Call, lines: &mut Lines) -> Outcome<()> {
     let (replica, started) = (call.replica(), Instant::now());
     let timeout = call.query.parsed("timeout").map_or(Duration::MAX, Duration::from_secs);
     let wait = replica.start_wait(call.query.required("until")?.parse()?)?;
+    let wait = if call.query.flag("except_local") { wait.except_local() } else { wait };
     // The first line goes at once, which gives back this request's turn at making rows.
     let mut pause = Duration::ZERO;
     loop {

@@ -43,7 +43,7 @@ impl Attachments<'_> {
         };
         BACKED_UP
             .into_iter()
-            .try_for_each(|place| self.each_page(place, |page| page.iter().try_for_each(copy)))
+            .try_for_each(|place| self.each_page(&[place], |page| page.iter().try_for_each(copy)))
     }
 
     /// False if it is damaged or missing here. One that no peer can mend must not stop every backup.

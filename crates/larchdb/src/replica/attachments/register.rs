@@ -55,6 +55,8 @@ impl Summary {
 
 impl Place {
     pub const ALL: [Place; 3] = [Place::Owed, Place::Kept, Place::Cached];
+    /// Those whose files may not be dropped.
+    pub const HELD: [Place; 2] = [Place::Owed, Place::Kept];
 
     pub fn table(self) -> Table<Id, Holding> {
         match self {
@@ -103,11 +105,22 @@ impl Attachments<'_> {
         Ok(self.0.roster(session)?.depots().map(|it| it.key()).collect())
     }
 
-    /// Up to `count` records of one place, from the first id after `after`.
-    pub(crate) fn page(self, place: Place, after: Option<Id>, count: usize) -> Result<Vec<(Id, Holding)>> {
-        let session = self.0.session()?;
-        let records = place.table().from(&session, &after.unwrap_or(Id([0; 16])));
-        records.filter(|it| !it.as_ref().is_ok_and(|(id, _)| Some(*id) == after)).take(count).collect()
+    /// Up to `count` records of some places, from the first id after `after`. One that moves between those places
+    /// while a caller goes through the pages is still given once.
+    pub(crate) fn page(
+        self,
+        places: &[Place],
+        after: Option<Id>,
+        count: usize,
+    ) -> Result<Vec<(Id, Holding)>> {
+        let (session, mut page) = (self.0.session()?, Vec::new());
+        for place in places {
+            let records = place.table().from(&session, &after.unwrap_or(Id([0; 16])));
+            records.filter_ok(|it| Some(it.0) != after).take(count).process_results(|it| page.extend(it))?;
+        }
+        page.sort_by_key(|it| it.0);
+        page.truncate(count);
+        Ok(page)
     }
 
     /// The depots that have it, as far as this depot knows. None unless it keeps the file itself.
@@ -137,27 +150,25 @@ impl Attachments<'_> {
         word: &[(Id, BTreeSet<PublicKey>)],
         partner: Option<PublicKey>,
     ) -> Result<()> {
+        let namesakes = partner.map(|it| self.namesakes(it)).transpose()?.unwrap_or_default();
         self.edit(|register| {
             word.iter().try_for_each(|(id, keepers)| {
                 register.update(*id, |it| match partner {
-                    Some(partner) if keepers.contains(&partner) => it.depots.extend([partner]),
-                    Some(partner) => it.depots.retain(|depot| *depot != partner),
+                    Some(partner) => {
+                        it.depots.retain(|depot| !namesakes.contains(depot));
+                        it.depots.extend(keepers.get(&partner));
+                    }
                     None => it.depots.clone_from(keepers),
                 })
             })
         })
     }
 
-    /// If the fleet has one depot, which a restore would set back: the newest that were attached here and are cached.
-    pub(crate) fn latest_with_a_lone_depot(self, count: usize) -> Result<Vec<Id>> {
-        let session = self.0.session()?;
-        if self.depots(&session)?.len() > 1 {
-            return Ok(Vec::new());
-        }
-        let mut own: Vec<_> =
-            CACHED_ATTACHMENTS.all(&session).filter_ok(|it| it.1.source == Source::Own).try_collect()?;
-        own.sort_by_key(|(_, it)| it.used);
-        Ok(own.into_iter().rev().take(count).map(|it| it.0).collect())
+    /// A depot's key, and any other of its name. A depot that has replaced another speaks for the lost disk too.
+    pub(crate) fn namesakes(self, depot: PublicKey) -> Result<BTreeSet<PublicKey>> {
+        let roster = self.0.roster(&self.0.session()?)?;
+        let name = roster.member(&depot).map(|it| it.certificate.name());
+        Ok(roster.depots().filter(|it| Some(it.name()) == name).map(|it| it.key()).chain([depot]).collect())
     }
 }
 
@@ -212,6 +223,10 @@ impl Register<'_> {
         let (old, used) = (Holding::find(&self.session, id)?, self.next_use());
         let mut new = old.clone().map_or(Holding { bytes, source, depots: BTreeSet::new(), used }, |it| it.1);
         (new.source, new.used) = (new.source.max(source), used);
+        // A van is offered only what its neighbour knows of at no depot, so what it had heard is in doubt.
+        if source == Source::Taken && !self.replica.duties().keeps_history {
+            new.depots.clear();
+        }
         new.depots.extend(also_at);
         self.set(id, old, Some(new));
         if DAMAGED_ATTACHMENTS.has(&self.session, &id)? {

@@ -1,10 +1,12 @@
 //! Where a replica's attachments are.
 
+use larch_attachments::{Id, Reference};
+use larch_store::Session;
 use serde::{Deserialize, Serialize};
 
-use super::{Attachments, Place, Source, Summary};
-use crate::Result;
+use super::{Attachments, Holding, Place, Source, Summary};
 use crate::tables::{DAMAGED_ATTACHMENTS, OWED_ATTACHMENTS};
+use crate::{KeyRange, Result};
 
 /// Some attachments.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -82,10 +84,65 @@ impl Attachments<'_> {
         Ok(status)
     }
 
-    /// Whether a depot has said, since so many waits had begun, that it has all that was attached here.
-    pub(in crate::replica) fn are_delivered(self, waits: u64) -> Result<bool> {
-        let summary = Summary::read(&self.0.session()?)?;
-        Ok(summary.signals.owed == 0
-            || summary.asked_after_waits >= waits && self.status()?.undelivered.count == 0)
+    /// Records how a try to pass them on ended. A depot answered for all of them after so many `waits` had begun.
+    pub(crate) fn note_try(self, waits: u64, obstacle: Option<String>) -> Result<()> {
+        self.0.despite_full_disk(|| {
+            self.edit(|register| {
+                register.summary.asked_after_waits = register.summary.asked_after_waits.max(waits);
+                register.summary.obstacle.clone_from(&obstacle);
+                Ok(())
+            })
+        })
     }
+
+    /// On a van: those that no depot had when one was last asked.
+    pub(in crate::replica) fn at_no_depot(self, session: &Session) -> Result<Vec<Undelivered>> {
+        if self.0.duties().keeps_history {
+            return Ok(Vec::new());
+        }
+        let (depots, mut found) = (self.depots(session)?, Vec::new());
+        for record in OWED_ATTACHMENTS.all(session) {
+            let (id, holding) = record?;
+            if holding.depots.is_disjoint(&depots) {
+                found.push(Undelivered { id, holding, is_damaged: DAMAGED_ATTACHMENTS.has(session, &id)? });
+            }
+        }
+        Ok(found)
+    }
+
+    /// Whether a depot has said, since so many waits had begun, that it has all that was attached here. It fails once
+    /// only damaged ones are left, unless the crew has replaced those.
+    pub(in crate::replica) fn are_delivered(self, waits: u64) -> Result<bool> {
+        let session = self.0.session()?;
+        let summary = Summary::read(&session)?;
+        if summary.signals.owed == 0 || summary.asked_after_waits < waits {
+            return Ok(summary.signals.owed == 0);
+        }
+        let mut own = self.at_no_depot(&session)?;
+        own.retain(|it| it.holding.source == Source::Own);
+        if own.iter().any(|it| !it.is_damaged) {
+            return Ok(false);
+        }
+        for Undelivered { id, .. } in own {
+            let branch = self.0.snapshot(self.0.default_branch())?;
+            let is_needed = match self.folder().label_set_aside(id)? {
+                Some(label) => {
+                    branch.get(label.key())?.and_then(|it| Reference::parse(&it)) == Some(label.reference())
+                }
+                None => branch
+                    .attachments(KeyRange::prefix(b""))
+                    .map_or(true, |all| all.iter().any(|it| it.1.id == id)),
+            };
+            if is_needed {
+                return Err(larch_attachments::Error::Damaged(id).into());
+            }
+        }
+        Ok(true)
+    }
+}
+
+pub(in crate::replica) struct Undelivered {
+    pub id: Id,
+    pub holding: Holding,
+    pub is_damaged: bool,
 }

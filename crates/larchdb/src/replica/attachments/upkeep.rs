@@ -26,15 +26,15 @@ pub struct VerifiedAttachments {
 
 impl Attachments<'_> {
     /// Calls `visit` for the records of a place, a page at a time, so that no session stays open for long.
-    pub(super) fn each_page(
+    pub(crate) fn each_page(
         self,
-        place: Place,
+        places: &[Place],
         mut visit: impl FnMut(&[(Id, Holding)]) -> Result<()>,
     ) -> Result<()> {
-        let mut page = self.page(place, None, PAGE)?;
+        let mut page = self.page(places, None, PAGE)?;
         while let Some(&(last, _)) = page.last() {
             visit(&page)?;
-            page = self.page(place, Some(last), PAGE)?;
+            page = self.page(places, Some(last), PAGE)?;
         }
         Ok(())
     }
@@ -100,11 +100,9 @@ impl Attachments<'_> {
         // What a depot owes, it owes whoever joins or leaves.
         let places =
             if self.0.duties().keeps_history { &[Place::Kept][..] } else { &[Place::Owed, Place::Cached] };
-        for &place in places {
-            self.each_page(place, |page| {
-                self.edit(|register| page.iter().try_for_each(|(id, _)| register.update(*id, |_| ())))
-            })?;
-        }
+        self.each_page(places, |page| {
+            self.edit(|register| page.iter().try_for_each(|(id, _)| register.update(*id, |_| ())))
+        })?;
         self.edit(|register| {
             register.summary.placed_among = depots;
             Ok(())
@@ -119,36 +117,34 @@ impl Attachments<'_> {
     ) -> Result<VerifiedAttachments> {
         let total = Summary::read(&self.0.session()?)?.totals.iter().map(|it| it.bytes).sum();
         let (mut found, mut done) = (VerifiedAttachments::default(), 0);
-        for place in Place::ALL {
-            self.each_page(place, |page| {
-                for (id, holding) in page {
-                    if may_change {
-                        _ = self.take_back(*id);
-                    }
-                    let is_sound = self.is_sound(*id, |bytes| {
-                        done += bytes;
-                        on_progress.inspect(|tell| {
-                            tell(Progress { stage: Stage::Verifying, done: done.min(total), total })
-                        });
-                    })?;
-                    match is_sound {
-                        Some(true) => found.sound.add(holding.bytes),
-                        // It has been dropped or purged meanwhile, or this is a backup, which has no cache.
-                        None if !matches!(
-                            Holding::find(&self.0.session()?, *id)?,
-                            Some((Place::Owed | Place::Kept, _))
-                        ) => {}
-                        _ => {
-                            found.damaged.push(*id);
-                            if may_change {
-                                _ = self.noting_damage(*id, Damaged(*id));
-                            }
+        self.each_page(&Place::ALL, |page| {
+            for (id, holding) in page {
+                if may_change {
+                    _ = self.take_back(*id);
+                }
+                let is_sound = self.is_sound(*id, |bytes| {
+                    done += bytes;
+                    on_progress.inspect(|tell| {
+                        tell(Progress { stage: Stage::Verifying, done: done.min(total), total })
+                    });
+                })?;
+                match is_sound {
+                    Some(true) => found.sound.add(holding.bytes),
+                    // It has been dropped or purged meanwhile, or this is a backup, which has no cache.
+                    None if !matches!(
+                        Holding::find(&self.0.session()?, *id)?,
+                        Some((Place::Owed | Place::Kept, _))
+                    ) => {}
+                    _ => {
+                        found.damaged.push(*id);
+                        if may_change {
+                            _ = self.noting_damage(*id, Damaged(*id));
                         }
                     }
                 }
-                Ok(())
-            })?;
-        }
+            }
+            Ok(())
+        })?;
         Ok(found)
     }
 

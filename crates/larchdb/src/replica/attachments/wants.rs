@@ -31,7 +31,8 @@ enum Failure {
 }
 
 impl Attachments<'_> {
-    pub(crate) fn is_served(self) -> Result<bool> {
+    #[doc(hidden)]
+    pub fn is_served(self) -> Result<bool> {
         Ok(Lock::Serve.try_take(self.0.store())?.is_none())
     }
 

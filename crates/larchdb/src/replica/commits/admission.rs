@@ -91,8 +91,10 @@ pub fn decide(facts: Facts, needs: Needs) -> Admission {
 fn keeps_barred(state: CommitState, needs: Needs) -> bool {
     let is_carried = needs.role == Role::Van && needs.is_sought;
     match state {
-        CommitState::Absent | CommitState::Local => needs.has_spare_room || is_carried,
-        CommitState::Barred { .. } | CommitState::WrittenOff { .. } => is_carried,
+        CommitState::Absent | CommitState::Local | CommitState::Barred { is_here: false } => {
+            needs.has_spare_room || is_carried
+        }
+        CommitState::Barred { is_here: true } | CommitState::WrittenOff { .. } => is_carried,
         CommitState::Inbox | CommitState::Held | CommitState::Merged { .. } => false,
     }
 }

@@ -53,7 +53,7 @@ impl Porter<'_> {
         Desk { node: self.0.clone(), peer: peer.clone(), calls: None }
     }
 
-    async fn reply(self, peer: &Peer, Incoming { body, reply, .. }: Incoming) {
+    async fn reply(self, peer: &Arc<Peer>, Incoming { body, reply, .. }: Incoming) {
         let (Some(reply), body) = (reply, &body[..]) else { return };
         let answer = match Call::unknown_in(body) {
             Some(number) => Err(Error::Invalid(format!("request {number} is of a later release of Larch"))),
@@ -67,7 +67,7 @@ impl Porter<'_> {
         }));
     }
 
-    async fn answer(self, peer: &Peer, call: Call) -> Result<Bytes> {
+    async fn answer(self, peer: &Arc<Peer>, call: Call) -> Result<Bytes> {
         self.0.view().roster.standing(&peer.certificate)?;
         Ok(match call {
             Call::PurgeSums => encode(&self.read(|it| PurgeSums::read(&it.0.session()?)).await?),
@@ -98,10 +98,11 @@ impl Porter<'_> {
                 require_access(&peer.certificate, &key)?;
                 self.get(id, key, piece, via).await?
             }
+            Call::Give => encode(&Box::pin(self.give_to_caller(peer)).await?),
             Call::Owed { after } => {
                 peer.certificate.require_depot()?;
-                let page =
-                    self.write(move |it| it.place_again().and_then(|()| it.page(Place::Owed, after, PAGE)));
+                let page = self
+                    .write(move |it| it.place_again().and_then(|()| it.page(&[Place::Owed], after, PAGE)));
                 encode(&Vec::from_iter(page.await?.into_iter().map(|(id, _)| id)))
             }
         })

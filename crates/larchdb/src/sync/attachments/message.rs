@@ -43,6 +43,9 @@ tagged! {
         197 => Purge { 1 => purges: Vec<Purge> },
         /// From a depot on a one-off sync. Answer: `Vec<Id>`, a page of those that only the answerer has.
         198 => Owed { 1 => after: Option<Id> },
+        /// From a depot on a one-off sync. A van gives it what it owes. A depot checks the copies that the two share, so
+        /// that any which the asker has lost are owed again. Answer: `()`.
+        199 => Give,
     }
 }
 

@@ -26,7 +26,9 @@ impl Porter<'_> {
         }
     }
 
-    pub(super) async fn level_purges(self, peer: &Peer) -> Result<()> {
+    /// Says how many the peer has not taken.
+    pub(super) async fn level_purges(self, peer: &Peer) -> Result<u64> {
+        let mut refused = 0;
         let theirs: PurgeSums = Call::PurgeSums.to(peer).await?;
         let ours =
             self.write(|it| it.recall_purges().and_then(|()| PurgeSums::read(&it.0.session()?))).await?;
@@ -48,8 +50,13 @@ impl Porter<'_> {
                 let purges = self.read(|it| to_tell(it, some.into_iter())).await?;
                 Call::Purge { purges }.to::<()>(peer).await?;
             }
+            if !lacked.is_empty() && self.are_depots(peer) {
+                let (_, lacked): (Vec<Purge>, Vec<Id>) =
+                    Call::Purged { group, ids, after: None }.to(peer).await?;
+                refused += lacked.len() as u64;
+            }
         }
-        Ok(())
+        Ok(refused)
     }
 
     pub(super) async fn compare_purges(

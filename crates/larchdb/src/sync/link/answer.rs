@@ -39,6 +39,10 @@ impl Node {
                 encode(&package)
             }
             Request::Holds { among } => encode(&self.work(|node| node.mainlines_held(among)).await?),
+            Request::Lacking { question } => {
+                peer.certificate.require_depot()?;
+                encode(&self.work(move |node| node.not_held(&question)).await?)
+            }
             Request::Receipt { question, hops } => encode(&match self.acting() {
                 Acting::Van(van) => van.relay_question(question, hops).await,
                 Acting::Depot(depot) => Some(depot.receipt(peer, question).await?),

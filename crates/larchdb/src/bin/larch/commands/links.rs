@@ -24,6 +24,9 @@ pub struct Wait {
     /// Until that work is in mainline too, and this van has the depot's mainline
     #[arg(long, group = "goal")]
     current: bool,
+    /// With --delivered, for a van that will not be wiped: succeed although local branches or tags are only here
+    #[arg(long)]
+    except_local: bool,
     /// Give up after this long, and exit with 11 [default: never]
     #[arg(long, value_name = "SECONDS", value_parser = seconds)]
     timeout: Option<Duration>,
@@ -34,10 +37,11 @@ fn seconds(text: &str) -> Result<Duration, &'static str> {
     duration.ok_or("a timeout is a number of seconds, such as 600")
 }
 
-pub fn wait(context: &mut Context, Wait { current, timeout, .. }: Wait) -> Result<()> {
+pub fn wait(context: &mut Context, Wait { delivered, current, except_local, timeout }: Wait) -> Result<()> {
     let replica = context.replica()?;
     let (wait, started) =
         (replica.start_wait(if current { Goal::Current } else { Goal::Delivered })?, Instant::now());
+    let wait = if except_local { wait.except_local() } else { wait };
     let left = || timeout.unwrap_or(Duration::MAX).saturating_sub(started.elapsed());
     let (bar, mut has_warned) = (progress::bar("Waiting", progress::BUSY, 0), false);
     while !wait.at_most(left().min(SHOW_EVERY))? {
@@ -56,6 +60,9 @@ pub fn wait(context: &mut Context, Wait { current, timeout, .. }: Wait) -> Resul
         bar.set_message(standing);
     }
     drop(bar);
+    if delivered && current && !except_local {
+        larchdb::Unconfirmed::read(&replica)?.require_none()?;
+    }
     let status = replica.status()?;
     status.taken_back.iter().for_each(|it| context.out.note(it));
     for work in status.local_work {
@@ -68,6 +75,7 @@ pub fn wait(context: &mut Context, Wait { current, timeout, .. }: Wait) -> Resul
     let row = || transfers_row(Row::new().with("reached", true), transfers.as_ref());
     context.out.emit(row, || match current {
         true => "This van's work is in mainline, and its mainline is current",
+        false if except_local => "A depot has all the work of this crew's branch",
         false => "A depot has all of this van's work",
     })
 }

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use anyhow::Result;
 use clap::Args;
 use indicatif::DecimalBytes;
-use larchdb::Replica;
 use larchdb::sync::{CloneOptions, Event, Observer, Synced};
+use larchdb::{Replica, Role};
 
 use super::write::print_save;
 use crate::context::Context;
@@ -59,9 +59,12 @@ pub struct Exchange {
     /// The host:port of a replica that is serving
     #[arg(value_parser = crate::options::address)]
     address: String,
+    /// Between depots, on one that will not be retired: succeed although local branches or tags are only here
+    #[arg(long)]
+    except_local: bool,
 }
 
-pub fn sync(context: &mut Context, Exchange { address }: Exchange) -> Result<()> {
+pub fn sync(context: &mut Context, Exchange { address, except_local }: Exchange) -> Result<()> {
     let replica = context.replica()?;
     // A replica too damaged to give its status may still be able to send its work.
     let comparisons = || replica.status().ok().and_then(|status| status.tree_comparisons);
@@ -78,11 +81,13 @@ pub fn sync(context: &mut Context, Exchange { address }: Exchange) -> Result<()>
         write_off_tags,
         is_same_mainline,
         traffic,
+        unconfirmed,
     } = replica.sync_observed(&address, showing_progress("Syncing"))?;
     let row =
         Row::new().with("peer", &peer).text("mainline", mainline).with("same_mainline", is_same_mainline);
     let row = row.with("commits_gained", commits_gained).with("commits_waiting", commits_waiting);
     let row = row.with("commits_stuck", commits_stuck).texts("write_off_tags", &write_off_tags);
+    let row = row.texts("unconfirmed", unconfirmed.parts());
     let row = row.with("sent", traffic.sent).with("received", traffic.received);
     let news = Vec::from_iter(taken_back().into_iter().filter(|it| !told_before.contains(it)));
     let attachments = replica.attachments().status()?;
@@ -125,6 +130,15 @@ pub fn sync(context: &mut Context, Exchange { address }: Exchange) -> Result<()>
                 show::count(commits_stuck as u64, "commit")
             ),
         ).into());
+    }
+    let is_depot = |it: &larchdb::Member| it.name == peer && it.role == Role::Depot;
+    if replica.role() == Role::Depot && replica.members()?.iter().any(is_depot) {
+        if except_local { unconfirmed.except_local() } else { unconfirmed }.require_none()?;
+        if replica.attachments().is_served()? && !context.out.json {
+            context.out.note(
+                "this depot is still served, and may take more work. To retire it, stop that and sync again",
+            );
+        }
     }
     match super::attachments::undelivered_line(&attachments) {
         Some(line) if attachments.obstacle.is_some() => return Err(Waiting(line).into()),

@@ -1,0 +1,82 @@
+//! What would be lost with this disk. `wait`, `sync` and a round of bundles all end by giving this one answer.
+
+use std::fmt;
+
+use itertools::Itertools;
+
+use super::attachments::Summary;
+use super::local_work::local_work;
+use super::{AttachmentCount, LocalWork, Replica};
+use crate::{Error, Result};
+
+/// What a replica holds that the depot which it has just asked does not.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Unconfirmed {
+    /// From a depot: its commits, whether merged, waiting, held or barred.
+    pub commits: u64,
+    /// From a depot, the attachments that it keeps. From a van, those that it attached or carries.
+    pub attachments: AttachmentCount,
+    /// From a depot: its purges.
+    pub purges: u64,
+    /// Work on local branches and tags, which is never sent.
+    pub local_work: Vec<LocalWork>,
+    /// Why attachments were not taken, if that is known.
+    pub obstacle: Option<String>,
+}
+
+impl Unconfirmed {
+    /// The part that needs no question: local work, and on a van the attachments that no depot had when last asked.
+    pub fn read(replica: &Replica) -> Result<Unconfirmed> {
+        let (session, mut attachments) = (replica.session()?, AttachmentCount::default());
+        // A damaged one cannot be sent.
+        let at_no_depot = replica.attachments().at_no_depot(&session)?;
+        at_no_depot.iter().filter(|it| !it.is_damaged).for_each(|it| attachments.add(it.holding.bytes));
+        Ok(Unconfirmed {
+            attachments,
+            local_work: local_work(&session, replica.default_branch())?,
+            obstacle: Summary::read(&session)?.obstacle,
+            ..Unconfirmed::default()
+        })
+    }
+
+    /// Leaves out local branches and tags, for a replica that will not be wiped.
+    pub fn except_local(self) -> Unconfirmed {
+        Unconfirmed { local_work: Vec::new(), ..self }
+    }
+
+    /// Whether there is nothing.
+    pub fn is_empty(&self) -> bool {
+        self.parts().is_empty()
+    }
+
+    /// Fails with [`Error::Unconfirmed`] unless there is nothing.
+    pub fn require_none(self) -> Result<()> {
+        if self.is_empty() { Ok(()) } else { Err(Error::Unconfirmed(self.into())) }
+    }
+
+    /// Each kind that there is any of, in words.
+    pub fn parts(&self) -> Vec<String> {
+        let Unconfirmed { commits, attachments, purges, local_work, obstacle: _ } = self;
+        let some = |count, noun| format!("{count} {noun}{}", if count == 1 { "" } else { "s" });
+        let counts = [(*commits, "commit"), (attachments.count, "attachment"), (*purges, "purge")];
+        let local = local_work.iter().map(|it| format!("{} on {}", some(it.edits, "edit"), it.name));
+        counts.into_iter().filter(|it| it.0 > 0).map(|(count, noun)| some(count, noun)).chain(local).collect()
+    }
+}
+
+impl fmt::Display for Unconfirmed {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        write!(
+            out,
+            "keep this disk, since the depot that was asked lacks {}",
+            self.parts().iter().format(", ")
+        )?;
+        if let Some(obstacle) = self.obstacle.as_ref().filter(|_| self.attachments.count > 0) {
+            write!(out, "; {obstacle}")?;
+        }
+        if !self.local_work.is_empty() {
+            write!(out, ". A local branch or tag is never sent, so merge it or delete it")?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,90 @@
+//! The part of a one-off sync that follows the edits. The two roles decide which way attachments go, and not who called.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use futures::{StreamExt, stream};
+
+use super::Porter;
+use super::giving::AT_ONCE;
+use super::message::{Call, PAGE, Standing};
+use crate::replica::attachments::Place;
+use crate::sync::link::message::{ATTACHMENTS, GIVES_ATTACHMENTS, HAS_ATTACHMENTS};
+use crate::sync::link::peer::Peer;
+use crate::{Result, Unconfirmed};
+
+impl Porter<'_> {
+    /// Gives what this replica then holds and the peer has not confirmed, but for commits.
+    pub async fn sync_with(self, peer: &Arc<Peer>) -> Result<Unconfirmed> {
+        let (is_depot, are_depots) = (self.0.replica.duties().keeps_history, self.are_depots(peer));
+        let has_any = peer.can(HAS_ATTACHMENTS) || self.0.view().attachments != Default::default();
+        let purges = if has_any && peer.can(ATTACHMENTS) { self.level_purges(peer).await? } else { 0 };
+        let owes = self.0.view().attachments.owed > 0;
+        if owes {
+            self.write(|it| it.0.despite_full_disk(|| it.place_again())).await?;
+        }
+        if owes && !is_depot {
+            self.give(peer, true).await?;
+        }
+        let mut left = self.read(|it| Unconfirmed::read(it.0)).await?;
+        if are_depots {
+            (left.purges, left.obstacle) = (purges, None);
+            if owes {
+                self.hand_over(peer, &mut left).await?;
+            }
+        }
+        if is_depot && peer.can(GIVES_ATTACHMENTS) {
+            Call::Give.to::<()>(peer).await?;
+        }
+        if are_depots && peer.can(HAS_ATTACHMENTS) {
+            self.take_owed(peer).await?;
+        }
+        Ok(left)
+    }
+
+    /// Answers [`Call::Give`].
+    pub(super) async fn give_to_caller(self, depot: &Arc<Peer>) -> Result<()> {
+        depot.certificate.require_depot()?;
+        if self.are_depots(depot) { self.check(depot).await } else { self.give(depot, true).await }.map(drop)
+    }
+
+    /// Gives another depot all that this one keeps. This may be its last sync, and the third depot that shares an
+    /// attachment may be leaving too.
+    async fn hand_over(self, peer: &Arc<Peer>, left: &mut Unconfirmed) -> Result<()> {
+        let (mut after, mut is_taking) = (None, peer.can(ATTACHMENTS));
+        if !is_taking {
+            left.obstacle =
+                Some(format!("{} is too old to take attachments; upgrade Larch there", peer.name()));
+        }
+        loop {
+            let page = self.read(move |it| it.page(&Place::HELD, after, PAGE)).await?;
+            let Some(&(last, _)) = page.last() else { break };
+            after = Some(last);
+            let ids = Vec::from_iter(page.iter().map(|it| it.0));
+            if is_taking {
+                let lacked = self.hear_standing(peer, ids.clone()).await?.unwrap_or_default();
+                // A peer that refuses a whole page is not offered the thousands that may follow.
+                is_taking = lacked.len() < PAGE;
+                let mut uploads =
+                    stream::iter(lacked).map(|id| self.deliver(peer, id)).buffer_unordered(AT_ONCE);
+                while let Some(outcome) = uploads.next().await {
+                    match outcome {
+                        Ok(_) => is_taking = true,
+                        Err(error) if peer.caller.is_closed() => return Err(error),
+                        Err(error) => _ = left.obstacle.get_or_insert(error.to_string()),
+                    }
+                }
+            }
+            let word =
+                if peer.can(ATTACHMENTS) { self.ask_standing(peer, ids, 0, false).await? } else { None };
+            let is_lacked = |it: &Standing| matches!(it, Standing::At(depots) if depots.is_empty());
+            let confirmed =
+                BTreeSet::from_iter(word.into_iter().flatten().filter(|it| !is_lacked(&it.1)).map(|it| it.0));
+            page.iter()
+                .filter(|it| !confirmed.contains(&it.0))
+                .for_each(|it| left.attachments.add(it.1.bytes));
+        }
+        let obstacle = left.obstacle.clone();
+        self.write(move |it| it.note_try(0, obstacle)).await
+    }
+}

@@ -1,0 +1,80 @@
+//! A depot's sync or round with another gives it all that the first holds, or says what is left.
+#![allow(clippy::unwrap_used)]
+
+use larch_store::MemoryDisk;
+use larchdb::bundle::Scope;
+use larchdb::{Replica, Role};
+
+use crate::support::members::bundle;
+use crate::support::photos::{attach, has, lose_volume, round, status};
+use crate::support::{Fleet, eventually, home, in_memory, noise, serve};
+
+fn fleet_on(disk: &MemoryDisk) -> Fleet {
+    let depot = in_memory(disk);
+    Fleet { served: serve(&depot, &[]), depot, dir: tempfile::tempdir().unwrap() }
+}
+
+#[test]
+fn what_a_third_depot_shares_is_handed_over_too() {
+    let fleet = Fleet::with_keys(1);
+    let [leaver, by_link, by_file] = ["old", "new-1", "new-2"].map(|name| fleet.join(name, Role::Depot));
+    let photo = attach(&leaver, "photo", 1);
+    fleet.sync(&leaver);
+    assert!(leaver.sync(&serve(&by_link, &[]).address).unwrap().unconfirmed.is_empty());
+    assert!(has(&by_link, &photo));
+    assert_eq!(round(&leaver, &by_file).unconfirmed.attachments.count, 1);
+    assert!(round(&leaver, &by_file).unconfirmed.is_empty() && has(&by_file, &photo));
+}
+
+#[test]
+fn attachments_that_are_refused_or_cannot_be_read_are_unconfirmed() {
+    let disk = MemoryDisk::new();
+    let fleet = fleet_on(&disk);
+    let leaver = fleet.join("old", Role::Depot);
+    attach(&leaver, "photo", 1);
+    disk.set_capacity(Some(disk.used_bytes() + (64 << 20)));
+    assert_eq!(fleet.sync(&leaver).unconfirmed.attachments.count, 1);
+    assert_eq!(round(&leaver, &fleet.depot).unconfirmed.attachments.count, 1);
+    disk.set_capacity(None);
+    lose_volume(&leaver);
+    assert_eq!(fleet.sync(&leaver).unconfirmed.attachments.count, 1);
+}
+
+#[test]
+fn a_barred_day_that_the_peer_has_no_room_for_is_unconfirmed() {
+    let disk = MemoryDisk::new();
+    let fleet = fleet_on(&disk);
+    home(&fleet.depot).put("large", noise(1, 30 << 20)).unwrap();
+    let (crew, leaver) = (fleet.van("van-1"), fleet.join("old", Role::Depot));
+    home(&crew).put("key", "the last day").unwrap();
+    leaver.revoke("van-1").unwrap();
+    leaver.apply_bundle(&bundle(&crew, Scope::Commits)[..]).unwrap_err();
+    fleet.depot.gc().unwrap();
+    disk.set_capacity(Some(disk.used_bytes() + (2 << 20)));
+    assert_eq!(fleet.sync(&leaver).unconfirmed.commits, 1);
+    disk.set_capacity(None);
+    assert!(fleet.sync(&leaver).unconfirmed.is_empty());
+}
+
+#[test]
+fn a_depot_that_has_lost_its_copies_regains_them_by_its_own_sync() {
+    let fleet = Fleet::with_keys(1);
+    let second = fleet.join("depot-2", Role::Depot);
+    let photo = attach(&fleet.depot, "photo", 1);
+    fleet.sync(&second);
+    lose_volume(&second);
+    fleet.sync(&second);
+    assert!(has(&second, &photo) && status(&second).damaged == 0);
+}
+
+#[test]
+fn a_replaced_depots_old_key_counts_as_no_copy() {
+    let fleet = Fleet::with_keys(1);
+    let photo = attach(&fleet.depot, "photo", 1);
+    fleet.sync(&fleet.join("depot-2", Role::Depot));
+    let invitation = fleet.depot.invite_keeping_old_key("depot-2", Role::Depot).unwrap();
+    let dir = fleet.dir.path().join("new disk");
+    let heir = Replica::clone_from(&fleet.served.address, dir, &invitation, Default::default()).unwrap();
+    let _serving = serve(&heir, &[&fleet.served.address]);
+    eventually("the copy was made again", || has(&heir, &photo));
+}
