@@ -617,3 +617,17 @@ fn a_depot_reports_a_van_left_behind_although_the_reply_has_moved_its_mainline()
     assert_eq!(stuck(round(&depot, &van)), [0, 0]);
     assert_eq!(mainline(&van), mainline(&depot));
 }
+
+#[test]
+fn a_depot_that_was_never_met_adds_nothing_to_a_bundle() {
+    let fleet = Fleet::with_keys(1);
+    home(&fleet.depot).put("scan", crate::support::noise(1, 500_000)).unwrap();
+    fleet.depot.integrate().unwrap();
+    let [_second, third] = ["depot-2", "depot-3"].map(|name| fleet.join(name, Role::Depot));
+    home(&third).put("note", "seen").unwrap();
+    let mut bundle = Vec::new();
+    third.write_bundle(&Scope::Commits, &mut bundle).unwrap();
+    assert!(bundle.len() < 20_000, "{}", bundle.len());
+    fleet.depot.apply_bundle(&bundle[..]).unwrap();
+    assert!(main_of(&fleet.depot).contains("note").unwrap());
+}

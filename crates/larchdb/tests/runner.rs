@@ -109,6 +109,7 @@ mod no_sector_takes_a_key;
 mod no_stolen_key_gets_back_in;
 mod nothing_on_one_disk_is_called_safe;
 mod one_budget_for_room;
+mod one_commit_holds_up_no_other;
 mod only_a_write_that_says_so_settles_a_conflict;
 mod only_its_owner_opens_a_replica;
 mod repair;

@@ -15,6 +15,8 @@ mod devices;
 mod episodes;
 mod errands;
 mod faults;
+#[cfg(test)]
+mod hold_ups;
 mod jobs;
 #[cfg(test)]
 mod key_lessons;

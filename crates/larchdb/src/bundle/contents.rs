@@ -112,8 +112,13 @@ pub fn for_anyone(maker: &Replica, session: &Session) -> Result<Contents> {
     let mut ids = bound_for_depots(maker, session)?;
     let roster = maker.roster(session)?;
     let (mut bases, mut carries_since) = (Vec::new(), Vec::new());
-    for depot in roster.depots().filter(|it| maker.duties().keeps_history && it.name() != maker.name()) {
-        let common = DEPOTS_AT.get(session, &depot.name().into())?.unwrap_or_default();
+    let others = roster.depots().filter(|it| maker.duties().keeps_history && it.name() != maker.name());
+    let mut known: Vec<_> = others.map(|it| DEPOTS_AT.get(session, &it.name().into())).try_collect()?;
+    // One that was never met would need everything. If the bundle is for that one after all, its reply says so.
+    if known.iter().any(Option::is_some) {
+        known.retain(Option::is_some);
+    }
+    for common in known.into_iter().map(Option::unwrap_or_default) {
         ids.extend(merged_since(session, common.ledger)?);
         carries_since.push(common.ledger.hash());
         bases.push(common.mainline);

@@ -6,6 +6,7 @@ use larch_trust::Refusal;
 
 use super::commits::{CommitState, Commits, Gate};
 use super::rescue::stand_ins::carry_reverts_over;
+use super::unmergeable::Advance;
 use super::{HeadEdit, LARGEST_STEP, Lock, Replica, Snapshot, current, first_step, inbox, mainline};
 use crate::history::{
     BranchHead, CommitId, HeldCommit, Inbox, Indexed, MOST_PARENTS, Mainline, Retained, integrate, tables,
@@ -26,17 +27,25 @@ pub struct Integrated {
 }
 
 impl Replica {
-    /// Merges into mainline every commit that this depot has and can merge, its own saves included.
+    /// Merges into mainline every commit that this depot has and can merge, its own saves included. If one fails
+    /// for lack of room or for damage, the others merge before that error is given.
     pub fn integrate(&self) -> Result<Integrated> {
         self.integrate_observed(None)
     }
 
     /// [`integrate`](Replica::integrate), telling before each step how far it has come.
     pub fn integrate_observed(&self, on_progress: OnProgress) -> Result<Integrated> {
+        let (integrated, failure) = self.integrate_the_rest(on_progress)?;
+        failure.map_or(Ok(integrated), Err)
+    }
+
+    /// The same, but it only gives the reason if some commit had to be set aside.
+    pub(crate) fn integrate_the_rest(&self, on_progress: OnProgress) -> Result<(Integrated, Option<Error>)> {
         self.require_depot()?;
+        self.retry_unmergeable(|_| true)?;
         self.seal_default_branch()?;
         super::coverage::place_strays(self)?;
-        let (mut commits, mut done) = (0, 0u64);
+        let (mut commits, mut done, mut failure) = (0, 0u64, None);
         let mut choose = |session: &Session, mainline: Mainline| {
             let ready = Inbox::read(session, mainline.ledger)?.ready;
             let total = done.saturating_add(HeldCommit::edits_in(&ready));
@@ -48,14 +57,18 @@ impl Replica {
             Ok(step)
         };
         loop {
-            while let merged @ 1.. = self.advance_mainline(&mut choose)? {
-                commits += merged;
+            loop {
+                match self.advance_or_set_aside(&mut choose, integrate)? {
+                    Advance::Merged(0) => break,
+                    Advance::Merged(more) => commits += more,
+                    Advance::SetAside(error) => failure = failure.or(Some(error)),
+                }
                 super::indexing::index_unless_served(self);
             }
             let (replaced, main) = (REPLACED.keys(&self.session()?)?, self.follow_mainline()?);
             // Each that has gone has left a withdrawal to merge.
             if REPLACED.keys(&self.session()?)? == replaced {
-                return Ok(Integrated { commits, main });
+                return Ok((Integrated { commits, main }, failure));
             }
         }
     }

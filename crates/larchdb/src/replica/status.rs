@@ -76,6 +76,8 @@ pub struct Waiting {
     pub coming: BTreeMap<CommitId, String>,
     /// The rules that it names and only a later release of Larch can merge by.
     pub unknown_rules: Vec<u32>,
+    /// Why merging it failed, if that is why it waits.
+    pub failure: Option<String>,
 }
 
 impl Status {
@@ -110,9 +112,16 @@ impl Replica {
         inbox.sort_by_key(|entry| entry.id);
         let Underway { holders, mut senders, ahead } = Underway::read(&session)?;
         senders.extend(inbox.iter().map(|entry| (entry.id, self.name().into())));
+        let failed: BTreeMap<_, _> = crate::tables::UNMERGEABLE.all(&session).collect::<Result<_>>()?;
         let waiting = waiting.into_iter().filter(|_| self.duties().merges).map(|(held, needs)| {
             let coming = needs.iter().filter_map(|id| Some((*id, senders.get(id)?.clone()))).collect();
-            Waiting { id: held.id, needs, coming, unknown_rules: held.commit.rules.unknown() }
+            Waiting {
+                id: held.id,
+                needs,
+                coming,
+                unknown_rules: held.commit.rules.unknown(),
+                failure: failed.get(&held.id).map(|it| it.reason.clone()),
+            }
         });
         Ok(Status {
             name: self.name().into(),

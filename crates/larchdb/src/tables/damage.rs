@@ -11,6 +11,8 @@ use crate::history::{BranchHead, CommitId, HeldCommit, MainlineId, Retained};
 use crate::replica::{arrivals, rescue};
 
 schema! {
+    /// On a depot: the commits that it has failed to merge, until they are tried again.
+    UNMERGEABLE = "unmergeable/", crate::CommitId => crate::replica::unmergeable::Unmergeable, Derived;
     /// Where saves were given up to damage, until someone has been told.
     LOST = "lost/", String => rescue::Lost, Standing;
     /// The same, until reads there may give the earlier values.

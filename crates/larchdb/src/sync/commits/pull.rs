@@ -1,9 +1,12 @@
 //! Fetching the commits that a peer has and this replica lacks.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 use tokio::time::sleep;
 
 use crate::history::tables::COMMITS;
@@ -19,26 +22,35 @@ const AT_ONCE: usize = 192;
 const LOOK_FOR_ACCEPTED_EVERY: std::time::Duration = std::time::Duration::from_secs(3);
 const LOOK_FOR_ARRIVAL_EVERY: std::time::Duration = std::time::Duration::from_secs(10);
 
+/// Pulls that have failed. They have places of their own, so that they keep none from other commits.
+struct Retries {
+    commits: Mutex<BTreeSet<CommitId>>,
+    places: Semaphore,
+}
+
 impl Node {
     pub(in crate::sync) async fn keep_pulling(&self, peer: &Peer) -> Infallible {
+        let retries = Retries { commits: Mutex::default(), places: Semaphore::new(AT_ONCE) };
         let mut pulls = FuturesUnordered::new();
         loop {
-            let has_room = pulls.len() < AT_ONCE;
             let next = peer.until(|| {
                 let state = &mut *peer.state();
+                if state.pulling.len() >= AT_ONCE {
+                    return None;
+                }
                 let id = state.wanted.take_next(&state.pulling)?;
                 state.pulling.insert(id);
                 Some(id)
             });
             tokio::select! { biased;
                 Some(()) = pulls.next() => {}
-                id = next, if has_room => pulls.push(self.pull(peer, id)),
+                id = next => pulls.push(self.pull(peer, id, &retries)),
             }
         }
     }
 
-    async fn pull(&self, peer: &Peer, id: CommitId) {
-        let (mut pause, mut is_here) = (FIRST_RETRY, true);
+    async fn pull(&self, peer: &Peer, id: CommitId, retries: &Retries) {
+        let (mut pause, mut is_here, mut place) = (FIRST_RETRY, true, None);
         while let Err(error) = self.claim_and_fetch(peer, id).await {
             // The peer may have undone the merge that it offered.
             if matches!(error, Error::MissingChange(_)) && !peer.state().has_planned(id) {
@@ -72,8 +84,15 @@ impl Node {
             }
             // Nothing waits for a commit that has failed once, since it may go on failing for hours.
             self.update_peer(peer, |state| state.pulling.remove(&id));
+            if place.take().is_none() && !retries.commits.lock().insert(id) {
+                return;
+            }
             sleep(pause).await;
+            place = retries.places.acquire().await.ok();
             pause = LAST_RETRY.min(pause * 2);
+        }
+        if place.is_some() {
+            retries.commits.lock().remove(&id);
         }
         if is_here && !peer.is_depot() {
             peer.state().taken.push(id);

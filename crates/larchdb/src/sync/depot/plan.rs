@@ -110,8 +110,10 @@ impl Depot {
     pub(in crate::sync) fn unplanned(&self, depot: &Peer, view: &View) -> Option<MainlineId> {
         let state = depot.state();
         let theirs = state.mainline();
+        // On a link that stays, a plan is used up before the next is asked for.
+        let is_lasting = !self.is_brief && !depot.is_brief && state.steps.merged_apart.is_empty();
         let is_planned = state.steps.plan.iter().any(|step| step.from == view.mainline)
-            && state.steps.planned.is_some_and(|(_, target)| target == theirs);
+            && state.steps.planned.is_some_and(|(_, target)| is_lasting || target == theirs);
         (theirs != view.mainline && !is_planned && state.steps.planned != Some((view.mainline, theirs)))
             .then_some(theirs)
     }

@@ -47,7 +47,10 @@ impl Depot {
         self.make_room_for(edits).await;
         let merging = self.write(move |node| {
             node.merge_step(|session, mainline| {
-                Ok(first_step(Inbox::sort(session, mainline.ledger, Vec::from_iter(commits))?.ready, edits))
+                Ok(first_step(
+                    Inbox::sort(session, mainline.ledger, Vec::from_iter(commits.clone()))?.ready,
+                    edits,
+                ))
             })
         });
         let merged = merging.await?;

@@ -109,7 +109,7 @@ impl Depot {
             .write(move |node| {
                 let merged = node.merge_step(|session, mainline| {
                     Ok(if mainline.id() == from {
-                        Inbox::sort(session, mainline.ledger, commits)?.ready
+                        Inbox::sort(session, mainline.ledger, commits.clone())?.ready
                     } else {
                         Vec::new()
                     })

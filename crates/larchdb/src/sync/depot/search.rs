@@ -65,8 +65,11 @@ impl Depot {
         .await
     }
 
-    /// Whether any commit waits for one that the depots are known to lack.
+    /// Whether any commit has failed to merge, or waits for one that the depots are known to lack.
     pub(in crate::sync) fn has_stuck_work(&self) -> Result<bool> {
+        if !self.view().unmergeable.is_empty() {
+            return Ok(true);
+        }
         let session = self.replica.session()?;
         let sought = self.search.lock().sought.clone();
         let ledger = current(&session)?.mainline.ledger;

@@ -41,7 +41,7 @@ pub struct Health {
     pub damaged_nodes: usize,
     /// Whether the disk is full, or nearly, or has no room for the next mainline.
     pub is_disk_full: bool,
-    /// Whether commits cannot merge, because they were built on others that no depot in reach has.
+    /// Whether commits cannot merge, for lack of room, for damage, or for want of others that no depot in reach has.
     pub has_stuck_work: bool,
     /// Whether the fleet refuses this replica, because it is revoked or its certificate has expired.
     pub is_shut_out: bool,

@@ -22,7 +22,7 @@ use crate::exchange::stream::Voucher;
 use crate::history::{Ledger, Mainline};
 use crate::replica::current;
 use crate::sync::link::announce::DEPOT_GRACE;
-use crate::sync::link::peer::Peer;
+use crate::sync::link::peer::{Peer, PeerState};
 use crate::sync::link::pulse::BEAT;
 use crate::sync::role::NodeWith;
 use crate::sync::room::fitting::Tried;
@@ -316,6 +316,15 @@ impl Follower {
     fn best_source(&self, view: &View, among: Vec<Arc<Peer>>) -> Option<(Arc<Peer>, Step)> {
         let queued = self.state.unapplied.lock().clone();
         let frontier = queued.back().map_or(0, |step| step.claim.commits).max(view.commits);
+        // Steps in hand give way only to an offer that would also come first with none in hand.
+        let rank = |state: &PeerState, head: &Step| (!state.counts(), Reverse(head.claim.commits));
+        let to_beat = queued.back().and_then(|last| {
+            let ranks = among.iter().filter(|peer| !peer.caller.is_closed()).filter_map(|peer| {
+                let state = peer.state();
+                state.head.filter(|head| head.claim.to == last.claim.to).map(|head| rank(&state, &head))
+            });
+            ranks.min()
+        });
         let offer = |peer: Arc<Peer>| {
             let state = peer.state();
             let given_up = state.source.out_of_reach.filter(|(_, at)| at.elapsed() < ASK_AGAIN_AFTER);
@@ -325,6 +334,7 @@ impl Follower {
             }
             let to = head.claim.to;
             let is_new = head.claim.commits >= frontier
+                && to_beat.is_none_or(|it| rank(&state, &head) < it)
                 && !view.reached.contains(&to)
                 && queued.iter().all(|step| step.claim.to != to);
             let vouches = to == view.mainline && !view.is_published();
@@ -374,9 +384,6 @@ impl Follower {
     async fn fetch_mainline(&self, peer: &Peer, announced: Step, reason: NoDelta) -> Result<()> {
         tracing::debug!(peer = peer.name(), "no steps lead to the mainline, so trees are compared");
         let (head, [ledger, version @ ..]) = self.borrow_head(peer, false).await?;
-        if head.claim.to != announced.claim.to {
-            self.give_up_on(peer, announced);
-        }
         let mut sessions = vec![self.replica.session()?];
         let ours = current(&sessions[0])?.mainline;
         let ledger = Ledger(self.fetch_tree(peer, ledger, ours.ledger.0, &mut sessions).await?);
@@ -398,6 +405,10 @@ impl Follower {
             drop(sessions);
             arrived
         })
-        .await
+        .await?;
+        if head.claim.to != announced.claim.to {
+            self.give_up_on(peer, announced);
+        }
+        Ok(())
     }
 }

@@ -23,8 +23,13 @@ impl Van {
             return Err(error);
         }
         let is_level = peer.state().mainline() == self.view().mainline;
-        if is_at_depot && !(is_level && self.view().inbox.is_empty() && self.sought_upstream().is_empty()) {
-            self.offer_everything(peer).await?;
+        let may_need_copies = peer.lacks_some_of(&self.view())
+            || !self.view().inbox.is_empty()
+            || !self.sought_upstream().is_empty();
+        if is_at_depot && (!is_level || may_need_copies) {
+            if may_need_copies {
+                self.offer_everything(peer).await?;
+            }
             self.round(peer).await?;
         }
         if is_cloned {

@@ -120,7 +120,8 @@ pub async fn reassure_peers(node: &Node) -> Infallible {
         let mut peers = node.peers();
         let now = (node.replica.store().nodes_moved(), peers.iter().map(|it| cargo_from(&it.caller)).sum());
         let before = std::mem::replace(&mut effort, now);
-        let is_busy = now.0 > before.0 || now.1 > before.1 && !node.vitals.is_disk_down();
+        let is_busy = now.0 > before.0
+            || (now.1 > before.1 || node.coders.is_any_at_work()) && !node.vitals.is_disk_down();
         peers.retain(|peer| peer.is_waiting_for_us());
         let have_waited =
             std::mem::replace(&mut waiting, peers.iter().map(|it| it.certificate.key()).collect());

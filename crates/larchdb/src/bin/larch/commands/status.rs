@@ -123,6 +123,12 @@ fn waiting_line(waiting: &Waiting, status: &Status) -> String {
             "Commit {id} merges by rule {rule}, which is newer than this program: upgrade Larch here"
         );
     }
+    if let Some(failure) = &waiting.failure {
+        let id = waiting.id.short();
+        return format!(
+            "Commit {id} failed to merge, and `serve` or `larch integrate` tries it again: {failure}"
+        );
+    }
     let need = |id: &CommitId| match waiting.coming.get(id) {
         Some(name) if *name == status.name => format!("{}, which waits too", id.short()),
         Some(name) => format!("{}, which {name} has and was sending", id.short()),

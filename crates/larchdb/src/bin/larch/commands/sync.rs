@@ -125,7 +125,7 @@ pub fn sync(context: &mut Context, Exchange { address, except_local }: Exchange)
         return Err(Waiting(
             format!(
                 "{} cannot merge yet: this was built on work that {peer} lacks, or that a revoked member made, or \
-             it needs a newer Larch there. Nothing is lost; `larch status` on {peer} names that work, and \
+             it needs more room, a repair or a newer Larch there. Nothing is lost; `larch status` on {peer} names that work, and \
              says how to end the wait",
                 show::count(commits_stuck as u64, "commit")
             ),

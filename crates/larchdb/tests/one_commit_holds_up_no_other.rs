@@ -1,0 +1,53 @@
+//! A commit that a depot cannot merge is set aside and named, and other crews' work goes on.
+#![allow(clippy::unwrap_used)]
+
+use larch_store::MemoryDisk;
+use larchdb::{Edit, ErrorKind, Replica};
+
+use crate::support::damage::ruin_every_copy;
+use crate::support::*;
+
+#[test]
+fn when_its_edits_rewrite_more_than_fits() {
+    let (disk, dir) = (MemoryDisk::new(), tempfile::tempdir().unwrap());
+    let depot = in_memory(&disk);
+    home(&depot).save((0..90_000).map(|it| Edit::put(key(it), noise(it, 400)))).unwrap();
+    depot.integrate().unwrap();
+    let fleet = Fleet { served: serve(&depot, &[]), depot, dir };
+    let [wide, other] = ["wide", "other"].map(|name| fleet.van(name));
+    fleet.depot.gc().unwrap();
+    disk.set_capacity(Some(disk.used_bytes() + (24 << 20)));
+
+    home(&wide).save((0..90_000).step_by(9).map(|it| Edit::put(key(it), "resurveyed"))).unwrap();
+    assert_eq!(fleet.sync(&wide).commits_stuck, 1);
+    home(&other).put("note", "seen").unwrap();
+    assert_eq!(fleet.sync(&other).commits_stuck, 0);
+    assert_eq!(text(&main_of(&other), "note").unwrap(), "seen");
+    assert!(fleet.depot.status().unwrap().waiting[0].failure.as_ref().unwrap().contains("full"));
+
+    disk.set_capacity(None);
+    eventually("it has merged", || main_of(&fleet.depot).get(key(9)).unwrap().unwrap() == "resurveyed");
+}
+
+#[test]
+fn when_it_needs_something_that_is_damaged() {
+    let fleet = Fleet::with_keys(3);
+    let vans = ["unlucky", "other"].map(|name| fleet.van(name));
+    let Fleet { depot, served, dir: _dir } = fleet;
+    drop(served);
+    let edits = |it| Edit::put(format!("lot/{it}"), noise(it, 60));
+    home(&vans[0]).save((0..3000).map(edits)).unwrap();
+    home(&vans[1]).put("road", "gravel").unwrap();
+    for van in &vans {
+        depot.sync(&serve(van, &[]).address).unwrap();
+    }
+    depot.gc().unwrap();
+    let path = depot.dir().to_owned();
+    drop(depot);
+    assert!(ruin_every_copy(&path, &noise(1500, 60)) > 0);
+
+    let depot = Replica::open(path).unwrap();
+    assert_eq!(depot.integrate().unwrap_err().kind(), ErrorKind::Damaged);
+    assert_eq!(text(&main_of(&depot), "road").unwrap(), "gravel");
+    assert!(depot.status().unwrap().waiting[0].failure.is_some());
+}
