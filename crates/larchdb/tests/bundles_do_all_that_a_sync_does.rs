@@ -624,6 +624,13 @@ fn a_depot_that_was_never_met_adds_nothing_to_a_bundle() {
     home(&fleet.depot).put("scan", crate::support::noise(1, 500_000)).unwrap();
     fleet.depot.integrate().unwrap();
     let [_second, third] = ["depot-2", "depot-3"].map(|name| fleet.join(name, Role::Depot));
+    let (mut first, mut reply) = (Vec::new(), Vec::new());
+    third.write_bundle(&Scope::Commits, &mut first).unwrap();
+    fleet
+        .depot
+        .write_bundle(&Scope::Reply(Box::new(larchdb::bundle::Bundle::read(&first[..]).unwrap())), &mut reply)
+        .unwrap();
+    third.apply_bundle(&reply[..]).unwrap();
     home(&third).put("note", "seen").unwrap();
     let mut bundle = Vec::new();
     third.write_bundle(&Scope::Commits, &mut bundle).unwrap();

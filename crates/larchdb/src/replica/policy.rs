@@ -94,15 +94,18 @@ impl Replica {
         let _turn = self.lock(Lock::Policy)?;
         let (session, mut batch) = (self.session()?, Batch::default());
         let (known, roster) = (Policy::read(&session)?, self.roster(&session)?);
-        let is_signed =
-            check_depots_word(&roster, word.signer, SIGNED_AS, &encode(&word.policy), &word.signature);
-        if word.policy < known || is_signed.is_err() {
+        let is_signed = |it: &PolicyWord| {
+            check_depots_word(&roster, it.signer, SIGNED_AS, &encode(&it.policy), &it.signature).is_ok()
+        };
+        if word.policy < known || !is_signed(&word) {
             return Ok(());
         }
         if word.policy > known {
             POLICY.set(&mut batch, &(), &word.policy);
         }
-        if !self.duties().merges && POLICY_WORD.get(&session, &())? != Some(word) {
+        // Two depots' words for one policy would otherwise go round among vans for ever.
+        let is_as_good = |kept: PolicyWord| kept.policy == word.policy && is_signed(&kept);
+        if !self.duties().merges && !POLICY_WORD.get(&session, &())?.is_some_and(is_as_good) {
             POLICY_WORD.set(&mut batch, &(), &word);
         }
         commit_if_any(&session, batch)
