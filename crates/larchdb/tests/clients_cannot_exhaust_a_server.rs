@@ -148,7 +148,10 @@ fn a_search_whose_client_may_have_gone_gives_way() {
 #[test]
 fn unread_checkouts_leave_room_on_the_disk() {
     let (fleet, disk) = (support::Fleet::with_keys(1), larch_store::MemoryDisk::new());
-    let van = fleet.van_on("van", &disk);
+    let van = fleet.van_in(
+        "van",
+        larchdb::Environment { disk: std::sync::Arc::new(disk.clone()), ..Default::default() },
+    );
     let feature =
         format!(r#"{{"geometry":null,"properties":{{"note":"{}"}},"type":"Feature"}}"#, "x".repeat(4000));
     home(&van).save((0..3000).map(|lot| larchdb::Edit::put(format!("lot/{lot}"), feature.clone()))).unwrap();
