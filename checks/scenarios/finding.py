@@ -50,6 +50,9 @@ def _meets(value: str, box: Box | None, owner: str | None) -> bool:
 def _search(stage: Stage, replica: Replica, version: str, chance: random.Random, scans: bool = False) -> int:
     """Gives how many records were found."""
     rows, count = replica.must("scan", version), 0
+    values = {row["key"]: [row["value"]] for row in rows}
+    for conflict in replica.must("conflicts", version):
+        values[conflict["key"]] = [side["value"] for side in conflict["sides"] if side.get("value")]
     point, box, owner = _box(chance, range(1)), _box(chance, range(10, 40)), chance.choice(OWNERS)
     at, bbox, where = (
         f"--at={point[0]},{point[1]}",
@@ -64,7 +67,7 @@ def _search(stage: Stage, replica: Replica, version: str, chance: random.Random,
     ):
         notes: list[Json] = []
         outcome, found = replica.execute(["find", *words, version], notes=notes)
-        due = [row for row in rows if _meets(row["value"], area, name)]
+        due = [row for row in rows if any(_meets(it, area, name) for it in values[row["key"]])]
         stage.record.claim(f"{replica.name} finds {words} in {version}", [outcome, found], equals=["ok", due])
         stage.record.claim(f"{replica.name} says whether it scans", "scans" in str(notes), equals=scans)
         count += len(found)
