@@ -316,3 +316,10 @@ def test_a_deleted_feature_waits_for_an_editors_unsaved_edit(fleet: Fleet) -> No
         sql(fleet.file, "UPDATE work SET MAP = 'saved late' WHERE fid = 2")
     assert fleet.checkin()[:4] == [0, 1, 0, 1]
     assert key not in set(geopandas.read_file(fleet.file, layer="work").larch_key)
+
+
+@pytest.mark.parametrize("ending", ["csv", "geojson", "geojsonl", "geojsons", "gpkg"])
+def test_gdal_reads_every_feature_of_an_export(fleet: Fleet, ending: str) -> None:
+    file = fleet.folder / f"out.{ending}"
+    fleet.larch("depot", "export", "-o", file)
+    assert len(geopandas.read_file(file, ignore_geometry=True)) == len(fleet.values("depot"))

@@ -122,6 +122,11 @@ pub(crate) fn column_name(name: &str) -> Cow<'_, str> {
     with_line_feeds(name.trim())
 }
 
+/// Whether a header loses some of the name, or all of it. An export puts quotes around such a name where that matters.
+pub(crate) fn is_unfit_for_a_header(name: &str) -> bool {
+    name.is_empty() || column_name(name) != name
+}
+
 pub(crate) fn with_line_feeds(text: &str) -> Cow<'_, str> {
     if text.contains('\r') { text.replace("\r\n", "\n").replace('\r', "\n").into() } else { text.into() }
 }

@@ -57,6 +57,8 @@ impl ExportId {
 /// The digests of a key and its value, as a stamp has them.
 pub type EntryDigest = ([u8; 2], [u8; 6]);
 
+/// Stands for the sides of a value that is in no conflict, but is only a guess.
+pub const GUESSED: SidesDigest = [0; _];
 /// A digest of the sides of a conflict.
 pub type SidesDigest = [u8; 4];
 

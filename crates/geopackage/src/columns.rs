@@ -118,7 +118,11 @@ pub fn means(cell: ValueRef, json: &str) -> bool {
         ValueRef::Real(real) => is_number(real),
         ValueRef::Text(bytes) => str::from_utf8(bytes).is_ok_and(|text| match kind {
             Kind::Empty => false,
-            Kind::Text => text_of(json).unwrap_or(json.into()) == text,
+            Kind::Text => {
+                let stored = text_of(json).unwrap_or(json.into());
+                // GDAL ends a text at a NUL.
+                stored == text || stored.split('\0').next() == Some(text)
+            }
             Kind::Truth => text.eq_ignore_ascii_case(json),
             // Programs drop leading zeros, and never add them.
             Kind::Integer | Kind::Real => is_json(text) && text.parse().is_ok_and(is_number),

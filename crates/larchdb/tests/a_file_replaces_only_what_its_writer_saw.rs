@@ -515,3 +515,17 @@ fn two_editors_another_crew_copies_and_kills_lose_nothing() {
         }
     }
 }
+
+#[test]
+fn an_export_marks_a_guess() {
+    let fleet = fleet_with(["a", "b"]);
+    let van = fleet.van("van-1");
+    home(&van).put("a", lot("a", "Wen", "wood")).unwrap();
+    let commit = home(&van).commit("").unwrap().unwrap();
+    fleet.sync(&van);
+    home(&van).revert(&commit.short()).unwrap();
+    assert_eq!(
+        export(&van, None).lines().map(|line| line.contains("provisional")).collect_vec(),
+        [true, false]
+    );
+}

@@ -405,3 +405,26 @@ fn a_file_is_refreshed_after_its_device_drops_a_range() {
     let done = work.checkin();
     assert!(done.refreshed == 1 && done.notes.concat().contains("no longer holds"), "{done:?}");
 }
+
+#[test]
+fn a_conflict_on_a_feature_that_was_added_outside_the_range_is_shown() {
+    let (_dir, depot) = depot_with([("a".into(), lot("a", "Ines", "wood"))]);
+    let work = Work::of(&depot, &Extent { range: KeyRange::prefix(b"a"), ..Extent::default() });
+    work.draw("x").checkin();
+    work.branch.put("x", lot("x", "Wen", "wood")).unwrap();
+    assert_eq!(work.set("x", "owner", "Omar").checkin().conflicts, 1);
+}
+
+#[test]
+fn a_text_that_is_cut_at_a_nul_is_no_edit() {
+    let (_dir, depot) = depot_with([("a".into(), lot("a", "Ines\\u0000Wen", "wood"))]);
+    assert_eq!(Work::of(&depot, &Extent::default()).set("a", "owner", "Ines").checkin().changed, 0);
+}
+
+#[test]
+fn a_dry_run_refuses_a_key_that_is_too_long() {
+    let (_dir, work) = six_lots();
+    assert!(
+        work.draw(&"x".repeat(2000)).try_checkin(CheckinOptions { force: false, dry_run: true }).is_err()
+    );
+}

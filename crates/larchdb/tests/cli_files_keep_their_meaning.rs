@@ -172,3 +172,45 @@ fn a_changed_row_joins_its_conflict_unless_the_import_resolves() {
         assert_eq!(larch.ok("get a"), point("", r#""n":"a","owner":"Wen""#, "4,5"));
     }
 }
+
+#[test]
+fn an_edition_keeps_its_own_figures_and_undoes_no_split_unasked() {
+    let larch = Scratch::with_depot();
+    let feed = "import feed.csv --key lot --replace --overwrite";
+    for row in ["1.10,007", "1.1,7"] {
+        larch.write("feed.csv", format!("lot,clause,account\na,{row}\nb,1,1\nc,1,1\n"));
+        larch.ok(feed);
+    }
+    assert_eq!(larch.ok("get a").trim(), r#"{"account":"7","clause":"1.1","lot":"a"}"#);
+    larch.write("halves.csv", "lot\na1\na2\n");
+    larch.ok("supersede a --with halves.csv --key lot");
+    larch.fails(4, feed, "a split or join has replaced");
+    larch.ok(&format!("{feed} --force"));
+}
+
+#[test]
+fn a_rounded_export_moves_no_boundary() {
+    let larch = Scratch::with_depot();
+    larch.ok(&format!("put a {}", point("", r#""n":"a""#, "-71.104536,42.363513")));
+    larch.ok("export -o out.geojson");
+    larch.edit("out.geojson", "rounded.geojson", &[("104536", "10454"), ("363513", "36351")]);
+    larch.fails(4, "import rounded.geojson --key n", "rounded");
+    larch.edit("out.geojson", "moved.geojson", &[("104536", "10456"), ("363513", "36351")]);
+    larch.ok("import moved.geojson --key n");
+}
+
+#[test]
+fn a_table_has_a_column_for_every_field_and_the_outline() {
+    let larch = Scratch::with_depot();
+    let awkward = r#""":"x","geometry":"surveyed","n":"a","owner":"Ines","owner\t":"Wen""#;
+    for (key, fields) in
+        [("a", awkward), ("b", r#""n":"b","owner\t":"Ada""#), ("c", r#""n":"c","owner":"Ada""#)]
+    {
+        larch.ok(&format!("put {key} {}", point("", fields, "71.5,2")));
+    }
+    larch.ok("export -o out.csv");
+    assert_eq!(larch.text("out.csv").matches("71.5").count(), 3);
+    larch.edit("out.csv", "out.csv", &[("Wen", "Omar")]);
+    assert_eq!(larch.json("import out.csv --key n")[0]["changed"], 1);
+    assert_eq!(larch.ok("get a").trim(), point("", &awkward.replace("Wen", "Omar"), "71.5,2"));
+}

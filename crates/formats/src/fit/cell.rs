@@ -31,6 +31,16 @@ impl Cell<'_> {
         self.is_guarded && !is_numeric_key
     }
 
+    /// Whether it is another text than the stored one, though both read as numbers, as `7` and `007` do.
+    pub fn has_other_figures(&self) -> bool {
+        let figures = |json| {
+            text_of(json)
+                .ok()
+                .filter(|text| Kind::of(json) == Some(Kind::Text) && number::parse(text).is_some())
+        };
+        figures(self.json).zip(self.had.and_then(figures)).is_some_and(|(cell, stored)| cell != stored)
+    }
+
     /// It fails if the cell could be an edit or a respelling.
     pub fn is_unedited(&self, column: Option<&str>) -> Result<bool, String> {
         let had = self.had.unwrap_or("null");

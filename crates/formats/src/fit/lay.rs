@@ -9,7 +9,7 @@ use super::cell::Cell;
 use super::{Overlay, Respelt, Shape, value};
 use crate::error::excerpt;
 use crate::json::{Fields, Record, quoted, text_of};
-use crate::key::{column_name, id_of, with_line_feeds};
+use crate::key::{id_of, is_unfit_for_a_header, with_line_feeds};
 use crate::marks::{SHAPEFILE_NAME, is_alike};
 use crate::spelling::{self, Kind, geometry, sheet};
 use crate::{Format, Marks, crs};
@@ -86,7 +86,8 @@ impl Laying<'_> {
                 exported_as: self.exported_as(),
             };
             let is_added = is_new || (is_new_column && self.is_edition);
-            if !is_added && cell.is_unedited(column)? {
+            let is_literal = is_added || (self.is_edition && cell.has_other_figures());
+            if !is_literal && cell.is_unedited(column)? {
                 self.pass_over(name, json, had);
                 continue;
             }
@@ -268,6 +269,11 @@ impl Laying<'_> {
                  them, import the file as CSV with no geometry"
                     .into()
             }
+            "geometry" if was_read && geometry::is_rounded(json, had) => {
+                "its coordinates are the exported ones, rounded. Have the program keep all their digits, as ogr2ogr does \
+                 with -lco COORDINATE_PRECISION=17"
+                    .into()
+            }
             "id" if !row.guarded.contains(name) && (row.has_crs || had != "null") => format!(
                 "its own id is stored as {}, and the file has {}, which a program may have made up. Write the file \
                  without ids, as geopandas does with drop_id=True",
@@ -311,13 +317,18 @@ impl Laying<'_> {
             let own = || old.into_iter().flat_map(|old| old.fields.keys().map(|name| &name[..]));
             let exact = old.and_then(|old| old.fields.get_key_value(name)).map(|(stored, _)| &stored[..]);
             exact.or_else(|| {
-                self.overlay.was_table.then(|| own().find(|it| column_name(it) == column_name(name)))?
+                self.overlay.was_table.then(|| own().find(|it| self.overlay.shows_as(it, name)))?
             })
         };
         let is_stored = |name: &str| stored_name(name).is_some() || self.shape.field(name).is_some();
         // The record may lack a field that its table has under a name which a header cannot show.
         let name_in_table = |name: Cow<'a, str>| {
-            let is_respelt = |stored: &&str| column_name(stored) == column_name(&name);
+            let in_quotes = (self.overlay.was_table && name.starts_with('"') && !is_stored(&name))
+                .then(|| serde_json::from_str::<String>(&name).ok());
+            if let Some(field) = in_quotes.flatten().filter(|field| is_unfit_for_a_header(field)) {
+                return field.into();
+            }
+            let is_respelt = |stored: &&str| self.overlay.shows_as(stored, &name);
             let stored = (self.overlay.was_table && !is_stored(&name))
                 .then(|| self.shape.field_names().find(is_respelt));
             stored.flatten().map(|stored| stored.to_owned().into()).unwrap_or(name)

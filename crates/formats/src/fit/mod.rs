@@ -28,8 +28,8 @@ pub use shape::Shape;
 pub use whole::WholeValues;
 
 use crate::error::excerpt;
-use crate::json::{Object, Record};
-use crate::key::{KeyPattern, column_name};
+use crate::json::{Object, Record, quoted};
+use crate::key::{KeyPattern, column_name, is_unfit_for_a_header};
 use crate::marks::mark_named;
 use crate::spelling::date::Orders;
 use crate::{Error, Marks, Result};
@@ -144,6 +144,17 @@ impl Overlay {
 
     fn has_column(&self, name: &str) -> bool {
         mark_named(name).is_none()
-            && (self.columns.contains(name) || self.columns.contains(&*column_name(name)))
+            && (self.columns.contains(name)
+                || self.columns.contains(&*column_name(name))
+                || self.has_in_quotes(name))
+    }
+
+    fn has_in_quotes(&self, field: &str) -> bool {
+        is_unfit_for_a_header(field) && self.columns.contains(&quoted(field))
+    }
+
+    /// Whether a header shows the `stored` field under that `name`.
+    fn shows_as(&self, stored: &str, name: &str) -> bool {
+        column_name(stored) == column_name(name) && !self.has_in_quotes(stored) && !self.has_in_quotes(name)
     }
 }

@@ -44,9 +44,11 @@ impl<'a> Record<'a> {
         self.members.as_ref()?.get(name).map(|json| &json[..])
     }
 
-    /// What a row of a table shows. A property hides a member of the same name.
+    /// What a row of a table shows. A property hides a member of the same name, but the geometry has a second column to go to.
     pub fn into_cells(mut self) -> Fields<'a> {
         for (name, json) in self.members.unwrap_or_default() {
+            let name =
+                if name == "geometry" && self.fields.contains_key(&name) { "WKT".into() } else { name };
             self.fields.entry(name).or_insert(json);
         }
         self.fields

@@ -134,6 +134,8 @@ struct Row<'a> {
     delete: Option<bool>,
     /// An export's mark on a provisional value.
     conflict: Option<bool>,
+    /// The same, on a guess.
+    provisional: Option<bool>,
     larch_base: Option<Text<'a>>,
 }
 
@@ -153,7 +155,7 @@ fn add_row(parsed: &mut Parsed, line: u64, text: &str, has_guards: bool) -> Resu
     if row.larch_base.is_some() {
         parsed.note_columns([STAMP].into_iter());
     }
-    if row.conflict == Some(true) {
+    if row.conflict.or(row.provisional) == Some(true) {
         parsed.note_columns([PROVISIONAL].into_iter());
     }
     let mut marks = Marks::with(stamp);

@@ -41,6 +41,21 @@ pub fn has_lost_a_dimension(new: &str, old: &str) -> bool {
     (1..dimensions(&old)).contains(&dimensions(&new)) && (dimensions(&old) > 3 || is_same(&new, &flat()))
 }
 
+/// Whether `new` has the coordinates of `old` with fewer decimals, in any order. One that differs could be a correction.
+pub(crate) fn is_rounded(new: &str, old: &str) -> bool {
+    let decimals = |text: &str| text.split_once('.').map_or(0, |(_, rest)| rest.trim_end_matches('0').len());
+    let [new, old] = [new, old].map(|geometry| {
+        let geometry = without_bounds(geometry);
+        let all = numbers(&geometry).filter_map(|text| Some((number::parse(text)?, decimals(text))));
+        all.sorted_by(|a, b| a.0.total_cmp(&b.0)).collect_vec()
+    });
+    let kept = new.iter().map(|(_, decimals)| *decimals).max().unwrap_or(0);
+    let half_a_step = 0.5001 / 10_f64.powf(kept as f64);
+    new.len() == old.len()
+        && old.iter().filter(|(_, decimals)| *decimals > kept).dedup().count() > 1
+        && new.iter().zip(&old).all(|((new, _), (old, _))| (new - old).abs() <= half_a_step)
+}
+
 /// A `bbox` is no position.
 fn without_bounds(geometry: &str) -> String {
     let mut pieces = geometry.split("\"bbox\"");

@@ -3,9 +3,12 @@
 use std::borrow::Cow;
 use std::io::Write;
 
+use itertools::Itertools;
+
 use super::survey::Survey;
 use super::{Part, Source, Writer};
-use crate::json::{Record, text_of};
+use crate::json::{Record, quoted, text_of};
+use crate::key::{column_name, is_unfit_for_a_header};
 use crate::marks::PROVISIONAL;
 use crate::spelling::sheet;
 use crate::{Result, STAMP, Stamp};
@@ -16,7 +19,14 @@ pub(super) fn write(mut writer: Writer<impl Source, impl Write + Send>) -> Resul
     let mark = writer.source.has_conflicts().then_some(PROVISIONAL);
     let names = table.as_ref().map_or(&plain[..], |table| &table.names).iter().map(|name| &name[..]);
     let mut header = Vec::new();
-    write_row(&mut header, names.chain(mark).chain([STAMP]).map(guarded));
+    let namesakes = names.clone().counts_by(column_name);
+    let heading = |name| match is_unfit_for_a_header(name)
+        && (column_name(name).is_empty() || namesakes[&column_name(name)] > 1)
+    {
+        true => quoted(name).into(),
+        false => guarded(name),
+    };
+    write_row(&mut header, names.chain(mark).chain([STAMP]).map(heading));
     writer.out.write_all(&header)?;
     let row = |part: &mut Part, key: &[u8], value: &[u8], mut stamp: Stamp| {
         stamp.is_whole = table.is_none();

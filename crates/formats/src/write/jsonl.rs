@@ -3,14 +3,18 @@
 use base64::prelude::{BASE64_STANDARD, Engine};
 
 use crate::json::write_string;
-use crate::{STAMP, Stamp};
+use crate::{GUESSED, STAMP, Stamp};
 
 pub(super) fn row(out: &mut Vec<u8>, key: &[u8], value: &[u8], stamp: Stamp) {
     out.push(b'{');
     write_json_bytes(out, "key", key);
     out.push(b',');
     write_json_bytes(out, "value", value);
-    out.extend_from_slice(if stamp.sides.is_some() { b",\"conflict\":true," } else { b"," });
+    out.extend_from_slice(match stamp.sides {
+        Some(GUESSED) => b",\"provisional\":true,",
+        Some(_) => b",\"conflict\":true,",
+        None => b",",
+    });
     write_json_bytes(out, STAMP, stamp.to_string().as_bytes());
     out.extend_from_slice(b"}\n");
 }

@@ -24,7 +24,7 @@ pub trait Source: Sync {
     /// The entries in a part, or in the tail of one, ascending.
     fn entries(&self, range: KeyRange) -> impl Iterator<Item = Entry>;
 
-    /// Whether any of the entries is the provisional value of a key in conflict.
+    /// Whether any of the entries is the provisional value of a key in conflict, or a guess.
     fn has_conflicts(&self) -> bool {
         false
     }
@@ -34,7 +34,7 @@ pub trait Source: Sync {
         Ok(Vec::new())
     }
 
-    /// A digest of this key's sides, if it is in conflict.
+    /// A digest of this key's sides, if it is in conflict. A guess has [`GUESSED`](crate::GUESSED).
     fn sides(&self, _key: &[u8]) -> larch_tree::Result<Option<SidesDigest>> {
         Ok(None)
     }

@@ -319,6 +319,15 @@ impl WorkingCopy {
         KeyRange { start, end }
     }
 
+    /// That range, and each key that the crew has added outside it, with `edits` or earlier.
+    pub fn keys_shown(&self, edits: &Edits) -> Result<Vec<KeyRange>> {
+        let range = self.range();
+        let is_outside = |key: &String| !range.contains(key.as_bytes());
+        let mut keys = BTreeSet::from_iter(Bases(&self.file).outermost(is_outside)?);
+        keys.extend(edits.edits.iter().map(|edit| &edit.key).filter(|key| is_outside(key)).cloned());
+        Ok(keys.iter().map(|key| (&key[..]..=&key[..]).into()).chain([self.range()]).collect())
+    }
+
     /// Whether there is anything to [`recover`](WorkingCopy::recover).
     pub fn was_cut_short(&self) -> bool {
         self.about.intent.is_some()

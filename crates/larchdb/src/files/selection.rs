@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use itertools::{Either, Itertools};
-use larch_formats::{Entry, SidesDigest, Source, short_hash};
+use larch_formats::{Entry, GUESSED, SidesDigest, Source, short_hash};
 use larch_tree::{Hash, KeyRange};
 
 use crate::encoding::encode;
@@ -16,6 +16,7 @@ pub struct Selection<'a> {
     /// A search of that range, whose matches are the only entries.
     pub(super) found: Option<Found>,
     pub(super) has_conflicts: bool,
+    pub(super) has_guesses: bool,
     pub(super) omits_lineage: bool,
     /// It is told how many more keys have been read, and can fail to call the work off.
     pub(super) progress: &'a (dyn Fn(u64) -> std::io::Result<()> + Sync),
@@ -29,6 +30,7 @@ impl<'a> Selection<'a> {
             range,
             found: None,
             has_conflicts: false,
+            has_guesses: false,
             omits_lineage: false,
             progress: &|_| Ok(()),
         }
@@ -61,7 +63,7 @@ impl Source for Selection<'_> {
     }
 
     fn has_conflicts(&self) -> bool {
-        self.has_conflicts
+        self.has_conflicts || self.has_guesses
     }
 
     fn lineage(&self, key: &str) -> larch_tree::Result<Vec<String>> {
@@ -75,7 +77,9 @@ impl Source for Selection<'_> {
 
     fn sides(&self, key: &[u8]) -> larch_tree::Result<Option<SidesDigest>> {
         let (version, nodes) = (self.snapshot.version(), self.snapshot.nodes());
-        let Some(entry) = version.conflicts.get(nodes, key)? else { return Ok(None) };
+        let Some(entry) = version.conflicts.get(nodes, key)? else {
+            return Ok((self.has_guesses && self.snapshot.is_provisional(key)?).then_some(GUESSED));
+        };
         Ok(Some(digest_of_sides(version.conflict(nodes, &entry)?.values())))
     }
 }

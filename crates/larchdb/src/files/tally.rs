@@ -14,6 +14,7 @@ use super::respelt_ids::RespeltIds;
 use super::rows::{EXAMPLES, Keys, Row};
 use super::{Counts, IfStale, ImportOptions};
 use crate::encoding::encode;
+use crate::history::superseded::parent_of;
 use crate::replica::Effect;
 use crate::{Error, Result};
 
@@ -35,6 +36,9 @@ pub struct Tally<'a> {
     lacking: Keys,
     stale: Keys,
     spared: Keys,
+    last_added: Option<Bytes>,
+    /// The records that come back, though a split or join had removed them.
+    unsplit: Keys,
     /// The records whose malformed geometry the file drops or closes.
     repaired: Keys,
     doubts: BTreeMap<Doubt, Keys>,
@@ -58,6 +62,8 @@ impl<'a> Tally<'a> {
             lacking: Keys::default(),
             stale: Keys::default(),
             spared: Keys::default(),
+            last_added: None,
+            unsplit: Keys::default(),
             repaired: Keys::default(),
             doubts: BTreeMap::new(),
             ids: RespeltIds::default(),
@@ -89,6 +95,12 @@ impl<'a> Tally<'a> {
     ) -> Result<Option<Write>> {
         if is_in_file {
             self.note_row(&key);
+        }
+        // A key of lineage comes just after its parent.
+        if let Some(parent) =
+            parent_of(&key).filter(|it| !is_in_file && self.last_added.as_deref() == Some(it.as_bytes()))
+        {
+            self.unsplit.add(parent.as_bytes());
         }
         if is_in_file && outcome.has_respellable_id {
             self.ids.note_in_file(&key);
@@ -124,6 +136,9 @@ impl<'a> Tally<'a> {
             (false, _) => &mut self.counts.added,
             (true, _) => &mut self.counts.changed,
         } += 1;
+        if !outcome.was_present && value.is_some() {
+            self.last_added = Some(key.clone());
+        }
         if !is_in_file {
             self.lacking.add(&key);
         }
@@ -149,6 +164,12 @@ impl<'a> Tally<'a> {
                  range with --prefix, --from or --to. If they should go, add --force",
                 self.lacking.count,
                 self.lacking.named().unwrap_or_default()
+            ))?;
+        }
+        if let Some(keys) = self.unsplit.named().filter(|_| !self.options.force) {
+            self.refuse(format!(
+                "the file would bring back {keys}, which a split or join has replaced. Give it that change. To undo the \
+                 change, add --force"
             ))?;
         }
         let fate =

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use larch_formats::feature::excerpt;
 use larch_formats::fit::{Merged, merge};
 use larch_geopackage::{Choice, Doubt, Edits};
 use larch_tree::Edit;
@@ -90,6 +91,13 @@ impl Plan {
     /// If an edit `is_repeat` and the branch lacks it, somebody may have corrected it. So it replaces nothing.
     fn merge(&mut self, edit: &larch_geopackage::Edit, is_repeat: bool) -> Result<()> {
         let (key, base, edited) = (Bytes::from(edit.key.clone()), edit.base.as_ref(), edit.edited.as_ref());
+        if key.len() > crate::MAX_KEY {
+            return Err(Error::Invalid(format!(
+                "the key {:?} has over {} bytes; give that feature a shorter one",
+                excerpt(&key),
+                crate::MAX_KEY
+            )));
+        }
         let chosen = self.writes.get(&key).map(|(chosen, _)| State::Settled(chosen.value.clone()));
         let (is_chosen, is_doubted) = (chosen.is_some(), is_repeat || edit.doubt.is_some());
         let state = chosen.map_or_else(|| self.report.saved.state(&key), Ok)?;
