@@ -14,3 +14,7 @@ Costs:
 - New in the protocol: `Request::Lacking`, `Call::Give`, their two abilities, and `is_reply` in a bundle. A depot of 0.3 cannot say which barred commits it holds, so they count as unconfirmed.
 
 A depot vouches for a file that is in place, and does not read it again to answer. The recipe therefore verifies the depot that stays.
+
+On a depot, `verify` scans mainline once more for references whose bytes are absent, and so does the `revoke` of a depot. They report those and do not fail, since a reference can arrive hours before its bytes.
+
+The check `custody` destroys vans and depots as soon as Larch says that they may go. On 0.3.0 it lost photos in three of six seeds.

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from functools import partial
 
-from checks.cases import files, history, interfaces, links, mishaps, recipes
+from checks.cases import custody, files, history, interfaces, links, mishaps, recipes
 from checks.cases.scene import play_cases
 from checks.harness.stage import Stage
 from checks.scenarios import (
@@ -62,6 +62,7 @@ SCENARIOS: dict[str, Callable[[Stage], None]] = {
     "files": partial(play_cases, cases=files.CASES),
     "interfaces": partial(play_cases, cases=interfaces.CASES),
     "mishaps": partial(play_cases, cases=mishaps.CASES),
+    "custody": partial(play_cases, cases=custody.CASES),
     "recipes": partial(play_cases, cases=recipes.CASES),
 }
 

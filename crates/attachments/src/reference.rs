@@ -20,6 +20,12 @@ impl Id {
     pub fn parse(text: &str) -> Option<Id> {
         hex::FromHex::from_hex(text).ok().map(Id)
     }
+
+    /// The ids of the references anywhere in `value`, such as in a field of a record.
+    pub fn all_in(value: &[u8]) -> impl Iterator<Item = Id> {
+        let starts = memchr::memmem::find_iter(value, PREFIX).map(|at| at + PREFIX.len());
+        starts.filter_map(|at| hex::FromHex::from_hex(value.get(at..at + 2 * size_of::<Id>())?).ok().map(Id))
+    }
 }
 
 impl fmt::Display for Id {

@@ -1,10 +1,10 @@
 //! A purge reaches every copy by any route, and only a depot in good standing can order one.
 #![allow(clippy::unwrap_used)]
 
-use larchdb::Role;
+use larchdb::{ErrorKind, Replica, Role};
 
-use crate::support::photos::{attach, has, round};
-use crate::support::{Fleet, serve};
+use crate::support::photos::{attach, has, read, round};
+use crate::support::{Fleet, copy_dir, serve};
 
 #[test]
 fn a_purge_passes_through_a_van_that_has_met_no_attachment() {
@@ -30,4 +30,70 @@ fn a_bundle_that_revokes_a_depot_does_not_carry_out_its_purge() {
     round(&fleet.depot, &crew);
     round(&crew, &far);
     assert!(has(&far, &photo));
+}
+
+#[test]
+fn a_purge_goes_on_spreading_after_its_signer_has_left() {
+    for is_by_link in [true, false] {
+        let fleet = Fleet::with_keys(1);
+        let (signer, crew, between) =
+            (fleet.join("depot-2", Role::Depot), fleet.van("van-1"), fleet.van("van-2"));
+        let photo = attach(&crew, "photo", 1);
+        signer.attachments().purge(&photo).unwrap();
+        _ = [&signer, &between].map(|it| fleet.sync(it));
+        fleet.depot.revoke("depot-2").unwrap();
+        if is_by_link {
+            fleet.sync(&between);
+        } else {
+            _ = [(); 2].map(|()| round(&between, &fleet.depot));
+        }
+        crew.sync(&serve(&between, &[]).address).unwrap();
+        assert!(!has(&crew, &photo));
+    }
+}
+
+#[test]
+fn a_van_forgets_a_thiefs_purge() {
+    let fleet = Fleet::with_keys(1);
+    let (stolen, crew) = (fleet.join("depot-2", Role::Depot), fleet.van("van-1"));
+    let photo = attach(&fleet.depot, "photo", 1);
+    fleet.depot.revoke("depot-2").unwrap();
+    stolen.attachments().purge(&photo).unwrap();
+    round(&crew, &stolen);
+    assert!(crew.attachments().is_purged(&photo).unwrap());
+    fleet.sync(&crew);
+    read(&crew, &photo, None).unwrap();
+}
+
+#[test]
+fn a_restore_undoes_no_purge_under_any_name_or_in_its_backups() {
+    let dir = tempfile::tempdir().unwrap();
+    let [place, elsewhere, old, new] = ["depot", "restored", "old", "new"].map(|it| dir.path().join(it));
+    let depot = Replica::init(&place, "depot-1").unwrap();
+    let photo = attach(&depot, "photo", 1);
+    let backup = depot.back_up(&old).unwrap();
+    depot.attachments().purge(&photo).unwrap();
+    assert!(has(&backup, &photo));
+    drop((depot, backup));
+    std::fs::remove_dir_all(&place).unwrap();
+
+    copy_dir(&old, &place);
+    assert!(!has(&Replica::open(&place).unwrap().back_up(new).unwrap(), &photo));
+    copy_dir(&old, &elsewhere);
+    let restored = Replica::open(elsewhere).unwrap();
+    let _serving = serve(&restored, &[]);
+    assert!(!has(&restored, &photo));
+}
+
+#[test]
+fn a_purge_that_a_restore_would_undo_fails_until_it_is_recorded() {
+    let dir = tempfile::tempdir().unwrap();
+    let depot = Replica::init(dir.path().join("depot"), "depot-1").unwrap();
+    let (photo, record) =
+        (attach(&depot, "photo", 1), dir.path().join(format!("depot-{:.8}.purges", depot.fleet())));
+    std::fs::create_dir(&record).unwrap();
+    assert_eq!(depot.attachments().purge(&photo).unwrap_err().kind(), ErrorKind::Disk);
+    std::fs::remove_dir(&record).unwrap();
+    depot.attachments().purge(&photo).unwrap();
+    assert!(std::fs::read(record).unwrap().starts_with(&photo.id.0));
 }

@@ -32,6 +32,13 @@ fn the_command_line_attaches_fetches_and_purges() {
     here.ok("-C depot attachment 106-1 --purge");
     here.ok(&format!("-C van-2 sync {address}"));
     here.fails(3, "-C van-2 attachment 106-1", "purged by depot");
+
+    here.ok("-C depot attach 106-1 photo.jpg");
+    let first = here.ok("-C depot commit -m first");
+    here.ok("-C depot attach 106-1 photo.jpg");
+    here.fails(4, "-C depot attachment 106-1 --purge", "the same bytes");
+    here.ok(&format!("-C depot attachment 106-1 {} --purge", first.trim()));
+    here.ok("-C depot attachment 106-1 -o copy.jpg");
 }
 
 #[test]

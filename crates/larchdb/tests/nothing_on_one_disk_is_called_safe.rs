@@ -116,3 +116,54 @@ fn a_bundle_carries_only_the_attachments_that_fit() {
     assert_eq!(fleet.depot.apply_bundle(&file[..]).unwrap().commits_taken, 1);
     assert_eq!(status(&fleet.depot).kept.count, 2);
 }
+
+#[test]
+fn a_file_leaves_just_when_the_crews_branch_names_it() {
+    let fleet = Fleet::with_keys(1);
+    let crew = fleet.van("van-1");
+    let committed = attach(&crew, "photo", 1);
+    home(&crew).commit("first").unwrap();
+    let [replaced, moved, last] = [2, 3, 4].map(|seed| attach(&crew, "photo", seed));
+    home(&crew).put("parcel", format!(r#"{{"photo":"{moved}"}}"#)).unwrap();
+    let (trial, _) = crew.create_branch("trial", "main").unwrap().attach("plan", &b"a plan"[..]).unwrap();
+    round(&crew, &fleet.depot);
+    fleet.sync(&crew);
+    let is_sent = [committed, replaced, moved, last, trial].map(|it| has(&fleet.depot, &it));
+    assert_eq!((is_sent, status(&crew).undelivered.count), ([true, false, true, true, false], 0));
+
+    let _serving = serve(&crew, &[&fleet.served.address]);
+    home(&crew).merge("trial").unwrap();
+    home(&crew).delete("plan").unwrap();
+    wait(&crew).unwrap();
+    assert!(has(&fleet.depot, &trial));
+}
+
+#[test]
+fn a_lost_vans_photos_follow_its_accepted_commit() {
+    let fleet = Fleet::with_keys(1);
+    let (lost, carrier) = (fleet.van("van-1"), fleet.van("van-2"));
+    let photo = attach(&lost, "photo", 1);
+    round(&lost, &carrier);
+    fleet.depot.revoke("van-1").unwrap();
+    assert_eq!(fleet.sync(&carrier).unconfirmed.attachments.count, 1);
+    fleet.depot.accept(&[fleet.depot.membership().unwrap().barred[0].id]).unwrap();
+    assert!(fleet.sync(&carrier).unconfirmed.is_empty() && has(&fleet.depot, &photo));
+}
+
+#[test]
+fn a_depot_finds_the_references_whose_bytes_no_depot_has() {
+    let fleet = Fleet::with_keys(1);
+    let (second, crew, mut file) = (fleet.join("depot-2", Role::Depot), fleet.van("van-1"), Vec::new());
+    attach(&crew, "delivered", 1);
+    crew.write_bundle_within(&Scope::Commits, 0, &mut file).unwrap();
+    second.apply_bundle(&std::mem::take(&mut file)[..]).unwrap();
+    fleet.depot.apply_bundle(&bundle(&crew, Scope::Commits)[..]).unwrap();
+    let lost = attach(&crew, "lost", 2);
+    crew.write_bundle_within(&Scope::Commits, 0, &mut file).unwrap();
+    second.apply_bundle(&file[..]).unwrap();
+    assert_eq!(second.attachments().find_absent(None).unwrap().len(), 2);
+    assert_eq!(
+        second.attachments().find_absent(Some(&fleet.served.address)).unwrap(),
+        [("lost".into(), lost)]
+    );
+}

@@ -58,6 +58,10 @@ impl Luggage {
             let told = PURGES.keys(session)?.into_iter().map(|id| attachments.purge_to_tell(session, id));
             luggage.purges = told.flatten_ok().try_collect()?;
         }
+        // The reply then has every purge, with a good signature.
+        if !attachments.doubtful_purges()?.is_empty() {
+            luggage.purge_sums = None;
+        }
         let is_for_depots = match request {
             _ if matches!(scope, Scope::Whole) => false,
             // A device carries nothing for others.
@@ -86,11 +90,13 @@ impl Luggage {
         is_reply: bool,
         mut room: u64,
     ) -> Result<()> {
-        let is_keeper = attachments.0.duties().keeps_history;
+        let (is_keeper, unnamed) = (attachments.0.duties().keeps_history, attachments.unnamed()?);
         let lacked = BTreeSet::from_iter(ATTACHMENTS_TO_HAND_OVER.get(session, &())?.unwrap_or_default());
         for place in Place::ALL.into_iter().filter(|&it| it == Place::Owed || !(is_keeper && is_reply)) {
             attachments.each_page(&[place], |page| {
-                for (id, holding) in page.iter().filter(|it| it.1.source != Source::Fetched) {
+                for (id, holding) in
+                    page.iter().filter(|it| it.1.source != Source::Fetched && !unnamed.contains(&it.0))
+                {
                     let is_due = holding.depots.is_empty() || lacked.contains(id);
                     if is_due && self.files.len() < MOST && holding.bytes <= room {
                         self.files.push(*id);

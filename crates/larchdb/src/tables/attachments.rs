@@ -3,9 +3,9 @@
 use larch_attachments::{Id, Purge};
 
 use super::{Key, Table, plain_record, schema};
-use crate::replica::attachments::{Holding, PurgeSums, Summary, Want};
+use crate::replica::attachments::{Holding, PurgeSums, Summary, Uncommitted, Want};
 
-plain_record!(Holding, Purge, PurgeSums, Summary, Want, Vec<Id>);
+plain_record!(Holding, Purge, PurgeSums, Summary, Uncommitted, Want, Vec<Id>);
 
 impl Key for Id {
     fn to_name(&self) -> Vec<u8> {
@@ -26,6 +26,8 @@ schema! {
     CACHED_ATTACHMENTS = "attachments/cached/", Id => Holding, Derived;
     /// Owed and kept ones whose files are damaged or missing.
     DAMAGED_ATTACHMENTS = "attachments/damaged/", Id => (), Derived;
+    /// On a van: its own that no commit of the crew's branch names yet.
+    UNCOMMITTED_ATTACHMENTS = "attachments/uncommitted/", Id => Uncommitted, Derived;
     /// What readers have asked the serving process to fetch.
     WANTED_ATTACHMENTS = "attachments/wanted/", Id => Want, Derived;
     /// On a depot: the last that other depots' bundles brought, or vans' replies asked about. Its own bundles say who has them.

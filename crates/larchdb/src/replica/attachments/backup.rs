@@ -6,14 +6,11 @@ use larch_store::Session;
 use super::{Attachments, Holding, Place};
 use crate::Result;
 
-/// A backup has no cache.
-const BACKED_UP: [Place; 2] = [Place::Owed, Place::Kept];
-
 impl Attachments<'_> {
     /// Gives `backup` each file that the records of `moment` call for, and returns those that it could not.
     pub(in crate::replica) fn copy_into(self, backup: Attachments, moment: &Session) -> Result<Vec<Id>> {
         let mut lacking = Vec::new();
-        for item in BACKED_UP.into_iter().flat_map(|place| place.table().all(moment)) {
+        for item in Place::HELD.into_iter().flat_map(|place| place.table().all(moment)) {
             let (id, _) = item?;
             if !backup.folder().has(id)? && !self.copy_file(id, backup)? {
                 lacking.push(id);
@@ -41,9 +38,7 @@ impl Attachments<'_> {
             }
             Ok(())
         };
-        BACKED_UP
-            .into_iter()
-            .try_for_each(|place| self.each_page(&[place], |page| page.iter().try_for_each(copy)))
+        self.each_page(&Place::HELD, |page| page.iter().try_for_each(copy))
     }
 
     /// False if it is damaged or missing here. One that no peer can mend must not stop every backup.
@@ -63,7 +58,7 @@ impl Attachments<'_> {
     pub(in crate::replica) fn must_keep_all(self, ids: &[Id]) -> Result<bool> {
         let session = self.0.session()?;
         ids.iter().try_fold(true, |all, id| {
-            Ok(all && Holding::find(&session, *id)?.is_some_and(|(place, _)| BACKED_UP.contains(&place)))
+            Ok(all && Holding::find(&session, *id)?.is_some_and(|(place, _)| Place::HELD.contains(&place)))
         })
     }
 

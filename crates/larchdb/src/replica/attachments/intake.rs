@@ -4,11 +4,11 @@ use std::io::Read;
 
 use bytes::Bytes;
 use larch_attachments::{Id, Incoming, Label, Purge, Reference};
-use larch_trust::{Certificate, PublicKey, Refusal, Role};
+use larch_trust::{Certificate, PublicKey, Role};
 
-use super::{Attachments, Source, require_access};
+use super::{Attachments, Source, Uncommitted, require_access};
 use crate::replica::room::Share;
-use crate::tables::{DAMAGED_ATTACHMENTS, PURGES};
+use crate::tables::{DAMAGED_ATTACHMENTS, PURGES, UNCOMMITTED_ATTACHMENTS};
 use crate::{Access, Error, Replica, Result};
 
 /// The room is looked at again after so many pieces, since others take it too.
@@ -38,7 +38,7 @@ impl Attachments<'_> {
         let (identity, random) = (self.0.identity(&self.0.session()?)?, (self.0.environment().random)());
         // A simulated source of randomness may repeat itself.
         let nonce = crate::encoding::digest("larch attachment nonce", &(random, self.0.store().sequence()?));
-        let signing = (&identity, key, std::array::from_fn(|at| nonce.0[at]));
+        let signing = (&identity, key.clone(), std::array::from_fn(|at| nonce.0[at]));
         let mut room = 0;
         let staged = self.folder().stage(signing, source, |bytes| -> Result<()> {
             if room < bytes {
@@ -49,7 +49,16 @@ impl Attachments<'_> {
             Ok(())
         })?;
         let reference = staged.label().reference();
-        self.edit(|register| register.add(staged, Source::Own, None)).map(|()| reference)
+        self.edit(|register| {
+            if !self.0.duties().keeps_history {
+                UNCOMMITTED_ATTACHMENTS.set(
+                    &mut register.batch,
+                    &reference.id,
+                    &Uncommitted { key, attached: self.0.now() },
+                );
+            }
+            register.add(staged, Source::Own, None).map(|()| reference)
+        })
     }
 
     /// Answers `sender`, a member in good standing, who wants this replica to keep an attachment.
@@ -85,9 +94,22 @@ impl Attachments<'_> {
         }
         let roster = self.0.roster(&self.0.session()?)?;
         // A member that has only replaced its key is no thief.
-        let is_replaced =
-            |_: &Refusal| roster.is_retired(author.key()) && !roster.is_firmly_revoked(author.key());
-        roster.vet(author).or_else(|refusal| if is_replaced(&refusal) { Ok(()) } else { Err(refusal) })?;
+        let is_replaced = roster.is_retired(author.key()) && !roster.is_firmly_revoked(author.key());
+        // Its commit has merged, before the revocation or by an operator's word.
+        let is_in_mainline = || -> Result<bool> {
+            Ok(self
+                .0
+                .snapshot("main")?
+                .attachments_ever(label.key())?
+                .iter()
+                .any(|it| it.1 == label.reference()))
+        };
+        if let Err(refusal) = roster.vet(author)
+            && !is_replaced
+            && !is_in_mainline()?
+        {
+            return Err(refusal.into());
+        }
         author.require_enforced()?;
         Access::require_writer(author)?;
         require_access(author, label.key())

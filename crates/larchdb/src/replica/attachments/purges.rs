@@ -2,8 +2,9 @@
 //!
 //! A depot also writes them to a file beside its directory, as it does revocations, so a restore does not take them back.
 
+use std::collections::BTreeSet;
 use std::io::ErrorKind::NotFound;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::Relaxed;
 
 use itertools::Itertools;
@@ -12,9 +13,11 @@ use larch_store::{Access, Session};
 use serde::{Deserialize, Serialize};
 
 use super::Attachments;
-use crate::Result;
+use super::register::Register;
 use crate::encoding::{decode_start, encode};
+use crate::replica::Lock;
 use crate::tables::{PURGE_SUMS, PURGES};
+use crate::{Error, Result};
 
 const GROUPS: usize = 16;
 const LONGEST_RECORD: u64 = 1 << 30;
@@ -36,7 +39,7 @@ impl PurgeSums {
         (0..GROUPS).filter(|&at| self.0[at] != other.0[at]).map(|at| at as u8).collect()
     }
 
-    fn add(&mut self, id: Id) {
+    fn toggle(&mut self, id: Id) {
         self.0[usize::from(group_of(id))] ^= u128::from_be_bytes(id.0) as u64;
     }
 }
@@ -47,40 +50,73 @@ impl Attachments<'_> {
     pub fn purge(self, reference: &Reference) -> Result<()> {
         let purge = Purge::sign(&self.0.identity(&self.0.session()?)?, reference.id)?;
         self.recall_purges()?;
-        self.0.despite_full_disk(|| self.carry_out(vec![purge.clone()], true))
+        self.carry_out(&[purge])?;
+        self.write_record().map_err(|error| {
+            let path = self.record_path();
+            Error::Io(std::io::Error::other(format!(
+                "it is purged, but a restore of this depot would undo that, since {} cannot be written ({error}); mend \
+                that, and purge it again",
+                path.display()
+            )))
+        })
     }
 
-    /// Carries out those that a depot in good standing has signed.
+    /// Carries out those that a depot in good standing has signed. One replaces a signature that is no longer good.
     pub(crate) fn hear_purges(self, mut purges: Vec<Purge>) -> Result<()> {
         let session = self.0.session()?;
         let roster = self.0.roster(&session)?;
         purges.retain(|it| {
-            !PURGES.has(&session, &it.id).unwrap_or(false)
+            PURGES.get(&session, &it.id).ok().flatten().is_none_or(|known| roster.vet(&known.by).is_err())
                 && it.check(self.0.fleet()).is_ok()
                 && roster.vet(&it.by).is_ok()
         });
-        if purges.is_empty() {
-            Ok(())
-        } else {
-            self.0.despite_full_disk(|| self.carry_out(purges.clone(), true))
+        if !purges.is_empty() {
+            self.carry_out(&purges)?;
+            self.write_record_if_able();
         }
+        Ok(())
     }
 
-    fn carry_out(self, purges: Vec<Purge>, is_news: bool) -> Result<()> {
-        self.edit(|register| {
-            let (mut sums, mut record) = (PurgeSums::read(&register.session)?, Vec::new());
+    fn carry_out(self, purges: &[Purge]) -> Result<()> {
+        let change = |register: &mut Register| {
+            let mut sums = PurgeSums::read(&register.session)?;
             for purge in purges.iter().unique_by(|it| it.id) {
                 register.remove(purge.id)?;
                 if !PURGES.has(&register.session, &purge.id)? {
-                    PURGES.set(&mut register.batch, &purge.id, purge);
-                    sums.add(purge.id);
-                    register.summary.signals.purges += 1;
-                    record.extend(encode(purge));
+                    sums.toggle(purge.id);
                 }
+                PURGES.set(&mut register.batch, &purge.id, purge);
+                register.summary.signals.purges += 1;
             }
             PURGE_SUMS.set(&mut register.batch, &(), &sums);
-            if is_news && self.0.duties().judges_members && let Err(error) = self.append_to_record(&record) {
-                tracing::warn!(%error, "a restore of this depot would forget a purge, until a peer tells it again");
+            Ok(())
+        };
+        self.0.despite_full_disk(|| self.edit(change))
+    }
+
+    /// On a van: the purges whose signers are out of the fleet. No peer obeys those, so it asks a depot about them.
+    pub(crate) fn doubtful_purges(self) -> Result<Vec<Id>> {
+        if self.0.duties().judges_members {
+            return Ok(Vec::new());
+        }
+        let session = self.0.session()?;
+        let roster = self.0.roster(&session)?;
+        PURGES.all(&session).filter_map_ok(|(id, it)| roster.vet(&it.by).is_err().then_some(id)).collect()
+    }
+
+    /// Forgets the purges of `kept`, which a depot has just said that it keeps, if their signer was revoked. A key that was
+    /// only replaced was no thief's, so then it is the depot that has forgotten.
+    pub(crate) fn forget_void_purges(self, kept: &BTreeSet<Id>) -> Result<()> {
+        self.edit(|register| {
+            let (roster, mut sums) = (self.0.roster(&register.session)?, PurgeSums::read(&register.session)?);
+            let is_void =
+                |it: Purge| roster.is_firmly_revoked(it.by.key()) && !roster.is_retired(it.by.key());
+            for id in kept {
+                if PURGES.get(&register.session, id)?.is_some_and(is_void) {
+                    PURGES.remove(&mut register.batch, id);
+                    sums.toggle(*id);
+                    PURGE_SUMS.set(&mut register.batch, &(), &sums);
+                }
             }
             Ok(())
         })
@@ -108,13 +144,23 @@ impl Attachments<'_> {
         if !self.0.duties().judges_members || self.0.0.has_recalled_purges.load(Relaxed) {
             return Ok(());
         }
-        let (session, (mut purges, _)) = (self.0.session()?, self.read_record()?);
+        let (session, (mut purges, _)) = (self.0.session()?, self.read_record(&self.record_path()));
+        // A backup that is only read must stay as it is. Once it is put to use, its original's purges are its own.
+        let is_in_use = self.0.may_tidy();
+        if is_in_use {
+            for path in self.0.records_of_originals(&session)? {
+                purges.extend(self.read_record(&path.with_extension("purges")).0);
+            }
+        }
         purges
             .retain(|it| !PURGES.has(&session, &it.id).unwrap_or(false) && it.check(self.0.fleet()).is_ok());
         if !purges.is_empty() {
-            self.0.despite_full_disk(|| self.carry_out(purges.clone(), false))?;
+            self.carry_out(&purges)?;
         }
-        self.0.0.has_recalled_purges.store(true, Relaxed);
+        if is_in_use {
+            self.write_record_if_able();
+        }
+        self.0.0.has_recalled_purges.store(is_in_use, Relaxed);
         Ok(())
     }
 
@@ -125,8 +171,8 @@ impl Attachments<'_> {
     }
 
     /// Also says where the last whole one ends.
-    fn read_record(self) -> Result<(Vec<Purge>, u64)> {
-        let bytes = match self.0.environment().disk.read(&self.record_path(), LONGEST_RECORD) {
+    fn read_record(self, path: &Path) -> (Vec<Purge>, u64) {
+        let bytes = match self.0.environment().disk.read(path, LONGEST_RECORD) {
             Err(error) if error.kind() != NotFound => {
                 tracing::warn!(%error, "the record of purges cannot be read");
                 Vec::new()
@@ -138,13 +184,31 @@ impl Attachments<'_> {
             purges.push(purge);
             rest = after;
         }
-        Ok((purges, (bytes.len() - rest.len()) as u64))
+        (purges, (bytes.len() - rest.len()) as u64)
     }
 
-    fn append_to_record(self, bytes: &[u8]) -> Result<()> {
+    fn write_record_if_able(self) {
+        if self.0.duties().judges_members
+            && let Err(error) = self.write_record()
+        {
+            tracing::warn!(%error, "a restore of this depot would forget a purge, until a peer tells it again");
+        }
+    }
+
+    /// Adds every purge that the file lacks, so a failure is made good by the next try.
+    fn write_record(self) -> Result<()> {
+        if PURGES.all(&self.0.session()?).next().is_none() {
+            return Ok(());
+        }
+        let _turn = self.0.lock(Lock::Attachments)?;
         let (disk, path) = (&self.0.environment().disk, self.record_path());
-        let (file, (_, end)) = (disk.open(&path, Access::Create)?, self.read_record()?);
-        file.write_at(bytes, end)?;
+        let (written, end) = self.read_record(&path);
+        let (written, mut bytes) = (BTreeSet::from_iter(written.iter().map(|it| it.id)), Vec::new());
+        for record in PURGES.all(&self.0.session()?).filter_ok(|(id, _)| !written.contains(id)) {
+            bytes.extend(encode(&record?.1));
+        }
+        let file = disk.open(&path, Access::Create)?;
+        file.write_at(&bytes, end)?;
         file.sync()?;
         Ok(disk.sync_dir(path.parent().unwrap_or(&path))?)
     }

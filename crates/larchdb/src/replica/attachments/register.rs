@@ -12,6 +12,7 @@ use super::{AttachmentCount, Attachments, Holding, Place, Source};
 use crate::replica::{Lock, commit_if_any};
 use crate::tables::{
     ATTACHMENT_SUMMARY, CACHED_ATTACHMENTS, DAMAGED_ATTACHMENTS, KEPT_ATTACHMENTS, OWED_ATTACHMENTS, Table,
+    UNCOMMITTED_ATTACHMENTS,
 };
 use crate::{Replica, Result};
 
@@ -246,6 +247,7 @@ impl Register<'_> {
         self.folder.remove(id)?;
         self.set(id, Holding::find(&self.session, id)?, None);
         DAMAGED_ATTACHMENTS.remove(&mut self.batch, &id);
+        UNCOMMITTED_ATTACHMENTS.remove(&mut self.batch, &id);
         Ok(())
     }
 

@@ -36,7 +36,8 @@ pub struct AttachmentStatus {
     pub carried: AttachmentCount,
     /// Those that just one of the fleet's several depots has. They stay here until a second has them.
     pub on_one_depot: AttachmentCount,
-    /// On a depot: those that it keeps, and that another depot has too, if the fleet has another.
+    /// On a depot: those that it keeps, and that another depot has too, if the fleet has another. On a van: those that
+    /// are not sent, because the crew's branch does not name them.
     pub kept: AttachmentCount,
     /// Those that may be dropped, and fetched again.
     pub cached: AttachmentCount,
@@ -67,9 +68,11 @@ impl Attachments<'_> {
             ..AttachmentStatus::default()
         };
         if !self.0.duties().keeps_history {
+            let unnamed = self.unnamed()?;
             for record in OWED_ATTACHMENTS.all(&session) {
-                let (_, holding) = record?;
+                let (id, holding) = record?;
                 let count = match (holding.depots.is_disjoint(&depots), holding.source) {
+                    _ if unnamed.contains(&id) => &mut status.kept,
                     (true, Source::Own) => &mut status.undelivered,
                     (true, _) => &mut status.carried,
                     (false, _) => &mut status.on_one_depot,
@@ -100,10 +103,10 @@ impl Attachments<'_> {
         if self.0.duties().keeps_history {
             return Ok(Vec::new());
         }
-        let (depots, mut found) = (self.depots(session)?, Vec::new());
+        let (depots, unnamed, mut found) = (self.depots(session)?, self.unnamed()?, Vec::new());
         for record in OWED_ATTACHMENTS.all(session) {
             let (id, holding) = record?;
-            if holding.depots.is_disjoint(&depots) {
+            if holding.depots.is_disjoint(&depots) && !unnamed.contains(&id) {
                 found.push(Undelivered { id, holding, is_damaged: DAMAGED_ATTACHMENTS.has(session, &id)? });
             }
         }
@@ -129,9 +132,9 @@ impl Attachments<'_> {
                 Some(label) => {
                     branch.get(label.key())?.and_then(|it| Reference::parse(&it)) == Some(label.reference())
                 }
-                None => branch
-                    .attachments(KeyRange::prefix(b""))
-                    .map_or(true, |all| all.iter().any(|it| it.1.id == id)),
+                None => {
+                    branch.attachments(KeyRange::ALL).map_or(true, |all| all.iter().any(|it| it.1.id == id))
+                }
             };
             if is_needed {
                 return Err(larch_attachments::Error::Damaged(id).into());

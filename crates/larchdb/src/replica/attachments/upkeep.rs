@@ -25,7 +25,7 @@ pub struct VerifiedAttachments {
 }
 
 impl Attachments<'_> {
-    /// Calls `visit` for the records of a place, a page at a time, so that no session stays open for long.
+    /// Calls `visit` for the records of some places, a page at a time, so that no session stays open for long.
     pub(crate) fn each_page(
         self,
         places: &[Place],
@@ -57,6 +57,7 @@ impl Attachments<'_> {
         self.recall_purges()?;
         self.sweep(false)?;
         self.forget_failed_wants()?;
+        self.give_up_unnamed()?;
         for first in 0..=u8::MAX {
             let (ids, session) = (self.folder().list(first)?, self.0.session()?);
             for id in ids {
@@ -90,7 +91,8 @@ impl Attachments<'_> {
     }
 
     /// After a depot has joined or been revoked, gives each record the place that it now has.
-    pub(crate) fn place_again(self) -> Result<()> {
+    #[doc(hidden)]
+    pub fn place_again(self) -> Result<()> {
         let session = self.0.session()?;
         let (summary, depots) = (Summary::read(&session)?, self.depots(&session)?);
         if summary.placed_among == depots || summary.uses == 0 {

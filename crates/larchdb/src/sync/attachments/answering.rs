@@ -118,8 +118,7 @@ impl Porter<'_> {
         let (ids, partner) =
             (question.ids.clone(), (asker_has_them && asker.is_depot()).then(|| asker.certificate.key()));
         let mut standings = self.write(move |it| standings_here(it, &ids, partner)).await?;
-        let is_lacked = |it: &Standing| matches!(it, Standing::At(depots) if depots.is_empty());
-        if hops > 0 && standings.iter().any(is_lacked) {
+        if hops > 0 && standings.iter().any(Standing::is_lacked) {
             let others = self.onward();
             let asking = others.iter().filter(|it| it.can(ATTACHMENTS));
             let asking = asking.map(|other| {
@@ -127,7 +126,7 @@ impl Porter<'_> {
             });
             for theirs in join_all(asking).await.into_iter().flatten().flatten().flatten() {
                 for (ours, (_, theirs)) in
-                    standings.iter_mut().zip(theirs).filter(|(ours, _)| is_lacked(ours))
+                    standings.iter_mut().zip(theirs).filter(|(ours, _)| ours.is_lacked())
                 {
                     *ours = theirs;
                 }

@@ -68,6 +68,12 @@ pub enum Standing {
     Purged(Box<Purge>),
 }
 
+impl Standing {
+    pub fn is_lacked(&self) -> bool {
+        matches!(self, Standing::At(depots) if depots.is_empty())
+    }
+}
+
 /// A depot's answer. A van drops its copy on the strength of this, so it is signed, and no van between can alter it.
 #[derive(Serialize, Deserialize)]
 pub struct Word {

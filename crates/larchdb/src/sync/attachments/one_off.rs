@@ -7,7 +7,7 @@ use futures::{StreamExt, stream};
 
 use super::Porter;
 use super::giving::AT_ONCE;
-use super::message::{Call, PAGE, Standing};
+use super::message::{Call, PAGE};
 use crate::replica::attachments::Place;
 use crate::sync::link::message::{ATTACHMENTS, GIVES_ATTACHMENTS, HAS_ATTACHMENTS};
 use crate::sync::link::peer::Peer;
@@ -77,9 +77,8 @@ impl Porter<'_> {
             }
             let word =
                 if peer.can(ATTACHMENTS) { self.ask_standing(peer, ids, 0, false).await? } else { None };
-            let is_lacked = |it: &Standing| matches!(it, Standing::At(depots) if depots.is_empty());
             let confirmed =
-                BTreeSet::from_iter(word.into_iter().flatten().filter(|it| !is_lacked(&it.1)).map(|it| it.0));
+                BTreeSet::from_iter(word.into_iter().flatten().filter(|it| !it.1.is_lacked()).map(|it| it.0));
             page.iter()
                 .filter(|it| !confirmed.contains(&it.0))
                 .for_each(|it| left.attachments.add(it.1.bytes));

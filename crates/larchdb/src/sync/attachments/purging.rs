@@ -6,10 +6,11 @@ use itertools::Itertools;
 use larch_attachments::{Id, Purge};
 
 use super::Porter;
-use super::message::{Call, PAGE};
+use super::message::{Call, MOST_HOPS, PAGE, Standing};
 use crate::Result;
 use crate::replica::attachments::{Attachments, PurgeSums};
 use crate::sync::link::peer::Peer;
+use crate::sync::view::View;
 
 fn to_tell(attachments: Attachments, ids: impl Iterator<Item = Id>) -> Result<Vec<Purge>> {
     let session = attachments.0.session()?;
@@ -19,9 +20,15 @@ fn to_tell(attachments: Attachments, ids: impl Iterator<Item = Id>) -> Result<Ve
 impl Porter<'_> {
     /// An end that knows of no purge leaves this to the other.
     pub(super) async fn keep_purges_level(self, peer: &Peer) -> Result<()> {
-        let mut told = 0;
+        let depots_in = |view: &View| view.roster.depots().map(|it| it.key()).collect_vec();
+        let (mut told, mut depots) = (0, depots_in(&self.0.view()));
         loop {
-            told = self.0.until_purges_differ(told).await;
+            // A depot that leaves takes the force of its signatures with it.
+            let has_changed = |view: &View| Some(depots_in(view)).filter(|now| *now != depots);
+            tokio::select! { biased;
+                now = self.0.until_purges_differ(told) => told = now,
+                now = self.0.until(None, has_changed), if told > 0 && !self.0.replica.is_depot() => depots = now,
+            }
             self.level_purges(peer).await?;
         }
     }
@@ -56,7 +63,24 @@ impl Porter<'_> {
                 refused += lacked.len() as u64;
             }
         }
-        Ok(refused)
+        self.settle_doubtful_purges(peer).await.map(|()| refused)
+    }
+
+    /// A depot that knows such a purge signs it again. If it keeps the attachment, the purge may have been a thief's.
+    async fn settle_doubtful_purges(self, peer: &Peer) -> Result<()> {
+        let doubtful =
+            if peer.is_device() { Vec::new() } else { self.read(|it| it.doubtful_purges()).await? };
+        for ids in doubtful.chunks(PAGE).map(Vec::from).collect_vec() {
+            let (mut purges, mut kept) = (Vec::new(), BTreeSet::new());
+            for (id, standing) in self.ask_standing(peer, ids, MOST_HOPS, false).await?.unwrap_or_default() {
+                match standing {
+                    Standing::Purged(purge) => purges.push(*purge),
+                    Standing::At(depots) => kept.extend((!depots.is_empty()).then_some(id)),
+                }
+            }
+            self.write(move |it| it.hear_purges(purges).and_then(|()| it.forget_void_purges(&kept))).await?;
+        }
+        Ok(())
     }
 
     pub(super) async fn compare_purges(

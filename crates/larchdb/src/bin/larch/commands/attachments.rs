@@ -9,7 +9,10 @@ use clap::Args;
 use indicatif::DecimalBytes;
 use larchdb::rows::{attachment_row, fetched_row};
 use larchdb::sync::FetchedAttachments;
-use larchdb::{AttachmentCount, AttachmentStatus, ErrorKind, KeyRange, MAX_ATTACHMENT, Reference, Replica};
+use larchdb::{
+    AttachmentCount, AttachmentStatus, Bytes, CommitId, ErrorKind, KeyRange, MAX_ATTACHMENT, Reference,
+    Replica, Role,
+};
 
 use super::files::write_whole;
 use crate::context::Context;
@@ -93,6 +96,9 @@ pub fn attachment(context: &mut Context, it: Attachment) -> Result<()> {
             "this key is in conflict, and this is its provisional side. Settle it with `larch resolve`",
         );
     }
+    if it.purge && it.revision.revision.is_none() && replica.role() == Role::Depot {
+        require_no_earlier(&replica, &snapshot.attachments_ever(&key)?, &reference)?;
+    }
     drop(snapshot);
     if it.purge {
         replica.attachments().purge(&reference)?;
@@ -133,6 +139,60 @@ pub fn attachment(context: &mut Context, it: Attachment) -> Result<()> {
     }?;
     let text = || format!("Wrote {} to {}", DecimalBytes(reference.bytes), path.display());
     context.out.emit(|| attachment_row(&key, &reference), text)
+}
+
+/// The photo that must go may have been replaced by a harmless one, and a purge cannot be undone.
+fn require_no_earlier(replica: &Replica, ever: &[(CommitId, Reference)], present: &Reference) -> Result<()> {
+    let mut lines = String::new();
+    for (commit, it) in ever.iter().filter(|it| it.1.id != present.id) {
+        if !replica.attachments().is_purged(it)? {
+            let same = if it.hash == present.hash { ", the same bytes as the present one" } else { "" };
+            lines += &format!("\n  {commit}: {}{same}", DecimalBytes(it.bytes));
+        }
+    }
+    match lines.is_empty() {
+        true => Ok(()),
+        false => Err(invalid(format!(
+            "this key has had other attachments. Name the revision of each that must go, as in `larch attachment KEY \
+            REVISION --purge`. The branch's name gives the present one, and the others are in these commits:{lines}"
+        ))),
+    }
+}
+
+/// Names keys of mainline whose attachments this depot lacks, and so does any peer that it `has_asked`.
+pub fn absent_line(
+    depot: &Replica,
+    absent: &[(Bytes, Reference)],
+    has_asked: bool,
+) -> Result<Option<String>> {
+    const NAMED: usize = 10;
+    if absent.is_empty() {
+        return Ok(None);
+    }
+    let has_partner =
+        depot.members()?.iter().any(|it| it.role == Role::Depot && !it.revoked && it.name != depot.name());
+    let count = show::count(absent.len() as u64, "attachment");
+    let keys = Vec::from_iter(absent.iter().take(NAMED).map(|it| OneLine(&it.0).to_string())).join(", ");
+    let more = if absent.len() > NAMED { ", and others that `larch verify --json` lists" } else { "" };
+    Ok(Some(match has_partner && !has_asked {
+        true => format!(
+            "this depot does not keep {count} of mainline. `larch verify --repair-from ADDRESS` asks whether the other depots do"
+        ),
+        false => format!(
+            "no depot in reach has the bytes of {count}, lost unless a van has yet to deliver: {keys}{more}"
+        ),
+    }))
+}
+
+/// What the revocation of another depot has left with one copy, or none.
+pub fn left_exposed(depot: &Replica) -> Result<Vec<String>> {
+    let attachments = depot.attachments();
+    attachments.place_again()?;
+    let status = attachments.status()?;
+    let is_alone = depot.members()?.iter().filter(|it| it.role == Role::Depot && !it.revoked).count() == 1;
+    let single = if is_alone { status.kept } else { status.on_one_depot };
+    let single = (single.count > 0).then(|| format!("this depot now has the only copy of {}", some(single)));
+    Ok(single.into_iter().chain(absent_line(depot, &attachments.not_kept_here()?, false)?).collect())
 }
 
 fn fetch(replica: &Replica, references: &[Reference], from: Option<&str>) -> Result<FetchedAttachments> {

@@ -178,9 +178,19 @@ pub fn revoke(context: &mut Context, Revoke { member }: Revoke) -> Result<()> {
         format!("Revoked {member}. The other replicas learn of it as they sync{lines}")
     };
     let kept_keys = Vec::from_iter(kept.iter().map(|it| &it.key));
-    context
-        .out
-        .emit(|| Row::new().with("revoked", &member).with("keys", &keys).with("kept_keys", &kept_keys), text)
+    context.out.emit(
+        || Row::new().with("revoked", &member).with("keys", &keys).with("kept_keys", &kept_keys),
+        text,
+    )?;
+    if out.iter().any(|it| it.role == Role::Depot) {
+        match super::attachments::left_exposed(&replica) {
+            Ok(lines) => lines.iter().for_each(|line| context.out.note(line)),
+            Err(error) => {
+                context.out.note(format_args!("the attachments that it kept could not be counted: {error}"))
+            }
+        }
+    }
+    Ok(())
 }
 
 #[derive(Args)]

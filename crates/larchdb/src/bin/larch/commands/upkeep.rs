@@ -148,6 +148,9 @@ pub fn verify(context: &mut Context, Verify { repair_from }: Verify) -> Result<(
     })?;
     let (nodes, bytes, damaged) = (verified.nodes, verified.bytes, &verified.damaged);
     let attachments = &verified.attachments;
+    let is_whole_depot = damaged.is_empty() && replica.role() == larchdb::Role::Depot;
+    let absent = is_whole_depot.then(|| replica.attachments().find_absent(repair_from.as_deref()));
+    let absent = absent.transpose()?.unwrap_or_default();
     let land = damaged.is_empty().then(|| replica.snapshot(replica.default_branch())?.land());
     let larchdb::Land { leftovers, holes } = land.transpose()?.unwrap_or_default();
     let row = || {
@@ -158,6 +161,7 @@ pub fn verify(context: &mut Context, Verify { repair_from }: Verify) -> Result<(
             .texts("damaged_deltas", verified.damaged_deltas.iter().copied())
             .with("attachments", attachments.sound.count + attachments.damaged.len() as u64)
             .texts("damaged_attachments", &attachments.damaged)
+            .texts("absent_attachments", absent.iter().map(|it| String::from_utf8_lossy(&it.0)))
             .texts("leftovers", &leftovers)
             .texts("holes", &holes)
     };
@@ -172,6 +176,9 @@ pub fn verify(context: &mut Context, Verify { repair_from }: Verify) -> Result<(
             if files > 0 { format!(", and {}", show::count(files, "attachment")) } else { String::new() };
         format!("Checked {}, {}{files}: {finding}", show::count(nodes, "node"), DecimalBytes(bytes))
     })?;
+    if let Some(line) = super::attachments::absent_line(&replica, &absent, repair_from.is_some())? {
+        context.out.note(line);
+    }
     for key in &leftovers {
         context.out.note(format_args!(
             "{key:?} is left over from a split or join, and may cover the same land as another record"

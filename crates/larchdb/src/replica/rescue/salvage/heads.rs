@@ -213,8 +213,8 @@ impl HeadEdit<'_> {
                 }
             }
             for id in pending {
-                if !mainline.ledger.has_merged(session, id)? {
-                    Commits::share(&mut self.batch, id);
+                if !mainline.ledger.has_merged(&self.session, id)? {
+                    self.share(id)?;
                 }
             }
         }

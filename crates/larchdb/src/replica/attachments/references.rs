@@ -1,0 +1,46 @@
+//! Which attachments a version refers to, and which of those have no bytes here.
+
+use bytes::Bytes;
+use itertools::{Either, Itertools};
+use larch_attachments::Reference;
+
+use super::{Attachments, Place};
+use crate::history::CommitId;
+use crate::tables::PURGES;
+use crate::{KeyRange, Result, Snapshot, State};
+
+/// The values of all its sides.
+pub fn values_of(state: &State) -> impl Iterator<Item = &Bytes> {
+    match state {
+        State::Settled(value) => Either::Left(value.iter()),
+        State::Conflict(sides) => Either::Right(sides.iter().filter_map(|side| side.value.as_ref())),
+    }
+}
+
+impl Snapshot {
+    /// Every attachment that the commits of this version have given `key`, newest first, each with such a commit.
+    pub fn attachments_ever(&self, key: impl AsRef<[u8]>) -> Result<Vec<(CommitId, Reference)>> {
+        let mut found = Vec::new();
+        for write in self.writes(key, None)? {
+            let write = write?;
+            let references = values_of(&write.update.new).filter_map(|value| Reference::parse(value));
+            found.extend(references.map(|it| (write.entry.id, it)));
+        }
+        Ok(found.into_iter().unique_by(|it| it.1.id).collect())
+    }
+}
+
+impl Attachments<'_> {
+    /// On a depot: the keys of mainline that refer to attachments which it does not keep, and which are not purged.
+    pub fn not_kept_here(self) -> Result<Vec<(Bytes, Reference)>> {
+        let (all, mut absent) = (self.0.snapshot("main")?.attachments(KeyRange::ALL)?, Vec::new());
+        let session = self.0.session()?;
+        for (key, reference) in all {
+            let place = super::Holding::find(&session, reference.id)?.map(|it| it.0);
+            if place.is_none_or(|it| it == Place::Cached) && !PURGES.has(&session, &reference.id)? {
+                absent.push((key, reference));
+            }
+        }
+        Ok(absent)
+    }
+}
