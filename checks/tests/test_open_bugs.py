@@ -10,7 +10,9 @@ import pytest
 from checks.harness.scripts import NOT_SET_UP, RIGHT, WRONG, Verdict, run_script
 
 FOLDER = Path(__file__).parent.parent / "open_bugs"
-SCRIPTS = sorted(path.name for path in FOLDER.iterdir() if path.suffix in (".sh", ".py"))
+SCRIPTS = sorted(
+    str(path.relative_to(FOLDER)) for path in FOLDER.rglob("*-*") if path.suffix in (".sh", ".py")
+)
 AT_ONCE = max(4, len(os.sched_getaffinity(0)) // 2)
 
 
