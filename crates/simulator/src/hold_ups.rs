@@ -189,13 +189,13 @@ fn a_sync_with_a_busy_depot_lists_none_of_the_vans_past() {
 #[test]
 fn a_sync_with_a_busy_van_brings_its_mainline() {
     apart(1, 6, async |world| {
-        then(world, 10.0, |it| it.commit(0, "note", "seen")).await;
+        then(world, 10.0, |it| it.commit_noise(0, "note".into(), 100_000)).await;
         // A new van has no steps from the others' mainline.
-        then(world, 30.0, |it| it.enlist(larchdb::Role::Van)).await;
+        then(world, 120.0, |it| it.enlist(larchdb::Role::Van)).await;
         then(world, 1.0, |it| it.lay(7, 0, FAST)).await;
         let syncs = async {
             for van in 1..7 {
-                sync(world, van, 7, FAR).await;
+                sync(world, van, 7, Shape { delay: FAR.delay, ..THIN }).await;
                 assert!(has(world, van, "note"));
             }
         };
