@@ -326,3 +326,13 @@ fn a_scan_is_modified_when_its_guess_is_confirmed() {
     assert!(guessed.text().contains("provisional") && !confirmed.text().contains("provisional"));
     served.client.send("GET /v1/scan", &[("If-None-Match", confirmed.header("etag"))], "").is(304);
 }
+
+#[test]
+fn an_import_that_only_repeats_a_guess_says_that_it_saved() {
+    let story = Story::whole(WRONG_GUESS);
+    let (van, row) = (story.replica("v1"), format!(r#"{{"key":"{KEY}","value":"A"}}"#));
+    let file = read(row.as_bytes(), &ReadOptions::default(), van.dir()).unwrap();
+    let imported = home(&van).import_with(file, &ImportOptions::default(), || Ok(())).unwrap();
+    assert!(imported.counts.restated == 1 && !imported.counts.is_idle());
+    assert!(imported.notes.iter().any(|note| note.contains("counts as your own write")));
+}

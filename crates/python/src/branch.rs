@@ -177,7 +177,8 @@ impl Branch {
                 &dir,
             )?;
             let done = branch.import_with(read, &how, || abandoned.check())?;
-            let Counts { added, changed, deleted, unchanged, stale, joined, doubted, respelt } = done.counts;
+            let Counts { added, changed, deleted, unchanged, stale, joined, doubted, respelt, .. } =
+                done.counts;
             let keys = [done.joined, done.doubted].map(|keys| keys.into_iter().map(Vec::from).collect());
             let cells = done.respelt.into_iter().map(|it| (it.key.into(), it.field, it.stored, it.found));
             let counts = [added, changed, deleted, unchanged, stale, joined, doubted, respelt];

@@ -142,9 +142,11 @@ pub struct Imported {
 impl Imported {
     /// The report as the command line and the HTTP API give it.
     pub fn row(&self) -> Row {
-        let Counts { added, changed, deleted, unchanged, stale, joined, doubted, respelt } = self.counts;
+        let Counts { added, changed, deleted, unchanged, stale, joined, restated, doubted, respelt } =
+            self.counts;
         let row = Row::new().with("imported", self.rows).with("added", added).with("changed", changed);
         let row = row.with("deleted", deleted).with("unchanged", unchanged).with("stale", stale);
+        let row = row.with("restated", restated);
         let text = |key: &Bytes| String::from_utf8_lossy(key).into_owned();
         let row =
             row.with("joined", joined).with("joined_keys", Vec::from_iter(self.joined.iter().map(text)));
@@ -173,6 +175,8 @@ pub struct Counts {
     pub stale: u64,
     /// Those of the added, changed and deleted whose edit became one side of a conflict.
     pub joined: u64,
+    /// Those of the unchanged that were saved all the same, because the branch showed their values only provisionally.
+    pub restated: u64,
     /// The records that nothing proved to be edits of what is stored.
     pub doubted: u64,
     /// The cells that differ from what is stored, and were taken for another program's spelling of it.
@@ -180,9 +184,9 @@ pub struct Counts {
 }
 
 impl Counts {
-    /// Whether the import leaves the branch as it was.
+    /// Whether the import saves nothing.
     pub fn is_idle(&self) -> bool {
-        self.added + self.changed + self.deleted == 0
+        self.added + self.changed + self.deleted + self.restated == 0
     }
 }
 

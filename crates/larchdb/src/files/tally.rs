@@ -35,6 +35,7 @@ pub struct Tally<'a> {
     /// The keys that go only because the file lacks them.
     lacking: Keys,
     stale: Keys,
+    restated: Keys,
     spared: Keys,
     last_added: Option<Bytes>,
     /// The records that come back, though a split or join had removed them.
@@ -61,6 +62,7 @@ impl<'a> Tally<'a> {
             last_key: Vec::new(),
             lacking: Keys::default(),
             stale: Keys::default(),
+            restated: Keys::default(),
             spared: Keys::default(),
             last_added: None,
             unsplit: Keys::default(),
@@ -110,6 +112,7 @@ impl<'a> Tally<'a> {
         }
         let lists = [
             (outcome.is_stale, &mut self.stale),
+            (outcome.restates && outcome.write.is_some(), &mut self.restated),
             (outcome.is_spared, &mut self.spared),
             (outcome.respelt.iter().any(|cell| cell.is_repair), &mut self.repaired),
             (outcome.joins && outcome.write.is_some() && !outcome.restates, &mut self.joined),
@@ -150,6 +153,7 @@ impl<'a> Tally<'a> {
         self.ids.check()?;
         (self.counts.stale, self.counts.joined, self.counts.doubted) =
             (self.stale.count, self.joined.count, self.doubted.count);
+        self.counts.restated = self.restated.count;
         let absent = (!absent.is_empty())
             .then(|| absent.iter().take(2 * EXAMPLES).map(|name| format!("{name:?}")).join(", "));
         if self.options.if_stale == IfStale::MergeIfSure && self.doubted.count > 0 {
@@ -177,6 +181,12 @@ impl<'a> Tally<'a> {
         let notes = [
             self.stale.named().map(|keys| format!("the file has other values for {keys}, and the stored work is kept")),
             self.joined.named().map(|keys| format!("the file's edit is one side of a conflict on {keys}")),
+            self.restated.named().map(|keys| {
+                format!(
+                    "the file repeats a provisional value of {keys}. That counts as your own write, so it stays even \
+                     if its first writer takes it back"
+                )
+            }),
             self.spared.named().map(|keys| format!("the file had no place for {keys}, so nothing is deleted there")),
             self.respelt_explained(),
             self.repaired.named().map(|keys| {

@@ -10,7 +10,7 @@ use crate::replica::{Policy, PolicyWord, Settings, copies};
 schema! {
     /// Written last by `init` and `clone`, so a replica without it answers no reads.
     IDENTITY = "identity", () => Identity, Checked(IDENTITY_ASIDE);
-    /// How many steps of migration have run. Format 1 has no such record.
+    /// How far the records have been upgraded. Format 1 has no such record.
     STEPS_DONE = "migrated", () => u64, Derived;
     /// What tells the replica from a copy of it. One of format 1 has none until it is first written.
     LIFE = "life", () => copies::Life, Derived;

@@ -1,12 +1,14 @@
-//! Taking a store over from format 1. Only the number in `head` changes, which keeps Larch 0.1 out from then on.
+//! Taking a store over from an older program, which must not have it open. From format 1, only the number in `head`
+//! changes, which keeps Larch 0.1 out from then on.
 
 use std::time::{Duration, Instant};
 
+use super::Log;
 use super::head::{ACKNOWLEDGED, read_head, write_head};
 use super::rotate::FIRST_FRAME;
 use crate::directory::{Directory, FORMAT, RUN};
 use crate::processes::LOCK_FILE;
-use crate::{Access, Error, Lock, Result};
+use crate::{Access, Error, Guard, Lock, Result};
 
 /// A process of 0.1 holds this while it joins the others. If there are none, it reads `head` again.
 const OLD_DOOR: &str = "run/door.lock";
@@ -51,4 +53,20 @@ pub(super) fn without_old_processes(directory: &Directory, stamp: impl FnOnce() 
     stamp()?;
     old_files.iter().try_for_each(|name| directory.remove(name))?;
     directory.remove(OLD_DOOR)
+}
+
+impl Log {
+    /// Takes the door, once every other process has named `edition`.
+    pub fn shut_out_all_but(&self, edition: u16) -> Result<Guard> {
+        let started = Instant::now();
+        while started.elapsed() <= DYING_TAKES {
+            let door = self.door.lock()?;
+            if self.pins.are_all_of(edition)? {
+                return Ok(door);
+            }
+            drop(door);
+            std::thread::sleep(TRY_EVERY);
+        }
+        Err(Error::UpgradeBlocked(self.directory.root.clone()))
+    }
 }

@@ -24,6 +24,11 @@ const READY_SLOTS: u64 = 3;
 /// The byte of the lock file that such a process shares. No slot has that number.
 const EVERYTHING: u64 = 0;
 
+/// The byte that the owner of `slot` locks to name its edition. It lies above every slot and below the named locks.
+fn edition_byte(edition: u16, slot: u64) -> u64 {
+    LOCKABLE / 4 + (u64::from(edition) << 32) + slot
+}
+
 fn bit_of(segment: SegmentId) -> usize {
     segment.0 as usize % (BITMAP_WORDS * 64)
 }
@@ -75,6 +80,21 @@ impl Pins {
             .and_then(cleared)
             .inspect_err(|_| _ = file.locks.unlock(slot))?;
         Ok(Arc::new(Pins { page, counts: Mutex::default(), file: file.clone(), slot }))
+    }
+
+    pub fn name_edition(&self, edition: u16) -> Result<()> {
+        Ok(self.file.locks.try_lock(edition_byte(edition, self.slot), Lock::Shared).map(drop)?)
+    }
+
+    /// Whether every other process has named `edition`. The caller holds the door.
+    pub fn are_all_of(&self, edition: u16) -> Result<bool> {
+        let is_held = |byte: u64| self.file.locks.is_held_by_another(byte..byte + 1);
+        for slot in 1..self.file.pages()? {
+            if is_held(slot)? && !is_held(edition_byte(edition, slot))? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// Keeps a segment whole.

@@ -1,14 +1,17 @@
 //! Bringing the records of an earlier release up to date, when its store is opened.
 //!
-//! By then the store has made sure that no earlier release has it open, or ever will again. Data and commits
+//! No earlier release may have it open meanwhile, and none opens it afterwards. Data and commits
 //! are never rewritten, so no step's time depends on the number of keys.
 
 mod arrivals;
 mod doubts;
+mod progress;
 pub(crate) mod save_times;
 
 use larch_store::{Batch, Session, Store};
 
+use self::progress::Progress;
+use crate::history::Rules;
 use crate::replica::Lock;
 use crate::replica::commits::Commits;
 use crate::replica::rescue::unless_damaged;
@@ -27,12 +30,12 @@ const STEPS: &[Step] = &[
     |session, batch| if_readable(Commits::list_waiting_footings(session, batch)),
 ];
 
-/// Added to the count of steps on a device. A release that would take it for a full van then refuses to open it.
-const ON_A_DEVICE: u64 = 1 << 32;
+/// Grows with each step and each rule of merging, and a release refuses a store of a later edition. So none replays a
+/// merged commit whose rules it does not know.
+const EDITION: u16 = (STEPS.len() + Rules::KNOWN_COUNT) as u16;
 
 pub fn mark_as_device(session: &Session, batch: &mut Batch, is_device: bool) -> Result<()> {
-    let done = STEPS_DONE.get(session, &())?.unwrap_or(0) & !ON_A_DEVICE;
-    STEPS_DONE.set(batch, &(), &if is_device { done | ON_A_DEVICE } else { done });
+    Progress { is_device, ..Progress::read(session)? }.write(batch);
     Ok(())
 }
 
@@ -44,6 +47,7 @@ fn if_readable(dated: Result<()>) -> Result<()> {
 /// Runs the steps that `store` has not had, and gives it back. A read-only one stays as it is, so reads must
 /// work without them.
 pub fn migrated(store: Store) -> Result<Store> {
+    store.name_edition(EDITION)?;
     let session = store.session()?;
     // No repair could run on a replica that does not open.
     if unless_damaged(STEPS_DONE.has(&session, &()).and(IDENTITY.has(&session, &())))?.is_none()
@@ -52,7 +56,7 @@ pub fn migrated(store: Store) -> Result<Store> {
         store.mend_catalog()?;
     }
     drop(session);
-    if steps_left(&store.session()?)?.is_empty() || store.is_read_only() {
+    if Progress::read(&store.session()?)?.is_complete() || store.is_read_only() {
         return Ok(store);
     }
     let _alone = Lock::Migration.take(&store)?;
@@ -67,25 +71,27 @@ pub fn migrated(store: Store) -> Result<Store> {
     Ok(store)
 }
 
-fn steps_left(session: &Session) -> Result<&'static [Step]> {
-    let done = STEPS_DONE.get(session, &())?.unwrap_or(0) & !ON_A_DEVICE;
-    let newer = || Error::Invalid("the replica's records are newer than this program: upgrade Larch".into());
-    usize::try_from(done).ok().and_then(|done| STEPS.get(done..)).ok_or_else(newer)
-}
-
 fn run_steps(store: &Store) -> Result<()> {
-    let mut left = steps_left(&store.session()?)?;
-    while let Some(step) = left.split_off_first() {
+    if Progress::read(&store.session()?)?.is_complete() {
+        return Ok(());
+    }
+    let _no_older_program = store.shut_out_all_but(EDITION)?;
+    let mut progress = Progress { edition: EDITION, ..Progress::read(&store.session()?)? };
+    loop {
         let (session, mut batch) = (store.session()?, Batch::default());
-        step(&session, &mut batch)?;
+        if let Some(step) = STEPS.get(progress.steps) {
+            step(&session, &mut batch)?;
+            progress.steps += 1;
+        }
         // A step that found nothing to do can safely run again, so it costs no sync.
-        if !batch.is_empty() || left.is_empty() {
-            let kind = STEPS_DONE.get(&session, &())?.unwrap_or(0) & ON_A_DEVICE;
-            STEPS_DONE.set(&mut batch, &(), &(kind | (STEPS.len() - left.len()) as u64));
+        if !batch.is_empty() || progress.is_complete() {
+            progress.write(&mut batch);
             session.commit(batch)?;
         }
+        if progress.is_complete() {
+            return Ok(());
+        }
     }
-    Ok(())
 }
 
 impl Replica {
