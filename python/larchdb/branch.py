@@ -217,8 +217,8 @@ class Branch(Version, Writable):
         """Resolves the conflicts that `conflicts` would list, and says how many. For another value, `put` it.
 
         It keeps the `newest` side, the `provisional` value, or the side at index `side`. With none of those,
-        it keeps the side that `author` wrote, or else the provisional value. A side is kept whole, and
-        a conflict that has no such side stays open.
+        it keeps the side that `author` wrote, or else the provisional value. A conflict that has no such
+        side stays open. With `field` only that field is chosen, and edits to other fields are kept.
         """
         if side is not None and (author is not None or side < 0):
             raise InvalidError("give either an author, or a side counted from 0")

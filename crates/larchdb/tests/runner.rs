@@ -113,6 +113,7 @@ mod one_commit_holds_up_no_other;
 mod only_a_write_that_says_so_settles_a_conflict;
 mod only_its_owner_opens_a_replica;
 mod repair;
+mod resolve_drops_only_what_was_chosen;
 mod restores;
 mod revoked_keys_stay_out;
 mod salvage_keeps_what_came_later;

@@ -1,6 +1,7 @@
 //! JSON that keeps the text of its numbers, and the one spelling in which Larch stores it.
 
 mod changes;
+mod disputes;
 mod meaning;
 mod patch;
 mod record;
@@ -13,6 +14,7 @@ use serde::de::{Deserializer, Error as _, MapAccess, Visitor};
 use serde_json::value::RawValue;
 
 pub use changes::{FieldChange, changed_fields};
+pub use disputes::{FieldChoice, disputed_fields};
 pub use meaning::meaning;
 pub use patch::patch;
 pub use record::{Fields, Record};

@@ -243,11 +243,13 @@ fn keep_sides(call: &Call, form: Query) -> Outcome<(String, Markup)> {
         ),
         Err(error) if error.kind() == ErrorKind::Invalid => forms::not_done(sentence(&error.to_string())),
         Err(error) => return Err(error.into()),
-        Ok((0, _)) => forms::not_done(html! { "No side fits that choice." }),
+        Ok((0, _)) => forms::not_done(
+            html! { "No side fits that choice. The conflicts stay open, because " (choice.why_some_stay_open(&filter)) "." },
+        ),
         Ok((resolved, after)) => forms::done(html! {
             b { "Resolved " (count(resolved, "conflict")) "." }
             @if let Choice::Side(position) = choice { " Side " (position + 1) " of " (text::key(first.strip_suffix(crate::LINEAGE_SUFFIX.as_bytes()).unwrap_or(first))) " was kept." }
-            @else if after.find_conflicts(&filter).next().is_some() { " The others stay open, because their newest side cannot be told." }
+            @else if after.find_conflicts(&filter).next().is_some() { " The others stay open, because " (choice.why_some_stay_open(&filter)) "." }
         }),
     };
     Ok((search.link(call.query.bytes("from")), notice))

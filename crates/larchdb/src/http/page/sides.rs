@@ -24,6 +24,7 @@ pub struct Sides<'a> {
     values: Vec<Option<Bytes>>,
     base: Option<Bytes>,
     times: Vec<Option<u64>>,
+    newest: Option<usize>,
 }
 
 impl<'a> Sides<'a> {
@@ -32,7 +33,14 @@ impl<'a> Sides<'a> {
         let times = conflict.times()?;
         let first = first.unwrap_or(usize::MAX).min(times.len().saturating_sub(MOST_SIDES));
         let values = (first..times.len()).take(MOST_SIDES).map(|it| conflict.value_of(it)).try_collect()?;
-        Ok(Sides { conflict, first, values, base: conflict.base()?.flatten(), times })
+        Ok(Sides {
+            conflict,
+            first,
+            values,
+            base: conflict.base()?.flatten(),
+            times,
+            newest: conflict.newest()?,
+        })
     }
 
     pub fn bytes_read(&self) -> usize {
@@ -127,7 +135,7 @@ impl<'a> Sides<'a> {
                 span.badge { (position + 1) } b { (authors) }
                 small {
                     (self.times[position].map_or("time not known".into(), minute))
-                    @if crate::replica::conflicts::newest(&self.times) == Some(position) { " · newest" }
+                    @if self.newest == Some(position) { " · newest" }
                     @if position + 1 == self.times.len() { " · reads return this" }
                 }
             }

@@ -8,18 +8,19 @@ use parking_lot::Mutex;
 
 use crate::replica::current;
 use crate::replica::rescue::unless_damaged;
+use crate::replica::save_times::SaveTimes;
 use crate::tables::COMMITS;
-use crate::{CommitId, Result, Side, State, Update};
+use crate::{CommitId, Result, Side, State, Summary, Update};
 
 const MOST_REMEMBERED: usize = 100_000;
 
 /// Remembers the commits that it has looked up, since each is behind many conflicts.
 #[derive(Default)]
-pub struct Dating(Mutex<HashMap<String, Option<(CommitId, u64)>>>);
+pub struct Dating(Mutex<HashMap<String, Option<(CommitId, SaveTimes)>>>);
 
 impl Dating {
-    /// The id and the time of the commit that a side names, if it is known here.
-    fn find(&self, session: &Session, short_id: &String) -> Result<Option<(CommitId, u64)>> {
+    /// The id and the times of the commit that a side names, if it is known here.
+    fn find(&self, session: &Session, short_id: &String) -> Result<Option<(CommitId, SaveTimes)>> {
         let mut known = self.0.lock();
         if known.len() > MOST_REMEMBERED {
             known.clear();
@@ -30,11 +31,13 @@ impl Dating {
         Ok(known[short_id])
     }
 
-    /// The time of the last of `commits`, unless there are none, or one is not known here.
-    pub fn latest(&self, session: &Session, commits: &[String]) -> Result<Option<u64>> {
+    /// The bounds on when `commits` last saved a key that they all wrote, unless there are none, or one is not known here.
+    pub fn last_save(&self, session: &Session, commits: &[String]) -> Result<Option<SaveTimes>> {
         let found =
             commits.iter().map(|commit| self.find(session, commit)).collect::<Result<Option<Vec<_>>>>()?;
-        Ok(found.into_iter().flatten().map(|(_, time)| time).max())
+        let later =
+            |a: SaveTimes, b: SaveTimes| SaveTimes { first: a.first.max(b.first), last: a.last.max(b.last) };
+        Ok(found.into_iter().flatten().map(|(_, times)| times).reduce(later))
     }
 
     /// `side` with its commits named as everywhere else. A conflict stores only their starts.
@@ -58,13 +61,15 @@ impl Dating {
     }
 }
 
-fn look_up(session: &Session, short_id: &str) -> Result<Option<(CommitId, u64)>> {
+fn look_up(session: &Session, short_id: &str) -> Result<Option<(CommitId, SaveTimes)>> {
     let start = short_id.split_once('-').and_then(|(height, digits)| {
         Some([&height.parse::<u32>().ok()?.to_be_bytes()[..], &hex::decode(digits).ok()?].concat())
     });
     let Some(start) = start else { return Ok(None) };
-    let merged = current(session)?.mainline.ledger.commits(session, &start).map_ok(|(id, it)| (id, it.time));
+    let times = |summary: &Summary| SaveTimes { first: summary.first_saved(), last: summary.time };
+    let merged =
+        current(session)?.mainline.ledger.commits(session, &start).map_ok(|(id, it)| (id, times(&it)));
     let pending =
-        || COMMITS.starting_with(session, &start).map_ok(|(id, it)| (id, it.commit.summary.time)).next();
+        || COMMITS.starting_with(session, &start).map_ok(|(id, it)| (id, times(&it.commit.summary))).next();
     { merged }.next().or_else(pending).transpose()
 }

@@ -12,6 +12,4 @@ pub use filter::ConflictFilter;
 pub(crate) use index::ConflictIndex;
 pub use index::ConflictSummary;
 pub use resolving::Choice;
-#[cfg(feature = "http")]
-pub(crate) use resolving::newest;
 pub use stored::StoredConflict;

@@ -1,10 +1,14 @@
 //! Settling conflicts by keeping one side of each.
 
+use bytes::Bytes;
 use itertools::Itertools;
+use larch_formats::json::FieldChoice;
 use larch_tree::KeyRange;
 
+use super::filter::is_in_field;
 use super::{ConflictFilter, StoredConflict};
 use crate::history::State;
+use crate::replica::Policy;
 use crate::replica::superseding::{Settled, range_to_resolve, with_rulings};
 use crate::{Branch, Result, Snapshot};
 
@@ -17,27 +21,50 @@ pub enum Choice {
     Author(String),
     /// The side at this position in [`Conflict::sides`](crate::Conflict::sides), counting from 0.
     Side(usize),
-    /// The side with the latest [time](StoredConflict::times). A conflict stays open if two share that time, or if any
-    /// side's is not known.
+    /// The side that was [saved last](StoredConflict::newest). A conflict stays open if that cannot be told.
     Newest,
 }
 
 impl Choice {
+    /// Why some conflicts that pass `filter` may stay open after this choice, in words that follow "because".
+    pub fn why_some_stay_open(&self, filter: &ConflictFilter) -> String {
+        let no_side = match self {
+            Choice::Provisional => None,
+            Choice::Author(_) | Choice::Side(_) => Some("they have no such side"),
+            Choice::Newest => Some("their newest side cannot be told"),
+        };
+        no_side
+            .into_iter()
+            .chain(filter.field.as_ref().map(|_| "more than that field is in dispute"))
+            .join(", or ")
+    }
+
     fn position_in(&self, conflict: &StoredConflict) -> Result<Option<usize>> {
         let sides = conflict.authors().count();
         Ok(match self {
             Choice::Provisional => sides.checked_sub(1),
             Choice::Author(name) => conflict.authors().positions(|it| it.contains(name)).exactly_one().ok(),
             Choice::Side(position) => Some(*position).filter(|position| *position < sides),
-            Choice::Newest => newest(&conflict.times()?),
+            Choice::Newest => conflict.newest()?,
         })
     }
 }
 
-/// Which of those times is later than all the others, if all are known.
-pub fn newest(times: &[Option<u64>]) -> Option<usize> {
-    let latest = times.iter().max().filter(|_| !times.contains(&None))?;
-    times.iter().positions(|time| time == latest).exactly_one().ok()
+/// The record that has `field` from the `side` at that position, and every side's edits to other fields, if there is one.
+/// Where fields `have_merged` already, any other in which the sides differ is in dispute too.
+fn with_field_from(
+    conflict: &StoredConflict,
+    field: &str,
+    side: usize,
+    have_merged: bool,
+) -> Result<Option<Bytes>> {
+    let sides: Vec<_> = (0..conflict.authors().count()).map(|it| conflict.value_of(it)).try_collect()?;
+    // A side that equals the base has put something back, and nothing shows what.
+    let base = conflict.base()?.filter(|base| !have_merged && !sides.contains(base));
+    let choice = FieldChoice { side, covers: &|path| is_in_field(path, field) };
+    let record =
+        choice.decide(base.as_ref().map(Option::as_deref), &sides.iter().map(Option::as_deref).collect_vec());
+    Ok(record.map(Into::into))
 }
 
 impl Branch {
@@ -47,18 +74,25 @@ impl Branch {
         self.resolve_matching(&range.into(), choice)
     }
 
-    /// [`resolve`](Branch::resolve), for the conflicts that pass `filter`. The chosen side is kept whole, whichever
-    /// field the filter names.
+    /// [`resolve`](Branch::resolve), for the conflicts that pass `filter`. If that names a field, the choice is only of
+    /// that field. Edits to other fields are kept, and a conflict stays open if those are at odds too.
     pub fn resolve_matching(&self, filter: &ConflictFilter, choice: &Choice) -> Result<(u64, Snapshot)> {
         let mut resolved = 0;
         let snapshot = self.update(|edit| {
             let before = Snapshot::new(edit.session.clone(), edit.head.clone());
             let range = range_to_resolve(&before, filter.range.clone())?;
             let mut restated = edit.restated()?;
+            let have_merged = filter.field.is_some() && Policy::read(&edit.session)?.may_have_merged_fields();
             let settle = |conflict: Result<StoredConflict>| {
                 let conflict = conflict?;
                 let Some(position) = choice.position_in(&conflict)? else { return Ok(None) };
-                let value = conflict.value_of(position)?;
+                let value = match filter.field.as_ref().filter(|_| conflict.parent().is_none()) {
+                    None => conflict.value_of(position)?,
+                    Some(field) => match with_field_from(&conflict, field, position, have_merged)? {
+                        None => return Ok(None),
+                        record => record,
+                    },
+                };
                 resolved += 1;
                 restated.note(&conflict.key, &value).map(|()| Some((conflict.key, State::Settled(value))))
             };

@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use larch_formats::json::changed_fields;
+use itertools::Itertools;
+use larch_formats::json::disputed_fields;
 use larch_tree::{KeyRange, Tree};
 
 use super::dating::Dating;
@@ -79,7 +80,18 @@ impl<'a> StoredConflict<'a> {
     /// When each side was saved: the [time](crate::Summary::time) of the last commit that wrote it. A device does not
     /// know other members' commits, and a conflict of Larch 0.1 names none.
     pub fn times(&self) -> Result<Vec<Option<u64>>> {
-        self.commits().map(|commits| self.dating.latest(self.version.nodes(), commits)).collect()
+        self.commits()
+            .map(|commits| Ok(self.dating.last_save(self.version.nodes(), commits)?.map(|it| it.last)))
+            .collect()
+    }
+
+    /// The position of the side that was saved after all the others, if that is certain. A commit dates only its first
+    /// save and its last, so the key may have been saved at any time between.
+    pub fn newest(&self) -> Result<Option<usize>> {
+        let spans = self.commits().map(|commits| self.dating.last_save(self.version.nodes(), commits));
+        let Some(spans) = spans.collect::<Result<Option<Vec<_>>>>()? else { return Ok(None) };
+        let latest_start = spans.iter().map(|span| span.first).max();
+        Ok(spans.iter().positions(|span| Some(span.last) >= latest_start).exactly_one().ok())
     }
 
     /// The latest of the sides' [times](StoredConflict::times), if all are known.
@@ -92,9 +104,9 @@ impl<'a> StoredConflict<'a> {
         let (mut fields, mut last) = (BTreeSet::new(), None::<Bytes>);
         for (_, value) in &self.entry.sides {
             let Some(value) = self.load(value)? else { continue };
-            match last.as_ref().map(|last| (last, changed_fields(last, &value))) {
-                Some((_, Some(changed))) => fields.extend(changed.into_iter().map(|field| field.path)),
-                Some((last, None)) if changed_fields(last, last).is_some() => continue,
+            match last.as_ref().map(|last| (last, disputed_fields(last, &value))) {
+                Some((_, Some(changed))) => fields.extend(changed),
+                Some((last, None)) if disputed_fields(last, last).is_some() => continue,
                 _ => {}
             }
             last = Some(value);

@@ -147,7 +147,7 @@ const MANY: [&str; 7] = ["all", "prefix", "from", "to", "field", "since", "until
 )]
 #[command(
     after_help = "With no other choice, --author keeps that member's side. A conflict that has no such side stays open.\n\
-                  The chosen side is kept whole, even with --field.\n\
+                  With --field, only that field is chosen. Edits to other fields are kept, and a conflict stays open if those are at odds.\n\
                   To settle a key with a value of your own, or with none, use `larch put --resolve` or `larch delete --resolve`."
 )]
 pub struct Resolve {
@@ -187,21 +187,27 @@ pub fn resolve(context: &mut Context, it: Resolve) -> Result<()> {
         None => Choice::Author(filter.author.take().expect("some choice is required")),
     };
     let (resolved, saved) = progress::busy("Resolving", || branch.resolve_matching(&filter, &choice))?;
-    let left_open =
-        saved.find_conflicts(&filter).take((resolved == 0 || it.newest).into()).next().transpose()?;
+    let left_open = saved
+        .find_conflicts(&filter)
+        .take((resolved == 0 || it.newest || filter.field.is_some()).into())
+        .next()
+        .transpose()?;
+    let why = choice.why_some_stay_open(&filter);
     match (left_open, key) {
         (Some(conflict), _) if resolved == 0 => {
             let mut sides = show::sides_in_brief(&conflict)?.into_bytes();
             show::write_times(&mut sides, &conflict)?;
             let (key, sides) = (OneLine(&conflict.key), String::from_utf8(sides)?);
-            return Err(invalid(format!("no side fits that choice. \"{key}\" has:{sides}")));
+            return Err(invalid(format!(
+                "no side fits that choice. Conflicts stay open if {why}. \"{key}\" has:{sides}"
+            )));
         }
         (None, Some(key)) if resolved == 0 && filter.author.is_none() => {
             let message = format!("\"{}\" is not in conflict on {}", OneLine(key), branch.name());
             return Err(failure(ErrorKind::NotFound, message));
         }
-        (Some(_), None) if it.newest => {
-            context.out.note("some stay open, because their newest side cannot be told");
+        (Some(_), None) => {
+            context.out.note(format!("some stay open, because {why}"));
         }
         _ => {}
     }

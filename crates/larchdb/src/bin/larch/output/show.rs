@@ -7,7 +7,7 @@ use std::io::Write;
 use anyhow::Result;
 use indicatif::HumanCount;
 use itertools::Itertools;
-use larch_formats::json::{FieldChange, changed_fields};
+use larch_formats::json::{FieldChange, disputed_fields};
 pub use larchdb::minute_in_utc as time;
 pub use larchdb::rows::*;
 use larchdb::{Bytes, LogEntry, Side, Snapshot, State, StoredConflict, Update};
@@ -87,8 +87,8 @@ pub fn write_side_lines(
             }
             (_, short) => write!(out, "{}", value(short.as_ref()))?,
         }
-        let changed = last.as_ref().zip(side.value.as_ref()).and_then(|(a, b)| changed_fields(a, b));
-        fields.extend(changed.into_iter().flatten().map(|field| field.path));
+        let changed = last.as_ref().zip(side.value.as_ref()).and_then(|(a, b)| disputed_fields(a, b));
+        fields.extend(changed.into_iter().flatten());
         last = side.value;
     }
     if !fields.is_empty() {
