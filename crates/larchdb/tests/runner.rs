@@ -130,6 +130,7 @@ mod transfers_fit_the_disk;
 mod trust;
 mod undo_gives_way_to_a_full_disk;
 mod undo_stops_at_mainline;
+mod undo_takes_back_only_your_own;
 mod undoing_a_merge_restores_the_head;
 mod uploads_and_relays_cost_one_delta;
 mod watches_and_proofs_cover_conflicts;

@@ -52,7 +52,7 @@ impl Call {
 
     /// The branch to write, whatever the request's conditions.
     fn unguarded_branch(&self) -> Outcome<Branch> {
-        let branch = self.replica().branch(self.branch_name())?;
+        let branch = self.replica().branch(self.branch_name())?.through(crate::Interface::Http);
         Ok(if self.query.flag("resolve") { branch.resolving() } else { branch })
     }
 

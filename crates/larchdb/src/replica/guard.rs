@@ -5,7 +5,7 @@ use std::sync::Arc;
 use larch_tree::{Hash, KeyRange};
 
 use super::locks::InTransaction;
-use super::{Branch, HeadEdit, Snapshot};
+use super::{Branch, HeadEdit, Interface, Snapshot};
 use crate::history::Version;
 use crate::{Error, Result};
 
@@ -15,6 +15,7 @@ pub struct Terms {
     expected: Option<Hash>,
     condition: Option<Arc<Condition>>,
     resolves: bool,
+    pub(super) interface: Interface,
 }
 
 impl Terms {
@@ -76,13 +77,19 @@ impl Branch {
         self.with_terms(Terms { condition: Some(Arc::new(both)), ..self.terms.clone() })
     }
 
+    /// This branch, for a program that serves people or other programs by that interface. [`undo`](Branch::undo) then
+    /// tells their saves from those that came another way.
+    pub fn through(&self, interface: Interface) -> Branch {
+        self.with_terms(Terms { interface, ..self.terms.clone() })
+    }
+
     fn with_terms(&self, terms: Terms) -> Branch {
         Branch { terms, ..self.clone() }
     }
 
     /// Checks this branch's terms, and holds the edit's next save to them.
     pub(super) fn check_expected(&self, edit: &mut HeadEdit) -> Result<()> {
-        let Terms { expected, condition, resolves } = &self.terms;
+        let Terms { expected, condition, resolves, interface } = &self.terms;
         let now = Snapshot::of_branch(edit.session.clone(), edit.head.clone(), &edit.name)?;
         if let Some(condition) = condition {
             // It is the caller's code under the branch's lock, as a transaction is.
@@ -91,7 +98,7 @@ impl Branch {
                 return Err(Error::Unmet);
             }
         }
-        edit.resolves = *resolves;
+        (edit.resolves, edit.interface) = (*resolves, *interface);
         edit.expects_root = *expected == Some(now.root());
         match *expected {
             Some(expected) if !edit.expects_root && expected != now.stamp() => {

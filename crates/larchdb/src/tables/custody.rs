@@ -35,5 +35,7 @@ schema! {
     AUTHORS_DAYS = "authors-day/", String => room::Day, Derived;
     /// The last large commit of this van's that a depot could not store, and the last that went into a bundle.
     REFUSED_TIP = "refused-tip", () => undo::Tip, Derived;
+    /// That commit, if it has been sent again since, with no answer.
+    RESENT_TIP = "resent-tip", () => undo::Tip, Derived;
     BUNDLED_TIP = "bundled-tip", () => undo::Tip, Derived;
 }

@@ -32,7 +32,7 @@ mod rule_1_meets_older_releases;
 mod rule_5_compares_values;
 mod steps_apply_as_they_arrive;
 #[path = "../../tests/support/mod.rs"]
-mod support;
+pub(crate) mod support;
 mod twins_cost_no_square;
 mod unknown_rules_wait;
 mod what_failed_is_not_tried_again;

@@ -52,7 +52,7 @@ impl Context {
 
     /// The branch to write.
     pub fn branch(&mut self, expect: &Expect) -> Result<Branch> {
-        let branch = self.replica()?.branch(&self.branch_name()?)?;
+        let branch = self.replica()?.branch(&self.branch_name()?)?.through(larchdb::Interface::CommandLine);
         Ok(match expect.root {
             Some(root) => branch.expecting(root),
             None => branch,

@@ -3,6 +3,8 @@
 //! A put-back would rest on that commit, and so would all of the crew's later work. So the commit is made again without
 //! the save. The new one disowns it, as after an undone merge: if it reaches a depot after all, it replaces nothing.
 
+use std::time::{Duration, Instant};
+
 use itertools::Itertools;
 use larch_store::{Batch, Session};
 
@@ -11,11 +13,12 @@ use crate::replica::commits::Commits;
 use crate::replica::underway::Underway;
 use crate::replica::{HeadEdit, commit_if_any};
 use crate::streams::batches;
-use crate::tables::{BRANCHES, BUNDLED_TIP, REFUSED_TIP, Table};
+use crate::tables::{BRANCHES, BUNDLED_TIP, REFUSED_TIP, RESENT_TIP, TAGS, Table};
 use crate::{Replica, Result};
 
 /// A depot with no room for fewer bytes than this holds up every crew, so leaving such a commit out would not help.
 const LEAST_BYTES: usize = 256 << 10;
+const ANSWER_TAKES: Duration = Duration::from_secs(30);
 
 crate::history::plain_record!(Tip);
 
@@ -26,16 +29,16 @@ pub struct Tip(CommitId);
 impl Tip {
     /// Notes that a depot has failed to store this van's work.
     pub fn note_refused(van: &Replica) {
-        Tip::note(van, REFUSED_TIP);
+        Tip::note(van, REFUSED_TIP, true);
     }
 
     /// Notes that a bundle has taken this van's work, so that it may reach a depot at any time.
     pub fn note_bundled(van: &Replica) {
-        Tip::note(van, BUNDLED_TIP);
+        Tip::note(van, BUNDLED_TIP, false);
     }
 
     /// Nothing is lost without the note, so it fails no sending.
-    fn note(van: &Replica, table: Table<(), Tip>) {
+    fn note(van: &Replica, table: Table<(), Tip>, is_an_answer: bool) {
         let note = || {
             let (session, mut batch) = (van.session()?, Batch::default());
             if let Some(head) = BRANCHES.get(&session, &van.default_branch().into())?
@@ -44,6 +47,9 @@ impl Tip {
                 && is_large(&session, held(&session, tip)?.change)?
             {
                 table.set(&mut batch, &(), &Tip(tip));
+            }
+            if is_an_answer && RESENT_TIP.has(&session, &())? {
+                RESENT_TIP.remove(&mut batch, &());
             }
             commit_if_any(&session, batch)
         };
@@ -63,10 +69,45 @@ fn is_large(session: &Session, change: Change) -> Result<bool> {
     })
 }
 
+/// This time a depot may take the commit, and its answer may be lost.
+pub(super) fn note_if_resent(
+    session: &Session,
+    batch: &mut Batch,
+    is_sent: impl Fn(&CommitId) -> bool,
+) -> Result<()> {
+    let Some(tip) = REFUSED_TIP.get(session, &())?.filter(|Tip(id)| is_sent(id)) else { return Ok(()) };
+    if RESENT_TIP.get(session, &())? != Some(tip) {
+        REFUSED_TIP.expect_unchanged(batch, session, &())?;
+        RESENT_TIP.set(batch, &(), &tip);
+    }
+    Ok(())
+}
+
+/// A served van sends a refused commit again and again, and it can be left out only between those tries.
+pub(super) fn await_answer(van: &Replica, branch: &String) -> Result<()> {
+    let started = Instant::now();
+    while started.elapsed() < ANSWER_TAKES {
+        let session = van.session()?;
+        let Some(Tip(id)) = RESENT_TIP.get(&session, &())? else { break };
+        if BRANCHES.get(&session, branch)?.is_none_or(|head| head.tips != [id] || head.has_saves())
+            || !van.attachments().is_served()?
+        {
+            break;
+        }
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    Ok(())
+}
+
 /// Replaces commit `id` by one without `save`, and returns that. `None` if the save must be put back as usual.
 pub(super) fn leave_out(edit: &mut HeadEdit, id: CommitId, save: Change) -> Result<Option<CommitId>> {
     let session = edit.session.clone();
-    if !edit.is_home() || edit.head.tips != [id] || edit.head.has_saves() || !is_stranded(&session, id)? {
+    if !edit.is_home()
+        || edit.head.tips != [id]
+        || edit.head.has_saves()
+        || !is_stranded(&session, id)?
+        || is_on_another_head(edit, id)?
+    {
         return Ok(None);
     }
     let (old, identity) = (held(&session, id)?, edit.replica.identity(&session)?);
@@ -89,6 +130,8 @@ pub(super) fn leave_out(edit: &mut HeadEdit, id: CommitId, save: Change) -> Resu
     let head = BranchHead::at(mainline).joined(&session, std::slice::from_ref(&new), mainline, &[new.id])?;
     edit.head = BranchHead { moves, ..head };
     Commits::unshare(&mut edit.batch, id);
+    // Sending takes no lock. Whichever of the two commits first wins.
+    RESENT_TIP.expect_unchanged(&mut edit.batch, &session, &())?;
     // The save that did not fit may be an earlier one.
     match is_large(&session, change)? {
         true => REFUSED_TIP.set(&mut edit.batch, &(), &Tip(new.id)),
@@ -100,8 +143,16 @@ pub(super) fn leave_out(edit: &mut HeadEdit, id: CommitId, save: Change) -> Resu
 /// Whether a depot has refused the commit, and it has left in no other way that the van knows of.
 fn is_stranded(session: &Session, id: CommitId) -> Result<bool> {
     Ok(REFUSED_TIP.get(session, &())? == Some(Tip(id))
+        && RESENT_TIP.get(session, &())? != Some(Tip(id))
         && BUNDLED_TIP.get(session, &())? != Some(Tip(id))
         && !Underway::read(session)?.holders.contains_key(&id))
+}
+
+/// A merge of that branch or tag would send the commit after all.
+fn is_on_another_head(edit: &HeadEdit, id: CommitId) -> Result<bool> {
+    let others = BRANCHES.all(&edit.session).filter_ok(|(name, _)| *name != edit.name);
+    let pending = others.chain(TAGS.all(&edit.session)).map(|head| head?.1.pending(&edit.session, &[]));
+    pending.process_results(|mut all| all.any(|pending| pending.contains(&id)))
 }
 
 /// The commit's change without its last save. `None` unless that save's writes are ordinary ones of the commit.
@@ -125,4 +176,30 @@ fn rest_of(session: &Session, held: &HeldCommit, save: Change) -> Result<Option<
     let change = batches(rest.updates(session), Update::weight)
         .try_fold(Change::default(), |change, batch| change.with(session, &batch?))?;
     Ok(Some(Measured { change, counts: change.counts(session)?, bulk: false }))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::tests::support::{Fleet, home};
+
+    /// Whether undo leaves a refused commit out, after `meanwhile`.
+    fn is_left_out(meanwhile: fn(&Replica)) -> Result<bool> {
+        let fleet = Fleet::with_keys(1);
+        let van = fleet.van("van");
+        home(&van).put("k", vec![b'x'; LEAST_BYTES])?;
+        let id = home(&van).commit("")?.expect("there was a save");
+        Tip::note_refused(&van);
+        meanwhile(&van);
+        let after = home(&van).undo()?;
+        Ok(!after.head.pending(&van.session()?, &[])?.contains(&id))
+    }
+
+    #[test]
+    fn a_commit_that_may_yet_reach_mainline_is_put_back() -> Result<()> {
+        assert!(is_left_out(|_| ())?);
+        assert!(!is_left_out(|van| drop(van.create_branch("trial", van.default_branch())))?);
+        assert!(!is_left_out(|van| drop(van.session_for_sending(|_| true)))?);
+        Ok(())
+    }
 }

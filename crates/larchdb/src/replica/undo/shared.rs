@@ -30,7 +30,7 @@ pub fn split_last(session: &Session, found: Move) -> Result<(Move, Option<Move>)
         real.extend(found.change.touches(session, keys)?.contains(&true).then(|| keys.clone()));
     }
     let change = part_of(session, found.change, &real.pop().unwrap_or_default())?;
-    let last = Move { time: found.time, form: Form::Trimmed, change };
+    let last = Move { time: found.time, interface: found.interface, form: Form::Trimmed, change };
     Ok((
         last,
         (!real.is_empty())

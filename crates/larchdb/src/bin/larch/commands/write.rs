@@ -95,6 +95,10 @@ pub fn undo(context: &mut Context, expect: Expect) -> Result<()> {
     let branch = context.branch(&expect)?;
     let (before, after) = (branch.snapshot()?, branch.undo()?);
     let (bound, tally) = Tally::of_save(&before, &after)?;
-    let done = format!("Took back a change to {bound}{}", show::count(tally.total(), "key"));
+    let mut done = format!("Took back a change to {bound}{}", show::count(tally.total(), "key"));
+    if let Some(Ok(first)) = before.diff(&after, larchdb::KeyRange::ALL).next() {
+        let which = if tally.total() > 1 { "The first" } else { "It" };
+        done += &format!(". {which} is \"{}\"", crate::output::OneLine(&first.key));
+    }
     print_save(context, &done, Row::new().with("undone", tally.total()), branch.name(), &after)
 }

@@ -1,0 +1,11 @@
+# S405. An undone import stayed in mainline
+
+**Found by** a test of undo after a depot's refusal.
+
+**How it showed.** A depot refused an import, and later took it over a link that was then cut. `undo` left it in mainline.
+
+**Cause.** The van still went by the refusal.
+
+**Fix.** Each sending sets the refusal aside until a depot repeats it. On a served van, `undo` waits up to half a minute for that. If the cut link came first and another depot then refuses, the import can still arrive, as conflicts.
+
+**Test.** Those in `crates/larchdb/src/replica/undo/refused.rs`.
