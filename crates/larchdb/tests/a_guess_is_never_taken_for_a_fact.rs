@@ -336,3 +336,33 @@ fn an_import_that_only_repeats_a_guess_says_that_it_saved() {
     assert!(imported.counts.restated == 1 && !imported.counts.is_idle());
     assert!(imported.notes.iter().any(|note| note.contains("counts as your own write")));
 }
+
+#[test]
+fn a_side_that_a_revert_may_have_brought_back_is_provisional() {
+    let is_marked = |steps: &str| {
+        let story = Story::whole(steps);
+        let shown = home(&story.replica("v1")).snapshot().unwrap();
+        let count = shown.guesses().unwrap().keys(KeyRange::ALL).count();
+        (shown.is_provisional(KEY).unwrap(), count)
+    };
+    assert_eq!(
+        is_marked("d put B as slip; v1 sync; v1 put C; d revert slip; v1 get; v1 shows A|C"),
+        (true, 1)
+    );
+    assert_eq!(is_marked("v1 put C; d put B; v1 get; v1 shows B|C"), (false, 0));
+}
+
+#[test]
+fn a_depots_branch_has_just_the_true_sides_with_their_authors() {
+    let authors_after = |steps: &str| {
+        let mut story = Story::whole("v1 put B as slip; v1 sync");
+        let office = story.fleet.depot.create_branch("office", "main").unwrap();
+        office.put(KEY, "C").unwrap();
+        story.then(steps);
+        let merged = office.merge("main").unwrap();
+        let conflict = merged.stored_conflict(KEY.as_bytes()).unwrap();
+        conflict.map(|it| it.authors().map(<[_]>::len).collect_vec())
+    };
+    assert_eq!(authors_after("d revert slip"), None);
+    assert_eq!(authors_after("v1 put D; v1 sync"), Some(vec![1, 1]));
+}

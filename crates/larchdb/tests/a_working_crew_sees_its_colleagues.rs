@@ -1,6 +1,7 @@
 //! A served branch shows the newest mainline beneath saves that it has not sealed.
 #![allow(clippy::unwrap_used)]
 
+use itertools::Itertools;
 use larchdb::bundle::Scope;
 use larchdb::{Edit, Replica};
 
@@ -66,4 +67,48 @@ fn many_saves_wait_for_their_seal() {
     assert_eq!(shown(&van, "theirs"), Some("1".into()));
     fleet.sync(&van);
     assert_eq!(shown(&van, "theirs"), Some("2".into()));
+}
+
+#[test]
+fn a_save_replaces_a_value_that_changed_back_in_its_sight() {
+    let fleet = Fleet::with_keys(3);
+    let van = fleet.van("van");
+    arrives(&fleet.depot, &van, Edit::put("gate", "open"));
+    home(&van).put("own", "1").unwrap();
+    ["shut", "open"].into_iter().for_each(|value| arrives(&fleet.depot, &van, Edit::put("gate", value)));
+    if shown(&van, "gate").unwrap() == "shut" {
+        fleet.sync(&van);
+    }
+    home(&van).put("gate", "gone").unwrap();
+    fleet.sync(&van);
+    assert_eq!(states(&main_of(&fleet.depot))[&b"gate"[..]], [Some("gone".into())]);
+}
+
+#[test]
+fn damage_to_the_first_mainline_lets_no_save_replace_a_later_write() {
+    let (fleet, marker) = (Fleet::with_keys(0), "only-in-the-first-mainline");
+    let van = fleet.van("van");
+    home(&fleet.depot).put("neighbour", marker).unwrap();
+    arrives(&fleet.depot, &van, Edit::put("gate", "open"));
+    van.gc().unwrap();
+    let segments = std::fs::read_dir(van.dir().join("segments")).unwrap().map(|it| it.unwrap().path());
+    let sealed = segments.sorted().rev().skip(1);
+    home(&van).put("gate", "closed").unwrap();
+    home(&fleet.depot).put("neighbour", "changed").unwrap();
+    commit_edit(&home(&fleet.depot), Edit::put("gate", "flooded"));
+    fleet.depot.integrate().unwrap();
+    arrives(&fleet.depot, &van, Edit::put("gate", "open"));
+    assert_eq!(shown(&van, "neighbour").unwrap(), "changed");
+
+    let dir = van.dir().to_owned();
+    drop(van);
+    for path in sealed {
+        let mut bytes = std::fs::read(&path).unwrap();
+        while let Some(at) = bytes.windows(marker.len()).position(|it| it == marker.as_bytes()) {
+            bytes[at..at + marker.len()].fill(0);
+        }
+        std::fs::write(path, bytes).unwrap();
+    }
+    fleet.sync(&Replica::open(dir).unwrap());
+    assert_eq!(states(&main_of(&fleet.depot))[&b"gate"[..]], [Some("closed".into()), Some("open".into())]);
 }

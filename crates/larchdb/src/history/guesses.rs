@@ -4,7 +4,7 @@
 //! values. So a pending withdrawal of a merged write makes the key's state a guess, until a depot has merged it.
 
 use bytes::Bytes;
-use itertools::Itertools;
+use itertools::{Either, Itertools};
 use larch_store::Session;
 use larch_tree::{Hash, KeyRange, Tree};
 use serde::{Deserialize, Serialize};
@@ -12,7 +12,8 @@ use serde::{Deserialize, Serialize};
 use super::branch::beyond;
 use super::settle::{Sameness, guessed_fields, may_be_object};
 use super::{
-    BranchHead, Change, CommitId, Ledger, Mark, Sight, State, Update, Version, is_on_a_depot, plain_record,
+    BranchHead, Change, CommitId, Ledger, Mark, Purpose, Sight, Slice, State, Update, Version, is_on_a_depot,
+    plain_record,
 };
 use crate::Result;
 use crate::encoding::encode;
@@ -63,11 +64,14 @@ impl Withdrawals {
 }
 
 /// The keys of one version whose states are provisional, because the version withdraws a write that mainline has and
-/// only a depot can tell what that leaves. A depot has none. See [`Snapshot::guesses`](crate::Snapshot::guesses).
+/// only a depot can tell what that leaves. So are its own conflicts, if mainline has had a revert since their writes.
+/// A depot has none. See [`Snapshot::guesses`](crate::Snapshot::guesses).
 pub struct Guesses {
     session: Session,
     ledger: Ledger,
     marks: Vec<Tree>,
+    /// Mainline's conflicts and the version's, if the version's own may have a side that a revert has brought back.
+    conflicts: Option<[Tree; 2]>,
 }
 
 impl Guesses {
@@ -78,12 +82,32 @@ impl Guesses {
             commits.clear();
         }
         let marks = commits.into_iter().map(|id| sight.commit(id).map(|held| held.marks)).try_collect()?;
-        Ok(Guesses { session: sight.session.clone(), ledger: head.mainline.ledger, marks })
+        Ok(Guesses { session: sight.session.clone(), ledger: head.mainline.ledger, marks, conflicts: None })
+    }
+
+    /// With the keys where the head may show an old value beside a pending write, which has in fact replaced it by way
+    /// of a write that mainline has since withdrawn.
+    pub(crate) fn with_doubtful_conflicts(self, sight: &Sight, head: &BranchHead) -> Result<Guesses> {
+        let (session, conflicts) = (sight.session, [head.mainline.version.conflicts, head.working.conflicts]);
+        if head.tips.is_empty()
+            || is_on_a_depot(session)?
+            || own_conflicts(session, conflicts, KeyRange::ALL).next().transpose()?.is_none()
+        {
+            return Ok(self);
+        }
+        let ledgers = head.pending_in(sight)?.into_iter().map(|id| sight.commit(id).map(|held| held.ledger));
+        let oldest = ledgers.process_results(|all| all.min_by_key(Ledger::len))?.unwrap_or(self.ledger);
+        let news = self.ledger.purposes_since(session, oldest);
+        let has_withdrawal = news.process_results(|mut all| all.any(|(.., it)| it != Purpose::Ordinary))?;
+        // A device's ledger lists only its own commits.
+        let is_doubtful =
+            has_withdrawal || oldest != self.ledger && Slice::under(session, self.ledger)?.is_some();
+        Ok(Guesses { conflicts: is_doubtful.then_some(conflicts), ..self })
     }
 
     /// Whether there are none.
     pub fn is_empty(&self) -> bool {
-        self.marks.is_empty()
+        self.marks.is_empty() && self.conflicts.is_none()
     }
 
     /// Whether `key` is one of them. It may read as absent.
@@ -95,7 +119,9 @@ impl Guesses {
                 return Ok(true);
             }
         }
-        Ok(false)
+        let Some(conflicts) = self.conflicts else { return Ok(false) };
+        let only = KeyRange::from(key.as_ref()..=key.as_ref());
+        Ok(own_conflicts(&self.session, conflicts, only).next().transpose()?.is_some())
     }
 
     /// Gives each of `updates` with whether its key is one of them.
@@ -140,10 +166,21 @@ impl Guesses {
         range: KeyRange,
     ) -> impl Iterator<Item = Result<Bytes>> + Send + use<'a> {
         let each = self.marks.iter().map(|&marks| guessed_keys(session, self.ledger, marks, range.clone()));
+        let disputed = self.conflicts.map(|conflicts| own_conflicts(session, conflicts, range.clone()));
+        let each = each.map(Either::Left).chain(disputed.map(Either::Right));
         let merged =
             each.collect_vec().into_iter().kmerge_by(|low, high| low.as_ref().ok() < high.as_ref().ok());
         merged.dedup_by(|one, next| matches!((one, next), (Ok(one), Ok(next)) if one == next))
     }
+}
+
+/// The keys whose conflicts mainline does not have just so.
+fn own_conflicts(
+    session: &Session,
+    [merged, shown]: [Tree; 2],
+    range: KeyRange,
+) -> impl Iterator<Item = Result<Bytes>> {
+    merged.diff(session, shown, range).filter_map_ok(|it| it.new.map(|_| it.key)).map(|key| Ok(key?))
 }
 
 fn guessed_keys(

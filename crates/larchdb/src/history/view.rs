@@ -1,6 +1,6 @@
 //! What a branch shows: the depots' rules, applied to its pending commits over mainline's values. Only a depot knows
 //! who wrote those values, so the result is provisional until one has merged the commits. Where a merged write is
-//! withdrawn, a van [guesses](super::Guesses), and a depot looks up the writers.
+//! withdrawn or disputed, a van [guesses](super::Guesses), and a depot looks up the writers.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -36,7 +36,7 @@ pub fn with_commits(
     let current: &BTreeSet<_> = &new.iter().filter(is_current).map(|held| held.id).collect();
     let is_uncontested =
         |contest: &Contest| contest.lone_write().is_some_and(|(id, _)| current.contains(&id));
-    let merged = Merged { sight, ledger: mainline.ledger, past: Answers::new([]) };
+    let merged = &Merged { sight, ledger: mainline.ledger, past: Answers::new([]) };
     let pending = applied.iter().copied().chain(new.iter().map(|held| held.id));
     let delivered = Delivered::new(sight, mainline.ledger, pending)?;
     let settle = |_: &[Bytes], contests: Vec<Contest>| {
@@ -62,8 +62,19 @@ pub fn with_commits(
                 |id: &CommitId| sight.commit(*id).map(|it| it.commit.merges_fields || !it.marks.is_empty());
             reader.keeps_objects =
                 writers.iter().chain(&own).map(may_split).process_results(|mut all| all.contains(&true))?;
-            let acts = writers.into_iter().map(|id| reader.act(id).map(Act::slimmed)).try_collect()?;
-            Ok((contest.key().clone(), reader.restore(state(&reader, mainline, start, acts, &own)?)?))
+            let acts: Vec<_> = writers.iter().map(|&id| reader.act(id).map(Act::slimmed)).try_collect()?;
+            let (key, is_format_1) = (contest.key().clone(), acts.iter().all(|act| act.is_format_1));
+            let by_values = state(&reader, mainline, start, acts, &own)?;
+            // Only its writers can tell whose such a side is, and whether it is a side at all.
+            if matches!(&by_values, State::Conflict(sides) if sides.iter().any(|it| it.authors.is_empty()))
+                && !is_format_1
+                && let Some(past) = merged.past()?
+            {
+                let all =
+                    past.writers(sight, std::slice::from_ref(&key))?.into_iter().flatten().chain(writers);
+                return past::settled(sight, &key, &all.collect()).map(|state| (key, state));
+            }
+            Ok((key, reader.restore(by_values)?))
         }))
     };
     merge_writes(sight, version, new, &Writers::direct(sight, applied)?, None, settle, write_contents)
@@ -78,6 +89,11 @@ struct Merged<'a> {
 }
 
 impl Merged<'_> {
+    fn past(&self) -> Result<Option<Arc<Past>>> {
+        let read = || Past::merged(self.sight, self.ledger).map(Arc::new);
+        self.past.get_or((), || is_on_a_depot(self.sight.session)?.then(read).transpose())
+    }
+
     /// On a depot, the merged writers of each key where a pending commit withdraws one of them.
     fn writers_where_withdrawn(&self, contests: &[Contest]) -> Result<BTreeMap<Bytes, BTreeSet<CommitId>>> {
         let (sight, session, mut keys) = (self.sight, self.sight.session, Vec::new());
@@ -91,9 +107,7 @@ impl Merged<'_> {
                 }
             }
         }
-        let read =
-            || is_on_a_depot(session)?.then(|| Past::merged(sight, self.ledger).map(Arc::new)).transpose();
-        let past = if keys.is_empty() { None } else { self.past.get_or((), read)? };
+        let past = if keys.is_empty() { None } else { self.past()? };
         let writers = past.map(|past| past.writers(sight, &keys)).transpose()?.unwrap_or_default();
         Ok(keys.into_iter().zip(writers).collect())
     }

@@ -15,6 +15,8 @@ use crate::{Error, Result};
 
 /// Each step rewrites the saves and the pending edits, and sealing does so again. More than this wait for the seal.
 const MOST_EDITS: usize = 256;
+/// Once more keys than this have moved, a step that moves as many again waits too.
+const MOST_MOVED: usize = 4096;
 
 /// What a stint had come to before its saves were put on another head, which is no save.
 #[derive(Clone)]
@@ -46,7 +48,9 @@ impl HeadEdit<'_> {
             return Ok(());
         }
         let moved = beneath.joined(&session, &[], mainline, &[])?;
-        if !any_has_moved(&session, &start, &moved, saves.iter().map(|save| save.key.clone()))? {
+        if !any_has_moved(&session, &start, &moved, saves.iter().map(|save| save.key.clone()))?
+            && !may_move_back(&session, [&start, &beneath, &moved].map(|head| head.mainline.version))?
+        {
             self.move_saves(moved, saves.into_iter().map(Ok))?;
             self.stint_start = Some(start);
         }
@@ -85,19 +89,26 @@ impl HeadEdit<'_> {
         let Some(start) = self.stint_start.take() else { return seal(self) };
         let (session, shown) = (self.session.clone(), self.head.clone());
         let saves = Change { before: shown.sealed, after: shown.working }.updates(&session);
-        let sealed = match self.move_saves(start, saves).and_then(|()| seal(self)) {
-            // No rescue mends the start, and the newer head has the same states beneath the saves.
-            Err(error)
-                if self.fresh.is_empty()
-                    && (error.is_on_this_disk() || matches!(error, Error::MissingChange(_))) =>
-            {
-                self.head = shown;
-                return seal(self);
-            }
-            sealed => sealed?,
-        };
+        let mut sealed = self.move_saves(start.clone(), saves).and_then(|()| seal(self));
+        if self.has_met_damage(&sealed) {
+            // No rescue mends the start. The newer head has the same states beneath the saves, so the commit is the same.
+            self.head = BranchHead { mainline: start.mainline, tips: start.tips, ..shown.clone() };
+            sealed = seal(self);
+        }
+        if self.has_met_damage(&sealed) {
+            // A commit on the newer head would have seen more than its saves had, so they must replace nothing.
+            self.head = shown;
+            self.seal_as_joins("Saves whose mainline was damaged")?;
+            return seal(self);
+        }
+        let sealed = sealed?;
         self.head = self.head.joined_near(Some(shown.working), &session, &self.fresh, shown.mainline, &[])?;
         Ok(sealed)
+    }
+
+    fn has_met_damage<T>(&self, sealed: &Result<T>) -> bool {
+        let is_damage = |error: &Error| error.is_on_this_disk() || matches!(error, Error::MissingChange(_));
+        self.fresh.is_empty() && sealed.as_ref().is_err_and(is_damage)
     }
 
     fn move_saves(&mut self, onto: BranchHead, saves: impl Iterator<Item = Result<Update>>) -> Result<()> {
@@ -112,6 +123,18 @@ impl HeadEdit<'_> {
 fn few(session: &Session, before: Version, after: Version) -> Result<Option<Vec<Update>>> {
     let updates: Vec<_> = Change { before, after }.updates(session).take(MOST_EDITS + 1).try_collect()?;
     Ok(Some(updates).filter(|all| all.len() <= MOST_EDITS))
+}
+
+/// Whether a key that has moved may be as it was at the `start` again. Nothing would then show that it had.
+fn may_move_back(session: &Session, [start, now, next]: [Version; 3]) -> Result<bool> {
+    for (before, after) in [(start, now), (now, next)] {
+        let keys = Change { before, after }.updates(session).take(MOST_MOVED + 1).map_ok(|it| it.key);
+        let keys: Vec<_> = keys.try_collect()?;
+        if keys.len() <= MOST_MOVED {
+            return Ok(Change { before: start, after: next }.touches(session, &keys)?.contains(&false));
+        }
+    }
+    Ok(true)
 }
 
 fn any_has_moved(
