@@ -81,7 +81,7 @@ fn a_row_that_repeats_a_side_which_only_the_van_has_worked_out_arrives() {
         let file = read(row.as_bytes(), &ReadOptions::default(), van.dir()).unwrap();
         home(&van).import_with(file, &ImportOptions::default(), || Ok(())).unwrap().saved.origin()
     };
-    let wrong = "v2 put Ay; v2 sync; v1 put Bx; v1 send; v1 put -; v1 get; v1 shows -|By";
+    let wrong = "v2 put Ay; v2 sync; v1 put Bx as b; v1 send; v1 put -; v1 get; d revert b; v1 shows -|By";
     let right = "v2 put By; v2 sync; v1 put -; v1 get; v1 shows -|By";
     Story::by_field(wrong).ends_as("-|Ay");
     for (steps, end) in [(wrong, "-|Ay|By"), (right, "-|By")] {

@@ -143,3 +143,21 @@ fn thousands_of_edits_after_a_withdrawn_creation_merge() {
     }
     story.ends_as(r#"{"reading":3000}"#);
 }
+
+#[test]
+fn beside_a_deletion_a_record_has_the_corrections_that_it_deleted() {
+    let mut story = Story::by_field("v2 put Ay; v1 put Bx as correction; v1 sync; d put -");
+    story.ends_as("-|By");
+    story.then("d revert correction").ends_as("-|Ay");
+}
+
+#[test]
+fn beside_a_resolved_pick_one_side_has_all_the_other_edits() {
+    let record = |owner, used, zone| format!(r#"{{"owner":{owner},"use":{used},"zone":{zone}}}"#);
+    let (sold, edits) = (record(1, 0, 0), format!("v1 put {}; v2 put {}", record(0, 1, 0), record(0, 0, 1)));
+    let steps =
+        format!("{edits}; d put {sold} as sale; d revert sale; d put {}; d pick sale", record(2, 0, 0));
+    let story = Story::tell(true, &record(0, 0, 0), &steps);
+    story.fleet.depot.branch("main").unwrap().resolving().put(story::KEY, &sold).unwrap();
+    story.ends_as(&format!("{sold}|{}", record(1, 1, 1)));
+}

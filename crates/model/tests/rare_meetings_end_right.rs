@@ -289,7 +289,8 @@ fn a_cell_that_repeats_a_guess_restates_the_record_that_reads_give() {
 
 #[test]
 fn a_row_that_repeats_a_side_which_a_depot_makes_otherwise_arrives() {
-    let shown = "fields; v2 set k .y.; v2 sync d2; v1 set k B..; v1 send d2; v1 set k -; v1 get d2";
+    let shown =
+        "fields; v2 set k .y.; v2 sync d2; v1 set k B..; v1 send d2; v1 set k -; v1 get d2; d2 revert 0";
     ends("k=-|Ayp|Byp", &format!("{shown}; v1 import k Byp"));
 }
 

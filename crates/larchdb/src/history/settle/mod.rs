@@ -6,6 +6,7 @@ mod fields;
 mod guessing;
 mod replacing;
 mod sides;
+mod undisputed;
 
 use std::collections::{BTreeSet, HashSet};
 use std::ops::Range;
@@ -130,6 +131,10 @@ impl<'a> Case<'a> {
 
     fn keeps_records_sound(&self, claim: usize) -> bool {
         self.claims[claim].act.is_some_and(|act| self.acts[act].keeps_records_sound)
+    }
+
+    fn keeps_undisputed_fields(&self, claim: usize) -> bool {
+        self.claims[claim].act.is_some_and(|act| self.acts[act].keeps_undisputed_fields)
     }
 
     /// A field that a write left alone, with a value that no write before it gave, came from a commit that is written
@@ -261,7 +266,7 @@ impl<'a> Case<'a> {
             let Claim { act, covers, .. } = &self.claims[*claim];
             !covers.contains(&true) && is_left(claim) && act.is_some_and(|act| judge.stands(act))
         });
-        sides::verdict(self, cells.collect::<Result<_>>()?, respellings.collect())
+        sides::verdict(self, &judge, cells.collect::<Result<_>>()?, respellings.collect())
     }
 
     /// The positions of an act's claims.

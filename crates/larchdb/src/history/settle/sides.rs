@@ -6,12 +6,19 @@ use itertools::Itertools;
 use larch_tree::MAX_VALUE;
 
 use super::fields::{Part, Parts, Sameness};
+use super::replacing::Judge;
+use super::undisputed::beneath_removals;
 use super::{Case, Claim, Verdict};
 use crate::Result;
 use crate::history::{Side, State};
 
 /// `cells` has the latest claims at each field, ascending.
-pub fn verdict(case: &Case, mut cells: Vec<Vec<usize>>, respellings: Vec<usize>) -> Result<Verdict> {
+pub fn verdict(
+    case: &Case,
+    judge: &Judge,
+    mut cells: Vec<Vec<usize>>,
+    respellings: Vec<usize>,
+) -> Result<Verdict> {
     // A joined record is a side as it stands, since its author did not say which fields it meant.
     let is_joined = |claim: &usize| {
         case.claims[*claim].act.is_some_and(|act| case.acts[act].adds_sides())
@@ -20,11 +27,12 @@ pub fn verdict(case: &Case, mut cells: Vec<Vec<usize>>, respellings: Vec<usize>)
     let joined: BTreeSet<usize> = cells[0].iter().copied().filter(is_joined).collect();
     cells.iter_mut().for_each(|cell| cell.retain(|claim| !joined.contains(claim)));
     drop_hollow_objects(case, &mut cells);
+    let removed = &beneath_removals(case, judge, &cells)?;
 
     let found = cells.iter().enumerate().map(|(field, cell)| {
         cell.iter().map(|&claim| case.claims[claim].parts[field]).sorted().dedup().collect_vec()
     });
-    let agreement = Agreement { case, cells: &cells, found: found.collect() };
+    let agreement = Agreement { case, cells: &cells, removed, found: found.collect() };
     let disputed = (0..cells.len()).filter(|&field| agreement.found[field].len() > 1).collect_vec();
     let mut deciding: BTreeSet<usize> = if disputed.is_empty() {
         cells.concat().into_iter().collect()
@@ -39,6 +47,7 @@ pub fn verdict(case: &Case, mut cells: Vec<Vec<usize>>, respellings: Vec<usize>)
 
     // The newest spelling of a value is kept.
     let spellings = cells.iter().flatten().chain(&respellings).sorted().rev().dedup();
+    let spellings = spellings.chain(removed.iter().flatten().unique());
     let sources = spellings.map(|&it| (&case.claims[it].side.value, &case.claims[it].parts)).collect_vec();
     let (mut values, mut all_fit) = (HashMap::new(), true);
     let mut with_agreed_fields = |claim: &usize| {
@@ -107,6 +116,7 @@ fn drop_hollow_objects(case: &Case, cells: &mut [Vec<usize>]) {
 struct Agreement<'a> {
     case: &'a Case<'a>,
     cells: &'a [Vec<usize>],
+    removed: &'a [Option<usize>],
     /// The distinct parts at each field.
     found: Vec<Vec<Part>>,
 }
@@ -158,6 +168,13 @@ impl Agreement<'_> {
     /// the claim at `field`, or that had seen it, or of them all.
     fn nearest(&self, claim: usize, field: usize, parties: &BTreeSet<usize>) -> Result<Option<usize>> {
         let (claims, span) = (&self.case.claims, self.case.fields.within(field));
+        // Under rule 11 an edit goes with other edits, and not with what a resolved join only carried.
+        let is_edit = |claim: &usize| claims[*claim].act.is_none_or(|act| !self.case.acts[act].adds_sides());
+        let edits = (self.case.keeps_undisputed_fields(claim)
+            && is_edit(&claim)
+            && !parties.iter().map(is_edit).all_equal())
+        .then(|| BTreeSet::from_iter(parties.iter().copied().filter(is_edit)));
+        let parties = edits.as_ref().unwrap_or(parties);
         let agrees = |party: &usize| claims[*party].parts[span.clone()] == claims[claim].parts[span.clone()];
         let author = |claim: usize| claims[claim].act.map(|act| &self.case.acts[act].author);
         let is_own = |party: &usize| author(claim).is_some() && author(*party) == author(claim);
@@ -181,6 +198,7 @@ impl Agreement<'_> {
         let (mut parts, mut next) = (vec![Part::Outside; own.len()], vec![0]);
         while let Some(field) = next.pop() {
             let agreed = self.found[field].iter().filter(|part| **part != Part::Outside).exactly_one().ok();
+            let agreed = agreed.or(self.removed[field].map(|claim| &self.case.claims[claim].parts[field]));
             // Whether an object is there at all stays in question while any field inside it does.
             let is_open = self.case.fields.within(field).skip(1).any(|inner| self.found[inner].len() > 1);
             if is_open && own[field].is_object() && self.is_whole_geometry(field) {
