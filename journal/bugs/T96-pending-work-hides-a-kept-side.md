@@ -14,6 +14,6 @@ The first version left the test for a put-back going by values alone. So a save 
 
 **What is left.** A van cannot read another crew's resolution, nor its own once it has dropped the commit. Values cannot tell: the pending write may have been shown just `A`, and mainline has just `A`.
 Mainline would have to name the writer of every value. Showing a conflict wherever an unread commit might have written the key would put nearly every pending key in conflict.
-So the turmoils' allowance remains, as `may_have_forgotten_a_kept_side`, but only for the vans that they run with `change-days 0`.
+So the turmoils' allowance `may_mistake_a_kept_side` remains, for every van.
 
 **Tests.** `crates/model/tests/a_branch_shows_a_kept_side.rs`. After every step of every history, the oracle now requires a branch to show its own replica's merged writes.

@@ -60,3 +60,19 @@ fn so_does_an_edit_that_restates_a_guessed_object() {
         "fields; v1 set k .~~; v1 sync d2; v1 set k .y.; v1 image; v1 restore; v1 sync d1; v1 revert 0";
     ends("k=Ayp", &format!("{guessed}; v1 set k Axp; v1 mirror; v1 undo; v1+ send d1; v1+ set k .y."));
 }
+
+#[test]
+#[should_panic(expected = "k=B, which lacks A")]
+fn a_write_keeps_an_images_side_that_it_never_saw() {
+    let reverted = "v1 set k -; v1 commit; v1 set k B; v1 mirror; v1 sync d1; d1 revert 0";
+    ends("k=A|B", &format!("{reverted}; v1+ set k A; v1 revert 1; v1 sync d1; d1 set k B"));
+}
+
+#[test]
+#[should_panic(expected = "k=Axp|Bxp, where only Axp can stand")]
+fn a_reverted_value_stays_gone_when_its_put_back_is_doubted() {
+    ends(
+        "k=Axp",
+        "records; v2 save ..q B..; v2 send d2; v2 set k Axp; v2 mirror; v2+ set k B..; v2 revert 0",
+    );
+}
