@@ -70,6 +70,7 @@ class Watch(Iterator[Moved]):
         # The native watch runs ahead. Only `_last` says what the caller has been handed.
         self._replica, self._watch = replica, replica.watch(branch, since)
         start = self._watch.position()
+        start.count(watched)  # It fails for keys that a device does not hold.
         self._last = _Step(start, start, _native.Handover())
 
     @property

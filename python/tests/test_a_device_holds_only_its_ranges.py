@@ -18,6 +18,8 @@ def test_a_key_that_is_not_held_is_never_absent(depot: Replica, tmp_path: Path) 
         for use in (crew.get, crew.__contains__, crew.discard, crew.count):
             with pytest.raises(NotHeldError):
                 use("b/1")
+        with pytest.raises(NotHeldError):
+            crew.watch(prefix="b/")
         crew["a/2"] = "new"
         tablet.scope.set("b/")
         tablet.sync(server.address)

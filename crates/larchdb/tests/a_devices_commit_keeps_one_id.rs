@@ -13,7 +13,7 @@ use crate::a_device_keeps_in_step_by_bundles::{answer, file, round};
 use crate::support::*;
 
 /// Each syncs a device with a depot, and says whether anything is stuck.
-const ROUTES: [fn(&Replica, &Replica) -> bool; 2] = [by_link, by_bundles];
+pub const ROUTES: [fn(&Replica, &Replica) -> bool; 2] = [by_link, by_bundles];
 
 fn by_link(replica: &Replica, depot: &Replica) -> bool {
     replica.sync(&serve(depot, &[]).address).unwrap().commits_stuck > 0
@@ -23,16 +23,16 @@ fn by_bundles(device: &Replica, depot: &Replica) -> bool {
     (0..2).all(|_| round(device, depot).commits_stuck > 0)
 }
 
-fn back_up(fleet: &Fleet, replica: &Replica) -> Replica {
+pub fn back_up(fleet: &Fleet, replica: &Replica) -> Replica {
     replica.back_up_anywhere(fleet.dir.path().join(format!("backup-{}", replica.name()))).unwrap()
 }
 
-fn sides(replica: &Replica, number: usize) -> Vec<String> {
+pub fn sides(replica: &Replica, number: usize) -> Vec<String> {
     let all = states(&home(replica).snapshot().unwrap()).remove(key(number).as_bytes()).unwrap_or_default();
     all.into_iter().map(|it| it.map_or("-".into(), |it| String::from_utf8_lossy(&it).into())).collect()
 }
 
-fn commits_by(depot: &Replica, author: &str) -> usize {
+pub fn commits_by(depot: &Replica, author: &str) -> usize {
     main_of(depot).log().unwrap().filter(|it| it.as_ref().unwrap().summary.author == author).count()
 }
 

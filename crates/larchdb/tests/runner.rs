@@ -6,6 +6,7 @@ mod a_bulk_load_always_finds_a_base;
 mod a_depot_keeps_no_file_for_a_small_commit;
 mod a_depot_reads_any_date;
 mod a_depot_that_went_back_notices;
+mod a_device_does_what_a_van_does;
 mod a_device_holds_only_its_ranges;
 mod a_device_keeps_in_step_by_bundles;
 mod a_device_says_what_it_lacks_in_every_interface;

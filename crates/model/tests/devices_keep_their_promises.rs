@@ -95,3 +95,9 @@ fn a_value_that_was_undone_is_no_side_at_another_depot() {
         "v1 put a; t1 slip d2 a; t1 delete a; v1 sync d1; t1 oops a; t3 delete a; t3 sync d1",
     );
 }
+
+#[test]
+fn a_van_offers_no_slice_on_the_word_of_a_revoked_depot() {
+    ends_with_no_needless_side("t1 put b; t1 sync d2; v1 sync d2; d2 destroy; v1 sync d1; t2 sync v1");
+    ends_with_no_needless_side("v1 put b; v1 sync d2; d2 destroy; t2 sync d1; t2 round v1; t2 sync v1");
+}

@@ -12,6 +12,7 @@ use super::past::each_commit_to_search;
 use crate::history::exports::{Shown, view_of};
 use crate::history::imports::{Imports, Notice, Receipts};
 use crate::history::{BranchHead, tables};
+use crate::replica::coverage::HeardImports;
 use crate::{Branch, Replica, Result};
 
 pub type Origins = BTreeMap<ExportId, Origin>;
@@ -64,6 +65,7 @@ pub fn find(
     if !origins.is_empty() {
         let named = |notice: Notice| Some((notice.export().filter(|id| origins.contains_key(id))?, notice));
         notices.extend(imports.waiting_notices()?.into_notices().filter_map(named));
+        notices.extend(HeardImports::since(session, Default::default())?.into_iter().filter_map(named));
         each_commit_to_search(session, head, &origins, |_, summary| {
             notices.extend(Notice::all_in(&summary).filter_map(named));
         })?;

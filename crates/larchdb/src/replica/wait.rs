@@ -117,6 +117,17 @@ impl Wait {
                 return if is_on_its_way { Ok(false) } else { left.require_none().map(|()| true) };
             }
         }
+        let session = self.replica.session()?;
+        if self.goal == Goal::Current
+            && Tickets::read(&session)?.0[self.goal as usize].closed < self.ticket
+            && crate::tables::FUTILE_WAIT.get(&session, &())? >= Some(self.ticket)
+        {
+            return Err(Error::Peer(
+                "a depot has this member's saves, but the van that it is linked to may not give mainline to a member \
+                 with limits; sync with a depot"
+                    .into(),
+            ));
+        }
         Ok(is_closed)
     }
 }

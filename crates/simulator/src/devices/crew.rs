@@ -90,7 +90,15 @@ impl World {
             format_args!("{} {key:?}: {replaces:?} to {:?}", branch.name(), edit.value),
         );
         let saved = save();
-        writes.push(Write { machine, key, value: edit.value, replaces, is_acknowledged: saved.is_ok() });
+        let lost_disks = self.machines[machine].lost_disks;
+        writes.push(Write {
+            machine,
+            lost_disks,
+            key,
+            value: edit.value,
+            replaces,
+            is_acknowledged: saved.is_ok(),
+        });
         Ok(saved.map(drop)?)
     }
 

@@ -114,6 +114,35 @@ fn it_leaves_a_depot_that_is_cut_off_from_the_others() {
 }
 
 #[test]
+fn it_leaves_a_cut_off_depot_that_has_restarted() {
+    with_a_device(3, false, false, async |world, _| {
+        then(world, 100.0, |_| ()).await;
+        let own = depot_of(world, 3);
+        then(world, 1.0, |it| (0..3).for_each(|depot| it.stop(depot, Break::Reset))).await;
+        world.borrow_mut().machines[own].is_cut_off = true;
+        then(world, 40.0, |it| it.boot(own)).await;
+        assert_eq!(depot_of(world, 3), own);
+        then(world, 100.0, |it| (0..3).filter(|&depot| depot != own).for_each(|depot| it.boot(depot))).await;
+        assert_ne!(depot_of(world, 3), own);
+    });
+}
+
+#[test]
+fn its_correction_replaces_a_second_write_of_the_value_that_it_showed() {
+    with_a_device(1, false, false, async |world, device| {
+        let depot = replica(world, 0);
+        depot.create_branch("second", "main").unwrap().put("0/00", "wrong").unwrap();
+        commit(&depot, [Edit::put("0/00", "wrong")]);
+        then(world, 20.0, |_| ()).await;
+        depot.branch("main").unwrap().merge("second").unwrap();
+        then(world, 60.0, |_| ()).await;
+        commit(&device, [Edit::put("0/00", "corrected")]);
+        then(world, 20.0, |_| ()).await;
+        assert!(shows(&depot, "0/00", "corrected"));
+    });
+}
+
+#[test]
 fn its_wait_ends_through_a_van_only_once_a_depot_has_answered() {
     with_a_device(1, true, false, async |world, device| {
         then(world, 10.0, |it| it.stop(0, Break::Reset)).await;

@@ -15,6 +15,7 @@ use crate::world::{Shared, World};
 use crate::{Check, Violation, trace};
 
 const LOOK_EVERY: Duration = Duration::from_secs(5);
+const OPERATOR_AFTER: Duration = Duration::from_secs(200);
 const SETTLED_WITHIN: Duration = Duration::from_secs(900);
 
 pub async fn settle(world: &Shared) {
@@ -62,6 +63,12 @@ impl World {
             mainlines.extend(self.machines[index].known.mainline.filter(|_| is_full));
         }
         let unsettled = unsettled.or((mainlines.len() > 1).then(|| "full replicas differ".into()))?;
+        if self.progressed.elapsed() > OPERATOR_AFTER && self.machines.iter().any(|it| it.lost_disks > 0) {
+            let replicas = Vec::from_iter(self.machines.iter().filter_map(|it| it.replica.clone()));
+            let is_lost = |id: &_| !replicas.iter().any(|replica| crate::audit::holds(replica, *id));
+            let written_off = self.write_off(0, "operator: writes off lost commits", is_lost);
+            self.judge(0, written_off);
+        }
         for index in self.all(|it| !it.serves && !unsettled.ends_with("syncing")) {
             self.any(|it| it.role == Role::Depot).inspect(|&depot| self.sync(index, depot));
         }
@@ -74,11 +81,11 @@ impl World {
     }
 
     fn check_writes(&self) -> Checked {
-        let kept_its_disk = |index: usize| index == 0 || self.machines[index].lost_disks == 0;
+        let lost_disks = |index: usize| if index == 0 { 0 } else { self.machines[index].lost_disks };
         let writes = &self.among_devices.as_ref().expect("a record").writes;
         let has_lost_a_depot = self.machines.iter().any(|it| it.role == Role::Depot && it.lost_disks > 0);
         let may_lose_sight = |index: usize| has_lost_a_depot && self.machines[index].device.is_some();
-        writes.judge(&self.last_contents()?, kept_its_disk, may_lose_sight)
+        writes.judge(&self.last_contents()?, lost_disks, may_lose_sight)
     }
 }
 

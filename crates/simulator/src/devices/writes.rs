@@ -14,6 +14,8 @@ pub type Contents = BTreeMap<Bytes, Values>;
 
 pub struct Write {
     pub machine: usize,
+    /// How many disks that machine had lost by then.
+    pub lost_disks: u64,
     pub key: Bytes,
     pub value: Option<Bytes>,
     /// What its branch showed.
@@ -25,34 +27,40 @@ pub struct Write {
 pub struct Writes(pub Vec<Write>);
 
 impl Writes {
-    /// Judges the last mainline. Only the writes of machines that `kept_its_disk` are sure to be there.
+    /// Judges the last mainline. A write is sure to be there unless its machine has `lost_disks` since.
     /// Another machine's value may be back as a side, if the machine that replaced it `may_lose_sight` of its mainline.
     pub fn judge(
         &self,
         last: &Contents,
-        kept_its_disk: impl Fn(usize) -> bool,
+        lost_disks: impl Fn(usize) -> u64,
         may_lose_sight: impl Fn(usize) -> bool,
     ) -> Checked {
-        let holds = |key: &Bytes, value: &Option<Bytes>| last.get(key).is_some_and(|it| it.contains(value));
-        for write in &self.0 {
+        let holds = |key: &Bytes, value: &Option<Bytes>| {
+            last.get(key).map_or(value.is_none(), |it| it.contains(value))
+        };
+        let kept_its_disk = |machine| lost_disks(machine) == 0;
+        for (at, write) in self.0.iter().enumerate() {
             let Write { key, value, replaces, .. } = write;
-            if !write.is_acknowledged || !kept_its_disk(write.machine) {
+            if !write.is_acknowledged || write.lost_disks < lost_disks(write.machine) {
                 continue;
             }
-            let is_replaced = self.0.iter().any(|it| it.key == *key && it.replaces.contains(value));
-            // A deletion may only have put the key back as it was, so it is judged by what it replaced.
-            let stands = value.is_none() || is_replaced || holds(key, value);
+            let is_replaced = self.0[at..].iter().any(|it| it.key == *key && it.replaces.contains(value));
+            let is_own =
+                |old: &Option<Bytes>| self.0.iter().any(|it| it.value == *old && it.machine == write.machine);
+            // Deleting the crew's own value may only put the key back as it was.
+            let stands = value.is_none() && replaces.iter().any(is_own) || is_replaced || holds(key, value);
             Check::WritesStand
                 .require(stands, || format!("{key:?} has lost {value:?}: {:?}", last.get(key)))?;
+            if !kept_its_disk(write.machine) {
+                continue;
+            }
             // A restored copy cannot tell which of its saves were sent, so it sends them as joins.
             let is_sent_once = |value: &Option<Bytes>| {
                 self.0.iter().all(|it| it.value != *value || kept_its_disk(it.machine))
             };
             let is_back = |it: &&Option<Bytes>| it.is_some() && holds(key, it) && is_sent_once(it);
-            let is_excused = |old: &Option<Bytes>| {
-                let is_own = self.0.iter().any(|it| it.value == *old && it.machine == write.machine);
-                may_lose_sight(write.machine) && !is_own && last[key].len() > 1
-            };
+            let is_excused =
+                |old: &Option<Bytes>| may_lose_sight(write.machine) && !is_own(old) && last[key].len() > 1;
             let back = replaces.iter().filter(is_back).find(|old| !is_excused(old));
             Check::WritesStand
                 .require(back.is_none(), || format!("{key:?} has {back:?}, which {value:?} replaced"))?;
@@ -75,13 +83,14 @@ mod tests {
         let values = |all: &[&'static str]| Values::from_iter(all.iter().map(|&it| Some(it.into())));
         let write = |value: &'static str, replaces| Write {
             machine: 0,
+            lost_disks: 0,
             key: "key".into(),
             value: Some(value.into()),
             replaces: values(replaces),
             is_acknowledged: true,
         };
         let writes = Writes(vec![write("old", &[]), write("a", &["old"]), write("b", &["old"])]);
-        let passes = |held| writes.judge(&[("key".into(), values(held))].into(), |_| true, |_| false).is_ok();
+        let passes = |held| writes.judge(&[("key".into(), values(held))].into(), |_| 0, |_| false).is_ok();
         let ends: [&[_]; 4] = [&["a", "b"], &["a"], &["a", "b", "old"], &["a", "b", "c"]];
         assert_eq!(ends.map(passes), [true, false, false, false]);
     }

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::encoding::encode;
 use crate::history::imports::{Imports, Notice, Receipts};
 use crate::history::{Ledger, held};
+use crate::replica::coverage::HeardImports;
 use crate::replica::watch::resume::origin_in;
 use crate::tables::{CHECKINS, plain_record};
 use crate::{Result, Snapshot};
@@ -65,6 +66,7 @@ impl<'a> Copies<'a> {
             };
             notices.extend(imports.waiting_notices()?.into_notices().filter(is_news));
             let shown = origin_in(session, cursor)?.map_or(Ledger::default(), |(it, _)| it.ledger);
+            notices.extend(HeardImports::since(session, shown)?.into_iter().filter(is_news));
             let pending = head.pending(session, &[])?.into_iter();
             let pending = pending.map(|id| Ok(held(session, id)?.commit.summary));
             for summary in pending.chain(head.mainline.ledger.gained_since(session, shown).map_ok(|it| it.1))

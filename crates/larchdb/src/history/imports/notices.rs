@@ -65,7 +65,7 @@ impl Notice {
         [&encode(self)[..], &self.sketch.as_ref().map(encode).unwrap_or_default()].concat()
     }
 
-    pub(super) fn for_every_key(&self) -> Notice {
+    pub fn for_every_key(&self) -> Notice {
         Notice { keys: None, sketch: None, ..self.clone() }
     }
 

@@ -39,6 +39,7 @@ pub fn watch(call: &Call, lines: &mut Lines) -> Outcome<()> {
         Some(since) => replica.watch_since(call.branch_name(), since)?,
         None => replica.watch(call.branch_name())?,
     };
+    watch.require_held(&call.query.range())?;
     let missed = call.query.text("since").map(|_| watch.poll()).transpose()?.flatten();
     lines.come_from(watch.position());
     let mut quiet_until = report(call, lines, missed.map(|it| it.old), watch.position())?;

@@ -28,6 +28,7 @@ const STEPS: &[Step] = &[
     |session, batch| if_readable(arrivals::date_retained_mainlines(session, batch)),
     doubts::put_doubts_into_words,
     |session, batch| if_readable(Commits::list_waiting_footings(session, batch)),
+    |session, batch| if_readable(super::coverage::twin::make_of_records(session, batch)),
 ];
 
 /// Grows with each step and each rule of merging, and a release refuses a store of a later edition. So none replays a

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use itertools::{EitherOrBoth, Itertools};
-use larch_tree::KeyRange;
+use larch_tree::{Coverage, KeyRange};
 
 use super::{Replica, Snapshot};
 use crate::{Result, Update};
@@ -126,6 +126,11 @@ impl Watch {
         &self.last
     }
 
+    /// Refuses a range that a device does not hold, and in which it would so never see a change.
+    pub fn require_held(&self, range: &KeyRange) -> Result<()> {
+        self.last.bounds.require_range(range)
+    }
+
     /// The change since the last one, if there is any yet.
     pub fn poll(&mut self) -> Result<Option<Changed>> {
         // Another crew's branch is rebuilt at each reading.
@@ -135,7 +140,11 @@ impl Watch {
         }
         let changed = Changed { old: self.last.clone(), new: self.replica.snapshot(&self.branch)? };
         // The keys of a range that a device has added are no change, and yet its watcher has never seen them.
-        if changed.old.coverage().zip(changed.new.coverage()).is_some_and(|(old, new)| !old.covers(new)) {
+        if changed
+            .old
+            .coverage()
+            .is_some_and(|old| !old.covers(changed.new.coverage().unwrap_or(&Coverage::all())))
+        {
             return Err(crate::Error::Expired);
         }
         let is_empty = changed.is_empty()?;

@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
+use larch_store::Batch;
 use tokio::time::{sleep, timeout};
 
 use super::Device;
@@ -12,7 +13,8 @@ use crate::replica::current;
 use crate::sync::link::message::{Request, ask};
 use crate::sync::link::peer::{Peer, UNREACHED};
 use crate::sync::view::View;
-use crate::{Goal, Result, Role};
+use crate::tables::FUTILE_WAIT;
+use crate::{Access, Goal, Result, Role};
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(600);
@@ -65,6 +67,13 @@ impl Device {
             if goal == Goal::Delivered || Slice::fleets_name_for(&session, own)?.0 == mainline {
                 replica
                     .despite_full_disk(|| replica.close_wait(goal, ticket, &question.commits, own.id()))?;
+            } else if Access::of(&replica.identity(&session)?.certificate).only.is_some()
+                && FUTILE_WAIT.get(&session, &())? != Some(ticket)
+                && device.linked(Role::Depot).is_empty()
+            {
+                let mut batch = Batch::default();
+                FUTILE_WAIT.set(&mut batch, &(), &ticket);
+                session.commit(batch)?;
             }
             Ok(())
         })

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use larch_store::Session;
 
 use super::Device;
-use super::message::{Ask, Load, Offer};
-use crate::history::Version;
+use super::message::{Ask, Call, Load, Offer};
+use crate::exchange::slices::Homecoming;
+use crate::history::{HeldCommit, Version};
 use crate::replica::coverage::{DeviceStanding, SliceArrival};
 use crate::sync::link::peer::Peer;
 use crate::{Error, Result};
@@ -35,11 +36,39 @@ impl Device {
                 self.fetch_version(server, offer.roots, standing.seed.unwrap_or(base), &mut sessions).await?
             }
         };
+        let returned = self.take_back(server, standing, &offer).await?;
         let (from, standing) = (server.certificate.role(), standing.clone());
         self.work(move |device| {
-            Ok((offer.accept((&device.replica, &standing), from, &ask, version)?, sessions))
+            Ok((offer.accept((&device.replica, &standing), from, &ask, version, returned)?, sessions))
         })
         .await
+    }
+
+    /// Fetches the device's own commits that it lacks, since it was restored from before them.
+    async fn take_back(
+        &self,
+        server: &Peer,
+        standing: &Arc<DeviceStanding>,
+        offer: &Offer,
+    ) -> Result<Vec<HeldCommit>> {
+        let (from, entries) = (standing.clone(), offer.entries.clone());
+        let mut homecoming = self.work(move |_| Homecoming::of(&from, entries)).await?;
+        for commit in homecoming.lacking.clone() {
+            let answer: Option<(_, Load)> =
+                Call::TakeBack { commit, after: homecoming.after }.to(server).await?;
+            let Some((returned, change)) = answer else { continue };
+            if let Some(parcel) = change.parcel() {
+                self.swarm.fetch(parcel, server.name()).await?;
+            }
+            let standing = standing.clone();
+            let taking = self.work(move |device| {
+                let taken =
+                    change.unpack(device, |it| homecoming.take((&device.replica, &standing), returned, it));
+                taken.map(|()| homecoming)
+            });
+            homecoming = taking.await?;
+        }
+        Ok(homecoming.commits)
     }
 
     /// `None` if the delta cannot be had or decoded.

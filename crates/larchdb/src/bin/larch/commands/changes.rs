@@ -170,6 +170,7 @@ pub fn watch(context: &mut Context, Watch { revision, since, listing }: Watch) -
         Some(since) => replica.watch_since(&name, since)?,
         None => replica.watch(&name)?,
     };
+    watch.require_held(&range)?;
     // A name would resume from whatever it named by then.
     let fixed = since.filter(|since| since.starts_with(&watch.position().stamp().to_string()));
     let (out, mut last_printed) =

@@ -44,7 +44,7 @@ impl Replica {
             && Slice::under(&session, later.ledger)?.is_some()
         {
             // No step vouches for a device's slice. It was checked when it came.
-            twin::update(&session, &mut batch, later.ledger)?;
+            twin::update(&session, &mut batch, Default::default(), later.ledger)?;
             let kept = self.retain(&session, &mut batch, old, later)?;
             self.install(&session, &mut batch, &kept)?;
             OVERNIGHT.remove(&mut batch, &());

@@ -2,10 +2,13 @@
 
 use std::time::Duration;
 
+use larch_store::Batch;
 use tokio::time::Instant;
 
 use super::Host;
-use crate::Role;
+use crate::replica::commit_if_any;
+use crate::tables::HAS_MET_A_DEPOT;
+use crate::{Result, Role};
 
 const FRESH_FOR: Duration = Duration::from_millis(250);
 /// About two vans' days. By day, and with only devices at work, far fewer wait to be merged.
@@ -20,6 +23,7 @@ pub struct Outlook {
     seen: Option<(Instant, Sight)>,
     rush_began: Option<Instant>,
     has_met_a_depot: bool,
+    is_meeting_remembered: bool,
     /// About how many edits have been waiting, and since when.
     backlog: Option<(u64, Instant)>,
 }
@@ -40,6 +44,10 @@ impl Sight {
 }
 
 impl Outlook {
+    fn is_first_to_remember(&mut self) -> bool {
+        self.has_met_a_depot && !std::mem::replace(&mut self.is_meeting_remembered, true)
+    }
+
     fn note(&mut self, now: Instant, edits_waiting: u64, depots_linked: usize, depots: usize) -> Sight {
         let has_moved = |&(before, _): &(u64, _)| before.abs_diff(edits_waiting) >= EDITS_IN_A_RUSH / 2;
         self.backlog.take_if(|it| edits_waiting < EDITS_IN_A_RUSH || has_moved(it));
@@ -53,6 +61,21 @@ impl Outlook {
 }
 
 impl Host {
+    /// Has the replica keep the fact that it has met a depot, so that a restart does not end its being cut off.
+    pub(super) async fn remember_meeting(&self) {
+        let (outlook, is_stored) = (&self.state.serving.outlook, self.view().has_met_a_depot);
+        if !is_stored && outlook.lock().is_first_to_remember() {
+            let storing = self.work(|host| -> Result<()> {
+                let (session, mut batch) = (host.replica.session()?, Batch::default());
+                if !HAS_MET_A_DEPOT.has(&session, &())? {
+                    HAS_MET_A_DEPOT.set(&mut batch, &(), &());
+                }
+                commit_if_any(&session, batch)
+            });
+            _ = storing.await.inspect_err(|error| tracing::debug!(%error, "cannot note a link to a depot"));
+        }
+    }
+
     pub(super) fn outlook(&self) -> Sight {
         let (mut outlook, now, view) = (self.state.serving.outlook.lock(), Instant::now(), self.view());
         match outlook.seen {
@@ -60,6 +83,7 @@ impl Host {
             _ if !self.replica.duties().merges => outlook.note(now, 0, 0, 0),
             _ => {
                 let linked = self.linked(Role::Depot).iter().filter(|depot| !depot.is_brief).count();
+                outlook.has_met_a_depot |= view.has_met_a_depot;
                 outlook.note(now, view.backlog, linked, view.roster.depots().count())
             }
         }

@@ -1,0 +1,71 @@
+//! What a device must hear of the commits that it does not list: its own from before a restore, and others' imports.
+
+use std::collections::BTreeSet;
+
+use itertools::Itertools;
+use larch_store::Session;
+use larch_tree::Coverage;
+
+use super::{Ask, Cutter};
+use crate::history::imports::Notice;
+use crate::history::{CommitId, Ledger, Stint, Summary};
+use crate::tables::COMMITS;
+use crate::{Access, Result};
+
+/// For a new range, so many of mainline's highest commits are searched for imports.
+const MOST_SEARCHED: usize = 200_000;
+/// A slice tells of the imports in so many commits, the highest first.
+const MOST_TOLD: usize = 1000;
+
+#[derive(Default)]
+pub struct Gains {
+    pub own: BTreeSet<CommitId>,
+    pub imports: Vec<(CommitId, Vec<Notice>)>,
+}
+
+impl Cutter<'_> {
+    /// What the `new` ledger has beyond an `old` one that the device has followed.
+    pub(super) fn gains(&self, session: &Session, ask: &Ask, old: Ledger, new: Ledger) -> Result<Gains> {
+        let (mut gains, keys, mut importers) = (Gains::default(), ask.keys(), Vec::new());
+        let held = ask.held.as_ref().map(|held| &held.slice.coverage);
+        for gained in held.iter().flat_map(|_| new.gained_since(session, old)) {
+            let (id, summary) = gained?;
+            if summary.author == self.device.name() {
+                gains.own.insert(id);
+            } else if summary.imports.is_some() {
+                importers.push((id, summary));
+            }
+        }
+        self.note_imports(session, &keys, importers.into_iter().rev().map(Ok), &mut gains)?;
+        let added = held.map_or(keys.clone(), |held| keys.without(held));
+        if !added.is_empty() {
+            let all = new.commits(session, &[]).rev().take(MOST_SEARCHED);
+            self.note_imports(session, &added, all.filter_ok(|(_, it)| it.imports.is_some()), &mut gains)?;
+        }
+        Ok(gains)
+    }
+
+    fn note_imports(
+        &self,
+        session: &Session,
+        keys: &Coverage,
+        mut importers: impl Iterator<Item = Result<(CommitId, Summary)>>,
+        gains: &mut Gains,
+    ) -> Result<()> {
+        let (others, is_limited) = (Coverage::all().without(keys), Access::of(self.device).only.is_some());
+        while gains.imports.len() < MOST_TOLD
+            && let Some((id, summary)) = importers.next().transpose()?
+        {
+            // An edit that was imported and then changed back is in no commit.
+            if let Some(held) = COMMITS.get(session, &id)?
+                && !Stint::of(&held.commit)?.has_returned_any()
+                && !held.writes_beyond(session, &others)?
+            {
+                continue;
+            }
+            let notices = Notice::all_in(&summary).map(|it| if is_limited { it.for_every_key() } else { it });
+            gains.imports.push((id, notices.collect()));
+        }
+        Ok(())
+    }
+}

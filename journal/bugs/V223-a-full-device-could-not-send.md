@@ -1,0 +1,14 @@
+# V223. A device on a full disk could not send its work (partly open)
+
+**Found by** the review of known faults, on the real programs.
+
+**How it showed.** `sync` sent nothing, and blamed the depot.
+
+**Cause.** It fell back on a van's request, which no server answers for a device.
+
+**Fix.** It borrows the disk's reserve, and only delivers. That sends its commits, and as many saves as the reserve can copy. It says what is left.
+
+**What is left.** A van with no room seals two whole versions. A device's are only slices, which a depot would take for mainline's, so it needs a copy of the edits. The reserve was tried, and is too small for 10,000. Not tried: a reserve that follows the open saves, or making the copy in memory at each sending.
+
+**Test.** `it_sends_its_work_from_a_full_disk`, in `crates/larchdb/tests/a_device_does_what_a_van_does.rs`.
+`it_sends_many_uncommitted_saves_from_a_full_disk`, beside it, is expected to fail.
