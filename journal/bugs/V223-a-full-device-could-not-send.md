@@ -6,7 +6,7 @@
 
 **Cause.** It fell back on a van's request, which no server answers for a device.
 
-**Fix.** It borrows the disk's reserve, and only delivers. That sends its commits, and as many saves as the reserve can copy. It says what is left.
+**Fix.** It borrows the disk's reserve, and only delivers. A commit with no room for a parcel goes from memory, if it encodes to under 32 MB. That sends its commits, and as many saves as the reserve can copy. It says what is left.
 
 **What is left.** A van with no room seals two whole versions. A device's are only slices, which a depot would take for mainline's, so it needs a copy of the edits. The reserve was tried, and is too small for 10,000. Not tried: a reserve that follows the open saves, or making the copy in memory at each sending.
 

@@ -261,6 +261,57 @@ fn recovery_brings_back_no_range_that_was_dropped() {
     assert_eq!(sides(&restored, 1), ["saved"]);
 }
 
+#[test]
+fn a_lost_revert_puts_no_slip_back_into_a_later_record() {
+    let fleet = Fleet::with_keys(100);
+    fleet.depot.set_merges_fields(true).unwrap();
+    home(&fleet.depot).put(key(1), r#"{"owner":"Ines","use":"wood"}"#).unwrap();
+    fleet.depot.integrate().unwrap();
+    let tablet = device(&fleet, "tablet", &keys(0..10));
+    let restored = back_up(&fleet, &fleet.depot);
+    let slip = commit_edit(&home(&tablet), Edit::put(key(1), r#"{"owner":"a slip","use":"wood"}"#));
+    fleet.sync(&tablet);
+    home(&fleet.depot).revert(&slip.short()).unwrap();
+    fleet.sync(&tablet);
+    let saved = r#"{"owner":"Ines","use":"orchard"}"#;
+    home(&tablet).put(key(1), saved).unwrap();
+    assert!(!by_link(&tablet, &restored));
+    assert!(sides(&restored, 1).contains(&saved.into()));
+}
+
+#[test]
+fn a_device_that_is_newer_than_the_backup_has_seen_what_came_before_that() {
+    for sync in ROUTES {
+        let fleet = Fleet::with_keys(100);
+        fleet.depot.integrate().unwrap();
+        let restored = back_up(&fleet, &fleet.depot);
+        home(&fleet.depot).put(key(50), "lost").unwrap();
+        fleet.depot.integrate().unwrap();
+        let tablet = device(&fleet, "tablet", &keys(0..10));
+        for number in 0..10 {
+            home(&tablet).put(key(number), "saved").unwrap();
+            fleet.sync(&tablet);
+        }
+        assert!(!sync(&tablet, &restored));
+        (0..10).for_each(|number| assert_eq!(sides(&restored, number), ["saved"]));
+    }
+}
+
+#[test]
+fn a_van_that_becomes_full_keeps_its_footed_commit() {
+    let fleet = Fleet::with_keys(100);
+    let (invitation, dir) = (fleet.depot.invite("van", Role::Van).unwrap(), fleet.dir.path().join("van"));
+    let van = Replica::clone_first(&fleet.served.address, dir, &invitation, &keys(0..10), Default::default())
+        .unwrap();
+    let restored = back_up(&fleet, &fleet.depot);
+    move_on(&fleet, &van);
+    let commit = commit_edit(&home(&van), Edit::put(key(1), "saved"));
+    let depot = serve(&restored, &[]);
+    let _served = serve(&van, &[&depot.address]);
+    eventually("it is a full van", || !van.scope().is_partial().unwrap());
+    assert!(van.show(&commit.to_string()).unwrap().base().is_some());
+}
+
 /// `history.sh`, beside the stored fleet, shows how it was made.
 #[test]
 fn a_device_that_saved_again_under_0_3_loses_nothing_by_its_upgrade() {

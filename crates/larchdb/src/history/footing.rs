@@ -4,6 +4,8 @@
 //! one. In any mainline that has footings for a commit, the ledger of the highest takes the place of that commit's, even
 //! on a depot that has the real one. So the result still depends only on the set of commits.
 
+use std::collections::BTreeSet;
+
 use itertools::Itertools;
 use larch_store::Session;
 use serde::{Deserialize, Serialize};
@@ -33,6 +35,10 @@ impl Footing {
     /// The footings for `id` that have been stored here, ascending.
     pub fn all_for(session: &Session, id: CommitId) -> Result<Vec<CommitId>> {
         FOOTINGS.starting_with(session, &id.to_bytes()).map_ok(|((_, footing), ())| footing).collect()
+    }
+
+    pub(super) fn all(session: &Session) -> Result<BTreeSet<CommitId>> {
+        FOOTINGS.all(session).map_ok(|((_, footing), ())| footing).collect()
     }
 
     pub(super) fn are_any(session: &Session) -> Result<bool> {

@@ -104,6 +104,7 @@ impl<'a> Case<'a> {
         let mut case = Case { sight, acts, fields, claims, displays, display_of, base, matched_whole: 0 };
         if acts.iter().any(|act| act.may_carry_lost_work) {
             case.claim_lost_work();
+            case.claim_lost_returns();
         }
         case.claim_whole_geometries();
         case
@@ -149,6 +150,32 @@ impl<'a> Case<'a> {
                 } else {
                     *covers = may_carry && !written.contains(&at);
                 }
+            }
+        }
+    }
+
+    /// Under rule 8, the same goes for a field that a footed write left at an earlier value, though it had surely seen
+    /// that replaced. Only lost work, such as a revert, can have brought the value back.
+    fn claim_lost_returns(&mut self) {
+        let acts = self.acts;
+        let withdrawn = BTreeSet::from_iter(acts.iter().flat_map(|act| &act.targets));
+        for at in 0..self.claims.len() {
+            let (earlier, Claim { act, parts, covers, .. }) = {
+                let (earlier, rest) = self.claims.split_at_mut(at);
+                (earlier, &mut rest[0])
+            };
+            let Some(seen) = act.map(|act| &acts[act].seen_by_footing).filter(|it| !it.is_empty()) else {
+                continue;
+            };
+            let stood_in_sight = |other: &Claim| {
+                other
+                    .act
+                    .map(|it| acts[it].id)
+                    .is_some_and(|id| seen.contains(&id) && !withdrawn.contains(&id))
+            };
+            for (field, covers) in covers.iter_mut().enumerate() {
+                let writers = earlier.iter().rev().filter(|it| it.covers[field]);
+                *covers |= writers.take_while(|it| it.parts[field] != parts[field]).any(stood_in_sight);
             }
         }
     }

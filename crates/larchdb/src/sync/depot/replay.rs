@@ -45,7 +45,7 @@ impl Depot {
         intents.retain(|it| it.commits_after > published && it.from != mainline.id());
         intents.push(Intent {
             from: mainline.id(),
-            commits: commits.iter().map(|held| held.id).collect(),
+            commits: itertools::sorted(commits.iter().map(|held| held.id)).collect(),
             commits_after,
         });
         drop(intents);
