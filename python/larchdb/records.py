@@ -288,10 +288,16 @@ class Rejected(NamedTuple):
 
 
 class Reverted(NamedTuple):
-    """The commits whose writes a revert withdrew, and at how many keys."""
+    """The commits whose writes a revert withdrew, and at how many keys.
+
+    It left the put-backs and reverts of `kept_withdrawals`, and all of `dated_outside`, which arrived
+    within the times but are dated otherwise by their author's clock.
+    """
 
     commits: tuple[str, ...]
     withdrawn: int
+    kept_withdrawals: tuple[str, ...]
+    dated_outside: tuple[str, ...]
 
 
 class TakenBack(NamedTuple):

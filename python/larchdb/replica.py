@@ -334,7 +334,10 @@ class Replica:
         hold_members: Sequence[str] = (),
         release_members: Sequence[str] = (),
     ) -> Policy:
-        """On a depot, changes the fleet's policy. What is not mentioned stays as it is, or as in `start`."""
+        """On a depot, changes the fleet's policy. What is not mentioned stays as it is, or as in `start`.
+
+        "default" resets only the limits, so held members stay held.
+        """
         limits = (hold_deletes, hold_percent, hold_edits)
         if any(limit is not None and not 0 <= limit < 2**64 for limit in limits):
             raise InvalidError("a limit is a whole number from 0 up")

@@ -17,11 +17,11 @@ use crate::support::*;
 
 const KEYS: usize = 4000;
 
-fn delete(van: &Replica, numbers: Range<usize>) {
+pub fn delete(van: &Replica, numbers: Range<usize>) {
     home(van).save(numbers.map(|n| Edit::delete(key(n)))).unwrap();
 }
 
-fn edit(van: &Replica, numbers: Range<usize>, value: &'static str) {
+pub fn edit(van: &Replica, numbers: Range<usize>, value: &'static str) {
     home(van).save(numbers.map(|n| Edit::put(key(n), value))).unwrap();
 }
 
@@ -34,14 +34,14 @@ fn slip(van: &Replica, wiped: usize) -> CommitId {
     id
 }
 
-fn round(near: &Replica, far: &Replica) {
+pub fn round(near: &Replica, far: &Replica) {
     let out = bundle(near, Scope::Commits);
     far.apply_bundle(&out[..]).unwrap();
     near.apply_bundle(&bundle(far, Scope::Reply(Box::new(Bundle::read(&out[..]).unwrap())))[..]).unwrap();
 }
 
 /// The fewest keys of any mainline that the depot has made since its first.
-fn fewest_keys(depot: &Replica) -> u64 {
+pub fn fewest_keys(depot: &Replica) -> u64 {
     let main = main_of(depot);
     let made = main.log().unwrap().filter_map(|entry| entry.unwrap().taken);
     made.map(|it| depot.snapshot(&it.mainline.to_string()).unwrap().len()).min().unwrap()
@@ -177,7 +177,7 @@ fn the_policy_reaches_every_replica_and_a_restored_depot() {
 }
 
 /// A depot with `a1` to `b3`, and a van.
-fn yard() -> (Scratch, crate::cli_support::Running, String) {
+pub fn yard() -> (Scratch, crate::cli_support::Running, String) {
     let scratch = Scratch::with_depot();
     for key in ["a1", "a2", "a3", "b1", "b2", "b3"] {
         scratch.ok(&format!(r#"put {key} {{"owner":"Ines","use":"farm"}}"#));
@@ -219,7 +219,8 @@ fn commands_show_held_work_and_reject_it_range_by_range() {
     scratch.fails(0, &sync, "depot-1 rejected 2 of this crew's edits");
     assert!(scratch.ok("-C van get a1").contains("Ines") && scratch.ok("-C van get b1").contains("wood"));
     assert!(scratch.ok("-C van status").contains("blanked"));
-    assert!(scratch.ok(&format!("reject {id}")).contains("rejected already"));
+    assert!(scratch.ok(&format!("reject {id} --prefix a")).contains("rejected already"));
+    scratch.fails(4, &format!("reject {id}"), "has merged already");
 }
 
 #[test]
@@ -309,7 +310,7 @@ fn http_reviews_a_named_members_work() {
 }
 
 /// Its clock stands still, on the day that the function is told.
-fn van_with_a_calendar(fleet: &Fleet) -> (Replica, impl Fn(usize) + use<>) {
+pub fn van_with_a_calendar(fleet: &Fleet) -> (Replica, impl Fn(usize) + use<>) {
     let (today, start) = (Arc::new(AtomicU64::new(0)), (Environment::default().clock)());
     let days = today.clone();
     let clock = Arc::new(move || start + 86_400 * days.load(SeqCst));
@@ -337,7 +338,7 @@ fn ordinary_days_out_of_touch_are_not_held_and_a_slip_after_them_is() {
 }
 
 #[test]
-fn light_days_stay_unsealed_and_a_busy_one_can_still_be_undone() {
+fn each_date_gets_a_commit_and_its_saves_can_still_be_undone() {
     let fleet = Fleet::with_keys(100);
     fleet.depot.review().set_policy(PolicyChange { edits: Some(100), ..PolicyChange::default() }).unwrap();
     let (van, begin_day) = van_with_a_calendar(&fleet);
@@ -346,7 +347,7 @@ fn light_days_stay_unsealed_and_a_busy_one_can_still_be_undone() {
         edit(&van, keys, "surveyed");
         van.status().unwrap().inbox.len()
     });
-    assert_eq!(Vec::from_iter(commits), [0, 0, 0, 1]);
+    assert_eq!(Vec::from_iter(commits), [0, 1, 2, 3]);
     (0..2).for_each(|_| _ = home(&van).undo().unwrap());
     assert!(fleet.sync(&van).held.is_empty());
     let merged = [24, 25, 26].map(|n| text(&main_of(&fleet.depot), &key(n)).unwrap());

@@ -435,7 +435,7 @@ fn an_export_whose_old_values_were_let_go_is_refused() {
     let rows = |value| String::from_iter((0..260_000).map(|key| format!("{key},{value}\n")));
     larch.write("old.csv", format!("key,value\n{}", rows("old")));
     larch.write("new.csv", format!("key,value\n{}", rows("new")));
-    for line in ["import old.csv", "export -o work.csv", "import new.csv --overwrite", "gc"] {
+    for line in ["import old.csv", "export -o work.csv", "undo", "import new.csv --overwrite", "gc"] {
         larch.ok(line);
     }
     larch.edit("work.csv", "renamed.csv", &[]);

@@ -84,10 +84,10 @@ fn a_depot_knows_when_it_took_each_commit_after_it_has_dropped_the_mainlines() {
 
 #[test]
 fn a_commit_has_the_dates_of_its_saves_and_counts_what_they_did() {
-    let (fleet, start) = (Fleet::with_keys(10), now() - 30 * DAY);
+    let (fleet, start) = (Fleet::with_keys(10), (now() / DAY - 30) * DAY);
     let (van, clock) = with_clock(&fleet.van("van-1"), start);
     home(&van).save([Edit::put(key(1), "changed"), Edit::delete(key(2)), Edit::delete(key(3))]).unwrap();
-    clock.store(start + DAY, SeqCst);
+    clock.store(start + DAY - 1, SeqCst);
     home(&van).put("new", "added").unwrap();
     clock.store(start + 20 * DAY, SeqCst);
     fleet.sync(&van);
@@ -99,7 +99,7 @@ fn a_commit_has_the_dates_of_its_saves_and_counts_what_they_did() {
     let [later, first, _] = &writes.into_iter().map(|write| write.entry.summary).collect_vec()[..] else {
         panic!()
     };
-    assert_eq!((first.first_saved(), first.time), (start, start + DAY));
+    assert_eq!((first.first_saved(), first.time), (start, start + DAY - 1));
     assert_eq!((later.first_saved(), later.time), (start + 20 * DAY, start + 20 * DAY));
     assert_eq!((first.edits, first.tally), (4, Some(Tally { added: 1, deleted: 2 })));
 }

@@ -36,6 +36,8 @@ pub struct Notebook {
     pub errand: Vec<Deed>,
     /// Deeds that the command has put in commits of their own, oldest first.
     pub committed: Vec<(CommitId, Vec<Deed>)>,
+    /// The commit that followed a depot's revert, to cancel what its target had taken back.
+    pub cancelling: Option<(CommitId, Vec<Deed>)>,
     /// What `undo` would take back, as far as the crew can be sure. The newest is last.
     pub moves: Vec<Move>,
     /// The commits that were sealed on this branch, on this disk or on one that it was copied from.
@@ -110,6 +112,7 @@ impl Notebook {
             saves: BTreeMap::new(),
             errand: Vec::new(),
             committed: Vec::new(),
+            cancelling: None,
             stint: Stint::default(),
             is_copied: false,
             imported: Vec::new(),

@@ -115,8 +115,11 @@ impl Witness {
         }
         let imported = std::mem::take(&mut notebook.imported);
         let committed = std::mem::take(&mut notebook.committed);
+        let cancelling = std::mem::take(&mut notebook.cancelling);
         // A report holds no deed, even if it reaches the branch together with the commit that does.
-        let carriers = made.iter().copied().filter(|id| !is_report(id)).collect_vec();
+        let carriers = made.iter().copied().filter(|id| !is_report(id));
+        let carriers =
+            carriers.filter(|id| cancelling.as_ref().is_none_or(|(other, _)| other != id)).collect_vec();
         let sealing = carriers.first().filter(|id| committed.iter().all(|(other, _)| other != *id));
         let saves = notebook.seal(sealing.copied());
         let only_sealed = origin.mainline == notebook.origin.mainline
@@ -124,6 +127,7 @@ impl Witness {
         if only_sealed
             && !made.is_empty()
             && errand.is_empty()
+            && cancelling.is_none()
             && committed.is_empty()
             && saves.iter().all(|it| it.intent == Intent::Put)
         {
@@ -138,8 +142,12 @@ impl Witness {
         }
 
         let committed = committed.iter().map(|(commit, deeds)| (deeds.clone(), Some(commit)));
-        for (deeds, commit) in
-            [(saves, sealing)].into_iter().chain(committed).chain([(errand, carriers.last())])
+        let cancelling = cancelling.iter().map(|(commit, deeds)| (deeds.clone(), Some(commit)));
+        for (deeds, commit) in [(saves, sealing)]
+            .into_iter()
+            .chain(committed)
+            .chain([(errand, carriers.last())])
+            .chain(cancelling)
         {
             let Some(&commit) = commit else {
                 self.oracle.judge_unsealed(&deeds, &notebook.sight)?;

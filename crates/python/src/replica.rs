@@ -360,14 +360,14 @@ impl Replica {
         hold: Vec<String>,
         release: Vec<String>,
     ) -> Result<Bound<'py, PyAny>> {
+        let default_limits = start == Some("default");
         let start = match start {
-            None => None,
+            None | Some("default") => None,
             Some("off") => Some(ReviewPolicy::OFF),
-            Some("default") => Some(ReviewPolicy::default()),
             Some(_) => return Err(invalid("a policy starts from \"off\" or \"default\"")),
         };
         let (deletes, deletes_percent, edits) = limits;
-        let change = PolicyChange { start, deletes, deletes_percent, edits, hold, release };
+        let change = PolicyChange { start, default_limits, deletes, deletes_percent, edits, hold, release };
         self.report(py, |replica| replica.review().set_policy(change))
     }
 

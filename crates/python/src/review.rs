@@ -71,6 +71,8 @@ impl Record for Rejected {
 
 impl Record for Reverted {
     fn to_python(self, py: Python<'_>) -> Made<'_> {
-        record!(py, Reverted(PyTuple::new(py, self.commits.iter().map(ToString::to_string))?, self.keys))
+        let ids = |ids: &[larchdb::CommitId]| PyTuple::new(py, ids.iter().map(ToString::to_string));
+        let (kept, outside) = (ids(&self.kept_withdrawals)?, ids(&self.dated_outside)?);
+        record!(py, Reverted(ids(&self.commits)?, self.keys, kept, outside))
     }
 }

@@ -223,7 +223,9 @@ fn read_made(replica: &Replica, id: CommitId) -> Checked<Made> {
         RESTATING => Purpose::Restates(written()?),
         WRITE_OFF => Purpose::WritesOff,
         message if TELLING.contains(&message) => Purpose::Tells,
-        _ => Purpose::Seals,
+        _ => Some(larch_model::oracle::cancellations(&commit)?)
+            .filter(|it| !it.is_empty())
+            .map_or(Purpose::Seals, Purpose::Cancels),
     };
     Ok(Made { id, change: change_of(replica, id)?, purpose })
 }

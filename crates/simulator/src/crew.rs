@@ -223,9 +223,15 @@ impl World {
         let one = |edit: &Edit| format!("{}={}", edit.key.escape_ascii(), Value::read(edit.value.as_ref()));
         let detail = edits.iter().take(3).map(one).join(" ");
         model.doubts.push(Doubt::Leaves(expected.clone()));
-        replica.branch(name)?.resolving().save(edits)?;
-        model.doubts.pop();
-        model.acknowledge(expected);
+        let before = branch.snapshot()?.origin().commits;
+        if replica.branch(name)?.resolving().save(edits)?.origin().commits == before || !restated.is_empty() {
+            model.doubts.pop();
+        } else if !self.audit(index) {
+            return Ok(detail);
+        }
+        if let Some(model) = self.machines[index].known.branches.get_mut(name) {
+            model.acknowledge(expected);
+        }
         self.check_restated(index, name, &restated);
         Ok(detail)
     }

@@ -1,7 +1,9 @@
 //! What a commit says of a key besides its old state and its new one.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
-use larch_tree::{Edit, Nodes, Tree};
+use larch_tree::{Edit, KeyRange, Nodes, Tree};
 use serde::{Deserialize, Serialize};
 
 use super::CommitId;
@@ -30,6 +32,15 @@ impl Mark {
 
     pub(crate) fn of(nodes: &dyn Nodes, marks: Tree, key: &[u8]) -> Result<Option<Mark>> {
         Ok(marks.get(nodes, key)?.map(|mark| Mark::read(&mark)))
+    }
+
+    /// The commits that any of `marks` names.
+    pub(crate) fn all_targets(nodes: &dyn Nodes, marks: Tree) -> Result<BTreeSet<CommitId>> {
+        let mut targets = BTreeSet::new();
+        for entry in marks.range(nodes, KeyRange::ALL) {
+            targets.extend(Mark::read(&entry?.1).targets());
+        }
+        Ok(targets)
     }
 
     /// `marks` with more, whose keys ascend.

@@ -15,6 +15,7 @@ use crate::Result;
 use crate::encoding::{decode, encode};
 
 const REVERT: &str = "Revert ";
+const CANCEL: &str = "Cancel the withdrawals among ";
 const STAND_IN: &str = "Edits that were saved again after damage to ";
 const SAVED_TWICE: (&str, &str) = ("Withdraw ", ", whose edits were saved twice after damage");
 
@@ -28,7 +29,7 @@ pub enum Purpose {
     StandsInFor(Vec<ShortId>),
     /// It withdraws an original or its stand-in, since mainline has both.
     WithdrawsDuplicate(ShortId),
-    /// It withdraws held writes, for a depot's operator. Nothing else can withdraw a withdrawal.
+    /// It withdraws held writes, or a crew's merged withdrawals, for a depot's operator. Nothing else can withdraw a withdrawal.
     Rejects(Work),
     /// It reverts several commits, or part of one.
     RevertsSome(Work),
@@ -40,6 +41,14 @@ pub struct Work {
     pub author: String,
     pub first: ShortId,
     pub commits: u64,
+}
+
+impl Work {
+    /// Whether that commit by `author` may be among them.
+    pub fn may_include(&self, author: &str, id: CommitId) -> bool {
+        self.author == author
+            && (self.first == id.into() || self.commits > 1 && self.first.height <= id.height)
+    }
 }
 
 impl fmt::Display for Work {
@@ -128,6 +137,18 @@ impl Purpose {
 pub struct Reason {
     pub message: String,
     pub purpose: Purpose,
+}
+
+impl Reason {
+    /// For an operator's revert of the put-backs and reverts in merged `work`.
+    pub fn cancelling(work: Work) -> Reason {
+        Reason { message: format!("{CANCEL}{work}"), purpose: Purpose::Rejects(work) }
+    }
+
+    /// Whether to call it a rejection, and not a revert, when telling the crew. Merging treats the two alike.
+    pub fn reads_as_rejection(&self) -> bool {
+        self.purpose.rejected().is_some() && !self.message.starts_with(CANCEL)
+    }
 }
 
 impl From<&str> for Reason {

@@ -128,7 +128,7 @@ impl Replica {
         Gate::sift(self)?;
         let ((session, verdict), mut batch) = (Gate::review(self)?, Batch::default());
         let (old, gate) = (current(&session)?, Gate::open(self, &session)?);
-        let commits = gate.with_withdrawals(choose(&session, old.mainline)?, &verdict)?;
+        let commits = gate.as_reviewed(choose(&session, old.mainline)?, &verdict)?;
         let commits = gate.without_barred(commits)?;
         if commits.is_empty() {
             return Ok(0);
@@ -144,6 +144,10 @@ impl Replica {
             tables::SLIM_JOINS.set(&mut batch, &(), &joins);
         }
         session.commit(batch)?;
+        // Held work is weighed against mainline, which has just moved.
+        if !verdict.holds.is_empty() {
+            Gate::review(self)?;
+        }
         Ok(commits.len())
     }
 

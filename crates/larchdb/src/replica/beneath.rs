@@ -76,7 +76,8 @@ impl HeadEdit<'_> {
     /// Seals the saves before the one that makes `after`, and gives what that one makes of the branch then.
     pub(super) fn seal_before(&mut self, after: Version) -> Result<Version> {
         let save = Change { before: self.head.working, after };
-        self.seal("")?;
+        // Even saves that cancelled out would give the next commit their date.
+        if self.is_new_date()? { self.seal_all() } else { self.seal("") }?;
         if self.head.working == save.before {
             return Ok(after);
         }

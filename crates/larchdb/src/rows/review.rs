@@ -45,5 +45,6 @@ pub fn rejected_row(it: &Rejected) -> Row {
 /// What a revert of chosen writes did to `branch`, or would do.
 pub fn reverted_row(it: &Reverted, branch: &str) -> Row {
     let row = Row::new().texts("reverted", &it.commits).with("withdrawn", it.keys);
+    let row = row.texts("kept_withdrawals", &it.kept_withdrawals).texts("dated_outside", &it.dated_outside);
     version_row(row.with("branch", branch), &it.branch)
 }

@@ -7,7 +7,7 @@ use super::Scene;
 use super::scene::{known_key, unless_refused};
 use super::writing::follow;
 use crate::notebook::{Changed, Move, Notebook, Seal};
-use crate::oracle::{Deed, Intent, Merge, repeat};
+use crate::oracle::{Deed, Intent, Merge, cancellations, repeat};
 use crate::violation::Checked;
 use crate::witness::sight_of;
 use crate::{Fault, Sides};
@@ -131,12 +131,37 @@ pub fn revert(scene: &mut Scene) -> Checked<bool> {
         }
         return Ok(false);
     }
-    let is_second = scene.fleet.witness.oracle.is_reverted(commit, &sight.all().copied().collect());
+    let (cancelling, known) = (cancelling(scene, commit)?, sight.all().copied().collect());
+    let is_second = match cancelling {
+        Some(_) => scene.fleet.witness.oracle.is_cancelled(commit, &known),
+        None => scene.fleet.witness.oracle.is_reverted(commit, &known),
+    };
+    scene.notebook().cancelling = cancelling;
     Fault::WrongView.unless(!is_second, || "a commit was reverted a second time".into())?;
     let notebook = scene.notebook();
     let deeds = writes.iter().map(|write| withdrawal(notebook, known_key(&write.key), commit)).collect();
     notebook.moves.clear();
     scene.seal_errand(deeds).map(|()| true)
+}
+
+/// The commit by which a revert has just cancelled what `target` took back. A depot must do that for a crew's merged
+/// commit, and nobody may for any other.
+fn cancelling(scene: &mut Scene, target: CommitId) -> Checked<Option<(CommitId, Vec<Deed>)>> {
+    let (replica, is_depot, branch) = (scene.replica(), scene.machine().is_depot(), scene.handle()?);
+    let (sight, own) = sight_of(&branch.snapshot()?, replica.name(), branch.name())?;
+    let (witness, mut found) = (&scene.fleet.witness, None);
+    for id in own.into_iter().filter(|id| !witness.commits.contains(id)) {
+        found = found
+            .or(Some((id, cancellations(&replica.show(&id.to_string())?)?)).filter(|it| !it.1.is_empty()));
+    }
+    let author = replica.show(&target.to_string())?.entry.summary.author;
+    let may_cancel = is_depot && !author.starts_with('d') && sight.merged.contains(&target);
+    let deeds = found.iter().flat_map(|(_, deeds)| deeds).collect_vec();
+    let is_allowed = deeds.iter().all(|it| may_cancel && it.intent == Intent::Cancel(target));
+    Fault::CameBack.unless(is_allowed, || "a revert cancelled a withdrawal that is final".into())?;
+    let mut due = witness.oracle.keys().filter(|key| may_cancel && witness.oracle.takes_back(target, key));
+    let is_whole = due.all(|key| deeds.iter().any(|it| it.key == key));
+    Fault::Lost.unless(is_whole, || "a depot's revert left a crew's withdrawal".into()).map(|()| found)
 }
 
 /// Reverts a commit that the machine has and the branch lacks, as by forgetting `-b`.

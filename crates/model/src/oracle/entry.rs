@@ -76,7 +76,7 @@ pub struct Entry {
     pub is_doubted: Whether,
     /// Even a doubted write replaces one whose merge was undone.
     pub is_unmerged: Whether,
-    /// Whether it may have been a put-back until it was doubted. Crews may then have been shown neither it nor its targets.
+    /// Whether it may have been a put-back until it was doubted, or any withdrawal until it was cancelled. Crews may then have been shown neither it nor its targets.
     pub was_put_back: bool,
 }
 
@@ -196,6 +196,7 @@ impl Entry {
                     must: writes(|it| &it.takes_back.may),
                 };
             }
+            Intent::Cancel(commit) => (0..earlier.len()).filter(|&at| is_of(at, commit)).collect(),
             Intent::Undo(commit) => self
                 .own(earlier)
                 .filter(|&at| is_of(at, commit) || earlier[at].knew.iter().any(|&it| is_of(it, commit)))
@@ -268,7 +269,7 @@ impl Entry {
                 is_taken_back || self.grain == Grain::Either || self.may_restate[field],
                 is_surely_taken_back,
             ),
-            Intent::Undo(_) | Intent::Revert(_) => (is_taken_back, is_surely_taken_back),
+            Intent::Undo(_) | Intent::Revert(_) | Intent::Cancel(_) => (is_taken_back, is_surely_taken_back),
             Intent::Join => (true, true),
             Intent::Unknown(_) => (true, false),
         };
@@ -387,12 +388,13 @@ impl Entry {
 }
 
 /// The entries as those doubts leave them. A doubted put-back withdraws nothing, and is a write of its value.
-pub fn under<'a>(entries: &'a [Entry], doubts: &Doubts) -> Cow<'a, [Entry]> {
-    let Some(&first) = doubts.writes.may.first() else { return entries.into() };
+/// One that is `cancelled` withdraws nothing, and writes nothing.
+pub fn under<'a>(entries: &'a [Entry], doubts: &Doubts, cancelled: &Positions) -> Cow<'a, [Entry]> {
+    let Some(&first) = doubts.writes.may.union(cancelled).next() else { return entries.into() };
     let mut earlier = entries[..first].to_vec();
     for (at, entry) in entries.iter().enumerate().skip(first) {
         let mut entry = entry.clone();
-        if !matches!(entry.deed.intent, Intent::Join | Intent::Revert(_)) {
+        if !matches!(entry.deed.intent, Intent::Join | Intent::Revert(_) | Intent::Cancel(_)) {
             (entry.is_doubted, entry.is_unmerged) = (doubts.writes.has(at), doubts.unmerged.has(at));
         }
         // A side that a pick or an import has added goes with the resolution that was unmerged along with it.
@@ -409,6 +411,10 @@ pub fn under<'a>(entries: &'a [Entry], doubts: &Doubts) -> Cow<'a, [Entry]> {
         }
         let gone = taken_back(&earlier, &entry.knew);
         entry.fields = std::array::from_fn(|field| entry.write(&earlier, &gone, field));
+        if cancelled.contains(&at) {
+            (entry.was_put_back, entry.takes_back, entry.fields) =
+                (true, Bounds::default(), Default::default());
+        }
         earlier.push(entry);
     }
     earlier.into()

@@ -4,6 +4,7 @@
 //! the earlier writes that it *may* have replaced, and those that it *must* have. A result is right if it
 //! keeps whatever nobody may have replaced, and shows nothing that somebody must have.
 
+mod cancelling;
 mod entry;
 mod repeat;
 mod stint;
@@ -11,6 +12,7 @@ mod verdict;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+pub use cancelling::cancellations;
 use entry::Entry;
 use larchdb::{Bytes, CommitId};
 pub use repeat::repeat;
@@ -58,13 +60,15 @@ pub enum Intent {
     Undo(CommitId),
     /// This commit's write is to be taken back.
     Revert(CommitId),
+    /// This commit's put-back or revert is to count for nothing. Only an operator can ask that.
+    Cancel(CommitId),
     /// Nobody can tell what the command did, as when a disk failed under it. It may have put or joined the
     /// value, and may have taken back the crew's pending writes, or this commit's.
     Unknown(Option<CommitId>),
 }
 
 /// What a crew did to one key between two seals.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Deed {
     /// The key.
     pub key: Bytes,
@@ -225,7 +229,15 @@ impl Oracle {
     pub fn is_reverted(&self, target: CommitId, commits: &Commits) -> bool {
         let mut reverts =
             self.entries.values().flatten().filter(|it| it.deed.intent == Intent::Revert(target));
-        reverts.any(|it| it.commit.is_some_and(|id| commits.contains(&id)) && !it.takes_back.must.is_empty())
+        let counts = |id| commits.contains(&id) && !self.is_cancelled(id, commits);
+        reverts.any(|it| it.commit.is_some_and(counts) && !it.takes_back.must.is_empty())
+    }
+
+    /// Whether one of `commits` cancels what `target` took back.
+    pub fn is_cancelled(&self, target: CommitId, commits: &Commits) -> bool {
+        let mut cancels =
+            self.entries.values().flatten().filter(|it| it.deed.intent == Intent::Cancel(target));
+        cancels.any(|it| it.commit.is_some_and(|id| commits.contains(&id)))
     }
 
     /// Whether the commit surely takes back a write to the key.
@@ -350,7 +362,12 @@ impl Oracle {
         judge: impl FnOnce(&[Entry]) -> Result<(), Violation>,
     ) -> Result<(), Violation> {
         let verdict = match self.entries.get(key) {
-            Some(entries) => judge(&entry::under(entries, &self.stints.doubts(entries, merged, pending))),
+            Some(entries) => {
+                let doubts = self.stints.doubts(entries, merged, pending);
+                let cancelled =
+                    cancelling::cancelled(entries, |id| merged.contains(id) || pending.contains(id));
+                cancelled.and_then(|cancelled| judge(&entry::under(entries, &doubts, &cancelled)))
+            }
             None => judge(&[Entry::absence()]),
         };
         verdict.map_err(|wrong| wrong.fault.with(format_args!("{}={}", key.escape_ascii(), wrong.detail)))

@@ -7,6 +7,7 @@ use larchdb::{Bytes, CommitId, Hash, KeyRange, LogEntry, Mark, Replica, Role, Sn
 
 use super::{KEYS, MOST_DELETES, MOST_EDITS, NAMED};
 use crate::Fault;
+use crate::oracle::cancellations;
 use crate::violation::Checked;
 
 type Commits = BTreeSet<CommitId>;
@@ -28,6 +29,8 @@ struct Deed {
     merged: Commits,
     pending: Commits,
     is_rejection: bool,
+    /// Whether it can withdraw a withdrawal, as a rejection and part of an operator's revert can.
+    overrules: bool,
     writes: BTreeMap<Bytes, Write>,
 }
 
@@ -43,6 +46,8 @@ pub struct Record {
     accepted: Commits,
     /// Writes that have stood in some depot's mainline.
     released: BTreeSet<(CommitId, Bytes)>,
+    /// For each commit, those with which it first merged anywhere.
+    first_steps: BTreeMap<CommitId, Commits>,
     stamps: BTreeMap<Commits, Hash>,
     pub happened: BTreeSet<String>,
 }
@@ -89,11 +94,14 @@ impl Record {
                 let (key, mark) = marked?;
                 let write = writes.entry(key).or_default();
                 write.targets.extend(mark.targets());
+                write.adds &= write.targets.is_empty();
                 write.gives.retain(|_| !matches!(mark, Mark::Withdraw(_)));
             }
             let (date, is_rejection) = (summary.time / 86_400, summary.message.ends_with("a slip"));
-            self.deeds
-                .insert(id, Deed { author: summary.author, date, merged, pending, is_rejection, writes });
+            let overrules = is_rejection || !cancellations(&commit)?.is_empty();
+            let deed =
+                Deed { author: summary.author, date, merged, pending, is_rejection, overrules, writes };
+            self.deeds.insert(id, deed);
         }
         Ok(())
     }
@@ -117,10 +125,11 @@ impl Record {
             self.judge_key(&merged, key, values(&status.mainline.state(key)?))?;
         }
         if replica.role() == Role::Depot {
-            for entry in &entries {
-                let step = entries.iter().filter(|it| it.taken == entry.taken).map(|it| it.id).collect();
-                self.judge_release(entry.id, &step)?;
-            }
+            let step_of = |entry: &LogEntry| {
+                Commits::from_iter(entries.iter().filter(|it| it.taken == entry.taken).map(|it| it.id))
+            };
+            let steps = entries.iter().map(step_of).unique().collect_vec();
+            merged.iter().try_for_each(|&id| self.judge_release(id, &steps))?;
             self.judge_holds(&status, &merged)?;
         }
         Ok(())
@@ -139,7 +148,8 @@ impl Record {
     }
 
     fn is_withdrawn(&self, id: CommitId, key: &[u8], among: &Commits) -> bool {
-        self.writes(among, key).any(|(by, it)| it.targets.contains(&id) && !self.is_rejected(by, key, among))
+        let naming = |id| self.writes(among, key).filter(move |(_, it)| it.targets.contains(&id));
+        naming(id).any(|(by, _)| !naming(by).any(|(it, _)| self.deeds[&it].overrules))
     }
 
     /// A write shows unless it is withdrawn, or a standing write was shown it or something that had replaced it.
@@ -172,12 +182,29 @@ impl Record {
             .unless(found.is_subset(&allowed), || format!("{name} is {found:?}, and not within {allowed:?}"))
     }
 
-    /// The writes of a commit that review looks at: all but those which take back its author's pending ones.
-    fn reviewed(&self, id: CommitId) -> impl Iterator<Item = (&Bytes, &Write)> {
+    /// The writes of a commit that review looks at, if it merges along with the `others`: all but those which take back
+    /// its author's own among them.
+    fn reviewed<'a>(
+        &'a self,
+        id: CommitId,
+        others: &'a Commits,
+    ) -> impl Iterator<Item = (&'a Bytes, &'a Write)> {
         let deed = &self.deeds[&id];
-        let is_own = move |it: &CommitId| deed.pending.contains(it) && self.deeds[it].author == deed.author;
+        let is_own = move |it: &CommitId| others.contains(it) && self.deeds[it].author == deed.author;
         let writes = deed.writes.iter().filter(|_| deed.author.starts_with('v'));
         writes.filter(move |(_, it)| it.targets.is_empty() || !it.targets.iter().all(is_own))
+    }
+
+    /// Whether the write is of a kind that was rejected in its commit or beneath it, before its crew heard of that.
+    fn continues_a_slip(&self, id: CommitId, write: &Write, among: &Commits) -> bool {
+        let deed = &self.deeds[&id];
+        let unheard =
+            among.iter().filter(|it| !deed.saw(it)).map(|it| &self.deeds[it]).filter(|it| it.is_rejection);
+        unheard.flat_map(|it| &it.writes).any(|(key, rejection)| {
+            let beneath = rejection.targets.iter().filter(|it| **it == id || deed.pending.contains(it));
+            let own = beneath.map(|it| &self.deeds[it]).filter(|it| it.author == deed.author);
+            own.map(|it| &it.writes[key]).any(|it| !it.adds && !write.adds && (write.deletes || !it.deletes))
+        })
     }
 
     /// `id`, and its author's commits of that date which it had seen.
@@ -191,31 +218,89 @@ impl Record {
             .collect()
     }
 
-    /// What a commit first brought into any mainline, in that `step`, was within its author's limits or was accepted.
-    fn judge_release(&mut self, id: CommitId, step: &Commits) -> Checked {
-        let standing = self.reviewed(id).filter(|(key, _)| !self.is_withdrawn(id, key, step));
+    /// What the `commits` of one `step` did to mainline: the last standing write to each key, and whether all only added.
+    fn net<'a>(
+        &'a self,
+        commits: &Commits,
+        step: &'a Commits,
+    ) -> BTreeMap<&'a Bytes, (CommitId, &'a Write, bool)> {
+        let mut last = BTreeMap::<_, (_, _, bool)>::new();
+        for &id in commits.intersection(step) {
+            for (key, write) in self.reviewed(id, step).filter(|(key, _)| !self.is_withdrawn(id, key, step)) {
+                // Another depot may have taken it along with the write that it withdraws.
+                if self
+                    .first_steps
+                    .get(&id)
+                    .is_some_and(|first| self.reviewed(id, first).all(|it| it.0 != key))
+                {
+                    continue;
+                }
+                let is_new = last.get(key).map_or(write.adds, |it| it.2);
+                last.insert(key, (id, write, is_new));
+            }
+        }
+        last
+    }
+
+    /// What a commit first brought into any mainline was within its author's limits, or was accepted.
+    /// That mainline was made by those `steps`.
+    fn judge_release(&mut self, id: CommitId, steps: &[Commits]) -> Checked {
+        let Some(step) = steps.iter().find(|it| it.contains(&id)) else { return Ok(()) };
+        // Another depot may take the same commits in other steps.
+        let first_step = self.first_steps.entry(id).or_insert_with(|| step.clone()).clone();
+        // An operator who reverts a withdrawal has chosen to have the write.
+        let is_choice = |it: &CommitId| self.deeds[it].overrules && !self.deeds[it].is_rejection;
+        let unchosen = step.iter().copied().filter(|it| !is_choice(it)).collect();
+        let standing =
+            self.reviewed(id, &first_step).filter(|(key, _)| !self.is_withdrawn(id, key, &unchosen));
         let fresh =
             standing.map(|(key, _)| (id, key.clone())).filter(|it| !self.released.contains(it)).collect_vec();
         self.released.extend(fresh.clone());
-        if self.accepted.contains(&id) {
+        if fresh.is_empty() || self.accepted.contains(&id) {
             return Ok(());
         }
-        let (deed, day) = (&self.deeds[&id], self.day_until(id));
-        let since_accepted = day.iter().rev().take_while(|it| !self.accepted.contains(it));
-        let written = since_accepted
-            .flat_map(|&it| self.reviewed(it).map(move |(key, write)| ((it, key.clone()), write)));
-        let released = written.filter(|(it, _)| self.released.contains(it)).map(|it| it.1).collect_vec();
-        for (_, key) in fresh {
-            let write = &deed.writes[&key];
-            let is_on_rejected = deed.pending.iter().any(|it| self.is_rejected(*it, &key, step));
+        let deed = &self.deeds[&id];
+        let is_of_day =
+            |it: &&CommitId| (&self.deeds[it].author, self.deeds[it].date) == (&deed.author, deed.date);
+        let earlier = self.day_until(id).into_iter().rev().take_while(|it| !self.accepted.contains(it));
+        let later = step.range(id..).filter(is_of_day).take_while(|it| !self.accepted.contains(it));
+        let day = earlier.chain(later.copied()).collect();
+        let own = self.deeds.keys().copied().filter(|it| self.deeds[it].author == deed.author).collect();
+        let done = steps.iter().flat_map(|step| {
+            let of_day = self.net(&day, step);
+            self.net(&own, step).into_iter().filter(move |(key, _)| of_day.get(key).is_some_and(|it| !it.2))
+        });
+        let replaced = done.filter(|(_, it)| !it.2).map(|(_, it)| it.1).collect_vec();
+        let net = self.net(&own, step);
+        for (_, key) in &fresh {
+            let write = &deed.writes[key];
+            let is_on_rejected = deed.pending.iter().any(|it| self.is_rejected(*it, key, step));
+            let replaces = net.get(key).is_some_and(|&(last, _, is_new)| last == id && !is_new);
             let is_leak = deed.author == NAMED
                 || is_on_rejected && write.targets.is_empty()
-                || write.deletes && released.iter().filter(|it| it.deletes).count() > MOST_DELETES
-                || !write.adds && released.iter().filter(|it| !it.adds).count() > MOST_EDITS;
+                || replaces
+                    && write.deletes
+                    && replaced.iter().filter(|it| it.deletes).count() > MOST_DELETES
+                || replaces && replaced.len() > MOST_EDITS;
             Fault::Unreviewed
                 .unless(!is_leak, || format!("{id:?} brought {key:?}, and nobody accepted it"))?;
         }
         Ok(())
+    }
+
+    fn has_cause(&self, id: CommitId, here: &Commits, merged: &Commits) -> bool {
+        let (deed, waiting) = (&self.deeds[&id], here - merged);
+        let day = self.day_until(id).into_iter().flat_map(|it| self.reviewed(it, &waiting));
+        let day = day.map(|it| it.1).collect_vec();
+        // A wipe puts back the keys that its crew had just added.
+        let wiped = deed.writes.iter().filter(|(_, it)| it.deletes && !it.gives.is_empty());
+        self.reviewed(id, &waiting).chain(wiped).any(|(key, write)| {
+            deed.author == NAMED
+                || deed.pending.iter().any(|it| self.is_rejected(*it, key, here))
+                || self.continues_a_slip(id, write, here)
+                || write.deletes && day.iter().filter(|it| it.deletes).count() > MOST_DELETES
+                || !write.adds && day.iter().filter(|it| !it.adds).count() > MOST_EDITS
+        })
     }
 
     /// Nothing is held without cause, and nothing waits but for a missing commit or a held one that its branch had.
@@ -236,14 +321,11 @@ impl Record {
                 })?;
                 continue;
             }
-            let day =
-                self.day_until(id).into_iter().flat_map(|it| self.reviewed(it)).map(|it| it.1).collect_vec();
-            let has_cause = self.reviewed(id).any(|(key, write)| {
-                deed.author == NAMED
-                    || deed.pending.iter().any(|it| self.is_rejected(*it, key, &here))
-                    || write.deletes && day.iter().filter(|it| it.deletes).count() > MOST_DELETES
-                    || !write.adds && day.iter().filter(|it| !it.adds).count() > MOST_EDITS
-            });
+            // What one rejection names merges together.
+            let rejections = here.iter().map(|it| &self.deeds[it]).filter(|it| it.is_rejection);
+            let tied = rejections.filter(|it| it.pending.contains(&id)).flat_map(|it| &it.pending);
+            let has_cause =
+                tied.chain([&id]).any(|it| held.contains(it) && self.has_cause(*it, &here, merged));
             Fault::Stuck.unless(has_cause, || format!("{id:?} is held for no cause"))?;
         }
         let rejected =

@@ -49,6 +49,8 @@ pub enum Purpose {
     Tells,
     /// It joins these values, which a command gave to provisional keys that showed them already.
     Restates(Contents),
+    /// It is the part of a revert that cancels what a crew had taken back.
+    Cancels(Vec<Deed>),
 }
 
 #[derive(Clone)]
@@ -183,7 +185,9 @@ impl BranchModel {
         if changing.is_empty() && !self.restated.is_empty() && self.candidates().contains(found) {
             return Some(self.sealed.contents.clone());
         }
-        let is_explained = self.unpredicted().next().is_some() && !made.is_empty();
+        // A save may first commit those before it, which `check_sealing` compares with the commit.
+        let is_saved = matches!(self.doubts.last(), Some(Doubt::Leaves(contents)) if contents == found);
+        let is_explained = (is_saved || self.unpredicted().next().is_some()) && !made.is_empty();
         is_explained.then_some(())?;
         trace::note("work: a command leaves saves on its commits", "");
         let mut contents = self.sealed.contents.clone();
@@ -260,6 +264,7 @@ impl BranchModel {
                             || self.restated.contains(&(key.clone(), value.clone()))
                     })?
                 }
+                Purpose::Cancels(deeds) => deeds.clone(),
                 _ if is_first && !self.errand.is_empty() => self.errand.clone(),
                 Purpose::Seals if self.unpredicted().next().is_some() => {
                     self.unknown_deeds(history, &sight, &shown, &change)

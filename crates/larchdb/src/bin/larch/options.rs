@@ -112,6 +112,24 @@ impl Range {
     }
 }
 
+// The keys of a revert or a rejection.
+#[derive(Args)]
+pub struct TakenBack {
+    /// Only this key
+    #[arg(long, allow_hyphen_values = true, conflicts_with_all = ["prefix", "from", "to"])]
+    key: Option<OsString>,
+    #[command(flatten)]
+    range: Range,
+}
+
+impl TakenBack {
+    pub fn keys(&self) -> Result<KeyRange> {
+        let Some(key) = &self.key else { return self.range.keys_to_take_back() };
+        let only = std::ops::Bound::Included(self.range.spelling.bytes(key)?);
+        Ok(KeyRange { start: only.clone(), end: only })
+    }
+}
+
 /// Checks the form of an address, or of several with commas between, which a server would otherwise dial for ever.
 pub fn address(text: &str) -> Result<String, &'static str> {
     let has_port = |one: &str| {

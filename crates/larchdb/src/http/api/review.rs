@@ -15,9 +15,8 @@ pub fn change_policy(call: &mut Call) -> Outcome {
     let query = &call.query;
     let names = |list| query.text(list).into_iter().flat_map(|it| it.split(',')).map(String::from).collect();
     let change = PolicyChange {
-        start: query
-            .text("start")
-            .map(|it| if it == "off" { ReviewPolicy::OFF } else { ReviewPolicy::default() }),
+        start: (query.text("start") == Some("off")).then_some(ReviewPolicy::OFF),
+        default_limits: query.text("start") == Some("default"),
         deletes: query.parsed("hold_deletes"),
         deletes_percent: query.parsed("hold_percent"),
         edits: query.parsed("hold_edits"),

@@ -179,32 +179,39 @@ impl<'a> Gate<'a> {
     }
 
     /// Holds the commits of a depot's inbox that the fleet's policy stops, and frees the others. Gives a session in
-    /// which just those are held.
+    /// which just those are held. It may have newer commits too, since more can arrive for as long as a crew sends.
     pub fn review(depot: &Replica) -> Result<(Session, Verdict)> {
-        loop {
-            let (session, mut batch) = (depot.session()?, Batch::default());
-            let verdict = Reviewer::new(depot, &session)?.verdict()?;
-            Commits::read(&session)?.hold(&mut batch, &verdict.holds)?;
-            verdict.approved.iter().for_each(|id| APPROVED.set(&mut batch, id, &()));
-            if batch.is_empty() {
-                return Ok((session, verdict));
-            }
-            session.commit(batch)?;
+        let (session, mut batch) = (depot.session()?, Batch::default());
+        let verdict = Reviewer::new(depot, &session)?.verdict()?;
+        Commits::read(&session)?.hold(&mut batch, &verdict.holds)?;
+        verdict.approved.iter().for_each(|id| APPROVED.set(&mut batch, id, &()));
+        if batch.is_empty() {
+            return Ok((session, verdict));
         }
+        session.commit(batch)?;
+        Ok((depot.session()?, verdict))
     }
 
-    /// `step`, grown if need be so that no mainline has a commit without the withdrawals that let it through.
-    pub fn with_withdrawals(&self, step: Vec<HeldCommit>, verdict: &Verdict) -> Result<Vec<HeldCommit>> {
+    /// What the `verdict` clears of `step`, grown if need be so that no mainline has a commit without the withdrawals
+    /// that let it through.
+    pub fn as_reviewed(&self, mut step: Vec<HeldCommit>, verdict: &Verdict) -> Result<Vec<HeldCommit>> {
+        step.retain(|held| verdict.cleared.contains(&held.id));
         if step.iter().all(|held| !verdict.bound.contains_key(&held.id)) {
             return Ok(step);
         }
         let mut last = step.iter().map(|held| held.id).max();
-        let ready = Inbox::read(self.commits.session, self.commits.ledger)?.ready.into_iter();
-        Ok(Vec::from_iter(ready.take_while(|held| {
-            let is_needed = Some(held.id) <= last;
-            last = last.max(verdict.bound.get(&held.id).copied());
+        let needed = verdict.cleared.iter().take_while(|&&id| {
+            let is_needed = Some(id) <= last;
+            last = last.max(verdict.bound.get(&id).copied());
             is_needed
-        })))
+        });
+        let needed = Vec::from_iter(needed.copied());
+        // Some may have been barred since, and the rest must not merge without them.
+        let is_all_here = needed.iter().map(|id| INBOX.has(self.commits.session, id));
+        if is_all_here.collect::<Result<Vec<_>>>()?.contains(&false) {
+            return Ok(Vec::new());
+        }
+        needed.into_iter().map(|id| held(self.commits.session, id)).collect()
     }
 
     fn bar_if_due(&self, batch: &mut Batch, held: &HeldCommit) -> Result<()> {

@@ -12,7 +12,7 @@ use larch_tree::{Edit, Tree};
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use crate::Result;
-use crate::history::{Edits, State, Version};
+use crate::history::{Edits, State};
 use crate::replica::{Branch, HeadEdit, Snapshot, undo};
 
 /// Undo keeps the keys of a round in one record.
@@ -82,25 +82,12 @@ impl Rewriters {
             before.apply_marked(nodes, states, |contents: Tree, edits: Edits| contents.apply(nodes, edits))?
         } else {
             let write = |contents: Tree, edits: Edits| contents.apply_on_all_threads(nodes, edits);
-            self.in_pool(|| before.apply_marked(nodes, states, write))?
+            in_pool(self.pool()?, || before.apply_marked(nodes, states, write))?
         };
         edit.check_sides(before, after, false)?;
         let keys = |(_, save): &(usize, &Save)| save.sorted.iter().map(|edit| edit.key.clone()).collect();
         undo::save_shared(edit, after, round.iter().map(keys).collect());
         Snapshot::of_branch(edit.session.clone(), edit.head.clone(), &edit.name)
-    }
-
-    fn in_pool(&self, rewrite: impl FnOnce() -> Result<Version> + Send) -> Result<Version> {
-        let pool = self.pool()?;
-        if rayon::current_thread_index().is_none() {
-            return pool.install(rewrite);
-        }
-        // A thread of another pool runs that pool's jobs while it waits for rayon, and they may be saves to this
-        // branch. So it waits for a plain thread.
-        std::thread::scope(|scope| {
-            let between = std::thread::Builder::new().spawn_scoped(scope, || pool.install(rewrite))?;
-            between.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
-        })
     }
 
     fn pool(&self) -> Result<&ThreadPool> {
@@ -111,6 +98,18 @@ impl Rewriters {
         let pool = ThreadPoolBuilder::new().num_threads(threads).build().map_err(std::io::Error::other)?;
         Ok(self.0.get_or_init(|| pool))
     }
+}
+
+pub(super) fn in_pool<T: Send>(pool: &ThreadPool, job: impl FnOnce() -> Result<T> + Send) -> Result<T> {
+    if rayon::current_thread_index().is_none() {
+        return pool.install(job);
+    }
+    // A thread of another pool runs that pool's jobs while it waits for rayon, and they may be saves to this
+    // branch. So it waits for a plain thread.
+    std::thread::scope(|scope| {
+        let between = std::thread::Builder::new().spawn_scoped(scope, || pool.install(job))?;
+        between.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    })
 }
 
 /// The first save, with each later one that fits and has keys of its own.

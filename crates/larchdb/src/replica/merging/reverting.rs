@@ -1,14 +1,14 @@
 //! Reverting work that is chosen by its author, its dates and its keys.
 
-use std::collections::BTreeSet;
-
 use itertools::Itertools;
-use larch_tree::{KeyRange, Tree};
+use larch_tree::KeyRange;
 
-use crate::history::superseded::{Succession, parent_of};
-use crate::history::{CommitId, HeldCommit, Mark, Purpose, Summary, Work};
-use crate::replica::{Branch, HeadEdit, Snapshot, current, superseding, undo};
+use crate::history::{CommitId, HeldCommit, Purpose, Summary};
+use crate::replica::arrivals::Order;
+use crate::replica::{Branch, HeadEdit, Snapshot, current};
 use crate::{Error, Result};
+
+const MOST_NAMED: usize = 10;
 
 /// Which writes [`Branch::revert_some`] withdraws. It needs a commit or an author.
 #[derive(Clone, Debug)]
@@ -17,9 +17,9 @@ pub struct Reverting {
     pub commit: Option<String>,
     /// Only those of this member.
     pub author: Option<String>,
-    /// Only of commits whose last save was at this time or later, in Unix seconds by the author's clock.
+    /// Only those saved at this time or later, in Unix seconds by the author's clock.
     pub since: Option<u64>,
-    /// Only of commits whose last save was before this time.
+    /// Only those saved before this time. A commit with saves on both sides of either time is refused.
     pub until: Option<u64>,
     /// Only to these keys.
     pub range: KeyRange,
@@ -47,15 +47,25 @@ pub struct Reverted {
     pub commits: Vec<CommitId>,
     /// How many keys those writes are to.
     pub keys: u64,
+    /// The chosen commits whose put-backs and reverts stay. Only a depot can cancel those, and only a crew's merged ones.
+    pub kept_withdrawals: Vec<CommitId>,
+    /// The author's commits that mainline took within the times, and that stay since its clock dates them otherwise.
+    pub dated_outside: Vec<CommitId>,
     /// The branch afterwards.
     pub branch: Snapshot,
 }
 
 impl Reverting {
-    fn selects(&self, Summary { author, time, .. }: &Summary) -> bool {
-        self.author.as_ref().is_none_or(|name| name == author)
-            && self.since.is_none_or(|since| *time >= since)
-            && self.until.is_none_or(|until| *time < until)
+    fn includes(&self, time: u64) -> bool {
+        self.since.is_none_or(|since| time >= since) && self.until.is_none_or(|until| time < until)
+    }
+
+    /// Whether a bound falls between the commit's first save and its last. Nothing says which keys lie on which side.
+    fn divides(&self, summary: &Summary) -> bool {
+        self.since
+            .into_iter()
+            .chain(self.until)
+            .any(|bound| summary.first_saved() < bound && bound <= summary.time)
     }
 
     /// The commit, if it asks for just what [`Branch::revert`] does.
@@ -68,8 +78,8 @@ impl Reverting {
 }
 
 impl Branch {
-    /// [`revert`](Branch::revert) for part of a commit, or for many commits of one author. It makes one commit.
-    /// Writes that have been taken back already are skipped, and if that leaves none it is refused.
+    /// [`revert`](Branch::revert) for part of a commit, or for many commits of one author.
+    /// It is refused if all of those writes have been taken back already.
     ///
     /// ```
     /// use larchdb::{KeyRange, Reverting};
@@ -96,54 +106,77 @@ impl Branch {
             edit.follow(current(&edit.session)?.mainline, &[])?;
         }
         edit.seal("")?;
-        let (marks, commits, work, splits) = edit.choose_to_revert(which, only)?;
-        if which.dry_run {
+        let Chosen { targets, dated_outside } = edit.choose_to_revert(which, only)?;
+        let plan = edit.plan_revert(&targets, &which.range)?;
+        let ((commits, keys), kept_withdrawals) =
+            (plan.losses(&edit.session)?, Vec::from_iter(plan.left.clone()));
+        let Some(work) = plan.work(&commits) else {
+            return Err(nothing_to_revert(&self.name, &Chosen { targets, dated_outside }, &kept_withdrawals));
+        };
+        let branch = if which.dry_run {
             drop(edit);
-            return Ok(Reverted { commits, keys: marks.len(), branch: self.snapshot()? });
-        }
-        edit.commit_withdrawal(Purpose::RevertsSome(work).into(), marks)?;
-        superseding::record_revert(&mut edit, &splits)?;
-        undo::forget_after_seal(&mut edit)?;
-        Ok(Reverted { commits, keys: marks.len(), branch: self.integrated(edit.finish()?)? })
+            self.snapshot()?
+        } else {
+            edit.carry_out(plan, Purpose::RevertsSome(work).into())?;
+            self.integrated(edit.finish()?)?
+        };
+        Ok(Reverted { commits: Vec::from_iter(commits), keys, kept_withdrawals, dated_outside, branch })
     }
 }
 
+#[derive(Default)]
+struct Chosen {
+    targets: Vec<HeldCommit>,
+    dated_outside: Vec<CommitId>,
+}
+
+fn nothing_to_revert(branch: &str, Chosen { targets, dated_outside }: &Chosen, kept: &[CommitId]) -> Error {
+    let list = |ids: &[CommitId]| ids.iter().take(MOST_NAMED).map(|id| id.short()).join(", ");
+    let mut text = match (&targets[..], kept) {
+        ([], _) => format!("no such commit is on {branch}; `larch log --author NAME` lists them"),
+        (_, []) => "those commits have no write in that range, or it has been taken back already".into(),
+        _ => format!(
+            "any writes there have been taken back already, and the put-backs and reverts in {} are final here",
+            list(kept)
+        ),
+    };
+    if !dated_outside.is_empty() {
+        text += &format!(
+            ". Mainline took {} in that time, but their author's clock dates them outside it; revert them by id, \
+             or widen the dates",
+            list(dated_outside)
+        );
+    }
+    Error::Invalid(text)
+}
+
 impl HeadEdit<'_> {
-    fn choose_to_revert(
-        &self,
-        which: &Reverting,
-        only: Option<CommitId>,
-    ) -> Result<(Tree, Vec<CommitId>, Work, Vec<Succession>)> {
-        let prefix = only.map_or(Vec::new(), CommitId::to_bytes);
-        let merged = self.head.mainline.ledger.commits(&self.session, &prefix);
-        let mut ids: BTreeSet<_> =
-            merged.filter_map_ok(|(id, it)| which.selects(&it).then_some(id)).try_collect()?;
-        ids.extend(self.pending()?.into_iter().filter(|id| only.is_none_or(|only| only == *id)));
-        let found = ids.into_iter().map(|id| self.retained(id));
-        let targets: Vec<HeldCommit> =
-            found.filter_ok(|it| which.selects(&it.commit.summary)).try_collect()?;
-        let (marks, _) = self.draft().withdrawing_all(&targets, which.range.clone())?;
-        let (mut commits, mut lineages) = (BTreeSet::<CommitId>::new(), Vec::new());
-        for entry in marks.range(&self.session, KeyRange::ALL) {
-            let (key, mark) = entry?;
-            let mark = Mark::read(&mark);
-            commits.extend(mark.targets());
-            lineages.extend(parent_of(&key).is_some().then_some((key, mark)));
+    fn choose_to_revert(&self, which: &Reverting, only: Option<CommitId>) -> Result<Chosen> {
+        let (session, prefix) = (&self.session, only.map_or(Vec::new(), CommitId::to_bytes));
+        let is_authors = |it: &Summary| which.author.as_ref().is_none_or(|name| *name == it.author);
+        let merged = self.head.mainline.ledger.commits(session, &prefix);
+        let pending = self.pending()?.into_iter().filter(|id| only.is_none_or(|only| only == *id));
+        let pending = pending.map(|id| Ok((id, self.retained(id)?.commit.summary)));
+        let (order, mut chosen) = (Order::read(session)?, Chosen::default());
+        for item in merged.chain(pending).filter_ok(|(_, summary)| is_authors(summary)) {
+            let (id, summary) = item?;
+            if which.divides(&summary)
+                && self.retained(id)?.writes(session, which.range.clone()).next().is_some()
+            {
+                let [first, last] = [summary.first_saved(), summary.time]
+                    .map(|it| jiff::Timestamp::from_second(it as i64).unwrap_or_default());
+                return Err(Error::Invalid(format!(
+                    "commit {} holds saves from {first} to {last}, and cannot be divided by time; choose times that \
+                     take in all of it or none, and narrow it by keys if need be",
+                    id.short()
+                )));
+            } else if which.includes(summary.time) {
+                chosen.targets.push(self.retained(id)?);
+            } else if order.arrival_of(session, id)?.is_some_and(|it| which.includes(it.time)) {
+                chosen.dated_outside.push(id);
+            }
         }
-        let splitting = BTreeSet::from_iter(lineages.iter().flat_map(|(_, mark)| mark.targets()).copied());
-        let lineages = Mark::add(&self.session, Tree::EMPTY, lineages)?;
-        let changes =
-            Vec::from_iter(targets.iter().filter(|it| splitting.contains(&it.id)).map(|it| it.change));
-        let splits = superseding::withdrawn_by(self, &changes, lineages)?;
-        let Some((held, &first)) = targets.first().zip(commits.first()) else {
-            return Err(Error::Invalid(match targets.is_empty() {
-                true => format!("no such commit is on {}; `larch log --author NAME` lists them", self.name),
-                false => {
-                    "those commits have no write in that range, or it has been taken back already".into()
-                }
-            }));
-        };
-        let work = Work { author: held.author().into(), first: first.into(), commits: commits.len() as u64 };
-        Ok((marks, Vec::from_iter(commits), work, splits))
+        chosen.targets.sort_by_key(|it| it.id);
+        Ok(chosen)
     }
 }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::limits::Load;
 use crate::Result;
-use crate::history::{Ledger, Summary, plain_record};
+use crate::history::{Ledger, Purpose, Summary, plain_record};
 use crate::replica::days;
 use crate::tables::DAYS;
 
@@ -40,10 +40,11 @@ impl Days {
 
     pub(super) fn follow(session: &Session, batch: &mut Batch, old: Ledger, new: Ledger) -> Result<()> {
         let mut changed = BTreeMap::new();
-        for gained in new.gained_since(session, old) {
-            let (id, summary) = gained?;
-            let day =
-                Day { date: date_of(&summary), lowest_height: id.height, at_most: Load::at_most(&summary) };
+        for gained in new.purposes_since(session, old) {
+            let (id, summary, purpose) = gained?;
+            let is_revert = matches!(purpose, Purpose::Reverts(_) | Purpose::RevertsSome(_));
+            let at_most = Load::at_most(&summary, if is_revert { summary.edits } else { 0 });
+            let day = Day { date: date_of(&summary), lowest_height: id.height, at_most };
             match changed.entry(summary.author) {
                 _ if day.at_most.replaced() == 0 => {}
                 Entry::Vacant(entry) => {

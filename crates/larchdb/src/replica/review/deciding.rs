@@ -1,19 +1,21 @@
 //! An operator's decision about a held commit. It also covers its author's commits that wait behind it.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
+use bytes::Bytes;
 use itertools::Itertools;
 use larch_store::{Batch, Session};
 use larch_tree::{KeyRange, Tree};
 
-use super::evidence::Evidence;
+use super::evidence::{Evidence, Write};
 use super::holding::{Reviewer, Verdict};
 use super::limits::Effect;
+use super::rejections::{Rejection, Unheard};
+use super::wholes::{childless_lineage, is_superseded, moved_to};
 use super::{FreshStarts, HoldReason};
-use crate::history::superseded::lineage_key;
 use crate::history::{
-    BranchHead, CommitId, HeldCommit, MOST_PARENTS, Mark, Purpose, Reason, Rules, Stint, Summary, Work, held,
+    BranchHead, CommitId, HeldCommit, Inbox, MOST_PARENTS, Mark, Purpose, Reason, Rules, Stint, Summary,
+    Work, held,
 };
 use crate::replica::commits::{CommitState, Commits};
 use crate::replica::copies::life;
@@ -66,14 +68,43 @@ pub fn approve(depot: &Replica, session: &Session, commits: &[CommitId]) -> Resu
             _ => APPROVED.set(&mut batch, &id, &()),
         }
     }
-    let mut last = BTreeSet::new();
-    for held in with_followers(session, &held)? {
+    let (held, mut last) = (with_followers(session, &held)?, BTreeSet::new());
+    require_no_barred_rejection(&Reviewer::new(depot, session)?.evidence, &held, commits)?;
+    for held in held {
         APPROVED.set(&mut batch, &held.id, &());
         held.commit.parents.iter().for_each(|&parent| _ = last.remove(&(parent, held.author().to_owned())));
         last.insert((held.id, held.author().to_owned()));
     }
     commit_if_any(session, batch)?;
     FreshStarts::after(last.into_iter().map(|(id, _)| id), depot.now()).store(depot)
+}
+
+/// A rejection of part of a commit waits with the rest, so it is barred if its depot is revoked meanwhile.
+fn require_no_barred_rejection(
+    evidence: &Evidence,
+    held: &[HeldCommit],
+    accepted: &[CommitId],
+) -> Result<()> {
+    let commits = Commits::read(evidence.sight.session)?;
+    for Rejection { held: rejection, .. } in rejections_over(evidence, held)? {
+        let (id, by) = (rejection.id, rejection.author());
+        if matches!(commits.state(id)?, CommitState::Barred { .. }) && !accepted.contains(&id) {
+            return Err(Error::Invalid(format!(
+                "{by} rejected part of that work, but its key has since been revoked or has expired. First run \
+                 `larch accept {id}` to keep its rejection, or `larch integrate --write-off {id}` to drop it"
+            )));
+        }
+    }
+    Ok(())
+}
+
+/// The rejections that concern `commits`. One that waits only behind held work is in force.
+fn rejections_over(evidence: &Evidence, commits: &[HeldCommit]) -> Result<Vec<Rejection>> {
+    let session = evidence.sight.session;
+    let inbox =
+        Inbox::sort_holding(session, evidence.mainline.ledger, INBOX.keys(session)?, &BTreeSet::new())?;
+    let ready = inbox.ready.iter().map(|it| it.id).collect();
+    evidence.rejections_over(&commits.iter().collect_vec(), &Commits::rejections(session)?, &ready)
 }
 
 pub fn reject(depot: &Replica, id: CommitId, range: KeyRange, why: &str) -> Result<Rejected> {
@@ -89,7 +120,9 @@ pub fn reject(depot: &Replica, id: CommitId, range: KeyRange, why: &str) -> Resu
         Some(hold) => {
             return refuse(&format!("only waits behind {}; decide about that", hold.commit.short()));
         }
-        None if is_rejected(evidence, &first)? => return Ok(Rejected { author, ..Rejected::default() }),
+        None if is_rejected(evidence, &first, range.clone())? => {
+            return Ok(Rejected { author, ..Rejected::default() });
+        }
         None if evidence.mainline.ledger.has_merged(&session, id)? => {
             return refuse("has merged already; `larch revert` takes it back");
         }
@@ -98,8 +131,13 @@ pub fn reject(depot: &Replica, id: CommitId, range: KeyRange, why: &str) -> Resu
     if !evidence.mainline.ledger.covers(&session, first.ledger)? {
         return refuse("rests on mainline work that this depot has yet to merge; sync with the other depots");
     }
-    let (marks, targets) = withdrawals(evidence, &verdict, id, range)?;
-    let Some(&lowest) = targets.first() else { return refuse("has no held write in that range") };
+    let (marks, targets) = withdrawals(evidence, &verdict, id, range.clone())?;
+    let Some(&lowest) = targets.first() else {
+        return match is_rejected(evidence, &first, range)? {
+            true => Ok(Rejected { author, ..Rejected::default() }),
+            false => refuse("has no held write in that range"),
+        };
+    };
     let commits = targets.len() as u64;
     let mut reason =
         Reason::from(Purpose::Rejects(Work { author: author.clone(), first: lowest.into(), commits }));
@@ -110,10 +148,21 @@ pub fn reject(depot: &Replica, id: CommitId, range: KeyRange, why: &str) -> Resu
     Ok(Rejected { rejection: Some(rejection), author, commits, keys: marks.len(), ..Rejected::default() })
 }
 
-fn is_rejected(evidence: &Evidence, held: &HeldCommit) -> Result<bool> {
-    let rejects_it = |it: Arc<HeldCommit>| Ok(evidence.withdrawn_by(&it)?.contains(&held.id));
-    let rejections = evidence.rejections_of(held.author())?.into_iter();
-    rejections.map(rejects_it).process_results(|mut all| all.contains(&true))
+/// Whether some of the commit's writes in `range` are rejected, and none of that kind is left there.
+fn is_rejected(evidence: &Evidence, held: &HeldCommit, range: KeyRange) -> Result<bool> {
+    let rejections = rejections_over(evidence, std::slice::from_ref(held))?;
+    let (unheard, mut has_some) = (evidence.unheard_by(held, &rejections)?, false);
+    for write in evidence.writes(held, range).take_while(|_| !unheard.is_empty()) {
+        let Write { key, effect, .. } = write?;
+        if evidence.is_rejected(held.id, &key, &unheard)? {
+            has_some = true;
+        } else if unheard.iter().filter_map(|it| it.rest).any(|it| it.covers(effect))
+            && !is_superseded(evidence.sight.session, held, &key)?
+        {
+            return Ok(false);
+        }
+    }
+    Ok(has_some)
 }
 
 /// The marks that withdraw the held writes of `first` and its followers, and the commits that made those.
@@ -128,17 +177,20 @@ fn withdrawals(
 ) -> Result<(Tree, Vec<CommitId>)> {
     let (session, ledger) = (evidence.sight.session, evidence.mainline.ledger);
     let (mut marks, mut covered, mut targets) = (Tree::EMPTY, BTreeSet::new(), Vec::new());
-    let rejections = evidence.rejections_of(evidence.sight.commit(first)?.author())?;
-    'commits: for held in with_followers(session, &[first])? {
+    let commits = with_followers(session, &[first])?;
+    let rejections = rejections_over(evidence, &commits)?;
+    'commits: for held in commits {
+        let unheard = evidence.unheard_by(&held, &rejections)?;
+        let is_repair = |write: &Write| {
+            !write.targets().is_empty() && write.targets().iter().all(|it| covered.contains(it))
+        };
         if held.id != first {
             for parent in held.commit.parents.iter().filter(|it| !covered.contains(*it)) {
                 if !ledger.lists(session, *parent)? {
                     continue 'commits;
                 }
             }
-            for write in
-                evidence.writes(&held, range.clone()).filter_ok(|it| it.effect != Effect::TakesBackOwn)
-            {
+            for write in unrejected(evidence, &held, range.clone(), &unheard).filter_ok(|it| !is_repair(it)) {
                 if marks.get(session, &write?.key)?.is_some() {
                     continue 'commits;
                 }
@@ -147,30 +199,59 @@ fn withdrawals(
                 continue;
             }
         }
-        covered.insert(held.id);
-        let Some(hold) = verdict.holds.get(&held.id).filter(|hold| hold.commit == held.id) else { continue };
-        let (unheard, before) = (evidence.unheard_by(&held, &rejections)?, marks);
-        let keys = evidence.writes(&held, range.clone()).map(|write| {
-            let write = write?;
-            let is_held = hold.reason.covers(write.effect)
-                && (hold.reason == HoldReason::Member || !supersedes(session, &held, &write.key)?)
-                || evidence.follows_rejected(&held, &write, &unheard)?;
-            Ok::<_, Error>(is_held.then_some(write.key))
-        });
-        for keys in batches(keys.flatten_ok(), |key| key.len() + size_of::<Mark>()) {
-            marks =
-                Mark::add(session, marks, keys?.into_iter().map(|key| (key, Mark::Withdraw(vec![held.id]))))?;
+        if let Some(reason) =
+            verdict.holds.get(&held.id).filter(|it| it.commit == held.id).map(|it| it.reason)
+        {
+            let before = marks;
+            let keys = unrejected(evidence, &held, range.clone(), &unheard).map(|write| {
+                let write = write?;
+                // A wipe puts back the keys that the crew had just added.
+                let may_be_wiped =
+                    matches!(write.mark, Some(Mark::PutBack(_))) && write.effect == Effect::Deletes;
+                let is_held = reason.covers(write.effect)
+                    && (may_be_wiped || !is_repair(&write))
+                    && (reason == HoldReason::Member || !is_superseded(session, &held, &write.key)?)
+                    || evidence.follows_rejected(&held, &write, unheard.iter().map(|it| it.rejection))?;
+                let lineage = if is_held { childless_lineage(session, &held, &write.key)? } else { None };
+                Ok(is_held.then_some(write.key).into_iter().chain(lineage))
+            });
+            marks = withdraw(session, marks, held.id, keys.flatten_ok())?;
+            if marks != before {
+                marks =
+                    withdraw(session, marks, held.id, moved_to(session, &held, marks)?.into_iter().map(Ok))?;
+                targets.push(held.id);
+            }
         }
-        targets.extend((marks != before).then_some(held.id));
+        covered.insert(held.id);
     }
     Ok((marks, targets))
 }
 
-/// Whether the commit splits or joins the record at `key`. Its children merge, so the record must not come back.
-fn supersedes(session: &Session, held: &HeldCommit, key: &[u8]) -> Result<bool> {
-    let Ok(lineage) = str::from_utf8(key).map(lineage_key) else { return Ok(false) };
-    Ok(held.change.after.contents.get(session, &lineage)?.is_some()
-        && held.change.touches(session, &[lineage])? == [true])
+fn unrejected(
+    evidence: &Evidence,
+    held: &HeldCommit,
+    range: KeyRange,
+    unheard: &[Unheard],
+) -> impl Iterator<Item = Result<Write>> {
+    let unless_rejected = |it: Write| Ok((!evidence.is_rejected(held.id, &it.key, unheard)?).then_some(it));
+    evidence.writes(held, range).map(move |write| unless_rejected(write?)).flatten_ok()
+}
+
+/// `marks`, also withdrawing the writes of `commit` to `keys`. No commit in them is higher.
+fn withdraw(
+    session: &Session,
+    marks: Tree,
+    commit: CommitId,
+    keys: impl Iterator<Item = Result<Bytes>>,
+) -> Result<Tree> {
+    batches(keys, |key| key.len() + size_of::<Mark>()).try_fold(marks, |marks, keys| {
+        let keys = keys?.into_iter().sorted().dedup().collect_vec();
+        let earlier = marks.get_many(session, &keys)?.into_iter().map(|it| it.map(|mark| Mark::read(&mark)));
+        let widened = earlier.map(|it| {
+            Mark::Withdraw(it.iter().flat_map(Mark::targets).copied().chain([commit]).dedup().collect())
+        });
+        Mark::add(session, marks, keys.into_iter().zip(widened))
+    })
 }
 
 /// A rejection of part of a commit waits behind the rest. So it is not made on `main`, which would show the held work

@@ -17,12 +17,16 @@ plain_record!(Edition);
 const SIGNED_AS: &str = "larch review policy";
 /// The policy travels in the first message of a link.
 const MOST_MEMBERS: usize = 1000;
+/// More than any depot can choose, so that a run of changes never puts its numbers ahead of the clock.
+const EDITIONS_IN_A_SECOND: u64 = 1 << 20;
 
 /// A change to the fleet's [`ReviewPolicy`]. What it does not mention stays as it is.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct PolicyChange {
     /// Start from this policy, and not from the present one.
     pub start: Option<ReviewPolicy>,
+    /// Go back to a new fleet's limits. The members whose work is all held stay so.
+    pub default_limits: bool,
     /// Hold more deletions than this, whatever share of the keys they are unless `deletes_percent` is given too.
     pub deletes: Option<u64>,
     /// A new [`ReviewPolicy::deletes_percent`].
@@ -44,6 +48,9 @@ impl From<ReviewPolicy> for PolicyChange {
 impl PolicyChange {
     fn applied_to(self, present: ReviewPolicy) -> Result<ReviewPolicy> {
         let mut policy = self.start.unwrap_or(present);
+        if self.default_limits {
+            policy = ReviewPolicy { members: policy.members, ..ReviewPolicy::default() };
+        }
         let percent = self.deletes_percent.or(self.deletes.map(|_| 0));
         policy.deletes = self.deletes.or(policy.deletes);
         policy.deletes_percent = match percent.unwrap_or(policy.deletes_percent.into()) {
@@ -99,7 +106,10 @@ impl Edition {
         let (session, mut batch) = (depot.session()?, Batch::default());
         let policy = change.applied_to(Edition::policy_in(&session)?)?;
         // A depot that is cut off or restored may not know the last edition, so the clock says which is later.
-        let number = Edition::read(&session)?.map_or(0, |it| it.number).saturating_add(1).max(depot.now());
+        let number = Edition::read(&session)?
+            .map_or(0, |it| it.number)
+            .saturating_add(1)
+            .max(depot.now().saturating_mul(EDITIONS_IN_A_SECOND));
         let own = depot.identity(&session)?;
         let signed = Some((own.certificate.key(), own.sign(SIGNED_AS, &encode(&(number, &policy)))));
         REVIEW_POLICY.set(&mut batch, &(), &Edition { number, policy: policy.clone(), signed });

@@ -7,11 +7,14 @@ use itertools::Itertools;
 use larch_store::Session;
 use larch_trust::Role;
 
-use super::days::{Days, date_of};
+use super::days::date_of;
 use super::evidence::Evidence;
-use super::limits::{Load, Totals};
-use super::{Edition, FreshStarts, Hold, HoldReason, ReviewPolicy, Vouched};
-use crate::history::{CommitId, HeldCommit, Inbox, Purpose, Sight};
+use super::prefix::{Limits, Waiting};
+use super::rejections::Rejection;
+use super::totals::Counting;
+use super::{Edition, Hold, ReviewPolicy, Vouched};
+use crate::history::{CommitId, HeldCommit, Inbox, Sight};
+use crate::replica::commits::Commits;
 use crate::replica::current;
 use crate::tables::{APPROVED, INBOX};
 use crate::{Replica, Result};
@@ -22,11 +25,19 @@ pub struct Verdict {
     pub holds: BTreeMap<CommitId, Hold>,
     /// Commits that pass a limit by themselves, and that another depot has let through.
     pub approved: BTreeSet<CommitId>,
-    /// Commits that may merge only along with those that withdraw their writes, each with the highest of those.
+    /// Commits that may merge only along with later ones that take their writes back, each with the highest of those.
     pub bound: BTreeMap<CommitId, CommitId>,
+    /// The commits that may merge. Any that has arrived since is in neither this nor `holds`.
+    pub cleared: BTreeSet<CommitId>,
 }
 
 impl Verdict {
+    fn bind(&mut self, id: CommitId, to: CommitId) {
+        if id < to {
+            self.bound.entry(id).and_modify(|highest| *highest = to.max(*highest)).or_insert(to);
+        }
+    }
+
     /// The commits that are held in their own right, lowest first.
     pub fn causes(&self) -> impl Iterator<Item = &Hold> {
         self.holds.iter().filter(|(id, hold)| **id == hold.commit).map(|(_, hold)| hold)
@@ -75,104 +86,90 @@ impl<'a> Reviewer<'a> {
 
     /// Finds those of the ascending `commits` that would be held even if all the others merged.
     pub(super) fn judge(&self, commits: &[HeldCommit]) -> Result<Verdict> {
-        let mut verdict = Verdict::default();
-        let is_rejection = |held: &HeldCommit| Purpose::of(&held.commit).rejected().is_some();
-        if self.policy.is_off() && !commits.iter().any(is_rejection) {
-            return Ok(verdict);
-        }
         let all = Candidates { ids: commits.iter().map(|held| held.id).collect(), vouched: OnceCell::new() };
-        let mut by_author: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        let (mut verdict, mut by_author) = (Verdict::default(), BTreeMap::<_, Vec<_>>::new());
         for held in commits.iter().filter(|held| held.commit.certificate.role() == Role::Van) {
             by_author.entry(held.author()).or_default().push(held);
         }
+        let rejections = Commits::rejections(self.evidence.sight.session)?;
         for (author, own) in by_author {
-            self.judge_author(author, &own, &all, &mut verdict)?;
+            let rejections = self.evidence.rejections_over(&own, &rejections, &all.ids)?;
+            self.judge_author(author, &own, &rejections, &all, &mut verdict)?;
         }
-        Ok(verdict)
+        Ok(Verdict { cleared: all.ids, ..verdict })
     }
 
     fn judge_author(
         &self,
         author: &str,
         own: &[&HeldCommit],
+        rejections: &[Rejection],
         all: &Candidates,
         verdict: &mut Verdict,
     ) -> Result<()> {
-        let Evidence { sight, mainline, .. } = &self.evidence;
-        let (is_named, heavy_days) = (self.policy.members.contains(author), self.heavy_days(author, own)?);
-        let mut rejections = Vec::new();
-        for it in self.evidence.rejections_of(author)? {
-            let counts = all.ids.contains(&it.id) || sight.has_merged(mainline.ledger, it.id)?;
-            rejections.extend(counts.then_some(it));
-        }
-        if !is_named && heavy_days.is_empty() && rejections.is_empty() {
+        let (evidence, policy) = (&self.evidence, &self.policy);
+        let (counting, is_named) = (Counting { evidence, policy, author }, policy.members.contains(author));
+        let heavy_dates = counting.heavy_dates(own)?;
+        if !is_named && heavy_dates.is_empty() && rejections.is_empty() {
             return Ok(());
         }
-        let mut withdrawers: BTreeMap<_, Vec<_>> = BTreeMap::new();
-        let ids =
-            heavy_days.values().flatten().copied().chain(own.iter().map(|it| it.id)).sorted().collect_vec();
-        for id in ids.iter().copied().chain(rejections.iter().map(|it| it.id)) {
-            for target in self.evidence.withdrawn_by(&*sight.commit(id)?)? {
-                withdrawers.entry(target).or_default().push(id);
+        let unmerged = rejections.iter().map(|it| &*it.held).filter(|it| all.ids.contains(&it.id));
+        for withdrawer in own.iter().copied().chain(unmerged) {
+            let targets = evidence.targets_of(withdrawer)?;
+            targets.intersection(&all.ids).for_each(|&target| verdict.bind(target, withdrawer.id));
+        }
+        if policy.is_off() {
+            return Ok(());
+        }
+        let (mut decided, mut run) = (Vec::new(), Vec::new());
+        for &held in own {
+            let is_decided =
+                APPROVED.has(evidence.sight.session, &held.id)? || self.is_vouched(held.id, all)?;
+            if is_decided { &mut decided } else { &mut run }.push(held);
+        }
+        let mut limits = Limits { policy, is_named, merged: BTreeMap::new() };
+        for date in heavy_dates {
+            let next = run.iter().find(|it| date_of(&it.commit.summary) == date).map(|it| it.id);
+            let earlier =
+                decided.iter().copied().filter(|it| next.is_none_or(|next| it.id < next)).collect_vec();
+            verdict.approved.extend(counting.accepted_elsewhere(date, &earlier, rejections)?);
+            if next.is_some() {
+                limits.merged.insert(date, counting.totals(date, &earlier, &verdict.approved, &all.ids)?);
             }
         }
-        let unmerged = withdrawers.iter().filter(|(id, _)| all.ids.contains(id));
-        verdict.bound.extend(unmerged.filter_map(|(id, by)| Some((*id, *by.iter().max()?))));
-
-        let fresh_starts = FreshStarts::read(sight.session)?.commits();
-        let mut days: BTreeMap<u64, RunningDay> = BTreeMap::new();
-        for id in ids {
-            let held = &*sight.commit(id)?;
-            let (date, keys) = (date_of(&held.commit.summary), self.evidence.keys_before(held));
-            let mut day = heavy_days.contains_key(&date).then(|| days.entry(date).or_default());
-            let before = day.as_mut().map(|day| day.seen_by(id, sight, &self.policy)).transpose()?;
-            let withdrawers = withdrawers.get(&id).map_or(&[][..], Vec::as_slice);
-            let mut is_approved = APPROVED.has(sight.session, &id)?;
-            if !is_approved && all.ids.contains(&id) && !self.policy.is_off() {
-                let unheard = self.evidence.unheard_by(held, &rejections)?;
-                let (load, follows_rejected) = self.evidence.standing(held, withdrawers, &unheard)?;
-                let passed_limit = before.and_then(|before| self.policy.passed_limit(before, load, keys));
-                let reason = (is_named && load != Load::default()).then_some(HoldReason::Member);
-                match reason.or(passed_limit).or(follows_rejected.then_some(HoldReason::FollowsRejected)) {
-                    Some(_) if self.is_vouched(id, all)? => {
-                        // A smaller one may have merged only because totals had started afresh before it there.
-                        is_approved = self.policy.passed_limit(Totals::default(), load, keys).is_some();
-                        verdict.approved.extend(is_approved.then_some(id));
-                    }
-                    Some(reason) => {
-                        verdict.holds.insert(id, Hold { commit: id, author: author.into(), reason });
-                    }
-                    None => {}
-                }
-            }
-            if let Some(day) = day {
-                let load = self.evidence.standing(held, &[], &[])?.0;
-                let is_held = verdict.holds.contains_key(&id);
-                let standing =
-                    if is_held { 0 } else { self.evidence.standing(held, withdrawers, &[])?.0.deleted };
-                let is_approved = is_approved || fresh_starts.contains(&id);
-                day.add(Counted { id, load, standing, keys, is_approved }, &self.policy);
-            }
-        }
-        Ok(())
+        self.judge_run(author, &run, rejections, &limits, verdict)
     }
 
-    /// The dates on which one of `own` could pass a limit, each with the author's merged commits of that date.
-    fn heavy_days(&self, author: &str, own: &[&HeldCommit]) -> Result<BTreeMap<u64, Vec<CommitId>>> {
-        let (mut dates, mut heavy) = (BTreeMap::new(), BTreeMap::new());
-        for held in own {
-            let (load, date) = (Load::at_most(&held.commit.summary), date_of(&held.commit.summary));
-            let (sum, fewest_keys) = dates.entry(date).or_insert((Load::default(), u64::MAX));
-            (*sum, *fewest_keys) = (sum.plus(load), self.evidence.keys_before(held).min(*fewest_keys));
-        }
-        for (date, (load, keys)) in dates.into_iter().filter(|(_, (load, _))| load.replaced() > 0) {
-            let day = Days::find(self.evidence.sight.session, author, date)?;
-            if self.policy.may_hold(day.map_or(load, |day| load.plus(day.at_most)), keys) {
-                let merged = day.map(|day| self.evidence.merged_on(author, date, day)).transpose()?;
-                heavy.insert(date, merged.unwrap_or_default());
+    fn judge_run(
+        &self,
+        author: &str,
+        run: &[&HeldCommit],
+        rejections: &[Rejection],
+        limits: &Limits,
+        verdict: &mut Verdict,
+    ) -> Result<()> {
+        let entries = self.evidence.waiting_entries(author, run, rejections)?;
+        let mut waiting = Vec::from_iter(run.iter().enumerate().map(|(at, held)| Waiting {
+            date: date_of(&held.commit.summary),
+            keys: self.evidence.keys_before(held),
+            entry: &entries[&held.id],
+            tied_to: at,
+        }));
+        for rejection in rejections.iter().filter(|it| it.is_in_force) {
+            let named =
+                rejection.targets.iter().filter_map(|id| run.binary_search_by_key(id, |it| it.id).ok());
+            if let Some((first, last)) = named.minmax().into_option() {
+                waiting[first].tied_to = last.max(waiting[first].tied_to);
             }
         }
-        Ok(heavy)
+        let split = limits.split(&waiting);
+        for (start, end) in [0].into_iter().chain(split.passing).tuple_windows() {
+            run[start..end].iter().for_each(|held| verdict.bind(held.id, run[end - 1].id));
+        }
+        for (commit, reason) in split.reasons.into_iter().map(|(at, reason)| (run[at].id, reason)) {
+            verdict.holds.insert(commit, Hold { commit, author: author.into(), reason });
+        }
+        Ok(())
     }
 
     fn is_vouched(&self, id: CommitId, all: &Candidates) -> Result<bool> {
@@ -209,58 +206,5 @@ impl<'a> Reviewer<'a> {
             }
         }
         Ok(ledgers)
-    }
-}
-
-/// A commit as it adds to its day, even if its writes have since been withdrawn.
-#[derive(Clone, Copy)]
-struct Counted {
-    id: CommitId,
-    load: Load,
-    /// How many of its deletions reach mainline.
-    standing: u64,
-    keys: u64,
-    is_approved: bool,
-}
-
-impl Counted {
-    fn after(&self, before: Totals, policy: &ReviewPolicy) -> Totals {
-        if self.is_approved {
-            Totals::default()
-        } else {
-            policy.totals_after(before, self.load, self.standing, self.keys)
-        }
-    }
-}
-
-/// One author's commits of one date, taken lowest first. Each counts only those that it had seen.
-#[derive(Default)]
-struct RunningDay {
-    commits: Vec<Counted>,
-    /// Those that the last had not seen, and the totals of all the others.
-    unseen: Vec<CommitId>,
-    totals: Totals,
-}
-
-impl RunningDay {
-    /// The totals before the next commit. Nearly always it has seen what the last one saw, and that one too.
-    fn seen_by(&mut self, id: CommitId, sight: &Sight, policy: &ReviewPolicy) -> Result<Totals> {
-        let follows_last = self.commits.last().map_or(Ok(true), |last| sight.saw(id, last.id))?;
-        let sees_more = self.unseen.iter().map(|&other| sight.saw(id, other));
-        if !follows_last || sees_more.process_results(|mut seen| seen.contains(&true))? {
-            (self.unseen, self.totals) = Default::default();
-            for other in &self.commits {
-                match sight.saw(id, other.id)? {
-                    true => self.totals = other.after(self.totals, policy),
-                    false => self.unseen.push(other.id),
-                }
-            }
-        }
-        Ok(self.totals)
-    }
-
-    fn add(&mut self, commit: Counted, policy: &ReviewPolicy) {
-        self.totals = commit.after(self.totals, policy);
-        self.commits.push(commit);
     }
 }

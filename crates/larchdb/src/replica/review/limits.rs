@@ -7,12 +7,17 @@ use serde::{Deserialize, Serialize};
 
 use crate::history::Summary;
 
+/// In a large store, a whole district is a small share of the keys. So no share excuses more deletions than this, or
+/// than ten times the policy's number if that is higher.
+const MOST_DELETES_EXCUSED: u64 = 10_000;
+
 /// Which work of crews the depots hold for an operator. Limits apply to one crew's saves of one date, in UTC.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ReviewPolicy {
     /// Hold work that deletes more keys than this,
     pub deletes: Option<u64>,
-    /// if that is also more than this percentage of the keys that the crew had.
+    /// if that is also more than this percentage of the keys that the crew had, or than
+    /// [`deletes_at_any_share`](ReviewPolicy::deletes_at_any_share).
     pub deletes_percent: u8,
     /// Hold work that deletes, overwrites or withdraws more keys than this.
     pub edits: Option<u64>,
@@ -33,15 +38,20 @@ impl Default for ReviewPolicy {
 pub enum HoldReason {
     /// The policy names its author.
     Member,
-    /// It brings its author's deletions of that day to so many.
+    /// It brings its author's deletions of that day to so many. With 0, they may be the rest of a rejected wipe.
     Deletes(u64),
-    /// It brings the keys that its author has deleted, overwritten or withdrawn that day to so many.
+    /// It brings the keys that its author has deleted, overwritten or withdrawn that day to so many. With 0, its edits
+    /// may be the rest of a rejected slip.
     Edits(u64),
     /// It writes keys again whose earlier writes were rejected, and its author had not heard of that.
     FollowsRejected,
 }
 
 impl HoldReason {
+    // These are no variants of their own, since vans of every release must be able to read a reason.
+    pub(super) const REST_OF_DELETES: HoldReason = HoldReason::Deletes(0);
+    pub(super) const REST_OF_EDITS: HoldReason = HoldReason::Edits(0);
+
     /// `member`, `deletes`, `edits` or `follows_rejected`.
     pub fn name(self) -> &'static str {
         match self {
@@ -54,10 +64,14 @@ impl HoldReason {
 
     /// Whether a write with that effect is part of what is held against the commit.
     pub(super) fn covers(self, effect: Effect) -> bool {
+        self.covers_some(effect.into())
+    }
+
+    pub(super) fn covers_some(self, load: Load) -> bool {
         match self {
-            HoldReason::Member => effect != Effect::TakesBackOwn,
-            HoldReason::Deletes(_) => effect == Effect::Deletes,
-            HoldReason::Edits(_) => matches!(effect, Effect::Deletes | Effect::Overwrites),
+            HoldReason::Member => load != Load::default(),
+            HoldReason::Deletes(_) => load.deleted > 0,
+            HoldReason::Edits(_) => load.replaced() > 0,
             HoldReason::FollowsRejected => false,
         }
     }
@@ -65,7 +79,9 @@ impl HoldReason {
 
 impl fmt::Display for HoldReason {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        match self {
+        match *self {
+            HoldReason::REST_OF_DELETES => write!(out, "its deletions may be the rest of a rejected wipe"),
+            HoldReason::REST_OF_EDITS => write!(out, "its edits may be the rest of a rejected slip"),
             HoldReason::Member => write!(out, "the fleet's policy holds all of that member's work"),
             HoldReason::Deletes(total) => {
                 write!(out, "it brings the day's deletions to {total}, which is over the fleet's limit")
@@ -85,8 +101,6 @@ pub enum Effect {
     Adds,
     Deletes,
     Overwrites,
-    /// It takes back its author's own writes, which had not come back in mainline. That is never held.
-    TakesBackOwn,
 }
 
 /// A commit's writes, counted by their effects.
@@ -97,19 +111,35 @@ pub struct Load {
     pub overwritten: u64,
 }
 
+impl From<Effect> for Load {
+    fn from(effect: Effect) -> Load {
+        let count = |kind| u64::from(effect == kind);
+        Load {
+            added: count(Effect::Adds),
+            deleted: count(Effect::Deletes),
+            overwritten: count(Effect::Overwrites),
+        }
+    }
+}
+
 impl Load {
     /// By its summary. That is exact for a commit with no marks, unless Larch 0.1 made it.
-    pub fn at_most(Summary { edits, tally, .. }: &Summary) -> Load {
+    pub fn of(Summary { edits, tally, .. }: &Summary) -> Load {
         let (added, deleted) = tally.map_or((0, *edits), |it| (it.added, it.deleted));
         Load { added, deleted, overwritten: edits.saturating_sub(added).saturating_sub(deleted) }
     }
 
-    pub fn count(&mut self, effect: Effect) {
-        match effect {
-            Effect::Adds => self.added += 1,
-            Effect::Deletes => self.deleted += 1,
-            Effect::Overwrites => self.overwritten += 1,
-            Effect::TakesBackOwn => {}
+    /// The same for a commit that may have so many `withdrawals`. A summary can take those for new keys.
+    pub fn at_most(summary: &Summary, withdrawals: u64) -> Load {
+        let load = Load::of(summary);
+        Load { overwritten: load.overwritten.saturating_add(load.added.min(withdrawals)), ..load }
+    }
+
+    pub fn minus(self, other: Load) -> Load {
+        Load {
+            added: self.added.saturating_sub(other.added),
+            deleted: self.deleted.saturating_sub(other.deleted),
+            overwritten: self.overwritten.saturating_sub(other.overwritten),
         }
     }
 
@@ -128,7 +158,7 @@ impl Load {
 }
 
 /// What one author has done on one date.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Totals {
     deleted: u64,
     /// Deletions that passed a limit by themselves count only if they stand, or the day's good edits would be held too.
@@ -143,6 +173,12 @@ impl ReviewPolicy {
     /// Whether it holds nothing.
     pub fn is_off(&self) -> bool {
         self.deletes.is_none() && self.edits.is_none() && self.members.is_empty()
+    }
+
+    /// More deletions than this are held, however small a share of the keys they are.
+    pub fn deletes_at_any_share(&self) -> Option<u64> {
+        let excused = |most: u64| most.saturating_mul(10).max(MOST_DELETES_EXCUSED);
+        self.deletes.map(|most| if self.deletes_percent == 0 { most } else { excused(most) })
     }
 
     /// The limit that a commit with that `load` passes. Its author had `keys` just before it.
@@ -174,6 +210,7 @@ impl ReviewPolicy {
     fn is_wipe(&self, deleted: u64, keys: u64) -> bool {
         self.deletes.is_some_and(|most| deleted > most)
             && u128::from(deleted) * 100 > u128::from(keys) * u128::from(self.deletes_percent)
+            || self.deletes_at_any_share().is_some_and(|most| deleted > most)
     }
 
     fn is_too_much(&self, edits: u64) -> bool {
@@ -198,6 +235,7 @@ fn the_default_policy_holds_a_wipe_and_no_ordinary_day() {
     assert_eq!(day(1001, &[(1000, 0), (1, 0)]), [None, deletes(1001)]);
     assert_eq!(day(8000, &[(1500, 0), (500, 0), (1, 0), (0, 9)]), [None, None, deletes(2001), None]);
     assert_eq!(day(2_000_000, &[(100_000, 500), (0, 10)]), [deletes(100_000), None]);
-    assert_eq!(day(2_000_000, &[(70_000, 0), (0, 5000), (0, 1)]), [None, None, edits(75_001)]);
+    assert_eq!(day(2_000_000, &[(10_000, 60_000), (0, 5000), (0, 1)]), [None, None, edits(75_001)]);
+    assert_eq!(day(2_000_000_000, &[(10_000, 0), (1, 0)]), [None, deletes(10_001)]);
     assert_eq!(day(2_000_000, &[(100_000, 100_000)]), [edits(200_000)]);
 }

@@ -3,7 +3,6 @@
 //! A held commit stays in the inbox, so it is kept and passed between depots like any other. The
 //! [`Gate`](super::commits::Gate) asks the [`Reviewer`] before every merge. `docs/reference/review.md` gives the rules.
 
-mod busy_days;
 mod days;
 mod deciding;
 mod edition;
@@ -12,8 +11,14 @@ mod fields;
 mod fresh_starts;
 mod holding;
 mod limits;
+mod net;
+mod prefix;
+mod rejections;
+mod runs;
 mod telling;
+mod totals;
 mod vouching;
+mod wholes;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -159,7 +164,8 @@ impl Review<'_> {
     }
 
     /// Withdraws the writes in `range` for which `commit` is held, and those of its author's commits that wait behind
-    /// it. Their other writes merge under the author's name, unless they still pass a limit. The crew is told `why`.
+    /// it. Their other writes merge under the author's name, unless more of that kind are left outside `range`.
+    /// The crew is told `why`.
     pub fn reject(self, commit: CommitId, range: KeyRange, why: &str) -> Result<Rejected> {
         self.0.integrate()?;
         let session = self.0.session()?;

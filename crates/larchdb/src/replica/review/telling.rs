@@ -7,7 +7,7 @@ use larch_store::{Batch, Session};
 use serde::{Deserialize, Serialize};
 
 use super::Hold;
-use crate::history::{CommitId, Ledger, Purpose, plain_record};
+use crate::history::{CommitId, Ledger, Purpose, Reason, plain_record};
 use crate::replica::{commit_if_any, days};
 use crate::tables::{BRANCHES, HEARD_HOLDS, INBOX, TAKEN_BACK};
 use crate::{Replica, Result, names};
@@ -119,8 +119,9 @@ impl Notices {
         now: u64,
     ) -> Result<()> {
         let mut fresh = BTreeMap::<String, Vec<TakenBack>>::new();
-        // To a clone, none of history is news.
-        for gained in new.purposes_since(session, if old.len() == 0 { new } else { old }) {
+        // To a clone, none of history is news. A van with work of its own has only joined an empty fleet.
+        let is_clone = old.len() == 0 && INBOX.all(session).next().is_none();
+        for gained in new.purposes_since(session, if is_clone { new } else { old }) {
             let (commit, summary, purpose) = gained?;
             let member = match &purpose {
                 Purpose::Rejects(work) | Purpose::RevertsSome(work) => Some(work.author.clone()),
@@ -134,8 +135,9 @@ impl Notices {
             if let Some(member) =
                 member.filter(|it| *it != summary.author && names::check_received(it).is_ok())
             {
-                let (is_rejection, keys) = (purpose.rejected().is_some(), summary.edits);
-                let (by, message) = (summary.author, summary.message);
+                let reason = Reason { message: summary.message, purpose };
+                let (is_rejection, keys) = (reason.reads_as_rejection(), summary.edits);
+                let (by, message) = (summary.author, reason.message);
                 fresh.entry(member).or_default().push(TakenBack {
                     commit,
                     by,

@@ -7,7 +7,7 @@ use larchdb::{Branch, KeyRange, Reverting, Snapshot};
 
 use super::write::print_save;
 use crate::context::Context;
-use crate::options::{Expect, Range, Revision};
+use crate::options::{Expect, Revision, TakenBack};
 use crate::output::{Row, progress, show};
 
 #[derive(Args)]
@@ -112,7 +112,7 @@ pub struct Revert {
     #[arg(long, value_name = "DATE", value_parser = larchdb::parse_time)]
     until: Option<u64>,
     #[command(flatten)]
-    range: Range,
+    range: TakenBack,
     /// Say what would be withdrawn, and change nothing
     #[arg(long)]
     dry_run: bool,
@@ -136,15 +136,30 @@ fn revert_some(context: &mut Context, branch: &Branch, which: &Reverting) -> Res
             )
         }
     };
-    context.out.emit(|| show::reverted_row(&done, branch.name()), text)
+    context.out.emit(|| show::reverted_row(&done, branch.name()), text)?;
+    for (ids, what) in [
+        (
+            &done.kept_withdrawals,
+            "these commits also took work back, and that stays; `larch show` names what to cherry-pick",
+        ),
+        (
+            &done.dated_outside,
+            "mainline took these commits in that time, but they stay, since their author's clock dates them outside it",
+        ),
+    ] {
+        if !ids.is_empty() {
+            context.out.note(format_args!("{what}: {}", ids.iter().map(|id| id.short()).join(" ")));
+        }
+    }
+    Ok(())
 }
 
 pub fn revert(context: &mut Context, it: Revert) -> Result<()> {
     let Revert { commit, author, since, until, range, dry_run, expect } = it;
-    let which = Reverting { commit, author, since, until, range: range.keys_to_take_back()?, dry_run };
+    let which = Reverting { commit, author, since, until, range: range.keys()?, dry_run };
     let branch = context.branch(&expect)?;
     let Some(commit) = which.whole_commit() else { return revert_some(context, &branch, &which) };
-    let saved = progress::busy("Reverting", || branch.revert(commit))?;
+    let (saved, has_kept) = progress::busy("Reverting", || branch.revert_and_tell(commit))?;
     print_save(context, &format!("Reverted {commit}"), Row::new(), branch.name(), &saved)?;
     if !saved.guesses()?.is_empty() {
         context
@@ -154,9 +169,9 @@ pub fn revert(context: &mut Context, it: Revert) -> Result<()> {
     let reverted = context.replica()?.show(commit)?;
     let marks = reverted.marks(KeyRange::ALL)?;
     let kept = marks.process_results(|marks| marks.filter(|(_, mark)| !mark.targets().is_empty()).count())?;
-    if kept > 0 {
+    if has_kept {
         context.out.note(format_args!(
-            "{commit} also put keys back ({kept}), and that is final; `larch show {commit}` names the commits to cherry-pick for those"
+            "{commit} also put keys back ({kept}), and that is final here; `larch show {commit}` names the commits to cherry-pick for those"
         ));
     }
     Ok(())

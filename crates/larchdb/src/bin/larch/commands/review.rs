@@ -7,7 +7,7 @@ use itertools::Itertools;
 use larchdb::{FieldCounts, HeldWork, PolicyChange, ReviewPolicy, Role, Status};
 
 use crate::context::Context;
-use crate::options::Range;
+use crate::options::TakenBack;
 use crate::output::{OneLine, Row, progress, show};
 
 const MOST_LISTED: usize = 10;
@@ -35,14 +35,15 @@ pub struct Policy {
     /// Start from holding nothing. Work that is no longer held merges at once
     #[arg(long)]
     off: bool,
-    /// Start from a new fleet's policy: over 1,000 deletions and 25% of the keys, or over 75,000 edits
+    /// Start from a new fleet's limits: over 1,000 deletions and 25% of the keys, over 10,000 deletions, or over 75,000 edits. Held members stay held
     #[arg(long, conflicts_with = "off")]
     default: bool,
 }
 
 pub fn policy(context: &mut Context, it: Policy) -> Result<()> {
     let change = PolicyChange {
-        start: it.off.then_some(ReviewPolicy::OFF).or(it.default.then(ReviewPolicy::default)),
+        start: it.off.then_some(ReviewPolicy::OFF),
+        default_limits: it.default,
         deletes: it.hold_deletes,
         deletes_percent: it.hold_percent,
         edits: it.hold_edits,
@@ -67,7 +68,10 @@ fn describe(policy: &ReviewPolicy) -> String {
     }
     let share = match policy.deletes_percent {
         0 => String::new(),
-        percent => format!(", and over {percent}% of those that it has"),
+        percent => {
+            let at_any_share = HumanCount(policy.deletes_at_any_share().unwrap_or_default());
+            format!(", and over {percent}% of those that it has or over {at_any_share}")
+        }
     };
     let deletes = policy.deletes.map(|most| format!("deletes over {}{share}", show::count(most, "key")));
     let edits = policy
@@ -152,11 +156,11 @@ pub struct Reject {
     #[arg(short, long, value_name = "WHY", default_value = "", hide_default_value = true)]
     message: String,
     #[command(flatten)]
-    range: Range,
+    range: TakenBack,
 }
 
 pub fn reject(context: &mut Context, Reject { commit, message, range }: Reject) -> Result<()> {
-    let (replica, keys) = (context.replica()?, range.keys_to_take_back()?);
+    let (replica, keys) = (context.replica()?, range.keys()?);
     let review = replica.review();
     let done = progress::busy("Rejecting", || review.reject(review.commit(&commit)?, keys, &message))?;
     let (edits, commits) = (show::count(done.keys, "edit"), show::count(done.commits, "commit"));

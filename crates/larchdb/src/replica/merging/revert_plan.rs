@@ -1,0 +1,105 @@
+//! What a revert of some commits withdraws, what it cancels, and what it must leave.
+
+use std::collections::BTreeSet;
+
+use itertools::Itertools;
+use larch_store::Session;
+use larch_tree::{KeyRange, Tree};
+use larch_trust::Role;
+
+use crate::Result;
+use crate::history::superseded::{Succession, parent_of};
+use crate::history::{CommitId, HeldCommit, Mark, Purpose, Reason, Withdrawal, Withdrawing, Work};
+use crate::replica::{HeadEdit, superseding, undo};
+use crate::streams::join;
+
+pub(super) struct RevertPlan {
+    author: String,
+    writes: Withdrawal,
+    /// Of the targets' own put-backs and reverts.
+    cancelling: Withdrawal,
+    splits: Vec<Succession>,
+    /// The targets whose put-backs and reverts stay, since only a depot can cancel one, and only a crew's.
+    pub left: BTreeSet<CommitId>,
+}
+
+impl RevertPlan {
+    pub fn is_empty(&self) -> bool {
+        self.writes.standing.is_empty() && self.cancelling.standing.is_empty()
+    }
+
+    /// A commit that has done what this would.
+    pub fn taken_by(&self) -> Option<CommitId> {
+        self.writes.taken_by.or(self.cancelling.taken_by)
+    }
+
+    /// The commits that lose writes, and at how many keys.
+    pub fn losses(&self, session: &Session) -> Result<(BTreeSet<CommitId>, u64)> {
+        let both = [self.writes.standing, self.cancelling.standing];
+        let [writes, cancelled] = both.map(|it| it.range(session, KeyRange::ALL));
+        let keys =
+            join(writes, cancelled, |left, right| left.0.cmp(&right.0)).process_results(|all| all.count())?;
+        Ok((
+            both.into_iter().map(|it| Mark::all_targets(session, it)).flatten_ok().try_collect()?,
+            keys as u64,
+        ))
+    }
+
+    /// `None` if there are no `commits`.
+    pub fn work(&self, commits: &BTreeSet<CommitId>) -> Option<Work> {
+        Some(Work {
+            author: self.author.clone(),
+            first: (*commits.first()?).into(),
+            commits: commits.len() as u64,
+        })
+    }
+}
+
+impl HeadEdit<'_> {
+    /// For the ascending `targets`, which have one author. The branch has no saves.
+    pub(super) fn plan_revert(&self, targets: &[HeldCommit], range: &KeyRange) -> Result<RevertPlan> {
+        let (draft, mut open, mut fixed) = (self.draft(), Vec::new(), Vec::new());
+        for target in targets.iter().filter(|it| !it.marks.is_empty()) {
+            if self.may_cancel(target)? { &mut open } else { &mut fixed }.push(target.clone());
+        }
+        let writes = draft.withdrawing(Withdrawing::Writes, targets, range)?;
+        let left = draft.withdrawing(Withdrawing::Withdrawals, &fixed, range)?.standing;
+        Ok(RevertPlan {
+            author: targets.first().map_or("", HeldCommit::author).into(),
+            cancelling: draft.withdrawing(Withdrawing::Withdrawals, &open, range)?,
+            splits: self.splits_among(targets, writes.standing)?,
+            left: Mark::all_targets(&self.session, left)?,
+            writes,
+        })
+    }
+
+    fn may_cancel(&self, HeldCommit { id, commit, .. }: &HeldCommit) -> Result<bool> {
+        Ok(self.replica.is_depot()
+            && commit.certificate.role() == Role::Van
+            && !matches!(Purpose::of(commit), Purpose::WithdrawsDuplicate(_))
+            && self.head.mainline.ledger.has_merged(&self.session, *id)?)
+    }
+
+    fn splits_among(&self, targets: &[HeldCommit], marks: Tree) -> Result<Vec<Succession>> {
+        let lineages =
+            marks.range(&self.session, KeyRange::ALL).filter_ok(|(key, _)| parent_of(key).is_some());
+        let lineages: Vec<_> = lineages.map_ok(|(key, mark)| (key, Mark::read(&mark))).try_collect()?;
+        let lineages = Mark::add(&self.session, Tree::EMPTY, lineages)?;
+        let splitting = Mark::all_targets(&self.session, lineages)?;
+        let changes =
+            Vec::from_iter(targets.iter().filter(|it| splitting.contains(&it.id)).map(|it| it.change));
+        superseding::withdrawn_by(self, &changes, lineages)
+    }
+
+    /// The writes go first, so that none which a cancelled withdrawal had hidden ever shows.
+    pub(super) fn carry_out(&mut self, plan: RevertPlan, reason: Reason) -> Result<()> {
+        if !plan.writes.marks.is_empty() {
+            self.commit_withdrawal(reason, plan.writes.marks)?;
+        }
+        if let Some(work) = plan.work(&Mark::all_targets(&self.session, plan.cancelling.marks)?) {
+            self.commit_withdrawal(Reason::cancelling(work), plan.cancelling.marks)?;
+        }
+        superseding::record_revert(self, &plan.splits)?;
+        undo::forget_after_seal(self)
+    }
+}

@@ -1,0 +1,146 @@
+//! What operators have rejected, and what that means for the work which a crew did before it heard.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use itertools::Itertools;
+use larch_tree::KeyRange;
+
+use super::HoldReason;
+use super::evidence::{Evidence, Write};
+use super::limits::Effect;
+use crate::Result;
+use crate::history::{CommitId, HeldCommit, Mark};
+
+#[derive(Clone)]
+pub struct Rejection {
+    pub held: Arc<HeldCommit>,
+    pub targets: BTreeSet<CommitId>,
+    /// Whether it has merged, or could. One that cannot frees nothing, but still keeps its work out.
+    pub is_in_force: bool,
+}
+
+/// A rejection that a commit had not heard of, and that names the commit or work beneath it.
+pub struct Unheard<'a> {
+    pub rejection: &'a Rejection,
+    /// Holds the commit's edits of the kind that was rejected, if the rejected work was its author's.
+    pub rest: Option<HoldReason>,
+}
+
+impl Evidence<'_> {
+    /// Those of the commits `ids` that reject one of `commits`, or work that was pending beneath one.
+    pub fn rejections_over(
+        &self,
+        commits: &[&HeldCommit],
+        ids: &[CommitId],
+        ready: &BTreeSet<CommitId>,
+    ) -> Result<Vec<Rejection>> {
+        let (sight, mainline) = (&self.sight, self.mainline.ledger);
+        let ledgers = commits.iter().map(|it| it.ledger).dedup().collect_vec();
+        let mut found = Vec::new();
+        for &id in ids {
+            let heard = ledgers.iter().map(|&ledger| sight.has_merged(ledger, id));
+            if heard.process_results(|mut all| all.contains(&false))?
+                && !mainline.has_written_off(sight.session, id)?
+                && let Some(held) = sight.find(id)?
+                && let targets = self.targets_of(&held)?
+                && let Some(&lowest) = targets.first()
+                // An operator's revert of a withdrawal has the same purpose, but its work had merged.
+                && !sight.has_merged(held.ledger, lowest)?
+            {
+                let is_in_force = ready.contains(&id) || sight.has_merged(mainline, id)?;
+                let rejection = Rejection { held, targets, is_in_force };
+                let beneath = commits.iter().rev().map(|it| self.is_beneath(it, &rejection));
+                found.extend(beneath.process_results(|mut all| all.contains(&true))?.then_some(rejection));
+            }
+        }
+        Ok(found)
+    }
+
+    fn is_beneath(
+        &self,
+        held: &HeldCommit,
+        Rejection { held: rejection, targets, .. }: &Rejection,
+    ) -> Result<bool> {
+        Ok(targets.contains(&held.id)
+            || !self.sight.saw(held.id, rejection.id)? && self.rests_on_any(held, targets)?)
+    }
+
+    fn rests_on_any<'c>(
+        &self,
+        held: &HeldCommit,
+        ids: impl IntoIterator<Item = &'c CommitId>,
+    ) -> Result<bool> {
+        let lower = ids.into_iter().filter(|id| id.height < held.id.height);
+        lower.map(|&id| self.sight.descends_from(held, id)).process_results(|mut all| all.contains(&true))
+    }
+
+    pub fn unheard_by<'r>(&self, held: &HeldCommit, rejections: &'r [Rejection]) -> Result<Vec<Unheard<'r>>> {
+        let mut unheard = Vec::new();
+        for rejection in rejections {
+            if self.is_beneath(held, rejection)? {
+                let rest = self.kind_of(rejection, held.author(), rejections)?;
+                unheard.push(Unheard { rejection, rest });
+            }
+        }
+        Ok(unheard)
+    }
+
+    /// The kind of `author`'s edits that it rejects. Those that only followed one of the `others` do not count.
+    fn kind_of(
+        &self,
+        rejection: &Rejection,
+        author: &str,
+        others: &[Rejection],
+    ) -> Result<Option<HoldReason>> {
+        let others = others.iter().filter(|it| it.held.id != rejection.held.id).collect_vec();
+        let ids = others.iter().map(|it| it.held.id).collect_vec();
+        let is_all_here =
+            rejection.targets.last().map(|&id| self.sight.find(id)).transpose()?.flatten().is_some();
+        self.findings.get_or(("kind", rejection.held.id, author, ids, is_all_here), u64::MAX, || {
+            let mut kind = None;
+            for entry in rejection.held.marks.range(self.sight.session, KeyRange::ALL) {
+                let (key, mark) = entry?;
+                for &target in Mark::read(&mark).targets() {
+                    let Some(held) = self.sight.find(target)?.filter(|it| it.author() == author) else {
+                        continue;
+                    };
+                    let write = self.write(&held, &key)?;
+                    match write.effect {
+                        _ if self.follows_rejected(&held, &write, others.iter().copied())? => {}
+                        Effect::Adds => {}
+                        Effect::Deletes => kind = Some(HoldReason::REST_OF_DELETES),
+                        Effect::Overwrites => return Ok(Some(HoldReason::REST_OF_EDITS)),
+                    }
+                }
+            }
+            Ok(kind)
+        })
+    }
+
+    /// Whether the write was made over a pending one that any of the `unheard` rejections withdraws.
+    pub fn follows_rejected<'r>(
+        &self,
+        held: &HeldCommit,
+        write: &Write,
+        unheard: impl Iterator<Item = &'r Rejection>,
+    ) -> Result<bool> {
+        for rejection in unheard.filter(|_| write.targets().is_empty()) {
+            if self.rests_on_any(held, &self.rejected_at(rejection, &write.key)?)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    pub fn is_rejected(&self, id: CommitId, key: &[u8], unheard: &[Unheard]) -> Result<bool> {
+        let naming =
+            unheard.iter().map(|it| it.rejection).filter(|it| it.is_in_force && it.targets.contains(&id));
+        naming.map(|it| self.rejected_at(it, key)).process_results(|mut all| all.any(|it| it.contains(&id)))
+    }
+
+    fn rejected_at(&self, rejection: &Rejection, key: &[u8]) -> Result<Vec<CommitId>> {
+        Ok(Mark::of(self.sight.session, rejection.held.marks, key)?
+            .map_or(Vec::new(), |it| it.targets().into()))
+    }
+}

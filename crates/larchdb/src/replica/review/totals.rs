@@ -1,0 +1,138 @@
+//! How much of its limits a crew has used on one date, with the work that has been let through.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use itertools::Itertools;
+
+use super::days::{Days, date_of};
+use super::evidence::Evidence;
+use super::limits::{Load, Totals};
+use super::net::ByDate;
+use super::rejections::Rejection;
+use super::{FreshStarts, ReviewPolicy};
+use crate::Result;
+use crate::history::{CommitId, HeldCommit};
+use crate::replica::arrivals::Order;
+use crate::replica::commits::Commits;
+use crate::tables::APPROVED;
+
+pub struct Counting<'a> {
+    pub evidence: &'a Evidence<'a>,
+    pub policy: &'a ReviewPolicy,
+    pub author: &'a str,
+}
+
+impl Counting<'_> {
+    /// The dates on which one of the `waiting` commits could pass a limit. Only summaries are read.
+    pub fn heavy_dates(&self, waiting: &[&HeldCommit]) -> Result<Vec<u64>> {
+        let (mut dates, mut heavy) = (BTreeMap::new(), Vec::new());
+        for held in waiting {
+            let summary = &held.commit.summary;
+            let (sum, fewest_keys) = dates.entry(date_of(summary)).or_insert((Load::default(), u64::MAX));
+            *sum = sum.plus(Load::at_most(summary, held.marks.len()));
+            *fewest_keys = self.evidence.keys_before(held).min(*fewest_keys);
+        }
+        for (date, (load, keys)) in dates.into_iter().filter(|(_, (load, _))| load.replaced() > 0) {
+            let day = Days::find(self.evidence.sight.session, self.author, date)?;
+            heavy.extend(
+                self.policy.may_hold(day.map_or(load, |it| load.plus(it.at_most)), keys).then_some(date),
+            );
+        }
+        Ok(heavy)
+    }
+
+    /// The last of the `decided` commits of that date which passes a limit by itself, so that an operator must have
+    /// accepted it. A smaller one may have merged only because totals had started afresh before it.
+    pub fn accepted_elsewhere(
+        &self,
+        date: u64,
+        decided: &[&HeldCommit],
+        rejections: &[Rejection],
+    ) -> Result<Option<CommitId>> {
+        for held in decided.iter().rev().filter(|it| date_of(&it.commit.summary) == date) {
+            let keys = self.evidence.keys_before(held);
+            let is_over = |load| self.policy.passed_limit(Totals::default(), load, keys).is_some();
+            if APPROVED.has(self.evidence.sight.session, &held.id)? {
+                break;
+            } else if is_over(Load::at_most(&held.commit.summary, held.marks.len()))
+                && is_over(self.net(date, &[held], rejections)?.0)
+                && is_over(self.net(date, decided, rejections)?.0)
+            {
+                return Ok(Some(held.id));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The totals of that date's merged and `decided` commits, since the last that an operator accepted.
+    pub fn totals(
+        &self,
+        date: u64,
+        decided: &[&HeldCommit],
+        approved: &BTreeSet<CommitId>,
+        ready: &BTreeSet<CommitId>,
+    ) -> Result<Totals> {
+        let (evidence, session) = (self.evidence, self.evidence.sight.session);
+        let day = Days::find(session, self.author, date)?;
+        let merged =
+            day.map(|day| evidence.merged_on(self.author, date, day)).transpose()?.unwrap_or_default();
+        let decided = decided.iter().filter(|it| date_of(&it.commit.summary) == date).map(|it| it.id);
+        let (fresh_starts, mut counted) = (&FreshStarts::read(session)?.commits() | approved, Vec::new());
+        for id in merged.into_iter().chain(decided).sorted().rev() {
+            if fresh_starts.contains(&id) || APPROVED.has(session, &id)? {
+                break;
+            }
+            counted.push(id);
+        }
+        let rejections = Commits::rejections_of(session, self.author)?;
+        let in_force =
+            |&id: &CommitId| Ok(ready.contains(&id) || evidence.mainline.ledger.has_merged(session, id)?);
+        let in_force = rejections.iter().map(in_force).collect::<Result<Vec<_>>>()?;
+        evidence.findings.get_or(("totals", self.policy, &counted, &rejections, in_force), u64::MAX, || {
+            self.steps_of(&counted)?.into_iter().try_fold(Totals::default(), |totals, step| {
+                let step: Vec<_> = step.into_iter().map(|id| evidence.sight.commit(id)).try_collect()?;
+                let step = step.iter().map(|it| &**it).collect_vec();
+                let (standing, rejected) =
+                    self.net(date, &step, &evidence.rejections_over(&step, &rejections, ready)?)?;
+                let deleting = step.iter().filter(|it| Load::of(&it.commit.summary).deleted > 0);
+                let keys = deleting.map(|it| evidence.keys_before(it)).max().unwrap_or_default();
+                Ok(self.policy.totals_after(totals, standing.plus(rejected), standing.deleted, keys))
+            })
+        })
+    }
+
+    /// `commits` by the step of mainline that took them, each with the writes that it took back in that step. Work is
+    /// netted only within a step, or a slow wipe of the morning's new keys would come to nothing.
+    fn steps_of(&self, commits: &[CommitId]) -> Result<Vec<BTreeSet<CommitId>>> {
+        let (sight, ledger) = (&self.evidence.sight, self.evidence.mainline.ledger);
+        let (order, mut steps) = (Order::read(sight.session)?, BTreeMap::<_, BTreeSet<_>>::new());
+        let step_of = |id| -> Result<_> {
+            Ok((!sight.has_merged(ledger, id)?, order.place_of(sight.session, id)?.arrival))
+        };
+        for &id in commits {
+            let number = step_of(id)?;
+            let step = steps.entry(number).or_default();
+            step.insert(id);
+            for target in self.evidence.targets_of(&*sight.commit(id)?)? {
+                let is_own = sight.find(target)?.is_some_and(|it| it.author() == self.author);
+                step.extend((is_own && step_of(target)? == number).then_some(target));
+            }
+        }
+        Ok(steps.into_values().collect())
+    }
+
+    /// What the ascending `run` leaves standing on that date, and what has been rejected of it.
+    fn net(&self, date: u64, run: &[&HeldCommit], rejections: &[Rejection]) -> Result<(Load, Load)> {
+        let ids = run.iter().map(|it| it.id).collect_vec();
+        let over = rejections.iter().map(|it| (it.held.id, it.is_in_force)).collect_vec();
+        let edits = run.iter().map(|it| it.commit.summary.edits).fold(0, u64::saturating_add);
+        self.evidence.findings.get_or(("net", date, ids, over), edits, || {
+            let (mut standing, mut rejected) = (ByDate::default(), ByDate::default());
+            for (held, entry) in run.iter().zip(self.evidence.entries(run, rejections)?.values()) {
+                standing.follow(entry);
+                rejected.add(date_of(&held.commit.summary), entry.rejected);
+            }
+            Ok((standing.on(date), rejected.on(date)))
+        })
+    }
+}

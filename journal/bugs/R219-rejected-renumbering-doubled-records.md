@@ -1,0 +1,11 @@
+# R219. Rejecting a renumbering doubled every record
+
+**Found by** following the manual as a user.
+
+**How it showed.** Each record was under its old key and its new one.
+
+**Cause.** `reject` withdrew the deletions and let the new keys merge.
+
+**Fix.** It also withdraws new keys that have the values of the returning records, if there are eight or more. A record that was changed as it moved is not recognised.
+
+**Test.** `a_rejected_renumbering_doubles_no_record`, in `crates/larchdb/tests/a_decision_takes_back_just_what_was_meant.rs`.

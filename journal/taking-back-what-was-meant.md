@@ -1,0 +1,36 @@
+# Taking back just what was meant
+
+Bugs R201 to R228 had three roots: review trusted a commit's marks, every withdrawal was final, and a commit forgot the saves that it was made of.
+
+## Decisions
+
+1. **A depot merges the longest start of a crew's waiting commits whose net effect passes.** Each key counts once for a date. A withdrawal of anything outside that start counts as a deletion or an overwrite. The start merges in one step.
+2. **An operator can withdraw any write of a crew, whatever its mark.** A depot's revert cancels a crew's put-backs and reverts with a commit whose purpose is `Rejects`. Rule 6 merges that already, so there is no new rule of merging.
+3. **A withdrawal marks every write of its target,** since an earlier withdrawal may yet be cancelled.
+4. **A rejection releases no edit of the kind that it rejected.**
+5. **A branch commits before a save that begins a new date, or that replaces an uncommitted save.** The second begins at 16 keys for a deletion, and 256 for an overwrite.
+
+## Tried in a model, and dropped
+
+| Idea | What goes wrong |
+|---|---|
+| Net effect by values alone | A reverted deletion passes as a new key |
+| Rejecting by net effect | Keys that were added and then wiped stay lost |
+| Netting the whole day | A slow wipe of that morning's merged keys is never held |
+| Netting before removing rejected writes | Rejecting a wipe releases a slip beneath it |
+| One reason for all followers | Rejecting Monday's slip takes Tuesday's good edits |
+| Committing before every replaced save | Adding and deleting 25,000 keys makes 25,001 commits |
+
+## Costs
+
+- More commits. In the model, 50,000 single saves made 1 with distinct keys, 35 with 1% corrections, 171 over 10,000 random keys, and 1,191 for a queue. Values that once folded away now travel and stay in history.
+- Some rejections need an `accept` afterwards.
+- Undoing work that has merged counts towards the limits.
+- A write that was made over a cancelled put-back conflicts with what returns.
+- Promise 64 has an exception for operators.
+- Policies are numbered more finely. A 0.3 depot's choice loses to an upgraded depot's that it has not heard of, even if it is later.
+
+## What remains
+
+- A slip that is made key by key can replace up to 15 uncommitted saves, or 255 if it overwrites.
+- A van of 0.3 or earlier still folds its saves. They never leave that van, so no depot can keep them.
