@@ -52,8 +52,10 @@ fn a_barred_day_that_the_peer_has_no_room_for_is_unconfirmed() {
     fleet.depot.gc().unwrap();
     disk.set_capacity(Some(disk.used_bytes() + (2 << 20)));
     assert_eq!(fleet.sync(&leaver).unconfirmed.commits, 1);
+    assert_eq!(round(&leaver, &fleet.depot).unconfirmed.commits, 1);
     disk.set_capacity(None);
     assert!(fleet.sync(&leaver).unconfirmed.is_empty());
+    assert!(round(&leaver, &fleet.depot).unconfirmed.is_empty());
 }
 
 #[test]

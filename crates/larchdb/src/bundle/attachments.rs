@@ -13,7 +13,9 @@ use super::outlook::Outlook;
 use super::stream::{Reader, Writer};
 use super::write::Scope;
 use crate::encoding::{decode, encode};
+use crate::history::CommitId;
 use crate::replica::attachments::{Attachments, Offered, Place, PurgeSums, Source};
+use crate::replica::commits::Gate;
 use crate::tables::{ATTACHMENTS_BY_BUNDLE, ATTACHMENTS_TO_HAND_OVER, PURGES};
 use crate::tagged::tagged;
 use crate::{Error, Replica, Result, Unconfirmed};
@@ -175,7 +177,12 @@ impl Luggage {
 }
 
 /// On a depot that has applied another's reply: what it holds and that one lacks. Its next bundle carries those files.
-pub fn left_after_reply(depot: &Replica, outlook: &Outlook, maker: &Certificate) -> Result<Unconfirmed> {
+pub fn left_after_reply(
+    depot: &Replica,
+    outlook: &Outlook,
+    maker: &Certificate,
+    carried: &BTreeSet<CommitId>,
+) -> Result<Unconfirmed> {
     let (mut left, mut lacked, nothing) = (Unconfirmed::read(depot)?, Vec::new(), Luggage::default());
     let reply = outlook.attachments.as_ref().unwrap_or(&nothing);
     let kept = reply.keepers.iter().filter(|it| it.1.contains(&maker.key())).map(|it| &it.0);
@@ -189,6 +196,9 @@ pub fn left_after_reply(depot: &Replica, outlook: &Outlook, maker: &Certificate)
     })?;
     depot.update_record(&ATTACHMENTS_TO_HAND_OVER, |ids| ids.clone_from(&lacked))?;
     let session = depot.session()?;
+    // A reply carries every barred commit that its maker holds. Others that it lacks count as stuck.
+    let barred = Gate::open(depot, &session)?.barred()?;
+    left.commits = barred.iter().filter(|it| it.is_here && !carried.contains(&it.id)).count() as u64;
     if PurgeSums::read(&session)? != reply.purge_sums.clone().unwrap_or_default() {
         let theirs = BTreeSet::from_iter(reply.purges.iter().map(|it| it.id));
         left.purges = PURGES.keys(&session)?.iter().filter(|id| !theirs.contains(id)).count() as u64;
