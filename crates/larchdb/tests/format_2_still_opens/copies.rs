@@ -63,3 +63,19 @@ fn an_undone_merge_is_doubted_though_its_van_is_never_upgraded() {
     }
     assert_eq!(sides(&depot, "undid"), ["new", "old"], "the undone merge is back");
 }
+
+#[test]
+fn reading_a_backup_leaves_it_as_its_release_made_it() {
+    let dir = tempfile::tempdir().unwrap();
+    let (made, backup) = (fixture("backup-of-format-2", "backup"), dir.path().join("backup"));
+    copy_dir(&made, &backup);
+    for command in ["verify", "status", "scan", "count", "log", "conflicts", "export", "held"] {
+        let mut larch = std::process::Command::new(env!("CARGO_BIN_EXE_larch"));
+        let done = larch.arg("-C").arg(&backup).arg(command).output().unwrap();
+        assert!(done.status.success(), "{command}: {}", String::from_utf8_lossy(&done.stderr));
+        for segment in std::fs::read_dir(backup.join("segments")).unwrap().map(Result::unwrap) {
+            let original = std::fs::read(made.join("segments").join(segment.file_name()));
+            assert!(original.ok() == std::fs::read(segment.path()).ok(), "{command}");
+        }
+    }
+}

@@ -13,12 +13,13 @@ pub struct Context {
     dir: Option<PathBuf>,
     branch: Option<String>,
     replica: Option<Replica>,
+    only_reads: bool,
     pub out: Output,
 }
 
 impl Context {
-    pub fn new(Global { dir, branch, json }: Global) -> Context {
-        Context { dir, branch, replica: None, out: Output::new(json) }
+    pub fn new(Global { dir, branch, json }: Global, only_reads: bool) -> Context {
+        Context { dir, branch, replica: None, only_reads, out: Output::new(json) }
     }
 
     /// Where a new replica goes: the directory named after the command, or else the one named by `-C`.
@@ -34,7 +35,11 @@ impl Context {
         match &self.replica {
             Some(replica) => Ok(replica.clone()),
             None => {
-                let replica = Replica::open(self.dir())?;
+                let replica = if self.only_reads {
+                    Replica::open_to_read(self.dir())
+                } else {
+                    Replica::open(self.dir())
+                }?;
                 if replica.role() == Role::Van {
                     crate::memory::return_pages_sooner();
                 }

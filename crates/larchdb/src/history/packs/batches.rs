@@ -21,8 +21,10 @@ use crate::{Error, Result};
 /// A message takes no more commits once it has so many bytes, or has looked at so many.
 const ENOUGH_BYTES: usize = 8 << 20;
 const MOST_COMMITS: usize = 8192;
-/// Its ledgers differ in at most so many entries. Trees are compared for any more.
-const MOST_LEDGER_ENTRIES: usize = 1 << 16;
+/// Its ledgers differ in at most so many bytes. Trees are compared for any more.
+const MOST_LEDGER_BYTES: usize = 16 << 20;
+/// After a split of the depots, ledgers grow along several lines. So many are followed.
+const MOST_LINES: usize = 8;
 /// So many of the largest still fit.
 const READ_AT_ONCE: usize = 128;
 const MOST_BYTES: usize = 64 << 20;
@@ -44,6 +46,37 @@ struct LedgerChange {
     from: Hash,
     to: Hash,
     entries: Vec<(Bytes, Option<Bytes>)>,
+}
+
+/// The changes that make the `ledgers`, which ascend in length. Each is based on the latest one that it contains.
+fn changes_to(
+    session: &Session,
+    first: Ledger,
+    ledgers: impl Iterator<Item = Ledger>,
+) -> Result<Vec<LedgerChange>> {
+    let (mut lines, mut changes, mut bytes) = (vec![first], Vec::new(), 0);
+    for next in ledgers {
+        let mut base = lines[0];
+        for line in 0..lines.len() {
+            if lines[line].gained_since(session, next).next().transpose()?.is_none() {
+                base = lines.remove(line);
+                break;
+            }
+        }
+        let mut entries = Vec::new();
+        for change in base.0.diff(session, next.0, KeyRange::ALL) {
+            let change = change?;
+            bytes += change.key.len() + change.new.as_ref().map_or(0, Bytes::len);
+            if bytes > MOST_LEDGER_BYTES {
+                return Ok(changes);
+            }
+            entries.push((change.key, change.new));
+        }
+        changes.push(LedgerChange { from: base.hash(), to: next.hash(), entries });
+        lines.insert(0, next);
+        lines.truncate(MOST_LINES);
+    }
+    Ok(changes)
 }
 
 /// A commit without its ledger, and how it is packed.
@@ -96,15 +129,8 @@ impl OldCommits {
             old.certificates.extend(known.map_or_else(|| SIGNERS.get(session, &signer), |it| Ok(Some(it)))?);
         }
         let before = after.map(|id| COMMITS.get(session, &id)).transpose()?.flatten();
-        let (mut last, mut room) =
-            (before.map_or(Ledger::default(), |held| held.ledger), MOST_LEDGER_ENTRIES);
-        for next in ledgers.into_values() {
-            let changes = last.0.diff(session, next.0, KeyRange::ALL).map_ok(|it| (it.key, it.new));
-            let entries: Vec<_> = changes.take(room + 1).try_collect()?;
-            let Some(left) = room.checked_sub(entries.len()) else { break };
-            old.ledgers.push(LedgerChange { from: last.hash(), to: next.hash(), entries });
-            (last, room) = (next, left);
-        }
+        old.ledgers =
+            changes_to(session, before.map_or(Ledger::default(), |held| held.ledger), ledgers.into_values())?;
         Ok(old)
     }
 
@@ -149,20 +175,17 @@ impl OldCommits {
 
     /// Has `batch` keep the ledgers that can be made from those here.
     pub fn keep_ledgers(&self, session: &Session, batch: &mut Batch) -> Result<()> {
-        let mut last = Ledger::default();
+        let mut made = BTreeMap::from([(Ledger::default().hash(), Ledger::default())]);
         for LedgerChange { from, to, entries } in &self.ledgers {
             let kept = |root| Ok::<_, Error>(LEDGERS.get(session, root)?.map(|it| it.ledger));
-            if let Some(known) = kept(to)? {
-                last = known;
-                continue;
-            }
-            let Some(base) = (if last.hash() == *from { Some(last) } else { kept(from)? }) else { continue };
+            let (None, Some(base)) = (kept(to)?, made.get(from).copied().or(kept(from)?)) else { continue };
             let edits = entries.iter().cloned().map(|(key, value)| Ok(Edit { key, value }));
-            last = Ledger(base.0.apply(session, edits)?);
-            if last.hash() != *to {
+            let ledger = Ledger(base.0.apply(session, edits)?);
+            if ledger.hash() != *to {
                 return Err(Error::Malformed("answer: a ledger does not have its root".into()));
             }
-            LEDGERS.set(batch, to, &KeptLedger { ledger: last });
+            LEDGERS.set(batch, to, &KeptLedger { ledger });
+            made.insert(*to, ledger);
         }
         Ok(())
     }
@@ -180,5 +203,40 @@ impl OldCommits {
             }
         }
         additions.store(session, batch)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The changes for two depots that took so many `steps` apart, with summaries of that `length`.
+    fn after_a_split(steps: u32, length: usize) -> OldCommits {
+        let disk = std::sync::Arc::new(larch_store::MemoryDisk::new());
+        let session = larch_store::Store::create(disk, "/store".as_ref()).unwrap().session().unwrap();
+        let (mut sides, mut ledgers) = ([Ledger::default(); 2], Vec::new());
+        let summary = crate::Summary { message: "m".repeat(length), ..Default::default() };
+        for (height, side) in (1..=steps).cartesian_product(0..2) {
+            let id = CommitId { height, hash: Hash::of(&[side as u8]) };
+            sides[side].0 =
+                sides[side].0.apply(&session, [Ok(Edit::put(id.to_bytes(), summary.to_entry()))]).unwrap();
+            ledgers.push(sides[side]);
+        }
+        let ledgers = changes_to(&session, Ledger::default(), ledgers.into_iter()).unwrap();
+        let sent = OldCommits { ledgers, ..OldCommits::default() }.to_bytes().unwrap();
+        let taken = OldCommits::from_bytes(&sent).unwrap();
+        taken.keep_ledgers(&session, &mut Batch::default()).unwrap();
+        taken
+    }
+
+    #[test]
+    fn each_commit_of_a_split_is_listed_once() {
+        let ledgers = after_a_split(100, 0).ledgers;
+        assert_eq!(ledgers.iter().flat_map(|it| &it.entries).filter(|(_, new)| new.is_some()).count(), 200);
+    }
+
+    #[test]
+    fn long_messages_make_no_batch_too_large() {
+        assert!((1..1200).contains(&after_a_split(600, 60_000).ledgers.len()));
     }
 }

@@ -72,6 +72,13 @@ pub fn migrated(store: Store) -> Result<Store> {
     Ok(store)
 }
 
+/// Whether this is an unused backup, which the release that made it could not open once it had been [`migrated`].
+pub fn is_earlier_backup(store: &Store) -> Result<bool> {
+    let session = store.session()?;
+    let look = || Ok(!Progress::read(&session)?.is_complete() && super::copies::is_backup(&session)?);
+    Ok(unless_damaged(look())? == Some(true))
+}
+
 fn run_steps(store: &Store) -> Result<()> {
     if Progress::read(&store.session()?)?.is_complete() {
         return Ok(());

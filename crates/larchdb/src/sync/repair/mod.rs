@@ -14,8 +14,9 @@ use crate::replica::current;
 use crate::replica::rescue::unless_damaged;
 use crate::sync::Node;
 use crate::sync::commits::receive::Form;
+use crate::sync::link::message::{Package, Request, ask};
 use crate::sync::link::peer::{Failure, Peer};
-use crate::tables::LEDGERS;
+use crate::tables::{COMMITS, LEDGERS};
 use crate::{Error, Result};
 
 const SCRUB_EVERY: Duration = Duration::from_secs(60);
@@ -154,7 +155,7 @@ impl Node {
                 break;
             }
             has_asked = true;
-            larch_transfer::repair(self.replica.store(), &peer.caller, &damaged).await?;
+            self.mend_from(peer, &damaged).await?;
         }
         if has_asked && peer.is_depot() {
             self.write(|node| node.replica.note_asked_for_set_aside()).await
@@ -198,11 +199,31 @@ impl Node {
         .await
     }
 
+    /// Mends those of the `damaged` nodes that `peer` has, and says how many that was.
+    async fn mend_from(&self, peer: &Peer, damaged: &[Damage]) -> Result<usize> {
+        let repair = |some| larch_transfer::repair(self.replica.store(), &peer.caller, some);
+        let mut mended = repair(damaged).await?;
+        if mended > 0 || !peer.is_depot() {
+            return Ok(mended);
+        }
+        // A commit that the peer has packed has no trees there, until it is asked to lend them.
+        for of_record in Vec::from_iter(damaged.chunk_by(|one, other| one.record == other.record)) {
+            let Some(id) = COMMITS.key_in(&of_record[0].record) else { continue };
+            let lend = Request::Commit { id, whole: true, again: false, as_trees: true, was_cut: false };
+            match ask::<Option<Package>>(&peer.caller, &lend).await {
+                Ok(Some(_)) => mended += repair(of_record).await?,
+                Ok(None) => {}
+                Err(error) => tracing::debug!(?id, %error, "a damaged commit is not lent"),
+            }
+        }
+        Ok(mended)
+    }
+
     /// Returns the damage that is left. A damaged node hides any below it, so this goes round until nothing more mends.
     pub(super) async fn repair_from(&self, peer: &Peer, mut damaged: Vec<Damage>) -> Result<Vec<Damage>> {
         let mut rounds = Rounds::default();
         while rounds.is_worth_another(&damaged) {
-            match larch_transfer::repair(self.replica.store(), &peer.caller, &damaged).await? {
+            match self.mend_from(peer, &damaged).await? {
                 0 => break,
                 nodes => tracing::info!(nodes, peer = peer.name(), "repaired"),
             }

@@ -313,3 +313,18 @@ fn old_commits_that_settled_one_conflict_keep_one_copy_of_it() {
     assert_eq!(history(&depot).unwrap(), before);
     assert_eq!(depot.verify().unwrap().damaged, []);
 }
+
+#[test]
+fn a_damaged_commit_is_mended_from_a_depot_that_has_packed_it() {
+    let disk = MemoryDisk::new();
+    let (depot, _) = aged(&disk);
+    PACKS.simulate();
+    let peer = second_depot(&depot);
+    NO_PACKS.simulate();
+    depot.gc().unwrap();
+    let id = *history(&depot).unwrap().keys().nth(100).unwrap();
+    let change = held(&depot.session().unwrap(), id).unwrap().change;
+    let damaged = ruin_tree(&disk.copy(), &depot, change.after.contents, true);
+    assert_eq!(repair(&damaged, &peer).damaged, []);
+    assert_eq!(history(&damaged).unwrap(), history(&peer).unwrap());
+}

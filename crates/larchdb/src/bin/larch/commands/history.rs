@@ -58,7 +58,7 @@ pub struct History {
     revision: Revision,
     /// Ask the replica that serves at this host:port about its mainline. A depot knows every write
     #[arg(long, value_name = "ADDRESS", value_parser = crate::options::address, conflicts_with = "revision")]
-    from: Option<String>,
+    pub from: Option<String>,
     /// Stop after this many writes
     #[arg(short = 'n', long, value_name = "N")]
     limit: Option<usize>,

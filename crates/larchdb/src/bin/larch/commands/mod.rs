@@ -157,6 +157,30 @@ pub enum Command {
 }
 
 impl Command {
+    /// Whether it works on a replica that cannot be written to, whatever its options are.
+    pub fn only_reads(&self) -> bool {
+        use Command::*;
+        matches!(
+            self,
+            Status
+                | Export(_)
+                | Get(_)
+                | Scan(_)
+                | Find(_)
+                | Count(_)
+                | Root(_)
+                | Log(_)
+                | Show(_)
+                | Diff(_)
+                | Conflicts(_)
+                | Held
+                | Prove(_)
+                | CheckProof(_)
+                | History(history::History { from: None, .. })
+                | Verify(upkeep::Verify { repair_from: None })
+        )
+    }
+
     pub fn run(self, context: &mut Context) -> Result<()> {
         match self {
             Command::Init(it) => fleet::init(context, it),

@@ -137,7 +137,7 @@ pub fn backup(context: &mut Context, Backup { dir, update, expose_key }: Backup)
 pub struct Verify {
     /// Mend any damage from the replica that serves at this host:port
     #[arg(long, value_name = "ADDRESS", value_parser = crate::options::address)]
-    repair_from: Option<String>,
+    pub repair_from: Option<String>,
 }
 
 pub fn verify(context: &mut Context, Verify { repair_from }: Verify) -> Result<()> {
