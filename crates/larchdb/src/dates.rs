@@ -13,8 +13,16 @@ use crate::{Error, Result};
 /// # Ok::<(), larchdb::Error>(())
 /// ```
 pub fn parse_time(text: &str) -> Result<u64> {
+    parse_moment(text).map(|(seconds, _)| seconds)
+}
+
+/// The same, with the microseconds if the text has a fraction.
+pub(crate) fn parse_moment(text: &str) -> Result<(u64, Option<u64>)> {
     match text.parse::<Timestamp>().or_else(|_| format!("{text}T00:00Z").parse()) {
-        Ok(time) => Ok(time.as_second().max(0) as u64),
+        Ok(time) => Ok((
+            time.as_second().max(0) as u64,
+            text.contains(['.', ',']).then(|| time.subsec_microsecond().max(0) as u64),
+        )),
         Err(_) => Err(Error::Invalid(format!(
             "{text:.40?} is not a date such as 2027-03-01, or a time with its offset such as 2027-03-01T18:00:00Z"
         ))),

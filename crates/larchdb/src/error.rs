@@ -49,6 +49,8 @@ pub enum Error {
     Exists { kind: &'static str, name: String },
     #[error("{0} is no longer retained on this replica; a depot keeps more history")]
     NotRetained(String),
+    #[error("this replica cannot tell what mainline held then: {0}. Ask another depot, or a backup")]
+    UnknownDate(String),
     #[error("the change of commit {0} has not reached this replica; sync with one that has it")]
     MissingChange(CommitId),
     #[error("{0} rests on mainline work that this replica lacks; sync with a depot, then try again")]
@@ -173,6 +175,7 @@ impl Error {
             Error::UnfinishedClone(_)
             | Error::NotFound { .. }
             | Error::NotRetained(_)
+            | Error::UnknownDate(_)
             | Error::MissingChange(_)
             | Error::MainlineBehind(_)
             | Error::WrittenOff(_) => ErrorKind::NotFound,

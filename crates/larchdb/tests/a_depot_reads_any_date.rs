@@ -152,3 +152,88 @@ fn a_part_names_its_mainline_and_calls_no_other_key_absent() {
     assert_eq!((part.len(), part.origin()), (2, depot.snapshot("main@2025-03-04").unwrap().origin()));
     assert_eq!(part.get("last").unwrap_err().kind(), ErrorKind::NotHeld);
 }
+
+fn logged(replica: &Replica, since: &str, until: &str) -> Vec<String> {
+    let (main, times) = (main_of(replica), parse_time(since).unwrap()..parse_time(until).unwrap());
+    let page = |after| main.log_within(times.clone(), after).unwrap().next().map(Result::unwrap);
+    std::iter::successors(page(None), |last| page(Some(last.id))).map(|it| it.summary.message).collect()
+}
+
+#[test]
+fn a_clock_that_was_ahead_hides_no_later_step() {
+    let dir = tempfile::tempdir().unwrap();
+    let dates = [MARCH[0], "2025-03-10", "2025-03-12", MARCH[1], MARCH[2], MARCH[3]];
+    let depot = depot_written_on(&dir.path().join("depot"), &dates);
+    assert_eq!(last_at(&depot, "2025-03-11"), Err(ErrorKind::NotFound), "the clock passed it twice");
+    for date in ["2025-03-08", "2025-03-13", "2125-01-01"] {
+        assert_eq!(last_at(&depot, date).unwrap(), MARCH[3], "{date}");
+    }
+}
+
+#[test]
+fn a_log_goes_by_each_steps_own_date() {
+    let dir = tempfile::tempdir().unwrap();
+    let dates = [MARCH[0], MARCH[1], "2025-02-01", MARCH[2], "2025-04-01", MARCH[3]];
+    let depot = depot_written_on(&dir.path().join("depot"), &dates);
+    for (since, until) in dates.into_iter().cartesian_product(dates) {
+        let expected = dates.into_iter().rev().filter(|it| (since..until).contains(it));
+        assert_eq!(logged(&depot, since, until), expected.collect_vec());
+    }
+}
+
+#[test]
+fn a_restored_depot_refuses_just_the_dates_that_it_lost() {
+    let dir = tempfile::tempdir().unwrap();
+    let (place, backup) = (dir.path().join("depot"), dir.path().join("backup"));
+    drop(depot_written_on(&place, &MARCH[..1]));
+    Replica::open_in(at(MARCH[1]), &place).unwrap().back_up(&backup).unwrap();
+    write_on(&backup, MARCH[3]);
+    let restored = Replica::open(&backup).unwrap();
+    assert_eq!(last_at(&restored, "2025-03-02").unwrap(), MARCH[0]);
+    assert_eq!(last_at(&restored, MARCH[2]), Err(ErrorKind::NotFound));
+    assert!(main_of(&restored).log_within(0..parse_time(MARCH[2]).unwrap(), None).is_err());
+    assert_eq!(last_at(&restored, MARCH[3]).unwrap(), MARCH[3]);
+}
+
+#[test]
+fn a_clone_that_follows_steps_takes_none_of_them_for_news() {
+    let dir = tempfile::tempdir().unwrap();
+    let place = dir.path().join("depot");
+    drop(Replica::init_in(at(MARCH[0]), &place, "depot-1").unwrap());
+    for date in MARCH {
+        write_on(&place, date);
+        // That publishes the step.
+        Replica::open_in(at(date), &place)
+            .unwrap()
+            .write_bundle(&larchdb::bundle::Scope::Whole, std::io::sink())
+            .unwrap();
+    }
+    let depot = Replica::open_in(at(MARCH[3]), &place).unwrap();
+    let fleet = Fleet { served: serve(&depot, &[]), depot, dir };
+    let van = fleet.van_in("van-1", at("2025-03-20"));
+    assert_eq!(logged(&van, MARCH[1], MARCH[3]), [MARCH[2], MARCH[1]]);
+    assert_eq!(logged(&van, "2025-03-19", "2025-03-21"), [""; 0]);
+    assert_eq!(van.snapshot("main@evening").unwrap().root(), main_of(&van).root());
+}
+
+#[test]
+fn a_time_with_a_fraction_shows_no_later_write() {
+    let depot = Replica::init_in(
+        Environment { disk: Arc::new(larch_store::MemoryDisk::new()), ..Environment::default() },
+        "/depot".as_ref(),
+        "depot-1",
+    )
+    .unwrap();
+    let write = |number: usize| {
+        home(&depot).put("last", number.to_string()).unwrap();
+        depot.integrate().unwrap();
+        format!("{:.6}", jiff::Timestamp::now())
+    };
+    let read = (0..20).map(write).collect_vec().into_iter().map(|time| last_at(&depot, &time)).collect_vec();
+    // A step that straddles two seconds has no fraction, so such a time may be refused.
+    assert!(read.iter().any(Result::is_ok));
+    assert!(
+        read.iter().enumerate().all(|(number, it)| it.as_ref().map_or(true, |it| *it == number.to_string())),
+        "{read:?}"
+    );
+}

@@ -84,6 +84,7 @@ mod first_pieces_are_pushed;
 mod format_1_still_opens;
 mod geopackages_keep_their_meaning;
 mod history_gives_what_mainline_held;
+mod history_hides_no_conflict;
 mod http_conditional_writes_lose_no_update;
 mod http_ignores_nothing_that_it_is_sent;
 mod http_imports_follow_the_same_rules;

@@ -180,6 +180,9 @@ pub fn finish_clone(replica: &Replica, invitation: &Invitation) -> Result<()> {
     } else {
         crate::replica::old_places::forget_all_places(&session, &mut batch)?;
     }
+    // However many steps the copy took, none of them is news.
+    crate::replica::timeline::Timeline::note_clone(&session, &mut batch)?;
+    tables::OVERNIGHT.remove(&mut batch, &());
     JOINING.remove(&mut batch, &());
     LIKENESS.remove(&mut batch, &());
     JOINED_WITH.set(&mut batch, &(), &digest_of(invitation));

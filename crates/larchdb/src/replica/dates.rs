@@ -1,30 +1,38 @@
 //! Mainline as it stood at a date. A date means when this replica's mainline took the work, by this replica's clock.
 
+use std::time::{SystemTime, UNIX_EPOCH};
+
 use itertools::Itertools;
 use larch_store::{Batch, Session};
 use larch_tree::KeyRange;
 
-use super::arrivals::{Arrival, Order};
+use super::arrivals::Order;
 use super::coverage::Bounds;
+use super::timeline::Timeline;
 use super::{Snapshot, current, retained};
+use crate::dates::parse_moment;
 use crate::history::{
     BranchHead, Ledger, Mainline, MainlineId, Retained, Slice, Whole, earlier_version, held, is_on_a_depot,
 };
-use crate::tables::{ARRIVAL_LEDGERS, ARRIVALS, DATES, FIRST_DATED, IDENTITY, LEDGERS, RETAINED};
-use crate::{Error, Result, parse_time};
+use crate::tables::{ARRIVAL_LEDGERS, ARRIVAL_MICROS, ARRIVALS, IDENTITY, LEDGERS, RETAINED};
+use crate::{Error, Result};
 
 const COMMITS_PER_WRITE: usize = 1 << 14;
 const ARRIVALS_PER_SEARCH: u64 = 4096;
 
-/// Files the arrivals of `mainlines` under their dates. They are numbered from `first`.
+/// Notes the dates of the arrivals of `mainlines`. They are numbered from `first`.
 pub(super) fn note(session: &Session, batch: &mut Batch, first: u64, mainlines: &[Retained]) -> Result<()> {
-    if !FIRST_DATED.has(session, &())? {
-        FIRST_DATED.set(batch, &(), &first);
-    }
+    Timeline::extend(session, batch, first, &mainlines.iter().map(|it| it.arrived).collect_vec())?;
+    // A replica's clock gives whole seconds. Where it is the machine's, that has the rest.
+    let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
     // A clone has no identity yet, and may be a depot's.
     let is_van = IDENTITY.has(session, &())? && !is_on_a_depot(session)?;
     for (number, Retained { mainline, arrived, .. }) in (first..).zip(mainlines) {
-        DATES.set(batch, &!arrived, &number);
+        if now.as_secs() == *arrived {
+            ARRIVAL_MICROS.set(batch, &number, &now.subsec_micros().into());
+        } else if ARRIVAL_MICROS.has(session, &number)? {
+            ARRIVAL_MICROS.remove(batch, &number);
+        }
         if !is_van {
             ARRIVAL_LEDGERS.set(batch, &!number, &mainline.ledger.hash());
         }
@@ -32,24 +40,19 @@ pub(super) fn note(session: &Session, batch: &mut Batch, first: u64, mainlines: 
     Ok(())
 }
 
-/// The arrival with the latest date up to `time`, and its number. So one that a wrong clock dated affects no other date.
-pub(super) fn arrival_at(session: &Session, time: u64) -> Result<Option<(u64, Arrival)>> {
-    let numbered = |number| ARRIVALS.get(session, &number).map(|it| it.map(|arrival| (number, arrival)));
-    let mut found = DATES.from(session, &!time).next().map_or(Ok(None), |dated| numbered(dated?.1))?;
-    // Larch 0.2 filed none by date, so its arrivals are read through.
-    let first_dated = FIRST_DATED.get(session, &())?.unwrap_or(Order::read(session)?.arrivals() + 1);
-    if let Some((_, last)) = numbered(first_dated - 1)?
-        && found.is_none_or(|(_, it)| it.time < last.time)
+/// The number of the arrival that was current so many `micros` into a `second`, or else at its end.
+fn arrival_at(session: &Session, second: u64, micros: Option<u64>) -> Result<u64> {
+    let mut number = Timeline::current_at(session, second)?;
+    while let Some(micros) = micros
+        && ARRIVALS.get(session, &number)?.is_some_and(|it| it.time == second)
     {
-        for item in ARRIVALS.all(session).take(first_dated as usize - 1) {
-            let (number, arrival) = item?;
-            if arrival.time <= time && found.is_none_or(|(best, it)| (it.time, best) < (arrival.time, number))
-            {
-                found = Some((number, arrival));
-            }
+        let unknown = || Error::UnknownDate("it knows that time only to the second".into());
+        if ARRIVAL_MICROS.get(session, &number)?.ok_or_else(unknown)? <= micros {
+            break;
         }
+        number -= 1;
     }
-    Ok(found)
+    Ok(number)
 }
 
 /// A mainline that is kept, or that this depot has ever had and can make again.
@@ -87,9 +90,10 @@ impl Dated {
         else {
             return Ok(None);
         };
-        let too_early =
-            || Error::NotFound { kind: "mainline that this replica has had", name: revision.into() };
-        let (number, arrival) = arrival_at(session, parse_time(date)?)?.ok_or_else(too_early)?;
+        let (second, micros) = parse_moment(date)?;
+        let number = arrival_at(session, second, micros)?;
+        let too_early = || Error::UnknownDate("that is before the first mainline that it had".into());
+        let arrival = ARRIVALS.get(session, &number)?.ok_or_else(too_early)?;
         Ok(Some(Dated { number, id: arrival.mainline }))
     }
 

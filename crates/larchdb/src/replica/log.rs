@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 
 use super::arrivals::{Arrival, Order};
 use super::conflicts::Dating;
-use super::dates::arrival_at;
 use super::revision::require_commit;
+use super::timeline::Timeline;
 use super::{Replica, Snapshot, current};
 use crate::history::past::{self, Past};
 use crate::history::{
@@ -267,13 +267,9 @@ impl<'a> Log<'a> {
         after: Option<CommitId>,
     ) -> Result<impl Iterator<Item = Result<(CommitId, bool)>> + use<'a>> {
         let (session, ledger, order) = (self.session, self.ledger, self.order.clone());
-        let last_before = |time: u64| -> Result<u64> {
-            let found = time.checked_sub(1).map(|time| arrival_at(session, time)).transpose()?;
-            Ok(found.flatten().map_or(0, |(number, _)| number))
-        };
-        let cloned = u64::from(tables::JOINED_WITH.has(session, &())?);
-        let last = if times.end == u64::MAX { order.arrivals() } else { last_before(times.end)? };
-        let first = last_before(times.start)?.max(cloned) + 1;
+        // Commits that a restore lost were taken again later, so a range that ends in between would omit them.
+        Timeline::require_no_lapse(session, times.end.saturating_sub(1))?;
+        let cloned = Timeline::last_cloned(session)?;
 
         let rest = self.commits(after)?.take_while(|id| id.as_ref().map_or(true, |id| self.is_untaken(*id)));
         let untaken: Vec<_> = rest.try_collect()?;
@@ -285,16 +281,22 @@ impl<'a> Log<'a> {
             let next = next.map(|id| place(id?)).transpose()?;
             order.newest_first(session, next.into_iter().chain(after).min().map(|(_, id)| id))
         };
-        let (dated, undated) = (from(last)?, from(cloned)?.map_ok(|id| (id, false)));
-        let dated = dated.map(move |id| {
-            let id = id?;
-            Ok((id, order.place_of(session, id)?.arrival >= Some(first)))
-        });
+        let mut dated = Vec::new();
+        for numbers in Timeline::within(session, times)? {
+            let (first, order) = ((cloned + 1).max(*numbers.start()), order.clone());
+            let run = from(*numbers.end())?.map(move |id| {
+                let id = id?;
+                Ok((id, order.place_of(session, id)?.arrival >= Some(first)))
+            });
+            dated.push(run.take_while(|it| !matches!(it, Ok((_, false)))));
+        }
+        let undated = from(cloned)?.map_ok(|id| (id, false));
         // A clone's first mainline has no commit that was made after it came.
-        let began = tables::ARRIVALS.get(session, &1)?.filter(|_| self.order.undated().len() == 0);
+        let began =
+            tables::ARRIVALS.get(session, &cloned.max(1))?.filter(|_| self.order.undated().len() == 0);
         let latest = tables::UNDATED_UNTIL.get(session, &())?.or(began.map(|it| it.time));
         let undated = latest.is_none_or(|time| times.start <= time).then_some(undated).into_iter().flatten();
-        let taken = dated.take_while(|it| !matches!(it, Ok((_, false)))).chain(undated).map(move |commit| {
+        let taken = dated.into_iter().flatten().chain(undated).map(move |commit| {
             let (id, is_within) = commit?;
             Ok(ledger.has_merged(session, id)?.then_some((id, is_within)))
         });

@@ -12,11 +12,12 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::arrivals::{Arrival, Order};
+use super::timeline::Timeline;
 use super::{Lock, Replica, current, days};
 use crate::encoding::{decode, encode};
 use crate::history::{CommitId, Ledger, Stored, Summary};
 use crate::limits::limits;
-use crate::tables::{ARRIVALS, JOINED_WITH, TOTALS};
+use crate::tables::{ARRIVALS, TOTALS};
 use crate::{FieldCounts, Result};
 
 /// Longer than any night.
@@ -95,8 +96,7 @@ impl Stretch {
 
 /// The mainline that this replica was cloned with, if it is a clone.
 pub fn first_copy(session: &Session) -> Result<Option<Arrival>> {
-    let is_clone = JOINED_WITH.has(session, &())?;
-    Ok(ARRIVALS.get(session, &1)?.filter(|_| is_clone))
+    ARRIVALS.get(session, &Timeline::last_cloned(session)?)
 }
 
 /// Those of `ledger` among the commits that brought the order from one length to the other, newest first. Each comes with
@@ -107,7 +107,7 @@ pub fn taken_between<'a>(
     ledger: Ledger,
     [start, end]: [u64; 2],
 ) -> Result<impl Iterator<Item = Result<(CommitId, u64, Summary)>> + use<'a>> {
-    let (first_copy, mut known) = (first_copy(session)?, (0, None));
+    let (cloned, mut known) = (Timeline::last_cloned(session)?, (0, None));
     let taken = order.first_placed(session, end)?.take((end - start) as usize).map(move |placed| {
         let (id, number) = placed?;
         if known.0 != number {
@@ -115,7 +115,7 @@ pub fn taken_between<'a>(
         }
         Ok(known.1.zip(ledger.summary(session, id)?).map(|(arrival, summary)| {
             // A clone takes all of history at once, and only the commits can say when they were made.
-            let made = if Some(arrival) == first_copy { summary.sealed() } else { u64::MAX };
+            let made = if number <= cloned { summary.sealed() } else { u64::MAX };
             (id, made.min(arrival.time), summary)
         }))
     });

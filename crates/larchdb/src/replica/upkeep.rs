@@ -123,6 +123,7 @@ impl Replica {
         }
         if salvaged.lost_commits {
             let replica = Replica::open_in(environment, dir)?;
+            replica.note_lapse()?;
             replica.attachments().tidy_if_able();
             replica.take_back_set_aside()?;
             let session = replica.session()?;

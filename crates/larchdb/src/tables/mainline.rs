@@ -5,7 +5,7 @@ use larch_tree::Hash;
 use super::{Table, schema};
 use crate::history::index::{Tier, TierMerge};
 use crate::history::{CommitId, ForksIndexed, KeptLedger, MainlineId, Pair, Retained, Run, SlimJoins};
-use crate::replica::{arrivals, old_places, overnight, totals};
+use crate::replica::{arrivals, old_places, overnight, timeline, totals};
 
 schema! {
     /// The replica's current mainline.
@@ -22,10 +22,12 @@ schema! {
     OVERNIGHT = "overnight", () => overnight::Overnight, Derived;
     /// Counted from 1, in the order that the mainlines became current here.
     ARRIVALS = "arrival/", u64 => arrivals::Arrival, Derived;
-    /// The last arrival of each second, under the complement of that time so that the latest comes first.
-    DATES = "date/", u64 => u64, Derived;
-    /// The number of the first arrival that was filed there.
-    FIRST_DATED = "first-dated", () => u64, Derived;
+    /// How many microseconds into its second each one came. Larch 0.3.0 filed `date/` and `first-dated` instead.
+    ARRIVAL_MICROS = "arrival-micros/", u64 => u64, Derived;
+    /// Where their dates do not ascend, and which of them were a clone's first copy.
+    TIMELINE = "timeline", () => timeline::Timeline, Derived;
+    /// The start and the end of each time for which a restore may have lost arrivals.
+    LAPSES = "lapse/", u64 => u64, Standing;
     /// The root of each arrival's ledger, under the complement of its number.
     ARRIVAL_LEDGERS = "arrival-ledger/", u64 => Hash, Derived;
     /// The order in which mainline took its commits here.

@@ -20,6 +20,8 @@ schema! {
     BACKUP_MARK = "backup/mark", () => Hash, Derived;
     /// The marks that this replica's backups have.
     MARKS_OF_BACKUPS = "backup/made/", Hash => (), Derived;
+    /// In a backup: the time of its moment.
+    BACKED_UP_AT = "backup/time", () => u64, Derived;
     /// In a backup: which of its files the next update reads again.
     REREADING = "backup/rereading", () => crate::replica::backup::rereading::Rereading, Derived;
     /// How long this replica keeps old versions and changes.

@@ -8,7 +8,7 @@ use larch_tree::Hash;
 
 use crate::encoding::digest;
 use crate::replica::current;
-use crate::tables::{BACKUP_MARK, MARKS_OF_BACKUPS};
+use crate::tables::{BACKED_UP_AT, BACKUP_MARK, MARKS_OF_BACKUPS};
 use crate::{Replica, Result};
 
 #[derive(Clone, Copy, PartialEq)]
@@ -24,8 +24,9 @@ impl Mark {
         MARKS_OF_BACKUPS.has(replica, &self.0)
     }
 
-    /// Stores a mark for `moment`, and adds it to the `changes` that make a backup of that.
+    /// Stores a mark for `moment`, and adds it and the time to the `changes` that make a backup of that.
     pub fn leave(replica: &Replica, moment: &Session, changes: &mut Batch) -> Result<()> {
+        BACKED_UP_AT.set(changes, &(), &replica.now());
         let mark =
             digest("larch backup", &(moment.sequence(), replica.now(), current(moment)?.mainline.id()));
         match replica.may_tidy() && try_to_commit(replica, |batch| MARKS_OF_BACKUPS.set(batch, &mark, &())) {

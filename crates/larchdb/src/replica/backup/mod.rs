@@ -136,11 +136,11 @@ impl Replica {
             // Sealing may have shown that this replica is a copy.
             self.require_own_backup(&session, &backup)?;
             self.require_no_last_copy_in(&session, &backup)?;
-            // Files go before the records that list them, so that an update that is cut leaves a whole backup.
-            let lacking = self.attachments().copy_into(backup.attachments(), &session)?;
             let mut changes = becoming_a_backup(&session)?;
             tables::REREADING.set(&mut changes, &(), &rereading);
             Mark::leave(self, &session, &mut changes)?;
+            // Files go before the records that list them, so that an update that is cut leaves a whole backup.
+            let lacking = self.attachments().copy_into(backup.attachments(), &session)?;
             self.store().update_backup(session, backup.store(), changes, &|file| due.includes(file))?;
             Ok(lacking)
         })?;

@@ -11,6 +11,7 @@ use crate::history::past::{self, Past};
 use crate::history::{CommitId, Ledger, Sight, State};
 use crate::replica::arrivals::{Order, Place};
 use crate::replica::dates::ledger_of_arrival;
+use crate::replica::timeline::Timeline;
 
 /// Each state is worked out from all earlier writers, so a whole history would cost their square or more.
 const MOST_TO_SETTLE: usize = 128;
@@ -20,6 +21,8 @@ pub enum After {
     /// What it wrote, or else mainline took a later write in the same step.
     AsWritten,
     Settled(State),
+    /// That, if a step ended with it.
+    Perhaps(State),
     Unknown,
 }
 
@@ -29,6 +32,8 @@ pub struct Merges {
     placed: Vec<(Place, CommitId)>,
     /// The last writer of each step, unless it was made on a mainline that had all before it.
     contested: BTreeSet<CommitId>,
+    /// The last arrival that this depot was cloned with.
+    cloned: u64,
 }
 
 impl Merges {
@@ -40,7 +45,11 @@ impl Merges {
         placed.sort();
         // A ledger that lists a writer lists all that the writer's own did, so each is looked up about once.
         let (mut unseen, mut contested) = (Vec::new(), BTreeSet::new());
-        for step in placed.chunk_by(|(one, _), (other, _)| one.arrival == other.arrival) {
+        let cloned = Timeline::last_cloned(session)?;
+        // Where the steps are not known, any write may have ended one.
+        for step in
+            placed.chunk_by(|(one, _), (other, _)| one.arrival == other.arrival && one.arrival > Some(cloned))
+        {
             for &(_, id) in step {
                 let seen = sight.commit(id)?.ledger;
                 while unseen.last().map_or(Ok(false), |&other| seen.has_merged(session, other))? {
@@ -53,7 +62,7 @@ impl Merges {
                 contested.insert(last);
             }
         }
-        Ok(Merges { writers: placed.iter().map(|(_, id)| *id).collect(), placed, contested })
+        Ok(Merges { writers: placed.iter().map(|(_, id)| *id).collect(), placed, contested, cloned })
     }
 
     pub fn all(&self) -> BTreeSet<CommitId> {
@@ -66,6 +75,14 @@ impl Merges {
         Ok(&self.writers[..self.placed.partition_point(|it| *it < place)])
     }
 
+    /// The writers that mainline took after `writer`, in the same step.
+    pub fn rest_of_step(&self, session: &Session, writer: CommitId) -> Result<&[CommitId]> {
+        let at = self.before(session, writer)?.len();
+        let step = self.placed.get(at).and_then(|(it, _)| it.arrival).filter(|it| *it > self.cloned);
+        let end = self.placed.partition_point(|(it, _)| step.is_some() && it.arrival <= step);
+        Ok(self.writers.get(at + 1..end).unwrap_or_default())
+    }
+
     pub fn after(&self, sight: &Sight, key: &Bytes, writer: CommitId) -> Result<After> {
         if !self.contested.contains(&writer) {
             return Ok(After::AsWritten);
@@ -74,8 +91,10 @@ impl Merges {
             return Ok(After::Unknown);
         };
         let writers = self.writers[..=place].iter().copied().collect();
-        let Some(arrival) = self.placed[place].0.arrival else {
-            return past::settled(sight, key, &writers).map(After::Settled);
+        let ends_step =
+            |arrival: &u64| self.placed.get(place + 1).is_none_or(|(next, _)| next.arrival != Some(*arrival));
+        let Some(arrival) = self.placed[place].0.arrival.filter(ends_step) else {
+            return past::settled(sight, key, &writers).map(After::Perhaps);
         };
         // A commit that came later may doubt one of these, or may be one that was written off then.
         match ledger_of_arrival(sight.session, arrival)? {

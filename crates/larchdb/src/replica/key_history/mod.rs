@@ -195,37 +195,56 @@ impl Writes<'_> {
         }
     }
 
-    fn write_by(&self, id: CommitId) -> Result<Option<KeyWrite>> {
+    /// What the commit did to the key, and whether that is provisional. A withdrawal that changed nothing has no line.
+    fn line_of(&self, sight: &Sight, id: CommitId, is_known: bool) -> Result<Option<(Update, bool)>> {
         let (session, [key]) = (self.session, &self.key);
-        let (held, entry) = (held(session, id)?, self.log.entry(id)?);
+        let held = held(session, id)?;
         let made = held.change.updates_of(session, &self.key)?.next().transpose()?.flatten();
         let mark = Mark::of(session, held.marks, key)?.filter(Mark::depends_on_others);
-        let sight = Sight::new(session, &[]).within(self.mainline.ledger);
-        let is_known = entry.in_mainline && is_on_a_depot(session)?;
         let (update, is_provisional) = if is_known && mark.is_some() {
-            let merges = self.merges(&sight)?;
+            let merges = self.merges(sight)?;
             let (update, is_reordered) = past::effect(
-                &sight,
+                sight,
                 key.clone(),
                 (&merges.all(), &merges.before(session, id)?.iter().copied().collect()),
                 id,
             )?;
             let has_line = made.is_some()
                 || update.old != update.new
-                || past::changes_in_turn(&sight, key, &merges.all(), id)?;
+                || past::changes_in_turn(sight, key, &merges.all(), id)?;
             (has_line.then_some(update), is_reordered)
         } else {
             (made, mark.is_some_and(|mark| !mark.targets().is_empty()))
         };
-        let Some(update) = update else { return Ok(None) };
+        Ok(update.map(|update| (update, is_provisional)))
+    }
+
+    /// The last write of a step that has a line tells what the step left.
+    fn after(&self, sight: &Sight, id: CommitId) -> Result<After> {
+        let (merges, mut last) = (self.merges(sight)?, id);
+        for &later in merges.rest_of_step(self.session, id)? {
+            if self.line_of(sight, later, true)?.is_some() {
+                return Ok(After::AsWritten);
+            }
+            last = later;
+        }
+        merges.after(sight, &self.key[0], last)
+    }
+
+    fn write_by(&self, id: CommitId) -> Result<Option<KeyWrite>> {
+        let (session, [key], entry) = (self.session, &self.key, self.log.entry(id)?);
+        let sight = Sight::new(session, &[]).within(self.mainline.ledger);
+        let is_known = entry.in_mainline && is_on_a_depot(session)?;
+        let Some((update, is_provisional)) = self.line_of(&sight, id, is_known)? else { return Ok(None) };
         let is_newest = entry.in_mainline && self.is_at_top.replace(false) && self.commits_not_here == 0;
         let after = match (is_newest, is_known) {
             (true, _) => After::Settled(self.mainline.version.state(session, key)?),
-            (_, true) => self.merges(&sight)?.after(&sight, key, id)?,
+            (_, true) => self.after(&sight, id)?,
             _ => After::AsWritten,
         };
         let (merged, is_provisional) = match after {
             After::Settled(state) if !state.reads_like(&update.new) => (Some(state), is_provisional),
+            After::Perhaps(state) if !state.reads_like(&update.new) => (None, true),
             After::Unknown => (None, true),
             _ => (None, is_provisional),
         };

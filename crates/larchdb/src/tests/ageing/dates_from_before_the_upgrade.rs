@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use larch_store::{Batch, MemoryDisk};
 
 use super::{Ager, Shape};
-use crate::tables::{ARRIVAL_LEDGERS, DATES, FIRST_DATED};
+use crate::tables::{ARRIVAL_LEDGERS, TIMELINE};
 use crate::{Environment, KeyRange, Limits, Replica, Result, Snapshot};
 
 #[test]
@@ -31,9 +31,8 @@ fn every_date_reads_as_it_did_in_whole_and_in_part() {
     };
     ager.age(&depot, 60, &mut note);
     let (session, mut batch) = (depot.session().unwrap(), Batch::default());
-    DATES.keys(&session).unwrap().iter().for_each(|key| DATES.remove(&mut batch, key));
     ARRIVAL_LEDGERS.keys(&session).unwrap().iter().for_each(|key| ARRIVAL_LEDGERS.remove(&mut batch, key));
-    FIRST_DATED.remove(&mut batch, &());
+    TIMELINE.remove(&mut batch, &());
     session.commit(batch).unwrap();
     drop(session);
     ager.age(&depot, 120, &mut note);
