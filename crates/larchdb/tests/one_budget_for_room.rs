@@ -59,6 +59,44 @@ fn copies_stop_no_transaction() {
 }
 
 #[test]
+fn a_van_that_keeps_no_changes_still_gives_a_restored_lone_depot_its_work() {
+    let fleet = Fleet::with_keys(3);
+    let van = fleet.van("van");
+    let restored = fleet.depot.back_up(fleet.dir.path().join("backup")).unwrap();
+    home(&van).put("day", "work").unwrap();
+    (0..2).for_each(|_| _ = fleet.sync(&van));
+    van.set_settings(&larchdb::Settings { version_days: 0, change_days: 0 }).unwrap();
+    van.gc().unwrap();
+    drop(fleet.served);
+    van.sync(&serve(&restored, &[]).address).unwrap();
+    assert_eq!(text(&main_of(&restored), "day").unwrap(), "work");
+}
+
+#[test]
+fn a_long_stream_that_fits_costs_no_fetched_attachment() {
+    let (fleet, disk) = (Fleet::with_keys(3), MemoryDisk::new());
+    let fetched = home(&fleet.depot).attach("plan", &noise(1, 5000)[..]).unwrap().0;
+    let van = fleet.van_on("van", &disk);
+    drop(van.attachments().open(&fetched, Some(&fleet.served.address)).unwrap());
+    (0..3).for_each(|seed| drop(home(&van).put(key(seed), noise(seed, 25 << 20)).unwrap()));
+    van.gc().unwrap();
+    leave_free(&disk, 64);
+    home(&van).import((10..10_000).map(|number| Ok(Edit::put(key(number), "x".repeat(1000))))).unwrap();
+    assert!(van.attachments().is_here(&fetched).unwrap());
+}
+
+#[test]
+fn a_collection_frees_what_a_killed_attach_left() {
+    let fleet = Fleet::with_keys(0);
+    let van = fleet.van("van");
+    home(&van).attach("plan", &b"small"[..]).unwrap();
+    let left = van.dir().join("attachments/partial/new-00");
+    std::fs::write(&left, "half of a video").unwrap();
+    van.gc().unwrap();
+    assert!(!left.exists());
+}
+
+#[test]
 fn the_copies_in_replies_stay_within_their_quota() {
     let (fleet, disk) = (Fleet::with_keys(3), MemoryDisk::new());
     let van = fleet.van_on("van", &disk);

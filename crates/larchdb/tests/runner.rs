@@ -78,6 +78,7 @@ mod conflicts_can_be_counted_and_filtered;
 mod conflicts_fit_in_memory;
 mod copies_drop_nothing_on_a_guess;
 mod disk_errors_tell_the_truth;
+mod every_job_makes_room;
 mod every_night_ends;
 mod fields_merge_one_by_one;
 mod first_pieces_are_pushed;

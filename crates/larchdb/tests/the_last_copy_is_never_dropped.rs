@@ -483,7 +483,7 @@ fn a_second_copy_gives_way_only_to_a_save_that_then_fits() {
     assert!(keeper.keeps_it_on_a_full_disk_after(0));
     assert!(!keeper.saves(30_000_000) && holds(&keeper.van, keeper.day));
     assert!(keeper.saves(2_000_000) && !holds(&keeper.van, keeper.day));
-    assert_eq!(keeper.van.status().unwrap().missing_copies.given_up, 2);
+    assert_eq!(keeper.van.status().unwrap().missing_copies.given_up, 1);
 }
 
 #[test]

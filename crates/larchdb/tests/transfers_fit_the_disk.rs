@@ -201,7 +201,7 @@ fn a_full_van_says_when_its_work_is_stuck_or_only_with_a_neighbour() {
     {
         disk.set_capacity(None);
         home(&van).save(photos(numbers)).unwrap();
-        van.gc().unwrap();
+        van.gc().and_then(|_| van.give_up_all_copies()).and_then(|()| van.gc()).unwrap();
         leave_free(&disk, 0);
         let error = van.sync(&serve(&peer, &[]).address).unwrap_err().to_string();
         assert!(error.contains(fate) && !error.contains("delivered"), "{error}");

@@ -63,6 +63,7 @@ impl World {
         let replica = self.machines[index].replica.clone().unwrap();
         replica.set_settings(&Settings { version_days: 0, change_days: 0 }).unwrap();
         replica.gc().unwrap();
+        replica.give_up_all_copies().unwrap();
     }
 
     fn fail_disk_after(&mut self, index: usize, operations: u64) {

@@ -182,6 +182,7 @@ fn a_van_refuses_to_restate_only_once_it_has_dropped_the_reverted_change() {
         if has_dropped {
             van.set_settings(&Settings { version_days: 0, change_days: 0 }).unwrap();
             van.gc().unwrap();
+            van.give_up_all_copies().unwrap();
         }
         let (key, value) = (Bytes::from("key"), Value::read(Some(&"office".into())));
         it.with_branch(1, "crew/van-1", |model| model.restated.push((key, value)));

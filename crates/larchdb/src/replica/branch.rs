@@ -116,7 +116,7 @@ impl Branch {
     /// Folds the saves since the last commit into one, with `message`. `None` if they change nothing.
     pub fn commit(&self, message: &str) -> Result<Option<CommitId>> {
         let mut sealed = None;
-        self.update(|edit| edit.seal(message).map(|id| sealed = id))?;
+        self.update_with_room(|edit| edit.seal(message).map(|id| sealed = id))?;
         Ok(sealed)
     }
 
@@ -124,6 +124,14 @@ impl Branch {
         let mut edit = HeadEdit::begin(&self.replica, &self.name)?;
         self.check_expected(&mut edit)?;
         Ok(edit)
+    }
+
+    /// [`update`](Branch::update), for a change whose size is not known beforehand.
+    pub(crate) fn update_with_room(
+        &self,
+        mut change: impl FnMut(&mut HeadEdit) -> Result<()>,
+    ) -> Result<Snapshot> {
+        self.replica.with_room(|| self.update(&mut change))
     }
 
     pub(crate) fn update(&self, change: impl FnOnce(&mut HeadEdit) -> Result<()>) -> Result<Snapshot> {

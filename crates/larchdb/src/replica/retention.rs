@@ -36,6 +36,7 @@ impl Replica {
 
     /// [`gc`](Replica::gc), telling how far it has come.
     pub fn gc_observed(&self, on_progress: OnProgress) -> Result<Collected> {
+        self.attachments().sweep_if_able();
         // A full disk may refuse the records that drop history, and collecting is how it gets room.
         let dropped = self.drop_old_history(false);
         let collected = self.store().collect_observed(on_progress)?;
@@ -53,9 +54,12 @@ impl Replica {
         Ok(Collected { freed_bytes: collected.freed_bytes + freed, ..collected })
     }
 
-    /// Drops every earlier mainline that nothing rests on.
-    pub(super) fn drop_old_versions(&self) -> Result<()> {
-        self.drop_mainlines(ALL_EXPIRED, 0, false)
+    /// Drops every earlier mainline that nothing rests on, and says whether there was any.
+    pub(super) fn drop_old_versions(&self) -> Result<bool> {
+        let kept = || tables::RETAINED.keys(&self.session()?);
+        let before = kept()?;
+        self.drop_mainlines(ALL_EXPIRED, 0, false)?;
+        Ok(kept()? != before)
     }
 
     pub(crate) fn drop_old_history(&self, is_full: bool) -> Result<()> {

@@ -154,6 +154,15 @@ pub fn open(path: &Path) -> Result<(Box<dyn Read>, Option<u64>)> {
     Ok((Box::new(Named::new(file, path)), length))
 }
 
+/// Runs a `job` that reads `path` into the replica. If that fills the disk it makes room, and reads a file again.
+pub fn reading_with_room<T>(
+    replica: &larchdb::Replica,
+    path: &Path,
+    job: impl FnMut() -> Result<T>,
+) -> Result<T> {
+    if path != "-" && path.is_file() { replica.with_room(job) } else { replica.with_room_next_time(job) }
+}
+
 /// All of a file that holds `what`, which can have `limit` bytes.
 pub fn read_bounded(path: &Path, what: &str, limit: usize) -> Result<Vec<u8>> {
     let mut bytes = Vec::new();

@@ -78,6 +78,10 @@ impl Attachments<'_> {
         let mut free = room()?;
         if free < bytes {
             self.sweep(true)?;
+            if self.0.room().is_shared_with(self.folder().root()) && self.0.room().space()?.may_have_garbage()
+            {
+                self.0.gc()?;
+            }
             let cached = Summary::read(&self.0.session()?)?.total(Place::Cached).bytes;
             let short = bytes.saturating_sub(room()?);
             self.drop_cached(|freed, _| freed >= short || short > cached, 0)?;

@@ -52,6 +52,11 @@ impl Attachments<'_> {
         })
     }
 
+    /// For whoever is making room in the store, which must go on although the volume is away.
+    pub(in crate::replica) fn sweep_if_able(self) {
+        _ = self.sweep(false).inspect_err(|error| tracing::debug!(%error, "unfinished attachments stay"));
+    }
+
     /// Takes in files that have no record, as after a crash, or after a restore that left their volume as it was.
     pub(crate) fn tidy(self) -> Result<()> {
         self.recall_purges()?;

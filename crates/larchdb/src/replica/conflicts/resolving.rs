@@ -78,7 +78,8 @@ impl Branch {
     /// that field. Edits to other fields are kept, and a conflict stays open if those are at odds too.
     pub fn resolve_matching(&self, filter: &ConflictFilter, choice: &Choice) -> Result<(u64, Snapshot)> {
         let mut resolved = 0;
-        let snapshot = self.update(|edit| {
+        let snapshot = self.update_with_room(|edit| {
+            resolved = 0;
             let before = Snapshot::new(edit.session.clone(), edit.head.clone());
             let range = range_to_resolve(&before, filter.range.clone())?;
             let mut restated = edit.restated()?;

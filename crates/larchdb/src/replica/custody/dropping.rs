@@ -9,7 +9,7 @@ use larch_tree::Hash;
 use super::holdings::{Candidate, Holdings, Look, Reason};
 use super::sizes::bytes_of;
 use super::sought::lacked_by_depots;
-use super::{has_one_depot, note_missing_copies, on_two_depots};
+use super::{note_missing_copies, on_two_depots};
 use crate::Result;
 use crate::history::{CommitId, tables};
 use crate::limits::limits;
@@ -73,7 +73,7 @@ impl Holdings<'_> {
         let keys = current(session)?.mainline.version.contents.len();
         let most_edits = if is_small { u64::MAX } else { keys / KEYS_PER_SPARE_EDIT };
         let roster = replica.roster(session)?;
-        let (mirrored, has_one_depot) = (on_two_depots(session, &roster)?, has_one_depot(&roster));
+        let mirrored = on_two_depots(session, &roster)?;
         let mut verdict = Verdict { batch, ..Verdict::default() };
         let (mut needed, lacked) = (needed_commits(session, &mut verdict.batch)?, lacked_by_depots(session)?);
         let (mut ledgers, mut given_up) = (BTreeSet::new(), Vec::new());
@@ -88,8 +88,8 @@ impl Holdings<'_> {
             };
             let (kind, is_wanted) = match it.reason {
                 reason if reason.is_copy() && lacked.contains(&it.id) => (Use::LastCopy, true),
-                // Whoever keeps no changes still waits for a second depot, if the fleet has one.
-                Reason::SecondCopy => (Use::SecondCopy, keeps_any || !has_one_depot),
+                // Whatever the settings are, it goes only for a job that needs its room.
+                Reason::SecondCopy => (Use::SecondCopy, true),
                 Reason::ThirdCopy | Reason::WrittenOff => (Use::ThirdCopy, keeps_any),
                 Reason::Deleted => {
                     (Use::LastCopy, keeps_any && (is_within_budget() || !expired.contains(&it.arrived)))
@@ -159,4 +159,12 @@ fn drop_ledgers(session: &Session, batch: &mut Batch, mut named: BTreeSet<Hash>)
         tables::LEDGERS.remove(batch, unused);
     }
     Ok(())
+}
+
+impl crate::Replica {
+    /// Gives up every copy that a job short of room could make it give up. Fault tests need that.
+    #[doc(hidden)]
+    pub fn give_up_all_copies(&self) -> Result<()> {
+        self.holdings().give_up(&self.holdings().measure()?, Batch::default())
+    }
 }

@@ -24,7 +24,7 @@ impl Branch {
     /// joins the key's as one more side of a [conflict](Snapshot::conflicts).
     pub fn cherry_pick(&self, commit: &str) -> Result<Snapshot> {
         let commit = self.replica.show(commit)?;
-        self.update(|edit| edit.pick(commit.updates_to_repeat()?))
+        self.update_with_room(|edit| edit.pick(commit.updates_to_repeat()?))
     }
 }
 

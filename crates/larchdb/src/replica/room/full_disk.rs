@@ -1,5 +1,6 @@
 //! Work that must go on when the disk is full.
 
+use std::error::Error as StdError;
 use std::io::ErrorKind;
 
 use crate::{Error, Replica, Result};
@@ -8,15 +9,61 @@ impl Error {
     pub(crate) fn is_full_disk(&self) -> bool {
         match self {
             Error::Shared(error) => error.is_full_disk(),
-            Error::Transfer(larch_transfer::Error::Shelf(error)) | Error::Io(error) => {
-                matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
-            }
+            Error::Transfer(larch_transfer::Error::Shelf(error)) | Error::Io(error) => is_full(error),
             error => matches!(error, Error::Store(larch_store::Error::Full)),
         }
     }
 }
 
+impl AsRef<dyn StdError> for Error {
+    fn as_ref(&self) -> &(dyn StdError + 'static) {
+        self
+    }
+}
+
+fn is_from_full_disk(error: &(dyn StdError + 'static)) -> bool {
+    match (error.downcast_ref::<Error>(), error.downcast_ref()) {
+        (Some(Error::Io(error)), _) if let Some(inner) = error.get_ref() => {
+            is_full(error) || is_from_full_disk(inner)
+        }
+        (Some(error), _) => error.is_full_disk(),
+        (_, Some(larch_formats::Error::Spill(error))) => is_full(error),
+        _ => error.source().is_some_and(is_from_full_disk),
+    }
+}
+
+fn is_full(error: &std::io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
+}
+
 impl Replica {
+    /// Runs `job` again for as long as it fills this replica's disk and more can give way. Saves do that by themselves.
+    /// This is for a job that uses up its input, such as importing a file or applying a bundle.
+    pub fn with_room<T, E: AsRef<dyn StdError>>(
+        &self,
+        mut job: impl FnMut() -> Result<T, E>,
+    ) -> Result<T, E> {
+        let mut tries = self.room().tries();
+        loop {
+            match job() {
+                Err(error)
+                    if is_from_full_disk(error.as_ref()) && self.room().has_room_to_repeat(&mut tries) => {}
+                outcome => return outcome,
+            }
+        }
+    }
+
+    /// For such a job whose input cannot be had again. If it fills the disk, the caller's next try has more room.
+    pub fn with_room_next_time<T, E: AsRef<dyn StdError>>(
+        &self,
+        job: impl FnOnce() -> Result<T, E>,
+    ) -> Result<T, E> {
+        let mut tries = self.room().tries();
+        job().inspect_err(|error| {
+            _ = is_from_full_disk(error.as_ref()) && self.room().has_room_to_repeat(&mut tries)
+        })
+    }
+
     /// Runs `job`, and if the disk is full runs it again with the room that is kept for collection.
     pub(crate) fn despite_full_disk<T>(&self, job: impl Fn() -> Result<T>) -> Result<T> {
         match job() {

@@ -24,6 +24,12 @@ fn weight(edit: &Edit) -> u64 {
     (edit.key.len() + edit.value.as_ref().map_or(0, |value| value.len())) as u64
 }
 
+/// The most room that a job has been tried with.
+#[derive(Clone, Copy)]
+pub struct Tries {
+    had: u64,
+}
+
 impl DiskBudget<'_> {
     /// Makes what room it can for a job, and reserves it. It refuses nothing, since only the disk knows what fits.
     /// The caller must hold no session, and no lock but a branch's.
@@ -48,17 +54,26 @@ impl DiskBudget<'_> {
     pub fn save_stream<T>(
         self,
         mut edits: impl Iterator<Item = larch_tree::Result<Edit>>,
-        save: impl FnOnce(&mut dyn Iterator<Item = larch_tree::Result<Edit>>) -> Result<T>,
+        mut save: impl FnMut(&mut dyn Iterator<Item = larch_tree::Result<Edit>>) -> Result<T>,
     ) -> Result<T> {
         let (mut start, mut bytes) = (Vec::new(), 0);
         while bytes + (size_of_val(&start[..]) as u64) < READ_AHEAD {
             let Some(edit) = edits.next().transpose()? else {
-                return self.run_once(Need::of(&start), || save(&mut start.into_iter().map(Ok)));
+                return self.save(start, |all| save(&mut all.into_iter().map(Ok)));
             };
             bytes += weight(&edit);
             start.push(edit);
         }
-        self.run_once(Need::at_least(bytes), || save(&mut start.into_iter().map(Ok).chain(edits)))
+        let (need, mut provided_for) = (Need::at_least(bytes), bytes);
+        let rest = edits.inspect(|edit| {
+            bytes += edit.as_ref().map_or(0, weight);
+            if bytes >= provided_for + READ_AHEAD {
+                provided_for = bytes;
+                // The save itself reports a lack of room.
+                _ = self.give_up_cache_for(need.likely());
+            }
+        });
+        self.run_once(need, || save(&mut start.into_iter().map(Ok).chain(rest)))
     }
 
     /// Runs a job that changes nothing if it fails, again and again while it fills the disk and more can give way.
@@ -87,21 +102,48 @@ impl DiskBudget<'_> {
         outcome
     }
 
+    /// Starts the tries of a job whose size is not known.
+    pub fn tries(self) -> Tries {
+        Tries { had: self.free().unwrap_or(0) }
+    }
+
+    /// After a try that has filled the disk, seeks half as much room again. Says whether the next has more than any before.
+    pub fn has_room_to_repeat(self, tries: &mut Tries) -> bool {
+        let Tries { had } = *tries;
+        let wanted = had.saturating_add(had / 2 + SMALL_JOB);
+        // The job may never fit, so second copies go only for the room that any job needs.
+        let made = self.make_room_sparing(Need::exactly(wanted), wanted.min(OVERHEAD));
+        _ = made.inspect_err(|error| tracing::debug!(%error, "cannot make room"));
+        *tries = self.tries();
+        tries.had >= had.saturating_add(SMALL_JOB)
+    }
+
     /// Gives up what must go for `need`, in order. Says whether the least that it needs is then free.
     pub fn make_room(self, need: Need) -> Result<bool> {
-        self.give_up_cache_for(need.most)?;
-        if self.unreserved()? < need.most && is_any_to_spare(&self.0.holdings().measure()?) {
-            if self.unreserved()? < need.least {
-                self.wait_for_readers()?;
-                self.0.gc()?;
-            }
-            self.give_up_copies(need, None)?;
+        self.make_room_sparing(need, need.least)
+    }
+
+    /// The same, where second copies go only for the bytes that are `certain` to be needed.
+    fn make_room_sparing(self, need: Need, certain: u64) -> Result<bool> {
+        self.give_up_cache_for(need.likely())?;
+        let has_copies = self.unreserved()? < need.most && is_any_to_spare(&self.0.holdings().measure()?);
+        if self.unreserved()? < need.least && (has_copies || self.space()?.may_have_garbage()) {
+            self.wait_for_readers()?;
+            self.0.gc()?;
+        }
+        if has_copies {
+            self.give_up_copies(Need { least: certain, ..need }, None)?;
+        }
+        if self.unreserved()? < need.least && self.0.despite_full_disk(|| self.0.drop_old_versions())? {
+            self.wait_for_readers()?;
+            self.0.gc()?;
         }
         self.fits(need.least)
     }
 
     /// Drops as much of the cache of attachments as stands in the way of so many bytes.
     pub fn give_up_cache_for(self, bytes: u64) -> Result<()> {
+        self.0.attachments().sweep_if_able();
         let short = bytes.saturating_add(OVERHEAD).saturating_sub(self.unreserved()?);
         self.0.despite_full_disk(|| self.0.attachments().give_way(short))
     }

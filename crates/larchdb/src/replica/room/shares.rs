@@ -117,6 +117,9 @@ impl DiskBudget<'_> {
     /// Counts a commit whose delta has so many bytes against its author, or refuses it as a full disk would.
     pub fn reserve_for_commit(self, commit: &Commit, delta_bytes: u64) -> Result<Share> {
         let (author, bytes) = (commit.summary.author.clone(), delta_bytes.saturating_mul(COPIES));
+        if self.unreserved()? < bytes {
+            self.give_up_cache_for(bytes)?;
+        }
         let free = self.unreserved()?;
         self.read_count(&author)?;
         let (fits, needed) = self.with_count(&author, |it| {

@@ -54,6 +54,10 @@ impl Space {
         self.free < AMPLE && self.written >= (self.free / 3).max(LEAST_GARBAGE)
     }
 
+    pub fn may_have_garbage(self) -> bool {
+        self.written >= LEAST_GARBAGE
+    }
+
     /// The most that one kind of thing may take if the replica can do without it: deltas, old versions or garbage.
     pub fn spare(self) -> u64 {
         self.free / 2

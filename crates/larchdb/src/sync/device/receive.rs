@@ -94,7 +94,9 @@ impl Device {
             .await
         };
         match applying.await {
-            Err(error @ (Error::Malformed(_) | Error::Delta(_) | Error::Transfer(_))) => {
+            Err(error @ (Error::Malformed(_) | Error::Delta(_) | Error::Transfer(_)))
+                if !error.is_full_disk() =>
+            {
                 tracing::warn!(%error, "a slice's delta cannot be used, so trees are compared");
                 Ok(None)
             }

@@ -29,6 +29,11 @@ impl Need {
         Need { least: bytes, most: u64::MAX }
     }
 
+    /// What to drop the cache of attachments for. A stream is reckoned by the part that has been seen.
+    pub(super) fn likely(self) -> u64 {
+        if self.most == u64::MAX { Need::to_save(0, self.least).most } else { self.most }
+    }
+
     /// A save is stored again as a commit, as its delta and in mainline. If it is scattered, it rewrites many leaves.
     pub fn to_save(edits: u64, bytes: u64) -> Need {
         Need {
@@ -71,9 +76,9 @@ fn spare_bytes<Id>(held: &[Holding<Id>]) -> u64 {
 
 /// What to drop for a job, on a disk whose garbage has been collected.
 ///
-/// Third copies go until the disk has its usual room. Second copies go only for a job that would then fit: down to
-/// their quota for what it may use, and further for what it must have. So a disk that another program fills costs
-/// none unless a job is stopped by that.
+/// Third copies go until the disk has its usual room, and down to the quota for what the job may use. That is only an
+/// estimate, so second copies go just for what it must have, and only if it would then fit. So a disk that another
+/// program fills costs none unless a job is stopped by that.
 pub fn give_way<Id: Copy + Ord>(space: Space, need: Need, held: &[Holding<Id>]) -> Vec<Holding<Id>> {
     let mut held = held.to_vec();
     // One large commit spares many days' work, and the oldest are the likeliest to be in a backup.
@@ -83,15 +88,17 @@ pub fn give_way<Id: Copy + Ord>(space: Space, need: Need, held: &[Holding<Id>]) 
     let beyond = |kept: u64| all.saturating_sub(kept);
     // Freeing only the bytes that are lacking would cost a collection for every save.
     let required = if lack(need.least) > 0 { lack(need.least).max(space.negligible()) } else { 0 };
+    let over_quota = lack(need.most).min(beyond(space.quota_for_copies(all)));
     let goal = |kind| match kind {
-        Use::ThirdCopy => required.max(lack(space.usual_room()).min(beyond(space.negligible()))),
+        Use::ThirdCopy => {
+            required.max(over_quota).max(lack(space.usual_room()).min(beyond(space.negligible())))
+        }
         Use::SecondCopy | Use::LastCopy => required,
     };
-    let over_quota = lack(need.most).min(beyond(space.quota_for_copies(all)));
 
     let (mut chosen, mut freed) = (Vec::new(), 0);
     for it in held.into_iter().filter(|it| it.kind != Use::LastCopy) {
-        if freed >= goal(it.kind).max(over_quota).min(beyond(limits().negligible_copies)) {
+        if freed >= goal(it.kind).min(beyond(limits().negligible_copies)) {
             break;
         }
         freed += it.bytes;

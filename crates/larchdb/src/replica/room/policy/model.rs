@@ -48,17 +48,14 @@ impl Van {
         if before.free >= need.most.max(before.stored / 4) {
             assert!(gone.is_empty(), "a disk with room drops a copy");
         }
-        let Some(last) = gone.last().filter(|it| it.kind == Use::SecondCopy) else { return };
-        assert!(before.free < need.most && need.least <= free, "a second copy is dropped in vain");
-        assert_eq!(self.bytes_of(&[Use::ThirdCopy]), 0, "a second copy goes before a third");
-        let (free_with_it, copies_with_it) = (free - last.bytes, self.copies() + last.bytes);
-        if before.free >= need.least {
-            assert!(copies_with_it >= free_with_it && free_with_it < need.most, "the quota is not honoured");
-            self.seen.insert("copies beyond the quota go");
-        } else if copies_with_it < free_with_it {
-            assert!(free_with_it < need.least + (4 * MIB).max(before.stored / 64), "too many go");
-            self.seen.insert("copies within the quota go");
+        if (need.least..need.most).contains(&before.free) && self.bytes_of(&[Use::SecondCopy]) > free {
+            self.seen.insert("second copies beyond the quota stay for a job that may fit");
         }
+        let Some(last) = gone.last().filter(|it| it.kind == Use::SecondCopy) else { return };
+        assert!(before.free < need.least && need.least <= free, "a second copy is dropped in vain");
+        assert_eq!(self.bytes_of(&[Use::ThirdCopy]), 0, "a second copy goes before a third");
+        assert!(free - last.bytes < need.least + (4 * MIB).max(before.stored / 64), "too many go");
+        self.seen.insert("second copies go");
     }
 
     fn act(&mut self, id: u64, random: &mut Random) {
