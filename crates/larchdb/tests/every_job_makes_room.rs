@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use larch_store::MemoryDisk;
 use larchdb::bundle::{Bundle, Scope};
-use larchdb::sync::{CloneOptions, clone_only_over};
+use larchdb::sync::{CloneOptions, clone_only_over, clone_over};
 use larchdb::{Choice, Edit, Environment, ErrorKind, KeyRange, Reference, Replica, Role};
 
 use crate::support::*;
@@ -110,4 +110,18 @@ fn a_fetch_that_does_not_fit_says_so() {
     van.attachments().fetch(&all[..7], from).unwrap();
     leave_free(&disk, 18);
     assert_eq!(van.attachments().fetch(&all, from).unwrap_err().kind(), ErrorKind::Disk);
+}
+
+#[test]
+fn a_depots_cache_gives_way_to_a_commit() {
+    let (fleet, disk) = (Fleet::with_keys(3).without_review(), MemoryDisk::new());
+    let environment = Environment { disk: Arc::new(disk.clone()), ..Environment::default() };
+    let (van, invitation) = (fleet.van("van"), fleet.depot.invite("depot-2", Role::Depot).unwrap());
+    let connect = async |key| Ok(larch_net::dial(&fleet.served.address, &key).await?);
+    let cloning = clone_over(environment, "/depot".as_ref(), &invitation, CloneOptions::default(), connect);
+    let second = tokio::runtime::Runtime::new().unwrap().block_on(cloning).unwrap();
+    second.attachments().fetch(&photos(&fleet.depot, 10), Some(&fleet.served.address)).unwrap();
+    leave_free(&disk, 6);
+    write_mib(&van, 1, 2);
+    van.sync(&serve(&second, &[]).address).unwrap();
 }

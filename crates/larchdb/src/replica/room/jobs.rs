@@ -111,34 +111,44 @@ impl DiskBudget<'_> {
     pub fn has_room_to_repeat(self, tries: &mut Tries) -> bool {
         let Tries { had } = *tries;
         let wanted = had.saturating_add(had / 2 + SMALL_JOB);
-        // The job may never fit, so second copies go only for the room that any job needs.
-        let made = self.make_room_sparing(Need::exactly(wanted), wanted.min(OVERHEAD));
-        _ = made.inspect_err(|error| tracing::debug!(%error, "cannot make room"));
+        _ = self.seek_room(wanted).inspect_err(|error| tracing::debug!(%error, "cannot make room"));
         *tries = self.tries();
         tries.had >= had.saturating_add(SMALL_JOB)
     }
 
     /// Gives up what must go for `need`, in order. Says whether the least that it needs is then free.
     pub fn make_room(self, need: Need) -> Result<bool> {
-        self.make_room_sparing(need, need.least)
+        self.give_up_cache_for(need.likely())?;
+        if self.unreserved()? < need.most && is_any_to_spare(&self.0.holdings().measure()?) {
+            if self.unreserved()? < need.least {
+                self.collect()?;
+            }
+            self.give_up_copies(need, None)?;
+        }
+        self.give_up_old_versions_for(need.least)?;
+        self.fits(need.least)
     }
 
-    /// The same, where second copies go only for the bytes that are `certain` to be needed.
-    fn make_room_sparing(self, need: Need, certain: u64) -> Result<bool> {
-        self.give_up_cache_for(need.likely())?;
-        let has_copies = self.unreserved()? < need.most && is_any_to_spare(&self.0.holdings().measure()?);
-        if self.unreserved()? < need.least && (has_copies || self.space()?.may_have_garbage()) {
-            self.wait_for_readers()?;
-            self.0.gc()?;
+    /// The same for a job that may never fit. Second copies go only for the room that any job needs.
+    fn seek_room(self, wanted: u64) -> Result<bool> {
+        if self.space()?.may_have_garbage() {
+            self.collect()?;
         }
-        if has_copies {
-            self.give_up_copies(Need { least: certain, ..need }, None)?;
+        self.give_up_cache_for(wanted)?;
+        self.give_up_old_versions_for(wanted)?;
+        self.make_room(Need { least: wanted.min(OVERHEAD), most: wanted })
+    }
+
+    fn give_up_old_versions_for(self, bytes: u64) -> Result<()> {
+        if self.unreserved()? < bytes && self.0.despite_full_disk(|| self.0.drop_old_versions())? {
+            self.collect()?;
         }
-        if self.unreserved()? < need.least && self.0.despite_full_disk(|| self.0.drop_old_versions())? {
-            self.wait_for_readers()?;
-            self.0.gc()?;
-        }
-        self.fits(need.least)
+        Ok(())
+    }
+
+    fn collect(self) -> Result<()> {
+        self.wait_for_readers()?;
+        self.0.gc().map(drop)
     }
 
     /// Drops as much of the cache of attachments as stands in the way of so many bytes.
