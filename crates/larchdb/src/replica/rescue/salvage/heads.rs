@@ -13,6 +13,7 @@ use super::super::stand_ins::union;
 use super::super::unless_damaged;
 use crate::history::{BranchHead, Change, CommitId, Mark, Measured, State, Update, Version};
 use crate::replica::commits::Commits;
+use crate::replica::copies::life;
 use crate::replica::{HeadEdit, Lock, current, held};
 use crate::streams::batches;
 use crate::tables::{BRANCHES, COMMITS, COMMITS_ASIDE, HEADS_ASIDE, REPLACED, TAGS, TAGS_ASIDE};
@@ -159,11 +160,24 @@ impl Replica {
         let may_be_stale = !is_untouched || base.is_none() && !is_on_same_mainline;
         let before = base.filter(|_| !is_on_same_mainline).unwrap_or(shown);
         let saves = Change { before: later.sealed, after: later.working };
-        let changes = [ancestry.changes, earlier.changes, vec![saves]].concat();
+        let mut changes = ancestry.changes;
+        // The later head never had what the crew has done since the damage, so it has put none of that back.
+        for (id, change) in earlier.ids.iter().zip(earlier.changes) {
+            let summary = COMMITS.get(&session, id)?.map(|held| held.commit.summary);
+            let is_of_this_life =
+                summary.filter(|it| it.author == self.name()).map(|it| it.life) == Some(life(&session)?);
+            changes.extend((is_untouched || !is_of_this_life).then_some(change));
+        }
+        changes.push(saves);
         // Others' work is in that mainline, which a depot has. So only the crew's own keys come back, if they are known.
         let own = || {
             let earlier_saves = Change { before: edit.head.sealed, after: shown };
-            with_keys_of(&session, shown, changes.iter().copied().chain([earlier_saves]), later.working)
+            with_keys_of(
+                &session,
+                shown,
+                changes.iter().copied().chain(is_untouched.then_some(earlier_saves)),
+                later.working,
+            )
         };
         let is_worth_trying = base.is_none() && ancestry.is_listed && !self.duties().merges;
         let own = is_worth_trying.then(|| unless_damaged(own())).transpose()?.flatten();
@@ -307,4 +321,23 @@ impl HeadEdit<'_> {
         }
         Ok(())
     }
+}
+
+#[test]
+fn a_head_that_comes_back_late_revives_nothing_that_the_crew_has_replaced_since() {
+    let disk = std::sync::Arc::new(larch_store::MemoryDisk::new());
+    let replica =
+        Replica::init_in(crate::Environment { disk, ..Default::default() }, "/depot".as_ref(), "depot")
+            .unwrap();
+    replica.branch("main").unwrap().put("lot", "old").unwrap();
+    replica.integrate().unwrap();
+    let (draft, name) = (replica.create_branch("draft", "main").unwrap(), "draft".into());
+    let later = BRANCHES.get(&replica.session().unwrap(), &name).unwrap().unwrap();
+    draft.put("lot", "new").and_then(|_| draft.commit("")).unwrap();
+    let mut batch = Batch::default();
+    HEADS_ASIDE.set(&mut batch, &name, &later);
+    replica.session().unwrap().commit(batch).unwrap();
+    replica.take_back_heads().unwrap();
+    let shown = draft.snapshot().unwrap();
+    assert!(shown.get("lot").unwrap().unwrap() == "new" && shown.conflicts(KeyRange::ALL).count() == 0);
 }
