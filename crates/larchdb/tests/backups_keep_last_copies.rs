@@ -206,3 +206,14 @@ fn a_killed_first_backup_stops_no_later_one() {
         assert_whole(&nightly, 0);
     }
 }
+
+#[test]
+fn a_copy_of_a_backup_is_updated_like_its_original() {
+    let (dir, depot, nightly) = depot();
+    let weekly = dir.path().join("weekly");
+    depot.tag("spring", "main").unwrap();
+    depot.update_backup(&nightly).unwrap();
+    copy_dir(&nightly, &weekly);
+    depot.delete_tag("spring").unwrap();
+    depot.update_backup(&nightly).and_then(|_| depot.update_backup(&weekly)).unwrap();
+}

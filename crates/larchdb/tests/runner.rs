@@ -43,6 +43,7 @@ mod attachments_work_in_every_interface;
 mod backups_are_whole_while_serving;
 mod backups_keep_last_copies;
 mod backups_keep_the_key_private;
+mod backups_outlast_random_faults;
 mod bundles_carry_work_both_ways;
 mod bundles_do_all_that_a_sync_does;
 mod bundles_that_do_not_fit_change_nothing;

@@ -2,6 +2,7 @@
 //!
 //! A replica that lacks something of its backup's has either deleted it, or been rolled back to before it was made.
 //! So each run gives its backup a mark, which the replica stores after that moment. A rollback takes the mark away too.
+//! Old marks stay, since a copy of an earlier backup may still have one.
 
 use larch_store::{Batch, Session};
 use larch_tree::Hash;
@@ -34,13 +35,6 @@ impl Mark {
             false => BACKUP_MARK.remove(changes, &()),
         }
         Ok(())
-    }
-
-    /// For the mark that an `updated` backup had before.
-    pub fn forget(self, replica: &Replica, updated: &Replica) {
-        if updated.session().and_then(|it| Mark::of(&it)).is_ok_and(|mark| mark != Some(self)) {
-            try_to_commit(replica, |batch| MARKS_OF_BACKUPS.remove(batch, &self.0));
-        }
     }
 }
 

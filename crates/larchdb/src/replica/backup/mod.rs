@@ -128,7 +128,7 @@ impl Replica {
     fn bring_up_to_date(&self, backup: Replica) -> Result<Copied> {
         self.require_own_backup(&self.session()?, &backup)?;
         self.prepare_for_backup()?;
-        let (earlier, (due, rereading)) = (Mark::of(&backup.session()?)?, Rereading::next_for(&backup)?);
+        let (due, rereading) = Rereading::next_for(&backup)?;
         // This may take hours, so most of it is done before the moment's session keeps garbage from being collected.
         self.attachments().copy_ahead(backup.attachments(), |id| due.includes(id.0[0].into()))?;
         let lacking = self.despite_deleted_damage(|| {
@@ -144,7 +144,6 @@ impl Replica {
             self.store().update_backup(session, backup.store(), changes, &|file| due.includes(file))?;
             Ok(lacking)
         })?;
-        earlier.inspect(|mark| mark.forget(self, &backup));
         backup.attachments().remove_unlisted()?;
         Ok(Copied { backup, lacking })
     }
