@@ -237,3 +237,41 @@ fn a_time_with_a_fraction_shows_no_later_write() {
         "{read:?}"
     );
 }
+
+#[test]
+fn a_van_that_has_become_full_reads_no_later_value_at_an_old_date() {
+    let fleet = Fleet::with_keys(3);
+    home(&fleet.depot).put("last", "early").unwrap();
+    let (invitation, dir) = (fleet.depot.invite("van", Role::Van).unwrap(), fleet.dir.path().join("van"));
+    let first = larchdb::KeyRange::prefix(b"last").into();
+    let van =
+        Replica::clone_first(&fleet.served.address, &dir, &invitation, &first, Default::default()).unwrap();
+    let cloned = van.status().unwrap().mainline_arrived;
+    drop(van);
+    home(&fleet.depot).put("last", "late").unwrap();
+    fleet.depot.integrate().unwrap();
+    let van =
+        Replica::open_in(Environment { clock: Arc::new(move || cloned + 60), ..at(MARCH[0]) }, &dir).unwrap();
+    let _served = serve(&van, &[&fleet.served.address]);
+    eventually("it is a full van", || !van.scope().is_partial().unwrap());
+    let between = jiff::Timestamp::from_second(cloned as i64 + 30).unwrap().to_string();
+    assert_eq!(last_at(&van, &between), Err(ErrorKind::NotFound));
+}
+
+#[test]
+fn a_device_with_a_slow_clock_dates_its_commit_after_those_that_it_saw() {
+    let fleet = Fleet::with_keys(3);
+    let tablet = crate::a_device_holds_only_its_ranges::device(
+        &fleet,
+        "tablet",
+        &larchdb::KeyRange::prefix(b"parcel/").into(),
+    );
+    let newest = || main_of(&fleet.depot).log().unwrap().next().unwrap().unwrap().summary;
+    let (dir, seen) = (tablet.dir().to_owned(), newest().sealed());
+    drop(tablet);
+    let tablet =
+        Replica::open_in(Environment { clock: Arc::new(move || seen - 120), ..at(MARCH[0]) }, &dir).unwrap();
+    home(&tablet).put(key(1), "vineyard").unwrap();
+    fleet.sync(&tablet);
+    assert!(newest().author == "tablet" && newest().sealed() >= seen);
+}

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use super::arrivals::Order;
 use crate::Result;
 use crate::history::{CommitId, HeldCommit, Summary, held, plain_record};
-use crate::tables::SAVE_TIMES;
+use crate::tables::{SAVE_TIMES, SEALED_IN_FLEET};
 
 /// Unix seconds.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -46,7 +46,8 @@ impl SaveTimes {
         now: u64,
     ) -> Result<Summary> {
         // Whatever the clocks say, a log must not put a commit before one that it saw.
-        let mut sealed = now.max(Order::read(session)?.last_sealed);
+        let mut sealed =
+            now.max(Order::read(session)?.last_sealed).max(SEALED_IN_FLEET.get(session, &())?.unwrap_or(0));
         for &id in parents {
             let parent =
                 fresh.iter().find(|it| it.id == id).cloned().map_or_else(|| held(session, id), Ok)?;
