@@ -4,8 +4,10 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use larch_store::Error::OtherBackup;
 use larch_store::{Access, Disk, MemoryDisk};
 use larchdb::{Environment, Error, Replica};
+use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use crate::support::*;
@@ -73,7 +75,7 @@ fn play(seed: u64) {
             8 if !nightly.keys.is_empty() => {
                 let folder = ["segments", "attachments"][random.random_range(0..2)];
                 let files = files_in(&disk, nightly.dir.join(folder));
-                let (path, bytes) = &files[random.random_range(0..files.len())];
+                let Some((path, bytes)) = files.choose(&mut random) else { continue };
                 let Some(last) = bytes.iter().rposition(|byte| *byte != 0) else { continue };
                 let offset = random.random_range(0..=last as u64);
                 if random.random() { disk.flip(path, offset) } else { disk.spoil(path, offset) }.unwrap();
@@ -91,7 +93,11 @@ fn play(seed: u64) {
                 }
                 Err(error) => {
                     if !nightly.has_rotted {
-                        assert!(nightly.has_parted && matches!(error, Error::LastCopy { .. }), "{error}");
+                        assert!(
+                            nightly.has_parted
+                                && matches!(error, Error::LastCopy { .. } | Error::Store(OtherBackup(_))),
+                            "{error}"
+                        );
                         nightly.assert_whole(&disk);
                     }
                     nightly = Nightly { dir: format!("/nightly-{step}").into(), ..Nightly::default() };

@@ -173,7 +173,7 @@ impl Machine {
     pub fn back_up(&self) -> Result<Image> {
         let mut dir = PathBuf::from(format!("{}-backup", self.replica.dir().display()));
         match self.replica.update_backup(&dir) {
-            Err(Error::Store(larch_store::Error::OtherBackup(_)) | Error::LastCopy { .. }) => {
+            Err(Error::Store(larch_store::Error::OtherBackup(_))) => {
                 dir = format!("/backup-{}", self.disk.operations()).into();
                 self.replica.back_up(&dir)?
             }

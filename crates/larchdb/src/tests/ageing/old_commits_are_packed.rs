@@ -316,31 +316,16 @@ fn old_commits_that_settled_one_conflict_keep_one_copy_of_it() {
 
 #[test]
 fn a_damaged_commit_is_mended_from_a_depot_that_has_packed_it() {
-    let (disk, marker) = (MemoryDisk::new(), b"q7Zr2kX9vLp4Wm8T");
-    let (depot, ager) = aged(&disk);
-    for value in [&marker[..], b"meadow"] {
-        home(&depot).save([Edit::put("lot", value), Edit::put(&value[..1], "surveyed")]).unwrap();
-        depot.integrate().unwrap();
-    }
-    ager.age(&depot, COMMITS + 40, || ());
-    PACKS.simulate();
+    let disk = MemoryDisk::new();
+    let (depot, _) = aged(&disk);
     let peer = second_depot(&depot);
+    PACKS.simulate();
+    let peer = clone_onto(&MemoryDisk::new(), &peer, &peer.invite("depot-3", Role::Depot).unwrap()).unwrap();
     NO_PACKS.simulate();
     depot.gc().unwrap();
-    let places = disk.files().into_iter().flat_map(|file| {
-        let bytes = disk.read(&file, 1 << 30).unwrap();
-        bytes
-            .windows(marker.len())
-            .positions(|it| it == marker)
-            .map(|at| (file.clone(), at as u64))
-            .collect_vec()
-    });
-    let mut ruined = places.map(|(file, at)| {
-        let disk = disk.copy();
-        (at..at + 8).for_each(|offset| disk.flip(&file, offset).unwrap());
-        in_memory(&disk)
-    });
-    let damaged = ruined.find(|it| !it.verify().unwrap().damaged.is_empty()).unwrap();
+    let id = *history(&depot).unwrap().keys().nth(100).unwrap();
+    let change = held(&depot.session().unwrap(), id).unwrap().change;
+    let damaged = ruin_tree(&disk.copy(), &depot, change.after.contents, true);
     assert_eq!(repair(&damaged, &peer).damaged, []);
     assert_eq!(history(&damaged).unwrap(), history(&peer).unwrap());
 }
