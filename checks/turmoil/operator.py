@@ -218,6 +218,14 @@ class Operator:
         with depot.in_use():
             return self.stage.secret(depot, *map(str, arguments))
 
+    def _invite(self, replica: Replica, depot: Replica, flags: Sequence[str]) -> bytes:
+        """A depot that has not heard of the van that is being replaced must be told its limits."""
+        with depot.in_use():
+            is_replaced = "--keep-old-key" in flags and not replica.is_depot
+            members = self.stage.secret(depot, "members").decode() if is_replaced else ""
+            limits = ["--unlimited"] if is_replaced and replica.name not in members.split() else []
+            return self.stage.secret(depot, "invite", replica.name, *flags, *limits)
+
     def _redeem(
         self, replica: Replica, depot: Replica, flags: Sequence[str], use: Callable[[str, bytes], object]
     ) -> None:
@@ -227,7 +235,7 @@ class Operator:
         while True:
             if life != depot.life:
                 life, keys_replaced = depot.life, post.keys_replaced
-                invitation = self._at(depot, "invite", replica.name, *flags)
+                invitation = self._invite(replica, depot, flags)
             is_killed = self.chance.random() < 0.4
             killer = threading.Timer(
                 self.chance.expovariate(20) if is_killed else PATIENCE, self._kill_clients, [replica]

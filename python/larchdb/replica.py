@@ -258,7 +258,10 @@ class Replica:
     def invite_limited(
         self, name: str, *, only: Sequence[Span] | None = None, read_only: bool = False
     ) -> str:
-        """The same for a member that may have `only` some keys, or may write none."""
+        """The same for a member that may have `only` some keys, or may write none.
+
+        Its name keeps those limits in later invitations. With neither option, this lifts them.
+        """
         return self._writer().invite_limited(name, None if only is None else bounds(only), read_only)
 
     def revoke(self, name: str) -> None:

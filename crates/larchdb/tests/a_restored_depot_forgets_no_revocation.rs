@@ -426,3 +426,15 @@ fn repeating_a_revocation_covers_a_replacement_until_it_takes_a_new_key() {
         assert_eq!(text(&main_of(&depot), "honest").as_deref(), Some("work"));
     }
 }
+
+#[test]
+fn a_replaced_recovery_key_is_not_trusted_again() {
+    let theft = theft(|_| ());
+    let new = Replica::open(&theft.place)
+        .unwrap()
+        .create_recovery_key(theft.dir.path().join("new.key"), true)
+        .unwrap();
+    let (depot, served) = theft.restore_to(&theft.place);
+    theft.unaware.sync(&served.address).unwrap();
+    assert_eq!(depot.membership().unwrap().recovery_key, Some(new));
+}

@@ -20,13 +20,18 @@ fn stored(name: &str) -> PathBuf {
 }
 
 fn open(dir: &std::path::Path) -> Replica {
-    Replica::open_in(Environment { clock: Arc::new(|| NOW), ..Environment::default() }, dir).unwrap()
+    Replica::open_in(environment(), dir).unwrap()
+}
+
+fn environment() -> Environment {
+    Environment { clock: Arc::new(|| NOW), ..Environment::default() }
 }
 
 fn upgraded<const N: usize>(names: [&str; N]) -> (tempfile::TempDir, [Replica; N]) {
     let dir = tempfile::tempdir().unwrap();
     let replicas = names.map(|name| {
         copy_dir(&stored(name), &dir.path().join(name));
+        frozen::upgrade_in_place(environment(), &dir.path().join(name));
         open(&dir.path().join(name))
     });
     (dir, replicas)
@@ -93,6 +98,7 @@ fn a_commit_with_its_own_key_still_shows_one() {
 fn a_late_commit_of_the_van_that_it_replaced_shows_no_restore() {
     let dir = tempfile::tempdir().unwrap();
     copy_dir(&frozen::fixture("..").join("replaced-van-under-0.1"), &dir.path().join("fleet"));
+    frozen::upgrade_in_place(environment(), &dir.path().join("fleet/d1"));
     let [depot, van] = ["d1", "van"].map(|name| open(&dir.path().join("fleet").join(name)));
     let token = Token::load(&van).unwrap().full();
     van.sync(&serve(&depot, &[]).address).unwrap();
@@ -157,7 +163,18 @@ fn so_does_a_hand_copy_of_an_upgraded_depot_that_has_yet_to_serve() {
     assert!(stolen.sync(&served.address).is_err());
 }
 
-/// A copy that was made under 0.1 has the same bytes as a depot that is being upgraded, so it is not held.
+#[test]
+fn a_copy_from_0_1_serves_nobody_until_its_members_are_confirmed() {
+    let (dir, [van]) = upgraded(["van"]);
+    copy_dir(&stored("d1"), &dir.path().join("d1"));
+    let restored = open(&dir.path().join("d1"));
+    let served = serve(&restored, &[]);
+    assert!(van.sync(&served.address).is_err_and(|it| it.to_string().contains("members --confirm")));
+    restored.confirm_members().unwrap();
+    van.sync(&served.address).unwrap();
+}
+
+/// An image of a whole disk has its original's dates too, so it is not held.
 #[test]
 fn a_copy_from_0_1_shuts_a_revoked_van_out_once_it_has_met_another_depot() {
     let ((_lost, [original, other]), (_new, [restored, van])) =

@@ -203,3 +203,19 @@ fn a_depot_whose_clock_is_in_2099_serves_its_vans_says_so_and_leaves_no_trace() 
     assert_eq!(fleet.depot.members().unwrap(), members);
     assert!(problems(&fleet.depot).is_empty());
 }
+
+#[test]
+fn a_van_whose_work_arrives_through_others_never_expires() {
+    let fleet = Fleet::with_keys(1);
+    let (mut far, mut relay) = (fleet.van("far"), fleet.van("relay"));
+    let Fleet { mut depot, served, dir: _dir } = fleet;
+    drop(served);
+    for years in [2, 4, 6] {
+        [depot, relay, far] = [&depot, &relay, &far].map(|it| years_on(it, years));
+        home(&far).put("year", years.to_string()).unwrap();
+        far.sync(&serve(&relay, &[]).address).unwrap();
+        relay.sync(&serve(&depot, &[]).address).unwrap();
+        assert_eq!(text(&main_of(&depot), "year"), Some(years.to_string()));
+    }
+    far.sync(&serve(&depot, &[]).address).unwrap();
+}

@@ -521,8 +521,8 @@ fn a_bundle_that_a_replaced_key_signed_is_refused_for_that_and_not_as_a_revoked_
 fn the_members_that_are_in_on_a_revoked_depots_word_are_named_in_the_order_that_they_were_heard_of() {
     let (fleet, [_, _, thief]) = with_a_thief();
     let admit = |depot: &Replica, name: &str, role| {
-        let (invitation, dir) =
-            (depot.invite_keeping_old_key(name, role).unwrap(), tempfile::tempdir().unwrap());
+        let invited = depot.invite(name, role).or_else(|_| depot.invite_keeping_old_key(name, role));
+        let (invitation, dir) = (invited.unwrap(), tempfile::tempdir().unwrap());
         let new =
             Replica::clone_from(&serve(depot, &[]).address, dir.path(), &invitation, CloneOptions::default());
         (new.unwrap(), dir)

@@ -62,11 +62,11 @@ impl World {
             let depot = self.any_working_depot()?;
             let (Machine { name, role, device, .. }, issuer) =
                 (&self.machines[index], self.machines[depot].replica.as_ref()?);
+            let is_known = issuer.members().ok()?.iter().any(|it| it.name == *name);
             let invited = match device.as_ref().filter(|it| it.access.only.is_some()) {
-                Some(limited) if !issuer.members().ok()?.iter().any(|it| it.name == *name) => {
-                    issuer.invite_limited(name, &limited.access)
-                }
-                _ => issuer.invite_keeping_old_key(name, *role),
+                _ if is_known => issuer.invite_keeping_old_key(name, *role),
+                Some(limited) => issuer.invite_limited(name, &limited.access),
+                None => issuer.invite(name, *role),
             };
             let invitation = self.judge(depot, invited.map_err(Problem::from));
             self.end_turn(depot, "inviting");

@@ -45,6 +45,14 @@ impl Fact {
         matches!(self, Fact::Adopted(adoption) if adoption.is_voucher() && adoption.by.role() == Role::Depot)
     }
 
+    /// The recovery key that it names, if it is the word of a depot with this name.
+    pub fn endorsed_by(&self, depot: &str) -> Option<PublicKey> {
+        match self {
+            Fact::Endorsed(endorsement) if endorsement.by.name() == depot => Some(endorsement.key),
+            _ => None,
+        }
+    }
+
     /// The member's key that signed it. A ruling has none.
     pub fn signer(&self) -> Option<PublicKey> {
         match self {

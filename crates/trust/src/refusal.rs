@@ -83,4 +83,8 @@ pub enum Refusal {
     OutsideRanges { name: String },
     #[error("{name} was invited only to read")]
     ReadOnly { name: String },
+    #[error(
+        "the depot cannot tell which limits {name} had; invite it with --only, --read-only or --unlimited"
+    )]
+    LimitsUnknown { name: String },
 }

@@ -120,6 +120,19 @@ impl State {
         }
     }
 
+    /// The same state with `change` made to each value. Distinct values must stay distinct.
+    pub(crate) fn with_values(self, change: impl Fn(Bytes) -> Bytes) -> State {
+        match self {
+            State::Settled(value) => State::Settled(value.map(change)),
+            State::Conflict(conflict) => {
+                let (mut sides, base) = PlainSides::from(conflict);
+                sides.iter_mut().for_each(|side| side.value = side.value.take().map(&change));
+                sides.sort_by(|left, right| left.value.cmp(&right.value));
+                State::Conflict((sides, base.map(|base| base.map(&change).into())).into())
+            }
+        }
+    }
+
     /// The distinct values, ascending.
     pub(crate) fn values(&self) -> impl Iterator<Item = &Option<Bytes>> {
         match self {

@@ -8,7 +8,7 @@ use super::{Lock, Replica, commit_if_any};
 use crate::Result;
 use crate::encoding::encode;
 use crate::history::{Sameness, plain_record};
-use crate::replica::steps::step::check_depots_word;
+use crate::replica::members::doubted::{self, Doubted, Word, signing_depot};
 use crate::tables::{POLICY, POLICY_WORD};
 
 plain_record!(Policy, PolicyWord);
@@ -29,6 +29,9 @@ pub struct Policy {
 }
 
 impl Policy {
+    /// No choice that a depot makes is lower.
+    const WITHDRAWN: Policy = Policy { edition: 1, merges_fields: false };
+
     pub fn read(session: &Session) -> Result<Policy> {
         Ok(POLICY.get(session, &())?.unwrap_or_default())
     }
@@ -85,8 +88,24 @@ impl Replica {
     pub(crate) fn update_policy(&self, update: impl FnOnce(Policy) -> Policy) -> Result<()> {
         let _turn = self.lock(Lock::Policy)?;
         let (session, mut batch) = (self.session()?, Batch::default());
-        POLICY.set(&mut batch, &(), &update(Policy::read(&session)?));
+        let policy = update(Policy::read(&session)?);
+        POLICY.set(&mut batch, &(), &policy);
+        Doubted::settle(&session, &mut batch, doubted::MERGE_FIELDS, policy.edition.into())?;
         Ok(session.commit(batch)?)
+    }
+
+    /// A van stops merging by field once the depot on whose word it does so is out, until another depot says so. It
+    /// keeps that word, for a depot that may have lost it.
+    pub(crate) fn drop_policy_of_a_revoked_depot(&self) -> Result<()> {
+        let _turn = self.lock(Lock::Policy)?;
+        let (session, mut batch) = (self.session()?, Batch::default());
+        if let Some(word) = POLICY_WORD.get(&session, &())?
+            && self.roster(&session)?.is_revoked(&word.signer)
+            && Policy::read(&session)? == word.policy
+        {
+            POLICY.set(&mut batch, &(), &Policy::WITHDRAWN);
+        }
+        commit_if_any(&session, batch)
     }
 
     /// Takes the policy of `word`, if a depot in good standing gave it and no later one is known. A van keeps the word too.
@@ -94,11 +113,23 @@ impl Replica {
         let _turn = self.lock(Lock::Policy)?;
         let (session, mut batch) = (self.session()?, Batch::default());
         let (known, roster) = (Policy::read(&session)?, self.roster(&session)?);
-        let is_signed = |it: &PolicyWord| {
-            check_depots_word(&roster, it.signer, SIGNED_AS, &encode(&it.policy), &it.signature).is_ok()
+        let signer_of = |it: &PolicyWord| {
+            signing_depot(&roster, (it.signer, it.signature), SIGNED_AS, &encode(&it.policy))
         };
-        if word.policy < known || !is_signed(&word) {
-            return Ok(());
+        let is_signed = |it: &PolicyWord| signer_of(it).is_some_and(|by| roster.standing(by).is_ok());
+        let Some(signer) = signer_of(&word).filter(|_| word.policy >= known) else { return Ok(()) };
+        if roster.standing(signer).is_err() {
+            let Policy { edition, merges_fields } = word.policy;
+            if self.duties().merges && merges_fields != known.merges_fields {
+                Doubted::note(
+                    &session,
+                    &mut batch,
+                    signer,
+                    edition.into(),
+                    Word::MergeFields(merges_fields),
+                )?;
+            }
+            return commit_if_any(&session, batch);
         }
         if word.policy > known {
             POLICY.set(&mut batch, &(), &word.policy);

@@ -183,7 +183,12 @@ pub(super) fn with_rulings(edit: &HeadEdit, after: Version, how: Settled) -> Res
 pub(super) fn withdrawn_by(edit: &HeadEdit, changes: &[Change], marks: Tree) -> Result<Vec<Succession>> {
     let session = &edit.session;
     let sides_now = |key: &[u8]| -> Result<Vec<Lineage>> {
-        Ok(edit.head.working.state(session, key)?.values().map(|side| Lineage::read(side.as_ref())).collect())
+        edit.head
+            .working
+            .state(session, key)?
+            .values()
+            .map(|side| Lineage::read_whole(side.as_ref()))
+            .collect()
     };
     let mut withdrawn = BTreeMap::new();
     for entry in marks.range(session, KeyRange::ALL) {
@@ -236,7 +241,7 @@ pub(super) fn record_revert(edit: &mut HeadEdit, reverted: &[Succession]) -> Res
         }
         bounds.require_key(&key)?;
         let state = version.state(&edit.session, &key)?;
-        let mut lineage = Lineage::read(state.value());
+        let mut lineage = Lineage::read_whole(state.value())?;
         changes.iter().for_each(|change| lineage.revert(name, change));
         let value = lineage.value();
         let joined = state.is_conflict().then(|| state.joined(&value, edit.replica.name()));
@@ -313,7 +318,7 @@ impl Snapshot {
         for (outcome, is_given_back) in due {
             let (key, last) = &outcome;
             let was_unmade = is_given_back && orphans.contains_key(&outcome) && !made.contains(&outcome);
-            if !was_unmade && self.holds_family_of(key) && !self.contains(key)? {
+            if !was_unmade && self.holds_family_of(key)? && !self.contains(key)? {
                 let state = self.state(lineage_key(key))?;
                 let is_last = Lineage::read(state.value()).last_id() == last.as_ref();
                 holes.extend((is_last && !state.is_conflict()).then(|| key.clone()));
@@ -337,15 +342,18 @@ impl Snapshot {
         Ok(Land { leftovers: leftovers.try_collect()?, holes })
     }
 
-    fn holds_family_of(&self, key: &str) -> bool {
-        self.coverage().is_none_or(|held| held.contains(key.as_bytes()) && held.contains(&lineage_key(key)))
+    fn holds_family_of(&self, key: &str) -> Result<bool> {
+        let (Some(held), lineage) = (self.coverage(), lineage_key(key)) else { return Ok(true) };
+        Ok(held.contains(key.as_bytes())
+            && held.contains(&lineage)
+            && !Lineage::read(self.get(&lineage)?.as_ref()).is_withheld())
     }
 
     /// `None` if some are not held.
     fn with_heirs(&self, mut waiting: Vec<String>) -> Result<Option<BTreeSet<String>>> {
         let mut found = BTreeSet::new();
         while let Some(key) = waiting.pop() {
-            if !self.holds_family_of(&key) {
+            if !self.holds_family_of(&key)? {
                 return Ok(None);
             }
             if found.insert(key.clone()) {

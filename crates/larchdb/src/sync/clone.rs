@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use larch_net::Link;
-use larch_trust::{Invitation, Refusal, SecretKey};
+use larch_trust::{Certificate, Invitation, Refusal, SecretKey};
 
 pub(super) use crate::exchange::joining::likeness;
 use crate::exchange::joining::{Begun, Cloning, finish_clone, widen_from_seed};
@@ -109,7 +109,7 @@ pub(super) async fn clone_holding(
     let (certificate, facts) = match cloning.certificate() {
         Some(certificate) => (certificate, Vec::new()),
         None => {
-            let Welcome { certificate, facts, recovery } = join(&link, invitation).await?;
+            let Welcome { certificate, facts, recovery } = join(&link, invitation, None).await?;
             cloning.admit(&certificate, &recovery, &facts)?;
             (certificate, facts)
         }
@@ -126,12 +126,12 @@ pub(super) async fn clone_holding(
     Ok(replica)
 }
 
-pub(super) async fn join(link: &Link, invitation: &Invitation) -> Result<Welcome> {
+pub(super) async fn join(link: &Link, invitation: &Invitation, old: Option<Certificate>) -> Result<Welcome> {
     // The secret goes only to the depot that made it.
     if link.peer != invitation.issuer {
         return Err(Refusal::InvitationUnknown.into());
     }
-    let request = Request::Join { secret: invitation.secret };
+    let request = Request::Join { secret: invitation.secret, old: old.map(Box::new) };
     let welcome: Result<Welcome, Refusal> =
         unless_unanswered(&link.caller, ask(&link.caller, &request)).await?;
     let welcome = welcome?;

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
 use crate::encoding::{decode_start, encode};
+use crate::replica::coverage::Screen;
 use crate::sync::Node;
 use crate::sync::link::message::{Request, ask};
 use crate::sync::link::peer::Peer;
@@ -36,13 +37,15 @@ struct Page {
 
 impl Node {
     /// The page that follows `after`. It is compressed, since a conflict's sides recur in write after write.
-    pub(crate) fn history_page(&self, key: &[u8], after: Option<CommitId>) -> Result<Bytes> {
+    pub(crate) fn history_page(&self, screen: &Screen, key: &[u8], after: Option<CommitId>) -> Result<Bytes> {
         let main = self.replica.snapshot(names::MAIN)?;
+        let session = self.replica.session()?;
         let (mut writes, mut page, mut weight) = (main.writes(key, after)?, Page::default(), 0);
         let (mut provisional, mut merged) = (Vec::new(), BTreeMap::new());
         'page: for _ in 0..SEARCHES_PER_PAGE {
             page.next = writes.search()?;
             while let Some(write) = writes.next_found()? {
+                let write = screen.write(&session, write)?;
                 let (id, own_weight) = (write.entry.id, write.weight());
                 weight += own_weight;
                 provisional.extend(write.is_provisional.then_some(id));
@@ -61,9 +64,16 @@ impl Node {
     }
 
     /// A part of the bytes of what commit `id` did to `key`. Only the last part is short.
-    pub(super) fn part_of_write(&self, id: CommitId, key: Bytes, part: usize) -> Result<Bytes> {
+    pub(super) fn part_of_write(
+        &self,
+        screen: &Screen,
+        id: CommitId,
+        key: Bytes,
+        part: usize,
+    ) -> Result<Bytes> {
         let main = self.replica.snapshot(names::MAIN)?;
         let write = main.writes(&key, None)?.by_commit(id)?.ok_or(Error::MissingChange(id))?;
+        let write = screen.write(&self.replica.session()?, write)?;
         let whole = encode(&(write.update, write.merged));
         Ok(Bytes::copy_from_slice(whole.chunks(PART_BYTES).nth(part).unwrap_or_default()))
     }

@@ -29,13 +29,9 @@ pub async fn rekey_over(
     let key = next_key(replica, invitation)?;
     let link = connect(key.clone()).await?;
     let mut replica = replica.clone();
-    if replica.identity(&replica.session()?)?.key.public() != key.public() {
-        let welcome = join(&link, invitation).await?;
-        if crate::Access::of(&welcome.certificate).only.is_some() && !replica.scope().is_partial()? {
-            return Err(Error::Invalid(
-                "the invitation is for only some keys, and this is a full replica; invite it again".into(),
-            ));
-        }
+    let old = replica.identity(&replica.session()?)?.certificate;
+    if old.key() != key.public() {
+        let welcome = join(&link, invitation, Some(old)).await?;
         // The new key is listed only after the old one has vouched for it, or a depot could revoke it as an heir.
         let is_of_others = |fact: &Fact| fact.subject().is_none_or(|it| it.key() != key.public());
         replica.learn(welcome.facts.into_iter().filter(is_of_others).collect())?;

@@ -7,13 +7,17 @@ use larch_tree::Hash;
 use larch_trust::{Fact, FactId};
 
 use super::{Table, schema};
-use crate::replica::members::{invitations, keepsake, membership, recovery, revocation_record};
+use crate::replica::members::{
+    doubted, invitations, keepsake, limits, membership, recovery, revocation_record,
+};
 
 schema! {
     /// Numbered in the order that this replica learned them.
     FACTS = "fact/", u64 => Fact, Checked(FACTS_ASIDE);
     /// By the hash of their secret.
     INVITATIONS = "invitation/", Hash => invitations::Invited, Grant;
+    /// Where an invitation's limits came from, unless its name had them.
+    INVITED_SOURCE = "invited-source/", Hash => limits::Source, Grant;
     /// A revoked replica is refused before it is told any facts, so it has only a peer's word for it.
     TURNED_AWAY = "turned-away", () => membership::TurnedAway, Derived;
     /// When a depot found that it had been restored.
@@ -28,6 +32,8 @@ schema! {
     RECORDED_RULINGS = "recorded-rulings", () => revocation_record::RecordedRulings, Derived;
     /// On a depot that cannot rely on that record, until an operator confirms its members.
     HOLD = "hold", () => (), Derived;
+    /// On a depot: the purges and policies that reached it when their signers were out. Vans bring them again.
+    DOUBTED_WORDS = "doubted-word/", String => doubted::Doubted, Derived;
     /// The facts by which revoked depots struck back, and which this replica was ignoring under Larch 0.1.
     VOID_ANSWERS = "void-answers", () => BTreeSet<FactId>, Derived;
     /// The fleet's recovery key. Absent until a replica of format 1 first learns a fact.

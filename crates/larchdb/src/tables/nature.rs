@@ -65,6 +65,7 @@ impl Nature {
 #[test]
 fn a_restore_knows_every_grant() {
     let grants = super::tables().filter(|it| it.nature == Nature::Grant).map(|it| it.name);
-    let voided = [super::INVITED_LIMITS.prefix(), super::INVITATIONS.prefix()];
+    let voided =
+        [super::INVITED_LIMITS.prefix(), super::INVITATIONS.prefix(), super::INVITED_SOURCE.prefix()];
     assert!(grants.eq(voided), "void the new one in `distrust_restored_state`, and list it here");
 }

@@ -56,7 +56,15 @@ pub fn hello(replica: &Replica) -> Hello {
 pub fn samples(Thawed { depot, van, .. }: &Thawed, blocks: Vec<Bytes>) -> Vec<(&'static str, Bytes)> {
     let session = depot.session().unwrap();
     let (head, mainline) = (HEAD.get(&session, &()).unwrap().unwrap(), current(&session).unwrap().mainline);
-    let facts = depot.roster(&session).unwrap().facts().filter(|fact| fact.for_vans()).cloned().collect_vec();
+    // The last is the revocation that the upgrade signed again.
+    let facts = depot
+        .roster(&session)
+        .unwrap()
+        .facts()
+        .dropping_back(1)
+        .filter(|fact| fact.for_vans())
+        .cloned()
+        .collect_vec();
     let HeldCommit { id, commit, signature, change, .. } = pending_commit(van);
     let (from, to, certificate) = (commit.mainline, mainline.id(), commit.certificate.clone());
     let news = News {
@@ -162,7 +170,7 @@ pub fn samples(Thawed { depot, van, .. }: &Thawed, blocks: Vec<Bytes>) -> Vec<(&
         ("notice refused", encode(&Notice::Refused(Refusal::OtherFleet))),
         ("notice news", encode(&Notice::News(Box::new(news)))),
         ("notice renewed", encode(&Notice::Renewed(certificate.clone()))),
-        ("request join", encode(&Request::Join { secret: [4; 32] })),
+        ("request join", encode(&Request::Join { secret: [4; 32], old: None })),
         (
             "request commit",
             encode(&Request::Commit { id, whole: true, again: false, as_trees: false, was_cut: false }),
@@ -201,7 +209,10 @@ pub fn samples(Thawed { depot, van, .. }: &Thawed, blocks: Vec<Bytes>) -> Vec<(&
         (
             "answer history",
             encode(
-                &Node::brief(depot, Arc::new(drop)).unwrap().history_page(key(2).as_bytes(), None).unwrap(),
+                &Node::brief(depot, Arc::new(drop))
+                    .unwrap()
+                    .history_page(&Default::default(), key(2).as_bytes(), None)
+                    .unwrap(),
             ),
         ),
         ("refusals", encode(&refusals())),

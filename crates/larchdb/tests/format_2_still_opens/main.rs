@@ -4,7 +4,6 @@
 
 mod copies;
 mod release_0_3;
-mod same_place;
 #[path = "../support/mod.rs"]
 mod support;
 
@@ -13,11 +12,11 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use crate::support::unmoved::Unmoved::SamePlace;
 use itertools::Itertools;
 use larchdb::files::{IfStale, ImportOptions, Imported, ReadOptions, read};
 use larchdb::sync::Event;
 use larchdb::{Environment, ErrorKind, KeyRange, Replica, Snapshot};
-use same_place::SamePlace;
 use support::frozen::{self, assert_same_text, describe, describe_version};
 use support::*;
 

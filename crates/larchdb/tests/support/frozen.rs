@@ -36,10 +36,17 @@ pub struct Thawed {
     pub dir: tempfile::TempDir,
 }
 
+/// Opens a stored replica of Larch 0.1 for the first time, as if it had always been in `dir`.
+pub fn upgrade_in_place(environment: Environment, dir: &Path) {
+    let disk = Arc::new(super::unmoved::Unmoved::TruePlace);
+    Replica::open_in(Environment { disk, ..environment }, dir).unwrap();
+}
+
 pub fn thaw() -> Thawed {
     let dir = tempfile::tempdir().unwrap();
     let [depot, van] = ["depot-1", "van-1"].map(|name| {
         super::copy_dir(&fixture(name), &dir.path().join(name));
+        upgrade_in_place(environment(name), &dir.path().join(name));
         Replica::open_in(environment(name), &dir.path().join(name)).unwrap()
     });
     Thawed { depot, van, dir }

@@ -6,6 +6,7 @@ pub mod frozen;
 pub mod members;
 pub mod photos;
 pub mod read_only;
+pub mod unmoved;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, mpsc};

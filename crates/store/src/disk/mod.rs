@@ -64,6 +64,10 @@ pub trait Disk: Send + Sync {
     fn file_len(&self, path: &Path) -> io::Result<u64>;
     /// Which file or directory has this name now, or `NotFound`.
     fn identity(&self, path: &Path) -> io::Result<FileId>;
+    /// Whether its dates leave room for `dir` to be a copy of one that was `made_by` that Unix time.
+    fn may_be_a_copy(&self, _dir: &Path, _made_by: u64) -> bool {
+        false
+    }
     /// Renames a file atomically, replacing `to`.
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()>;
     /// Gives a file a second name.

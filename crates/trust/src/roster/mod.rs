@@ -177,6 +177,14 @@ impl Roster {
         self.about.keys().filter_map(|key| self.member(key))
     }
 
+    /// The keys in good standing that have this name, or else the one that was heard of last.
+    pub fn last_called(&self, name: &str) -> Vec<&Certificate> {
+        let (out, standing): (Vec<_>, Vec<_>) = self.called(name).partition(|it| it.revoked);
+        let last = out.into_iter().max_by_key(|it| self.about[&it.certificate.key()].first());
+        let holders = if standing.is_empty() { Vec::from_iter(last) } else { standing };
+        holders.into_iter().map(|it| it.certificate).collect()
+    }
+
     /// Those that have this name, in key order.
     pub fn called(&self, name: &str) -> impl Iterator<Item = Member<'_>> {
         let keys = self.log.iter().filter_map(|fact| fact.subject()).filter(|it| it.name() == name);
@@ -227,18 +235,31 @@ impl Roster {
         now: Option<u64>,
     ) -> Result<(), Refusal> {
         author.require_enforced()?;
-        let is_heir = |place: &usize| match &*self.log[*place] {
-            Fact::Adopted(it) => {
-                it.commits.contains(commit) && it.by.terms() == author.terms() && self.vet(&it.by).is_ok()
-            }
-            _ => false,
-        };
-        let is_adopted = || self.adopted.get(author.name()).is_some_and(|places| places.iter().any(is_heir));
-        // The commit may be older than its author's latest renewal.
-        let renewed = self.member(&author.key()).filter(|it| !it.revoked).map(|it| it.certificate);
-        let latest = renewed.filter(|it| it.expires() > author.expires()).unwrap_or(author);
-        let may_write = self.vet(author).and_then(|()| latest.require_unexpired(now));
-        may_write.or_else(|refusal| if is_adopted() { Ok(()) } else { Err(refusal) })
+        let is_adopted = || self.adopters(author, commit).any(|by| by.terms() == author.terms());
+        self.check_writer(author, now).or_else(|refusal| if is_adopted() { Ok(()) } else { Err(refusal) })
+    }
+
+    /// [`check_author`](Roster::check_author), with no regard to adoptions.
+    pub fn check_writer(&self, author: &Certificate, now: Option<u64>) -> Result<(), Refusal> {
+        author.require_enforced()?;
+        self.vet(author)?;
+        self.renewed(author).require_unexpired(now)
+    }
+
+    /// The latest renewal of `certificate`. Its holder may not have had that yet.
+    pub fn renewed<'a>(&'a self, certificate: &'a Certificate) -> &'a Certificate {
+        let latest = self.member(&certificate.key()).filter(|it| !it.revoked).map(|it| it.certificate);
+        latest.filter(|it| it.expires() > certificate.expires()).unwrap_or(certificate)
+    }
+
+    /// The later keys of `author`'s member that have adopted the commit with this hash, and are in good standing.
+    pub fn adopters(&self, author: &Certificate, commit: &[u8; 32]) -> impl Iterator<Item = &Certificate> {
+        let facts = self.adopted.get(author.name()).into_iter().flatten().map(|place| &*self.log[*place]);
+        let adopters = facts.filter_map(move |fact| match fact {
+            Fact::Adopted(it) if it.commits.contains(commit) => Some(&*it.by),
+            _ => None,
+        });
+        adopters.filter(move |by| by.role() == author.role() && self.vet(by).is_ok())
     }
 
     /// Whether the key `by` has adopted the commit with this hash.
@@ -300,7 +321,7 @@ impl Roster {
         self.authenticate(certificate, proven)?;
         self.standing(certificate)?;
         certificate.require_enforced()?;
-        certificate.require_unexpired(now)
+        self.renewed(certificate).require_unexpired(now)
     }
 
     /// What outlives the revocation of a depot: the grants and revocations that it is known to have signed,

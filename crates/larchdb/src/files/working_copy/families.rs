@@ -72,7 +72,7 @@ impl Plan {
             let Some(base) = base else { continue };
             let (parent, state) = (version.state(key)?, version.state(lineage_key(key))?);
             let replaces = matches!(planned, Some((_, Effect::Replaces)));
-            let stored = Lineage::read(state.value());
+            let stored = Lineage::read_whole(state.value())?;
             let lineage = as_seen(stored.clone(), (key, &Some(base.clone())), seen.as_deref(), &parent);
             let is_current = lineage == stored && parent.value().is_some();
             effects.push(match is_current {

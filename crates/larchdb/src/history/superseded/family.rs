@@ -137,7 +137,7 @@ impl Family {
         let reverted = overruled.iter().filter_map(|it| self.reverted.get(&it.id)).cloned().collect();
         let makers = self.writers(key).filter(|change| change.before(key).is_none() && !self.stands(change));
         let related = makers.flat_map(Succession::parents).cloned().collect();
-        let mut lineage = Lineage { changes: Vec::new(), overruled, reverted, related };
+        let mut lineage = Lineage { overruled, reverted, related, ..Lineage::default() };
         while let Ok(next) =
             standing.iter().positions(|it| it.follows(key) == lineage.last_id()).exactly_one()
         {

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use itertools::Itertools;
 pub use larch_formats::LINEAGE_SUFFIX;
 use larch_formats::feature::{Record, is_same_geometry};
+use larch_tree::Coverage;
 pub use ruling::Ruling;
 use serde::{Deserialize, Serialize};
 
@@ -42,6 +43,10 @@ pub fn too_large() -> Error {
         "a split or join may have {} MiB of records, counted once for each old key; make it in several steps",
         MOST_BYTES >> 20
     ))
+}
+
+fn reaches_further() -> Error {
+    Error::NotHeld("every key of an earlier split or join of that record".into())
 }
 
 /// Keys with their values.
@@ -101,7 +106,8 @@ impl Succession {
         // A change that is made again must not pass for the one that was overruled.
         let (mut follows, mut overruled) = (BTreeMap::new(), 0);
         for key in from.0.keys().chain(into.0.keys()) {
-            let lineage = lineage_of(key)?;
+            let lineage =
+                Some(lineage_of(key)?).filter(|it| !it.is_withheld()).ok_or_else(reaches_further)?;
             follows.extend(lineage.last_id().map(|id| (key.clone(), id.clone())));
             overruled += lineage.overruled.len();
         }
@@ -166,6 +172,9 @@ pub struct Lineage {
     /// split, and so conflicts with a split by somebody who has not heard.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     related: BTreeSet<String>,
+    /// On a limited member, this alone stands for a lineage that names keys outside its ranges.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    withheld: Option<String>,
 }
 
 impl Lineage {
@@ -177,10 +186,34 @@ impl Lineage {
             .unwrap_or_default()
     }
 
+    /// [`read`](Lineage::read), for a caller that will write what follows from it.
+    pub fn read_whole(value: Option<&Bytes>) -> Result<Lineage> {
+        Some(Lineage::read(value)).filter(|it| !it.is_withheld()).ok_or_else(reaches_further)
+    }
+
+    pub fn is_withheld(&self) -> bool {
+        self.withheld.is_some()
+    }
+
+    /// The lineage `value`, as a member that may have `only` those keys gets it. Distinct values stay distinct.
+    pub fn shown_within(only: &Coverage, value: Bytes) -> Bytes {
+        let Lineage { changes, overruled, related, .. } = Lineage::read(Some(&value));
+        let mut keys = changes.iter().chain(&overruled).flat_map(Succession::keys).chain(&related);
+        if keys.all(|key| only.contains(key.as_bytes())) {
+            return value;
+        }
+        let withheld = Some(hex::encode(&digest("larch withheld lineage", &value).0[..8]));
+        Lineage { withheld, ..Lineage::default() }.to_bytes()
+    }
+
+    fn to_bytes(&self) -> Bytes {
+        serde_json::to_vec(&[self]).expect("its keys are text").into()
+    }
+
     /// It is inside a list, so that merging by field never mixes two.
     pub fn value(&self) -> Option<Bytes> {
         let is_empty = self.changes.is_empty() && self.overruled.is_empty() && self.related.is_empty();
-        (!is_empty).then(|| serde_json::to_vec(&[self]).expect("its keys are text").into())
+        (!is_empty).then(|| self.to_bytes())
     }
 
     pub fn then(mut self, change: &Succession) -> Lineage {

@@ -103,7 +103,7 @@ impl<F: Fn(&[u8]) -> Result<State>> Ruling<F> {
     }
 
     fn lineages(&self, key: &str) -> Result<Vec<Lineage>> {
-        Ok(self.values(lineage_key(key))?.iter().map(|side| Lineage::read(side.as_ref())).collect())
+        self.values(lineage_key(key))?.iter().map(|side| Lineage::read_whole(side.as_ref())).collect()
     }
 
     /// It comes with the ids of the changes that some conflict of lineage names.
@@ -113,7 +113,7 @@ impl<F: Fn(&[u8]) -> Result<State>> Ruling<F> {
         while let Some(key) = waiting.pop() {
             let sides = if met.insert(key.clone()) { self.lineages(&key)? } else { continue };
             let is_conflict = sides.len() > 1;
-            for Lineage { changes, overruled, reverted, related } in sides {
+            for Lineage { changes, overruled, reverted, related, .. } in sides {
                 family.reverted.extend(reverted);
                 waiting.extend(related);
                 family.fallen.extend(ids(&overruled));

@@ -9,6 +9,7 @@ const MOST_NAMED: usize = 12;
 impl Lineage {
     pub fn in_words(&self, parent: &str) -> String {
         let standing = match &self.changes[..] {
+            [] if self.is_withheld() => format!("a change of {parent} that reaches other ranges"),
             [] => format!("{parent} stays as it is"),
             changes => changes.iter().map(Succession::in_words).join("; then "),
         };

@@ -32,6 +32,7 @@ pub use self::status::{AttachmentCount, AttachmentStatus};
 pub use self::upkeep::VerifiedAttachments;
 pub use self::wants::Want;
 use super::{Branch, Replica, Snapshot};
+use crate::replica::members::doubted::Doubted;
 use crate::tables::PURGES;
 use crate::{Access, Error, Result};
 
@@ -146,6 +147,12 @@ impl Attachments<'_> {
     pub fn open_if_here(self, reference: &Reference) -> Result<Option<Reader>> {
         self.recall_purges()?;
         self.require_unpurged(&self.0.session()?, reference.id)?;
+        if Doubted::withholds(&self.0.session()?, reference.id)? {
+            return Err(Error::Invalid(format!(
+                "a depot's key that is now out purged the attachment {}; `larch status` says how to settle that",
+                reference.id
+            )));
+        }
         _ = self.take_back(reference.id);
         let pieces = match self.open_labelled(reference.id) {
             Ok(Some((label, pieces))) => require_match(&label, reference).map(|()| pieces)?,
@@ -167,6 +174,7 @@ impl Attachments<'_> {
     /// The same, for passing the label on, which needs its signature to be sound too.
     pub(crate) fn open_to_send(self, id: Id) -> Result<Option<(Label, Pieces)>> {
         match self.open_labelled(id)? {
+            Some(_) if Doubted::withholds(&self.0.session()?, id)? => Ok(None),
             Some((label, _)) if label.check(self.0.fleet()).is_err() => {
                 Err(self.noting_damage(id, larch_attachments::Error::Damaged(id)))
             }

@@ -9,13 +9,14 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use itertools::Itertools;
 use larch_attachments::{Id, Purge, Reference};
-use larch_store::{Access, Session};
+use larch_store::{Access, Batch, Session};
 use serde::{Deserialize, Serialize};
 
 use super::Attachments;
 use super::register::Register;
 use crate::encoding::{decode_start, encode};
-use crate::replica::Lock;
+use crate::replica::members::doubted::{Doubted, Word};
+use crate::replica::{Lock, commit_if_any};
 use crate::tables::{PURGE_SUMS, PURGES};
 use crate::{Error, Result};
 
@@ -62,14 +63,25 @@ impl Attachments<'_> {
     }
 
     /// Carries out those that a depot in good standing has signed. One replaces a signature that is no longer good.
+    /// A depot keeps the others for its operator.
     pub(crate) fn hear_purges(self, mut purges: Vec<Purge>) -> Result<()> {
         let session = self.0.session()?;
         let roster = self.0.roster(&session)?;
         purges.retain(|it| {
             PURGES.get(&session, &it.id).ok().flatten().is_none_or(|known| roster.vet(&known.by).is_err())
                 && it.check(self.0.fleet()).is_ok()
-                && roster.vet(&it.by).is_ok()
         });
+        let (purges, doubted): (Vec<_>, Vec<_>) =
+            purges.into_iter().partition(|it| roster.vet(&it.by).is_ok());
+        if self.0.duties().judges_members && !doubted.is_empty() {
+            self.0.despite_full_disk(|| {
+                let (session, mut batch) = (self.0.session()?, Batch::default());
+                doubted
+                    .iter()
+                    .try_for_each(|it| Doubted::note(&session, &mut batch, &it.by, 0, Word::Purge(it.id)))?;
+                commit_if_any(&session, batch)
+            })?;
+        }
         if !purges.is_empty() {
             self.carry_out(&purges)?;
             self.write_record_if_able();

@@ -63,6 +63,20 @@ impl Gate<'_> {
         Ok(barred)
     }
 
+    /// For a merge into the default branch, all of whose later work would wait for a barred commit. Sound work that
+    /// was built on one has no other way to mainline, so only the `tips` count.
+    pub fn require_unbarred<'a>(&self, tips: impl Iterator<Item = &'a CommitId>) -> Result<()> {
+        for &id in tips {
+            // One that only a local branch has must be merged, or no depot could ever accept it.
+            if self.commits.has_bar(id)? && self.holds_barred(id)? {
+                return Err(Error::Invalid(format!(
+                    "that would merge a commit whose key is revoked or has expired; run `larch accept {id}` at a depot"
+                )));
+            }
+        }
+        Ok(())
+    }
+
     /// Lets `commits` through on the word of this depot's operator. Another depot may have let one through since the
     /// operator looked, and that is no error.
     pub(in crate::replica) fn accept(depot: &Replica, commits: &[CommitId]) -> Result<()> {

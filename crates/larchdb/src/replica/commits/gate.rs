@@ -90,6 +90,13 @@ impl<'a> Gate<'a> {
         Ok(matches!(self.place(id, author)?, Place::Barred(_)))
     }
 
+    /// Whether the commit is here, and is kept out of mainline.
+    pub fn holds_barred(&self, id: CommitId) -> Result<bool> {
+        COMMITS
+            .get(self.commits.session, &id)?
+            .map_or(Ok(false), |held| self.bars(id, &held.commit.certificate))
+    }
+
     pub fn is_accepted(&self, id: CommitId) -> Result<bool> {
         let depot = ACCEPTED.get(self.commits.session, &id)?;
         Ok(depot.is_some_and(|depot| depot == self.own_key || !self.roster.is_revoked(&depot)))
@@ -99,13 +106,33 @@ impl<'a> Gate<'a> {
         let state = self.commits.state(id)?;
         // One that came in time does not expire while it waits.
         let now = self.now.filter(|_| !state.is_in_inbox());
-        let failed_check = self.roster.check_author(author, &id.hash.0, now).err().map(Bar::Author);
+        let failed_check = match self.roster.check_writer(author, now) {
+            Err(refusal) if !self.is_adopted(id, author)? => Some(Bar::Author(refusal)),
+            _ => None,
+        };
         Ok(Facts {
             state,
             failed_check,
             is_own: author.key() == self.own_key,
             is_accepted: self.is_accepted(id)?,
         })
+    }
+
+    /// Whether a later key of its `author` answers for the commit. That key must be allowed to make it, or a member
+    /// could go on writing with the key that had wider limits.
+    fn is_adopted(&self, id: CommitId, author: &Certificate) -> Result<bool> {
+        let Commits { session, ledger } = self.commits;
+        // A van that is found again cannot tell its thief's commits from its crew's, and an operator has judged this one.
+        let is_judged = self.roster.is_firmly_revoked(author.key()) && ledger.has_written_off(session, id)?;
+        if is_judged || author.require_enforced().is_err() {
+            return Ok(false);
+        }
+        for new in self.roster.adopters(author, &id.hash.0).filter(|it| it.require_enforced().is_ok()) {
+            if Access::may_adopt(session, new, author, COMMITS.get(session, &id)?.as_ref())? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     fn needs(&self, id: CommitId, is_sought: bool) -> Result<Needs> {
@@ -146,6 +173,7 @@ impl<'a> Gate<'a> {
             }
         }
         commit_if_any(holding, batch)?;
+        commits.iter().for_each(|held| replica.renew_author(&gate.roster, &held.commit.certificate));
         // One may have been accepted meanwhile.
         if has_barred { Gate::sift(replica) } else { Ok(()) }
     }

@@ -5,7 +5,7 @@ use larch_tree::{Coverage, Nodes};
 use larch_trust::{Certificate, KeySpan, Refusal, Restriction};
 use serde::{Deserialize, Serialize};
 
-use crate::history::{HeldCommit, first_outside, plain_record};
+use crate::history::{BranchHead, HeldCommit, first_outside, plain_record};
 use crate::{Error, Result};
 
 /// They are in its certificate, which goes in every greeting and every commit.
@@ -31,6 +31,24 @@ impl Access {
             only: limits.reduce(|all, next| all.intersection(&next)),
             is_read_only: member.restrictions().iter().any(Restriction::is_read_only),
         }
+    }
+
+    /// Whether it denies anything.
+    pub fn is_limited(&self) -> bool {
+        *self != Access::default()
+    }
+
+    /// What both allow.
+    pub(crate) fn within(&self, other: &Access) -> Access {
+        Access {
+            only: self.only.iter().chain(&other.only).cloned().reduce(|all, next| all.intersection(&next)),
+            is_read_only: self.is_read_only || other.is_read_only,
+        }
+    }
+
+    /// Whether it allows all that `other` does.
+    pub(crate) fn covers(&self, other: &Access) -> bool {
+        self.within(other) == *other
     }
 
     pub(crate) fn restrictions(&self) -> Vec<Restriction> {
@@ -65,17 +83,47 @@ impl Access {
         }
     }
 
-    /// Refuses a commit that writes a key which its author may not.
-    pub(crate) fn require_allowed(nodes: &dyn Nodes, held: &HeldCommit) -> Result<()> {
-        let (author, trees) = (&held.commit.certificate, held.keyed_trees());
-        if trees.iter().any(|tree| !tree.is_empty()) {
-            Access::require_writer(author)?;
-        }
-        match Access::of(author).only {
-            Some(only) if first_outside(nodes, trees, &only)?.is_some() => {
-                Err(Refusal::OutsideRanges { name: author.name().into() }.into())
+    /// A branch that is older than the `member`'s limits `holds` ranges that it may no longer write.
+    pub(crate) fn require_saves_allowed(
+        nodes: &dyn Nodes,
+        member: &Certificate,
+        head: &BranchHead,
+        holds: &Coverage,
+    ) -> Result<()> {
+        match Access::of(member).only {
+            Some(only) if head.sealed.differs_in(nodes, head.working, &holds.without(&only))? => {
+                Err(Refusal::OutsideRanges { name: member.name().into() }.into())
             }
             _ => Ok(()),
         }
+    }
+
+    /// Whether a member's `new` certificate would have let it make a commit of its `old` one. `held` is that commit, if it is here.
+    pub(crate) fn may_adopt(
+        nodes: &dyn Nodes,
+        new: &Certificate,
+        old: &Certificate,
+        held: Option<&HeldCommit>,
+    ) -> Result<bool> {
+        match held {
+            _ if Access::of(new).covers(&Access::of(old)) => Ok(true),
+            Some(held) => Ok(Access::objection(nodes, new, held)?.is_none()),
+            None => Ok(false),
+        }
+    }
+
+    /// Refuses a commit that writes a key which its author may not.
+    pub(crate) fn require_allowed(nodes: &dyn Nodes, held: &HeldCommit) -> Result<()> {
+        Access::objection(nodes, &held.commit.certificate, held)?
+            .map_or(Ok(()), |refusal| Err(refusal.into()))
+    }
+
+    fn objection(nodes: &dyn Nodes, author: &Certificate, held: &HeldCommit) -> Result<Option<Refusal>> {
+        let (access, trees, name) = (Access::of(author), held.keyed_trees(), || author.name().into());
+        if access.is_read_only && trees.iter().any(|tree| !tree.is_empty()) {
+            return Ok(Some(Refusal::ReadOnly { name: name() }));
+        }
+        let outside = access.only.map(|only| first_outside(nodes, trees, &only)).transpose()?.flatten();
+        Ok(outside.map(|_| Refusal::OutsideRanges { name: name() }))
     }
 }

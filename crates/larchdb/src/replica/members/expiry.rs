@@ -54,6 +54,19 @@ impl Replica {
         renew(old)
     }
 
+    /// Keeps a member from expiring while its work arrives, though it may only ever reach vans.
+    pub(crate) fn renew_author(&self, roster: &Roster, author: &Certificate) {
+        let now = self.now();
+        if author.role() == Role::Van
+            && author.due_for_renewal(now)
+            && roster.renewed(author).due_for_renewal(now)
+            && roster.check_writer(author, Some(now)).is_ok()
+            && let Err(error) = self.renew(author)
+        {
+            tracing::debug!(%error, name = author.name(), "a renewal waits for the member's next commit");
+        }
+    }
+
     /// Takes `certificate` as this replica's own, if it is a later one for the same key and on the same terms.
     pub(crate) fn adopt_certificate(&self, certificate: Certificate) -> Result<()> {
         let _turn = self.lock(Lock::Members)?;

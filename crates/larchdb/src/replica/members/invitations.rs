@@ -6,12 +6,13 @@ use larch_trust::{Certificate, Fact, Invitation, PublicKey, Refusal, Role, Roste
 use serde::{Deserialize, Serialize};
 
 use super::keys_called;
+use super::limits::{Source, narrowest};
 use crate::Access;
 use crate::encoding::digest;
 use crate::history::plain_record;
 use crate::replica::{Lock, days};
-use crate::tables::{INVITATIONS, INVITED_LIMITS};
-use crate::{Replica, Result};
+use crate::tables::{INVITATIONS, INVITED_LIMITS, INVITED_SOURCE};
+use crate::{Error, Replica, Result};
 
 plain_record!(Invited);
 /// An invitation that was mislaid must not let a stranger in for ever.
@@ -30,6 +31,10 @@ pub struct Invited {
 }
 
 impl Invited {
+    fn is_unused_for(&self, name: &str) -> bool {
+        self.name == name && self.redeemed.is_none()
+    }
+
     /// A depot that is restored from a copy forgets which invitations were used, but hears who has joined.
     /// If that member was then revoked, the revocation has made this lapse.
     fn has_lapsed(&self, roster: &Roster, joiner: PublicKey, now: u64) -> bool {
@@ -41,18 +46,36 @@ impl Invited {
 
 impl Replica {
     /// An invitation to clone from this depot, once, within 30 days. To replace a lost replica,
-    /// [revoke](Replica::revoke) it first.
+    /// [revoke](Replica::revoke) it first. A name that has had [limits](Replica::limits_of) keeps them.
     pub fn invite(&self, name: &str, role: Role) -> Result<Invitation> {
         self.require_free_name(name)?;
-        self.make_invitation(name, role, &Access::default())
+        self.make_invitation(name, role, &self.limits_of(name)?.unwrap_or_default(), Source::Inherited)
     }
 
-    /// [`invite`](Replica::invite), for a van or device whose peers will hold it to the limits of `access`. A new key
-    /// keeps them. To change them, revoke the member and invite it again.
+    /// [`invite`](Replica::invite), for a van or device whose peers will hold it to the limits of `access`. Its name
+    /// keeps them until it is revoked and invited in this way again. The default `Access` lifts them all.
     pub fn invite_limited(&self, name: &str, access: &Access) -> Result<Invitation> {
         access.check_size()?;
         self.require_free_name(name)?;
-        self.make_invitation(name, Role::Van, access)
+        self.make_invitation(name, Role::Van, access, Source::Stated)
+    }
+
+    /// The limits that a new key with this name would keep, or `None` if the name is unknown here. It fails if the
+    /// name's keys and unused invitations disagree, and none of them is the narrowest.
+    pub fn limits_of(&self, name: &str) -> Result<Option<Access>> {
+        let (session, roster) = (self.session()?, self.roster_once_recalled()?);
+        let holders = roster.last_called(name);
+        let mut candidates = Vec::from_iter(holders.iter().map(|it| Access::of(it)));
+        for item in INVITATIONS.all(&session) {
+            let (id, invited) = item?;
+            if invited.is_unused_for(name) && holders.iter().all(|it| invited.replaces.contains(&it.key())) {
+                candidates.extend(INVITED_LIMITS.get(&session, &id)?);
+            }
+        }
+        match narrowest(&candidates) {
+            None if !candidates.is_empty() => Err(Refusal::LimitsUnknown { name: name.into() }.into()),
+            limits => Ok(limits.cloned()),
+        }
     }
 
     fn require_free_name(&self, name: &str) -> Result<()> {
@@ -65,15 +88,19 @@ impl Replica {
 
     /// The same for a member that is to [replace its key](Replica::rekey_from), or whose disk was wiped or destroyed.
     /// This leaves its old key good, so that those of its commits which other vans still carry can reach mainline.
+    /// A van that this depot does not know can only replace its key, since its old certificate must show its limits.
     pub fn invite_keeping_old_key(&self, name: &str, role: Role) -> Result<Invitation> {
-        let roster = self.roster(&self.session()?)?;
-        let namesakes =
-            roster.members().map(|it| it.certificate).filter(|it| it.name() == name && it.role() == role);
-        let latest = namesakes.max_by_key(|it| (!roster.is_revoked(&it.key()), it.issued()));
-        self.make_invitation(name, role, &latest.map(Access::of).unwrap_or_default())
+        let limits = self.limits_of(name)?;
+        let source = if limits.is_none() && role == Role::Van { Source::Unknown } else { Source::Inherited };
+        self.make_invitation(name, role, &limits.unwrap_or_default(), source)
     }
 
-    fn make_invitation(&self, name: &str, role: Role, access: &Access) -> Result<Invitation> {
+    fn make_invitation(&self, name: &str, role: Role, access: &Access, source: Source) -> Result<Invitation> {
+        if role == Role::Depot && access.is_limited() {
+            return Err(Error::Invalid(format!(
+                "{name} has limits, and a depot cannot; choose another name"
+            )));
+        }
         self.notice_copy_once()?;
         self.recall_revocations()?;
         // A revocation of the name comes wholly before this invitation, or voids it.
@@ -86,20 +113,34 @@ impl Replica {
         }
         let replaces = keys_called(&*self.roster(&session)?, name).collect();
         let invited = Invited { name: name.into(), role, made: self.now(), replaces, redeemed: None };
-        INVITATIONS.set(&mut batch, &invitation_name(&invitation.secret), &invited);
-        if *access != Access::default() {
-            INVITED_LIMITS.set(&mut batch, &invitation_name(&invitation.secret), access);
+        let [plain, limited] = invitation_names(&invitation.secret);
+        let id = if access.is_limited() || source == Source::Unknown { limited } else { plain };
+        if source == Source::Stated {
+            forget_unused_with_other_limits(&session, &mut batch, name, access)?;
+        }
+        INVITATIONS.set(&mut batch, &id, &invited);
+        if source != Source::default() {
+            INVITED_SOURCE.set(&mut batch, &id, &source);
+        }
+        if access.is_limited() {
+            INVITED_LIMITS.set(&mut batch, &id, access);
         }
         session.commit(batch)?;
         Ok(invitation)
     }
 
     /// Admits the holder of `key`. Asking again with the same key gives the same answer, so that a
-    /// clone that was cut can resume.
-    pub(crate) fn redeem(&self, secret: &[u8; 32], key: PublicKey) -> Result<Certificate> {
+    /// clone that was cut can resume. A member that replaces its key shows its `old` certificate.
+    pub(crate) fn redeem(
+        &self,
+        secret: &[u8; 32],
+        key: PublicKey,
+        old: Option<&Certificate>,
+    ) -> Result<Certificate> {
         self.notice_copy_once()?;
-        let (id, mut issued) = (invitation_name(secret), None);
+        let ([plain, limited], mut issued) = (invitation_names(secret), None);
         self.add_facts(|session, roster, batch| {
+            let id = if INVITATIONS.has(session, &limited)? { limited } else { plain };
             let mut invited = INVITATIONS.get(session, &id)?.ok_or(Refusal::InvitationUnknown)?;
             let mut voucher = None;
             let certificate = match invited.redeemed {
@@ -112,11 +153,13 @@ impl Replica {
                     // By a clock that has fallen back to 1970, the certificate would have expired already.
                     let depot = self.identity(session)?;
                     let now = self.now().max(depot.certificate.issued());
-                    let certificate = match INVITED_LIMITS.get(session, &id)? {
-                        Some(access) => {
-                            depot.issue_restricted(&invited.name, access.restrictions(), key, now)?
-                        }
-                        None => depot.issue(&invited.name, invited.role, key, now)?,
+                    let old = old.filter(|it| it.name() == invited.name && it.check(roster.fleet()).is_ok());
+                    let source = INVITED_SOURCE.get(session, &id)?.unwrap_or_default();
+                    let access = INVITED_LIMITS.get(session, &id)?.unwrap_or_default();
+                    let access = source.limits(access, &invited.name, old)?;
+                    let certificate = match access.is_limited() {
+                        true => depot.issue_restricted(&invited.name, access.restrictions(), key, now)?,
+                        false => depot.issue(&invited.name, invited.role, key, now)?,
                     };
                     voucher = depot.vouch(&certificate, roster);
                     certificate
@@ -142,6 +185,35 @@ pub fn lapse_unused(session: &Session, batch: &mut Batch, chosen: impl Fn(&str) 
     Ok(())
 }
 
-fn invitation_name(secret: &[u8; 32]) -> Hash {
-    digest("larch invitation", secret)
+/// The operator's last word on a name's limits replaces his earlier ones.
+fn forget_unused_with_other_limits(
+    session: &Session,
+    batch: &mut Batch,
+    name: &str,
+    access: &Access,
+) -> Result<()> {
+    for item in INVITATIONS.all(session) {
+        let (id, invited) = item?;
+        if invited.is_unused_for(name) && INVITED_LIMITS.get(session, &id)?.unwrap_or_default() != *access {
+            INVITATIONS.remove(batch, &id);
+            INVITED_LIMITS.remove(batch, &id);
+            INVITED_SOURCE.remove(batch, &id);
+        }
+    }
+    Ok(())
+}
+
+/// Where a plain invitation is stored, and where one with limits is. An earlier release that is still serving the
+/// replica would ignore the limits, so it must not find the second kind.
+fn invitation_names(secret: &[u8; 32]) -> [Hash; 2] {
+    ["larch invitation", "larch limited invitation"].map(|domain| digest(domain, secret))
+}
+
+#[test]
+fn an_earlier_release_finds_no_limited_invitation() {
+    let dir = tempfile::tempdir().unwrap();
+    let depot = Replica::init(dir.path().join("depot"), "depot-1").unwrap();
+    let invitation = depot.invite_limited("reader", &Access { only: None, is_read_only: true }).unwrap();
+    let where_it_looks = digest("larch invitation", &invitation.secret);
+    assert!(!INVITATIONS.has(&depot.session().unwrap(), &where_it_looks).unwrap());
 }

@@ -7,9 +7,10 @@ use larch_trust::{Certificate, Fact, Identity, Roster, SecretKey};
 
 use crate::history::{held, tables};
 use crate::replica::commits::Commits;
-use crate::replica::{Lock, Locked, current};
-use crate::tables::{IDENTITY, TURNED_AWAY};
-use crate::{Error, Replica, Result};
+use crate::replica::coverage::{DeviceStanding, Wanted};
+use crate::replica::{HeadEdit, Lock, Locked, current};
+use crate::tables::{IDENTITY, SCOPE, TURNED_AWAY};
+use crate::{Access, Error, Replica, Result};
 
 impl Replica {
     /// Gives a depot a new key on its own authority, and retires the old one. Everything else stays, and unsent
@@ -47,7 +48,18 @@ impl Replica {
             let busy = || Error::Invalid(format!("{branch} is being written; run this again"));
             Lock::Branch(&branch).take_from_the_dying(self.store())?.ok_or_else(busy)
         };
-        let _branches = self.branches()?.into_iter().map(lock).collect::<Result<Vec<_>>>()?;
+        let branches = tables::BRANCHES.keys(&self.session()?)?;
+        let turns = branches.iter().cloned().map(lock).collect::<Result<Vec<_>>>()?;
+        let access = Access::of(&new.certificate);
+        let scope = self.scope_within(&access)?;
+        if !access.covers(&Access::of(&self.identity(&self.session()?)?.certificate)) {
+            // The new certificate may forbid saves that the old one allowed.
+            for (branch, turn) in branches.iter().zip(&turns) {
+                let mut edit = HeadEdit::adopting_under(turn, self, branch)?;
+                edit.seal("")?;
+                edit.finish()?;
+            }
+        }
         self.add_facts(|session, roster, batch| {
             let (old, admission) = (self.identity(session)?, Fact::Admitted(new.certificate.clone()));
             let voucher = old.vouch(&new.certificate, roster);
@@ -62,6 +74,7 @@ impl Replica {
                 new.certificate.key(),
             )?;
             IDENTITY.set(batch, &(), &new);
+            scope.iter().for_each(|wanted| SCOPE.set(batch, &(), wanted));
             // Only a key that another depot gave shows that the fleet takes this replica again.
             if new.certificate.signer() != old.certificate.key() {
                 TURNED_AWAY.remove(batch, &());
@@ -70,6 +83,21 @@ impl Replica {
         })?;
         self.keep_key_twice();
         Ok(Replica::assemble(self.environment().clone(), self.dir(), self.store().clone(), new))
+    }
+
+    /// What a device will hold under new limits. It must go on holding a range until its work there has merged.
+    fn scope_within(&self, access: &Access) -> Result<Option<Wanted>> {
+        let Some(only) = &access.only else { return Ok(None) };
+        let session = self.session()?;
+        let is_full = "the invitation is for only some keys, and this is a full replica; invite it again";
+        let Wanted(wanted) = SCOPE.get(&session, &())?.ok_or_else(|| Error::Invalid(is_full.into()))?;
+        match DeviceStanding::branch_with_work_outside(&session, only)? {
+            Some(branch) => Err(Error::Invalid(format!(
+                "{branch} has unmerged work in ranges that the invitation leaves out; first take a key with the old \
+                 limits, and sync that work or delete its branch"
+            ))),
+            None => Ok(Some(Wanted(wanted.intersection(only)))),
+        }
     }
 
     fn own_unsent_commits(

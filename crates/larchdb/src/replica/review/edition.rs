@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use super::ReviewPolicy;
 use crate::encoding::encode;
 use crate::history::plain_record;
-use crate::replica::Lock;
-use crate::replica::steps::step::check_depots_word;
+use crate::replica::members::doubted::{self, Doubted, Word, signing_depot};
+use crate::replica::{Lock, commit_if_any};
 use crate::tables::REVIEW_POLICY;
 use crate::{Error, Replica, Result, names};
 
@@ -89,7 +89,7 @@ impl Edition {
     }
 
     pub fn policy_in(session: &Session) -> Result<ReviewPolicy> {
-        Ok(Edition::read(session)?.map_or(ReviewPolicy::OFF, |it| it.policy))
+        Doubted::tighten(session, Edition::read(session)?.map_or(ReviewPolicy::OFF, |it| it.policy))
     }
 
     pub fn found(batch: &mut Batch) {
@@ -112,6 +112,7 @@ impl Edition {
             .max(depot.now().saturating_mul(EDITIONS_IN_A_SECOND));
         let own = depot.identity(&session)?;
         let signed = Some((own.certificate.key(), own.sign(SIGNED_AS, &encode(&(number, &policy)))));
+        Doubted::settle(&session, &mut batch, doubted::REVIEW_POLICY, u64::MAX)?;
         REVIEW_POLICY.set(&mut batch, &(), &Edition { number, policy: policy.clone(), signed });
         session.commit(batch)?;
         Ok(policy)
@@ -122,15 +123,17 @@ impl Edition {
         let _turn = replica.lock(Lock::Policy)?;
         let (session, mut batch) = (replica.session()?, Batch::default());
         let (roster, chosen) = (replica.roster(&session)?, (self.number, &self.policy));
-        let is_sound = |(signer, signature)| {
-            check_depots_word(&roster, signer, SIGNED_AS, &encode(&chosen), &signature).is_ok()
-        };
-        if Edition::read(&session)?.is_none_or(|known| chosen > (known.number, &known.policy))
-            && (sender == Role::Depot || self.signed.is_some_and(is_sound))
-        {
-            REVIEW_POLICY.set(&mut batch, &(), self);
-            session.commit(batch)?;
+        if Edition::read(&session)?.is_some_and(|known| chosen <= (known.number, &known.policy)) {
+            return Ok(());
         }
-        Ok(())
+        let signer =
+            self.signed.and_then(|signed| signing_depot(&roster, signed, SIGNED_AS, &encode(&chosen)));
+        if sender == Role::Depot || signer.is_some_and(|it| roster.standing(it).is_ok()) {
+            REVIEW_POLICY.set(&mut batch, &(), self);
+            Doubted::settle(&session, &mut batch, doubted::REVIEW_POLICY, self.number)?;
+        } else if let Some(by) = signer.filter(|_| replica.duties().judges_members) {
+            Doubted::note(&session, &mut batch, by, self.number, Word::ReviewPolicy(self.policy.clone()))?;
+        }
+        commit_if_any(&session, batch)
     }
 }

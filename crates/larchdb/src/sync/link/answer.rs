@@ -8,6 +8,7 @@ use crate::encoding::encode;
 use crate::exchange::no_delta::NoDelta;
 use crate::exchange::route::{Holdings, MOST_HOLDINGS};
 use crate::history::packs::OldCommits;
+use crate::replica::coverage::Screen;
 use crate::sync::Node;
 use crate::sync::commits::receive::Form;
 use crate::sync::depot::plan::plan_from;
@@ -91,11 +92,13 @@ impl Node {
             }
             Request::History { key, after } => {
                 let _turn = self.coders.turn(0, || false).await;
-                encode(&self.work(move |node| node.history_page(&key, after)).await?)
+                let screen = Screen::of(&peer.certificate);
+                encode(&self.work(move |node| node.history_page(&screen, &key, after)).await?)
             }
             Request::Write { id, key, part } => {
                 let _turn = self.coders.turn(0, || false).await;
-                encode(&self.work(move |node| node.part_of_write(id, key, part)).await?)
+                let screen = Screen::of(&peer.certificate);
+                encode(&self.work(move |node| node.part_of_write(&screen, id, key, part)).await?)
             }
             Request::Settle => {
                 let settled = match self.acting() {

@@ -76,6 +76,9 @@ pub struct Invite {
     /// Let it write no key
     #[arg(long)]
     read_only: bool,
+    /// Lift the limits that the name has had. With no option for limits, it keeps them
+    #[arg(long)]
+    unlimited: bool,
     #[command(flatten, next_help_heading = "To limit it to some keys, which makes it a device")]
     only: super::scope::Only,
 }
@@ -86,7 +89,7 @@ fn role(name: &str) -> Role {
 
 pub fn invite(
     context: &mut Context,
-    Invite { name, role, keep_old_key, rekey, read_only, only }: Invite,
+    Invite { name, role, keep_old_key, rekey, read_only, unlimited, only }: Invite,
 ) -> Result<()> {
     let members = if rekey { context.replica()?.members()? } else { Vec::new() };
     let present = members.iter().filter(|it| it.name == name).min_by_key(|it| it.revoked).map(|it| it.role);
@@ -97,16 +100,27 @@ pub fn invite(
     }
     let invite = if keep_old_key || rekey { Replica::invite_keeping_old_key } else { Replica::invite };
     let access = larchdb::Access { only: only.keys()?, is_read_only: read_only };
-    let invitation = if access == Default::default() {
-        invite(&context.replica()?, &name, role)?
+    let replica = context.replica()?;
+    let invitation = if !access.is_limited() && !unlimited {
+        let kept = replica.limits_of(&name)?;
+        if kept.is_none() && keep_old_key && !rekey && role == Role::Van {
+            return Err(larchdb::Error::from(Refusal::LimitsUnknown { name }).into());
+        }
+        let invitation = invite(&replica, &name, role)?;
+        if kept.is_some_and(|it| it.is_limited()) {
+            context.out.note(format_args!("{name} keeps the limits that it had"));
+        }
+        invitation
     } else if role == Role::Depot {
         return Err(invalid("a depot cannot be limited"));
-    } else if keep_old_key || rekey {
+    } else if unlimited && access.is_limited() {
+        return Err(invalid("give either limits or --unlimited"));
+    } else if (keep_old_key || rekey) && replica.members()?.iter().any(|it| it.name == name && !it.revoked) {
         return Err(invalid(
-            "a member keeps its limits with its old key; to change them, revoke it and invite it again",
+            "a member keeps its limits with its old key; to change them, revoke it and run this again",
         ));
     } else {
-        context.replica()?.invite_limited(&name, &access)?
+        replica.invite_limited(&name, &access)?
     };
     let row = || Row::new().with("name", &name).text("role", role).text("invitation", &invitation);
     context.out.emit(row, || &invitation)?;
@@ -124,10 +138,16 @@ pub struct Members {
     /// On a restored depot: say that every stolen replica is listed as revoked, so that it may serve its peers
     #[arg(long)]
     confirm: bool,
+    /// On a depot: say that a thief made the purges and policies that `status` names, with a key that is now out
+    #[arg(long)]
+    dismiss: bool,
 }
 
-pub fn members(context: &mut Context, Members { confirm }: Members) -> Result<()> {
+pub fn members(context: &mut Context, Members { confirm, dismiss }: Members) -> Result<()> {
     let replica = context.replica()?;
+    if dismiss {
+        replica.dismiss_doubted_words()?;
+    }
     if confirm {
         replica.confirm_members()?;
     }

@@ -1,15 +1,25 @@
-//! The real disk, but that all directories have one identity. So a stored replica is not taken for a copy.
+//! The real disk, but that a stored replica is not taken for a copy.
 
 use std::io::Result;
 use std::path::Path;
 
 use larch_store::{Access, ByteLocks, Disk, DiskFile, FileId, OsDisk};
 
-pub struct SamePlace;
+/// It never calls a directory a copy by its dates, which is all that a replica of Larch 0.1 can go by.
+#[derive(PartialEq)]
+pub enum Unmoved {
+    /// All directories also have one identity.
+    SamePlace,
+    TruePlace,
+}
 
-impl Disk for SamePlace {
+impl Disk for Unmoved {
     fn identity(&self, path: &Path) -> Result<FileId> {
-        if path.is_dir() { Ok(FileId { device: 0, inode: 1, born: None }) } else { OsDisk.identity(path) }
+        if *self == Unmoved::SamePlace && path.is_dir() {
+            Ok(FileId { device: 0, inode: 1, born: None })
+        } else {
+            OsDisk.identity(path)
+        }
     }
 
     fn open(&self, path: &Path, access: Access) -> Result<Box<dyn DiskFile>> {

@@ -1,0 +1,69 @@
+//! Keeping from a limited member what its own keys say about other ranges.
+//!
+//! A lineage holds the records of a whole split or join, and a commit's message may be about any key that it wrote.
+
+use bytes::Bytes;
+use itertools::Itertools;
+use larch_store::Session;
+use larch_tree::{Coverage, KeyRange};
+use larch_trust::Certificate;
+
+use crate::history::superseded::{Lineage, parent_of};
+use crate::history::{State, Summary, Update, Version, first_outside};
+use crate::tables::COMMITS;
+use crate::{Access, KeyWrite, Result};
+
+/// All that a server tells a device of its keys passes through this.
+#[derive(Default)]
+pub struct Screen {
+    only: Option<Coverage>,
+}
+
+impl Screen {
+    pub fn of(member: &Certificate) -> Screen {
+        Screen { only: Access::of(member).only }
+    }
+
+    /// The member's slice of `whole`. Only what differs from the slice that it `holds` is read.
+    pub fn slice(
+        &self,
+        session: &Session,
+        whole: Version,
+        keys: &Coverage,
+        holds: Version,
+    ) -> Result<Version> {
+        let slice = whole.slice(session, keys)?;
+        if self.only.is_none() {
+            return Ok(slice);
+        }
+        let withheld =
+            holds.diff(session, slice, KeyRange::ALL).filter_map_ok(|Update { key, new, .. }| {
+                Some(self.state(&key, new.clone())).filter(|it| *it != new).map(|state| (key, state))
+            });
+        slice.apply(session, withheld)
+    }
+
+    /// A write to one of the member's keys, as its history shows that.
+    pub fn write(&self, session: &Session, mut write: KeyWrite) -> Result<KeyWrite> {
+        let Some(only) = &self.only else { return Ok(write) };
+        let is_inside = match COMMITS.get(session, &write.entry.id)? {
+            Some(held) => first_outside(session, held.keyed_trees(), only)?.is_none(),
+            None => false,
+        };
+        if !is_inside {
+            let (message, summary) = (String::new(), write.entry.summary);
+            write.entry.summary = Summary { message, edits: 1, tally: None, imports: None, ..summary };
+        }
+        let Update { key, old, new } = write.update;
+        write.merged = write.merged.map(|state| self.state(&key, state));
+        write.update = Update { old: self.state(&key, old), new: self.state(&key, new), key };
+        Ok(write)
+    }
+
+    fn state(&self, key: &[u8], state: State) -> State {
+        match self.only.as_ref().filter(|_| parent_of(key).is_some()) {
+            Some(only) => state.with_values(|value: Bytes| Lineage::shown_within(only, value)),
+            None => state,
+        }
+    }
+}

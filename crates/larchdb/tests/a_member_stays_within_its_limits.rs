@@ -1,0 +1,225 @@
+//! A name keeps its limits, a limited member learns nothing of other ranges, and a change of limits strands no work.
+#![allow(clippy::unwrap_used)]
+
+use larchdb::sync::CloneOptions;
+use larchdb::{Access, Edit, Error, ErrorKind, Invitation, KeyRange, LINEAGE_SUFFIX, Refusal, Replica, Role};
+use rand::prelude::*;
+use rand_chacha::ChaCha8Rng;
+
+use crate::support::photos::{attach, read, round};
+use crate::support::*;
+
+fn only(prefixes: &[&str]) -> Access {
+    let ranges = prefixes.iter().map(|it| KeyRange::prefix(it.as_bytes()));
+    Access { only: Some(ranges.collect()), is_read_only: false }
+}
+
+const READER: Access = Access { only: None, is_read_only: true };
+
+fn clone(fleet: &Fleet, dir: &str, invitation: &Invitation) -> larchdb::Result<Replica> {
+    Replica::clone_from(
+        &fleet.served.address,
+        fleet.dir.path().join(dir),
+        invitation,
+        CloneOptions::default(),
+    )
+}
+
+fn acme(fleet: &Fleet, access: &Access) -> Replica {
+    clone(fleet, "acme", &fleet.depot.invite_limited("acme", access).unwrap()).unwrap()
+}
+
+fn change_limits(fleet: &Fleet, member: &Replica, access: &Access) -> larchdb::Result<Replica> {
+    fleet.depot.revoke(member.name()).unwrap();
+    member.rekey_from(&fleet.served.address, &fleet.depot.invite_limited(member.name(), access).unwrap())
+}
+
+#[test]
+fn a_name_keeps_its_limits_until_they_are_lifted() {
+    let fleet = Fleet::with_keys(1);
+    let (depot, slip) = (&fleet.depot, fleet.depot.invite("acme", Role::Van).unwrap());
+    depot.invite_limited("acme", &only(&["a"])).unwrap();
+    assert!(clone(&fleet, "slip", &slip).is_err());
+    for dir in ["after an unused invitation", "after a revocation"] {
+        assert!(depot.invite("acme", Role::Depot).is_err());
+        let member = clone(&fleet, dir, &depot.invite("acme", Role::Van).unwrap()).unwrap();
+        assert!(member.scope().add(&KeyRange::prefix(b"b").into()).is_err());
+        assert_eq!(Some(member.scope().held().unwrap()), only(&["a"]).only);
+        depot.revoke("acme").unwrap();
+    }
+    clone(&fleet, "lifted", &depot.invite_limited("acme", &Access::default()).unwrap()).unwrap();
+    depot.revoke("acme").unwrap();
+    assert_eq!(depot.limits_of("acme").unwrap(), Some(Access::default()));
+}
+
+#[test]
+fn a_depot_that_has_not_heard_gives_no_more_than_the_old_key_had() {
+    for knew_it_wider in [false, true] {
+        let fleet = Fleet::with_keys(1);
+        let wider = knew_it_wider.then(|| acme(&fleet, &only(&["a", "b"])));
+        let apart = fleet.join("apart", Role::Depot);
+        let member = match wider {
+            Some(member) => change_limits(&fleet, &member, &only(&["a"])).unwrap(),
+            None => acme(&fleet, &only(&["a"])),
+        };
+        let (served, invitation) =
+            (serve(&apart, &[]), apart.invite_keeping_old_key("acme", Role::Van).unwrap());
+        if !knew_it_wider {
+            let dir = fleet.dir.path().join("clone");
+            let cloned = Replica::clone_from(&served.address, dir, &invitation, CloneOptions::default());
+            assert!(matches!(cloned, Err(Error::Refused(Refusal::LimitsUnknown { .. }))));
+        }
+        member.rekey_from(&served.address, &invitation).unwrap();
+        assert_eq!(apart.limits_of("acme").unwrap(), Some(only(&["a"])));
+    }
+}
+
+#[test]
+fn lineage_and_messages_tell_nothing_of_other_ranges() {
+    let fleet = Fleet::with_keys(1);
+    let office = home(&fleet.depot);
+    office.save([Edit::put("a1", "own"), Edit::put("a2", "own"), Edit::put("b-secret", "secret")]).unwrap();
+    office.commit("A secret").unwrap();
+    fleet.depot.integrate().unwrap();
+    let member = acme(&fleet, &only(&["a"]));
+    let is_discreet = || {
+        fleet.sync(&member);
+        let keys = ["a1".into(), format!("a1{LINEAGE_SUFFIX}")];
+        let histories = keys.map(|key| member.history_from(&fleet.served.address, key).unwrap());
+        let seen = format!("{:?} {histories:?}", states(&main_of(&member)));
+        assert!(seen.contains("withheld") && !seen.contains("secret"), "{seen}");
+    };
+    office.supersede(["a1", "b-secret"], [("a1", "larger"), ("b-secret-2", "secret")]).unwrap();
+    home(&member).supersede(["a1"], [("a1x", "half"), ("a1y", "half")]).unwrap();
+    home(&member).supersede(["a2"], [("a2x", "half"), ("a2y", "half")]).unwrap();
+    home(&member).commit("Two splits").unwrap();
+    is_discreet();
+    let own = member.history_from(&fleet.served.address, "a2").unwrap();
+    assert_eq!(own.writes[0].entry.summary.message, "Two splits");
+
+    let [crossing, inside] = ["a1", "a2"].map(|key| format!("{key}{LINEAGE_SUFFIX}"));
+    assert_eq!(text(&main_of(&member), &inside), text(&main_of(&fleet.depot), &inside));
+    assert!(main_of(&member).state(&crossing).unwrap().is_conflict());
+}
+
+#[test]
+fn a_lineage_that_is_withheld_is_never_overwritten() {
+    let fleet = Fleet::with_keys(1);
+    let (office, member) = (home(&fleet.depot), acme(&fleet, &only(&["a"])));
+    office.put("a1", "own").unwrap();
+    office.supersede(["a1"], [("a1", "half"), ("b1", "half")]).unwrap();
+    fleet.sync(&member);
+    assert!(matches!(home(&member).supersede(["a1"], [("a2", "half")]), Err(Error::NotHeld(_))));
+    assert_eq!(main_of(&member).land().unwrap(), Default::default());
+}
+
+#[test]
+fn a_change_of_ranges_strands_no_work() {
+    let fleet = Fleet::with_keys(1);
+    let member = acme(&fleet, &only(&["a", "b"]));
+    let merged = |key| text(&main_of(&fleet.depot), key).is_some();
+    commit_edit(&home(&member), Edit::put("b1", "unsent"));
+    assert!(change_limits(&fleet, &member, &only(&["a"])).is_err());
+    let member = change_limits(&fleet, &member, &only(&["a", "b", "c"])).unwrap();
+    fleet.sync(&member);
+    assert!(merged("b1"));
+
+    member.create_branch("draft", "main").unwrap();
+    home(&member).put("a1", "unsent").unwrap();
+    let member = change_limits(&fleet, &member, &only(&["a"])).unwrap();
+    assert_eq!(member.branch("draft").unwrap().put("b2", "late").unwrap_err().kind(), ErrorKind::Refused);
+    fleet.sync(&member);
+    assert!(merged("a1"));
+    assert_eq!(Some(member.scope().held().unwrap()), only(&["a"]).only);
+}
+
+#[test]
+fn a_save_from_before_a_spell_as_a_reader_merges_afterwards() {
+    let fleet = Fleet::with_keys(1);
+    let member = fleet.van("acme");
+    home(&member).put("a1", "unsent").unwrap();
+    let member = change_limits(&fleet, &member, &READER).unwrap();
+    assert_eq!(text(&main_of(&fleet.depot), "a1"), None);
+    fleet.sync(&change_limits(&fleet, &member, &Access::default()).unwrap());
+    assert_eq!(text(&main_of(&fleet.depot), "a1").unwrap(), "unsent");
+}
+
+#[test]
+fn a_reader_cannot_revert() {
+    let fleet = Fleet::with_keys(1);
+    let reader = acme(&fleet, &READER);
+    let id = commit_edit(&home(&fleet.depot), Edit::put("a1", "corrected"));
+    fleet.sync(&reader);
+    assert_eq!(home(&reader).revert(&id.to_string()).unwrap_err().kind(), ErrorKind::Refused);
+    fleet.sync(&reader);
+}
+
+#[test]
+fn a_thiefs_commit_that_was_written_off_stays_out_and_stops_nothing() {
+    for access in [Access::default(), only(&["a"])] {
+        let fleet = Fleet::with_keys(1);
+        let (member, carrier) = (acme(&fleet, &access), fleet.van("carrier"));
+        let id = commit_edit(&home(&member), Edit::put("a1", "false"));
+        member.sync(&serve(&carrier, &[]).address).unwrap();
+        fleet.depot.revoke("acme").unwrap();
+        fleet.sync(&carrier);
+        assert!(home(&fleet.depot).merge(&id.to_string()).unwrap_err().to_string().contains("larch accept"));
+        fleet.depot.write_off(&[id]).unwrap();
+
+        let member = change_limits(&fleet, &member, &access).unwrap();
+        home(&member).put("a2", "later").unwrap();
+        fleet.sync(&member);
+        for replica in [&fleet.depot, &member] {
+            assert_eq!(["a1", "a2"].map(|key| text(&main_of(replica), key)), [None, Some("later".into())]);
+        }
+    }
+}
+
+fn mentions(path: &std::path::Path, word: &[u8]) -> bool {
+    match std::fs::read_dir(path) {
+        Ok(mut entries) => entries.any(|entry| mentions(&entry.unwrap().path(), word)),
+        Err(_) => std::fs::read(path).unwrap_or_default().windows(word.len()).any(|it| it == word),
+    }
+}
+
+/// Everything outside the member's range has "secret" in its key and its value.
+#[test]
+fn no_run_of_recipes_takes_a_member_beyond_its_range() {
+    for seed in 0..4 {
+        let (mut fleet, mut random) = (Fleet::with_keys(1), ChaCha8Rng::seed_from_u64(seed));
+        let photo = attach(&fleet.depot, "b-secret-photo", 1);
+        let mut member = acme(&fleet, &only(&["a"]));
+        for step in 0..8 {
+            let (office, own, other) = (home(&fleet.depot), format!("a{step}"), format!("b-secret-{step}"));
+            office.save([Edit::put(own.clone(), "own"), Edit::put(other.clone(), "secret")]).unwrap();
+            let parents = &[&own, &other][..random.random_range(1..=2)];
+            office.supersede(parents, [(format!("{own}x"), "own"), (format!("{other}x"), "secret")]).unwrap();
+            office.commit("A secret").unwrap();
+            let dir = format!("step-{step}");
+            let keeping = |fleet: &Fleet| fleet.depot.invite_keeping_old_key("acme", Role::Van).unwrap();
+            match random.random_range(0..5) {
+                0 => member = member.rekey_from(&fleet.served.address, &keeping(&fleet)).unwrap(),
+                1 => member = clone(&fleet, &dir, &keeping(&fleet)).unwrap(),
+                2 => {
+                    fleet.depot.revoke("acme").unwrap();
+                    member = clone(&fleet, &dir, &fleet.depot.invite("acme", Role::Van).unwrap()).unwrap();
+                }
+                3 => {
+                    let backup = fleet.depot.back_up(fleet.dir.path().join(dir)).unwrap().dir().to_owned();
+                    fleet.depot = Replica::open(backup).unwrap().rekey().unwrap();
+                    fleet.depot.confirm_members().unwrap();
+                    fleet.served = serve(&fleet.depot, &[]);
+                }
+                _ => drop(round(&member, &fleet.depot)),
+            }
+            fleet.sync(&member);
+            assert!(home(&member).put(&other, "overwritten").is_err());
+            assert!(member.scope().add(&KeyRange::prefix(b"b").into()).is_err());
+            assert!(read(&member, &photo, Some(&fleet.served.address)).is_err());
+            let history = member.history_from(&fleet.served.address, own + LINEAGE_SUFFIX).unwrap();
+            let seen = format!("{:?} {history:?}", states(&main_of(&member)));
+            assert!(seen.contains("withheld") && !seen.contains("secret"), "seed {seed}: {seen}");
+            assert!(!mentions(member.dir(), b"b-secret"), "seed {seed}");
+        }
+    }
+}

@@ -1,0 +1,57 @@
+//! What a depot's key signed is neither obeyed nor dropped in silence, once that key is out.
+#![allow(clippy::unwrap_used)]
+
+use larchdb::{Replica, ReviewPolicy, Role};
+
+use crate::support::photos::{attach, read};
+use crate::support::*;
+
+fn doubts(depot: &Replica) -> usize {
+    depot.membership().unwrap().warnings.iter().filter(|it| it.contains("--dismiss")).count()
+}
+
+#[test]
+fn a_restored_depot_stays_on_the_safe_side_until_its_operator_decides() {
+    let fleet = Fleet::with_keys(1);
+    let (van, photo) = (fleet.van("van"), attach(&fleet.depot, "photo", 1));
+    fleet.sync(&van);
+    let backup = fleet.depot.back_up(fleet.dir.path().join("backup")).unwrap().dir().to_owned();
+    read(&van, &photo, Some(&fleet.served.address)).unwrap();
+    fleet.depot.attachments().purge(&photo).unwrap();
+    let mut policy = ReviewPolicy::default();
+    policy.members.insert("van".into());
+    fleet.depot.review().set_policy(policy).unwrap();
+    fleet.sync(&van);
+    home(&van).put("day", "unreviewed").unwrap();
+
+    let depot = Replica::open(backup).unwrap().rekey().unwrap();
+    depot.confirm_members().unwrap();
+    let served = serve(&depot, &[]);
+    let after_a_sync = || {
+        van.sync(&served.address).unwrap();
+        (doubts(&depot), read(&depot, &photo, None).is_ok(), text(&main_of(&depot), "day").is_some())
+    };
+    assert_eq!(after_a_sync(), (2, false, false));
+    depot.dismiss_doubted_words().unwrap();
+    assert_eq!(after_a_sync(), (0, true, true));
+}
+
+#[test]
+fn a_van_merges_by_field_only_on_the_word_of_a_depot_that_is_in() {
+    for is_honest in [false, true] {
+        let fleet = Fleet::with_keys(1);
+        let (van, other) = (fleet.van("van"), fleet.join("other", Role::Depot));
+        other.set_merges_fields(true).unwrap();
+        if is_honest {
+            fleet.sync(&other);
+        }
+        fleet.depot.revoke("other").unwrap();
+        van.sync(&serve(&other, &[]).address).unwrap();
+        assert!(van.merges_fields().unwrap());
+        fleet.sync(&van);
+        assert_eq!(
+            (van.merges_fields().unwrap(), doubts(&fleet.depot)),
+            (is_honest, usize::from(!is_honest))
+        );
+    }
+}
