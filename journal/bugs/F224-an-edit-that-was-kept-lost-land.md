@@ -10,4 +10,4 @@
 
 **Test.** The first two tests and the random one in `larchdb/tests/wrong_land_is_always_a_conflict.rs`.
 
-**Cost.** An office may have one or two more conflicts to settle. For values with no geometry, Larch cannot tell that an edit left the land alone, so some of those are needless.
+**Cost.** An office may have one or two more conflicts to settle. For values with no geometry, Larch cannot tell that an edit left the land alone, so some of those are needless. Saves that resolve are no longer grouped with others.

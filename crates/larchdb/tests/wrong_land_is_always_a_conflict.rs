@@ -144,6 +144,20 @@ fn an_edited_child_of_a_losing_join_is_a_conflict() {
 }
 
 #[test]
+fn a_write_that_keeps_a_parent_puts_its_split_in_question() {
+    let (_dir, _depot, main, other) = road();
+    for crew in [&main, &other] {
+        supersede(crew, &["7"], &[("7W", 0..4), ("7E", 4..8)]);
+    }
+    other.commit("").unwrap();
+    supersede(&other, &["7E"], &[("7X", 4..6), ("7Y", 6..8)]);
+    main.merge("other").unwrap();
+    assert_eq!(open(&main), ["7E"]);
+    main.resolving().put("7E", parcel("7E", &(4..8))).unwrap();
+    assert_eq!(open(&main), ["7E*"]);
+}
+
+#[test]
 fn a_checked_in_split_conflicts_with_all_that_its_file_did_not_show() {
     let (_dir, depot, main, _) = road();
     supersede(&main, &["7"], &[("7", 0..7), ("7A", 7..8)]);

@@ -14,7 +14,7 @@ use crate::{Error, Result};
 pub struct Terms {
     expected: Option<Hash>,
     condition: Option<Arc<Condition>>,
-    resolves: bool,
+    pub(super) resolves: bool,
     pub(super) interface: Interface,
 }
 
