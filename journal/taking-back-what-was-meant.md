@@ -27,6 +27,7 @@ Bugs R201 to R228 had three roots: review trusted a commit's marks, every withdr
 - Some rejections need an `accept` afterwards.
 - Undoing work that has merged counts towards the limits.
 - A write that was made over a cancelled put-back conflicts with what returns.
+- A depot reads the record of each merged commit that adds keys, to see whether those undo deletions.
 - Promise 64 has an exception for operators.
 - Policies are numbered more finely. A 0.3 depot's choice loses to an upgraded depot's that it has not heard of, even if it is later.
 

@@ -92,6 +92,9 @@ def replaced_van(scene: Scene) -> None:
     sync(depot, van)
     scene.claim("`status` names the old van's work", held[:12] in str(one(depot, "status")), equals=True)
     depot.must("accept", held)
+    scene.claim("its slip is held again", [it["commit"] for it in depot.must("held")], equals=[held])
+    scene.claim("and deletes nothing", _lots(depot), equals=["lot1", "lot2", "lot4"])
+    depot.must("accept", held)
     scene.claim("both vans' work merges", _lots(depot), equals=["lot3", "lot4"])
     scene.claim("with the photo", _has(scene, depot, "photo", photo), equals=True)
 

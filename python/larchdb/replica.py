@@ -300,7 +300,10 @@ class Replica:
         return self._writer().recover(secret, list(reinstate))
 
     def accept(self, *commits: str) -> int:
-        """On a depot, lets held commits merge, or those of revoked members. Returns how many merged."""
+        """On a depot, lets held commits merge, or lifts the bar on revoked members'. Returns how many merged.
+
+        "FIRST..LAST" stands for a run of one crew's commits.
+        """
         return self._writer().accept(list(commits))
 
     def reject(

@@ -14,42 +14,42 @@ use crate::support::*;
 
 const KEYS: usize = 100;
 
-fn with_policy(change: PolicyChange) -> Fleet {
+pub fn with_policy(change: PolicyChange) -> Fleet {
     let fleet = Fleet::with_keys(KEYS);
     fleet.depot.review().set_policy(change).unwrap();
     fleet
 }
 
 /// It holds over 40 deletions in a day. The van's clock stands still, on the day that the function is told.
-fn wary_fleet() -> (Fleet, Replica, impl Fn(usize)) {
+pub fn wary_fleet() -> (Fleet, Replica, impl Fn(usize)) {
     let fleet = with_policy(PolicyChange { deletes: Some(40), ..PolicyChange::default() });
     let (van, begin_day) = van_with_a_calendar(&fleet);
     (fleet, van, begin_day)
 }
 
-fn holding(member: &str) -> PolicyChange {
+pub fn holding(member: &str) -> PolicyChange {
     PolicyChange { hold: vec![member.into()], ..PolicyChange::default() }
 }
 
-fn commit(van: &Replica) -> CommitId {
+pub fn commit(van: &Replica) -> CommitId {
     home(van).commit("").unwrap().unwrap()
 }
 
 /// The van hears nothing back.
-fn send(van: &Replica, depot: &Replica) {
+pub fn send(van: &Replica, depot: &Replica) {
     depot.apply_bundle(&bundle(van, Scope::Commits)[..]).unwrap();
     depot.integrate().unwrap();
 }
 
-fn held(depot: &Replica) -> Vec<CommitId> {
+pub fn held(depot: &Replica) -> Vec<CommitId> {
     depot.review().held().unwrap().iter().map(|it| it.hold.commit).collect()
 }
 
-fn reject(depot: &Replica) -> Rejected {
+pub fn reject(depot: &Replica) -> Rejected {
     depot.review().reject(held(depot)[0], KeyRange::ALL, "a slip").unwrap()
 }
 
-fn range(numbers: Range<usize>) -> KeyRange {
+pub fn range(numbers: Range<usize>) -> KeyRange {
     KeyRange::within(None, Some(key(numbers.start).into()), Some(key(numbers.end).into()))
 }
 

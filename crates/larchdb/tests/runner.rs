@@ -87,6 +87,7 @@ mod fields_merge_one_by_one;
 mod first_pieces_are_pushed;
 mod format_1_still_opens;
 mod geopackages_keep_their_meaning;
+mod held_work_stays_held_until_it_is_decided;
 mod history_gives_what_mainline_held;
 mod history_hides_no_conflict;
 mod http_conditional_writes_lose_no_update;

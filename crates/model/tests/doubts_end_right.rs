@@ -69,7 +69,6 @@ fn a_write_keeps_an_images_side_that_it_never_saw() {
 }
 
 #[test]
-#[should_panic(expected = "k=Axp|Bxp, where only Axp can stand")]
 fn a_reverted_value_stays_gone_when_its_put_back_is_doubted() {
     ends(
         "k=Axp",

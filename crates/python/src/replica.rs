@@ -327,8 +327,8 @@ impl Replica {
 
     fn accept(&self, py: Python, commits: Vec<String>) -> Result<usize> {
         self.run(py, move |replica| {
-            let commits = commits.iter().map(|name| replica.review().commit(name));
-            Ok(replica.accept(&commits.collect::<larchdb::Result<Vec<_>>>()?)?.commits)
+            let commits = commits.iter().map(|name| replica.review().commits(name));
+            Ok(replica.accept(&commits.collect::<larchdb::Result<Vec<_>>>()?.concat())?.commits)
         })
     }
 

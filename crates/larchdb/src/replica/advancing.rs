@@ -73,10 +73,10 @@ impl Replica {
         }
     }
 
-    /// On a depot, lets [held](crate::Review::held) commits merge, with their authors' commits that wait behind them.
+    /// On a depot, lets [held](crate::Review::held) commits merge. Their authors' later commits are judged afresh.
     /// One that has merged meanwhile is no error.
     ///
-    /// It lets barred commits merge too, as soon as they are here. To let only their descendants through,
+    /// It lifts the bar on barred commits too, which are then reviewed like any other. To let only their descendants through,
     /// [write them off](Replica::write_off) instead.
     pub fn accept(&self, commits: &[CommitId]) -> Result<Integrated> {
         self.require_depot()?;

@@ -4,11 +4,13 @@ use bytes::Bytes;
 
 use super::{Table, schema};
 use crate::history::CommitId;
-use crate::replica::review::{Days, Edition, FreshStarts, HeardHolds, Notices, Vouched};
+use crate::replica::review::{Days, Edition, FreshStarts, HeardHolds, Notices, ReviewPolicy, Vouched};
 
 schema! {
     /// What the fleet's depots hold for an operator. With none, they hold nothing.
     REVIEW_POLICY = "review/policy", () => Edition, Standing;
+    /// On a depot: the policy under which a commit was held, when word of another came.
+    HELD_UNDER = "review/held-under/", CommitId => ReviewPolicy, Standing;
     /// On a depot, by author: how much of its work on its last few dates has merged.
     DAYS = "review/days/", String => Days, Derived;
     /// Commits that passed a limit and were let through. Their authors' totals start afresh after them.

@@ -106,11 +106,17 @@ impl Record {
         Ok(())
     }
 
-    /// An operator's word covers the commit, and its author's that are behind it at that depot.
+    /// An operator's word covers the commit, and its author's that can merge only along with it and a rejection.
     pub fn accept(&mut self, id: CommitId, depot: &Replica) -> Checked {
-        for entry in depot.status()?.inbox.iter().filter(|it| it.summary.author == self.deeds[&id].author) {
-            self.accepted
-                .extend((entry.id == id || self.deeds[&entry.id].pending.contains(&id)).then_some(entry.id));
+        let inbox = Commits::from_iter(depot.status()?.inbox.iter().map(|it| it.id));
+        let mut covered = vec![id];
+        while let Some(id) = covered.pop() {
+            if self.accepted.insert(id) {
+                let rejections = inbox.iter().map(|it| &self.deeds[it]).filter(|it| it.is_rejection);
+                let naming = rejections.filter(|it| it.writes.values().any(|it| it.targets.contains(&id)));
+                let is_behind = |it: &Deed| it.author == self.deeds[&id].author && it.pending.contains(&id);
+                covered.extend(naming.flat_map(|it| &it.pending).filter(|it| is_behind(&self.deeds[it])));
+            }
         }
         Ok(())
     }
@@ -266,11 +272,15 @@ impl Record {
         let later = step.range(id..).filter(is_of_day).take_while(|it| !self.accepted.contains(it));
         let day = earlier.chain(later.copied()).collect();
         let own = self.deeds.keys().copied().filter(|it| self.deeds[it].author == deed.author).collect();
-        let done = steps.iter().flat_map(|step| {
-            let of_day = self.net(&day, step);
-            self.net(&own, step).into_iter().filter(move |(key, _)| of_day.get(key).is_some_and(|it| !it.2))
-        });
-        let replaced = done.filter(|(_, it)| !it.2).map(|(_, it)| it.1).collect_vec();
+        // For each value that the day did away with, whether it deleted the key and that lasted to the end of the step.
+        let mut replaced = Vec::new();
+        for step in steps {
+            let all = self.net(&own, step);
+            for (key, (_, write, is_new)) in self.net(&day, step) {
+                let (_, last, was_absent) = all[key];
+                replaced.extend((!is_new && !was_absent).then_some(write.deletes && last.deletes));
+            }
+        }
         let net = self.net(&own, step);
         for (_, key) in &fresh {
             let write = &deed.writes[key];
@@ -278,9 +288,7 @@ impl Record {
             let replaces = net.get(key).is_some_and(|&(last, _, is_new)| last == id && !is_new);
             let is_leak = deed.author == NAMED
                 || is_on_rejected && write.targets.is_empty()
-                || replaces
-                    && write.deletes
-                    && replaced.iter().filter(|it| it.deletes).count() > MOST_DELETES
+                || replaces && write.deletes && replaced.iter().filter(|it| **it).count() > MOST_DELETES
                 || replaces && replaced.len() > MOST_EDITS;
             Fault::Unreviewed
                 .unless(!is_leak, || format!("{id:?} brought {key:?}, and nobody accepted it"))?;

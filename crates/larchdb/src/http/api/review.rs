@@ -32,7 +32,7 @@ pub fn held(call: &Call, lines: &mut Lines) -> Outcome<()> {
 }
 
 pub fn accept(call: &mut Call) -> Outcome {
-    let done = call.replica().accept(&[call.replica().review().commit(call.query.required("commit")?)?])?;
+    let done = call.replica().accept(&call.replica().review().commits(call.query.required("commit")?)?)?;
     Ok(reply::json_from(&done.main, version_row(Row::new().with("integrated", done.commits), &done.main)))
 }
 

@@ -188,13 +188,16 @@ fn accept_or_reject(call: &Call, form: Query) -> Outcome<(String, Markup)> {
     let replica = call.replica();
     let commit = replica.review().commit(form.required("commit")?)?;
     let again = format!("held?commit={commit}");
-    if seen(&replica.status()?, commit).is_none_or(|now| form.parsed("seen") != Some(now)) {
+    let status = replica.status()?;
+    if seen(&status, commit).is_none_or(|now| form.parsed("seen") != Some(now)) {
         let why = html! { "After the page showed this work, the crew sent more, or somebody decided about it. This is how it stands now." };
         return Ok((again, forms::not_done(why)));
     }
     let range = KeyRange::prefix(form.bytes("prefix").map_or(&[], |it| it));
+    let is_shown = |id: &CommitId| status.inbox.iter().any(|it| it.id == *id);
+    let shown = Vec::from_iter(replica.review().with_followers(commit)?.into_iter().filter(is_shown));
     let outcome = match form.required("choice")? {
-        "accept" => replica.accept(&[commit]).map(|it| html! { b { "Accepted " code { (commit.short()) } "." } @if it.commits > 0 { " " (count(it.commits as u64, "commit")) " merged." } }),
+        "accept" => replica.accept(&shown).map(|it| html! { b { "Accepted " code { (commit.short()) } "." } @if it.commits > 0 { " " (count(it.commits as u64, "commit")) " merged." } }),
         "reject" => replica.review().reject(commit, range, form.text("message").unwrap_or_default()).map(rejected),
         _ => return Err(Problem::invalid("the form neither accepts nor rejects")),
     };

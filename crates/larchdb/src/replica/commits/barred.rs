@@ -122,7 +122,10 @@ impl Gate<'_> {
                 batch.take_if_long().map_or(Ok(()), |part| session.commit(part))?;
             }
         }
-        Vouched::note(&session, &mut batch, (gate.commits.ledger, source), unmerged)?;
+        // An operator who lifts a bar has not reviewed the work.
+        if source != gate.own_key {
+            Vouched::note(&session, &mut batch, (gate.commits.ledger, source), unmerged)?;
+        }
         commit_if_any(&session, batch)
     }
 }

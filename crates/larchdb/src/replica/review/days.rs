@@ -10,7 +10,7 @@ use super::limits::Load;
 use crate::Result;
 use crate::history::{Ledger, Purpose, Summary, plain_record};
 use crate::replica::days;
-use crate::tables::DAYS;
+use crate::tables::{COMMITS, DAYS};
 
 plain_record!(Days);
 
@@ -43,7 +43,12 @@ impl Days {
         for gained in new.purposes_since(session, old) {
             let (id, summary, purpose) = gained?;
             let is_revert = matches!(purpose, Purpose::Reverts(_) | Purpose::RevertsSome(_));
-            let at_most = Load::at_most(&summary, if is_revert { summary.edits } else { 0 });
+            // A summary takes the undoing of a deletion for a new key.
+            let withdrawals = match Load::of(&summary).added {
+                added if added == 0 || is_revert => added,
+                _ => COMMITS.get(session, &id)?.map_or(0, |held| held.marks.len()),
+            };
+            let at_most = Load::at_most(&summary, withdrawals);
             let day = Day { date: date_of(&summary), lowest_height: id.height, at_most };
             match changed.entry(summary.author) {
                 _ if day.at_most.replaced() == 0 => {}

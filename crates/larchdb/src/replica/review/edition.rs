@@ -9,7 +9,7 @@ use crate::encoding::encode;
 use crate::history::plain_record;
 use crate::replica::members::doubted::{self, Doubted, Word, signing_depot};
 use crate::replica::{Lock, commit_if_any};
-use crate::tables::REVIEW_POLICY;
+use crate::tables::{HELD_UNDER, HOLDS, INBOX, REVIEW_POLICY};
 use crate::{Error, Replica, Result, names};
 
 plain_record!(Edition);
@@ -114,6 +114,7 @@ impl Edition {
         let signed = Some((own.certificate.key(), own.sign(SIGNED_AS, &encode(&(number, &policy)))));
         Doubted::settle(&session, &mut batch, doubted::REVIEW_POLICY, u64::MAX)?;
         REVIEW_POLICY.set(&mut batch, &(), &Edition { number, policy: policy.clone(), signed });
+        HELD_UNDER.keys(&session)?.iter().for_each(|id| HELD_UNDER.remove(&mut batch, id));
         session.commit(batch)?;
         Ok(policy)
     }
@@ -129,6 +130,7 @@ impl Edition {
         let signer =
             self.signed.and_then(|signed| signing_depot(&roster, signed, SIGNED_AS, &encode(&chosen)));
         if sender == Role::Depot || signer.is_some_and(|it| roster.standing(it).is_ok()) {
+            keep_holds(&session, &mut batch)?;
             REVIEW_POLICY.set(&mut batch, &(), self);
             Doubted::settle(&session, &mut batch, doubted::REVIEW_POLICY, self.number)?;
         } else if let Some(by) = signer.filter(|_| replica.duties().judges_members) {
@@ -136,4 +138,22 @@ impl Edition {
         }
         commit_if_any(&session, batch)
     }
+}
+
+/// Notes the present policy for each commit that it holds.
+fn keep_holds(session: &Session, batch: &mut Batch) -> Result<()> {
+    for id in HELD_UNDER.keys(session)? {
+        if !INBOX.has(session, &id)? {
+            HELD_UNDER.remove(batch, &id);
+        }
+    }
+    let policy = Edition::policy_in(session)?;
+    for item in HOLDS.all(session) {
+        let (id, hold) = item?;
+        if id == hold.commit && !HELD_UNDER.has(session, &id)? {
+            let members = policy.members.get(&hold.author).into_iter().cloned().collect();
+            HELD_UNDER.set(batch, &id, &ReviewPolicy { members, ..policy });
+        }
+    }
+    Ok(())
 }

@@ -16,7 +16,7 @@ use super::{Edition, Hold, ReviewPolicy, Vouched};
 use crate::history::{CommitId, HeldCommit, Inbox, Sight};
 use crate::replica::commits::Commits;
 use crate::replica::current;
-use crate::tables::{APPROVED, INBOX};
+use crate::tables::{APPROVED, HELD_UNDER, INBOX};
 use crate::{Replica, Result};
 
 #[derive(Default)]
@@ -107,7 +107,7 @@ impl<'a> Reviewer<'a> {
         all: &Candidates,
         verdict: &mut Verdict,
     ) -> Result<()> {
-        let (evidence, policy) = (&self.evidence, &self.policy);
+        let (evidence, policy) = (&self.evidence, &self.policy_for(own, all)?);
         let (counting, is_named) = (Counting { evidence, policy, author }, policy.members.contains(author));
         let heavy_dates = counting.heavy_dates(own)?;
         if !is_named && heavy_dates.is_empty() && rejections.is_empty() {
@@ -138,6 +138,20 @@ impl<'a> Reviewer<'a> {
             }
         }
         self.judge_run(author, &run, rejections, &limits, verdict)
+    }
+
+    /// Work that was held here when another depot eased the policy stays under the old one. That depot may have rejected
+    /// it first, and otherwise merges it and so vouches for it.
+    fn policy_for(&self, own: &[&HeldCommit], all: &Candidates) -> Result<ReviewPolicy> {
+        let (session, mut policy) = (self.evidence.sight.session, self.policy.clone());
+        for item in HELD_UNDER.all(session) {
+            let (id, former) = item?;
+            let is_waiting = own.binary_search_by_key(&id, |it| it.id).is_ok();
+            if is_waiting && !APPROVED.has(session, &id)? && !self.is_vouched(id, all)? {
+                policy = policy.and(former);
+            }
+        }
+        Ok(policy)
     }
 
     fn judge_run(
@@ -179,9 +193,10 @@ impl<'a> Reviewer<'a> {
         let (session, ledger) = (self.evidence.sight.session, self.evidence.mainline.ledger);
         let mut vouched = BTreeSet::new();
         for theirs in self.read_ledgers()? {
+            // A commit that was written off here may be the rejection that let the rest through there.
             let others =
-                theirs.iter().filter(|it| !all.ids.contains(it)).map(|it| ledger.lists(session, *it));
-            if !others.process_results(|mut listed| listed.contains(&false))? {
+                theirs.iter().filter(|it| !all.ids.contains(it)).map(|it| ledger.has_merged(session, *it));
+            if !others.process_results(|mut merged| merged.contains(&false))? {
                 vouched.extend(theirs);
             }
         }
@@ -191,15 +206,18 @@ impl<'a> Reviewer<'a> {
     /// What mainline lacks of each ledger that some depot is known to have had.
     ///
     /// Depots tell each other their ledgers, and each commit names one. But no depot has signed that, so the word of a
-    /// member whose work is all reviewed does not count.
+    /// member whose work is all reviewed does not count. Nor does any van's once a depot's key is revoked, since a thief
+    /// may have given it that ledger.
     fn read_ledgers(&self) -> Result<Vec<Vec<CommitId>>> {
         let (sight, ledger) = (&self.evidence.sight, self.evidence.mainline.ledger);
-        let mut ledgers = Vouched::all(sight.session, ledger, &*self.replica.roster(sight.session)?)?;
-        let mut compared = BTreeSet::new();
+        let roster = self.replica.roster(sight.session)?;
+        let mut ledgers = Vouched::all(sight.session, ledger, &roster)?;
+        let (mut compared, trusts_vans) = (BTreeSet::new(), roster.revoked_depots().is_empty());
         for id in INBOX.keys(sight.session)? {
             let held = sight.commit(id)?;
             // A footing's ledger was never any depot's.
-            let counts = !self.policy.members.contains(held.author())
+            let counts = (trusts_vans || held.commit.certificate.role() == Role::Depot)
+                && !self.policy.members.contains(held.author())
                 && !held.commit.rules.has::<crate::history::Footing>();
             if counts && compared.insert(held.commit.ledger) {
                 ledgers.push(ledger.difference(sight.session, held.ledger)?.gained);

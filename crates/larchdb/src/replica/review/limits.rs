@@ -175,6 +175,18 @@ impl ReviewPolicy {
         self.deletes.is_none() && self.edits.is_none() && self.members.is_empty()
     }
 
+    /// A policy that holds whatever either does.
+    pub(super) fn and(self, other: ReviewPolicy) -> ReviewPolicy {
+        let both = [&self, &other].into_iter();
+        let shares = both.clone().filter_map(|it| it.deletes.and(Some(it.deletes_percent)));
+        ReviewPolicy {
+            deletes: both.clone().filter_map(|it| it.deletes).min(),
+            deletes_percent: shares.min().unwrap_or_default(),
+            edits: both.filter_map(|it| it.edits).min(),
+            members: &self.members | &other.members,
+        }
+    }
+
     /// More deletions than this are held, however small a share of the keys they are.
     pub fn deletes_at_any_share(&self) -> Option<u64> {
         let excused = |most: u64| most.saturating_mul(10).max(MOST_DELETES_EXCUSED);

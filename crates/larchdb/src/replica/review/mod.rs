@@ -3,8 +3,8 @@
 //! A held commit stays in the inbox, so it is kept and passed between depots like any other. The
 //! [`Gate`](super::commits::Gate) asks the [`Reviewer`] before every merge. `docs/reference/review.md` gives the rules.
 
+mod accepting;
 mod days;
-mod deciding;
 mod edition;
 mod evidence;
 mod fields;
@@ -13,6 +13,7 @@ mod holding;
 mod limits;
 mod net;
 mod prefix;
+mod rejecting;
 mod rejections;
 mod runs;
 mod telling;
@@ -28,9 +29,8 @@ use larch_store::{Batch, Session};
 use larch_tree::KeyRange;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::accepting::approve;
 pub(crate) use self::days::Days;
-pub use self::deciding::Rejected;
-pub(crate) use self::deciding::approve;
 pub(crate) use self::edition::Edition;
 pub use self::edition::PolicyChange;
 pub(crate) use self::evidence::Findings;
@@ -38,6 +38,7 @@ pub use self::fields::FieldCounts;
 pub(crate) use self::fresh_starts::FreshStarts;
 pub(crate) use self::holding::{Reviewer, Verdict};
 pub use self::limits::{HoldReason, ReviewPolicy};
+pub use self::rejecting::Rejected;
 pub use self::telling::TakenBack;
 pub(crate) use self::telling::{HeardHolds, Notices};
 pub(crate) use self::vouching::Vouched;
@@ -46,7 +47,7 @@ use crate::history::{CommitId, Stint, Summary, held, plain_record};
 use crate::tables::{HOLDS, INBOX, VERSIONS};
 use crate::{Error, Replica, Result};
 
-plain_record!(Hold);
+plain_record!(Hold, ReviewPolicy);
 
 /// A commit that a depot keeps out of mainline until an operator decides.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -177,7 +178,7 @@ impl Review<'_> {
             Some(HoldReason::Edits(_)) => earlier.replaced() > 0,
             _ => false,
         };
-        let rejected = deciding::reject(self.0, commit, range, why)?;
+        let rejected = rejecting::reject(self.0, commit, range, why)?;
         self.0.integrate()?;
         let still_held = self.holds()?.iter().filter(|it| it.author == author).count() as u64;
         Ok(Rejected { still_held, merged_since: has_earlier.then(|| date * super::days(1)), ..rejected })

@@ -95,6 +95,16 @@ pub fn held(context: &mut Context) -> Result<()> {
                 "`larch show COMMIT` lists the edits. Then run `larch accept COMMIT` or `larch reject COMMIT`"
             }
         });
+        for (author, own) in
+            all.iter().into_group_map_by(|it| &it.hold.author).into_iter().sorted_by_key(|it| it.0)
+        {
+            if let [first, .., last] = own[..] {
+                let (first, last) = (first.hold.commit.short(), last.hold.commit.short());
+                context.out.note(format_args!(
+                    "`larch accept {first}..{last}` accepts that run of {author}'s commits"
+                ));
+            }
+        }
     }
     Ok(())
 }
@@ -137,7 +147,8 @@ pub struct Accept {
 
 pub fn accept(context: &mut Context, Accept { commits }: Accept) -> Result<()> {
     let replica = context.replica()?;
-    let commits: Vec<_> = commits.iter().map(|name| replica.review().commit(name)).try_collect()?;
+    let commits: Vec<_> =
+        commits.iter().map(|name| replica.review().commits(name)).flatten_ok().try_collect()?;
     let merged = progress::busy("Merging", || replica.accept(&commits))?.commits;
     let [accepted, merged_now] = [commits.len(), merged].map(|count| show::count(count as u64, "commit"));
     let text = || {

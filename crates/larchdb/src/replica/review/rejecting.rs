@@ -1,4 +1,4 @@
-//! An operator's decision about a held commit. It also covers its author's commits that wait behind it.
+//! An operator's rejection of a held commit. It also covers its author's commits that wait behind it.
 
 use std::collections::BTreeSet;
 
@@ -7,22 +7,22 @@ use itertools::Itertools;
 use larch_store::{Batch, Session};
 use larch_tree::{KeyRange, Tree};
 
+use super::HoldReason;
 use super::evidence::{Evidence, Write};
 use super::holding::{Reviewer, Verdict};
 use super::limits::Effect;
 use super::rejections::{Rejection, Unheard};
 use super::wholes::{childless_lineage, is_superseded, moved_to};
-use super::{FreshStarts, HoldReason};
 use crate::history::{
     BranchHead, CommitId, HeldCommit, Inbox, MOST_PARENTS, Mark, Purpose, Reason, Rules, Stint, Summary,
     Work, held,
 };
-use crate::replica::commits::{CommitState, Commits};
+use crate::replica::commits::Commits;
 use crate::replica::copies::life;
 use crate::replica::save_times::SaveTimes;
-use crate::replica::{Lock, Policy, commit_if_any};
+use crate::replica::{Lock, Policy};
 use crate::streams::batches;
-use crate::tables::{APPROVED, INBOX};
+use crate::tables::INBOX;
 use crate::{Error, Replica, Result};
 
 /// What [`Review::reject`](super::Review::reject) did.
@@ -43,7 +43,7 @@ pub struct Rejected {
 }
 
 /// `firsts`, with the commits of the inbox that descend from one of them and have the same author. Lowest first.
-fn with_followers(session: &Session, firsts: &[CommitId]) -> Result<Vec<HeldCommit>> {
+pub(super) fn with_followers(session: &Session, firsts: &[CommitId]) -> Result<Vec<HeldCommit>> {
     let (mut under, mut found) = (BTreeSet::<(CommitId, String)>::new(), Vec::new());
     let firsts = BTreeSet::from_iter(firsts);
     for id in INBOX.keys(session)? {
@@ -58,48 +58,8 @@ fn with_followers(session: &Session, firsts: &[CommitId]) -> Result<Vec<HeldComm
     Ok(found)
 }
 
-/// Marks `commits` as let through. Those that have merged meanwhile are left alone.
-pub fn approve(depot: &Replica, session: &Session, commits: &[CommitId]) -> Result<()> {
-    let (states, mut batch, mut held) = (Commits::read(session)?, Batch::default(), Vec::new());
-    for &id in commits {
-        match states.state(id)? {
-            CommitState::Held => held.push(id),
-            CommitState::Merged { .. } | CommitState::Inbox => {}
-            _ => APPROVED.set(&mut batch, &id, &()),
-        }
-    }
-    let (held, mut last) = (with_followers(session, &held)?, BTreeSet::new());
-    require_no_barred_rejection(&Reviewer::new(depot, session)?.evidence, &held, commits)?;
-    for held in held {
-        APPROVED.set(&mut batch, &held.id, &());
-        held.commit.parents.iter().for_each(|&parent| _ = last.remove(&(parent, held.author().to_owned())));
-        last.insert((held.id, held.author().to_owned()));
-    }
-    commit_if_any(session, batch)?;
-    FreshStarts::after(last.into_iter().map(|(id, _)| id), depot.now()).store(depot)
-}
-
-/// A rejection of part of a commit waits with the rest, so it is barred if its depot is revoked meanwhile.
-fn require_no_barred_rejection(
-    evidence: &Evidence,
-    held: &[HeldCommit],
-    accepted: &[CommitId],
-) -> Result<()> {
-    let commits = Commits::read(evidence.sight.session)?;
-    for Rejection { held: rejection, .. } in rejections_over(evidence, held)? {
-        let (id, by) = (rejection.id, rejection.author());
-        if matches!(commits.state(id)?, CommitState::Barred { .. }) && !accepted.contains(&id) {
-            return Err(Error::Invalid(format!(
-                "{by} rejected part of that work, but its key has since been revoked or has expired. First run \
-                 `larch accept {id}` to keep its rejection, or `larch integrate --write-off {id}` to drop it"
-            )));
-        }
-    }
-    Ok(())
-}
-
 /// The rejections that concern `commits`. One that waits only behind held work is in force.
-fn rejections_over(evidence: &Evidence, commits: &[HeldCommit]) -> Result<Vec<Rejection>> {
+pub(super) fn rejections_over(evidence: &Evidence, commits: &[HeldCommit]) -> Result<Vec<Rejection>> {
     let session = evidence.sight.session;
     let inbox =
         Inbox::sort_holding(session, evidence.mainline.ledger, INBOX.keys(session)?, &BTreeSet::new())?;

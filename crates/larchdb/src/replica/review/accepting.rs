@@ -1,0 +1,93 @@
+//! An operator's acceptance of held commits. It covers no later ones, which may have come since the operator looked.
+
+use std::collections::BTreeSet;
+
+use itertools::Itertools;
+use larch_store::{Batch, Session};
+
+use super::evidence::Evidence;
+use super::holding::Reviewer;
+use super::rejecting::{rejections_over, with_followers};
+use super::rejections::Rejection;
+use super::{FreshStarts, Review};
+use crate::history::{CommitId, HeldCommit, Sight};
+use crate::replica::commit_if_any;
+use crate::replica::commits::{CommitState, Commits};
+use crate::tables::APPROVED;
+use crate::{Error, Replica, Result};
+
+impl Review<'_> {
+    /// `commit`, and its author's commits that wait behind it.
+    pub(crate) fn with_followers(self, commit: CommitId) -> Result<Vec<CommitId>> {
+        Ok(with_followers(&self.0.session()?, &[commit])?.iter().map(|it| it.id).collect())
+    }
+
+    /// [`commit`](Review::commit), or for `FIRST..LAST` those two commits of one crew and its unmerged ones between them.
+    pub fn commits(self, name: &str) -> Result<Vec<CommitId>> {
+        let Some((first, last)) = name.split_once("..") else { return Ok(vec![self.commit(name)?]) };
+        let (first, last, session) = (self.commit(first)?, self.commit(last)?, self.0.session()?);
+        let (sight, mut found) = (Sight::new(&session, &[]), BTreeSet::from([first, last]));
+        let authors = [sight.find(first)?, sight.find(last)?].map(|it| it.map(|it| it.author().to_owned()));
+        if first > last || authors[0].is_none() || authors[0] != authors[1] {
+            return Err(Error::Invalid(format!(
+                "{name} does not lead from a crew's commit to a later one of its own"
+            )));
+        }
+        for held in with_followers(&session, &[first])? {
+            found.extend(sight.saw(last, held.id)?.then_some(held.id));
+        }
+        Ok(Vec::from_iter(found))
+    }
+}
+
+/// Marks those of `commits` that are held as let through.
+pub fn approve(depot: &Replica, session: &Session, commits: &[CommitId]) -> Result<()> {
+    let (states, mut batch, mut named) = (Commits::read(session)?, Batch::default(), Vec::new());
+    for &id in commits {
+        named.extend((states.state(id)? == CommitState::Held).then_some(id));
+    }
+    let evidence = &Reviewer::new(depot, session)?.evidence;
+    let (held, mut last) = (with_tied(evidence, &named)?, BTreeSet::new());
+    require_no_barred_rejection(evidence, &held, commits)?;
+    for held in held {
+        APPROVED.set(&mut batch, &held.id, &());
+        held.commit.parents.iter().for_each(|&parent| _ = last.remove(&(parent, held.author().to_owned())));
+        last.insert((held.id, held.author().to_owned()));
+    }
+    commit_if_any(session, batch)?;
+    FreshStarts::after(last.into_iter().map(|(id, _)| id), depot.now()).store(depot)
+}
+
+/// `named`, with the later commits that a rejection of one rests on. Without those it would merge before its rejection.
+fn with_tied(evidence: &Evidence, named: &[CommitId]) -> Result<Vec<HeldCommit>> {
+    let mut all = with_followers(evidence.sight.session, named)?;
+    let (mut rejections, mut tied) =
+        (rejections_over(evidence, &all)?, BTreeSet::from_iter(named.iter().copied()));
+    while let Some((at, _)) = rejections.iter().find_position(|it| !it.targets.is_disjoint(&tied)) {
+        let rejection = rejections.swap_remove(at).held;
+        for held in &all {
+            tied.extend(evidence.sight.saw(rejection.id, held.id)?.then_some(held.id));
+        }
+    }
+    all.retain(|held| tied.contains(&held.id));
+    Ok(all)
+}
+
+/// A rejection of part of a commit waits with the rest, so it is barred if its depot is revoked meanwhile.
+fn require_no_barred_rejection(
+    evidence: &Evidence,
+    held: &[HeldCommit],
+    accepted: &[CommitId],
+) -> Result<()> {
+    let commits = Commits::read(evidence.sight.session)?;
+    for Rejection { held: rejection, .. } in rejections_over(evidence, held)? {
+        let (id, by) = (rejection.id, rejection.author());
+        if matches!(commits.state(id)?, CommitState::Barred { .. }) && !accepted.contains(&id) {
+            return Err(Error::Invalid(format!(
+                "{by} rejected part of that work, but its key has since been revoked or has expired. First run \
+                 `larch accept {id}` to keep its rejection, or `larch integrate --write-off {id}` to drop it"
+            )));
+        }
+    }
+    Ok(())
+}

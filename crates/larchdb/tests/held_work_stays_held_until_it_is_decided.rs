@@ -1,0 +1,101 @@
+//! No acceptance of other work, change of policy, revocation or write-off lets held work into mainline.
+#![allow(clippy::unwrap_used)]
+
+use larchdb::{CommitId, Replica, ReviewPolicy, Role};
+
+use crate::a_decision_takes_back_just_what_was_meant::{
+    commit, held, holding, range, reject, send, wary_fleet, with_policy,
+};
+use crate::a_device_holds_only_its_ranges::{device, keys};
+use crate::a_slip_waits_for_an_operator::{delete, edit, fewest_keys, round};
+use crate::support::*;
+
+/// A fleet, its second depot, and a wipe that both depots hold.
+fn held_at_two_depots() -> (Fleet, Replica, CommitId) {
+    let (fleet, van, _) = wary_fleet();
+    let second = fleet.join("depot-2", Role::Depot);
+    delete(&van, 0..100);
+    let wipe = commit(&van);
+    [&fleet.depot, &second].into_iter().for_each(|depot| send(&van, depot));
+    (fleet, second, wipe)
+}
+
+#[test]
+fn an_acceptance_covers_only_the_commits_that_it_names() {
+    let fleet = with_policy(holding("van"));
+    let van = fleet.van("van");
+    let [first, _, last] = [0, 1, 2].map(|n| {
+        edit(&van, n..n + 1, "meadow");
+        commit(&van)
+    });
+    delete(&van, 0..100);
+    let wipe = commit(&van);
+    send(&van, &fleet.depot);
+    fleet.depot.accept(&fleet.depot.review().commits(&format!("{first}..{last}")).unwrap()).unwrap();
+    assert_eq!((held(&fleet.depot), fewest_keys(&fleet.depot)), (vec![wipe], 100));
+}
+
+#[test]
+fn an_accepted_commit_merges_along_with_a_rejection_that_spans_later_ones() {
+    let (fleet, van, _) = wary_fleet();
+    let [first, _] = [0..50, 50..100].map(|keys| {
+        delete(&van, keys);
+        commit(&van)
+    });
+    send(&van, &fleet.depot);
+    fleet.depot.review().reject(first, range(5..55), "").unwrap();
+    fleet.depot.accept(&[first]).unwrap();
+    assert_eq!((held(&fleet.depot), text(&main_of(&fleet.depot), &key(5)).is_some()), (vec![], true));
+}
+
+#[test]
+fn lifting_a_bar_leaves_a_wipe_held() {
+    let (fleet, _, wipe) = held_at_two_depots();
+    fleet.depot.revoke("van").unwrap();
+    fleet.depot.integrate().unwrap();
+    fleet.depot.accept(&[wipe]).unwrap();
+    assert_eq!((reject(&fleet.depot).keys, fewest_keys(&fleet.depot)), (100, 100));
+}
+
+#[test]
+fn a_van_does_not_vouch_for_what_a_revoked_depot_merged() {
+    for is_rejected in [false, true] {
+        let (fleet, stolen, wipe) = held_at_two_depots();
+        let carrier = fleet.van("carrier");
+        fleet.depot.revoke("depot-2").unwrap();
+        let rejection = is_rejected.then(|| reject(&stolen).rejection.unwrap());
+        stolen.accept(&[wipe]).unwrap();
+        round(&carrier, &stolen);
+        edit(&carrier, 200..201, "paved");
+        fleet.sync(&carrier);
+        fleet.depot.write_off(rejection.as_slice()).unwrap();
+        assert_eq!((held(&fleet.depot), fewest_keys(&fleet.depot)), (vec![wipe], 100));
+    }
+}
+
+#[test]
+fn an_eased_policy_does_not_overtake_a_rejection() {
+    for is_rejected in [false, true] {
+        let (fleet, second, wipe) = held_at_two_depots();
+        let carrier = fleet.van("carrier");
+        _ = is_rejected.then(|| reject(&fleet.depot));
+        fleet.depot.review().set_policy(ReviewPolicy::OFF).unwrap();
+        fleet.sync(&carrier);
+        send(&carrier, &second);
+        assert_eq!((second.review().policy().unwrap().is_off(), held(&second)), (true, vec![wipe]));
+        fleet.sync(&second);
+        second.integrate().unwrap();
+        assert_eq!((held(&second), fewest_keys(&second)), (vec![], if is_rejected { 100 } else { 0 }));
+    }
+}
+
+#[test]
+fn a_device_brings_the_policy_to_a_depot_that_lacks_it() {
+    let fleet = Fleet::with_keys(10);
+    let (behind, tablet) = (fleet.join("depot-2", Role::Depot), device(&fleet, "acme", &keys(0..5)));
+    fleet.depot.review().set_policy(holding("acme")).unwrap();
+    edit(&tablet, 0..1, "slip");
+    round(&tablet, &fleet.depot);
+    send(&tablet, &behind);
+    assert_eq!(held(&behind).len(), 1);
+}

@@ -1,0 +1,11 @@
+# R220. An eased policy overtook a rejection
+
+**Found by** a review of merging, with a script on real processes.
+
+**How it showed.** A second depot heard the new policy from a van, and merged a wipe that the first had rejected.
+
+**Cause.** The policy took effect at once, and the rejection travelled separately.
+
+**Fix.** Work that is held when word of a policy comes stays under the old one until a depot vouches for it. The new table `review/held-under/` records that. A depot that gets the wipe only after the policy still merges it, until the rejection arrives.
+
+**Test.** `an_eased_policy_does_not_overtake_a_rejection`, in `crates/larchdb/tests/held_work_stays_held_until_it_is_decided.rs`.

@@ -1,0 +1,11 @@
+# R441. A revoked depot's `accept` merged held work
+
+**Found by** following the runbook as an operator.
+
+**How it showed.** A van built on a stolen depot's mainline, and the honest depot then merged a wipe that it held.
+
+**Cause.** Any ledger that a van's commit named vouched for its commits, and nothing says which depot made it.
+
+**Fix.** Once a depot's key is revoked, only depots vouch. In such a fleet an acceptance no longer travels by van, and must be repeated after a restore.
+
+**Test.** `a_van_does_not_vouch_for_what_a_revoked_depot_merged`, in `crates/larchdb/tests/held_work_stays_held_until_it_is_decided.rs`.
