@@ -34,3 +34,8 @@ A small model played 3,000 histories with splits, restores, destroyed depots and
 - **Conflicts.** After a loss, an edit conflicts with what others wrote to that key since the footing. A commit of 0.3.0 has no trail, so its footing has only the device's own commits.
 - **Speed.** Each footing is one more commit, and its keys search the whole index. A device that meets a depot which lacks its mainline offers the ids of all its commits, and by bundle the commits themselves.
 - **Formats.** A device's ledger has a trail of up to 1.5 kB. Depots ask each other for ledgers, by link and by bundle. A 0.3 depot holds a footing back, and a step of the upgrade lists it. So 0.3 refuses a store that this release has opened.
+
+## What was searched
+
+`larch-model --devices` played 20,000 histories from seed 2,000,000, and none went wrong. After one more change to the inbox's order it played 6,000 from seed 3,000,000. One had a needless side, and is a test that is expected to fail.
+`larch-sim --devices` ran 1,000 seeds from 5,000, and found [V228](bugs/V228-a-sound-reply-was-called-damaged.md). The simulator's devices still make no reverts, and their values never recur.

@@ -8,6 +8,7 @@ use larchdb::files::{ExportOptions, Format, ReadOptions, read};
 use larchdb::{Access, Edit, ErrorKind, Goal, KeyRange, Replica, Role};
 
 use crate::a_device_holds_only_its_ranges::{assert_is_a_slice, device, keys};
+use crate::a_device_keeps_in_step_by_bundles::{answer, file, round};
 use crate::a_devices_commit_keeps_one_id::{ROUTES, back_up, commits_by, sides};
 use crate::support::*;
 
@@ -139,4 +140,16 @@ fn a_watch_is_never_silent_about_keys_that_it_has_not_seen() {
     let _served = serve(&van, &[&fleet.served.address]);
     eventually("it is a full van", || !van.scope().is_partial().unwrap());
     assert_eq!(watch.poll().unwrap_err().kind(), ErrorKind::Expired);
+}
+
+#[test]
+fn a_reply_from_before_its_restore_is_not_called_damaged() {
+    let fleet = Fleet::with_keys(100);
+    let tablet = device(&fleet, "tablet", &keys(0..10));
+    let restored = back_up(&fleet, &tablet);
+    home(&tablet).put(key(1), "saved").unwrap();
+    let reply = answer(&fleet.depot, &file(&tablet, larchdb::bundle::Scope::Commits).unwrap()).unwrap();
+    assert_eq!(restored.apply_bundle(&reply[..]).unwrap_err().kind(), ErrorKind::Invalid);
+    round(&restored, &fleet.depot);
+    assert_eq!(sides(&restored, 1), ["saved"]);
 }

@@ -101,3 +101,12 @@ fn a_van_offers_no_slice_on_the_word_of_a_revoked_depot() {
     ends_with_no_needless_side("t1 put b; t1 sync d2; v1 sync d2; d2 destroy; v1 sync d1; t2 sync v1");
     ends_with_no_needless_side("v1 put b; v1 sync d2; d2 destroy; t2 sync d1; t2 round v1; t2 sync v1");
 }
+
+/// The revert's guess shows the van's value, whose commit the device's new mainline lacks.
+#[test]
+#[should_panic(expected = "FalseConflict")]
+fn a_lost_value_that_a_revert_showed_is_no_side_once_it_is_replaced() {
+    ends_with_no_needless_side(
+        "d1 backup; v1 put a; v1 sync d1; t1 sync d1; d1 restore; t1 slip d1 a; t1 put a",
+    );
+}
