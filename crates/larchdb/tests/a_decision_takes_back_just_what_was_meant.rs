@@ -387,3 +387,26 @@ fn another_crews_edit_of_rejected_work_is_held() {
     assert_eq!((held(&fleet.depot), counts(&fleet.depot, "value 0").1), (vec![newest(&other)], 1));
     assert_eq!((reject(&fleet.depot).still_held, counts(&fleet.depot, "value 0").1), (0, 1));
 }
+
+#[test]
+#[should_panic(expected = "the deleted key is back")]
+fn a_pick_of_a_rejected_commit_repeats_only_what_was_rejected() {
+    let (fleet, van, _) = wary_fleet();
+    home(&van).save((0..50).map(|n| Edit::delete(key(n))).chain([Edit::put("note", "good")])).unwrap();
+    let slip = fleet.sync(&van).held[0].commit;
+    reject(&fleet.depot);
+    home(&fleet.depot).delete("note").unwrap();
+    let picked = home(&fleet.depot).cherry_pick(&slip.short()).unwrap();
+    assert_eq!(text(&picked, "note"), None, "the deleted key is back");
+}
+
+#[test]
+#[should_panic(expected = "the earlier save is lost")]
+fn a_wipe_that_is_made_key_by_key_leaves_even_one_earlier_save() {
+    let (fleet, van, _) = wary_fleet();
+    edit(&van, 0..1, "meadow");
+    (0..50).for_each(|n| delete(&van, n..n + 1));
+    fleet.sync(&van);
+    reject(&fleet.depot);
+    assert_eq!(counts(&fleet.depot, "meadow"), (KEYS, 1), "the earlier save is lost");
+}
