@@ -170,9 +170,10 @@ fn wherever_rot_strikes_every_key_that_it_costs_is_named() {
         let fleet = Fleet { served: serve(&depot, &[]), depot, dir: tempfile::tempdir().unwrap() };
         let (disk, own) = van_after_a_day(&fleet, "van-1", |van| {
             commits_half.then(|| commit(van));
-            home(van)
-                .save((0..4000).filter(|n| n % 90 == 3 || *n > 3900).map(key).map(Edit::delete))
-                .unwrap();
+            // Deleting a key that has an uncommitted edit would commit the whole day.
+            let is_uncommitted = |n: usize| !commits_half && n.is_multiple_of(7) && n < 7 * EDITS;
+            let deleted = (0..4000).filter(|&n| (n % 90 == 3 || n > 3900) && !is_uncommitted(n));
+            home(van).save(deleted.map(key).map(Edit::delete)).unwrap();
             save_a_thousand_times(van);
         });
         let saved = states(&home(&open(&disk.copy())).snapshot().unwrap());
