@@ -161,3 +161,9 @@ fn beside_a_resolved_pick_one_side_has_all_the_other_edits() {
     story.fleet.depot.branch("main").unwrap().resolving().put(story::KEY, &sold).unwrap();
     story.ends_as(&format!("{sold}|{}", record(1, 1, 1)));
 }
+
+#[test]
+fn beside_a_deletion_a_record_borrows_no_field_from_a_joined_side() {
+    Story::by_field("v1 put Cx as old; v1 put Bx; v1 sync; v1 put By; d put -; v1 pick old")
+        .ends_as("-|By|Cx");
+}

@@ -75,3 +75,12 @@ fn a_reverted_value_stays_gone_when_its_put_back_is_doubted() {
         "records; v2 save ..q B..; v2 send d2; v2 set k Axp; v2 mirror; v2+ set k B..; v2 revert 0",
     );
 }
+
+#[test]
+fn beside_a_deletion_a_record_lacks_no_field_that_was_in_dispute() {
+    let twins =
+        "fields; d3 set k C..; d2 twin; v2 hear d3; d2+ set j .~~; d2+ send v2; v1 set j .x.; v2 send d1";
+    let remade = "v1 load d2+; v2 sync d2+; v2 set j Byp; v2 send d2+; v2 set j -";
+    let history = format!("{twins}; {remade}; d1 set j B..; v1 set j -");
+    assert_eq!(larch_model::play(&history.parse().expect("it is well formed"), true).violation, None);
+}

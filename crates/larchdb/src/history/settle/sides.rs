@@ -7,7 +7,7 @@ use larch_tree::MAX_VALUE;
 
 use super::fields::{Part, Parts, Sameness};
 use super::replacing::Judge;
-use super::undisputed::beneath_removals;
+use super::undisputed::{Removed, beneath_removals};
 use super::{Case, Claim, Verdict};
 use crate::Result;
 use crate::history::{Side, State};
@@ -27,7 +27,7 @@ pub fn verdict(
     let joined: BTreeSet<usize> = cells[0].iter().copied().filter(is_joined).collect();
     cells.iter_mut().for_each(|cell| cell.retain(|claim| !joined.contains(claim)));
     drop_hollow_objects(case, &mut cells);
-    let removed = &beneath_removals(case, judge, &cells)?;
+    let removed = &beneath_removals(case, judge, &cells, &joined)?;
 
     let found = cells.iter().enumerate().map(|(field, cell)| {
         cell.iter().map(|&claim| case.claims[claim].parts[field]).sorted().dedup().collect_vec()
@@ -47,7 +47,7 @@ pub fn verdict(
 
     // The newest spelling of a value is kept.
     let spellings = cells.iter().flatten().chain(&respellings).sorted().rev().dedup();
-    let spellings = spellings.chain(removed.iter().flatten().unique());
+    let spellings = spellings.chain(removed.iter().flatten().map(|it| &it.claim).unique());
     let sources = spellings.map(|&it| (&case.claims[it].side.value, &case.claims[it].parts)).collect_vec();
     let (mut values, mut all_fit) = (HashMap::new(), true);
     let mut with_agreed_fields = |claim: &usize| {
@@ -116,7 +116,7 @@ fn drop_hollow_objects(case: &Case, cells: &mut [Vec<usize>]) {
 struct Agreement<'a> {
     case: &'a Case<'a>,
     cells: &'a [Vec<usize>],
-    removed: &'a [Option<usize>],
+    removed: &'a [Option<Removed>],
     /// The distinct parts at each field.
     found: Vec<Vec<Part>>,
 }
@@ -198,7 +198,8 @@ impl Agreement<'_> {
         let (mut parts, mut next) = (vec![Part::Outside; own.len()], vec![0]);
         while let Some(field) = next.pop() {
             let agreed = self.found[field].iter().filter(|part| **part != Part::Outside).exactly_one().ok();
-            let agreed = agreed.or(self.removed[field].map(|claim| &self.case.claims[claim].parts[field]));
+            let removed = self.removed[field].filter(|it| !it.was_disputed || own[field] == Part::Outside);
+            let agreed = agreed.or(removed.map(|it| &self.case.claims[it.claim].parts[field]));
             // Whether an object is there at all stays in question while any field inside it does.
             let is_open = self.case.fields.within(field).skip(1).any(|inner| self.found[inner].len() > 1);
             if is_open && own[field].is_object() && self.is_whole_geometry(field) {
