@@ -157,13 +157,13 @@ class Crew:
                 with self.fleet.recording("write", self.replica, puts=puts, keeps_a_side=True):
                     self._run("resolve", "--base64", encoded(key), "--side", side + 1, "--expect", view.stamp)
 
-    def _undo(self, write: Event) -> None:
+    def _undo(self, write: Event, *guard: object) -> None:
         """It is refused if mainline already has the write."""
         with (
             self.fleet.tolerating(self.replica, "invalid"),
             self.fleet.recording("withdraw", self.replica, of=write.sent["id"]),
         ):
-            self._run("undo")
+            self._run("undo", *guard)
 
     def undo(self) -> None:
         with self.writers.held(alone=True):
@@ -171,7 +171,8 @@ class Crew:
             if self.chance.random() < 0.5:
                 self._run("commit")
             time.sleep(self.chance.choice([0, 0, 0.3]))
-            self._undo(write)
+            # The save may have come by another interface.
+            self._undo(write, "--expect", self._run("root")[0]["stamp"])
             self.fleet.get(self.http, keys[:1])
 
     def commit(self) -> None:
