@@ -145,15 +145,17 @@ impl World {
         let (started, machine) = (self.started, &mut self.machines[index]);
         let (disk, error) = (machine.disk.process(), machine.clock_error.clone());
         machine.processes.push(disk.clone());
-        let clock = move || (EPOCH + started.elapsed().as_secs() as i64 + error.load(Relaxed)).max(0) as u64;
+        // Off its runtime, as on a thread that seals a commit, the time would be the real one.
+        let runtime = tokio::runtime::Handle::current();
+        let uptime = Arc::new(move || {
+            let _inside = runtime.enter();
+            started.elapsed().as_secs()
+        });
+        let elapsed = uptime.clone();
+        let clock = move || (EPOCH + elapsed() as i64 + error.load(Relaxed)).max(0) as u64;
         let random = Mutex::new(self.random.clone().fork(self.random.bits()));
         let random = move || std::array::from_fn(|_| random.lock().bits() as u8);
-        Environment {
-            disk: Arc::new(disk),
-            clock: Arc::new(clock),
-            uptime: Arc::new(move || started.elapsed().as_secs()),
-            random: Arc::new(random),
-        }
+        Environment { disk: Arc::new(disk), clock: Arc::new(clock), uptime, random: Arc::new(random) }
     }
 
     /// Opens the replica in a new process.
