@@ -275,3 +275,13 @@ fn a_device_with_a_slow_clock_dates_its_commit_after_those_that_it_saw() {
     fleet.sync(&tablet);
     assert!(newest().author == "tablet" && newest().sealed() >= seen);
 }
+
+#[test]
+#[should_panic(expected = "retiring the first depot would end such reads")]
+fn a_cloned_depot_reads_the_dates_of_its_source() {
+    let dir = tempfile::tempdir().unwrap();
+    let depot = depot_written_on(&dir.path().join("depot"), &MARCH);
+    let fleet = Fleet { served: serve(&depot, &[]), depot, dir };
+    last_at(&fleet.join("depot-2", Role::Depot), MARCH[2])
+        .expect("retiring the first depot would end such reads");
+}
