@@ -88,6 +88,8 @@ def standing(scene: Scene) -> None:
     van.must("resume")
     van.must("wait", "--current", *PATIENTLY)
     claim("merged work", [one(van, "status")["work"], table(depot)], equals=["in_mainline", {"k": "B"}])
+    claim("a wait with local work", outcome(van, "wait", "--delivered", "--timeout=3"), equals="waiting")
+    van.must("branch", "--delete", "aside")
     van.must("settings", "--link-rate=1mbit")
     began = time.monotonic()
     van.must("put", "large", "--file=-", data=scene.chance.randbytes(750_000))
