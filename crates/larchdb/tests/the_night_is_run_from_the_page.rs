@@ -74,17 +74,22 @@ fn feature(owner: &str, ring: &str) -> String {
     )
 }
 
-#[test]
-fn tonights_work_is_counted_and_a_silent_van_is_named() {
+/// Its depot's clock is ahead by the second result.
+fn fleet_with_a_clock(keys: usize) -> (Fleet, Arc<AtomicU64>) {
     let (dir, later, real) =
         (tempfile::tempdir().unwrap(), Arc::new(AtomicU64::new(0)), Environment::default().clock);
     let offset = later.clone();
     let environment =
         Environment { clock: Arc::new(move || real() + offset.load(SeqCst)), ..Environment::default() };
     let depot = Replica::init_in(environment, &dir.path().join("depot"), "depot-1").unwrap();
-    home(&depot).save((0..100).map(|it| Edit::put(key(it), "old"))).unwrap();
+    home(&depot).save((0..keys).map(|it| Edit::put(key(it), "old"))).unwrap();
     depot.integrate().unwrap();
-    let fleet = Fleet { served: serve(&depot, &[]), depot, dir };
+    (Fleet { served: serve(&depot, &[]), depot, dir }, later)
+}
+
+#[test]
+fn tonights_work_is_counted_and_a_silent_van_is_named() {
+    let (fleet, later) = fleet_with_a_clock(100);
     let [busy, careless, _silent] = ["busy", "careless", "silent"].map(|name| fleet.van(name));
     let is_seen = |it: &serde_json::Value| it["seen"].is_u64();
     eventually("all are noted", || {
@@ -122,15 +127,7 @@ fn tonights_work_is_counted_and_a_silent_van_is_named() {
 
 #[test]
 fn a_van_whose_earlier_work_waits_or_merges_is_still_silent() {
-    let (dir, later, real) =
-        (tempfile::tempdir().unwrap(), Arc::new(AtomicU64::new(0)), Environment::default().clock);
-    let offset = later.clone();
-    let environment =
-        Environment { clock: Arc::new(move || real() + offset.load(SeqCst)), ..Environment::default() };
-    let depot = Replica::init_in(environment, &dir.path().join("depot"), "depot-1").unwrap();
-    home(&depot).save((0..1100).map(|it| Edit::put(key(it), "old"))).unwrap();
-    depot.integrate().unwrap();
-    let fleet = Fleet { served: serve(&depot, &[]), depot, dir };
+    let (fleet, later) = fleet_with_a_clock(1100);
     let van = fleet.van("van");
     home(&van).save((0..1100).map(|it| Edit::delete(key(it)))).unwrap();
     fleet.sync(&van);
