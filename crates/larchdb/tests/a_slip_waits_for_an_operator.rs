@@ -377,3 +377,17 @@ fn an_accepted_wipe_of_small_commits_starts_the_totals_afresh_at_every_depot() {
         assert_eq!(Vec::from_iter(third.review().held().unwrap().iter().map(|it| it.hold.reason)), reasons);
     }
 }
+
+#[test]
+fn reverting_a_repair_lets_no_wipe_in() {
+    let fleet = Fleet::with_keys(2000);
+    let van = fleet.van("van");
+    home(&van).save((0..2000).map(|it| Edit::delete(key(it)))).unwrap();
+    fleet.sync(&van);
+    home(&van).undo().unwrap();
+    let repair = home(&van).snapshot().unwrap().log().unwrap().next().unwrap().unwrap().id;
+    assert_eq!(fleet.sync(&van).commits_stuck, 0);
+    let refusal = home(&fleet.depot).revert(&repair.to_string()).unwrap_err();
+    assert!(refusal.to_string().contains("would delete 2000 keys again"), "{refusal}");
+    assert_eq!(main_of(&fleet.depot).len(), 2000);
+}

@@ -50,4 +50,7 @@ fn when_it_needs_something_that_is_damaged() {
     assert_eq!(depot.integrate().unwrap_err().kind(), ErrorKind::Damaged);
     assert_eq!(text(&main_of(&depot), "road").unwrap(), "gravel");
     assert!(depot.status().unwrap().waiting[0].failure.is_some());
+
+    let road = main_of(&depot).log().unwrap().map(Result::unwrap).find(|it| it.summary.author == "other");
+    assert_eq!(text(&home(&depot).revert(&road.unwrap().id.to_string()).unwrap(), "road"), None);
 }

@@ -102,7 +102,7 @@ mod tests {
             let mut random = larch_workload::Random::new(edition);
             let rows = (0..ROWS).map(|row| Edit::put(format!("t/{row:05}"), format!("{:x}", random.bits())));
             depot.branch("main")?.save(rows)?;
-            depot.integrate()?;
+            depot.integrate_the_rest(None)?;
             Ok::<_, crate::Error>(current(&depot.session()?)?.mainline)
         };
         let days: Vec<_> = (0..20).map(import).try_collect()?;

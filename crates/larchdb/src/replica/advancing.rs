@@ -81,7 +81,9 @@ impl Replica {
     pub fn accept(&self, commits: &[CommitId]) -> Result<Integrated> {
         self.require_depot()?;
         Gate::accept(self, commits)?;
-        self.integrate()
+        let (integrated, failure) = self.integrate_the_rest(None)?;
+        let failed = crate::tables::UNMERGEABLE.keys(&self.session()?)?;
+        failure.filter(|_| failed.iter().any(|id| commits.contains(id))).map_or(Ok(integrated), Err)
     }
 
     /// Stops mainline from waiting for commits that are lost for good, so that the commits made
@@ -92,7 +94,7 @@ impl Replica {
         let lost = still_to_write_off(self, &edit.session, lost)?;
         if lost.is_empty() {
             drop(edit);
-            return self.integrate();
+            return Ok(self.integrate_the_rest(None)?.0);
         }
         lost.iter().for_each(|id| Commits::forget_acceptance(&mut edit.batch, *id));
         edit.seal_to_send()?;
@@ -103,7 +105,7 @@ impl Replica {
         edit.head = branch;
         edit.join(mainline, &[write_off])?;
         edit.finish()?;
-        self.integrate()
+        Ok(self.integrate_the_rest(None)?.0)
     }
 
     pub(crate) fn require_depot(&self) -> Result<()> {

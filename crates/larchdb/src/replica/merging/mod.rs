@@ -100,7 +100,7 @@ impl Branch {
         if self.name != names::MAIN {
             return Ok(made);
         }
-        let main = self.replica.integrate()?.main;
+        let main = self.replica.integrate_the_rest(None)?.0.main;
         Ok(if self.terms.have_a_guard() { made } else { main })
     }
 }

@@ -7,11 +7,11 @@ use larch_store::Session;
 use larch_tree::{KeyRange, Tree};
 use larch_trust::Role;
 
-use crate::Result;
 use crate::history::superseded::{Succession, parent_of};
 use crate::history::{CommitId, HeldCommit, Mark, Purpose, Reason, Withdrawal, Withdrawing, Work};
 use crate::replica::{HeadEdit, superseding, undo};
 use crate::streams::join;
+use crate::{Error, Result};
 
 pub(super) struct RevertPlan {
     author: String,
@@ -62,6 +62,7 @@ impl HeadEdit<'_> {
         for target in targets.iter().filter(|it| !it.marks.is_empty()) {
             if self.may_cancel(target)? { &mut open } else { &mut fixed }.push(target.clone());
         }
+        self.require_no_slip_returns(targets, &open, range)?;
         let writes = draft.withdrawing(Withdrawing::Writes, targets, range)?;
         let left = draft.withdrawing(Withdrawing::Withdrawals, &fixed, range)?.standing;
         Ok(RevertPlan {
@@ -71,6 +72,44 @@ impl HeadEdit<'_> {
             left: Mark::all_targets(&self.session, left)?,
             writes,
         })
+    }
+
+    /// A slip that its crew took back was never reviewed, so it must not come in by cancelling that.
+    fn require_no_slip_returns(
+        &self,
+        targets: &[HeldCommit],
+        cancelled: &[HeldCommit],
+        range: &KeyRange,
+    ) -> Result<()> {
+        let Some(most) = self.replica.review().policy()?.deletes else { return Ok(()) };
+        let chosen = BTreeSet::from_iter(targets.iter().map(|it| it.id));
+        let (mut repairs, mut slips) = (Vec::new(), BTreeSet::new());
+        for repair in cancelled {
+            for id in Mark::all_targets(&self.session, repair.marks)?.difference(&chosen) {
+                let summary = self.head.mainline.ledger.summary(&self.session, *id)?;
+                if summary.is_some_and(|it| it.author == repair.author() && it.counts().deleted > 0) {
+                    repairs.push(repair.clone());
+                    slips.insert(*id);
+                }
+            }
+        }
+        repairs.dedup_by_key(|it| it.id);
+        let Some(&slip) = slips.first() else { return Ok(()) };
+        let marks = self.draft().withdrawing(Withdrawing::Withdrawals, &repairs, range)?.marks;
+        let work = Work {
+            author: repairs[0].author().into(),
+            first: repairs[0].id.into(),
+            commits: repairs.len() as u64,
+        };
+        let after = self.version_with(marks, &Reason::cancelling(work).purpose)?;
+        match self.head.working.contents.len().saturating_sub(after.contents.len()) {
+            deleted if deleted > most => Err(Error::Invalid(format!(
+                "this would delete {deleted} keys again, which the crew had put back after commit {}. Revert just a \
+                 range of keys, or all of that crew's work from before the deletion on",
+                slip.short()
+            ))),
+            _ => Ok(()),
+        }
     }
 
     fn may_cancel(&self, HeldCommit { id, commit, .. }: &HeldCommit) -> Result<bool> {

@@ -114,7 +114,7 @@ impl Review<'_> {
         self.0.require_depot()?;
         let policy = Edition::choose(self.0, change.into())?;
         if HOLDS.all(&self.0.session()?).next().is_some() {
-            self.0.integrate()?;
+            self.0.integrate_the_rest(None)?;
         }
         Ok(policy)
     }
@@ -168,7 +168,7 @@ impl Review<'_> {
     /// it. Their other writes merge under the author's name, unless more of that kind are left outside `range`.
     /// The crew is told `why`.
     pub fn reject(self, commit: CommitId, range: KeyRange, why: &str) -> Result<Rejected> {
-        self.0.integrate()?;
+        self.0.integrate_the_rest(None)?;
         let session = self.0.session()?;
         let summary = crate::tables::COMMITS.get(&session, &commit)?.map(|held| held.commit.summary);
         let (author, date) = summary.map(|it| (it.author.clone(), days::date_of(&it))).unwrap_or_default();
@@ -179,7 +179,7 @@ impl Review<'_> {
             _ => false,
         };
         let rejected = rejecting::reject(self.0, commit, range, why)?;
-        self.0.integrate()?;
+        self.0.integrate_the_rest(None)?;
         let still_held = self.holds()?.iter().filter(|it| it.author == author).count() as u64;
         Ok(Rejected { still_held, merged_since: has_earlier.then(|| date * super::days(1)), ..rejected })
     }
