@@ -1,0 +1,3 @@
+# C215
+
+It shares its cause and its fix with [C214](C214-a-bad-sector-was-not-damage.md).

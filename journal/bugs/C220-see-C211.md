@@ -1,0 +1,3 @@
+# C220
+
+It shares its cause and its fix with [C211](C211-a-bundles-luggage-came-before-its-news.md).

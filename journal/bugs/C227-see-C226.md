@@ -1,0 +1,3 @@
+# C227
+
+It shares its cause and its fix with [C226](C226-attachments-went-by-who-began.md).

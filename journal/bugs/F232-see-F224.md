@@ -1,0 +1,3 @@
+# F232
+
+It shares its cause and its fix with [F224](F224-an-edit-that-was-kept-lost-land.md).

@@ -1,0 +1,3 @@
+# F241
+
+It shares its cause and its fix with [F239](F239-dropped-columns.md).

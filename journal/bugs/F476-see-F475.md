@@ -1,0 +1,3 @@
+# F476
+
+It shares its cause and its fix with [F475](F475-rows-that-lack-an-edit.md).

@@ -1,0 +1,9 @@
+# R227. An upload of held commits hung other crews' syncs
+
+**Found by** the review of merging.
+
+**Cause.** Review judged the held commits again as more arrived.
+
+**Fix.** See [taking back what was meant](../taking-back-what-was-meant.md).
+
+**Test.** The review's script, in which the slowest other sync now takes 1.0 s. It goes by the clock, so CI has no test yet.

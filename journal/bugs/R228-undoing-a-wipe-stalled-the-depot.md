@@ -1,0 +1,9 @@
+# R228. Undoing a held wipe save by save stalled the depot
+
+**Found by** the review of merging.
+
+**Cause.** As for R227.
+
+**Fix.** See [taking back what was meant](../taking-back-what-was-meant.md).
+
+**Test.** The review's script, in which the slowest other sync now takes 2.4 s. It goes by the clock, so CI has no test yet.

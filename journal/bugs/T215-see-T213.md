@@ -1,0 +1,3 @@
+# T215
+
+It shares its cause and its fix with [T213](T213-a-change-of-limits-stranded-work.md).
