@@ -2,7 +2,7 @@
 
 **Found by** the review of merging.
 
-**Cause.** As for R227.
+**Cause.** Each key was looked up in every withdrawing commit in turn, and each arrival began that again.
 
 **Fix.** See [taking back what was meant](../taking-back-what-was-meant.md).
 
