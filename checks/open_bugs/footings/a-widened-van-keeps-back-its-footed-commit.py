@@ -1,3 +1,5 @@
+#!/usr/bin/env python3
+# race: it runs real processes against the clock
 """A --first van's commit merges on a footing, the van becomes full, and the depot is restored again."""
 
 import os

@@ -1,12 +1,12 @@
 #!/usr/bin/env python3
-# N202's setting: van-1 has a commit that cannot merge. van-2 passes a limit of review, undoes that, and adds
+# van-1 has a commit that cannot merge. van-2 passes a limit of review, undoes that, and adds
 # a key. CONTROL=1 leaves out van-1's commit. NO_SLIP=1 leaves out van-2's slip.
 # race: it runs real processes against the clock
 import glob
 import os
 import subprocess
 
-from sitelib import CONTROL, NotSetUp, main, make_steps
+from lib import CONTROL, NotSetUp, main, make_steps
 
 
 def damage_the_commit(site, commit):
