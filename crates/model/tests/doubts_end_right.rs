@@ -62,7 +62,6 @@ fn so_does_an_edit_that_restates_a_guessed_object() {
 }
 
 #[test]
-#[should_panic(expected = "k=B, which lacks A")]
 fn a_write_keeps_an_images_side_that_it_never_saw() {
     let reverted = "v1 set k -; v1 commit; v1 set k B; v1 mirror; v1 sync d1; d1 revert 0";
     ends("k=A|B", &format!("{reverted}; v1+ set k A; v1 revert 1; v1 sync d1; d1 set k B"));

@@ -43,6 +43,15 @@ impl Mark {
         Ok(targets)
     }
 
+    pub(crate) fn any_puts_back(nodes: &dyn Nodes, marks: Tree) -> Result<bool> {
+        for entry in marks.range(nodes, KeyRange::ALL) {
+            if let Mark::PutBack(_) = Mark::read(&entry?.1) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// `marks` with more, whose keys ascend.
     pub(crate) fn add(
         nodes: &dyn Nodes,
