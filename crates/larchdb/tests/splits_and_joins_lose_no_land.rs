@@ -217,17 +217,26 @@ fn a_revert_conflicts_with_what_it_had_not_heard_of() {
 }
 
 #[test]
-fn a_split_that_is_in_a_commit_is_reverted_and_not_undone() {
+fn a_split_that_is_in_mainline_is_reverted_and_not_undone() {
     let (_dir, depot, main) = after(&[]);
     depot.integrate().unwrap();
     change(&main, "B > W=3 E=4");
     main.undo().unwrap();
     change(&main, "B > N=3 S=4");
     let split = main.commit("").unwrap().unwrap().short();
+    depot.integrate().unwrap();
     assert!(main.undo().unwrap_err().to_string().contains(&format!("revert {split}")));
     main.revert(&split).unwrap();
     assert_eq!(map(&main), "A=12 B=34 C=56 D=78");
     assert_eq!(main.delete("B").unwrap().land().unwrap().holes.iter().join(" "), "B");
+}
+
+#[test]
+fn so_is_a_resolution_that_is_in_a_commit() {
+    let (_dir, _depot, main) = after(&["B > W=3 E=4", "B > N=3 S=4"]);
+    choose(&main, "B", "W").unwrap();
+    let ruling = main.commit("").unwrap().unwrap().short();
+    assert!(main.undo().unwrap_err().to_string().contains(&format!("revert {ruling}")));
 }
 
 #[test]
@@ -282,6 +291,59 @@ fn revert_any(
     }
 }
 
+/// Makes a random split or join, whose new keys have `label` in them.
+fn change_any(branch: &Branch, label: &str, random: &mut ChaCha8Rng) -> String {
+    let count = random.random_range(1..3);
+    let old = parcels(branch).into_iter().choose_multiple(random, count);
+    let mut plots = old.iter().flat_map(|(_, plots)| plots.chars()).collect_vec();
+    plots.shuffle(random);
+    let (keeps_key, size) = (random.random_ratio(1, 3), plots.len().div_ceil(random.random_range(1..3)));
+    let name = |part| {
+        if part == 0 && keeps_key { old[0].0.clone() } else { format!("{}-{label}{part}", old[0].0) }
+    };
+    let mut new =
+        plots.chunks(size).enumerate().map(|(part, it)| format!("{}={}", name(part), String::from_iter(it)));
+    let step = format!("{} > {}", old.iter().map(|(key, _)| key).join(" "), new.join(" "));
+    change(branch, &step);
+    step
+}
+
+#[test]
+fn undone_splits_and_joins_lose_no_land_though_others_have_built_on_them() {
+    for seed in 0..std::env::var("END_SEED").map_or(40, |number| number.parse().unwrap()) {
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        let depot = in_memory(&larch_store::MemoryDisk::new());
+        let (main, mut story, mut maps) = (home(&depot), Vec::new(), Vec::new());
+        change(&main, "> A=abc B=def C=ghi");
+        depot.integrate().unwrap();
+        let crew = depot.create_branch("crew", "main").unwrap();
+        for step in 0..random.random_range(1..4) {
+            maps.push(map(&crew));
+            story.push(change_any(&crew, &format!("c{step}"), random));
+            if random.random() {
+                crew.commit("").unwrap();
+            }
+        }
+        crew.commit("").unwrap();
+        if seed % 4 > 0 {
+            main.merge("crew").unwrap();
+        }
+        story.extend((0..seed % 3).map(|step| change_any(&main, &format!("m{step}"), random)));
+        for earlier in maps.iter().rev().take(random.random_range(1..4)) {
+            crew.undo().unwrap();
+            story.push("undo".into());
+            assert_eq!(map(&crew), *earlier, "seed {seed}: {story:#?}");
+        }
+        main.merge("crew").unwrap();
+        depot.integrate().unwrap();
+        assert!(seed % 3 > 0 || map(&main) == map(&crew), "seed {seed}: {story:#?}");
+        story.extend((0..100).map_while(|_| resolve_any(&main, random)));
+        let plots = parcels(&main).into_iter().map(|(_, plots)| plots).join("");
+        assert_eq!(String::from_iter(plots.chars().sorted()), "abcdefghi", "seed {seed}: {story:#?}");
+        assert_eq!(main.snapshot().unwrap().land().unwrap(), Land::default(), "seed {seed}: {story:#?}");
+    }
+}
+
 #[test]
 fn random_splits_and_joins_end_with_each_plot_in_one_parcel() {
     let setting = |name, usual| std::env::var(name).map_or(usual, |number| number.parse().unwrap());
@@ -296,25 +358,7 @@ fn random_splits_and_joins_end_with_each_plot_in_one_parcel() {
         for day in 0..2 {
             apart(&depot, random.random_range(2..5), |crew, branch| {
                 for step in 0..random.random_range(1..3) {
-                    let count = random.random_range(1..3);
-                    let old = parcels(branch).into_iter().choose_multiple(&mut random, count);
-                    let mut plots = old.iter().flat_map(|(_, plots)| plots.chars()).collect_vec();
-                    plots.shuffle(&mut random);
-                    let (keeps_key, size) =
-                        (random.random_ratio(1, 3), plots.len().div_ceil(random.random_range(1..3)));
-                    let name = |part| {
-                        if part == 0 && keeps_key {
-                            old[0].0.clone()
-                        } else {
-                            format!("{}-{day}{}{step}{part}", old[0].0, crew % 2)
-                        }
-                    };
-                    let mut new = plots
-                        .chunks(size)
-                        .enumerate()
-                        .map(|(part, it)| format!("{}={}", name(part), String::from_iter(it)));
-                    let step = format!("{} > {}", old.iter().map(|(key, _)| key).join(" "), new.join(" "));
-                    change(branch, &step);
+                    let step = change_any(branch, &format!("{day}{}{step}", crew % 2), &mut random);
                     story.push(format!("{crew}: {step}"));
                     if has_reverts {
                         commits.push((branch.commit("").unwrap().unwrap().short(), step));

@@ -27,6 +27,54 @@ fn a_clerks_undo_spares_a_programs_write() {
 }
 
 #[test]
+fn it_spares_the_save_of_another_account_or_terminal() {
+    let scratch = Scratch::with_depot();
+    let as_colleague = |prefix: &[&str], line| {
+        let larch = scratch.command(line);
+        let mut command = std::process::Command::new(prefix[0]);
+        command.args(&prefix[1..]).arg(larch.get_program()).args(larch.get_args());
+        command.envs(larch.get_envs().filter_map(|(name, value)| Some((name, value?))));
+        assert!(command.current_dir(scratch.path("")).output().unwrap().status.success());
+    };
+    for prefix in [["env", "SUDO_UID=54321"], ["setsid", "--wait"]] {
+        scratch.ok("put lot typo");
+        as_colleague(&prefix, "put job taken");
+        scratch.fails(4, "undo", "another account or terminal");
+        as_colleague(&prefix, "undo");
+        scratch.ok("undo");
+    }
+    assert!(Replica::open(scratch.path("depot")).unwrap().snapshot("main").unwrap().is_empty());
+}
+
+#[test]
+fn it_spares_the_save_of_another_http_client() {
+    let served = Served::new();
+    served.replica.create_branch("office", "main").unwrap();
+    let (mine, theirs) = (&served.client, served.client.apart());
+    for headers in [&[("user-agent", "dispatcher")][..], &[]] {
+        mine.send("PUT /v1/value?key=lot&branch=office", &[], "typo").is(200);
+        theirs.send("PUT /v1/value?key=job&branch=office", headers, "taken").is(200);
+        assert!(mine.call("POST /v1/undo?branch=office").is(400).text().contains("another client"));
+        theirs.apart().send("POST /v1/undo?branch=office", headers, "").is(200);
+        mine.ok("POST /v1/undo?branch=office");
+    }
+}
+
+#[test]
+fn it_spares_the_save_of_another_process() {
+    if let Some(dir) = std::env::var_os("LARCH_SAVE_AS_ANOTHER") {
+        return drop(home(&Replica::open(dir).unwrap()).put("job", "taken").unwrap());
+    }
+    let scratch = Scratch::with_depot();
+    let main = home(&Replica::open(scratch.path("depot")).unwrap());
+    main.put("lot", "typo").unwrap();
+    let mut other = std::process::Command::new(std::env::current_exe().unwrap());
+    other.arg("it_spares_the_save_of_another_process").env("LARCH_SAVE_AS_ANOTHER", scratch.path("depot"));
+    assert!(other.output().unwrap().status.success());
+    assert!(main.undo().unwrap_err().to_string().contains("another program"));
+}
+
+#[test]
 fn the_advice_names_no_other_crews_commit() {
     let fleet = Fleet::with_keys(1);
     let van = fleet.van("van");

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use hyper::HeaderMap;
+use hyper::header::USER_AGENT;
 
 use super::conditions::{Conditions, tag_of};
 use super::connections::Seat;
@@ -13,7 +14,8 @@ use super::query::Query;
 use super::server::Shared;
 use super::token::Access;
 use super::upload::Upload;
-use crate::{Branch, Error, Replica, Snapshot};
+use crate::replica::Caller;
+use crate::{Branch, Error, Interface, Replica, Snapshot};
 
 pub struct Call {
     pub shared: Arc<Shared>,
@@ -52,7 +54,10 @@ impl Call {
 
     /// The branch to write, whatever the request's conditions.
     fn unguarded_branch(&self) -> Outcome<Branch> {
-        let branch = self.replica().branch(self.branch_name())?.through(crate::Interface::Http);
+        // Clients share one token, so only their hosts, programs and connections tell them apart.
+        let (peer, program) = (self.seat.peer, self.headers.get(USER_AGENT).map(|it| it.as_bytes()));
+        let caller = Caller::new(Interface::Http, &(peer.ip(), program), &(peer.port(), self.seat.number));
+        let branch = self.replica().branch(self.branch_name())?.called_by(caller);
         Ok(if self.query.flag("resolve") { branch.resolving() } else { branch })
     }
 

@@ -1,6 +1,7 @@
 //! Which connections are at work, so that silent ones can make way for new ones.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -49,10 +50,11 @@ struct Occupant {
 /// One connection's place.
 pub struct Seat {
     pub room: Share,
+    pub peer: SocketAddr,
     has_shown_token: AtomicBool,
     has_stopped_sending: AtomicBool,
     all: Arc<Connections>,
-    number: u64,
+    pub number: u64,
     dismissal: Arc<Notify>,
 }
 
@@ -67,7 +69,7 @@ impl Connections {
         Connections { most, have_reactors, open: Mutex::default() }
     }
 
-    pub fn seat(self: &Arc<Self>, room: Share) -> Seat {
+    pub fn seat(self: &Arc<Self>, room: Share, peer: SocketAddr) -> Seat {
         let (mut open, dismissal) = (self.open.lock(), Arc::new(Notify::new()));
         open.made += 1;
         let number = open.made;
@@ -77,6 +79,7 @@ impl Connections {
         );
         Seat {
             room,
+            peer,
             has_shown_token: false.into(),
             has_stopped_sending: false.into(),
             all: self.clone(),

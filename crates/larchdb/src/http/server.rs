@@ -145,12 +145,12 @@ async fn accept(listener: ParentOnly<TcpListener>, tls: Option<TlsAcceptor>, sha
             () = shared.stopped() => break,
             Some(_) = connections.join_next() => {}
             accepted = listener.accept() => match accepted {
-                Ok((stream, _)) => {
+                Ok((stream, peer)) => {
                     while connections.len() >= all.most && !*shared.stopping.borrow() {
                         all.dismiss_one();
                         _ = timeout(all.grace() / 8, connections.join_next()).await;
                     }
-                    let (tls, shared, seat, has_reactor) = (tls.clone(), shared.clone(), all.seat(shared.room.share()), all.have_reactors);
+                    let (tls, shared, seat, has_reactor) = (tls.clone(), shared.clone(), all.seat(shared.room.share(), peer), all.have_reactors);
                     connections.spawn_blocking(move || {
                         attend(stream, tls, shared, seat.into(), has_reactor)
                             .inspect_err(|error| tracing::debug!(%error, "an HTTP connection failed"))

@@ -9,7 +9,7 @@ use larch_tree::{Edit, KeyRange, Tree};
 
 use super::group::Save;
 use super::guard::Terms;
-use super::{HeadEdit, Replica, Snapshot};
+use super::{Caller, HeadEdit, Interface, Replica, Snapshot};
 use crate::history::{CommitId, Version, tables};
 use crate::streams::join;
 use crate::{Error, Result, names};
@@ -39,7 +39,8 @@ impl Replica {
         if !tables::BRANCHES.has(&self.session()?, &name.into())? {
             return Err(Error::NotFound { kind: "branch", name: name.into() });
         }
-        Ok(Branch { replica: self.clone(), name: name.into(), terms: Terms::default() })
+        let terms = Terms::of(Caller::local(self, Interface::Library));
+        Ok(Branch { replica: self.clone(), name: name.into(), terms })
     }
 }
 

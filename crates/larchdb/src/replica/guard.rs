@@ -5,7 +5,7 @@ use std::sync::Arc;
 use larch_tree::{Hash, KeyRange};
 
 use super::locks::InTransaction;
-use super::{Branch, HeadEdit, Interface, Snapshot};
+use super::{Branch, Caller, HeadEdit, Interface, Snapshot};
 use crate::history::Version;
 use crate::{Error, Result};
 
@@ -15,10 +15,14 @@ pub struct Terms {
     expected: Option<Hash>,
     condition: Option<Arc<Condition>>,
     pub(super) resolves: bool,
-    pub(super) interface: Interface,
+    pub(super) caller: Caller,
 }
 
 impl Terms {
+    pub(super) fn of(caller: Caller) -> Terms {
+        Terms { caller, ..Terms::default() }
+    }
+
     /// Whether a save needs to know nothing of the version that it replaces, and may settle no conflict.
     pub(super) fn are_plain(&self) -> bool {
         !self.have_a_guard() && !self.resolves
@@ -80,7 +84,11 @@ impl Branch {
     /// This branch, for a program that serves people or other programs by that interface. [`undo`](Branch::undo) then
     /// tells their saves from those that came another way.
     pub fn through(&self, interface: Interface) -> Branch {
-        self.with_terms(Terms { interface, ..self.terms.clone() })
+        self.called_by(Caller::local(&self.replica, interface))
+    }
+
+    pub(crate) fn called_by(&self, caller: Caller) -> Branch {
+        self.with_terms(Terms { caller, ..self.terms.clone() })
     }
 
     fn with_terms(&self, terms: Terms) -> Branch {
@@ -89,7 +97,7 @@ impl Branch {
 
     /// Checks this branch's terms, and holds the edit's next save to them.
     pub(super) fn check_expected(&self, edit: &mut HeadEdit) -> Result<()> {
-        let Terms { expected, condition, resolves, interface } = &self.terms;
+        let Terms { expected, condition, resolves, caller } = &self.terms;
         let now = Snapshot::of_branch(edit.session.clone(), edit.head.clone(), &edit.name)?;
         if let Some(condition) = condition {
             // It is the caller's code under the branch's lock, as a transaction is.
@@ -98,7 +106,7 @@ impl Branch {
                 return Err(Error::Unmet);
             }
         }
-        (edit.resolves, edit.interface) = (*resolves, *interface);
+        (edit.resolves, edit.caller) = (*resolves, *caller);
         edit.expects_root = *expected == Some(now.root());
         match *expected {
             Some(expected) if !edit.expects_root && expected != now.stamp() => {

@@ -251,17 +251,6 @@ pub(super) fn record_revert(edit: &mut HeadEdit, reverted: &[Succession]) -> Res
     edit.seal("Record a reverted split or join").map(drop)
 }
 
-/// Other replicas may have built on a split or join that is in a commit, and only a revert conflicts with that.
-pub(super) fn is_made_by(edit: &HeadEdit, save: Change) -> Result<bool> {
-    for difference in save.before.contents.diff(&edit.session, save.after.contents, KeyRange::ALL) {
-        let Difference { key, old, new } = difference?;
-        if parent_of(&key).is_some() && old != new {
-            return Ok(true);
-        }
-    }
-    Ok(false)
-}
-
 /// What splits and joins have left wrong, as far as their lineage shows.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Land {

@@ -70,6 +70,11 @@ impl Client {
         Client { url: url.into(), authorization: format!("Bearer {token}"), agent }
     }
 
+    /// Another client with the same token, and connections of its own.
+    pub fn apart(&self) -> Client {
+        Client::new(&self.url, "").authorized_by(&self.authorization)
+    }
+
     pub fn authorized_by(&self, authorization: &str) -> Client {
         let mut client = self.clone();
         client.authorization = authorization.into();

@@ -78,6 +78,10 @@ pub trait Disk: Send + Sync {
     fn sync_dir(&self, dir: &Path) -> io::Result<()>;
     /// The bytes still available on the file system that holds `dir`.
     fn free_bytes(&self, dir: &Path) -> io::Result<u64>;
+    /// False for a disk that only this process can reach, such as a simulated one.
+    fn is_open_to_other_processes(&self) -> bool {
+        false
+    }
 
     /// Makes the name of `dir` durable, and those of the directories above it, whoever made them.
     fn sync_path_to(&self, _dir: &Path) -> io::Result<()> {

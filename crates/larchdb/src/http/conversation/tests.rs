@@ -32,7 +32,8 @@ impl Depot {
         write!(client, "{line} HTTP/1.1\r\nAuthorization: Bearer {token}\r\n{header}\r\n\r\n").unwrap();
         let ((served, _), shared) = (listener.accept().unwrap(), self.server.shared.clone());
         served.set_nonblocking(true).unwrap();
-        let seat = Arc::new(Connections::within(1000, 1000)).seat(shared.room.share());
+        let seat =
+            Arc::new(Connections::within(1000, 1000)).seat(shared.room.share(), ([127, 0, 0, 1], 1).into());
         tokio::task::spawn_local(hold(served, None, shared, seat.into()));
         client
     }

@@ -86,7 +86,8 @@ impl Rewriters {
         };
         edit.check_sides(before, after, false)?;
         let keys = |(_, save): &(usize, &Save)| save.sorted.iter().map(|edit| edit.key.clone()).collect();
-        undo::save_shared(edit, after, round.iter().map(keys).collect());
+        let callers = round.iter().map(|(_, save)| save.branch.terms.caller).collect();
+        undo::save_shared(edit, after, round.iter().map(keys).collect(), callers);
         Snapshot::of_branch(edit.session.clone(), edit.head.clone(), &edit.name)
     }
 

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use itertools::Itertools;
 use larch_store::Session;
 
-use super::{Form, Move, append};
+use super::{Caller, Form, Move, append_for};
 use crate::Result;
 use crate::history::{Change, Version};
 use crate::replica::HeadEdit;
@@ -13,10 +13,10 @@ use crate::replica::HeadEdit;
 pub type Saves = Vec<Vec<Bytes>>;
 
 /// Makes `after` the branch's working version, as one move for all the `saves` that made it.
-pub fn save_shared(edit: &mut HeadEdit, after: Version, saves: Saves) {
+pub fn save_shared(edit: &mut HeadEdit, after: Version, saves: Saves, callers: Vec<Caller>) {
     let change = Change { before: edit.head.working, after };
     if change.before != after {
-        append(edit, Form::Shared { is_whole: true, saves }, change);
+        append_for(callers, edit, Form::Shared { is_whole: true, saves }, change);
         edit.head.working = after;
     }
 }
@@ -24,17 +24,23 @@ pub fn save_shared(edit: &mut HeadEdit, after: Version, saves: Saves) {
 /// The newest save of a move, and the move without it if that holds another.
 pub fn split_last(session: &Session, found: Move) -> Result<(Move, Option<Move>)> {
     let Form::Shared { is_whole, saves } = &found.form else { return Ok((found, None)) };
-    let mut real = Vec::new();
-    for keys in saves {
+    let (mut real, mut callers) = (Vec::new(), Vec::new());
+    for (at, keys) in saves.iter().enumerate() {
         // A save that changed nothing is no move when it is made alone, either.
-        real.extend(found.change.touches(session, keys)?.contains(&true).then(|| keys.clone()));
+        if found.change.touches(session, keys)?.contains(&true) {
+            real.push(keys.clone());
+            callers.extend(found.callers.get(at));
+        }
     }
     let change = part_of(session, found.change, &real.pop().unwrap_or_default())?;
-    let last = Move { time: found.time, interface: found.interface, form: Form::Trimmed, change };
+    let last = Move { time: found.time, callers: Vec::from_iter(callers.pop()), form: Form::Trimmed, change };
     Ok((
         last,
-        (!real.is_empty())
-            .then_some(Move { form: Form::Shared { is_whole: *is_whole, saves: real }, ..found }),
+        (!real.is_empty()).then_some(Move {
+            form: Form::Shared { is_whole: *is_whole, saves: real },
+            callers,
+            ..found
+        }),
     ))
 }
 

@@ -41,7 +41,8 @@ pub fn trim(replica: &Replica, keeps_any: bool, expired: Expired) -> Result<()> 
         } else if found.form.is_whole() {
             let cut = Change::between(&session, found.change.before, found.change.after);
             let Some(cut) = unless_damaged(cut)? else { continue };
-            let kept = Move { form: found.form.clone().measured(cut.bulk), change: cut.change, ..found };
+            let kept =
+                Move { form: found.form.clone().measured(cut.bulk), change: cut.change, ..found.clone() };
             let kept = (!cut.bulk || !expired.contains(&found.time)).then_some(kept);
             trimmed.push((key, found, kept));
         }

@@ -1,0 +1,137 @@
+//! Whose save an undo would take back. Several programs can share a branch, which has one log of moves.
+
+use std::ffi::OsString;
+use std::fmt;
+use std::hash::{BuildHasher, RandomState};
+use std::path::Path;
+use std::sync::LazyLock;
+
+use itertools::Itertools;
+use rustix::process::getuid;
+use serde::{Deserialize, Deserializer, Serialize};
+
+use super::Move;
+use crate::encoding::digest;
+use crate::replica::{HeadEdit, Snapshot};
+use crate::tables::MOVES;
+use crate::{Error, Replica, Result};
+
+const NAMED_KEYS: usize = 3;
+
+/// The way by which a save reaches a branch. See [`Branch::through`](crate::Branch::through).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Interface {
+    /// A Rust or Python program.
+    #[default]
+    Library,
+    /// The `larch` command.
+    CommandLine,
+    /// The HTTP API.
+    Http,
+    /// The status page.
+    Page,
+}
+
+impl Interface {
+    fn another_user(self) -> &'static str {
+        match self {
+            Interface::Library => "another program",
+            Interface::CommandLine => "another account or terminal",
+            Interface::Http | Interface::Page => "another client or connection",
+        }
+    }
+}
+
+impl fmt::Display for Interface {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        out.write_str(match self {
+            Interface::Library => "a Rust or Python program",
+            Interface::CommandLine => "the command line",
+            Interface::Http => "an HTTP client",
+            Interface::Page => "the status page",
+        })
+    }
+}
+
+/// Who asks for a save or an undo, as far as Larch can tell.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub struct Caller {
+    interface: Interface,
+    /// The person or program, which is the same from day to day.
+    user: [u8; 4],
+    /// One login, process or connection of that user's.
+    sitting: [u8; 4],
+}
+
+impl Caller {
+    pub fn new(interface: Interface, user: &impl Serialize, sitting: &impl Serialize) -> Caller {
+        let [user, sitting] = [digest("larch user", user), digest("larch sitting", sitting)]
+            .map(|hash| hash.0.first_chunk().copied().unwrap_or_default());
+        Caller { interface, user, sitting }
+    }
+
+    /// Whoever runs this process. On a disk that no other can reach there is nobody to tell apart.
+    pub fn local(replica: &Replica, interface: Interface) -> Caller {
+        // Processes in two containers can have one id.
+        static PROGRAM: LazyLock<(Option<OsString>, u64)> =
+            LazyLock::new(|| (program(), RandomState::new().hash_one(())));
+        if !replica.environment().disk.is_open_to_other_processes() {
+            Caller { interface, ..Caller::default() }
+        } else if interface == Interface::CommandLine {
+            let account = std::env::var("SUDO_UID").unwrap_or_else(|_| getuid().as_raw().to_string());
+            Caller::new(interface, &account, &login())
+        } else {
+            Caller::new(interface, &(getuid().as_raw(), &PROGRAM.0), &(std::process::id(), PROGRAM.1))
+        }
+    }
+}
+
+/// The name of this program, or that of its script if it is Python.
+fn program() -> Option<OsString> {
+    let words = std::env::args_os().filter(|word| !word.as_encoded_bytes().starts_with(b"-"));
+    let mut names = words.map(|word| Path::new(&word).file_name().unwrap_or_default().to_owned()).peekable();
+    let is_python = names.peek().is_some_and(|name| name.as_encoded_bytes().starts_with(b"python"));
+    names.nth(is_python.into())
+}
+
+/// The id of this process's session. It is read from a file since `getsid` cannot give one that began outside a container.
+fn login() -> Option<String> {
+    let status = std::fs::read_to_string("/proc/self/stat").ok()?;
+    status.rsplit_once(')')?.1.split_whitespace().nth(3).map(Into::into)
+}
+
+/// The record of a move that Larch 0.3 made ends before this field.
+pub(super) fn if_recorded<'de, D: Deserializer<'de>>(rest: D) -> Result<Vec<Caller>, D::Error> {
+    Ok(Vec::deserialize(rest).unwrap_or_default())
+}
+
+/// Refuses a move that may be somebody else's, since nobody has chosen to drop that.
+///
+/// One from another sitting of the same user passes for the caller's, as after a restart. But a sitting that has a save
+/// of its own in the log probably means that one, and shares its account or program with somebody.
+pub(super) fn require_own(edit: &HeadEdit, last: &Move) -> Result<()> {
+    let (last, _) = super::shared::split_last(&edit.session, last.clone())?;
+    let Some(other) = last.callers.last().filter(|it| **it != edit.caller) else { return Ok(()) };
+    let source = if other.interface != edit.caller.interface {
+        other.interface.to_string()
+    } else if other.user != edit.caller.user || has_saved(edit)? {
+        other.interface.another_user().into()
+    } else {
+        return Ok(());
+    };
+    let keys = last.change.updates(&edit.session).take(NAMED_KEYS);
+    let keys = keys
+        .map_ok(|it| format!("\"{}\"", it.key.escape_ascii()))
+        .process_results(|mut all| all.join(", "))?;
+    let what = if keys.is_empty() { "merge".into() } else { format!("save, whose keys include {keys},") };
+    let stamp = Snapshot::of_branch(edit.session.clone(), edit.head.clone(), &edit.name)?.stamp();
+    Err(Error::Invalid(format!(
+        "the last {what} came to {} from {source}, so it may not be yours; to take it back even so, add --expect {stamp}",
+        edit.name
+    )))
+}
+
+fn has_saved(edit: &HeadEdit) -> Result<bool> {
+    let moves = MOVES.starting_with(&edit.session, &super::prefix(&edit.name));
+    moves.process_results(|mut all| all.any(|(_, it)| it.callers.contains(&edit.caller)))
+}
