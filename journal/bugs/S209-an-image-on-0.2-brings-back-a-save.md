@@ -1,5 +1,14 @@
-# S209. An image on 0.2 brings back a save
+# S209. An image on 0.2 brought back a save (partly open)
 
-**Found by** the review of known issues.
+**Found by** the review of known issues, on the real programs. It is [S76](S76-an-image-that-still-runs-0.2.md).
 
-**Open.** A test that is expected to fail shows it.
+**How it showed.** A van on 0.2 saved a typo, was imaged, and took the typo back. The image sent it to an upgraded depot, where it stood with no conflict.
+
+**Cause.** Rule 4 spares a commit that names no stint, so that old history merges as it did. The upgrade had also dropped 0.2's own check.
+
+**Fix.** The first depot to merge two such commits of the same saves joins the values that the later one replaced, in an ordinary commit. That is the one which came later or was sealed later.
+No rule of merging changes. Mainline has the typo alone for one step, and the later commit's other writes become needless conflicts, as they did under 0.2.
+
+**What is left.** An undone merge. A commit of 0.2 does not say which merge was undone, or that it was made again, so a depot would have to doubt every later merge of that van's.
+
+**Test.** `a_save_that_was_taken_back_is_a_conflict_though_its_van_is_never_upgraded`, in `crates/larchdb/tests/format_2_still_opens/copies.rs`. The one before it shows what is left.

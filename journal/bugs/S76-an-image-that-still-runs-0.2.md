@@ -1,6 +1,6 @@
 # S76. A disk image that still runs 0.2 can bring back undone work
 
-**Open.** Upgrade a restored image before it commits or syncs.
+**Open for an undone merge.** [S209](S209-an-image-on-0.2-brings-back-a-save.md) mends it for saves. Upgrade a restored image before it commits or syncs.
 
 **Found by** playing the known histories of `checks/forks` with an upgraded depot and a van on 0.2.
 

@@ -310,6 +310,11 @@ fn a_van_that_becomes_full_keeps_its_footed_commit() {
     let _served = serve(&van, &[&depot.address]);
     eventually("it is a full van", || !van.scope().is_partial().unwrap());
     assert!(van.show(&commit.to_string()).unwrap().base().is_some());
+    let main = main_of(&van);
+    let footing =
+        main.log().unwrap().map(Result::unwrap).find(|it| it.summary.message.contains(&commit.short()));
+    let footing = footing.unwrap().id.to_string();
+    eventually("it has the footing too", || van.show(&footing).unwrap().base().is_some());
 }
 
 /// `history.sh`, beside the stored fleet, shows how it was made.

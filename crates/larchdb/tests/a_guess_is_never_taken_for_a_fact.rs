@@ -25,6 +25,31 @@ fn a_save_over_an_earlier_put_back_is_no_put_back() {
 }
 
 #[test]
+fn a_resolution_is_provisional_once_another_has_kept_a_side_that_it_dropped() {
+    let fleet = support::Fleet::with_keys(1);
+    let van = fleet.van("van");
+    home(&fleet.depot).put(KEY, "A").unwrap();
+    fleet.depot.integrate().unwrap();
+    home(&van).put(KEY, "B").unwrap();
+    fleet.sync(&van);
+    fleet.depot.integrate().unwrap();
+    let trial = van.create_branch("trial", "main").unwrap();
+    trial.resolving().put(KEY, "C").unwrap();
+    for (key, is_provisional) in [("another", false), (KEY, true)] {
+        home(&fleet.depot).resolving().put(key, "A").unwrap();
+        fleet.depot.integrate().unwrap();
+        fleet.sync(&van);
+        let shown = trial.merge("main").unwrap();
+        assert_eq!(shown.is_provisional(KEY).unwrap(), is_provisional);
+        assert_eq!(shown.guesses().unwrap().keys(KeyRange::ALL).count(), usize::from(is_provisional));
+    }
+    home(&van).merge("trial").unwrap();
+    fleet.sync(&van);
+    let shown = home(&van).snapshot().unwrap();
+    assert!(shown.state(KEY).unwrap().is_conflict() && !shown.is_provisional(KEY).unwrap());
+}
+
+#[test]
 fn a_save_of_the_guessed_value_arrives() {
     for saves in ["v1 put A", "v1 put X; v1 put A", "v1 put A; v1 put A"] {
         Story::whole(&format!("{WRONG_GUESS}; {saves}; v1 shows A")).ends_as("A|B");

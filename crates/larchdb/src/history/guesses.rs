@@ -3,17 +3,19 @@
 //! What is left once a write is withdrawn depends on who else has written the key, and a van sees only mainline's
 //! values. So a pending withdrawal of a merged write makes the key's state a guess, until a depot has merged it.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use itertools::{Either, Itertools};
 use larch_store::Session;
-use larch_tree::{Hash, KeyRange, Tree};
+use larch_tree::{Difference, Hash, KeyRange, Tree};
 use serde::{Deserialize, Serialize};
 
 use super::branch::beyond;
 use super::settle::{Sameness, guessed_fields, may_be_object};
 use super::{
-    BranchHead, Change, CommitId, Ledger, Mark, Purpose, Sight, Slice, State, Update, Version, is_on_a_depot,
-    plain_record,
+    BranchHead, Change, CommitId, HeldCommit, Ledger, Mark, Purpose, Sight, Slice, State, Update, Version,
+    is_on_a_depot, plain_record,
 };
 use crate::Result;
 use crate::encoding::encode;
@@ -22,7 +24,8 @@ use crate::streams::batches;
 /// A mark that would name more than this restates the whole record.
 const MOST_PATH_BYTES: usize = 16 << 10;
 
-/// Those of `tips` and their ancestors that `ledger` lacks, and that withdraw a write which it lists.
+/// Those of `tips` and their ancestors that `ledger` lacks, and that withdraw a write which it lists, or that
+/// settle a conflict and were made on another ledger.
 /// A branch keeps this, so that a save need not read every pending commit.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Withdrawals {
@@ -49,7 +52,7 @@ impl Withdrawals {
         for id in beyond(sight, head.mainline, &head.tips, &known.tips)? {
             let held = sight.commit(id)?;
             unreached.retain(|tip| !held.commit.parents.contains(tip));
-            if guessed_keys(sight.session, ledger, held.marks, KeyRange::ALL).next().transpose()?.is_some() {
+            if has_guessed_keys(sight.session, ledger, held.marks)? || may_be_overtaken(&held, ledger) {
                 known.commits.push(id);
             }
         }
@@ -64,7 +67,8 @@ impl Withdrawals {
 }
 
 /// The keys of one version whose states are provisional, because the version withdraws a write that mainline has and
-/// only a depot can tell what that leaves. So are its own conflicts, if mainline has had a revert since their writes.
+/// only a depot can tell what that leaves. So are its own conflicts, if mainline has had a revert since their writes,
+/// and the conflicts that it settles, if mainline has changed them since.
 /// A depot has none. See [`Snapshot::guesses`](crate::Snapshot::guesses).
 pub struct Guesses {
     session: Session,
@@ -72,6 +76,10 @@ pub struct Guesses {
     marks: Vec<Tree>,
     /// Mainline's conflicts and the version's, if the version's own may have a side that a revert has brought back.
     conflicts: Option<[Tree; 2]>,
+    /// The changes that settle conflicts, and that were made on an earlier mainline.
+    resolutions: Vec<Change>,
+    /// The keys at which one of those may hide a side that somebody else has kept since.
+    overtaken: BTreeSet<Bytes>,
 }
 
 impl Guesses {
@@ -81,8 +89,35 @@ impl Guesses {
         if !commits.is_empty() && is_on_a_depot(sight.session)? {
             commits.clear();
         }
-        let marks = commits.into_iter().map(|id| sight.commit(id).map(|held| held.marks)).try_collect()?;
-        Ok(Guesses { session: sight.session.clone(), ledger: head.mainline.ledger, marks, conflicts: None })
+        let (session, ledger) = (sight.session.clone(), head.mainline.ledger);
+        let (mut marks, mut resolutions) = (Vec::new(), Vec::new());
+        for id in commits {
+            let held = sight.commit(id)?;
+            let resolves = may_be_overtaken(&held, ledger);
+            marks
+                .extend((!resolves || has_guessed_keys(&session, ledger, held.marks)?).then_some(held.marks));
+            resolutions.extend(resolves.then_some(held.change));
+        }
+        Ok(Guesses { session, ledger, marks, conflicts: None, resolutions, overtaken: BTreeSet::new() })
+    }
+
+    /// With the keys where a pending commit dropped a side, and `mainline` has since changed the conflict but still has
+    /// that value. Values cannot tell whether it is the same write, or another crew's choice.
+    pub(crate) fn with_overtaken_resolutions(mut self, mainline: Version) -> Result<Guesses> {
+        let session = &self.session;
+        for Change { before, after } in &self.resolutions {
+            for difference in before.conflicts.diff(session, after.conflicts, KeyRange::ALL) {
+                let Difference { key, old: Some(entry), .. } = difference? else { continue };
+                if mainline.conflicts.get(session, &key)?.as_ref() == Some(&entry) {
+                    continue;
+                }
+                let (chosen, now) = (after.state(session, &key)?, mainline.state(session, &key)?);
+                if before.state(session, &key)?.values().any(|it| now.holds(it) && !chosen.holds(it)) {
+                    self.overtaken.insert(key);
+                }
+            }
+        }
+        Ok(self)
     }
 
     /// With the keys where the head may show an old value beside a pending write, which has in fact replaced it by way
@@ -107,11 +142,14 @@ impl Guesses {
 
     /// Whether there are none.
     pub fn is_empty(&self) -> bool {
-        self.marks.is_empty() && self.conflicts.is_none()
+        self.marks.is_empty() && self.conflicts.is_none() && self.overtaken.is_empty()
     }
 
     /// Whether `key` is one of them. It may read as absent.
     pub fn contains(&self, key: impl AsRef<[u8]>) -> Result<bool> {
+        if self.overtaken.contains(key.as_ref()) {
+            return Ok(true);
+        }
         for &marks in &self.marks {
             if let Some(mark) = Mark::of(&self.session, marks, key.as_ref())?
                 && lists_any(&self.session, self.ledger, mark.targets())?
@@ -168,6 +206,8 @@ impl Guesses {
         let each = self.marks.iter().map(|&marks| guessed_keys(session, self.ledger, marks, range.clone()));
         let disputed = self.conflicts.map(|conflicts| own_conflicts(session, conflicts, range.clone()));
         let each = each.map(Either::Left).chain(disputed.map(Either::Right));
+        let overtaken = self.overtaken.iter().filter(|key| range.contains(key)).cloned().collect_vec();
+        let each = each.map(Either::Left).chain([Either::Right(overtaken.into_iter().map(Ok))]);
         let merged =
             each.collect_vec().into_iter().kmerge_by(|low, high| low.as_ref().ok() < high.as_ref().ok());
         merged.dedup_by(|one, next| matches!((one, next), (Ok(one), Ok(next)) if one == next))
@@ -181,6 +221,15 @@ fn own_conflicts(
     range: KeyRange,
 ) -> impl Iterator<Item = Result<Bytes>> {
     merged.diff(session, shown, range).filter_map_ok(|it| it.new.map(|_| it.key)).map(|key| Ok(key?))
+}
+
+fn may_be_overtaken(held: &HeldCommit, ledger: Ledger) -> bool {
+    let Change { before, after } = held.change;
+    held.ledger != ledger && !before.conflicts.is_empty() && before.conflicts != after.conflicts
+}
+
+fn has_guessed_keys(session: &Session, ledger: Ledger, marks: Tree) -> Result<bool> {
+    Ok(guessed_keys(session, ledger, marks, KeyRange::ALL).next().transpose()?.is_some())
 }
 
 fn guessed_keys(

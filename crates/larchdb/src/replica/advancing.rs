@@ -11,7 +11,7 @@ use super::{HeadEdit, LARGEST_STEP, Lock, Replica, Snapshot, current, first_step
 use crate::history::{
     BranchHead, CommitId, HeldCommit, Inbox, Indexed, MOST_PARENTS, Mainline, Retained, integrate, tables,
 };
-use crate::tables::{NEXT, REPLACED};
+use crate::tables::{NEXT, OLD_IMAGES, REPLACED};
 use crate::{Error, Result};
 
 /// Every later commit is higher than one that was written off, so a false height could use them all up.
@@ -65,9 +65,10 @@ impl Replica {
                 }
                 super::indexing::index_unless_served(self);
             }
-            let (replaced, main) = (REPLACED.keys(&self.session()?)?, self.follow_mainline()?);
-            // Each that has gone has left a withdrawal to merge.
-            if REPLACED.keys(&self.session()?)? == replaced {
+            let unanswered = |session| Ok::<_, Error>([REPLACED.keys(&session)?, OLD_IMAGES.keys(&session)?]);
+            let (before, main) = (unanswered(self.session()?)?, self.follow_mainline()?);
+            // Each that has gone may have left a commit to merge.
+            if unanswered(self.session()?)? == before {
                 return Ok((Integrated { commits, main }, failure));
             }
         }
@@ -139,6 +140,7 @@ impl Replica {
         let retained = self.retain(&session, &mut batch, old.mainline, new)?;
         self.install(&session, &mut batch, &retained)?;
         carry_reverts_over(&session, &mut batch, new.ledger, &commits)?;
+        super::old_images::note(&session, &mut batch, new.ledger, &commits)?;
         NEXT.set(&mut batch, &old.mainline.id(), &new.id());
         tables::RUNS.set(&mut batch, &!retained.number, &run);
         forks.store(&mut batch);

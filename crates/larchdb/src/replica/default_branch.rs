@@ -31,6 +31,7 @@ impl Replica {
         let mut edit = HeadEdit::begin(self, self.default_branch())?;
         edit.follow(current(&edit.session)?.mainline, &[])?;
         edit.withdraw_replaced()?;
+        edit.keep_sides_against_old_images()?;
         edit.finish()
     }
 }

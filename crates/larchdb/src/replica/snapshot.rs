@@ -206,7 +206,9 @@ impl Snapshot {
         let stored = tables::WITHDRAWALS.all(session).map_ok(|(_, known)| known);
         let known = stored.filter_ok(|known| known.are_of(head)).next().transpose()?;
         let sight = Sight::new(session, &[]);
-        Guesses::of(&sight, head, known.unwrap_or_default())?.with_doubtful_conflicts(&sight, head)
+        Guesses::of(&sight, head, known.unwrap_or_default())?
+            .with_overtaken_resolutions(head.mainline.version)?
+            .with_doubtful_conflicts(&sight, head)
     }
 
     /// Whether the key is among the [`guesses`](Snapshot::guesses), or [may lack a save](Snapshot::may_lack_save_of).

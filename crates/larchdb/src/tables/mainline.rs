@@ -61,4 +61,6 @@ schema! {
     TWIN_NAMES = "twin-name/", CommitId => Hash, Derived;
     /// The ledger for which those four are complete. A record that is stale or missing costs only time.
     FORKS_INDEXED = "forks-indexed", () => ForksIndexed, Derived;
+    /// On a depot: merged commits that a disk image on Larch 0.2 may have made, whose keys have yet to get their old values.
+    OLD_IMAGES = "old-image/", CommitId => (), Derived;
 }

@@ -65,6 +65,19 @@ fn an_undone_merge_is_doubted_though_its_van_is_never_upgraded() {
 }
 
 #[test]
+fn a_save_that_was_taken_back_is_a_conflict_though_its_van_is_never_upgraded() {
+    for order in [["original.bundle", "image.bundle"], ["image.bundle", "original.bundle"]] {
+        let dir = tempfile::tempdir().unwrap();
+        copy_dir(&fixture("image-under-0.2", "depot"), &dir.path().join("depot"));
+        let environment = Environment { clock: Arc::new(|| NOW + 86_400), ..Environment::default() };
+        let depot = Replica::open_in(environment, &dir.path().join("depot")).unwrap();
+        depot.confirm_members().unwrap();
+        order.into_iter().for_each(|bundle| apply(&depot, "image-under-0.2", bundle));
+        assert_eq!(sides(&depot, "undone"), ["new", "old"]);
+    }
+}
+
+#[test]
 fn reading_a_backup_leaves_it_as_its_release_made_it() {
     let dir = tempfile::tempdir().unwrap();
     let (made, backup) = (fixture("backup-of-format-2", "backup"), dir.path().join("backup"));

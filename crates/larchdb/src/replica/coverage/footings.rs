@@ -1,5 +1,8 @@
 //! Making [footings](crate::history::Footing), on a depot.
 
+use std::collections::BTreeSet;
+
+use itertools::Itertools;
 use larch_store::{Batch, Session};
 use larch_tree::Tree;
 
@@ -33,7 +36,7 @@ pub fn footing_for(
         author: depot.name().into(),
         branch: depot.default_branch().into(),
         time: depot.now(),
-        message: format!("Let {} merge, whose mainline is lost", id.short()),
+        message: message_for(id),
         // A commit of this life that the branch lacks would prove the replica to be a copy.
         life: !life(session)?,
         ..Summary::default()
@@ -42,6 +45,24 @@ pub fn footing_for(
     let (rules, nothing) =
         (Rules::default().with(&stint).with(&Footing(id)), (head.saves(session)?, Tree::EMPTY));
     head.seal(session, &depot.identity(session)?, summary, Vec::new(), rules, nothing)
+}
+
+fn message_for(id: CommitId) -> String {
+    format!("Let {} merge, whose mainline is lost", id.short())
+}
+
+/// The footings in `ledger` for the commits that are kept here without their own. A ledger has only their messages.
+pub fn footings_of_kept(session: &Session, ledger: Ledger) -> Result<Vec<CommitId>> {
+    let kept =
+        COMMITS.all(session).filter_map_ok(|(id, held)| held.lacks_its_ledger().then(|| message_for(id)));
+    let messages: BTreeSet<_> = kept.try_collect()?;
+    if messages.is_empty() {
+        return Ok(Vec::new());
+    }
+    ledger
+        .commits(session, &[])
+        .filter_map_ok(|(id, it)| messages.contains(&it.message).then_some(id))
+        .collect()
 }
 
 /// Whether a footing for the commit is in mainline or on its way there.
