@@ -9,6 +9,7 @@ Bugs R201 to R228 had three roots: review trusted a commit's marks, every withdr
 3. **A withdrawal marks every write of its target,** since an earlier withdrawal may yet be cancelled.
 4. **A rejection releases no edit of the kind that it rejected.**
 5. **A branch commits before a save that begins a new date, or that replaces an uncommitted save.** The second begins at 16 keys for a deletion, and 256 for an overwrite.
+6. **A van that seals what may be a slip first commits the saves that it replaced,** from the log of moves. A commit may be a slip if it has that many deletions or overwrites, or passes a limit along with the van's day. The van also looks at every 500th save, since the log keeps 1,000.
 
 ## Tried in a model, and dropped
 
@@ -20,10 +21,13 @@ Bugs R201 to R228 had three roots: review trusted a commit's marks, every withdr
 | Netting before removing rejected writes | Rejecting a wipe releases a slip beneath it |
 | One reason for all followers | Rejecting Monday's slip takes Tuesday's good edits |
 | Committing before every replaced save | Adding and deleting 25,000 keys makes 25,001 commits |
+| The van saves replaced values again when it hears of a rejection | They are lost with the van, and it cannot see which keys were rejected. This was not modelled |
 
 ## Costs
 
 - More commits. In the model, 50,000 single saves made 1 with distinct keys, 35 with 1% corrections, 171 over 10,000 random keys, and 1,191 for a queue. Values that once folded away now travel and stay in history.
+- A large commit with a correction in it becomes two. Sealing on a van reads up to 1,000 saves again, and so does every 500th save. The table `review/own-day` is new.
+- Only the first of those two commits is the twin of a disk image's commit. The image's other writes count as another crew's would.
 - Some rejections need an `accept` afterwards.
 - Undoing work that has merged counts towards the limits.
 - A write that was made over a cancelled put-back conflicts with what returns.
@@ -33,5 +37,5 @@ Bugs R201 to R228 had three roots: review trusted a commit's marks, every withdr
 
 ## What remains
 
-- A slip that is made key by key can replace up to 15 uncommitted saves, or 255 if it overwrites.
+- A save still folds away if 500 other saves pass between its replacement and the rest of the slip, if the slip writes its key twice, or if the disk has no room for a second commit.
 - A van of 0.3 or earlier still folds its saves. They never leave that van, so no depot can keep them.

@@ -164,12 +164,16 @@ fn a_write_over_a_cancelled_put_back_conflicts_with_what_returns_in_either_order
 
 #[test]
 fn a_rejected_wipe_leaves_no_hole_where_a_parcel_was_split() {
-    for is_folded in [false, true] {
+    for (is_first, is_folded) in [(false, false), (true, false), (true, true)] {
         let (fleet, van, _) = wary_fleet();
         home(&van).supersede([key(7).as_str()], [("east", "half"), ("west", "half")]).unwrap();
         let children = ["east", "west"].map(Edit::delete);
-        if is_folded {
+        if is_first {
             home(&van).save(children.clone()).unwrap();
+        }
+        if is_folded {
+            // So long before the wipe, deleting the children was no part of it.
+            (0..1000).for_each(|n| drop(home(&van).put("counter", n.to_string()).unwrap()));
         }
         home(&van).save((0..KEYS).map(|n| Edit::delete(key(n))).chain(children)).unwrap();
         fleet.sync(&van);
@@ -401,12 +405,51 @@ fn a_pick_of_a_rejected_commit_repeats_only_what_was_rejected() {
 }
 
 #[test]
-#[should_panic(expected = "the earlier save is lost")]
-fn a_wipe_that_is_made_key_by_key_leaves_even_one_earlier_save() {
+fn a_wipe_that_is_made_key_by_key_leaves_even_a_few_earlier_saves() {
+    // With 39 deletions merged, a wipe of three keys is held.
+    for (merged, wiped) in [(0, 50), (39, 3)] {
+        let (fleet, van, _) = wary_fleet();
+        delete(&van, KEYS - merged..KEYS);
+        fleet.sync(&van);
+        edit(&van, 0..2, "typo");
+        edit(&van, 0..2, "meadow");
+        edit(&van, 500..501, "meadow");
+        for n in [500].into_iter().chain(0..wiped) {
+            delete(&van, n..n + 1);
+            home(&van).put("counter", n.to_string()).unwrap();
+        }
+        van.gc().unwrap();
+        fleet.sync(&van);
+        assert_eq!(reject(&fleet.depot).still_held, 0);
+        assert_eq!(counts(&fleet.depot, "meadow"), (KEYS - merged + 2, 3));
+    }
+}
+
+#[test]
+fn rejecting_a_slip_that_was_made_key_by_key_brings_back_what_it_replaced() {
+    // The last is longer than the log of moves.
+    for (is_wipe, keys) in [(true, 50), (false, 310), (false, 1100)] {
+        let fleet = Fleet::with_keys(keys);
+        let limits = PolicyChange { deletes: Some(40), edits: Some(300), ..PolicyChange::default() };
+        fleet.depot.review().set_policy(limits).unwrap();
+        let (van, _) = van_with_a_calendar(&fleet);
+        (0..3).rev().for_each(|n| edit(&van, n..n + 1, "meadow"));
+        (0..keys).for_each(|n| if is_wipe { delete(&van, n..n + 1) } else { edit(&van, n..n + 1, "blank") });
+        fleet.sync(&van);
+        assert_eq!(reject(&fleet.depot).still_held, 0);
+        assert_eq!(counts(&fleet.depot, "meadow"), (keys, 3), "{is_wipe}, {keys}");
+    }
+}
+
+#[test]
+fn a_slip_and_the_saves_that_it_replaced_are_undone_one_by_one() {
     let (fleet, van, _) = wary_fleet();
-    edit(&van, 0..1, "meadow");
-    (0..50).for_each(|n| delete(&van, n..n + 1));
+    let mut roots = vec![home(&van).snapshot().unwrap().root()];
+    for save in [Edit::put(key(1), "meadow")].into_iter().chain((0..20).map(|n| Edit::delete(key(n)))) {
+        roots.push(home(&van).save([save]).unwrap().root());
+    }
+    commit(&van);
+    roots.iter().rev().skip(1).for_each(|root| assert_eq!(home(&van).undo().unwrap().root(), *root));
     fleet.sync(&van);
-    reject(&fleet.depot);
-    assert_eq!(counts(&fleet.depot, "meadow"), (KEYS, 1), "the earlier save is lost");
+    assert_eq!(main_of(&fleet.depot).root(), roots[0]);
 }

@@ -15,6 +15,7 @@ use crate::streams::batches;
 use crate::tables::SAVE_TIMES;
 
 /// Saves to fewer keys than these fold whatever they do, or a program with a few busy keys would commit at every save.
+/// If they turn out to begin a slip, they are [unfolded](super::unfolding).
 const FEWEST_KEPT_FROM_A_DELETION: u64 = 16;
 const FEWEST_KEPT_FROM_AN_OVERWRITE: u64 = 256;
 /// A larger lookup would use the caller's rayon pool, and so could run another save while this one has the branch.
@@ -26,7 +27,7 @@ pub(super) struct Saved {
     pub is_deleted: bool,
 }
 
-fn floor(deletes: bool) -> u64 {
+pub(super) fn floor(deletes: bool) -> u64 {
     if deletes { FEWEST_KEPT_FROM_A_DELETION } else { FEWEST_KEPT_FROM_AN_OVERWRITE }
 }
 
@@ -40,13 +41,20 @@ impl HeadEdit<'_> {
     pub(super) fn must_keep_saves_from(&self, after: Version) -> Result<bool> {
         let save = Change { before: self.head.working, after }.updates(&self.session);
         let saved = save.map_ok(|it| Saved { is_deleted: it.new.value().is_none(), key: it.key });
-        Ok(after != self.head.working && self.must_keep_saves(saved)?)
+        Ok(after != self.head.working && self.must_keep_saves(1, saved)?)
     }
 
-    /// The same for one or more saves, whose keys may come in any order.
-    pub(super) fn must_keep_saves(&self, next: impl Iterator<Item = Result<Saved>>) -> Result<bool> {
-        let is_due =
-            || Ok((self.is_new_date()? || self.would_replace_saves(next)?) && self.has_room_to_seal()?);
+    /// The same for so many `saves`, whose keys may come in any order.
+    pub(super) fn must_keep_saves(
+        &self,
+        saves: u64,
+        next: impl Iterator<Item = Result<Saved>>,
+    ) -> Result<bool> {
+        let is_due = || {
+            let is_wanted =
+                self.is_new_date()? || self.would_replace_saves(next)? || self.must_unfold_before(saves)?;
+            Ok(is_wanted && self.has_room_to_seal()?)
+        };
         Ok(unless_damaged(is_due())? == Some(true))
     }
 
@@ -56,7 +64,7 @@ impl HeadEdit<'_> {
         Ok(times.is_some_and(|it| it.last / days(1) < self.replica.now() / days(1)))
     }
 
-    fn unsealed(&self) -> Change {
+    pub(super) fn unsealed(&self) -> Change {
         Change { before: self.head.sealed, after: self.head.working }
     }
 
@@ -100,7 +108,7 @@ impl HeadEdit<'_> {
     }
 
     /// A save must not fail for want of room for the commit's copy of the earlier ones.
-    fn has_room_to_seal(&self) -> Result<bool> {
+    pub(super) fn has_room_to_seal(&self) -> Result<bool> {
         let (room, updates) = (self.replica.room(), self.unsealed().updates(&self.session));
         let bytes = || updates.map_ok(|it| it.weight() as u64).sum::<Result<u64>>();
         Ok(!room.is_tight_with(0)? && !room.is_tight_with(2 * bytes()?)?)

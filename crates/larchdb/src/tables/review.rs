@@ -5,6 +5,7 @@ use bytes::Bytes;
 use super::{Table, schema};
 use crate::history::CommitId;
 use crate::replica::review::{Days, Edition, FreshStarts, HeardHolds, Notices, ReviewPolicy, Vouched};
+use crate::replica::unfolding::OwnDay;
 
 schema! {
     /// What the fleet's depots hold for an operator. With none, they hold nothing.
@@ -21,6 +22,8 @@ schema! {
     VOUCHED = "review/vouched/", Bytes => Vouched, Derived, Drop;
     /// On a van: the holds that its work waits for, when a depot last said.
     HEARD_HOLDS = "review/heard", () => HeardHolds, Derived;
+    /// On a van: how much it has committed on its latest date.
+    OWN_DAY = "review/own-day", () => OwnDay, Derived;
     /// By member: the last times that others took its work back. A device is told its own by whoever serves it.
     TAKEN_BACK = "review/taken-back/", String => Notices, Derived;
 }

@@ -37,6 +37,7 @@ pub(crate) use self::evidence::Findings;
 pub use self::fields::FieldCounts;
 pub(crate) use self::fresh_starts::FreshStarts;
 pub(crate) use self::holding::{Reviewer, Verdict};
+pub(crate) use self::limits::Load;
 pub use self::limits::{HoldReason, ReviewPolicy};
 pub use self::rejecting::Rejected;
 pub use self::telling::TakenBack;

@@ -3,7 +3,7 @@
 use larch_store::Session;
 
 use super::shared::part_of;
-use super::{Form, prefix};
+use super::{Form, MOST_MOVES, Move, prefix};
 use crate::Result;
 use crate::history::{Change, CommitId};
 use crate::replica::rescue::unless_damaged;
@@ -16,16 +16,34 @@ pub fn saves_in(session: &Session, branch: &str, commit: Option<CommitId>) -> Re
     for item in MOVES.starting_with(session, &prefix(branch)) {
         let (place, found) = item?;
         let holder = holders.iter().find(|(newest, _)| *newest >= place).map(|(_, holder)| *holder);
-        match found.form {
-            _ if holder != commit => {}
-            Form::Whole | Form::Trimmed | Form::Bulk => saves.push(found.change),
-            Form::Shared { saves: shared, .. } => {
-                for keys in shared {
-                    saves.extend(unless_damaged(part_of(session, found.change, &keys))?);
-                }
-            }
-            _ => {}
+        if holder == commit {
+            saves.extend(saves_of(session, found)?);
         }
     }
     Ok(saves)
+}
+
+/// The saves that no commit holds yet, of a branch that has made so many `moves`. It reads no others.
+pub fn unsealed_saves(session: &Session, branch: &str, moves: u64) -> Result<Vec<Change>> {
+    let mut saves = Vec::new();
+    for place in (moves.saturating_sub(MOST_MOVES)..moves).rev().map(|number| (branch.to_owned(), number)) {
+        if HELD_BY.has(session, &place)? {
+            break;
+        }
+        let Some(found) = MOVES.get(session, &place)? else { continue };
+        saves.extend(saves_of(session, found)?.into_iter().rev());
+    }
+    saves.reverse();
+    Ok(saves)
+}
+
+fn saves_of(session: &Session, Move { form, change, .. }: Move) -> Result<Vec<Change>> {
+    match form {
+        Form::Whole | Form::Trimmed | Form::Bulk => Ok(vec![change]),
+        Form::Shared { saves, .. } => saves
+            .iter()
+            .filter_map(|keys| unless_damaged(part_of(session, change, keys)).transpose())
+            .collect(),
+        _ => Ok(Vec::new()),
+    }
 }
