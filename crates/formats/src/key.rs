@@ -4,6 +4,7 @@ use std::borrow::Cow;
 
 use unicode_normalization::{UnicodeNormalization, is_nfc};
 
+use crate::feature::{Record, text_of};
 use crate::{Error, Result, Stamp};
 
 /// A key with this ending records the splits and joins of the key before it, and sorts next to that.
@@ -56,13 +57,28 @@ impl KeyPattern {
         matches!(&self.parts[..], [(before, _)] if before.is_empty()) && self.ending.is_empty()
     }
 
-    /// Whether a stored record may be of the table whose keys this makes. `text` gives its fields.
-    pub fn may_have_made<'a>(&self, key: &[u8], text: impl Fn(&str) -> Option<Cow<'a, str>>) -> bool {
-        let made = self.fields().map(text).collect::<Option<Vec<_>>>().and_then(|texts| self.fill(texts));
-        match made {
-            Some(made) => id_of(&made) == id_of(&String::from_utf8_lossy(key)),
-            None => self.can_make(key),
-        }
+    /// Whether a stored record may be of the table whose keys this makes.
+    pub fn may_have_made(&self, key: &[u8], record: &Record) -> bool {
+        self.has_made(key, record).unwrap_or_else(|| self.can_make(key))
+    }
+
+    /// Whether a table with these keys could have had the stored entry. For `parcel/{lot}`, the key `parcel/1/visit/9`
+    /// is of another table, unless its record really has the lot `1/visit/9`.
+    pub fn could_have_had(&self, key: &[u8], value: &[u8]) -> bool {
+        let slashes = |text: &[u8]| memchr::memchr_iter(b'/', text).count();
+        let own = self.parts.iter().map(|(text, _)| text).chain([&self.ending]);
+        let is_deeper = (1..slashes(key)).contains(&own.map(|text| slashes(text.as_bytes())).sum());
+        self.can_make(key)
+            && (!is_deeper
+                || Record::parse(value).and_then(|record| self.has_made(key, &record)) == Some(true))
+    }
+
+    /// `None` if the record lacks one of the fields.
+    fn has_made(&self, key: &[u8], record: &Record) -> Option<bool> {
+        let text =
+            |name| text_of(record.fields.get(name).map(|json| &json[..]).or(record.member(name))?).ok();
+        let made = self.fill(self.fields().map(text).collect::<Option<Vec<_>>>()?)?;
+        Some(id_of(&made) == id_of(&String::from_utf8_lossy(key)))
     }
 
     /// Whether `key` has the pattern's own text, in order.

@@ -444,6 +444,14 @@ fn a_new_edition_deletes_only_keys_that_its_pattern_can_make() {
     assert_eq!(replace_with(&depot, file, IfStale::Overwrite).unwrap(), "lot/a lot/b lot/c road/e");
 }
 
+#[test]
+fn a_new_edition_spares_the_records_under_its_own() {
+    let stored = [("lot/a", "a"), ("lot/a/visit/9", "a"), ("lot/b", "b"), ("lot/c/2", "c/2")];
+    let (_dir, depot) = depot_with(stored.map(|(key, id)| (key.into(), lot(id, "Ines", "wood"))));
+    let file = read(&depot, &["a", "b"].map(|key| lot(key, "Ines", "wood")).join("\n"), "lot/{lot}");
+    assert_eq!(replace_with(&depot, file, IfStale::Overwrite).unwrap(), "lot/a lot/a/visit/9 lot/b");
+}
+
 /// Every text is written once. It may go only if somebody who had it before them replaced it, or deleted its lot.
 #[derive(Default)]
 struct Deeds {

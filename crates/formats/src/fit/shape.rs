@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use super::Overlay;
 use crate::crs;
-use crate::json::{Fields, Record, text_of};
+use crate::json::{Fields, Record};
 use crate::spelling::Kind;
 
 /// No more names are learnt, so that records which share none cannot fill memory.
@@ -39,10 +39,8 @@ impl Shape {
         let Some(record) = Record::parse(stored) else { return };
         let names = record.fields.keys().chain(record.members.iter().flat_map(Fields::keys));
         let shared = names.filter(|name| file.has_column(name)).count();
-        let text =
-            |name: &str| text_of(record.fields.get(name).map(|json| &json[..]).or(record.member(name))?).ok();
         let columns = file.columns.iter().filter(|name| file.has_column(name)).count();
-        if 2 * shared > columns.min(record.fields.len()) && file.key.may_have_made(key, text) {
+        if 2 * shared > columns.min(record.fields.len()) && file.key.may_have_made(key, &record) {
             self.add_record(&record);
         }
     }

@@ -268,7 +268,10 @@ impl Judge<'_> {
 
     /// A file may delete a key only if each of its exports that covers the key showed the same for it.
     fn base_of_lacking(&self, key: &[u8], current: Option<&Bytes>) -> Result<Base<'_>> {
-        if parent_of(key).is_some() || self.key.is_some_and(|pattern| !pattern.can_make(key)) {
+        let is_of_the_table = self.key.is_none_or(|pattern| {
+            current.map_or_else(|| pattern.can_make(key), |value| pattern.could_have_had(key, value))
+        });
+        if parent_of(key).is_some() || !is_of_the_table {
             return Ok(Base::Spared);
         }
         let fits = |capacity: &Capacity| current.is_none_or(|value| capacity.holds(key, value));
