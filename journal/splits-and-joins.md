@@ -46,3 +46,16 @@ Crews that give one new key to parts of unrelated parcels make an ordinary confl
 An edit has no record of the change that it followed, and one key can stand for different land. Naming leftovers in `verify` missed every case with a kept key.
 Taking a split back whenever an edit of its parent is kept would delete pieces that the office had not looked at.
 So a ruling opens a conflict wherever an edit and the right land cannot both stay. Two features with one geometry are taken for the same land.
+
+## Rule 12
+
+Two faults cannot be mended where the write is made. Larch 0.2 resolves a lineage and deletes no pieces. And a van that brings a parent back cannot know that another crew had deleted it too.
+
+| Option | Result |
+|---|---|
+| A depot mends mainline with a commit of its own | Vans can get the wrong mainline first, and a crash between the two loses the repair |
+| A deletion conflicts with a join at once | Neither side is an answer: keeping the parent doubles its land, and deleting it leaves the land in the join |
+| **Merging weighs those two writes against the key's earlier ones** | Chosen. Depots still read no lineage, and only ask which commits wrote one |
+
+A commit names the rule if it writes a lineage. So a 0.3 depot holds back an upgraded replica's split, and a 0.3 van cannot merge it before a depot has.
+Each of the two writes costs a search for its key's writers.

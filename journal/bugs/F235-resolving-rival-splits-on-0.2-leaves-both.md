@@ -1,5 +1,12 @@
-# F235. Resolving rival splits on 0.2 leaves both
+# F235: Resolving rival splits on 0.2 left both
 
-**Found by** the review of the manual.
+**Found by.** The review of the manual.
 
-**Open.** A test that is expected to fail shows it.
+**How it showed.** A 0.2 van resolved the lineage, and all four pieces stood with no conflict.
+
+**Cause.** 0.2 knows nothing of lineage, so it deleted no pieces.
+
+**Fix.** Under [rule 12](../splits-and-joins.md#rule-12) that write does not count, and the conflict stays open.
+If 0.3 made every one of the splits, it still counts, since those commits must merge as they did.
+
+**Test.** `larchdb/src/tests/rule_12_keeps_rival_splits_open.rs`. What remains is in `checks/open_bugs/a-van-of-0.2-resolves-splits-and-leaves-both.sh`.

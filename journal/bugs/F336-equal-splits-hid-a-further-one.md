@@ -1,4 +1,4 @@
-# F336: An equal split hides a further one
+# F336: An equal split hid a further one
 
 **Found by.** The random test of land in `larchdb/tests/wrong_land_is_always_a_conflict.rs`, at seeds 20669, 30833 and 40167.
 
@@ -6,6 +6,9 @@
 
 **Cause.** One commit both added and deleted the piece, so it had no write of it.
 
-**Fix.** None yet. Committing the earlier saves before the second split gives the conflict. But the crew's own commit then holds only that split, so its `revert` takes back less than was asked.
+**Fix.** The second split also notes the piece in the first one's lineage. The two crews then conflict there, and either choice removes the piece.
+Committing between the two splits was tried first. But then a `revert` of the crew's commit took back less than was asked.
 
-**Test.** `checks/open_bugs/equal-splits-hide-a-further-split.sh`, which is expected to fail.
+**Test.** `an_equal_split_conflicts_with_one_that_was_taken_further_in_its_commit` in that file, and those three seeds.
+
+**Cost.** A split of an uncommitted record reads the uncommitted changes, to find the split that made it.

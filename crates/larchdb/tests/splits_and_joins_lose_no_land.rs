@@ -229,6 +229,42 @@ fn a_split_that_is_in_mainline_is_reverted_and_not_undone() {
     main.revert(&split).unwrap();
     assert_eq!(map(&main), "A=12 B=34 C=56 D=78");
     assert_eq!(main.delete("B").unwrap().land().unwrap().holes.iter().join(" "), "B");
+    assert_eq!(map(&main), "A=12 B=34 C=56 D=78");
+}
+
+/// In every order of arrival, wherever the office sits, and whichever side it then keeps.
+#[test]
+fn an_overruled_join_brings_a_deleted_parent_back_only_as_a_side() {
+    let both = || [false, true];
+    for (order, is_on_a_van, is_kept) in itertools::iproduct!((0..3).permutations(3), both(), both()) {
+        let fleet = Fleet::with_keys(0);
+        change(&home(&fleet.depot), "> A=12 B=34 C=56");
+        let vans = ["van-1", "van-2", "van-3"].map(|name| fleet.van(name));
+        home(&vans[0]).delete("B").unwrap();
+        change(&home(&vans[1]), "A B C > X=123456");
+        change(&home(&vans[2]), "A > E=1 W=2");
+        order.iter().for_each(|&van| _ = fleet.sync(&vans[van]));
+        let last = &vans[order[2]];
+        let office = home(if is_on_a_van { last } else { &fleet.depot });
+        let merge = || {
+            fleet.sync(last);
+            fleet.depot.integrate().unwrap();
+        };
+        assert!(choose(&office, "A", "E").unwrap().state("B").unwrap().is_conflict() || is_on_a_van);
+        merge();
+        assert_eq!(open(&office).map(|(key, _)| key).collect_vec(), ["B"], "{order:?} {is_on_a_van}");
+        office.resolve(KeyRange::ALL, &Choice::Side(is_kept.into())).unwrap();
+        merge();
+        assert_eq!(map(&home(&fleet.depot)), if is_kept { "B=34 C=56 E=1 W=2" } else { "C=56 E=1 W=2" });
+    }
+}
+
+#[test]
+fn a_chosen_value_stays_though_its_key_looks_like_a_lineage() {
+    let (_dir, depot, main) = after(&[]);
+    apart(&depot, 2, |crew, branch| drop(branch.put(lineage("B"), ["mine", "theirs"][crew]).unwrap()));
+    let (_, saved) = main.resolve(KeyRange::ALL, &Choice::Side(0)).unwrap();
+    assert_eq!(text(&saved, &lineage("B")).as_deref(), Some("mine"));
 }
 
 #[test]
@@ -237,6 +273,45 @@ fn so_is_a_resolution_that_is_in_a_commit() {
     choose(&main, "B", "W").unwrap();
     let ruling = main.commit("").unwrap().unwrap().short();
     assert!(main.undo().unwrap_err().to_string().contains(&format!("revert {ruling}")));
+}
+
+#[test]
+fn undo_goes_back_through_committed_splits() {
+    let days = [
+        ["> B=43", "B > W=3 E=4", "E C > X=456"],
+        ["> A=21", "B > B=3 E=4", "B > B= X=3"],
+        ["B > W=3 E=4", "> E=4x", "E W > B=34"],
+    ];
+    for (steps, commits_each) in days.into_iter().cartesian_product([false, true]) {
+        let (_dir, depot, main) = after(&[]);
+        depot.integrate().unwrap();
+        let earlier = steps.map(|step| {
+            let before = map(&main);
+            change(&main, step);
+            commits_each.then(|| main.commit("").unwrap());
+            before
+        });
+        main.commit("").unwrap();
+        for before in earlier.iter().rev() {
+            main.undo().unwrap_or_else(|error| panic!("{steps:?} {commits_each} {before}: {error}"));
+            assert_eq!(map(&main), *before, "{steps:?} {commits_each}");
+        }
+        depot.integrate().unwrap();
+        assert_eq!((&map(&main), main_of(&depot).land().unwrap()), (&earlier[0], Land::default()));
+    }
+}
+
+#[test]
+fn an_undone_split_conflicts_with_a_split_of_its_piece() {
+    let (_dir, depot, main) = after(&[]);
+    depot.integrate().unwrap();
+    let crew = depot.create_branch("crew", "main").unwrap();
+    change(&crew, "B > W=3 E=4");
+    main.merge("crew").unwrap();
+    change(&main, "E > X=4");
+    crew.undo().unwrap();
+    assert!(main.merge("crew").unwrap().state(lineage("E")).unwrap().is_conflict());
+    main.resolving().delete(lineage("E")).unwrap();
 }
 
 #[test]

@@ -158,6 +158,26 @@ fn a_write_that_keeps_a_parent_puts_its_split_in_question() {
 }
 
 #[test]
+fn an_equal_split_conflicts_with_one_that_was_taken_further_in_its_commit() {
+    for (is_checked_in, side) in [false, true].into_iter().cartesian_product(0..2) {
+        let (_dir, depot, main, other) = road();
+        for crew in [&main, &other] {
+            supersede(crew, &["7"], &[("7W", 0..4), ("7E", 4..8)]);
+        }
+        let pieces = [("7X", 4..6), ("7Y", 6..8)];
+        match is_checked_in {
+            true => _ = Work::of(&depot, &Extent::default()).divide(&["7E"], &pieces).checkin(),
+            false => supersede(&main, &["7E"], &pieces),
+        }
+        main.merge("other").unwrap();
+        assert_eq!(open(&main), ["7*"]);
+        resolve(&main, "7*", side).unwrap();
+        depot.integrate().unwrap();
+        assert_eq!(map(&main), "7W=0..4 7X=4..6 7Y=6..8 8=8..16 9=16..24");
+    }
+}
+
+#[test]
 fn a_checked_in_split_conflicts_with_all_that_its_file_did_not_show() {
     let (_dir, depot, main, _) = road();
     supersede(&main, &["7"], &[("7", 0..7), ("7A", 7..8)]);
@@ -258,7 +278,7 @@ fn work_a_day(view: &Branch, file: Option<&Work>, crew: usize, random: &mut ChaC
 #[test]
 fn random_splits_and_edits_leave_no_land_wrong_without_a_conflict() {
     let setting = |name, usual| std::env::var(name).map_or(usual, |number| number.parse().unwrap());
-    for seed in setting("FIRST_SEED", 0)..setting("END_SEED", 40) {
+    for seed in (setting("FIRST_SEED", 0)..setting("END_SEED", 40)).chain([20669, 30833, 40167]) {
         let ((dir, depot, main, _), mut random) = (road(), ChaCha8Rng::seed_from_u64(seed));
         depot.set_merges_fields(seed % 2 == 0).unwrap();
         let file = Work { branch: main.clone(), path: dir.path().join("work.gpkg") };

@@ -90,7 +90,7 @@ impl Change {
     pub fn counts(self, nodes: &dyn Nodes) -> Result<Counts> {
         if self.before.is_empty() {
             let added = self.after.contents.len();
-            return Ok(Counts { edits: added, tally: Tally { added, deleted: 0 } });
+            return Ok(Counts { edits: added, tally: Tally { added, deleted: 0 }, writes_lineage: false });
         }
         let mut counts = Counts::default();
         self.updates(nodes).try_for_each(|update| update.map(|update| counts.add(&update)))?;

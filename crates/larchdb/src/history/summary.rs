@@ -54,10 +54,13 @@ pub struct Tally {
 pub struct Counts {
     pub edits: u64,
     pub tally: Tally,
+    /// Whether it writes a key of lineage. The first change to an empty version is not searched for one.
+    pub writes_lineage: bool,
 }
 
 impl Counts {
-    pub fn add(&mut self, Update { old, new, .. }: &Update) {
+    pub fn add(&mut self, Update { key, old, new }: &Update) {
+        self.writes_lineage |= super::superseded::parent_of(key).is_some();
         let (was_there, is_there) = (old.value().is_some(), new.value().is_some());
         self.edits += 1;
         self.tally.added += u64::from(is_there && !was_there);
@@ -86,7 +89,7 @@ impl Summary {
         self.tally.is_none()
     }
 
-    pub(super) fn matches(&self, Counts { edits, tally }: Counts) -> bool {
+    pub(super) fn matches(&self, Counts { edits, tally, .. }: Counts) -> bool {
         self.edits == edits && self.tally.is_none_or(|own| own == tally)
     }
 

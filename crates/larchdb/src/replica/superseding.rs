@@ -9,8 +9,11 @@ use larch_tree::{Difference, KeyRange, Tree};
 use rayon::prelude::*;
 
 use super::{Branch, HeadEdit, Snapshot};
-use crate::history::superseded::{Entries, Lineage, Ruling, Succession, lineage_key, parent_of};
-use crate::history::{Change, State, Version};
+use crate::history::past::Past;
+use crate::history::superseded::{
+    Entries, Lineage, Ruling, Succession, lineage_key, parent_of, was_also_deleted,
+};
+use crate::history::{Change, Sight, State, Version, Writers, is_on_a_depot};
 use crate::{Error, Result};
 
 const KEYS_PER_PART: u64 = 1 << 16;
@@ -72,6 +75,9 @@ impl Branch {
                 }
             }
             let change = Succession::new(from, Entries(new), lineage_of)?;
+            for (key, lineage) in start.continued_by(&change)? {
+                save.put(key, lineage);
+            }
             for key in &old {
                 save.delete(key);
                 save.put(lineage_key(key), lineage_of(key)?.then(&change).value().unwrap_or_default());
@@ -130,7 +136,11 @@ pub(super) fn with_rulings(edit: &HeadEdit, after: Version, how: Settled) -> Res
         let Difference { key, new: None, .. } = difference? else { continue };
         match (parent_of(&key), str::from_utf8(&key)) {
             (Some(parent), _) if !ruling.writes.contains_key(&key) => {
-                ruling.resolve(parent, &Lineage::read(after.contents.get(session, &key)?.as_ref()))?
+                let chosen = after.contents.get(session, &key)?;
+                ruling.resolve(parent, &Lineage::read(chosen.as_ref()))?;
+                ruling
+                    .writes
+                    .extend(chosen.filter(Lineage::is_foreign).map(|value| (key.clone(), Some(value))));
             }
             (None, Ok(key)) if bounds.require_key(&lineage_key(key)).is_ok() => parents
                 .extend(before.contents.get_unloaded(session, &lineage_key(key))?.map(|_| key.to_owned())),
@@ -143,6 +153,9 @@ pub(super) fn with_rulings(edit: &HeadEdit, after: Version, how: Settled) -> Res
     for key in parents {
         let chosen = after.contents.get(session, key.as_bytes())?;
         ruling.keep_side(&key, &before.state(session, key.as_bytes())?, &chosen)?;
+    }
+    for key in deleted_on_purpose(edit, &ruling.writes)? {
+        ruling.doubts.extend(ruling.writes.remove_entry(&key));
     }
     for (key, value) in ruling.writes.iter().filter(|_| how == Settled::ByValue) {
         let given = after.state(session, key)?;
@@ -176,6 +189,30 @@ pub(super) fn with_rulings(edit: &HeadEdit, after: Version, how: Settled) -> Res
         states.insert(key, if is_callers_own { state } else { state.joined(&side, edit.replica.name()) });
     }
     after.apply(session, states.into_iter().map(Ok))
+}
+
+/// The parents that `writes` bring back, and that [were also deleted](was_also_deleted), as far as this replica can
+/// see. Merging finds the rest.
+fn deleted_on_purpose(edit: &HeadEdit, writes: &BTreeMap<Bytes, Option<Bytes>>) -> Result<Vec<Bytes>> {
+    let (session, ledger, mut returning) = (&edit.session, edit.head.mainline.ledger, Vec::new());
+    for (key, _) in writes.iter().filter(|(key, value)| value.is_some() && parent_of(key).is_none()) {
+        returning
+            .extend(edit.head.working.contents.get_unloaded(session, key)?.is_none().then(|| key.clone()));
+    }
+    if returning.is_empty() {
+        return Ok(returning);
+    }
+    let sight = Sight::new(session, &edit.fresh).within(ledger);
+    let mut writers = Writers::direct(&sight, edit.pending()?)?.of(&sight, &returning)?;
+    if is_on_a_depot(session)? {
+        let merged = Past::merged(&sight, ledger)?.writers(&sight, &returning)?;
+        writers.iter_mut().zip(merged).for_each(|(all, merged)| all.extend(merged));
+    }
+    let judged = returning.into_iter().zip(writers);
+    judged
+        .map(|(key, writers)| Ok(was_also_deleted(&sight, &key, &writers)?.then_some(key)))
+        .flatten_ok()
+        .collect()
 }
 
 /// The splits and joins that `marks` withdraw. It refuses those that later work rests on, since land would be lost
@@ -263,6 +300,43 @@ pub struct Land {
 }
 
 impl Snapshot {
+    /// The other lineages that `change` must write, with their values: those that it [continues](Lineage::continued).
+    pub(crate) fn continued_by(&self, change: &Succession) -> Result<Vec<(Bytes, Bytes)>> {
+        let (nodes, [sealed, working]) = (self.nodes(), [self.head.sealed, self.head.working]);
+        let (mut uncommitted, mut continued) = (BTreeSet::new(), Vec::new());
+        for parent in change.parents() {
+            uncommitted
+                .extend(sealed.contents.get_unloaded(nodes, parent.as_bytes())?.is_none().then_some(parent));
+        }
+        // No other crew has the records of a first commit.
+        if uncommitted.is_empty() || sealed.is_empty() {
+            return Ok(continued);
+        }
+        for difference in sealed.contents.diff(nodes, working.contents, KeyRange::ALL) {
+            let key = difference?.key;
+            if parent_of(&key).is_some_and(|parent| change.before(parent).is_none())
+                && let State::Settled(value) = self.state(&key)?
+            {
+                let mut lineage = Lineage::read(value.as_ref());
+                let is_child = |key: &&String| {
+                    lineage
+                        .changes
+                        .iter()
+                        .any(|it| it.after(key).is_some() && change.replaces_child_of(it, key))
+                };
+                let children = uncommitted.extract_if(.., is_child).cloned().collect_vec();
+                if !children.is_empty() {
+                    lineage.continued.extend(children);
+                    continued.extend(lineage.value().map(|value| (key, value)));
+                }
+            }
+            if uncommitted.is_empty() {
+                break;
+            }
+        }
+        Ok(continued)
+    }
+
     /// The leftovers of [`land`](Snapshot::land).
     pub fn leftovers(&self) -> Result<BTreeSet<String>> {
         Ok(self.land()?.leftovers)

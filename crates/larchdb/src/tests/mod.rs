@@ -28,6 +28,7 @@ mod protocol_2_keeps_its_bytes;
 mod put_backs_cost_no_square;
 mod rogue;
 mod rogue_vans_hold_nobody_up;
+mod rule_12_keeps_rival_splits_open;
 mod rule_1_meets_older_releases;
 mod rule_5_compares_values;
 mod steps_apply_as_they_arrive;

@@ -89,6 +89,11 @@ impl Plan {
         let stored = |key: &str| Ok(Lineage::read(version.get(lineage_key(key))?.as_ref()));
         let change =
             Succession::new(from, into, |key| lineages.get(key).cloned().map_or_else(|| stored(key), Ok))?;
+        for (key, lineage) in version.continued_by(&change)? {
+            if !self.writes.contains_key(&key) {
+                self.write(key, Some(lineage), Effect::Replaces);
+            }
+        }
         for ((parent, lineage), effect) in lineages.into_iter().zip(effects) {
             self.write(lineage_key(parent), lineage.then(&change).value(), effect);
         }

@@ -2,6 +2,7 @@
 //! by the ordinary rules. Only resolving that conflict is special: see [`Ruling`].
 
 mod family;
+mod merging;
 mod ruling;
 mod words;
 
@@ -12,6 +13,7 @@ use itertools::Itertools;
 pub use larch_formats::LINEAGE_SUFFIX;
 use larch_formats::feature::{Record, is_same_geometry};
 use larch_tree::Coverage;
+pub use merging::{Risk, was_also_deleted};
 pub use ruling::Ruling;
 use serde::{Deserialize, Serialize};
 
@@ -172,6 +174,10 @@ pub struct Lineage {
     /// split, and so conflicts with a split by somebody who has not heard.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     related: BTreeSet<String>,
+    /// The children that were split or joined again before any commit had them. The commit has no write of those, so
+    /// only this tells it from that of a crew which made the same change and kept them.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub continued: BTreeSet<String>,
     /// On a limited member, this alone stands for a lineage that names keys outside its ranges.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     withheld: Option<String>,
@@ -186,6 +192,11 @@ impl Lineage {
             .unwrap_or_default()
     }
 
+    /// Whether Larch did not write this value, though it lies under a key of lineage.
+    pub fn is_foreign(value: &Bytes) -> bool {
+        Lineage::read(Some(value)) == Lineage::default()
+    }
+
     /// [`read`](Lineage::read), for a caller that will write what follows from it.
     pub fn read_whole(value: Option<&Bytes>) -> Result<Lineage> {
         Some(Lineage::read(value)).filter(|it| !it.is_withheld()).ok_or_else(reaches_further)
@@ -197,8 +208,9 @@ impl Lineage {
 
     /// The lineage `value`, as a member that may have `only` those keys gets it. Distinct values stay distinct.
     pub fn shown_within(only: &Coverage, value: Bytes) -> Bytes {
-        let Lineage { changes, overruled, related, .. } = Lineage::read(Some(&value));
-        let mut keys = changes.iter().chain(&overruled).flat_map(Succession::keys).chain(&related);
+        let Lineage { changes, overruled, related, continued, .. } = Lineage::read(Some(&value));
+        let mut keys =
+            changes.iter().chain(&overruled).flat_map(Succession::keys).chain(related.union(&continued));
         if keys.all(|key| only.contains(key.as_bytes())) {
             return value;
         }

@@ -11,7 +11,10 @@ impl Lineage {
         let standing = match &self.changes[..] {
             [] if self.is_withheld() => format!("a change of {parent} that reaches other ranges"),
             [] => format!("{parent} stays as it is"),
-            changes => changes.iter().map(Succession::in_words).join("; then "),
+            changes => {
+                let later = self.continued.iter().map(|child| format!("{child} was split or joined again"));
+                changes.iter().map(Succession::in_words).chain(later.take(MOST_NAMED)).join("; then ")
+            }
         };
         match &self.overruled[..] {
             [] => standing,

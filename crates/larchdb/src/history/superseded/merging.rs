@@ -1,0 +1,100 @@
+//! What [rule 12](Successions) makes of the writes to a parent and to its lineage.
+
+use bytes::Bytes;
+use itertools::Itertools;
+
+use super::{lineage_key, parent_of};
+use crate::Result;
+use crate::history::reader::KeyReader;
+use crate::history::rules::Successions;
+use crate::history::settle::{Act, Kind};
+use crate::history::{CommitId, HeldCommit, Sight, State, Stint};
+
+/// A write that may lose or double land, depending on the key's other writes.
+#[derive(Clone, Copy)]
+pub enum Risk {
+    /// Larch 0.2 resolves a lineage, and cannot take the other splits back.
+    HalfResolved,
+    /// A ruling brings a parent back. A van cannot see whether somebody had deleted it too.
+    GivesBack,
+}
+
+impl Risk {
+    pub fn of(sight: &Sight, held: &HeldCommit, key: &[u8], [old, new]: [&State; 2]) -> Result<Option<Risk>> {
+        let rules = &held.commit.rules;
+        Ok(match (old, new) {
+            (State::Conflict(_), State::Settled(_)) => {
+                (parent_of(key).is_some() && !rules.has::<Stint>()).then_some(Risk::HalfResolved)
+            }
+            // A plain bulk commit may be taken whole, with no look at its keys.
+            (State::Settled(None), State::Settled(Some(_)))
+                if rules.has::<Successions>() && !(held.commit.bulk && held.change.is_plain()) =>
+            {
+                let lineage = changed_lineage(sight, held, key)?;
+                let before = lineage.map(|it| held.change.before.contents.get_unloaded(sight.session, &it));
+                before.transpose()?.flatten().map(|_| Risk::GivesBack)
+            }
+            _ => None,
+        })
+    }
+
+    /// Whether any write of the commit can have one.
+    pub fn is_possible_in(held: &HeldCommit) -> bool {
+        held.commit.rules.has::<Successions>()
+            || !(held.commit.rules.has::<Stint>() || held.change.is_plain())
+    }
+
+    /// What `act` counts as, given all the key's `writers`.
+    pub(in crate::history) fn judge(self, reader: &KeyReader, act: Act, writers: &[CommitId]) -> Result<Act> {
+        let sight = reader.sight;
+        let others = writers.iter().filter(|id| **id != act.id);
+        let seen = others.map(|&id| sight.saw(act.id, id).map(|saw| saw.then_some(id)));
+        let seen: Vec<_> = seen.flatten_ok().try_collect()?;
+        match self {
+            Risk::HalfResolved => {
+                for id in seen {
+                    if sight.commit(id)?.commit.rules.has::<Successions>() {
+                        return Ok(Act::new(&*sight.commit(act.id)?, None, None));
+                    }
+                }
+                Ok(act)
+            }
+            Risk::GivesBack if was_also_deleted(sight, reader.key, &seen)? => {
+                Ok(Act { kind: Kind::Join, ..act })
+            }
+            Risk::GivesBack => Ok(act),
+        }
+    }
+}
+
+fn changed_lineage(sight: &Sight, held: &HeldCommit, key: &[u8]) -> Result<Option<Bytes>> {
+    let Ok(lineage) = str::from_utf8(key).map(lineage_key) else { return Ok(None) };
+    Ok((held.change.touches(sight.session, std::slice::from_ref(&lineage))? == [true]).then_some(lineage))
+}
+
+/// Whether one of `writers` deleted `parent` while another split or joined it, and nobody has put it back by hand.
+/// The two deletions agreed, so no conflict shows that.
+pub fn was_also_deleted(sight: &Sight, parent: &Bytes, writers: &[CommitId]) -> Result<bool> {
+    let reader = KeyReader::new(sight, parent);
+    let (mut withdrawn, mut deletions, mut successions, mut values) = (vec![], vec![], vec![], vec![]);
+    for &id in writers {
+        let act = reader.act(id)?;
+        withdrawn.extend(&act.targets);
+        match (changed_lineage(sight, &*sight.commit(id)?, parent)?, act.new.value()) {
+            _ if !act.is_plain() => {}
+            (None, None) if !act.old.is_conflict() => deletions.push(id),
+            (None, Some(_)) => values.push(id),
+            (Some(_), None) => successions.push(id),
+            _ => {}
+        }
+    }
+    deletions.retain(|id| !withdrawn.contains(id));
+    values.retain(|id| !withdrawn.contains(id));
+    for (deletion, succession) in deletions.into_iter().cartesian_product(successions) {
+        let knowing = values.iter().chain([&succession]).map(|&id| sight.saw(id, deletion));
+        if !sight.saw(deletion, succession)? && !knowing.process_results(|mut all| all.contains(&true))? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
