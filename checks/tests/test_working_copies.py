@@ -323,3 +323,21 @@ def test_gdal_reads_every_feature_of_an_export(fleet: Fleet, ending: str) -> Non
     file = fleet.folder / f"out.{ending}"
     fleet.larch("depot", "export", "-o", file)
     assert len(geopandas.read_file(file, ignore_geometry=True)) == len(fleet.values("depot"))
+
+
+def test_a_checkin_does_not_hold_its_features_in_memory(program: Path, tmp_path: Path) -> None:
+    fleet, lots, deed = Fleet(program, tmp_path), tmp_path / "lots.geojsonl", "x" * 100_000
+    with lots.open("w") as file:
+        for lot in range(1800):
+            fields = {"lot": lot, "owner": "Ines", "deed": deed}
+            print(json.dumps({"type": "Feature", "geometry": None, "properties": fields}), file=file)
+    run(program, "init", tmp_path / "depot", "--name", "depot")
+    fleet.larch("depot", "import", lots, "--key=lot")
+    fleet.larch("depot", "checkout", fleet.file)
+    sql(fleet.file, "UPDATE work SET owner = 'Town'")
+    peak = tmp_path / "peak"
+    run("/usr/bin/time", "-f", "%M", "-o", peak, program, "-C", tmp_path / "depot", "checkin", fleet.file)
+    lots.unlink()
+    fleet.file.unlink()
+    # Caches take the most of this. Each record used to be held four times.
+    assert int(peak.read_text()) * 1024 < 3 * 1800 * len(deed)

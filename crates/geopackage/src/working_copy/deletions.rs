@@ -10,7 +10,7 @@ use super::age::Writing;
 use super::bases::Bases;
 use super::old_rows::Compared;
 use super::parents::Offspring;
-use super::{Doubt, Edits, WorkingCopy};
+use super::{Doubt, Edits, Stashed, WorkingCopy};
 use crate::Result;
 use crate::layer::quote;
 
@@ -32,8 +32,10 @@ impl WorkingCopy {
         missing: BTreeSet<String>,
         has_rows_of_unknown_age: bool,
     ) -> Result<()> {
-        let added = found.edits.iter().filter(|edit| edit.base.is_none());
-        let new_outlines: HashSet<_> = added.filter_map(|edit| outline_of(edit.edited.as_ref())).collect();
+        let mut new_outlines = HashSet::new();
+        for edit in found.edits.iter().filter(|edit| edit.base.is_none()) {
+            new_outlines.extend(outline_of(Stashed::read(&edit.edited)?.as_ref()));
+        }
         let seen = *found.age.generations().start();
         for key in missing {
             let Some(base) = Bases(&self.file).first_in(&key, seen..=seen)? else {
@@ -47,7 +49,7 @@ impl WorkingCopy {
                     id,
                     Compared::plain(value.flatten(), None).taking_back_if(true),
                     false,
-                );
+                )?;
                 continue;
             };
             let mut compared = self.versions(&base, &found.age)?.compare_absence();
@@ -58,7 +60,7 @@ impl WorkingCopy {
             if has_rows_of_unknown_age && found.age.writing != Writing::InPlace {
                 compared.doubt = Some(Doubt::UnknownAge);
             }
-            found.add((key, None), Some(base.id), compared, false);
+            found.add((key, None), Some(base.id), compared, false)?;
         }
         Ok(())
     }

@@ -13,7 +13,7 @@ use super::batches::map_in_batches;
 use super::old_rows::{Compared, Versions};
 use super::parents::Offspring;
 use super::rows::{Cells, Reader, as_copy, key_of, text_at};
-use super::{Choice, LABEL, PARENTS, Token, WorkingCopy};
+use super::{Choice, LABEL, PARENTS, Stash, Stashed, Token, WorkingCopy};
 use crate::error::refusal;
 use crate::layer::quote;
 use crate::read::Table;
@@ -36,9 +36,9 @@ pub struct Edit {
     /// The key.
     pub key: String,
     /// The record that the crew saw, or none for a new feature.
-    pub base: Option<Bytes>,
+    pub base: Option<Stashed>,
     /// What it made of that, or none for a deletion.
-    pub edited: Option<Bytes>,
+    pub edited: Option<Stashed>,
     /// The keys that its row names as those that it was split or joined from.
     pub parents: Vec<String>,
     /// With one, the edit may join a conflict but must replace nothing.
@@ -51,6 +51,13 @@ pub struct Edit {
     unlabelled: Option<i64>,
 }
 
+impl Edit {
+    /// Reads `base` and `edited`.
+    pub fn records(&self) -> Result<[Option<Bytes>; 2]> {
+        Ok([Stashed::read(&self.base)?, Stashed::read(&self.edited)?])
+    }
+}
+
 /// All that has been done to a working copy.
 pub struct Edits {
     /// It names the file as it was last refreshed or recovered. Copies that were made since then share it.
@@ -59,6 +66,8 @@ pub struct Edits {
     pub other_names: BTreeSet<Token>,
     /// In order of key.
     pub edits: Vec<Edit>,
+    /// It has their records.
+    pub stash: Stash,
     /// The sides that are marked in the layer of conflicts.
     pub choices: Vec<Choice>,
     /// Why the deletions look like a slip, if they do.
@@ -83,7 +92,7 @@ pub struct Edits {
 struct Stranger {
     fid: i64,
     key: String,
-    value: Bytes,
+    value: Stashed,
     source: Source,
 }
 
@@ -169,10 +178,10 @@ impl WorkingCopy {
                 return Err(shared_key(&key, other, fid));
             }
             parents.extend(named_parents.map(|cell| (key.clone(), cell)));
-            copied.extend(
-                base.filter(|it| it.until.is_none() && it.fid != Some(fid) && it.key != key)
-                    .map(|it| (it.key.clone(), value.clone())),
-            );
+            if let Some(source) = base.filter(|it| it.until.is_none() && it.fid != Some(fid) && it.key != key)
+            {
+                copied.insert(source.key.clone(), found.stash.add(&value)?);
+            }
             let source = match label {
                 Label::Own(base) if base.key == key => {
                     // After a check-in that was cut short, even a row that equals its base may be out of date.
@@ -187,7 +196,7 @@ impl WorkingCopy {
                             false => reader.lay(&cells, over).map_err(in_row(fid, Some(&key))),
                         };
                         let compared = self.versions(&base, &found.age)?.compare(None, lay)?;
-                        found.add((key, Some(fid)), Some(base.id), compared, false);
+                        found.add((key, Some(fid)), Some(base.id), compared, false)?;
                     }
                     continue;
                 }
@@ -199,7 +208,7 @@ impl WorkingCopy {
                 Label::Foreign if typed.is_none_or(|typed| typed == key) => Source::OtherFile,
                 Label::Blank | Label::Foreign => Source::New,
             };
-            strangers.push(Stranger { fid, key, value, source });
+            strangers.push(Stranger { fid, key, value: found.stash.add(&value)?, source });
         }
 
         let mut has_rows_of_unknown_age = false;
@@ -210,7 +219,7 @@ impl WorkingCopy {
         let renamed = BTreeSet::from_iter(renamed.flat_map(|(_, new)| new));
         for mut stranger in strangers {
             if !renamed.contains(&stranger.key) {
-                stranger.value = as_copy(stranger.value);
+                stranger.value = found.stash.add(&as_copy(stranger.value.load()?))?;
             }
             let cells = select.query_row([stranger.fid], |row| Ok(Cells::of(row)))?;
             has_rows_of_unknown_age |=
@@ -230,8 +239,12 @@ impl WorkingCopy {
             edit.lineage =
                 edit.base_id.filter(|_| about.has_lineages).map(|id| bases.lineage(id)).transpose()?;
         }
-        found.name_parents(parents, &offspring, pattern.as_ref());
-        found.misfiled = found.edits.iter().filter(|_| pattern.is_none()).find_map(misfiled);
+        found.name_parents(parents, &offspring, pattern.as_ref())?;
+        for edit in found.edits.iter().filter(|_| pattern.is_none()) {
+            if found.misfiled.is_none() {
+                found.misfiled = misfiled(&edit.key, &edit.records()?);
+            }
+        }
         found.notes.extend((!found.outdated.is_empty()).then(|| {
             format!(
                 "the layer was written from rows that may be older than the work on {} ({} in all), so that work stays. \
@@ -260,7 +273,7 @@ impl WorkingCopy {
         Stranger { fid, key, value, source }: Stranger,
         lay: impl Fn(Option<&Bytes>) -> Result<Bytes, String>,
     ) -> Result<bool> {
-        let (bases, age) = (Bases(&self.file), &found.age);
+        let (bases, age, value) = (Bases(&self.file), &found.age, value.load()?);
         let lay = |over: Option<&Bytes>| lay(over).map_err(in_row(fid, Some(&key)));
         let may_be_old = source != Source::New || age.is_unknown();
         let mut base = bases.first_in(&key, age.generations())?;
@@ -288,7 +301,7 @@ impl WorkingCopy {
             }
         };
         // A label would pass for proof of its age, if this check-in were cut short.
-        found.add((key, Some(fid)), base.map(|base| base.id), compared, !is_of_unknown_age);
+        found.add((key, Some(fid)), base.map(|base| base.id), compared, !is_of_unknown_age)?;
         Ok(is_of_unknown_age)
     }
 
@@ -304,7 +317,7 @@ impl WorkingCopy {
             let add =
                 || bases.add(self.first_id, key, None, unlabelled.filter(|_| found.is_tracked), generations);
             let id = base_id.map_or_else(add, Ok)?;
-            bases.intend(id, edited.as_deref())?;
+            bases.intend(id, Stashed::read(edited)?.as_deref())?;
             if let Some(fid) = unlabelled {
                 file.prepare_cached(&relabel)?.execute(params![about.label(id), key, fid])?;
             }
@@ -314,7 +327,7 @@ impl WorkingCopy {
 }
 
 /// For a file that does not know how its keys are made.
-fn misfiled(Edit { key, base, edited, .. }: &Edit) -> Option<String> {
+fn misfiled(key: &str, [base, edited]: &[Option<Bytes>; 2]) -> Option<String> {
     let (old, new) = (Record::parse(base.as_ref()?)?, Record::parse(edited.as_ref()?)?);
     let id = key.rsplit('/').next()?;
     let holds_id = |json: &str| text_of(json).is_ok_and(|text| text == id);
@@ -363,15 +376,15 @@ impl Edits {
         base_id: Option<i64>,
         compared: Compared,
         needs_label: bool,
-    ) {
+    ) -> Result<()> {
         let Compared { base, edited, doubt, follows_a_rewrite } = compared;
         self.dirty.insert(key.clone(), fid);
         if base != edited {
             let unlabelled = fid.filter(|_| needs_label);
             self.edits.push(Edit {
                 key,
-                base,
-                edited,
+                base: self.stash.keep(base, None)?,
+                edited: self.stash.keep(edited, None)?,
                 parents: Vec::new(),
                 lineage: None,
                 doubt,
@@ -380,5 +393,6 @@ impl Edits {
                 unlabelled,
             });
         }
+        Ok(())
     }
 }

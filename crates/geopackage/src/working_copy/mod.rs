@@ -14,6 +14,7 @@ mod old_rows;
 mod parents;
 mod refresh;
 mod rows;
+mod stash;
 mod survey;
 mod unseen;
 
@@ -36,6 +37,7 @@ pub use refresh::{Refreshed, Staleness};
 use rusqlite::Connection;
 use rusqlite::types::Value;
 use serde::{Deserialize, Serialize};
+pub use stash::{Stash, Stashed};
 
 use crate::columns::Kind;
 use crate::error::refusal;

@@ -8,9 +8,9 @@ use larch_geometry::Blob;
 use serde_json::value::RawValue;
 
 use super::rows::key_of;
-use super::{Edit, Edits, PARENTS};
-use crate::Bounds;
+use super::{Edit, Edits, PARENTS, Stashed};
 use crate::system::UNDEFINED;
+use crate::{Bounds, Result};
 
 /// For each key, the other keys that its row or copies of it have been given.
 pub type Offspring = BTreeMap<String, Vec<String>>;
@@ -30,9 +30,9 @@ impl Edits {
         cells: BTreeMap<String, String>,
         offspring: &Offspring,
         pattern: Option<&KeyPattern>,
-    ) {
+    ) -> Result<()> {
         for (parent, copies) in offspring {
-            for at in self.pieces_of(parent, copies) {
+            for at in self.pieces_of(parent, copies)? {
                 self.edits[at].parents = vec![parent.clone()];
             }
         }
@@ -42,37 +42,42 @@ impl Edits {
                 unused.push(format!("{key:?} is not new or changed, so its {PARENTS} is passed over"));
                 continue;
             };
+            let child = Stashed::read(&self.edits[at].edited)?;
             let as_key = |name: String| match self.of(&name) {
                 Some(_) => name,
-                None => key_for_id(&name, &self.edits[at], pattern).unwrap_or(name),
+                None => key_for_id(&name, child.as_ref(), pattern).unwrap_or(name),
             };
             self.edits[at].parents = names_in(&cell).into_iter().map(as_key).collect();
         }
         self.notes.extend(unused.into_iter().take(10));
+        Ok(())
     }
 
     /// A GIS program gives each piece a copy of the row, and a smaller outline.
-    fn pieces_of(&self, parent: &String, copies: &[String]) -> Vec<usize> {
-        let Some((whole, bounds)) = self.of(parent).and_then(|edit| outline(&edit.base)) else {
-            return Vec::new();
+    fn pieces_of(&self, parent: &String, copies: &[String]) -> Result<Vec<usize>> {
+        let mut pieces = Vec::new();
+        let Some((whole, bounds)) = self.of(parent).map(|edit| outline(&edit.base)).transpose()?.flatten()
+        else {
+            return Ok(pieces);
         };
-        let is_piece = |at: &usize| {
-            let Edit { key, base, edited, .. } = &self.edits[*at];
-            (base.is_none() || key == parent)
-                && outline(edited).is_some_and(|(own, within)| own != whole && bounds.union(within) == bounds)
-        };
-        let pieces = Vec::from_iter(
-            copies.iter().chain([parent]).filter_map(|key| self.position(key)).filter(is_piece),
-        );
+        for at in copies.iter().chain([parent]).filter_map(|key| self.position(key)) {
+            let Edit { key, base, edited, .. } = &self.edits[at];
+            let is_piece = (base.is_none() || key == parent)
+                && outline(edited)?
+                    .is_some_and(|(own, within)| own != whole && bounds.union(within) == bounds);
+            pieces.extend(is_piece.then_some(at));
+        }
         let is_cut =
             self.position(parent).is_some_and(|at| self.edits[at].edited.is_none() || pieces.contains(&at));
-        if is_cut && pieces.len() > 1 { pieces } else { Vec::new() }
+        Ok(if is_cut && pieces.len() > 1 { pieces } else { Vec::new() })
     }
 }
 
-fn outline(value: &Option<Bytes>) -> Option<(Vec<u8>, Bounds)> {
-    let blob = Blob::of(Record::parse(value.as_ref()?)?.member("geometry")?, UNDEFINED)?;
-    Some((blob.bytes, blob.bounds?))
+fn outline(value: &Option<Stashed>) -> Result<Option<(Vec<u8>, Bounds)>> {
+    Ok(Stashed::read(value)?.and_then(|value| {
+        let blob = Blob::of(Record::parse(&value)?.member("geometry")?, UNDEFINED)?;
+        Some((blob.bytes, blob.bounds?))
+    }))
 }
 
 /// Names with commas between them, or a JSON list of texts and numbers.
@@ -84,9 +89,9 @@ fn names_in(cell: &str) -> Vec<String> {
 }
 
 /// A crew may name a parent by its id alone, as `7` for `parcel/7`. The rest of its key is then as the child's.
-fn key_for_id(id: &str, child: &Edit, pattern: Option<&KeyPattern>) -> Option<String> {
+fn key_for_id(id: &str, child: Option<&Bytes>, pattern: Option<&KeyPattern>) -> Option<String> {
     let pattern = pattern.filter(|pattern| !pattern.can_make(id.as_bytes()))?;
-    let mut sibling = Record::parse(child.edited.as_ref()?)?;
+    let mut sibling = Record::parse(child?)?;
     sibling.fields.insert(pattern.fields().last()?.into(), quoted(id).into());
     key_of(Some(pattern), &sibling)
 }

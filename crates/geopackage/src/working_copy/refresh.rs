@@ -13,7 +13,7 @@ use larch_tree::{Coverage, KeyRange};
 use super::age::Writing;
 use super::bases::{Base, Bases};
 use super::batches::map_in_batches;
-use super::{Conflict, Edits, OWN, Origin, WorkingCopy, conflicts, track_edits};
+use super::{Conflict, Edits, OWN, Origin, Stashed, WorkingCopy, conflicts, track_edits};
 use crate::layer::{Writer, quote};
 use crate::read::Table;
 use crate::schema::{OTHER_SYSTEM, lies_in};
@@ -45,15 +45,11 @@ pub enum Staleness {
 /// A row to write afresh, or to remove.
 struct Renewal {
     key: String,
+    /// Without its value.
     old: Option<Base>,
-    value: Option<Bytes>,
+    value: Option<Stashed>,
     lineage: Vec<String>,
-}
-
-impl Renewal {
-    fn is_news(&self) -> bool {
-        self.old.as_ref().and_then(|old| old.value.as_ref()) != self.value.as_ref()
-    }
+    is_news: bool,
 }
 
 impl WorkingCopy {
@@ -74,16 +70,16 @@ impl WorkingCopy {
         let mut stale = BTreeMap::from_iter(not_held.into_iter().map(|key| (key, Staleness::NotHeld)));
         let renewals = self.renewals(&edits, source, keys, &mut stale)?;
         self.about.lingering = stale.keys().cloned().collect();
-        self.allowance.grant(renewals.iter().flat_map(|it| &it.value).map(Bytes::len).sum());
-        let news = renewals.iter().filter(|it| it.is_news()).count();
-        let changed = renewals.iter().filter(|it| it.is_news());
-        let changed = changed
-            .filter_map(|it| Some((&it.key[..], it.old.as_ref()?.value.as_ref()?, it.value.as_ref()?)));
-        self.note_unseen_work(&edits, &changed.collect_vec())?;
         let mut schema = edits.schema.clone();
-        for feature in renewals.iter().filter_map(|it| Record::parse(it.value.as_ref()?)) {
-            schema.add(&feature)?;
+        for value in renewals.iter().flat_map(|it| &it.value) {
+            let value = value.load()?;
+            self.allowance.grant(value.len());
+            Record::parse(&value).map(|feature| schema.add(&feature)).transpose()?;
         }
+        let changed = renewals.iter().filter(|it| it.is_news);
+        let news = changed.clone().count();
+        let changed = changed.filter_map(|it| Some((&it.key[..], it.old.as_ref()?.id, it.value.as_ref()?)));
+        self.note_unseen_work(&edits, &changed.collect_vec())?;
         let keeps_table = edits.is_tracked && schema == self.about.schema && edits.table.srs == schema.srs();
         self.about.generation += i64::from(!renewals.is_empty());
         (self.about.schema, self.about.origin) = (schema, origin);
@@ -125,7 +121,7 @@ impl WorkingCopy {
         let (bases, mut renewals) = (Bases(&self.file), Vec::new());
         let is_open = LazyCell::new(|| !guard::programs_with(&self.path).is_empty());
         for key in keys {
-            let (old, at) = (bases.current(&key)?, Bound::Included(Bytes::from(key.clone())));
+            let (mut old, at) = (bases.current(&key)?, Bound::Included(Bytes::from(key.clone())));
             let entry = source.entries(KeyRange { start: at.clone(), end: at }).next().transpose()?;
             if entry
                 .as_ref()
@@ -138,28 +134,32 @@ impl WorkingCopy {
             let lineage = source.lineage(&key)?;
             let has_other_lineage =
                 old.as_ref().map(|old| bases.lineage(old.id)).transpose()?.is_some_and(|it| it != lineage);
-            let renewal = Renewal { key, old, value, lineage };
-            let is_own = edits.dirty.contains_key(&renewal.key);
-            if !is_own && !renewal.is_news() && !has_other_lineage {
+            let is_news = old.as_mut().and_then(|old| old.value.take()) != value;
+            let is_own = edits.dirty.contains_key(&key);
+            if !is_own && !is_news && !has_other_lineage {
                 continue;
             }
-            let hindrance = match renewal.value.as_deref().and_then(Record::parse) {
-                _ if is_own || edits.choices.iter().any(|it| it.key == renewal.key) || !*is_open => None,
+            let hindrance = match value.as_deref().and_then(Record::parse) {
+                _ if is_own || edits.choices.iter().any(|it| it.key == key) || !*is_open => None,
                 None => self.had_wal.then_some(Staleness::Deleted),
                 Some(feature) => (!edits.schema.has_columns_for(&feature)).then_some(Staleness::OtherColumns),
             };
             match hindrance {
-                Some(staleness) => _ = stale.entry(renewal.key).or_insert(staleness),
-                None => renewals.push(renewal),
+                Some(staleness) => _ = stale.entry(key).or_insert(staleness),
+                None => {
+                    let value = edits.stash.keep(value, edits.of(&key).and_then(|it| it.edited.as_ref()))?;
+                    renewals.push(Renewal { key, old, value, lineage, is_news });
+                }
             }
         }
         // Rows that were read before this refresh must be known as old, even if it only adds others.
         if !renewals.is_empty() {
-            for old in [bases.all(|all| all.next())?, bases.last()?].into_iter().flatten() {
+            for mut old in [bases.all(|all| all.next())?, bases.last()?].into_iter().flatten() {
                 if renewals.iter().all(|it| it.key != old.key) {
                     renewals.push(Renewal {
                         key: old.key.clone(),
-                        value: old.value.clone(),
+                        value: edits.stash.keep(old.value.take(), None)?,
+                        is_news: false,
                         lineage: bases.lineage(old.id)?,
                         old: Some(old),
                     });
@@ -194,8 +194,8 @@ impl WorkingCopy {
         })??)
     }
 
-    /// Returns the new bases. A row keeps its number, since an open program knows it by that.
-    fn renew_bases(&self, edits: &Edits, renewals: &[Renewal]) -> Result<Vec<Base>> {
+    /// Returns the ids of the new bases. A row keeps its number, since an open program knows it by that.
+    fn renew_bases(&self, edits: &Edits, renewals: &[Renewal]) -> Result<Vec<i64>> {
         let (bases, generation) = (Bases(&self.file), self.about.generation);
         let mut highest = edits.dirty.values().flatten().copied().fold(bases.highest_fid()?, i64::max);
         renewals.iter().flat_map(|it| &it.old).try_for_each(|old| bases.retire(old.id, generation))?;
@@ -214,34 +214,30 @@ impl WorkingCopy {
                     highest
                 }
             });
+            let value = Stashed::read(value)?;
             let id = bases.add(self.first_id, key, value.as_deref(), fid, (generation, None))?;
             bases.note_lineage(id, lineage)?;
             // A script that goes on with its old rows has seen its own split.
-            if let Some(own) = edits.of(key).filter(|it| it.edited == *value).and_then(|it| it.base_id) {
+            if let Some(edit) = edits.of(key).filter(|_| !lineage.is_empty())
+                && let Some(own) = edit.base_id
+                && Stashed::read(&edit.edited)? == value
+            {
                 bases.note_lineage(own, lineage)?;
             }
-            fresh.push(Base {
-                id,
-                key: key.clone(),
-                fid,
-                since: generation,
-                until: None,
-                value: value.clone(),
-            });
+            fresh.push(id);
         }
         Ok(fresh)
     }
 
-    fn replace_rows(&self, edits: &Edits, renewals: &[Renewal], fresh: Vec<Base>) -> Result<()> {
+    fn replace_rows(&self, edits: &Edits, renewals: &[Renewal], fresh: Vec<i64>) -> Result<()> {
         let mut delete =
             self.file.prepare(&format!("DELETE FROM {} WHERE fid = ?", quote(&self.about.layer)))?;
         for fid in renewals.iter().filter_map(|it| edits.fid_of(&it.key, it.old.as_ref())) {
             delete.execute([fid])?;
         }
-        self.write_rows(
-            Writer::of_existing(&self.about.layer, &self.about.schema, OWN),
-            &mut fresh.into_iter(),
-        )
+        let writer = Writer::of_existing(&self.about.layer, &self.about.schema, OWN);
+        let fresh = fresh.into_iter().map(|id| Bases(&self.file).by_id(id)).flatten_ok();
+        fresh.process_results(|mut fresh| self.write_rows(writer, &mut fresh))?
     }
 
     /// This gives a layer that a program has rewritten its types, its index and its triggers again.

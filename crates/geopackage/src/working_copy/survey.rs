@@ -5,7 +5,7 @@ use larch_formats::feature::system;
 
 use super::age::{Age, Writing};
 use super::bases::Bases;
-use super::{Edits, OWN, WorkingCopy, conflicts, pragma};
+use super::{Edits, OWN, Stash, WorkingCopy, conflicts, pragma};
 use crate::Result;
 use crate::error::refusal;
 use crate::read::Table;
@@ -71,6 +71,7 @@ impl WorkingCopy {
             ),
             outdated: Vec::new(),
             edits: Vec::new(),
+            stash: Stash::beside(&self.path),
             choices: conflicts::choices(file, about, &mut notes)?,
             suspect_deletions: None,
             misfiled: None,

@@ -6,13 +6,13 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use bytes::Bytes;
 use itertools::Itertools;
 use larch_formats::fit::Place;
 use rusqlite::params;
 
 use super::age::Writing;
-use super::{Doubt, Edits, WorkingCopy};
+use super::bases::Bases;
+use super::{Doubt, Edits, Stashed, WorkingCopy};
 use crate::{Result, guard};
 
 /// Stands for an editor that cannot be seen, such as another user's.
@@ -24,7 +24,7 @@ impl WorkingCopy {
     pub(super) fn doubt_edits_of_unseen_work(
         &self,
         found: &mut Edits,
-        copied: &HashMap<String, Bytes>,
+        copied: &HashMap<String, Stashed>,
     ) -> Result<()> {
         if self.about.open_in.is_empty() || found.age.writing == Writing::Replaced {
             return Ok(());
@@ -32,11 +32,14 @@ impl WorkingCopy {
         let mut select = self.file.prepare("SELECT cell FROM gpkg_larch_unseen WHERE key = ?")?;
         for edit in found.edits.iter_mut().filter(|edit| edit.doubt.is_none()) {
             let unseen: Vec<[u8; 8]> = select.query_map([&edit.key], |row| row.get(0))?.try_collect()?;
-            let Some(base) = edit.base.as_ref().filter(|_| !unseen.is_empty()) else { continue };
-            let mut hidden = copied.get(&edit.key).map(|copy| Place::changed(base, copy));
-            if let Some(edited) = &edit.edited {
-                let apart =
-                    copied.get(&edit.key).map(|copy| Place::changed(edited, copy)).unwrap_or_default();
+            if unseen.is_empty() {
+                continue;
+            }
+            let [Some(base), edited] = &edit.records()? else { continue };
+            let copy = copied.get(&edit.key).map(Stashed::load).transpose()?;
+            let mut hidden = copy.as_ref().map(|copy| Place::changed(base, copy));
+            if let Some(edited) = edited {
+                let apart = copy.map(|copy| Place::changed(edited, &copy)).unwrap_or_default();
                 hidden = Some(&Place::changed(base, edited) - &apart);
             } else if let Some(hidden) = &mut hidden {
                 // The pieces of a split have other outlines.
@@ -48,8 +51,8 @@ impl WorkingCopy {
         Ok(())
     }
 
-    /// `news` has the old and the new record of each key that other work changes in the file.
-    pub(super) fn note_unseen_work(&mut self, found: &Edits, news: &[(&str, &Bytes, &Bytes)]) -> Result<()> {
+    /// `news` has the id of the old base, and the new record, of each key that other work changes in the file.
+    pub(super) fn note_unseen_work(&mut self, found: &Edits, news: &[(&str, i64, &Stashed)]) -> Result<()> {
         if news.is_empty() && self.about.open_in.is_empty() {
             return Ok(());
         }
@@ -59,7 +62,8 @@ impl WorkingCopy {
         }
         let mut insert = self.file.prepare("INSERT OR IGNORE INTO gpkg_larch_unseen VALUES (?, ?)")?;
         for (key, old, new) in news.iter().filter(|_| !programs.is_empty()) {
-            for place in Place::changed(old, new) {
+            let Some(old) = Bases(&self.file).by_id(*old)?.and_then(|base| base.value) else { continue };
+            for place in Place::changed(&old, &new.load()?) {
                 insert.execute(params![key, place.digest()])?;
             }
         }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use larch_geopackage::Edit;
+use larch_geopackage::{Edit, Stashed};
 
 use super::plan::Plan;
 use crate::history::superseded::{Entries, Lineage, Succession, is_same_land, lineage_key};
@@ -56,7 +56,7 @@ fn is_recorded(parent: &str, child: &str, version: &Snapshot) -> Result<bool> {
     }))
 }
 
-impl Plan {
+impl Plan<'_> {
     /// Adds the lineage of a family whose edits are in the plan already.
     pub(super) fn record(&mut self, family: &[&Edit]) -> Result<()> {
         if !family.iter().any(|edit| self.writes.contains_key(edit.key.as_bytes())) {
@@ -67,9 +67,9 @@ impl Plan {
         let (mut lineages, mut effects) = (BTreeMap::new(), Vec::new());
         for Edit { key, base, edited, lineage: seen, .. } in family {
             let planned = self.writes.get(key.as_bytes());
-            let value = planned.map_or(edited, |(write, _)| &write.value);
-            into.0.extend(value.clone().map(|value| (key.clone(), value)));
-            let Some(base) = base else { continue };
+            let value = Stashed::read(planned.map_or(edited, |(value, _)| value))?;
+            into.0.extend(value.map(|value| (key.clone(), value)));
+            let Some(base) = &Stashed::read(base)? else { continue };
             let (parent, state) = (version.state(key)?, version.state(lineage_key(key))?);
             let replaces = matches!(planned, Some((_, Effect::Replaces)));
             let stored = Lineage::read_whole(state.value())?;
@@ -91,11 +91,11 @@ impl Plan {
             Succession::new(from, into, |key| lineages.get(key).cloned().map_or_else(|| stored(key), Ok))?;
         for (key, lineage) in version.continued_by(&change)? {
             if !self.writes.contains_key(&key) {
-                self.write(key, Some(lineage), Effect::Replaces);
+                self.write(key, Some(lineage), Effect::Replaces)?;
             }
         }
         for ((parent, lineage), effect) in lineages.into_iter().zip(effects) {
-            self.write(lineage_key(parent), lineage.then(&change).value(), effect);
+            self.write(lineage_key(parent), lineage.then(&change).value(), effect)?;
         }
         Ok(())
     }

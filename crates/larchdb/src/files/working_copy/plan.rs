@@ -5,8 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use larch_formats::feature::excerpt;
 use larch_formats::fit::{Merged, merge};
-use larch_geopackage::{Choice, Doubt, Edits};
-use larch_tree::Edit;
+use larch_geopackage::{Choice, Doubt, Edit, Edits, Stash, Stashed};
 
 use super::families::families;
 use super::receipts::Copies;
@@ -15,15 +14,16 @@ use crate::files::rows::Keys;
 use crate::replica::Effect;
 use crate::{Error, Result, Snapshot, State};
 
-pub struct Plan {
-    pub writes: BTreeMap<Bytes, (Edit, Effect)>,
+pub struct Plan<'a> {
+    stash: &'a Stash,
+    pub writes: BTreeMap<Bytes, (Option<Stashed>, Effect)>,
     pub report: CheckedIn,
     /// The keys whose choices settle nothing.
     pub passed_over: BTreeSet<String>,
 }
 
-impl Plan {
-    pub fn of(found: &Edits, copies: &Copies, version: Snapshot) -> Result<Plan> {
+impl<'a> Plan<'a> {
+    pub fn of(found: &'a Edits, copies: &Copies, version: Snapshot) -> Result<Plan<'a>> {
         let report = CheckedIn {
             added: 0,
             changed: 0,
@@ -35,7 +35,8 @@ impl Plan {
             notes: found.notes.clone(),
             saved: version,
         };
-        let mut plan = Plan { writes: BTreeMap::new(), report, passed_over: BTreeSet::new() };
+        let mut plan =
+            Plan { stash: &found.stash, writes: BTreeMap::new(), report, passed_over: BTreeSet::new() };
         found.choices.iter().try_for_each(|choice| plan.choose(choice))?;
         found.edits.iter().try_for_each(|edit| plan.merge(edit, copies.may_have_saved(edit)?))?;
         families(&found.edits, &plan.report.saved)?.iter().try_for_each(|family| plan.record(family))?;
@@ -65,9 +66,14 @@ impl Plan {
         }
     }
 
-    pub(super) fn write(&mut self, key: Bytes, value: Option<Bytes>, effect: Effect) {
+    pub(super) fn write(&mut self, key: Bytes, value: Option<Bytes>, effect: Effect) -> Result<()> {
+        self.write_stashed(key, self.stash.keep(value, None)?, effect);
+        Ok(())
+    }
+
+    fn write_stashed(&mut self, key: Bytes, value: Option<Stashed>, effect: Effect) {
         self.report.joined.extend(matches!(effect, Effect::Joins(_)).then(|| key.clone()));
-        self.writes.insert(key.clone(), (Edit { key, value }, effect));
+        self.writes.insert(key, (value, effect));
     }
 
     fn choose(&mut self, choice: &Choice) -> Result<()> {
@@ -79,7 +85,7 @@ impl Plan {
         self.report.resolved += u64::from(chosen.is_some());
         self.passed_over.extend(chosen.is_none().then(|| choice.key.clone()));
         match chosen {
-            Some(value) => self.write(key, value, Effect::Replaces),
+            Some(value) => self.write(key, value, Effect::Replaces)?,
             None => self.report.notes.push(format!(
                 "the choice for {:?} is passed over, since its conflict has been settled or has other sides now",
                 choice.key
@@ -89,8 +95,8 @@ impl Plan {
     }
 
     /// If an edit `is_repeat` and the branch lacks it, somebody may have corrected it. So it replaces nothing.
-    fn merge(&mut self, edit: &larch_geopackage::Edit, is_repeat: bool) -> Result<()> {
-        let (key, base, edited) = (Bytes::from(edit.key.clone()), edit.base.as_ref(), edit.edited.as_ref());
+    fn merge(&mut self, edit: &Edit, is_repeat: bool) -> Result<()> {
+        let (key, [base, edited]) = (Bytes::from(edit.key.clone()), edit.records()?);
         if key.len() > crate::MAX_KEY {
             return Err(Error::Invalid(format!(
                 "the key {:?} has over {} bytes; give that feature a shorter one",
@@ -98,31 +104,32 @@ impl Plan {
                 crate::MAX_KEY
             )));
         }
-        let chosen = self.writes.get(&key).map(|(chosen, _)| State::Settled(chosen.value.clone()));
+        let chosen =
+            self.writes.get(&key).map(|(chosen, _)| Stashed::read(chosen).map(State::Settled)).transpose()?;
         let (is_chosen, is_doubted) = (chosen.is_some(), is_repeat || edit.doubt.is_some());
         let state = chosen.map_or_else(|| self.report.saved.state(&key), Ok)?;
-        if base.is_none() && !is_doubted && state.value().is_some() && !state.holds(&edit.edited) {
+        if base.is_none() && !is_doubted && state.value().is_some() && !state.holds(&edited) {
             return Err(Error::Invalid(format!(
                 "a new feature has the key {:?}, which is taken; give it another",
                 edit.key
             )));
         }
-        let Merged { value, clashes } = merge(base, edited, state.value(), true);
+        let Merged { value, clashes } = merge(base.as_ref(), edited.as_ref(), state.value(), true);
         // A value that the branch shows may be only a guess, so it is saved even so.
         if state.holds(&value) && !self.report.saved.is_provisional(&key)? {
             return Ok(());
         }
-        match (base, edited) {
+        match (&base, &edited) {
             (None, _) => self.report.added += 1,
             (_, None) => self.report.deleted += 1,
             _ => self.report.changed += 1,
         }
         let effect = match state.is_conflict() {
             true => Effect::Joins(None),
-            false if (clashes || is_doubted) && !is_chosen => Effect::Joins(Some(edit.base.clone())),
+            false if (clashes || is_doubted) && !is_chosen => Effect::Joins(Some(base)),
             false => Effect::Replaces,
         };
-        self.write(key, value, effect);
+        self.write_stashed(key, self.stash.keep(value, edit.edited.as_ref())?, effect);
         Ok(())
     }
 }

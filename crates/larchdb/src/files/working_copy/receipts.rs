@@ -14,7 +14,7 @@ use crate::history::{Ledger, held};
 use crate::replica::coverage::HeardImports;
 use crate::replica::watch::resume::origin_in;
 use crate::tables::{CHECKINS, plain_record};
-use crate::{Result, Snapshot};
+use crate::{Error, Result, Snapshot};
 
 const MOST_KEPT: usize = 1000;
 
@@ -83,13 +83,15 @@ impl<'a> Copies<'a> {
     }
 
     /// The same, for the copies that were checked in on this branch.
-    pub fn has_saved(&self, Edit { key, base, edited, .. }: &Edit) -> Result<bool> {
-        Ok(self.receipts.get(self.session, key.as_bytes())?.brought(edited.as_ref(), base.as_ref()))
+    pub fn has_saved(&self, edit: &Edit) -> Result<bool> {
+        let [base, edited] = edit.records()?;
+        Ok(self.receipts.get(self.session, edit.key.as_bytes())?.brought(edited.as_ref(), base.as_ref()))
     }
 
     /// Records `edits`, after whose save the branch has made so many `moves`.
     pub fn record(&self, batch: &mut Batch, moves: u64, edits: &Edits) -> Result<()> {
-        let newer = edits.edits.iter().map(|Edit { key, base, edited, .. }| {
+        let newer = edits.edits.iter().map(|edit| {
+            let (key, [base, edited]) = (&edit.key, edit.records().map_err(Error::from)?);
             let mut receipt: Receipt = self.receipts.get(self.session, key.as_bytes())?;
             receipt.add_edit(base.as_ref(), edited.as_ref());
             Ok(larch_tree::Edit::put(key.clone(), encode(&receipt)))

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use larch_formats::fit::Place;
-use larch_geopackage::{Doubt, Edit, Edits, Intended, Origin};
+use larch_geopackage::{Doubt, Edit, Edits, Intended, Origin, Stashed};
 
 use super::receipts::Copies;
 use super::standing;
@@ -40,7 +40,7 @@ pub fn find(
     }
     let slips = [
         other_branch(origin, branch, version)?,
-        elsewhere.and_then(|intended| changed_since(intended, &found.edits)),
+        elsewhere.map_or(Ok(None), |intended| changed_since(intended, &found.edits))?,
         premature.named().map(|keys| Slip {
             problem: format!("the file shows work that {} may not have yet, so its corrections of {keys} cannot be saved here", branch.name()),
             advice: "Sync first, or check the file in where it came from. To drop those corrections",
@@ -59,21 +59,22 @@ pub fn find(
 }
 
 /// If that check-in saved its edits, then taking one back here would save nothing. `edits` are in order of key.
-fn changed_since(intended: &Intended, edits: &[Edit]) -> Option<Slip> {
+fn changed_since(intended: &Intended, edits: &[Edit]) -> Result<Option<Slip>> {
     let mut changed = Keys::default();
     for (key, value) in &intended.values {
         let edit = edits.binary_search_by(|edit| edit.key.cmp(key));
-        if !edit.is_ok_and(|at| edits[at].edited.as_deref() == value.as_deref()) {
+        let edited = edit.ok().map(|at| Stashed::read(&edits[at].edited)).transpose()?;
+        if edited.is_none_or(|edited| edited.as_deref() != value.as_deref()) {
             changed.add(key.as_bytes());
         }
     }
-    changed.named().map(|keys| Slip {
+    Ok(changed.named().map(|keys| Slip {
         problem: format!(
             "a check-in on {} was cut short, and may have saved edits of {keys} that the file no longer has",
             intended.place
         ),
         advice: "Check the file in there. To let those edits stand",
-    })
+    }))
 }
 
 fn other_branch(origin: &Origin, branch: &Branch, version: &Snapshot) -> Result<Option<Slip>> {
@@ -84,8 +85,8 @@ fn other_branch(origin: &Origin, branch: &Branch, version: &Snapshot) -> Result<
 }
 
 /// Whether the version has some part of the edit already, perhaps only because it lacks what that part corrects.
-fn would_leave_no_write(Edit { key, base, edited, .. }: &Edit, version: &Snapshot) -> Result<bool> {
-    let state = version.state(key)?;
+fn would_leave_no_write(edit: &Edit, version: &Snapshot) -> Result<bool> {
+    let (state, [base, edited]) = (version.state(&edit.key)?, &edit.records()?);
     Ok(match (base, edited, state.value()) {
         _ if state.holds(edited) => true,
         (Some(base), Some(edited), Some(stored)) => {
