@@ -12,8 +12,8 @@ Everybody who reads a row gets the same label. So a row that lacks a checked-in 
 | By writing the whole layer | Could be either. It makes a conflict, as an import refuses the same doubt |
 | By writing the whole layer, and its check-in was killed | Takes it back. Nothing had confirmed the edit, and the same write would have removed it from the file |
 
-A third value in such a cell replaces the second, because one frame must be able to go on editing. That holds only while it lacks no other edit. Otherwise two frames of one generation give the very same bytes, so no rule can serve both.
-Nor can any tell an edit that was made in a rewritten layer, before its check-in, from the rewriter's own.
+A third value in such a cell makes a conflict too. Two frames of one generation give the very same bytes as one that goes on editing, and letting the value through [lost the first frame's edit](bugs/F363-a-second-frame-overwrote-the-first.md).
+A frame may go on filling in a feature that it drew, since the outline shows that it has seen that.
 
 Check-ins share receipts, notices and the merge with imports, but not the judging of rows. An import must search for a row's base, and a working copy holds it.
 
@@ -30,4 +30,4 @@ QGIS 3.22 has a `-wal` file from **Toggle Editing** until its first save. After 
 
 Programs are found through `/proc`. One on another machine, or of another user, shows only by its `-wal`.
 
-A row that other work deletes is kept only while there is a `-wal`. Keeping it for as long as the file is open would leave every other crew's split parents on the map all day.
+A row that other work deletes is kept for as long as the file is open. That leaves other crews' split parents on the map, but keeping it only while there is a `-wal` lost unsaved edits.

@@ -6,6 +6,6 @@
 
 **Cause.** A refresh removed rows under a program that was editing them.
 
-**Fix.** Such a row stays while a program has the file open with a `-wal`. Once QGIS has saved, nothing shows that it is editing, so that case [remains](../proof-in-working-copies.md).
+**Fix.** Such a row stays while a program has the file open with a `-wal`. Since F483 it stays without a `-wal` too.
 
 **Test.** `test_a_deleted_feature_waits_for_an_editors_unsaved_edit`, in `checks/tests/test_working_copies.py`.

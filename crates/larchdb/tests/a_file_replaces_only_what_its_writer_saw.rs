@@ -149,6 +149,31 @@ fn a_second_frame_replaces_no_cell_of_the_first() {
 }
 
 #[test]
+fn a_second_frame_that_changes_all_that_the_first_changed_keeps_both_sides() {
+    let edits: [fn(&Work) -> &Work; 3] =
+        [|it| it.set("b", "owner", "Omar"), |it| it.erase("b"), |it| it.set("b", "lot", "x")];
+    for edit in edits {
+        let (_dir, work) = six_lots();
+        let (first, second) = (work.copied("first"), work.copied("second"));
+        work.write(first.set("b", "owner", "Wen")).checkin();
+        let done = work.write(edit(&second)).checkin();
+        assert_eq!(done.joined, ["b"]);
+        assert!(states(&done.saved)[&b"b"[..]].contains(&Some(lot("b", "Wen", "wood").into())));
+    }
+}
+
+#[test]
+fn a_frame_renames_a_feature_only_with_its_edits() {
+    for has_the_edit in [false, true] {
+        let (_dir, work) = six_lots();
+        let frames = [work.copied("old"), work.set("b", "owner", "Wen").copied("new")];
+        work.checkin();
+        let done = work.write(frames[usize::from(has_the_edit)].set("b", "lot", "x")).checkin();
+        assert_eq!(done.joined.is_empty(), has_the_edit);
+    }
+}
+
+#[test]
 fn a_pasted_row_is_kept_and_dates_no_other_edit() {
     let (_dir, work) = six_lots();
     let clipboard = work.copied("clipboard");
@@ -520,6 +545,25 @@ fn two_editors_another_crew_copies_and_kills_lose_nothing() {
                 _ => file.force(),
             };
             deeds.check(&done, &story);
+        }
+    }
+}
+
+#[test]
+fn several_frames_of_any_age_lose_nothing() {
+    for seed in 0..std::env::var("END_SEED").map_or(40, |end| end.parse().unwrap()) {
+        let (_dir, depot) = depot_with((0..9).map(|n| (key(n), lot(&key(n), "Ines", "wood"))));
+        let (work, mut random) = (Work::of(&depot, &Extent::default()), ChaCha8Rng::seed_from_u64(seed));
+        let names = ["first", "second", "third"];
+        let frames = names.map(|name| work.copied(name));
+        let (mut deeds, mut story) = (Deeds::default(), format!("seed {seed}:"));
+        for step in 0..8 {
+            let (who, reads_again) = (random.random_range(0..4), random.random_ratio(1, 4));
+            let frame = frames.get(who).inspect(|_| _ = reads_again.then(|| work.copied(names[who])));
+            deeds.edit(frame.unwrap_or(&work), &mut random, format!("n{step}"));
+            frame.inspect(|frame| _ = work.write(frame));
+            story += &format!("\n{who}/{reads_again}: {:?}", lots_in(&work));
+            deeds.check(&work.force(), &story);
         }
     }
 }

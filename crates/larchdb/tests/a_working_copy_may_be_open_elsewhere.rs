@@ -29,6 +29,30 @@ fn an_edit_that_may_have_been_unsaved_replaces_no_work_that_arrived_meanwhile() 
 }
 
 #[test]
+fn a_deleted_feature_keeps_its_row_for_an_unsaved_edit() {
+    let (_dir, work) = six_lots();
+    let editor = File::open(&work.path).unwrap();
+    work.branch.save(["b", "c"].map(Edit::delete)).unwrap();
+    assert!(work.checkin().notes.concat().contains("has deleted \"b\", \"c\""));
+    assert_eq!(work.set("b", "owner", "Omar").checkin().joined, ["b"]);
+    drop(editor);
+    assert_eq!(work.checkin().refreshed, 1);
+}
+
+#[test]
+fn the_pieces_that_a_crew_chose_against_leave_its_open_file() {
+    let (_dir, depot) = depot_with([("a".into(), lot("a", "Ines", "wood"))]);
+    let (main, other) = (home(&depot), depot.create_branch("other", "main").unwrap());
+    main.supersede(["a"], [("x", lot("x", "Ines", "wood"))]).unwrap();
+    other.supersede(["a"], [("y", lot("y", "Ines", "wood"))]).unwrap();
+    main.merge("other").unwrap();
+    let work = Work::of(&depot, &Extent::default());
+    let _editor = File::open(&work.path).unwrap();
+    work.sql("UPDATE larch_conflicts SET larch_keep = larch_note LIKE '%x'").checkin();
+    assert_eq!(work.texts("SELECT lot FROM work"), ["x"]);
+}
+
+#[test]
 fn rows_and_columns_keep_their_places() {
     let (_dir, work) = six_lots();
     work.sql("ALTER TABLE work ADD note TEXT")

@@ -174,7 +174,8 @@ fn old_rows_that_a_script_writes_back_undo_nobodys_work() {
             .save([Edit::put("b", lot("b", owner, "wood")), Edit::put("bb", lot("bb", "Wen", "pond"))])
             .unwrap();
         work.checkin();
-        for usage in ["farm", "quarry"] {
+        // A second frame would write the same rows as the last pass, so that keeps both sides.
+        for (usage, sides) in [("farm", 1), ("farm", 1), ("quarry", 2)] {
             work.sql(&format!(
                 "ATTACH '{}/held' AS held; UPDATE held.work SET use = '{usage}' WHERE lot = 'b';
                  DELETE FROM held.work WHERE lot = 'c'; {triggers}
@@ -182,10 +183,9 @@ fn old_rows_that_a_script_writes_back_undo_nobodys_work() {
                 dir.path().display()
             ));
             let done = work.checkin();
-            assert_eq!(
-                (text(&done.saved, "b"), done.saved.conflict_count()),
-                (Some(lot("b", owner, usage)), 0)
-            );
+            let expected = ["farm", "quarry"].map(|usage| Some(lot("b", owner, usage).into()));
+            assert_eq!(states(&done.saved)[&b"b"[..]], expected[..sides]);
+            assert_eq!(done.saved.conflict_count(), sides as u64 - 1);
             assert_eq!(work.texts("SELECT lot FROM work ORDER BY lot"), ["a", "b", "bb", "d", "e", "f"]);
         }
     }

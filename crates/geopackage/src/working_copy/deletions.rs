@@ -1,6 +1,6 @@
 //! Which of the features that have no row are deleted, and whether that looks meant.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use bytes::Bytes;
 use larch_formats::feature::Record;
@@ -32,9 +32,9 @@ impl WorkingCopy {
         missing: BTreeSet<String>,
         has_rows_of_unknown_age: bool,
     ) -> Result<()> {
-        let mut new_outlines = HashSet::new();
+        let mut new_outlines = HashMap::new();
         for edit in found.edits.iter().filter(|edit| edit.base.is_none()) {
-            new_outlines.extend(outline_of(Stashed::read(&edit.edited)?.as_ref()));
+            new_outlines.extend(outline_of(Stashed::read(&edit.edited)?.as_ref()).zip(edit.edited.clone()));
         }
         let seen = *found.age.generations().start();
         for key in missing {
@@ -52,11 +52,8 @@ impl WorkingCopy {
                 )?;
                 continue;
             };
-            let mut compared = self.versions(&base, &found.age)?.compare_absence();
-            // Whoever has its outline under another key has seen it.
-            compared
-                .doubt
-                .take_if(|_| outline_of(base.value.as_ref()).is_some_and(|it| new_outlines.contains(&it)));
+            let heir = outline_of(base.value.as_ref()).and_then(|it| new_outlines.get(&it).cloned());
+            let mut compared = self.versions(&base, &found.age)?.compare_absence(Stashed::read(&heir)?);
             if has_rows_of_unknown_age && found.age.writing != Writing::InPlace {
                 compared.doubt = Some(Doubt::UnknownAge);
             }

@@ -25,7 +25,7 @@ use crate::{Error, Result};
 pub enum Doubt {
     /// Its row was not read from this file, or has lost its label.
     UnknownAge,
-    /// It takes back an edit that was checked in, or else its row never had that edit.
+    /// It replaces an edit that was checked in, or else its row never had that edit.
     TakesBack,
     /// Other work changed the feature while a program had the file open, perhaps with this edit unsaved.
     MayHaveBeenUnsaved,
@@ -46,7 +46,6 @@ pub struct Edit {
     /// The ids of the splits and joins of this key that the crew saw, if the file knows.
     pub lineage: Option<Vec<String>>,
     pub(super) base_id: Option<i64>,
-    follows_a_rewrite: bool,
     /// The number of its row, if that does not name this base yet.
     unlabelled: Option<i64>,
 }
@@ -70,6 +69,8 @@ pub struct Edits {
     pub stash: Stash,
     /// The sides that are marked in the layer of conflicts.
     pub choices: Vec<Choice>,
+    /// The keys that those choices have deleted, as pieces of a split that lost. Whoever saves them fills this in.
+    pub overruled: BTreeSet<String>,
     /// Why the deletions look like a slip, if they do.
     pub suspect_deletions: Option<String>,
     /// Why some row seems to need another key than it has, if one does.
@@ -232,7 +233,6 @@ impl WorkingCopy {
             bases.all(|all| missing.extend(all.map(|base| base.key).filter(is_missing)))?;
         }
         self.add_deletions(&mut found, missing, has_rows_of_unknown_age)?;
-        found.doubt_edits_of_another_frame();
         self.doubt_edits_of_unseen_work(&mut found, &copied)?;
         found.edits.sort_unstable_by(|a, b| a.key.cmp(&b.key));
         for edit in &mut found.edits {
@@ -360,15 +360,6 @@ fn key_of_row(
 }
 
 impl Edits {
-    /// Rows that lack one of the edits that were checked in may never have had the others.
-    fn doubt_edits_of_another_frame(&mut self) {
-        if self.edits.iter().any(|edit| edit.doubt == Some(Doubt::TakesBack)) {
-            for edit in self.edits.iter_mut().filter(|edit| edit.follows_a_rewrite) {
-                edit.doubt.get_or_insert(Doubt::TakesBack);
-            }
-        }
-    }
-
     /// Takes in a key, with the number of its row if it has one.
     pub(super) fn add(
         &mut self,
@@ -377,7 +368,7 @@ impl Edits {
         compared: Compared,
         needs_label: bool,
     ) -> Result<()> {
-        let Compared { base, edited, doubt, follows_a_rewrite } = compared;
+        let Compared { base, edited, doubt } = compared;
         self.dirty.insert(key.clone(), fid);
         if base != edited {
             let unlabelled = fid.filter(|_| needs_label);
@@ -389,7 +380,6 @@ impl Edits {
                 lineage: None,
                 doubt,
                 base_id,
-                follows_a_rewrite,
                 unlabelled,
             });
         }

@@ -2,6 +2,8 @@
 //!
 //! All who read the row have the same label, whether they made those edits, saw them, or read it before them.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use larch_formats::fit::Place;
 
@@ -13,13 +15,11 @@ pub struct Compared {
     pub base: Option<Bytes>,
     pub edited: Option<Bytes>,
     pub doubt: Option<Doubt>,
-    /// It changes a cell again that an earlier writing of the whole layer changed, perhaps from the same rows.
-    pub follows_a_rewrite: bool,
 }
 
 impl Compared {
     pub fn plain(base: Option<Bytes>, edited: Option<Bytes>) -> Compared {
-        Compared { base, edited, doubt: None, follows_a_rewrite: false }
+        Compared { base, edited, doubt: None }
     }
 
     pub fn taking_back_if(self, takes_back: bool) -> Compared {
@@ -52,12 +52,21 @@ impl Versions {
         })
     }
 
-    /// For a key that has no row.
-    pub fn compare_absence(&self) -> Compared {
-        let takes_back = self.perhaps_unseen().any(|(it, _)| it.was_edited_in_place || it.value.is_none());
-        let follows_a_rewrite = self.perhaps_unseen().next().is_some();
-        Compared { follows_a_rewrite, ..Compared::plain(self.latest.clone(), None) }
-            .taking_back_if(takes_back)
+    /// Whether one of those edits wrote any of the `cells`. Whoever has the outline of a new feature has seen it drawn.
+    fn may_be_unseen(&self, cells: &BTreeSet<Place>) -> bool {
+        self.perhaps_unseen().any(|(earlier, left)| match earlier.value.as_ref().zip(left.as_ref()) {
+            Some((old, new)) => !cells.is_disjoint(&Place::changed(old, new)),
+            None => cells.iter().any(Place::is_outline),
+        })
+    }
+
+    /// For a key that has no row. Its `heir` is a new record with the same outline.
+    pub fn compare_absence(&self, heir: Option<Bytes>) -> Compared {
+        let takes_back = match self.latest.as_ref().zip(heir) {
+            Some((latest, heir)) => self.may_be_unseen(&Place::changed(latest, &heir)),
+            None => self.perhaps_unseen().next().is_some(),
+        };
+        Compared::plain(self.latest.clone(), None).taking_back_if(takes_back)
     }
 
     /// `lay` gives a record the row's cells. A row that does not name this base comes with its value `as_new`.
@@ -77,21 +86,9 @@ impl Versions {
         if self.earlier.is_empty() || edited == latest {
             return Ok(Compared::plain(Some(latest.clone()), Some(edited)));
         }
-        let cells = Place::changed(latest, &edited);
-        let (mut takes_back, mut follows_a_rewrite) = (false, false);
-        for (Earlier { value, was_edited_in_place, .. }, left) in self.perhaps_unseen() {
-            let overlaps = value
-                .as_ref()
-                .zip(left.as_ref())
-                .is_none_or(|(old, new)| !cells.is_disjoint(&Place::changed(old, new)));
-            // A program that writes old rows made no edit in place.
-            takes_back |= overlaps && *was_edited_in_place;
-            follows_a_rewrite |= overlaps;
-            if let Some(old) = value {
-                takes_back |= !cells.is_subset(&Place::changed(old, &lay(Some(old))?));
-            }
-        }
-        Ok(Compared { follows_a_rewrite, ..Compared::plain(Some(latest.clone()), Some(edited)) }
-            .taking_back_if(takes_back))
+        // A program that writes old rows drew no feature in place.
+        let takes_back = self.may_be_unseen(&Place::changed(latest, &edited))
+            || self.perhaps_unseen().any(|(it, _)| it.was_edited_in_place && it.value.is_none());
+        Ok(Compared::plain(Some(latest.clone()), Some(edited)).taking_back_if(takes_back))
     }
 }

@@ -32,7 +32,7 @@ pub struct Refreshed {
 /// Why a refresh left a key out.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Staleness {
-    /// Other work has deleted it, and a program that is editing the file may have an edit of it.
+    /// Other work has deleted it, and a program that has the file open may have an unsaved edit of it.
     Deleted,
     /// It needs a new column or a wider one, and a program that has the file open would go on writing the old ones.
     OtherColumns,
@@ -141,7 +141,7 @@ impl WorkingCopy {
             }
             let hindrance = match value.as_deref().and_then(Record::parse) {
                 _ if is_own || edits.choices.iter().any(|it| it.key == key) || !*is_open => None,
-                None => self.had_wal.then_some(Staleness::Deleted),
+                None => (self.had_wal || !edits.overruled.contains(&key)).then_some(Staleness::Deleted),
                 Some(feature) => (!edits.schema.has_columns_for(&feature)).then_some(Staleness::OtherColumns),
             };
             match hindrance {

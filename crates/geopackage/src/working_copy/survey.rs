@@ -73,6 +73,7 @@ impl WorkingCopy {
             edits: Vec::new(),
             stash: Stash::beside(&self.path),
             choices: conflicts::choices(file, about, &mut notes)?,
+            overruled: Default::default(),
             suspect_deletions: None,
             misfiled: None,
             notes,

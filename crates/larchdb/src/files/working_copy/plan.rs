@@ -57,7 +57,7 @@ impl<'a> Plan<'a> {
             let cause = match doubt {
                 Doubt::UnknownAge => "the rows may be older than what is stored",
                 Doubt::TakesBack => {
-                    "the rows may take back an edit that was checked in, or may never have had it"
+                    "the rows may take back an edit that was checked in, or may never have had it; read the layer again after each check-in"
                 }
                 Doubt::MayHaveBeenUnsaved => "other work on them arrived while a program had the file open",
             };
