@@ -9,6 +9,7 @@ import json
 import os
 import sqlite3
 import subprocess
+import sys
 import urllib.error
 import urllib.request
 from collections.abc import Callable, Iterator
@@ -335,9 +336,14 @@ def test_a_checkin_does_not_hold_its_features_in_memory(program: Path, tmp_path:
     fleet.larch("depot", "import", lots, "--key=lot")
     fleet.larch("depot", "checkout", fleet.file)
     sql(fleet.file, "UPDATE work SET owner = 'Town'")
-    peak = tmp_path / "peak"
-    run("/usr/bin/time", "-f", "%M", "-o", peak, program, "-C", tmp_path / "depot", "checkin", fleet.file)
+    # A child of this process would start with its peak.
+    measure = "import os, sys; os.posix_spawn(sys.argv[1], sys.argv[1:], {}); print(os.wait3(0)[2].ru_maxrss)"
+    report = run(
+        sys.executable, "-c", measure, program, "--json", "-C", tmp_path / "depot", "checkin", fleet.file
+    )
+    done, peak_kib = map(json.loads, report.splitlines())
+    assert done["changed"] == 1800
     lots.unlink()
     fleet.file.unlink()
     # Caches take the most of this. Each record used to be held four times.
-    assert int(peak.read_text()) * 1024 < 3 * 1800 * len(deed)
+    assert peak_kib * 1024 < 3 * 1800 * len(deed)

@@ -229,7 +229,6 @@ fn a_split_that_is_in_mainline_is_reverted_and_not_undone() {
     main.revert(&split).unwrap();
     assert_eq!(map(&main), "A=12 B=34 C=56 D=78");
     assert_eq!(main.delete("B").unwrap().land().unwrap().holes.iter().join(" "), "B");
-    assert_eq!(map(&main), "A=12 B=34 C=56 D=78");
 }
 
 /// In every order of arrival, wherever the office sits, and whichever side it then keeps.

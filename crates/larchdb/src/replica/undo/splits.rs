@@ -3,6 +3,7 @@
 //! No van can be sure that a commit has not left it, since an image of its disk may send that. So the lineage is not put
 //! back. It notes the change as reverted, which conflicts with whatever another replica has built on it.
 
+use bytes::Bytes;
 use itertools::Itertools;
 use larch_tree::KeyRange;
 
@@ -16,10 +17,18 @@ use crate::replica::superseding::{record_revert, withdrawn_by};
 /// What the save does to keys of lineage, if anything.
 pub(super) fn lineages_in(edit: &HeadEdit, save: Change) -> Result<Option<Change>> {
     let changed = save.before.contents.diff(&edit.session, save.after.contents, KeyRange::ALL);
-    let keys =
-        changed.filter_map_ok(|it| (parent_of(&it.key).is_some() && it.old != it.new).then_some(it.key));
+    let keys = changed.filter_map_ok(|it| {
+        (parent_of(&it.key).is_some() && story(&it.old) != story(&it.new)).then_some(it.key)
+    });
     let keys: Vec<_> = keys.try_collect()?;
     (!keys.is_empty()).then(|| super::shared::part_of(&edit.session, save, &keys)).transpose()
+}
+
+/// The note that a later split leaves in a lineage is undone like any other value.
+fn story(value: &Option<Bytes>) -> Lineage {
+    let mut lineage = Lineage::read(value.as_ref());
+    lineage.continued.clear();
+    lineage
 }
 
 pub(super) fn undo(
