@@ -99,6 +99,22 @@ def idle_at_a_cut(scene: Scene) -> None:
             scene.claim("confirmed saves", one(replica, "count")["count"], equals=number + 1)
 
 
+def cut_after_a_restore(scene: Scene) -> None:
+    with cached_disk(scene.stage, "restored-disk") as disk:
+        if not disk:
+            return
+        original, photo = scene.found("depot-original"), scene.folder / "restored-photo"
+        photo.write_bytes(scene.chance.randbytes(100_000))
+        original.must("attach", "photo", str(photo))
+        original.must("backup", str(scene.folder / "photo-backup"))
+        restored = scene.replica("depot-restored", disk)
+        shutil.copytree(scene.folder / "photo-backup", restored.directory)
+        restored.must("put", "k", "v")
+        cut_power(disk)
+        read = restored.spawn(restored.command("attachment", "photo")).communicate(timeout=PATIENCE)[0]
+        scene.claim("a restored attachment outlasts a power cut", read == photo.read_bytes(), equals=True)
+
+
 def full_van(scene: Scene) -> None:
     with small_disk(scene.stage, "full-van-disk", 100) as disk:
         if not disk:
@@ -245,6 +261,7 @@ def restarts(scene: Scene) -> None:
 CASES: list[Case] = [
     failed_reads,
     idle_at_a_cut,
+    cut_after_a_restore,
     copies_give_way,
     full_van,
     copies_outlast_a_full_disk,

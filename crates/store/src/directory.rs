@@ -18,6 +18,8 @@ pub(crate) const FORMAT: u32 = 2;
 /// Each copy of a small file's contents has a sector to itself.
 const COPY_BYTES: usize = 4096;
 
+/// The folder of files that the store's owner keeps beside it, and that must last as long as the store does.
+pub const ATTACHMENTS: &str = "attachments";
 pub(crate) const SEGMENTS: &str = "segments";
 /// Holds what running processes tell each other. A sound store needs nothing in it.
 pub(crate) const RUN: &str = "run";
@@ -121,10 +123,13 @@ impl Directory {
         self.sync_root()
     }
 
-    /// Makes the head, every segment and all names durable. Another program may have copied them here a moment ago.
+    /// Makes the head, every segment and attachment, and all names durable. Another program may have copied them here a moment ago.
     pub fn sync_everything(&self) -> Result<()> {
         for name in self.segments()?.into_iter().map(SegmentId::name).chain([HEAD.into()]) {
             self.open(&name, Access::Read)?.sync()?;
+        }
+        if self.disk.list(&self.root)?.iter().any(|name| name == ATTACHMENTS) {
+            self.disk.sync_tree(&self.path(ATTACHMENTS))?;
         }
         self.sync_segments()?;
         self.sync_root()

@@ -88,6 +88,11 @@ pub trait Disk: Send + Sync {
         Ok(())
     }
 
+    /// Makes all that is under `dir` durable, whoever wrote it.
+    fn sync_tree(&self, _dir: &Path) -> io::Result<()> {
+        Ok(())
+    }
+
     /// When a file was last written or renamed, by a clock that no program can set back, if there is one.
     fn last_change(&self, _path: &Path) -> io::Result<Option<(i64, i64)>> {
         Ok(None)

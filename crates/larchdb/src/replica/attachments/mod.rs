@@ -36,7 +36,7 @@ use crate::replica::members::doubted::Doubted;
 use crate::tables::PURGES;
 use crate::{Access, Error, Result};
 
-const FOLDER: &str = "attachments";
+const FOLDER: &str = larch_store::ATTACHMENTS;
 
 /// A replica's attachments. [`Branch::attach`] makes one, and [`Snapshot::attachment`] finds its [`Reference`].
 #[derive(Clone, Copy)]
