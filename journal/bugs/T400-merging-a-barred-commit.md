@@ -8,4 +8,4 @@
 
 **Fix.** A default branch refuses to merge a barred commit, and names `accept`. Sound work that was built on one can still be merged, and waits as `status` says.
 
-**Test.** `a_thiefs_commit_that_was_written_off_stays_out_and_stops_nothing` in `a_member_stays_within_its_limits.rs`.
+**Test.** `a_written_off_commit_that_a_new_key_brings_back_waits_for_the_operator` in `a_member_stays_within_its_limits.rs`.

@@ -6,6 +6,6 @@
 
 **Cause.** The new key adopted all unsent commits, and an adoption outweighed a write-off.
 
-**Fix.** No adoption counts for a commit that is written off, if a depot revoked its key. `accept` still brings it in.
+**Fix.** Review holds such a commit: see [T301](T301-a-write-off-lost-a-revoked-vans-work.md).
 
-**Test.** `a_thiefs_commit_that_was_written_off_stays_out_and_stops_nothing` in `a_member_stays_within_its_limits.rs`.
+**Test.** `a_written_off_commit_that_a_new_key_brings_back_waits_for_the_operator` in `a_member_stays_within_its_limits.rs`.

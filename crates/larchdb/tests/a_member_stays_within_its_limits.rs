@@ -155,11 +155,11 @@ fn a_reader_cannot_revert() {
 }
 
 #[test]
-fn a_thiefs_commit_that_was_written_off_stays_out_and_stops_nothing() {
-    for access in [Access::default(), only(&["a"])] {
+fn a_written_off_commit_that_a_new_key_brings_back_waits_for_the_operator() {
+    for (access, is_honest) in itertools::iproduct!([Access::default(), only(&["a"])], [false, true]) {
         let fleet = Fleet::with_keys(1);
         let (member, carrier) = (acme(&fleet, &access), fleet.van("carrier"));
-        let id = commit_edit(&home(&member), Edit::put("a1", "false"));
+        let id = commit_edit(&home(&member), Edit::put("a1", "doubted"));
         member.sync(&serve(&carrier, &[]).address).unwrap();
         fleet.depot.revoke("acme").unwrap();
         fleet.sync(&carrier);
@@ -168,9 +168,18 @@ fn a_thiefs_commit_that_was_written_off_stays_out_and_stops_nothing() {
 
         let member = change_limits(&fleet, &member, &access).unwrap();
         home(&member).put("a2", "later").unwrap();
+        member.sync(&fleet.served.address).unwrap();
+        assert_eq!(text(&main_of(&fleet.depot), "a1"), None);
+        assert_eq!(fleet.depot.review().held().unwrap()[0].hold.commit, id);
+        if is_honest {
+            fleet.depot.accept(&[id]).unwrap();
+        } else {
+            fleet.depot.review().reject(id, KeyRange::ALL, "A thief's").unwrap();
+        }
         fleet.sync(&member);
+        let expected = [is_honest.then(|| "doubted".into()), Some("later".into())];
         for replica in [&fleet.depot, &member] {
-            assert_eq!(["a1", "a2"].map(|key| text(&main_of(replica), key)), [None, Some("later".into())]);
+            assert_eq!(["a1", "a2"].map(|key| text(&main_of(replica), key)), expected);
         }
     }
 }

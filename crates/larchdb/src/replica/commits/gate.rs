@@ -121,10 +121,8 @@ impl<'a> Gate<'a> {
     /// Whether a later key of its `author` answers for the commit. That key must be allowed to make it, or a member
     /// could go on writing with the key that had wider limits.
     fn is_adopted(&self, id: CommitId, author: &Certificate) -> Result<bool> {
-        let Commits { session, ledger } = self.commits;
-        // A van that is found again cannot tell its thief's commits from its crew's, and an operator has judged this one.
-        let is_judged = self.roster.is_firmly_revoked(author.key()) && ledger.has_written_off(session, id)?;
-        if is_judged || author.require_enforced().is_err() {
+        let session = self.commits.session;
+        if author.require_enforced().is_err() {
             return Ok(false);
         }
         for new in self.roster.adopters(author, &id.hash.0).filter(|it| it.require_enforced().is_ok()) {

@@ -16,7 +16,7 @@ use super::{Edition, Hold, ReviewPolicy, Vouched};
 use crate::history::{CommitId, HeldCommit, Inbox, Sight};
 use crate::replica::commits::Commits;
 use crate::replica::current;
-use crate::tables::{APPROVED, HELD_UNDER, INBOX};
+use crate::tables::{ACCEPTED, APPROVED, HELD_UNDER, INBOX};
 use crate::{Replica, Result};
 
 #[derive(Default)]
@@ -109,7 +109,11 @@ impl<'a> Reviewer<'a> {
     ) -> Result<()> {
         let (evidence, policy) = (&self.evidence, &self.policy_for(own, all)?);
         let (counting, is_named) = (Counting { evidence, policy, author }, policy.members.contains(author));
-        let heavy_dates = counting.heavy_dates(own)?;
+        let (heavy_dates, suspect) = (counting.heavy_dates(own)?, self.perhaps_a_thiefs(own, all)?);
+        if !suspect.is_empty() && !policy.is_off() {
+            let limits = Limits { policy, is_named: true, merged: BTreeMap::new() };
+            self.judge_run(author, &suspect, rejections, &limits, verdict)?;
+        }
         if !is_named && heavy_dates.is_empty() && rejections.is_empty() {
             return Ok(());
         }
@@ -138,6 +142,24 @@ impl<'a> Reviewer<'a> {
             }
         }
         self.judge_run(author, &run, rejections, &limits, verdict)
+    }
+
+    /// The written-off commits of a revoked key that a new key has brought back, and that nobody has decided on since.
+    /// Only the operator knows whether they were written off as lost or as false.
+    fn perhaps_a_thiefs<'c>(&self, own: &[&'c HeldCommit], all: &Candidates) -> Result<Vec<&'c HeldCommit>> {
+        let (session, ledger, mut found) =
+            (self.evidence.sight.session, self.evidence.mainline.ledger, Vec::new());
+        for &held in own {
+            if ledger.has_written_off(session, held.id)?
+                && self.replica.roster(session)?.is_firmly_revoked(held.commit.certificate.key())
+                && !ACCEPTED.has(session, &held.id)?
+                && !APPROVED.has(session, &held.id)?
+                && !self.is_vouched(held.id, all)?
+            {
+                found.push(held);
+            }
+        }
+        Ok(found)
     }
 
     /// Work that was held here when another depot eased the policy stays under the old one. That depot may have rejected

@@ -36,7 +36,7 @@ impl Default for ReviewPolicy {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[non_exhaustive]
 pub enum HoldReason {
-    /// The policy names its author.
+    /// The policy names its author, or its author's new key has brought back a written-off commit of a revoked one.
     Member,
     /// It brings its author's deletions of that day to so many. With 0, they may be the rest of a rejected wipe.
     Deletes(u64),
@@ -82,7 +82,10 @@ impl fmt::Display for HoldReason {
         match *self {
             HoldReason::REST_OF_DELETES => write!(out, "its deletions may be the rest of a rejected wipe"),
             HoldReason::REST_OF_EDITS => write!(out, "its edits may be the rest of a rejected slip"),
-            HoldReason::Member => write!(out, "the fleet's policy holds all of that member's work"),
+            HoldReason::Member => write!(
+                out,
+                "the fleet's policy holds all of that member's work, or some that its revoked key made was written off"
+            ),
             HoldReason::Deletes(total) => {
                 write!(out, "it brings the day's deletions to {total}, which is over the fleet's limit")
             }
