@@ -12,12 +12,16 @@ from pathlib import Path
 from checks.harness.clients import FACES
 from checks.harness.stage import Options
 from checks.run import play, report
-from checks.scenarios import CORES_FOR_A_TURMOIL, CROWDED, SCENARIOS, TURMOILS
+from checks.scenarios import CORES_FOR_A_TURMOIL, CROWDED, ONLY_BY_NAME, SCENARIOS, TURMOILS
 
 
 def main() -> int:
     parser = argparse.ArgumentParser("python -m checks", description=__doc__)
-    parser.add_argument("scenarios", nargs="*", help=f"any of {', '.join(SCENARIOS)}; by default all")
+    parser.add_argument(
+        "scenarios",
+        nargs="*",
+        help=f"any of {', '.join(SCENARIOS)}; by default all but {', '.join(ONLY_BY_NAME)}",
+    )
     parser.add_argument(
         "--seed", type=int, default=1, help="fixes the workloads and the faults, but not their timing"
     )
@@ -46,7 +50,7 @@ def main() -> int:
     if "python" in options.faces and not importlib.util.find_spec("larchdb"):
         parser.error("the Python package is missing: run `pip install .`")
     directory = (arguments.keep or Path(tempfile.mkdtemp(prefix="larch-checks-"))).resolve()
-    names = arguments.scenarios or list(SCENARIOS)
+    names = arguments.scenarios or [name for name in SCENARIOS if name not in ONLY_BY_NAME]
     kept: list[bool] = []
     for group, at_once in (
         ([name for name in names if name not in (*CROWDED, *TURMOILS)], len(names)),

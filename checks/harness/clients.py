@@ -191,7 +191,9 @@ class Http(Client):
         names = {"root": "Larch-Root", "stamp": "Larch-Stamp", "origin": "Larch-Origin", "etag": "ETag"}
         version = {name: response.getheader(header) for name, header in names.items()}
         if response.status == 200:
-            return "ok", version | ({"lines": lines} if path in ("scan", "conflicts") else _last(lines))
+            return "ok", version | (
+                {"lines": lines} if path in ("scan", "conflicts", "find") else _last(lines)
+            )
         if response.status == 404 and version["root"]:
             return "absent", version
         return _last(lines).get("error", f"status {response.status}"), _last(lines)

@@ -24,6 +24,7 @@ ERRORS: dict[type, str] = {
     larchdb.RefusedError: "refused",
     larchdb.DamagedError: "damaged",
     larchdb.DiskError: "disk",
+    larchdb.NotHeldError: "not_held",
 }
 OPEN = ExitStack()
 """The transaction that a `begin` has left open."""
@@ -55,7 +56,8 @@ def _sides(replica: larchdb.Replica, request: dict[str, Any]) -> dict[str, Any]:
     else:
         rows = [(key, version.get(key)) for key in map(b64decode, request["keys"])]
         key, value = rows[0]
-        assert larchdb.check_proof(version.prove(key), version.stamp, key) == value, "a false proof"
+        if version.coverage is None:
+            assert larchdb.check_proof(version.prove(key), version.stamp, key) == value, "a false proof"
     lines = []
     for key, value in rows:
         sides = [side for side, _authors in value.sides] if isinstance(value, larchdb.Conflicted) else [value]

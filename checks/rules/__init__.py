@@ -2,7 +2,18 @@
 
 from collections.abc import Callable, Iterator
 
-from checks.rules import conflicts, delivery, durable, health, linearizable, turmoil, versions, watches, waves
+from checks.rules import (
+    conflicts,
+    delivery,
+    durable,
+    features,
+    health,
+    linearizable,
+    turmoil,
+    versions,
+    watches,
+    waves,
+)
 from checks.rules.common import Record
 
 Rule = Callable[[Record], Iterator[str]]
@@ -35,6 +46,11 @@ RULES: list[Rule] = [
     turmoil.mainline_keeps_its_commits,
     turmoil.current_means_current,
     turmoil.one_name_one_content,
+    features.wipes_wait_for_a_decision,
+    features.attachments_read_as_they_were_attached,
+    features.attachments_last_until_they_are_purged,
+    features.land_is_covered_once,
+    features.splits_stand_until_a_crew_chooses,
     health.nothing_fails_without_a_cause,
     health.unfinished_clones_answer_no_reads,
     health.claims_hold,

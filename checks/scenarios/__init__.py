@@ -71,11 +71,16 @@ TURMOILS: dict[str, Callable[[Stage], None]] = {
     "turmoil-by-field": turmoil.run_by_field,
     "turmoil-of-depots": turmoil.run_restoring_all_depots,
     "turmoil-of-machines": turmoil.run_on_bad_machines,
+    "turmoil-of-features": turmoil.run_every_feature,
+    "turmoil-of-features-on-bad-disks": turmoil.run_every_feature_on_bad_disks,
 }
 """As many of these run at once as have `CORES_FOR_A_TURMOIL` each."""
 
 CORES_FOR_A_TURMOIL = 6
 SCENARIOS |= TURMOILS
+
+ONLY_BY_NAME = ("turmoil-of-features", "turmoil-of-features-on-bad-disks")
+"""Timing is not seeded, so a scenario joins the usual ones only once it has passed many runs in a row."""
 
 CROWDED = ("fleet", "transfers", "steps", "many-vans")
 """These run alone. Their load lasts as long as they do, so sharing the cores multiplies their work."""

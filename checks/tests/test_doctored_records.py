@@ -19,6 +19,7 @@ from checks.tests.events import (
     swap,
     wait,
 )
+from checks.tests.test_doctored_features import DOCTORINGS as OF_FEATURES
 from checks.tests.test_doctored_turmoils import DOCTORINGS
 
 A, B = {"once/van.0/a": "a"}, {"once/van.0/b": "b"}
@@ -291,7 +292,8 @@ def test_a_doctored_record_is_refused(case: str) -> None:
 
 
 def test_every_rule_is_shown_to_fail() -> None:
-    assert {rule for rule, *_ in [*CASES.values(), *DOCTORINGS]} == {rule.__name__ for rule in RULES}
+    shown = {rule for rule, *_ in [*CASES.values(), *DOCTORINGS, *OF_FEATURES]}
+    assert shown == {rule.__name__ for rule in RULES}
 
 
 def test_one_wrong_byte_spoils_a_stamp() -> None:

@@ -3,11 +3,13 @@
 import re
 import shutil
 import time
+from collections.abc import Sequence
 from random import Random
 
 from checks.harness.replica import PATIENCE, Replica
 from checks.harness.sides import ByHttp, States, as_file, command, encoded, member
 from checks.record import Json
+from checks.turmoil.features.feature import Feature
 from checks.turmoil.fleet import Fleet
 from checks.turmoil.operator import Operator
 from checks.turmoil.registers import RECORDS, SHARED, token
@@ -47,16 +49,18 @@ def _write_off_what_is_lost(operator: Operator, depot: Replica, status: Json, lo
     operator.write_off_at(depot, "missing")
 
 
-def _converge(operator: Operator) -> bool:
+def _converge(operator: Operator, features: Sequence[Feature]) -> bool:
     """The only help is what the manual prescribes for a lost disk or a replaced key."""
     fleet, began, rekeyed = operator.fleet, time.monotonic(), set[Replica]()
     lost = set[str]()
-    for replica in fleet.replicas:
+    for replica in fleet.members:
         replica.serve()
         replica.must("resume")
         replica.must("commit")
     while True:
-        statuses = {replica: replica.must("status")[0] for replica in fleet.replicas}
+        for feature in features:
+            feature.settle()
+        statuses = {replica: replica.must("status")[0] for replica in fleet.members}
         waited = time.monotonic() - began
         if _agree(statuses) and not any(_barred(statuses[depot]) for depot in fleet.depots):
             fleet.record.note("figure", text=f"one mainline {waited:.0f} s after the last fault")
@@ -110,7 +114,7 @@ def _compare_with_a_fresh_import(fleet: Fleet, states: States, chance: Random) -
 
 
 def _read_the_logs(fleet: Fleet) -> None:
-    for replica in fleet.replicas:
+    for replica in fleet.members:
         signs = ["panicked"] if replica.life else ["panicked", "this replica is a copy"]
         lines = [
             it for it in replica.log.read_text(errors="replace").splitlines() if any(map(it.count, signs))
@@ -118,11 +122,13 @@ def _read_the_logs(fleet: Fleet) -> None:
         fleet.record.claim(f"{replica.name} logs no panic, and no restore that never was", lines, equals=[])
 
 
-def reach_checkpoint(operator: Operator) -> bool:
+def reach_checkpoint(operator: Operator, features: Sequence[Feature]) -> bool:
     fleet, chance = operator.fleet, operator.chance
     _read_the_logs(fleet)
-    if not _converge(operator):
+    if not _converge(operator, features):
         return False
+    for feature in features:
+        feature.inspect()
     with fleet.record.timing(fleet.depots[0].event("checkpoint", "http")) as event:
         for replica in fleet.replicas:
             view = ByHttp(replica).scan(b"")

@@ -47,6 +47,7 @@ ACTIONS = {
 }
 """How often each method of `Crew` is called."""
 
+NOT_ON_DEVICES = ("write_group", "write_large", "read", "adopt")
 BULK_WRITERS = ("depot-2", "van-2", "van-6")
 LARGE_VALUES = 6
 
@@ -61,7 +62,11 @@ class Crew:
         self.scanners = [face for face in self.faces if face.name == "python"] + [self.http]
         self.writers = fleet.posts[replica].writers
         emphasis = fleet.stage.random("actions")
-        self.weights = [weight * emphasis.choice([0.3, 1, 1, 2]) for weight in ACTIONS.values()]
+        left_out = () if replica.is_whole else NOT_ON_DEVICES
+        self.weights = [
+            weight * emphasis.choice([0.3, 1, 1, 2]) * (action not in left_out)
+            for action, weight in ACTIONS.items()
+        ]
 
     def step(self) -> None:
         with self.fleet.tolerating(self.replica):
@@ -139,7 +144,8 @@ class Crew:
                     self._revert(made)
 
     def write_bulk(self) -> None:
-        if self.replica.name in BULK_WRITERS and self.number == 0:
+        # Under review, `features.review` makes the bulk edits, so that it can tell which must be held.
+        if self.replica.name in BULK_WRITERS and self.number == 0 and not self.fleet.plot.has_every_feature:
             self.write_group("bulk")
 
     def read(self) -> None:

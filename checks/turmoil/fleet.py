@@ -1,6 +1,7 @@
 """The replicas and their links, and how what happens to them gets into the record."""
 
 import itertools
+import shutil
 import threading
 import time
 import traceback
@@ -30,11 +31,22 @@ DIALS = {
 }
 """Each replica's links, and each link's alternatives."""
 
+DEVICES_DIALS = {
+    "tablet-1": [["depot-1", "depot-2", "depot-3"]],
+    "tablet-2": [["depot-2"], ["van-3"]],
+    "tablet-3": [["depot-3", "depot-1"]],
+}
+LIMITED_DEVICE = "tablet-3"
+"""Its invitation names its ranges. The other devices choose their own."""
+
+DEVICES_PREFIXES = ("s/", "r/", "c/", "o/tablet", "wipe/tablet", "slip/", "photo/", "plot/", "lot/", "deed/")
+
 OUT_OF_DEPOTS_REACH = ("van-5", "van-6", "van-7")
 ANYONE = "anyone"
 """The near end of the link that a depot gives as its public address."""
 
 SECONDS_TO_RECOVER = 5
+COPIES_KEPT = 2
 
 
 @dataclass(frozen=True)
@@ -45,6 +57,12 @@ class Plot:
     starts_empty: bool = False
     restores_all_depots: bool = False
     """Then every van keeps its disk. Otherwise one depot in a round may lose its disk, and any van."""
+    has_every_feature: bool = False
+    """Then the fleet has devices, review stays on, and crews use all of `checks.turmoil.features`."""
+
+    @property
+    def dials(self) -> Mapping[str, Sequence[Sequence[str]]]:
+        return DIALS | DEVICES_DIALS if self.has_every_feature else DIALS
 
 
 class Gate:
@@ -81,6 +99,15 @@ class Post:
     copies: list[tuple[str, tuple[Path, float]]] = field(default_factory=list)
     keys_replaced: int = 0
     """A depot's new key voids its unused invitations."""
+    has_rotted: bool = False
+
+    def keep(self, how: str, copy: tuple[Path, float]) -> None:
+        self.copies.append((how, copy))
+        self.drop_copies(COPIES_KEPT)
+
+    def drop_copies(self, keeping: int = 0) -> None:
+        while len(self.copies) > keeping:
+            shutil.rmtree(self.copies.pop(0)[1][0])
 
 
 class Fleet:
@@ -90,7 +117,11 @@ class Fleet:
         self.replicas = [stage.replica(name, disks.get(name)) for name in DIALS]
         self.depots = [replica for replica in self.replicas if replica.is_depot]
         self.vans = [replica for replica in self.replicas if not replica.is_depot]
-        self.posts = {replica: Post() for replica in self.replicas}
+        self.devices = [stage.replica(name, disks.get(name)) for name in plot.dials if name not in DIALS]
+        for device in self.devices:
+            device.is_whole = False
+        self.members = self.replicas + self.devices
+        self.posts = {replica: Post() for replica in self.members}
         self.doomed: Replica | None = None
         """The depot that may lose its disk in this round."""
         self.has_lost_a_disk = False
@@ -102,13 +133,13 @@ class Fleet:
         self._disk_faults_end: dict[Replica, float] = {}
         self.links = {
             (name, peer.name): stage.link_from(name, peer)
-            for name in [*DIALS, ANYONE]
+            for name in [*plot.dials, ANYONE]
             for peer in self.replicas
         }
-        for replica in self.replicas:
+        for replica in self.members:
             replica.peers = [
                 ",".join(self.links[replica.name, name].address for name in names)
-                for names in DIALS[replica.name]
+                for names in plot.dials[replica.name]
             ]
 
     def scratch(self, name: str) -> Path:
@@ -136,6 +167,8 @@ class Fleet:
         except Refused as refusal:
             if any(began < end for end in list(self._disk_faults_end.values())):
                 kinds += ("disk",)
+            if self.posts[replica].has_rotted:
+                kinds += ("damaged",)
             if refusal.kind not in (*kinds, "head_moved", "conflict"):
                 self.fail(replica, str(refusal))
             elif refusal.kind in kinds:

@@ -14,10 +14,10 @@ from checks.harness.disks import cut_power, filled, flush
 from checks.harness.replica import PATIENCE, Replica
 from checks.harness.sides import ByPython, Gone, Refused, command
 from checks.turmoil.crew import Crew
-from checks.turmoil.fleet import ANYONE, DIALS, Fleet
+from checks.turmoil.features import damage
+from checks.turmoil.fleet import ANYONE, DEVICES_PREFIXES, LIMITED_DEVICE, Fleet
 
 KEEP_LEAST = ("depot-2", "depot-3", "van-2", "van-3", "van-6")
-COPIES_KEPT = 2
 
 
 class Operator:
@@ -29,7 +29,7 @@ class Operator:
     def step(self) -> None:
         fleet = self.fleet
         fault = self.chance.choices(list(fleet.plot.faults), self.weights)[0]
-        replica = self.chance.choice(fleet.replicas + fleet.depots)
+        replica = self.chance.choice(fleet.members + fleet.depots)
         if fault == "lose_a_depots_work" and fleet.doomed:
             replica = fleet.doomed
         if fleet.posts[replica].in_trouble.acquire(blocking=False):
@@ -109,7 +109,8 @@ class Operator:
                 link.mend()
 
     def spoil_links(self, replica: Replica) -> None:
-        side = {replica.name, *self.chance.sample(sorted(DIALS), self.chance.choice([0, 0, 2, 4]))}
+        names = self.fleet.plot.dials
+        side = {replica.name, *self.chance.sample(sorted(names), self.chance.choice([0, 0, 2, 4]))}
         settings: list[dict[str, object]] = [
             {"cut": True},
             {"cut": True},
@@ -118,7 +119,7 @@ class Operator:
             {"rate": 250_000, "delay": 0.03},
             {"cut_every": self.chance.randrange(8000, 60_000)},
         ]
-        with self._split(side, DIALS, **self.chance.choice(settings)):
+        with self._split(side, names, **self.chance.choice(settings)):
             time.sleep(self.chance.choice([2, 6, 10, 18]))
 
     def pause(self, replica: Replica) -> None:
@@ -153,6 +154,11 @@ class Operator:
                     tracer.terminate()
             self._claim_that_it_serves(replica)
 
+    def rot(self, replica: Replica) -> None:
+        """Two depots stay sound, so that all of it can be mended."""
+        if not replica.is_depot or replica is self.fleet.doomed:
+            damage.rot(self.fleet, replica, self.chance)
+
     def copy(self, replica: Replica) -> None:
         how = self.chance.choice(["backup", "backup", "raw", "image"])
         if how == "backup":
@@ -162,13 +168,7 @@ class Operator:
             with self._switched_off(replica):
                 copy = replica.copy()
                 flush(copy[0])
-        self.fleet.posts[replica].copies.append((how, copy))
-        self.drop_copies(replica, COPIES_KEPT)
-
-    def drop_copies(self, replica: Replica, keeping: int = 0) -> None:
-        copies = self.fleet.posts[replica].copies
-        while len(copies) > keeping:
-            shutil.rmtree(copies.pop(0)[1][0])
+        self.fleet.posts[replica].keep(how, copy)
 
     def _may_lose_its_disk(self, replica: Replica) -> bool:
         if self.fleet.plot.restores_all_depots:
@@ -222,6 +222,7 @@ class Operator:
         """A depot that has not heard of the van that is being replaced must be told its limits."""
         with depot.in_use():
             is_replaced = "--keep-old-key" in flags and not replica.is_depot
+            is_replaced = is_replaced and replica.name != LIMITED_DEVICE
             members = self.stage.secret(depot, "members").decode() if is_replaced else ""
             limits = ["--unlimited"] if is_replaced and replica.name not in members.split() else []
             return self.stage.secret(depot, "invite", replica.name, *flags, *limits)
@@ -270,13 +271,16 @@ class Operator:
     def join(
         self, replica: Replica, depot: Replica, flags: Sequence[str] = (), seed: Path | None = None
     ) -> None:
-        seeding = ["--seed", seed] if seed else []
+        extent: Sequence[object] = ["--seed", seed] if seed else []
+        if not replica.is_whole:
+            extent = only = [f"--only={prefix}" for prefix in DEVICES_PREFIXES]
+            flags = [*flags, *only] if replica.name == LIMITED_DEVICE else flags
         self._redeem(
             replica,
             depot,
             ["--role", "depot" if replica.is_depot else "van", *flags],
             lambda address, invitation: command(
-                replica, "clone", address, "--invite=-", *seeding, data=invitation
+                replica, "clone", address, "--invite=-", *extent, data=invitation
             ),
         )
         self.settle_in(replica)
@@ -288,7 +292,7 @@ class Operator:
         with self._switched_off(replica):
             self.fleet.has_lost_a_disk = True
             replica.restore(None)
-            self.drop_copies(replica)
+            self.fleet.posts[replica].drop_copies()
             depot, bundle = self._sound_depot(replica), self.fleet.scratch("seed")
             seed = self.chance.choice([None, bundle, self._sound_depot(replica).directory])
             if seed == bundle:
@@ -300,10 +304,9 @@ class Operator:
 
     def rekey(self, replica: Replica, depot: Replica | None = None) -> None:
         with self.chance.choice([self._switched_off, self._not_serving, self._not_serving])(replica):
-            self.drop_copies(replica)
+            self.fleet.posts[replica].drop_copies()
             if replica.is_depot:
                 self.stage.secret(replica, "rekey")
-                self.fleet.posts[replica].keys_replaced += 1
             else:
                 self._redeem(
                     replica,
@@ -313,6 +316,7 @@ class Operator:
                         replica, "rekey", address, "--invite=-", data=invitation
                     ),
                 )
+            self.fleet.posts[replica].keys_replaced += 1
 
     def revoke(self, replica: Replica) -> None:
         """A van is thought stolen. Its crew works on, and when it is found it gets a new key."""

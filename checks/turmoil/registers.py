@@ -16,12 +16,18 @@ from checks.record import Json
 SHARED = [b"s/%02d" % number for number in range(40)]
 SHARED += [b"s/\xff\x00\xfe", b"s/\x00", b"s/" + b"k" * 1022, b"s/\xc3\xa9 +%", b"s/\xff"]
 RECORDS = [b"r/%02d" % number for number in range(12)]
-GROUP_SIZES = {"g": 3, "bulk": 2500}
+GROUP_SIZES = {"g": 3, "bulk": 2500, "wipe": 1500}
 FIELDS = ["properties.owner", "properties.site.use", "properties.site.zone", "geometry.coordinates"]
 RECORD = (
     '{"type":"Feature","properties":{"owner":%s,"site":{"use":%s,"zone":%s}},'
     '"geometry":{"type":"Polygon","coordinates":%s}}'
 )
+
+MARKS = {"photo": rb"^larch-attachment:\w+:\w+:(\d+)$", "plot": rb'"mark": ?"(\w+)"'}
+"""Larch spells the values under these prefixes itself, so a unique part of each is its token."""
+
+LOTS = "lot/"
+"""These keys are split, and are in no register."""
 
 Tokens = dict[str, list[str | None]]
 
@@ -32,6 +38,11 @@ def token(data: bytes | None) -> str | None:
 
 def name_of(key: bytes) -> str:
     return key.decode("latin1")[:40]
+
+
+def _mark_in(value: bytes, pattern: bytes) -> str:
+    found = re.search(pattern, value)
+    return found[1].decode() if found else f"malformed {token(value)}"
 
 
 def new_mark(chance: Random) -> str:
@@ -151,7 +162,9 @@ class Registers:
                 for field in FIELDS:
                     tokens = (token(side and _fields(side)[field].encode()) for side in sides)
                     registers[f"{name}#{field}"] = list(dict.fromkeys(tokens))
-            else:
+            elif pattern := MARKS.get(name.split("/")[0]):
+                registers[name] = [None if side is None else _mark_in(side, pattern) for side in sides]
+            elif not name.startswith(LOTS):
                 registers[name] = [token(side) for side in sides]
         mixed = {}
         for group, found in groups.items():

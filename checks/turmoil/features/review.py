@@ -1,0 +1,122 @@
+"""A van and a device wipe their districts, which the default policy holds, and operators decide.
+
+Each wipe also saves one good edit, its *witness*. That tells its commit, and shows wherever it has merged.
+"""
+
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+from checks.harness.replica import Replica
+from checks.harness.sides import Edits, View, command
+from checks.record import Json
+from checks.turmoil.crew import Crew
+from checks.turmoil.features.feature import Feature
+from checks.turmoil.fleet import Fleet
+from checks.turmoil.registers import GROUP_SIZES, new_mark, token
+
+WITNESSES = "slip/"
+LOOKS_FOR_A_WIPE = 8
+
+
+class Review(Feature):
+    def __init__(self, fleet: Fleet) -> None:
+        super().__init__(fleet)
+        chance = fleet.stage.random("wipers")
+        self._wipers = [chance.choice(fleet.vans), chance.choice(fleet.devices)]
+        """With two districts, each is always over a quarter of all keys."""
+        self._spoken_for: set[str] = set()
+        """The witnesses of wipes that the crew's own thread will decide on."""
+
+    def _district(self, replica: Replica, mark: str | None) -> Edits:
+        value = self.fleet.registers.group_value
+        return {
+            f"wipe/{replica.name}/{index:06}".encode(): value(mark, index) if mark else None
+            for index in range(GROUP_SIZES["wipe"])
+        }
+
+    def found(self, founder: Replica) -> None:
+        for replica in self._wipers:
+            self.create(founder, self._district(replica, new_mark(self.fleet.stage.random(replica.name))))
+
+    def use(self, crew: Crew) -> None:
+        self.fleet.scan(crew.chance.choice(crew.scanners), WITNESSES, "main")
+        if crew.replica.is_depot:
+            self._accept_the_rest(crew.replica)
+        elif crew.replica in self._wipers:
+            # A rejection also takes the crew's later deletions, so its other client waits.
+            with crew.writers.held(alone=True):
+                self._wipe_or_fill(crew)
+
+    def settle(self) -> None:
+        for depot in self.fleet.depots:
+            with self.fleet.tolerating(depot):
+                self._accept_the_rest(depot)
+
+    def _wipe_or_fill(self, crew: Crew) -> None:
+        group = f"wipe/{crew.replica.name}"
+        merged, view = (self.fleet.scan(crew.http, f"{group}/", at) for at in ("main", None))
+        saw = self.fleet.registers.read(view.states)[0].get(group, [None])
+        if merged.states != view.states:
+            return
+        if len(saw) == 1 and saw != [None]:
+            return self._wipe(crew, view, {group: {"value": None, "saw": saw}})
+        mark, face = new_mark(crew.chance), crew.chance.choice(crew.faces)
+        with self.fleet.recording(
+            "write", crew.replica, face.name, puts={group: {"value": mark, "saw": saw}}
+        ):
+            face.save(self._district(crew.replica, mark), view, resolve=True)
+
+    @contextmanager
+    def _new_witness(self) -> Iterator[str]:
+        witness = f"{WITNESSES}{next(self.fleet.numbers)}"
+        self._spoken_for.add(witness)
+        try:
+            yield witness
+        finally:
+            self._spoken_for.remove(witness)
+
+    def _wipe(self, crew: Crew, view: View, puts: Json) -> None:
+        fleet, chance, face = self.fleet, crew.chance, crew.chance.choice(crew.faces)
+        with self._new_witness() as witness:
+            key = witness.encode()
+            good_edit = {witness: {"value": token(key), "saw": [None]}}
+            with (
+                fleet.recording("write", crew.replica, face.name, puts=good_edit),
+                fleet.recording("write", crew.replica, face.name, puts=puts, witness=witness) as wipe,
+            ):
+                face.save({**self._district(crew.replica, None), key: key}, view, resolve=False)
+            command(crew.replica, "commit")
+            self.create(crew.replica, {f"o/{crew.replica.name}/after/{witness}".encode(): key})
+            verdicts = chance.choice([["reject"], ["reject"], ["accept"], ["reject", "accept"]])
+            for _ in range(LOOKS_FOR_A_WIPE):
+                time.sleep(chance.uniform(0, 1.5))
+                depot = chance.choice(fleet.depots)
+                with depot.in_use(), fleet.tolerating(depot):
+                    for commit, witnesses in self._held(depot).items():
+                        if witness in witnesses and verdicts:
+                            self._decide(depot, verdicts.pop(0), commit, witnesses, wipe.sent["id"])
+                if not verdicts:
+                    break
+
+    def _held(self, depot: Replica) -> dict[str, list[str]]:
+        """The held commits, each with the witnesses in it."""
+        commits = [row["commit"] for row in command(depot, "held")]
+        shown = {commit: command(depot, "show", commit, "--prefix", WITNESSES) for commit in commits}
+        return {commit: [row["key"] for row in rows if "key" in row] for commit, rows in shown.items()}
+
+    def _decide(self, depot: Replica, verdict: str, commit: str, witnesses: list[str], wipe: int = 0) -> None:
+        """It is refused if another depot's decision has just arrived."""
+        kind, target = ("withdraw", {"of": wipe}) if verdict == "reject" else ("accept", {})
+        with (
+            self.fleet.tolerating(depot, "invalid"),
+            self.fleet.posts[depot].writers.held(),
+            self.fleet.recording(kind, depot, "cli", commit=commit, decides=witnesses, **target),
+        ):
+            command(depot, verdict, commit)
+
+    def _accept_the_rest(self, depot: Replica) -> None:
+        """Those are wipes that came late, and the small deletions that a crew made after a rejection."""
+        for commit, witnesses in self._held(depot).items():
+            if self._spoken_for.isdisjoint(witnesses):
+                self._decide(depot, "accept", commit, witnesses)
