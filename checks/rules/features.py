@@ -5,6 +5,7 @@ from math import inf
 
 from checks.rules.common import Record, grouped, of_kind
 from checks.rules.lineage import Lineage, possible
+from checks.rules.whereabouts import Whereabouts, is_on_same_disk
 
 PIECES_OF_A_SPLIT = 2
 
@@ -41,41 +42,55 @@ def attachments_read_as_they_were_attached(record: Record) -> Iterator[str]:
 
 def attachments_last_until_they_are_purged(record: Record) -> Iterator[str]:
     """A fetch that `is_last_word` is a depot's, in a fleet that has healed."""
-    lineage = Lineage(record)
+    whereabouts = Whereabouts(record)
     attached = {it.sent["attaches"]: it for it in possible(record, "write") if "attaches" in it.sent}
     purges = grouped(possible(record, "purge"), lambda event: event.sent["key"])
     for fetch in of_kind(record, "fetch"):
         key, is_last_word = fetch.sent["key"], fetch.sent["is_last_word"]
         if fetch.got["answer"] == "ok":
             for purge in purges[key]:
-                is_here = (purge.replica, purge.life) == (fetch.replica, fetch.life)
-                is_known = is_here or (is_last_word and lineage.is_safe(purge))
+                is_known = is_on_same_disk(purge, fetch) or (is_last_word and whereabouts.is_safe(purge))
                 if purge.ok and purge.end < fetch.start and is_known:
                     yield f"{key} was purged at {purge.end:.2f}, and is read by {fetch}"
         elif is_last_word and key in attached:
             may_be_purged = any(purge.start < fetch.end for purge in purges[key])
-            if lineage.is_safe(attached[key]) and not may_be_purged:
+            if whereabouts.is_safe(attached[key]) and not may_be_purged:
                 yield f"{key} was never purged, and is missing in {fetch}"
+
+
+def _miscovered_lots(record: Record) -> Iterator[tuple[str, bool]]:
+    """Each with whether a van's branch showed it, with one of several choices perhaps pending there."""
+    choices = grouped(possible(record, "choice"), lambda event: event.sent["lot"])
+    splits = {(it.sent["lot"], it.sent["mark"]): it.start for it in possible(record, "split")}
+    lineage = Lineage(record)
+    for survey in of_kind(record, "survey"):
+        # A choice that is written off deletes no pieces, though a later one may settle the lineage.
+        may_lack_a_choice = lineage.may_lack_written_off_work(survey)
+        for name, lot in survey.got["lots"].items():
+            is_made = all(splits.get((name, mark), inf) < survey.end for mark in lot["pieces"])
+            is_covered = list(lot["pieces"].values()) == ([] if lot["whole"] else [PIECES_OF_A_SPLIT])
+            if not (is_made and (is_covered or lot["disputed"] or may_lack_a_choice)):
+                has_rivals = is_made and len(choices[name]) > 1
+                is_known = has_rivals and any(lineage.may_be_pending(it, survey) for it in choices[name])
+                yield f"{name} is {lot} on {survey.replica} at {survey.start:.2f}", is_known
 
 
 def land_is_covered_once(record: Record) -> Iterator[str]:
     """Unless a lot is in conflict, it is there whole, or as all the pieces of just one split."""
-    splits = {(it.sent["lot"], it.sent["mark"]): it.start for it in possible(record, "split")}
-    for survey in of_kind(record, "survey"):
-        for name, lot in survey.got["lots"].items():
-            is_made = all(splits.get((name, mark), inf) < survey.end for mark in lot["pieces"])
-            is_covered = list(lot["pieces"].values()) == ([] if lot["whole"] else [PIECES_OF_A_SPLIT])
-            if not (is_made and (is_covered or lot["disputed"])):
-                yield f"{name} is {lot} on {survey.replica} at {survey.start:.2f}"
+    return (text for text, is_known in _miscovered_lots(record) if not is_known)
+
+
+def a_pending_choice_hides_no_rival(record: Record) -> Iterator[str]:
+    return (text for text, is_known in _miscovered_lots(record) if is_known)
 
 
 def splits_stand_until_a_crew_chooses(record: Record) -> Iterator[str]:
-    lineage = Lineage(record)
+    whereabouts = Whereabouts(record)
     choices = grouped(possible(record, "choice"), lambda event: event.sent["lot"])
     for survey in [it for it in of_kind(record, "survey") if it.sent["is_last_word"]]:
         for split in of_kind(record, "split"):
             name, mark = split.sent["lot"], split.sent["mark"]
             is_overruled = any(it.start < survey.end and mark in it.sent["against"] for it in choices[name])
-            is_due = split.end < survey.start and lineage.is_safe(split) and not is_overruled
+            is_due = split.end < survey.start and whereabouts.is_safe(split) and not is_overruled
             if is_due and mark not in survey.got["lots"][name]["pieces"]:
                 yield f"{name} is {survey.got['lots'][name]} at {survey.start:.2f}, and has lost {split}"

@@ -39,15 +39,18 @@ def no_stale_reads(record: Record) -> Iterator[str]:
     for read in lineage.reads:
         for register, shown in read.got["registers"].items():
             # What a written-off commit replaced is a side until that turns up, as checkpoints verify.
-            if len(shown) > 1 and lineage.has_written_off(0, read.end):
+            if len(shown) > 1 and lineage.may_lack_written_off_work(read):
                 continue
             # By field, a branch may show extra sides until mainline has merged them.
             is_provisional = "#" in register and len(shown) > 1 and read.sent["at"] != "main"
             if is_provisional or rides_along(read, register):
                 continue
+            # A van's branch goes by values, so in a conflict it cannot tell one deletion from another.
+            is_by_values = read.sent["at"] != "main" and not read.replica.startswith("depot")
+            judged = [it for it in shown if it or not is_by_values or len(shown) == 1]
             for write in lineage.own_writes(read, register):
                 for token in [] if write.sent.get("may_join") else seen_by(write, register):
-                    if token and token in shown and not lineage.may_return(register, token, read.end):
+                    if token in judged and not lineage.may_return(register, token, read.end, write):
                         yield f"{register} shows {token} on {_where(read)}, which was replaced by {write}"
 
 
@@ -59,7 +62,9 @@ def guards_hold(record: Record) -> Iterator[str]:
             saw = seen_by(write, register)
             if write.sent.get("guarded") and write.ok and None not in saw:
                 other = first.setdefault((write.replica, write.life, frozenset(saw)), write)
-                if other is not write and not any(lineage.may_return(register, it, write.end) for it in saw):
+                if other is not write and not any(
+                    lineage.may_return(register, it, write.end, other) for it in saw
+                ):
                     yield f"two guarded writes replaced {saw} of {register}:\n      {other}\n      {write}"
 
 
@@ -84,7 +89,7 @@ def nothing_is_lost(record: Record) -> Iterator[str]:
             for write in reversed(writes):
                 is_due = (
                     write.end < time
-                    and lineage.is_safe(write)
+                    and lineage.whereabouts.is_safe(write)
                     and lineage.must_show(write, register, time, True)
                 )
                 if is_due and not lineage.accounts_for(write, register, shown, time, good):
@@ -97,15 +102,17 @@ def _comebacks(record: Record) -> Iterator[tuple[str, bool]]:
     lineage = Lineage(record)
     for checkpoint in lineage.checkpoints:
         time = checkpoint.start
-        for register, shown in checkpoint.got["registers"].items():
-            for write in lineage.writes[register]:
+        for register, writes in lineage.writes.items():
+            shown = checkpoint.got["registers"].get(register, [None])
+            for write in writes:
                 if write.end > time or rides_along(checkpoint, register):
                     continue
                 may_join = write.sent.get("may_join") or lineage.may_replace_nothing(write, time)
-                gone = seen_by(write, register) if lineage.is_safe(write) and not may_join else []
-                gone += [value_of(write, register)] if lineage.is_withdrawn(write, time) else []
+                gone = seen_by(write, register) if lineage.whereabouts.is_safe(write) and not may_join else []
+                value = value_of(write, register)
+                gone += [value] if value and lineage.is_withdrawn(write, time) else []
                 for token in gone:
-                    if token and token in shown and not lineage.may_return(register, token, time):
+                    if token in shown and not lineage.may_return(register, token, time, write):
                         yield (
                             f"{register} has {token} at {time:.2f}, replaced by or withdrawn as {write}",
                             len(shown) > 1 and lineage.settles_a_lost_field(write, register, token),

@@ -5,7 +5,7 @@ from collections.abc import Callable
 import pytest
 
 from checks.record import Event, Json
-from checks.rules import judge
+from checks.rules import EXPECTED_TO_FAIL, judge
 
 Events = dict[str, Event]
 Doctor = Callable[[Events], object]
@@ -38,9 +38,9 @@ def sound() -> Events:
         "purged here": event("fetch", 8, "depot-1", dict(purged), key="secret", is_last_word=False),
         "split": event("split", 9, "van-1", lot="lot", mark="m"),
         "rival": event("split", 10, "van-2", lot="lot", mark="n"),
-        "dispute": event("survey", 11, "depot-1", lot(disputed=True, m=2, n=2), is_last_word=True),
+        "dispute": event("survey", 11, "depot-1", lot(disputed=True, m=2, n=2), at=None, is_last_word=True),
         "choice": event("choice", 12, "van-2", lot="lot", against=["n"]),
-        "survey": event("survey", 13, "depot-1", lot(m=2), is_last_word=True),
+        "survey": event("survey", 13, "depot-1", lot(m=2), at=None, is_last_word=True),
         "fetch": event("fetch", 14, "depot-2", found, key="photo", is_last_word=True),
         "purged there": event("fetch", 15, "depot-2", dict(purged), key="secret", is_last_word=True),
         "end": event("checkpoint", 16, "depot-1", {"registers": end, "mixed": {}, "commits": []}),
@@ -82,3 +82,15 @@ def test_a_doctored_record_is_refused(rule: str, doctor: Doctor) -> None:
     assert judge(list(events.values())) == {}
     doctor(events)
     assert rule in judge(list(events.values()))
+
+
+@pytest.mark.parametrize(
+    ("replica", "at", "is_known"), [("van-2", None, True), ("van-2", "main", False), ("van-3", None, False)]
+)
+def test_only_a_branch_with_a_pending_choice_is_known_to_hide_a_rival(
+    replica: str, at: str | None, is_known: bool
+) -> None:
+    rival = event("choice", 12.1, "van-1", lot="lot", against=["m"])
+    survey = event("survey", 13, replica, lot(m=2, n=2), at=at, is_last_word=False)
+    record = [*sound().values(), rival, survey]
+    assert (not judge(record), bool(judge(record, EXPECTED_TO_FAIL))) == (is_known, is_known)

@@ -20,9 +20,11 @@ SECONDS_BEFORE_WRITING_OFF = 70
 
 
 def _agree(statuses: dict[Replica, Json]) -> bool:
-    origins = {status[part]["origin"] for status in statuses.values() for part in ("mainline", "branch")}
+    """A device hears of no mainline that changes only other keys, so its id may be an older one."""
+    origins = {status["mainline"]["origin"] for it, status in statuses.items() if it.is_whole}
+    has_pending = any(it["branch"]["origin"] != it["mainline"]["origin"] for it in statuses.values())
     waits = any(status["inbox"] or status["waiting"] for it, status in statuses.items() if it.is_depot)
-    return len(origins) == 1 and not waits
+    return len(origins) == 1 and not has_pending and not waits
 
 
 def _barred(status: Json) -> list[str]:
@@ -62,7 +64,8 @@ def _converge(operator: Operator, features: Sequence[Feature]) -> bool:
             feature.settle()
         statuses = {replica: replica.must("status")[0] for replica in fleet.members}
         waited = time.monotonic() - began
-        if _agree(statuses) and not any(_barred(statuses[depot]) for depot in fleet.depots):
+        is_barred = any(_barred(statuses[depot]) for depot in fleet.depots)
+        if _agree(statuses) and not is_barred and all(feature.has_settled() for feature in features):
             fleet.record.note("figure", text=f"one mainline {waited:.0f} s after the last fault")
             return True
         if waited > PATIENCE:

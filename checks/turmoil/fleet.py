@@ -167,7 +167,12 @@ class Fleet:
         except Refused as refusal:
             if any(began < end for end in list(self._disk_faults_end.values())):
                 kinds += ("disk",)
-            if self.posts[replica].has_rotted:
+            # A crew that carries a bundle also runs commands on the other replica.
+            if any(
+                post.has_rotted
+                for it, post in self.posts.items()
+                if str(refusal).startswith(f"damaged: {it.name} ")
+            ):
                 kinds += ("damaged",)
             if refusal.kind not in (*kinds, "head_moved", "conflict"):
                 self.fail(replica, str(refusal))

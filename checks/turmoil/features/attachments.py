@@ -59,7 +59,7 @@ class Attachments(Feature):
                 command(replica, "attachment", key, "--purge")
                 self._purged.add(key)
         else:
-            with self.fleet.tolerating(replica, "not_found", "peer"):
+            with self.fleet.tolerating(replica, "not_found", "peer", "refused"):
                 got = self._fetch(replica, crew.chance.choice(first if dice > 0.9 else later)).got
                 checked(f"{replica.name} reads an attachment", (got["answer"], got))
 

@@ -1,7 +1,7 @@
 """A device has its ranges of a mainline that the others have, and says nothing of other keys."""
 
 from checks.harness.replica import Replica
-from checks.harness.sides import ByHttp, command, key_of, member, request
+from checks.harness.sides import ByHttp, States, command, key_of, member, request
 from checks.turmoil.crew import Crew
 from checks.turmoil.features.feature import Feature
 from checks.turmoil.fleet import DEVICES_PREFIXES, LIMITED_DEVICE
@@ -33,11 +33,15 @@ class Devices(Feature):
         if replica.name != LIMITED_DEVICE and chance.random() < 0.3:
             command(replica, "scope", chance.choice(["add", "drop"]), SOMETIMES_HELD)
 
+    def _ranges_on(self, replica: Replica) -> list[States] | None:
+        with self.fleet.tolerating(replica):
+            return [ByHttp(replica).scan(prefix.encode()).states for prefix in DEVICES_PREFIXES]
+        return None
+
+    def has_settled(self) -> bool:
+        due = self._ranges_on(self.fleet.depots[0])
+        return due is not None and all(self._ranges_on(device) == due for device in self.fleet.devices)
+
     def inspect(self) -> None:
-        now = self.fleet.record.now()
-        for replica in self.fleet.depots[:1] + self.fleet.devices:
-            for prefix in DEVICES_PREFIXES:
-                states = ByHttp(replica).scan(prefix.encode()).states
-                self.fleet.content(f"{prefix} at {now}", replica.name, states)
         for device in self.fleet.devices:
             device.run("verify")

@@ -20,6 +20,9 @@ class Feature:
     def settle(self) -> None:
         """Does what the manual asks of an operator, again and again while the fleet heals."""
 
+    def has_settled(self) -> bool:
+        return True
+
     def inspect(self) -> None:
         """Records what the fleet holds, once all have one mainline."""
 

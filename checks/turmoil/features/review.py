@@ -44,8 +44,9 @@ class Review(Feature):
         if crew.replica.is_depot:
             self._accept_the_rest(crew.replica)
         elif crew.replica in self._wipers:
-            # A rejection also takes the crew's later deletions, so its other client waits.
+            # A rejection takes every deletion from the wipe's commit on, so the crew makes no other.
             with crew.writers.held(alone=True):
+                command(crew.replica, "commit")
                 self._wipe_or_fill(crew)
 
     def settle(self) -> None:

@@ -43,6 +43,7 @@ class Splits(Feature):
 
     def use(self, crew: Crew) -> None:
         replica, chance = crew.replica, crew.chance
+        self._survey(chance.choice(crew.scanners), "main")
         with crew.writers.held():
             view = self._survey(chance.choice(crew.scanners), None)
             disputed = [key for key, sides in view.states.items() if len(sides) > 1]

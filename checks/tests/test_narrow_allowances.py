@@ -1,0 +1,130 @@
+"""An allowance in a turmoil's rules covers its reason and no more.
+
+Each history has endings that Larch may give it, and one that breaks a promise. A dash is an absence.
+"""
+
+from dataclasses import dataclass
+
+import pytest
+
+from checks.record import Event
+from checks.rules import judge
+from checks.tests.events import note
+
+
+def tokens(text: str) -> list[str | None]:
+    return [None if it == "-" else it for it in text]
+
+
+def write(time: int, replica: str, value: str, saw: str, **how: object) -> Event:
+    puts = {"k": {"value": tokens(value)[0], "saw": tokens(saw)}}
+    return Event("write", replica, 0, "cli", time, time + 0.5, sent={"id": time, "puts": puts, **how})
+
+
+def withdrawal(time: int, replica: str, of: int) -> Event:
+    return Event("withdraw", replica, 0, "cli", time, time + 0.5, sent={"id": time, "of": of})
+
+
+def read(time: int, replica: str, shown: str) -> Event:
+    got = {"registers": {"k": tokens(shown)}, "mixed": {}}
+    return Event("read", replica, 0, "cli", time, time + 0.5, sent={"at": None, "floor": time}, got=got)
+
+
+def checkpoint(time: int, shown: str) -> Event:
+    return note("checkpoint", time, registers={"k": tokens(shown)}, mixed={}, commits=[])
+
+
+def raw_restore(time: int, copied_at: int) -> Event:
+    return note("restore", time, "van-1", copied_at=copied_at, how="raw")
+
+
+@dataclass(frozen=True)
+class Case:
+    history: list[Event]
+    right: list[str]
+    wrong: str
+    rule: str
+
+
+FIRST = write(1, "depot", "A", "-")
+EDIT = write(2, "van-1", "B", "A")
+RIVALS = [FIRST, EDIT, write(3, "van-2", "C", "A")]
+KEPT = [*RIVALS, write(4, "van-1", "B", "BC", keeps_a_side=True)]
+DISPUTED_DELETION = [FIRST, write(2, "van-1", "-", "A"), write(3, "van-2", "C", "A")]
+LOST, BACK = "nothing_is_lost", "nothing_comes_back"
+
+CASES = {
+    "a raw copy has the deletion of the crew's own value": Case(
+        [FIRST, EDIT, checkpoint(3, "B"), write(4, "van-1", "-", "B"), raw_restore(6, 5)],
+        ["-", "-B"],
+        "B",
+        LOST,
+    ),
+    "a crew deletes its own merged value while another edits it": Case(
+        [
+            write(1, "van-1", "B", "-"),
+            checkpoint(3, "B"),
+            write(4, "van-1", "-", "B"),
+            write(5, "van-2", "C", "B"),
+        ],
+        ["-C"],
+        "C",
+        LOST,
+    ),
+    "a crew deletes its own pending creation": Case(
+        [write(1, "van-1", "B", "-"), write(4, "van-1", "-", "B"), write(5, "van-2", "C", "-")],
+        ["C", "-C"],
+        "BC",
+        BACK,
+    ),
+    "a resolution replaces a deletion": Case(
+        [*DISPUTED_DELETION, write(5, "van-1", "D", "-C")], ["D"], "-D", BACK
+    ),
+    "another crew's resolution replaces a merged deletion": Case(
+        [*DISPUTED_DELETION, checkpoint(4, "-C"), write(5, "van-3", "D", "-C")], ["D"], "-D", BACK
+    ),
+    "another crew's resolution replaces the only deletion": Case(
+        [
+            FIRST,
+            checkpoint(2, "A"),
+            write(3, "van-1", "-", "A"),
+            write(4, "van-2", "C", "A"),
+            write(5, "van-3", "D", "-C"),
+        ],
+        ["D"],
+        "-D",
+        BACK,
+    ),
+    "nobody deletes the key": Case([FIRST, EDIT], ["B"], "-B", BACK),
+    "a deletion is withdrawn": Case([*DISPUTED_DELETION, withdrawal(4, "depot", 2)], ["C"], "-C", BACK),
+    "a kept side is replaced": Case([*KEPT, write(5, "van-1", "D", "B")], ["D"], "BD", BACK),
+    "a side is kept and replaced at once": Case(
+        [*KEPT, write(5, "van-2", "D", "BC")], ["BD", "D"], "CD", BACK
+    ),
+    "a value that a revert showed is replaced": Case(
+        [FIRST, EDIT, withdrawal(3, "van-1", 2), write(4, "van-1", "C", "A")], ["C"], "AC", BACK
+    ),
+    "an unguarded write meets another crew's": Case(
+        [FIRST, EDIT, write(3, "van-2", "C", "A", blind=True)], ["BC"], "C", LOST
+    ),
+    "a raw copy has a save that another van had shown": Case(
+        [FIRST, EDIT, read(3, "van-2", "B"), raw_restore(6, 5)], ["B"], "AB", BACK
+    ),
+    "a lost disk had a save that a depot had shown": Case(
+        [FIRST, EDIT, read(3, "depot", "B"), raw_restore(6, 0)], ["B"], "A", LOST
+    ),
+}
+
+
+@pytest.mark.parametrize("name", CASES)
+def test_only_the_right_endings_pass(name: str) -> None:
+    case = CASES[name]
+    for shown in case.right:
+        assert judge([*case.history, checkpoint(10, shown)]) == {}
+    assert case.rule in judge([*case.history, checkpoint(10, case.wrong)])
+
+
+def test_a_write_off_excuses_a_replaced_side_only_until_the_next_checkpoint() -> None:
+    history = [FIRST, EDIT, note("fault", 3, "depot", fault="writing off a commit")]
+    assert judge([*history, read(5, "van-1", "AB")]) == {}
+    assert "no_stale_reads" in judge([*history, checkpoint(4, "B"), read(5, "van-1", "AB")])
