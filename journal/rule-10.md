@@ -12,4 +12,4 @@ When that commit turned up, the conflict reopened: [S58](bugs/S58-a-settled-lost
 Neither half can lose a standing write. The first drops a field's value only if the crew was shown that value and chose another, and passes nothing on to older writes.
 The second drops only a field of a write that is withdrawn, and only where another write gives that field.
 
-A van has no index of what is written off, so it reads the 16,384 entries of the ledger below the conflict's newest side. A miss only leaves the needless side, as before. A device has no such entries, and does not name the rule.
+A van has no index of what is written off, so it reads the 16,384 entries of the ledger below and above the conflict's newest side. A miss only leaves the needless side, as before. A device has no such entries, and does not name the rule.

@@ -1,10 +1,12 @@
-# S382. A van's branch shows two splits of a lot, with no conflict
+# S382. A van showed both splits of a lot
 
-**Open.** The rule `land_is_covered_once` found it, in 4 of the first 25 turmoils of features.
+**Found by** a turmoil of the real programs.
 
-Two crews choose differently among rival splits, and then do so again. A van that hears of the other's second choice before its own has merged shows all four pieces,
-with no conflict. One device showed no piece at all. Mainline is right, and so is the branch once its choice has merged.
+**How it showed.** Two crews chose differently among rival splits. The van that heard first showed all four pieces with no conflict, until its own choice merged.
 
-The likely cause is that a branch goes by values. Its pending choice seems to replace the side of the lineage that the other crew has kept since, while that crew's pieces come with mainline. No fix has been tried.
+**Cause.** That of [T96](T96-pending-work-hides-a-kept-side.md): its pending choice seemed to replace the side that the other crew had kept.
 
-`checks/open_bugs/a-pending-choice-hides-a-rival-split.sh` shows it, and the rule `a_pending_choice_hides_no_rival` reports it as a known issue.
+**Fix.** A branch shows that side wherever the ledger proves that it was written again. Either mainline's conflict names a new commit for it, or another side has gone and nothing can have withdrawn that one.
+A device has no such ledger, and a side's author may have undone it in a commit that the van cannot read. The key is then only marked provisional.
+
+**Test.** `a_resolution_is_in_conflict_once_another_has_kept_a_side_that_it_dropped`, in `crates/larchdb/tests/a_guess_is_never_taken_for_a_fact.rs`.

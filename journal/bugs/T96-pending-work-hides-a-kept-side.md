@@ -13,10 +13,10 @@ Where mainline still has such a write's value, the value is that write's, and on
 The first version left the test for a put-back going by values alone. So a save that resolved such a side away could be sealed as a put-back, and the side stayed. Seeds 173035783 and 173051019 found that.
 
 A van cannot read another crew's resolution, nor its own once it has dropped the commit. But it can see that mainline has changed a conflict which its pending work settled, and still has a value that this dropped.
-That may be a choice or a revert, so the key is marked provisional.
+That may be a choice or a revert, so the key is marked provisional. [Where it must be a choice](S382-a-vans-branch-shows-two-splits-with-no-conflict.md), the side is shown.
 
 **What is left.** The pending write may have been shown just `A`, and mainline has just `A`. Values cannot tell that anything has happened.
 Mainline would have to name the writer of every value. Showing a conflict wherever an unread commit might have written the key would put nearly every pending key in conflict.
 So the turmoils' allowance `may_mistake_a_kept_side` remains, for every van.
 
-**Tests.** `a_resolution_is_provisional_once_another_has_kept_a_side_that_it_dropped`, and `crates/model/tests/a_branch_shows_a_kept_side.rs`. After every step of every history, the oracle now requires a branch to show its own replica's merged writes.
+**Tests.** `a_resolution_is_in_conflict_once_another_has_kept_a_side_that_it_dropped`, and `crates/model/tests/a_branch_shows_a_kept_side.rs`. After every step of every history, the oracle now requires a branch to show its own replica's merged writes.

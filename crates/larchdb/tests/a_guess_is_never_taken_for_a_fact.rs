@@ -25,7 +25,7 @@ fn a_save_over_an_earlier_put_back_is_no_put_back() {
 }
 
 #[test]
-fn a_resolution_is_provisional_once_another_has_kept_a_side_that_it_dropped() {
+fn a_resolution_is_in_conflict_once_another_has_kept_a_side_that_it_dropped() {
     let fleet = support::Fleet::with_keys(1);
     let van = fleet.van("van");
     home(&fleet.depot).put(KEY, "A").unwrap();
@@ -41,6 +41,7 @@ fn a_resolution_is_provisional_once_another_has_kept_a_side_that_it_dropped() {
         fleet.sync(&van);
         let shown = trial.merge("main").unwrap();
         assert_eq!(shown.is_provisional(KEY).unwrap(), is_provisional);
+        assert_eq!(shown.state(KEY).unwrap().is_conflict(), is_provisional);
         assert_eq!(shown.guesses().unwrap().keys(KeyRange::ALL).count(), usize::from(is_provisional));
     }
     home(&van).merge("trial").unwrap();

@@ -16,10 +16,10 @@ fn a_side_that_the_van_could_not_see_survives_its_next_write() {
 #[test]
 fn a_write_after_opposite_resolutions_keeps_the_other_one() {
     Story::whole(
-        "v1 put B; v2 put C; v1 sync; v2 sync; v1 sync; v1 resolve B; v2 resolve C; v2 sync; v1 get",
+        "v1 put B; v2 put C; v1 sync; v2 sync; v1 sync; v1 resolve C; v2 resolve B; v2 sync; v1 get",
     )
-    .then("v1 resolve D")
-    .ends_as("C|D");
+    .then("v1 shows C; v1 resolve D")
+    .ends_as("B|D");
 }
 
 #[test]

@@ -43,3 +43,11 @@ fn but_not_one_that_an_equal_value_replaced_while_it_was_written_off() {
     let written_off = "v2 send d2; d2 write-off; v2 load d2; v1 sync d2; d2 set j .y.";
     ends("j=Ayp", &format!("{kept}; {written_off}; v2 set j A..; v2 send v1; v1 adopt v2; v1 get d2"));
 }
+
+#[test]
+#[should_panic(expected = "j=Bxp|T, which lacks A.., its crew's merged write")]
+fn by_field_beside_another_crews_unsent_text() {
+    let kept = "fields; v1 set j B..; v1 set j ..q; v1 commit; v2 import j .._; d1 save ..q .x.; v1 load d1";
+    let picked = "v1 import j ..p; v1 keep j 0; v2 meet v1; v1 set j ..p; v1 pick 3; v1 sync d2";
+    ends("k=Axp", &format!("{kept}; {picked}; v2 set j T; v2 send v1; v1 adopt v2"));
+}

@@ -31,9 +31,7 @@ fn choosing_a_lost_field_conflicts_with_its_put_back() {
     ends("k=Ayp|Byp", &format!("{put_back}; v2 send d2; d2 write-off; d2 keep k 1"));
 }
 
-/// Expected to fail.
 #[test]
-#[should_panic(expected = "k=By_|Byp, where only ..p can stand")]
 fn a_lost_field_that_an_older_side_has_too_does_not_come_back() {
     let twins = "fields; v1 set k ..q; v1 mirror; v1+ set k .._; v1 sync d2; v1+ sync d2";
     ends(
@@ -50,7 +48,6 @@ fn a_lost_field_does_not_come_back_if_a_pending_pick_opened_the_conflict() {
 }
 
 #[test]
-#[should_panic(expected = "k=Axp|Axq, where only ..q can stand")]
 fn a_field_of_a_lost_whole_record_does_not_come_back() {
     let lost = "records; d1 set k ..q; v1 set k .y.; v1 sync d1; d2 fields on; v1 set k A..; v1 sync d2";
     let carried = "v2 load d2; v2 set k -; v2 set k A..; v2 send d1; d1 write-off";
@@ -58,9 +55,14 @@ fn a_field_of_a_lost_whole_record_does_not_come_back() {
 }
 
 #[test]
-#[should_panic(expected = "k=By_|B~~, though no field is in dispute")]
 fn a_lost_removal_of_an_object_does_not_come_back() {
     let lost =
         "fields; d1 set k -; v1 sync d1; d3 set k .~~; v1 set k A..; v1 sync d3; v1 set k A..; v1 sync d1";
     ends("k=By_", &format!("{lost}; v1 set k B..; v1 send d3; d3 write-off; d3 set k .y."));
+}
+
+#[test]
+fn nor_does_a_lost_write_that_is_newer_than_every_side() {
+    let lost = "fields; v1 set j .~~; v2 set j Axp; v1 sync d2; v1 set j Axp; v1 sync d3; v2 load d3";
+    ends("j=B~~", &format!("{lost}; v2 set j B..; v2 send d2; d2 write-off; v2 load d2; v2 set j .~~"));
 }

@@ -83,3 +83,16 @@ fn beside_a_deletion_a_record_lacks_no_field_that_was_in_dispute() {
     let history = format!("{twins}; {remade}; d1 set j B..; v1 set j -");
     assert_eq!(larch_model::play(&history.parse().expect("it is well formed"), true).violation, None);
 }
+
+#[test]
+fn nor_has_it_one_that_both_parties_had_replaced() {
+    let history = "fields; v1 set k .y.; v2 set k .._; d2 set k ..q; v2 send d2; d2 set k .~~";
+    assert_eq!(larch_model::play(&history.parse().expect("it is well formed"), true).violation, None);
+}
+
+#[test]
+fn a_cancelled_put_back_doubts_no_twin() {
+    let original = "records; v1 set k B..; v1 sync d1; v1 set k A..; v1 snapshot; v1 set k .~~; v1 set k B..";
+    let image = "v1 sync d1; v1 restore; v1 load d2; v1 set k B..; v1 send d1";
+    ends("k=Axp|B~~", &format!("{original}; {image}; d1 revert 0"));
+}

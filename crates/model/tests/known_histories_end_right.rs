@@ -20,8 +20,8 @@ fn only_a_write_that_says_so_settles_a_conflict() {
 
 #[test]
 fn a_side_that_the_branch_never_showed_survives() {
-    let opposite = "v1 put k B; v2 put k C; v1 sync d1; v2 sync d1; v1 sync d1; v1 keep k 0; v2 keep k 1";
-    ends("k=C|D", &format!("{opposite}; v2 sync d1; v1 load d1; v1 set k D"));
+    let opposite = "v1 put k B; v2 put k C; v1 sync d1; v2 sync d1; v1 sync d1; v1 keep k 1; v2 keep k 0";
+    ends("k=B|D", &format!("{opposite}; v2 sync d1; v1 load d1; v1 set k D"));
     ends("k=A|C", "v1 put k B; v1 commit; d1 put k -; d1 integrate; d1 put k A; v1 get d1; v1 put k C");
 }
 

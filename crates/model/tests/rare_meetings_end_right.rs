@@ -433,9 +433,7 @@ fn a_van_that_two_depots_revoke_and_rekey_apart_gets_back_in() {
     ends("k=A", "d2 revoke v1; v1 rekey d1; v1 send d2; d1 revoke v1; v1 rekey d2");
 }
 
-/// Expected to fail.
 #[test]
-#[should_panic(expected = "k=Axp|Axq, where only ..p can stand")]
 fn a_copys_edit_of_a_guess_writes_no_field_that_it_showed_rightly() {
     let merged = "records; v1 put k B..; d1 fields on; v1 load d1; v1/t set k .y.; v1 set k ..q; v1 merge t";
     let copied = "v1 sync d2; v1/t set k .x.; v1 merge t; v1 image; v1 sync d1; v1 restore";
@@ -443,7 +441,6 @@ fn a_copys_edit_of_a_guess_writes_no_field_that_it_showed_rightly() {
 }
 
 #[test]
-#[should_panic(expected = "k=Axp|Byq, where only A.. can stand")]
 fn a_doubted_correction_of_a_merge_has_the_fields_that_nobody_disputes() {
     let merged = "fields; v3 set k ..q; v3/t set k ..p; d2 set k Byp; v3 sync d2; v3 merge t";
     ends("k=Axp|Axq", &format!("{merged}; v3 import k ..q; v3 image; v3 sync d2; v3 restore; v3 set k Axp"));

@@ -58,3 +58,8 @@ fn a_pick_of_an_undo_joins_only_what_that_wrote() {
     let undone = "v2 set j ..q; v2 load d1; v2 save .~~ .y.; v2 commit; v2 undo; v2 undo";
     ends("k=-|Ayp", &format!("{opened}; {undone}; v2 pick 1"));
 }
+
+#[test]
+fn a_put_back_in_another_spelling_can_be_undone() {
+    ends("k=T", "spellings; v2 set k T; v2 commit; v2 set k .x.; v2 commit; v2 undo");
+}

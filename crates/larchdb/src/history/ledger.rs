@@ -69,7 +69,7 @@ impl Ledger {
         entries.filter_ok(|(_, entry)| entry.is_empty()).map(|entry| CommitId::from_bytes(&entry?.0))
     }
 
-    /// Whether a commit of those `heights` is written off, or one of the `more` that come just before them.
+    /// Whether a commit of those `heights` is written off, or one of the `more` that come just before or after them.
     pub(super) fn has_written_off_near(
         self,
         nodes: &dyn Nodes,
@@ -78,7 +78,8 @@ impl Ledger {
     ) -> Result<bool> {
         let [low, end] = [*heights.start(), heights.end().saturating_add(1)].map(u32::to_be_bytes);
         let before = self.0.range(nodes, (..&low[..]).into()).rev().take(more);
-        let entries = self.0.range(nodes, (&low[..]..&end[..]).into()).chain(before);
+        let after = self.0.range(nodes, (&end[..]..).into()).take(more);
+        let entries = self.0.range(nodes, (&low[..]..&end[..]).into()).chain(before).chain(after);
         Ok(entries.process_results(|mut all| all.any(|(_, entry)| entry.is_empty()))?)
     }
 

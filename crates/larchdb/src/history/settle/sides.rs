@@ -198,7 +198,7 @@ impl Agreement<'_> {
         let (mut parts, mut next) = (vec![Part::Outside; own.len()], vec![0]);
         while let Some(field) = next.pop() {
             let agreed = self.found[field].iter().filter(|part| **part != Part::Outside).exactly_one().ok();
-            let removed = self.removed[field].filter(|it| !it.was_disputed || own[field] == Part::Outside);
+            let removed = self.removed[field].as_ref().filter(|it| !it.spares(own[field]));
             let agreed = agreed.or(removed.map(|it| &self.case.claims[it.claim].parts[field]));
             // Whether an object is there at all stays in question while any field inside it does.
             let is_open = self.case.fields.within(field).skip(1).any(|inner| self.found[inner].len() > 1);

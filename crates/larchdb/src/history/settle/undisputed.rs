@@ -9,11 +9,20 @@ use super::fields::Part;
 use super::replacing::Judge;
 use crate::Result;
 
-/// The newest of the claims that were latest in a field before it went.
-#[derive(Clone, Copy)]
+/// The claims that were latest in a field before it went.
+#[derive(Clone)]
 pub struct Removed {
+    /// The newest of them.
     pub claim: usize,
-    pub was_disputed: bool,
+    parts: Vec<Part>,
+    is_in_a_disputed_geometry: bool,
+}
+
+impl Removed {
+    /// Whether a side goes on having its `own` part there, and not the newest.
+    pub fn spares(&self, own: Part) -> bool {
+        own != Part::Outside && (self.is_in_a_disputed_geometry || self.parts.contains(&own))
+    }
 }
 
 /// For each field that is gone with its object, while an edit to another field keeps that object. The `joined`
@@ -34,17 +43,22 @@ pub fn beneath_removals(
     for field in (0..cells.len()).filter(|&field| removals(field).all_equal_value().ok() == Some(true)) {
         let mut latest = judge.latest_but_for_removals(field)?;
         latest.retain(|claim| !joined.contains(claim));
-        beneath[field] = latest.last().map(|&claim| Removed { claim, was_disputed: false });
+        let parts = latest.iter().map(|it| part(it, field)).collect();
+        beneath[field] =
+            latest.last().map(|&claim| Removed { claim, parts, is_in_a_disputed_geometry: false });
         if !latest.iter().map(|it| part(it, field)).all_equal() {
             // A geometry's members must all come from one write.
             let is_geometry = |&outer: &usize| {
                 latest.iter().any(|&it| case.fields.is_geometry(&case.claims[it].parts, outer))
             };
-            disputed.push(case.fields.around(field).find(is_geometry).unwrap_or(field));
+            disputed.extend(case.fields.around(field).find(is_geometry));
         }
     }
     for field in disputed {
-        beneath[case.fields.within(field)].iter_mut().flatten().for_each(|it| it.was_disputed = true);
+        beneath[case.fields.within(field)]
+            .iter_mut()
+            .flatten()
+            .for_each(|it| it.is_in_a_disputed_geometry = true);
     }
     Ok(beneath)
 }
