@@ -219,8 +219,12 @@ impl Witness {
             let mainline = self.mainlines.get(&notebook.origin.mainline);
             for (key, found) in &notebook.sealed {
                 let held = mainline.map(|(_, held)| &held[key]);
-                let verdict =
-                    self.oracle.judge_branch(&notebook.sight, key.as_bytes(), found, held).and_then(|()| {
+                let is_provisional = !notebook.sight.pending.is_empty()
+                    && machine.replica.snapshot(name)?.is_provisional(key)?;
+                let verdict = self
+                    .oracle
+                    .judge_branch(&notebook.sight, key.as_bytes(), found, is_provisional, held)
+                    .and_then(|()| {
                         self.oracle.judge_delivered(&notebook.sight, &delivered, key.as_bytes(), found)
                     });
                 verdict.map_err(|wrong| wrong.fault.with(format_args!("on {name}, {}", wrong.detail)))?;
@@ -229,11 +233,15 @@ impl Witness {
         Ok(())
     }
 
+    /// Whether another disk made the commit in this machine's name.
+    pub fn is_a_copys(&self, machine: &Machine, commit: &CommitId) -> bool {
+        self.authors.get(commit).is_some_and(|it| it == machine.replica.name())
+            && !machine.notebooks.values().any(|it| it.made.contains(commit))
+    }
+
     /// The merged commits that this disk's default branch made, if it has kept them and has no pending work of a copy's.
     fn delivered(&self, machine: &Machine, sight: &Sight) -> Commits {
-        let made = Commits::from_iter(machine.notebooks.values().flat_map(|it| &it.made).copied());
-        let is_a_copys = |id| self.authors.get(id).is_some_and(|it| it == machine.replica.name());
-        let can_tell = !machine.has_collected && !sight.pending.difference(&made).any(is_a_copys);
+        let can_tell = !machine.has_collected && !sight.pending.iter().any(|id| self.is_a_copys(machine, id));
         if can_tell {
             &machine.notebooks[machine.replica.default_branch()].made & &sight.merged
         } else {
@@ -276,10 +284,11 @@ impl Witness {
             let Some(newest) = writes.first() else { continue };
             self.judge_merged((depot, mainline), key, &writes, &held)?;
             let told = Sides::from(&newest.update.new);
+            let has_holes = self.oracle.rests_on(key.as_bytes(), &self.written_off);
             // An ordinary write may have met others, or have been merged with them by field.
-            let is_whole = !told.is_conflict() && !told.last().is_record() && self.written_off.is_empty();
+            let is_whole = !told.is_conflict() && !told.last().is_record() && !has_holes;
             let agrees = match self.oracle.takes_back(newest.entry.id, key.as_bytes()) {
-                true => told == held || (newest.is_provisional && !self.written_off.is_empty()),
+                true => told == held || (newest.is_provisional && has_holes),
                 false => !is_whole || told.0.is_subset(&held.0),
             };
             Fault::FalseHistory
@@ -299,7 +308,9 @@ impl Witness {
         judge_newest(key, &writes[0], held)?;
         // With doubts or lost commits, the same writers can leave two states.
         let commits = &self.mainline(depot)?.0.clone();
-        if !self.written_off.is_empty() || self.oracle.has_doubts(key.as_bytes(), commits) {
+        if self.oracle.rests_on(key.as_bytes(), &self.written_off)
+            || self.oracle.has_doubts(key.as_bytes(), commits)
+        {
             return Ok(());
         }
         // A revert that changes nothing has no line, though it may have been the last write of its step.

@@ -78,7 +78,7 @@ impl Known {
                 "work: a branch moves",
                 format_args!("{name} {:?} {:?}", seen.origin.mainline, seen.origin.commits),
             );
-            history.check_view(seen)?;
+            history.check_view(seen, |key| replica.snapshot(&name)?.is_provisional(key))?;
             let may_vanish = self.branches.get(&name).is_some_and(|branch| branch.may_vanish);
             self.branches.insert(name, BranchModel { may_vanish, ..branch });
         }

@@ -90,7 +90,10 @@ impl World {
         let Some(before) = before.filter(|_| !self.machines[index].is_ailing) else {
             return self.unpredicted(index, branch.name(), reverted, run);
         };
-        let restated = self.expect_restating(index, branch, meant)?;
+        let meant = Vec::from_iter(meant);
+        let mut restated = self.expect_restating(index, branch, meant.clone())?;
+        // The depot may drop such a side, so a row or a pick that repeats it must be a write of its own.
+        restated.extend(self.sides_worked_out_here(index, branch.name(), meant));
         let deeds = contents_of(&run()?).and_then(|after| deeds(&before, &after));
         let deeds = self.judge(index, deeds).unwrap_or_default();
         let detail = format!("{:?}", Vec::from_iter(deeds.iter().map(|deed| (&deed.key, &deed.intent))));

@@ -40,10 +40,14 @@ impl World {
     ) -> Result<Writes> {
         let meant = Vec::from_iter(meant);
         let restated = self.restatable(index, branch, meant.clone())?;
-        let sides = meant.into_iter().filter(|it| self.is_a_side_worked_out_here(index, branch.name(), it));
-        let allowed = Vec::from_iter(sides.chain(restated.clone()));
+        let allowed = [self.sides_worked_out_here(index, branch.name(), meant), restated.clone()].concat();
         self.with_branch(index, branch.name(), |model| model.restated.extend(allowed));
         Ok(restated)
+    }
+
+    pub fn sides_worked_out_here(&self, index: usize, name: &str, mut meant: Writes) -> Writes {
+        meant.retain(|it| self.is_a_side_worked_out_here(index, name, it));
+        meant
     }
 
     /// In a conflict that mainline does not have yet, mainline's values are guesses too. By field, so is any record.

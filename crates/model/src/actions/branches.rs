@@ -1,6 +1,5 @@
 //! Steps that make and merge branches.
 
-use super::scene::unless_refused;
 use super::{Scene, Slot};
 use crate::Fault;
 use crate::notebook::{Move, Notebook};
@@ -48,16 +47,16 @@ pub fn adopt(scene: &mut Scene) -> Checked<bool> {
     if source == scene.replica().default_branch() {
         return Ok(false);
     }
-    merge_in(scene, &source, |_| Ok(theirs))
+    merge_in(scene, &source, |_| Ok(theirs.clone()))
 }
 
-fn merge_in(
-    scene: &mut Scene,
-    source: &str,
-    wanted: impl FnOnce(&Scene) -> Checked<Commits>,
-) -> Checked<bool> {
+fn merge_in(scene: &mut Scene, source: &str, wanted: impl Fn(&Scene) -> Checked<Commits>) -> Checked<bool> {
     let inbox: Commits = scene.replica().status()?.inbox.iter().map(|entry| entry.id).collect();
-    if unless_refused(scene.handle()?.merge(source))?.is_none() {
+    let is_a_crews = scene.peer != scene.name;
+    let has_nothing = is_a_crews && wanted(scene)?.is_empty();
+    let causes =
+        [("no branch, tag, commit", has_nothing), ("that this replica lacks", is_a_crews && !has_nothing)];
+    if scene.unless_refused(scene.handle()?.merge(source), &causes)?.is_none() {
         return Ok(false);
     }
     if source == LOCAL {

@@ -6,7 +6,6 @@ use larchdb::{Error, Refusal, Replica, Role};
 
 use super::Scene;
 use super::membership::unless_shut_out;
-use super::scene::unless_refused;
 use crate::Fault;
 use crate::violation::Checked;
 
@@ -79,7 +78,7 @@ fn carry(scene: &mut Scene, from: &Replica, scope: &Scope, to: &Replica, may_sea
         // The bundle's ruling may replace one that had undone a revocation, of which its own depot had not heard.
         Err(Error::Refused(Refusal::Revoked { name })) if rulings_may_differ_on(scene, &name) => None,
         outcome @ Err(Error::Refused(_)) => unless_shut_out(scene, outcome)?,
-        outcome => unless_refused(outcome)?,
+        outcome => Some(outcome?),
     };
     Ok(applied.is_some_and(|applied| applied.commits_taken + applied.commits_gained > 0))
 }

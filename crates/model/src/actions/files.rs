@@ -7,7 +7,6 @@ use larchdb::KeyRange;
 use larchdb::files::{ExportOptions, Format, IfStale, ImportOptions, ReadOptions, read};
 use larchdb::rows::{Row, value_row};
 
-use super::scene::unless_refused;
 use super::writing::{note_repeated, note_repeats, note_restated};
 use super::{Scene, Slot};
 use crate::notebook::{File, KEYS};
@@ -75,9 +74,7 @@ pub fn reimport(scene: &mut Scene) -> Checked<bool> {
         let options = ImportOptions { replace, force: true, if_stale, dry_run, name, ..Default::default() };
         branch.import_with(rows, &options, || Ok(()))
     };
-    let Some(doubted) = unless_refused(import(IfStale::default(), true))?.map(|tried| tried.doubted) else {
-        return Ok(false);
-    };
+    let doubted = import(IfStale::default(), true)?.doubted;
     // The crew answers a refusal if it knows the answer: it has not touched those rows, or replaces its own values.
     let doubted = doubted.iter().map(|key| super::scene::known_key(key)).collect_vec();
     let if_stale = match &doubted[..] {
@@ -85,7 +82,10 @@ pub fn reimport(scene: &mut Scene) -> Checked<bool> {
         keys if keys.iter().all(|key| *before[key].last() == file.saved[key]) => IfStale::KeepMine,
         _ => IfStale::default(),
     };
-    let Some(imported) = unless_refused(import(if_stale, false))? else { return Ok(false) };
+    let unproven = ("nothing proves", !doubted.is_empty() && if_stale == IfStale::default());
+    let Some(imported) = scene.unless_refused(import(if_stale, false), &[unproven])? else {
+        return Ok(false);
+    };
 
     let after = contents_of(&imported.saved)?;
     let (mut deeds, mut meant) = (Vec::new(), Vec::new());

@@ -4,7 +4,6 @@ use itertools::Itertools;
 use larchdb::{ErrorKind, Result};
 
 use super::Scene;
-use super::scene::unless_refused;
 use crate::machine::recovery_key;
 use crate::violation::Checked;
 
@@ -72,7 +71,11 @@ fn replace_key(
 /// Revokes the key that the peer uses now, by mistake or in a quarrel. The operator undoes that in the end.
 pub fn revoke(scene: &mut Scene) -> Checked<bool> {
     let (key, known) = (scene.fleet.machines[scene.peer].key(), scene.machine().members(|_| true)?);
-    if unless_refused(scene.replica().revoke(&key.to_string()))?.is_none() {
+    let causes = [
+        ("cannot revoke itself", scene.replica().name() == scene.fleet.machines[scene.peer].replica.name()),
+        ("no member is called", !known.contains(&key)),
+    ];
+    if scene.unless_refused(scene.replica().revoke(&key.to_string()), &causes)?.is_none() {
         return Ok(false);
     }
     let (machines, keys) = (&scene.fleet.machines, &mut scene.fleet.witness.keys);

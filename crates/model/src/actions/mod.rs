@@ -4,6 +4,7 @@ mod branches;
 mod carrying;
 mod files;
 mod membership;
+mod refusals;
 mod scene;
 mod taking_back;
 mod upkeep;

@@ -1,6 +1,6 @@
 //! One step as it is taken: where, with whom, and with what words.
 
-use larchdb::{Branch, CommitId, ErrorKind, Replica};
+use larchdb::{Branch, CommitId, Replica};
 
 use super::Slot;
 use crate::fleet::Fleet;
@@ -156,16 +156,4 @@ impl<'f, 's> Scene<'f, 's> {
 
 pub fn known_key(key: &[u8]) -> &'static str {
     KEYS.into_iter().find(|it| it.as_bytes() == key).expect("steps name only these keys")
-}
-
-/// `None` if the command said no, in a way that tells the crew what is wrong or missing.
-pub fn unless_refused<T>(outcome: larchdb::Result<T>) -> Checked<Option<T>> {
-    match outcome {
-        Err(error)
-            if matches!(error.kind(), ErrorKind::Invalid | ErrorKind::NotFound | ErrorKind::Conflict) =>
-        {
-            Ok(None)
-        }
-        outcome => Ok(Some(outcome?)),
-    }
 }

@@ -4,7 +4,8 @@ use itertools::Itertools;
 use larchdb::{CommitId, KeyRange, Snapshot};
 
 use super::Scene;
-use super::scene::{known_key, unless_refused};
+use super::refusals::Cause;
+use super::scene::known_key;
 use super::writing::follow;
 use crate::notebook::{Changed, Move, Notebook, Seal};
 use crate::oracle::{Deed, Intent, Merge, cancellations, repeat};
@@ -15,8 +16,7 @@ use crate::{Fault, Sides};
 pub fn undo(scene: &mut Scene) -> Checked<bool> {
     let Some(last) = scene.notebook().moves.last().cloned() else { return Ok(false) };
     let outcome = scene.handle()?.undo();
-    let is_due = matches!(last, Move::Save { seal: Seal::NotYet, .. }) && !scene.machine().has_collected;
-    let Some(undone) = (if is_due { Some(outcome?) } else { unless_refused(outcome)? }) else {
+    let Some(undone) = scene.unless_refused(outcome, &causes_to_refuse(scene, &last)?)? else {
         return Ok(false);
     };
     scene.notebook().forget_last_move();
@@ -56,6 +56,25 @@ pub fn undo(scene: &mut Scene) -> Checked<bool> {
         }
     }
     Ok(true)
+}
+
+fn causes_to_refuse(scene: &Scene, last: &Move) -> Checked<Vec<Cause>> {
+    let (machine, witness) = (&scene.fleet.machines[scene.name], &scene.fleet.witness);
+    let (notebook, merged) = (&machine.notebooks[&scene.branch], &witness.mainline(machine)?.0);
+    let is_listed = |id: &CommitId| merged.contains(id) || witness.written_off.contains(id);
+    let (is_merged, other) = match last {
+        Move::Save { seal: Seal::NotYet, .. } => return Ok(vec![("nothing is left", machine.has_collected)]),
+        Move::Save { seal: Seal::Done(commit), changes, .. } => {
+            let has_moved = changes.iter().any(|it| *notebook.shows(it.key) != it.after);
+            // Saves that came to nothing are in an empty commit, which the notebook does not name.
+            let is_merged = commit.as_ref().map_or_else(|| notebook.made.iter().any(is_listed), is_listed);
+            (is_merged, ("other work has changed", has_moved))
+        }
+        Move::Merge { brought, .. } => (brought.iter().any(is_listed), ("cannot be undone, since", true)),
+    };
+    let has_forgotten =
+        machine.has_collected || notebook.sight.all().any(|id| witness.is_a_copys(machine, id));
+    Ok(vec![("is in mainline already", is_merged), ("nothing is left", has_forgotten), other])
 }
 
 /// Notes the undoing of a save that `commit` holds. It may take a commit for each kind of key.
@@ -121,7 +140,14 @@ fn withdrawal(notebook: &Notebook, key: &'static str, commit: CommitId) -> Deed 
 pub fn revert(scene: &mut Scene) -> Checked<bool> {
     let Some((commit, writes)) = scene.commit() else { return Ok(false) };
     let sight = scene.notebook().sight.clone();
-    if unless_refused(scene.handle()?.revert(&commit.to_string()))?.is_none() {
+    let has_saves = scene.notebook().saved_keys().next().is_some();
+    let may_be_idle = has_saves || !scene.fleet.witness.oracle.can_be_reverted(commit, &sight);
+    let causes = [
+        scene.lacks_the_change_of(commit),
+        ("has been taken back already", may_be_idle),
+        ("only takes other work back", may_be_idle),
+    ];
+    if scene.unless_refused(scene.handle()?.revert(&commit.to_string()), &causes)?.is_none() {
         // The revert would first have sealed the saves, and one of those may put the commit back.
         if scene.machine().is_depot() {
             scene.seal_errand(Vec::new())?;
@@ -173,6 +199,7 @@ pub fn stray(scene: &mut Scene) -> Checked<bool> {
     let Some(commit) = strangers.filter(|id| machine.holds(id)).nth(number).copied() else {
         return Ok(false);
     };
-    let is_refused = unless_refused(scene.handle()?.revert(&commit.to_string()))?.is_none();
+    let outcome = scene.handle()?.revert(&commit.to_string());
+    let is_refused = scene.unless_refused(outcome, &[("is not on", true)])?.is_none();
     Fault::Lost.unless(is_refused, || "a commit that is not on the branch was reverted".into()).map(|()| true)
 }

@@ -5,7 +5,7 @@ use larchdb::rows::{Row, value_row};
 use larchdb::{Branch, Choice, ErrorKind, KeyRange, Mark, Snapshot, State};
 
 use super::Scene;
-use super::scene::{known_key, unless_refused};
+use super::scene::known_key;
 use crate::notebook::{Changed, Move, Notebook, Seal};
 use crate::oracle::{Commits, Deed, Intent, repeat};
 use crate::violation::Checked;
@@ -149,7 +149,8 @@ pub fn import_row(branch: &Branch, key: &[u8], value: &Value) -> larchdb::Result
 /// Cherry-picks a commit.
 pub fn pick(scene: &mut Scene) -> Checked<bool> {
     let Some((commit, deeds)) = scene.commit() else { return Ok(false) };
-    let Some(saved) = unless_refused(scene.handle()?.cherry_pick(&commit.to_string()))? else {
+    let picked = scene.handle()?.cherry_pick(&commit.to_string());
+    let Some(saved) = scene.unless_refused(picked, &[scene.lacks_the_change_of(commit)])? else {
         return Ok(false);
     };
     follow(scene, &saved, &deeds)

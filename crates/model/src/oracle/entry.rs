@@ -142,6 +142,11 @@ impl Entry {
         entry
     }
 
+    /// Whether a commit that passes the test may be all that links it to a pending write to the key.
+    pub fn knew_by_way_of(&self, test: impl Fn(&CommitId) -> bool) -> bool {
+        !self.pending.is_empty() && self.chain.iter().any(test)
+    }
+
     pub fn may_be_by_field(&self) -> bool {
         self.grain != Grain::Whole
     }

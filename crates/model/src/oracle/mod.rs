@@ -218,6 +218,12 @@ impl Oracle {
         commits.copied().filter(|&id| self.is_touched(key, &[id].into())).collect()
     }
 
+    /// Whether one of the `lost` commits did something to the key, or lay between two that did.
+    pub(crate) fn rests_on(&self, key: &[u8], lost: &Commits) -> bool {
+        let mut entries = self.entries.get(key).into_iter().flatten();
+        self.is_touched(key, lost) || entries.any(|it| it.knew_by_way_of(|id| lost.contains(id)))
+    }
+
     /// Whether a mainline of these commits may doubt a write to the key.
     pub(crate) fn has_doubts(&self, key: &[u8], commits: &Commits) -> bool {
         let doubts =
@@ -305,17 +311,18 @@ impl Oracle {
     }
 
     /// Judges what a branch shows. Only a depot knows who wrote mainline's values, so the view of a key with
-    /// pending writes may be provisional. Even then it hides none of those.
+    /// pending writes may be provisional. Even then it hides none of those, and a single value must be right unless it is marked.
     pub fn judge_branch(
         &self,
         sight: &Sight,
         key: &[u8],
         found: &Sides,
+        is_provisional: bool,
         on_mainline: Option<&Sides>,
     ) -> Result<(), Violation> {
         let verdict = self.with_entries(key, &sight.merged, &sight.pending, |entries| match on_mainline {
             _ if self.is_touched(key, &sight.pending) => {
-                verdict::of_branch(entries, sight, found, on_mainline)
+                verdict::of_branch(entries, sight, found, is_provisional, on_mainline)
             }
             Some(held) => {
                 Fault::WrongView.unless(found == held, || format!("{found}, and mainline has {held}"))

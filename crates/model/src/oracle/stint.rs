@@ -225,8 +225,11 @@ impl Stints {
             let may_agree = reverted
                 .any(|it| it.takes_back.may.iter().any(|&target| entries[target].deed.shown == deed.written));
             let agrees = agrees || (bound == Bound::Must && may_agree);
+            let is_held = |it: &Entry| it.commit.is_some_and(|id| held.contains(&id));
+            let is_cancelled =
+                |id| entries.iter().any(|it| it.deed.intent == Intent::Cancel(id) && is_held(it));
             let is_withdrawn_unawares = entries.iter().any(|it| {
-                it.commit.is_some_and(|id| held.contains(&id))
+                it.commit.is_some_and(|id| held.contains(&id) && !is_cancelled(id))
                     && !it.knew.contains(&at)
                     && !bound.of(&it.takes_back).is_disjoint(&writes)
             });

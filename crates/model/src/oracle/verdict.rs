@@ -15,6 +15,7 @@ use crate::{Fault, Sides, Value};
 type Claims = [(usize, Bounds<Claim>)];
 
 /// The entries that a version holds.
+#[derive(Clone)]
 struct Case<'a> {
     entries: &'a [Entry],
     present: Positions,
@@ -22,8 +23,10 @@ struct Case<'a> {
     /// They may still count through it.
     missing: Positions,
     gone: Bounds<usize>,
-    /// Whether a write-off hides who built on what.
-    has_holes: bool,
+    /// The entries of which a write-off hides what they had seen of this key.
+    over_holes: Positions,
+    /// On a branch, the pending entries. A van cannot see beneath a removal, so beside one their records stay as written.
+    carried: Positions,
 }
 
 pub fn of_mainline(entries: &[Entry], commits: &Commits, found: &Sides) -> Checked {
@@ -33,14 +36,20 @@ pub fn of_mainline(entries: &[Entry], commits: &Commits, found: &Sides) -> Check
     case.require_last_save(found)?;
     case.require_end_of_line(found)?;
     match found.is_conflict() {
-        true if case.has_holes => case.allow_written(found),
+        true if case.has_holes() => case.allow_what_holes_hide(found, &claims),
         true => case.allow_only(found, &claims),
         false => case.allow_only(found, &claims).and_then(|()| case.refuse_written_off(found)),
     }
 }
 
-pub fn of_branch(entries: &[Entry], sight: &Sight, found: &Sides, on_mainline: Option<&Sides>) -> Checked {
-    let case = Case::new(entries, |id| sight.holds(id));
+pub fn of_branch(
+    entries: &[Entry],
+    sight: &Sight,
+    found: &Sides,
+    is_provisional: bool,
+    on_mainline: Option<&Sides>,
+) -> Checked {
+    let mut case = Case::new(entries, |id| sight.holds(id));
     let claims = case.fields().map(|field| (field, case.claims(field))).collect_vec();
     case.require_end_of_line(found)?;
     let is_own = |(at, _): &&Claim| {
@@ -56,8 +65,16 @@ pub fn of_branch(entries: &[Entry], sight: &Sight, found: &Sides, on_mainline: O
     let is_plain = case.gone.may.is_empty()
         && !entries.iter().any(|it| it.was_put_back)
         && (case.fields().start == WHOLE || (is_settled && pending.all(Entry::edits_fields)));
-    if !is_plain || case.has_holes {
-        return Ok(());
+    case.carried = case
+        .present
+        .iter()
+        .copied()
+        .filter(|&at| entries[at].commit.is_some_and(|id| sight.pending.contains(&id)))
+        .collect();
+    if !found.is_conflict() && !is_provisional {
+        return case.allow_only(found, &claims);
+    } else if !is_plain || case.has_holes() {
+        return case.allow_written(found, &claims, &(&case.present | &case.missing));
     } else if !entries.iter().any(|it| it.is_doubted.may) {
         return case.allow_only(found, &claims);
     }
@@ -112,8 +129,22 @@ impl<'a> Case<'a> {
         let present = among(entries, &holds);
         let missing = written_off_under(entries, &present);
         let may = taken_back(entries, &(&present | &missing)).may;
-        let has_holes = !missing.is_empty() || !present.iter().flat_map(|&at| &entries[at].chain).all(holds);
-        Case { entries, gone: Bounds { may, ..taken_back(entries, &present) }, present, missing, has_holes }
+        let is_over_a_hole = |&at: &usize| {
+            !entries[at].knew.is_disjoint(&missing) || entries[at].knew_by_way_of(|id| !holds(id))
+        };
+        let over_holes = present.iter().copied().filter(is_over_a_hole).collect();
+        Case {
+            entries,
+            gone: Bounds { may, ..taken_back(entries, &present) },
+            present,
+            missing,
+            over_holes,
+            carried: Positions::new(),
+        }
+    }
+
+    fn has_holes(&self) -> bool {
+        !self.over_holes.is_empty()
     }
 
     fn fields(&self) -> Range<usize> {
@@ -128,24 +159,44 @@ impl<'a> Case<'a> {
         let fault = if found.is_conflict() { Fault::FalseConflict } else { Fault::CameBack };
         let mut is_disputed = false;
         for (field, bounds) in claims {
-            let allowed = values_of(&bounds.may);
+            let mut allowed = values_of(&bounds.may);
             is_disputed |= allowed.is_conflict();
             // Where a deletion meets an edit, the edit's side needs the rest of its object.
-            let is_exact = *field == WHOLE
-                || !found.is_conflict()
-                || found.0.iter().all(|side| side.has_room_for(*field));
+            if *field != WHOLE && found.is_conflict() && !found.0.iter().all(|it| it.has_room_for(*field)) {
+                allowed.0.extend(self.but_for_removals(*field).0);
+                let is_a_party = |side: &&Value| {
+                    claims.iter().any(|(other, it)| {
+                        values_of(&it.may).0.contains(&side.field(*other)) && !side.has_room_for(*other)
+                    })
+                };
+                let removals = found.0.iter().filter(|it| !it.has_room_for(*field)).filter(is_a_party);
+                allowed.0.extend(removals.map(|it| it.field(*field)));
+            }
             let is_allowed = |side: &Value| {
                 allowed.0.contains(&side.field(*field))
                     || (found.is_conflict()
                         && allowed.is_conflict()
                         && self.is_as_written(side, *field, claims))
             };
-            fault.unless(!is_exact || found.0.iter().all(is_allowed), || {
+            fault.unless(found.0.iter().all(is_allowed), || {
                 format!("{found}, where only {allowed} can stand")
             })?;
         }
         fault
             .unless(is_disputed || !found.is_conflict(), || format!("{found}, though no field is in dispute"))
+    }
+
+    /// The values that `field` might have, if nothing had removed an object that holds it.
+    fn but_for_removals(&self, field: usize) -> Sides {
+        let mut entries = self.entries.to_vec();
+        for entry in
+            entries.iter_mut().filter(|it| !it.deed.written.0.iter().any(|it| it.has_room_for(field)))
+        {
+            entry.fields[field].replaces.must.clear();
+        }
+        let mut values = values_of(&Case { entries: &entries, ..self.clone() }.claims(field).may);
+        values.0.extend(self.carried.iter().flat_map(|&at| entries[at].deed.written.field(field).0));
+        values
     }
 
     /// Whether the side has `field` from a whole record that is a party in another field. Only a party that merges by
@@ -175,7 +226,7 @@ impl<'a> Case<'a> {
 
     /// A save that was made with every other write in hand is the value or a side, whatever it was sealed as.
     fn require_last_save(&self, found: &Sides) -> Checked {
-        let Some(&at) = self.present.last().filter(|&&at| self.follows_all(at) && !self.has_holes) else {
+        let Some(&at) = self.present.last().filter(|&&at| self.follows_all(at) && !self.has_holes()) else {
             return Ok(());
         };
         let deed = &self.entries[at].deed;
@@ -196,7 +247,7 @@ impl<'a> Case<'a> {
                 && !deed.written.is_conflict()
         };
         let Some(&last) =
-            self.present.last().filter(|_| !self.has_holes && self.present.iter().all(is_in_line))
+            self.present.last().filter(|_| !self.has_holes() && self.present.iter().all(is_in_line))
         else {
             return Ok(());
         };
@@ -214,13 +265,23 @@ impl<'a> Case<'a> {
         })
     }
 
-    /// A write-off excuses a side that was replaced, but not one that never was.
-    fn allow_written(&self, found: &Sides) -> Checked {
-        self.fields().try_for_each(|field| {
-            let states = self.entries.iter().flat_map(|it| [&it.deed.shown, &it.deed.written]);
-            let known: BTreeSet<_> = states.flat_map(|state| state.field(field).0).collect();
-            Fault::FalseConflict
-                .unless(found.field(field).0.is_subset(&known), || format!("{found}, which nobody wrote"))
+    /// A write-off excuses a side that was replaced by way of the lost commit, and no other.
+    fn allow_what_holes_hide(&self, found: &Sides, claims: &Claims) -> Checked {
+        let beneath = self.over_holes.union(&self.missing).flat_map(|&at| &self.entries[at].knew);
+        self.allow_written(
+            found,
+            claims,
+            &beneath.chain(&self.over_holes).chain(&self.missing).copied().collect(),
+        )
+    }
+
+    /// Each field of each side is as it may be, or as one of the `excused` entries wrote it.
+    fn allow_written(&self, found: &Sides, claims: &Claims, excused: &Positions) -> Checked {
+        claims.iter().try_for_each(|(field, bounds)| {
+            let mut known = values_of(&bounds.may);
+            known.0.extend(excused.iter().flat_map(|&at| self.entries[at].deed.written.field(*field).0));
+            let detail = || format!("{found}, where only {known} can show");
+            Fault::FalseConflict.unless(found.field(*field).0.is_subset(&known.0), detail)
         })
     }
 
@@ -297,10 +358,11 @@ impl<'a> Case<'a> {
         let replaces = |at: &usize| &self.entries[*at].fields[field].replaces;
         let may_replace = |at: &usize| {
             let is_doubted = self.entries[*at].is_doubted.must;
-            replaces(at)
-                .may
-                .iter()
-                .filter(move |(under, _)| !is_doubted || self.entries[*under].is_unmerged.may)
+            let is_unmerged = self.entries[*at].is_unmerged.may;
+            replaces(at).may.iter().filter(move |(under, _)| {
+                let under = &self.entries[*under];
+                !is_doubted || under.is_unmerged.may && (is_unmerged || under.deed.intent != Intent::Join)
+            })
         };
         let must_replace = |at: &usize| {
             let is_doubted = self.entries[*at].is_doubted.may;
@@ -338,7 +400,7 @@ impl<'a> Case<'a> {
             let must_count = write.is_certain
                 && self.present.contains(&at)
                 && !self.gone.may.contains(&at)
-                && (may_take.is_empty() || (!self.has_holes && standing.must.iter().any(builds_on_it)));
+                && (may_take.is_empty() || (!self.has_holes() && standing.must.iter().any(builds_on_it)));
             let may_count = kept.may.contains(&at)
                 || (!self.gone.must.contains(&at)
                     && (takes.is_empty() || standing.may.iter().any(may_build_on_it)));

@@ -1,7 +1,7 @@
 //! Holding each device to the mainline that it names, and to its limits.
 
 use itertools::Itertools;
-use larchdb::{ErrorKind, KeyRange, Replica, Role, Snapshot, State};
+use larchdb::{Coverage, ErrorKind, KeyRange, Replica, Role, Snapshot, State};
 
 use super::writes::{Contents, Values};
 use super::{DISTRICTS, key};
@@ -9,10 +9,19 @@ use crate::violation::Checked;
 use crate::world::World;
 use crate::{Check, trace};
 
+fn judge_slice(coverage: &Coverage, held: &Contents, whole: &Contents) -> Checked {
+    let is_slice = whole.iter().filter(|(key, _)| coverage.contains(key)).eq(held);
+    Check::SlicesAreTrue.require(is_slice, || format!("{held:?} is not {coverage:?} of {whole:?}"))
+}
+
 impl World {
+    pub(super) fn depots_lost(&self) -> u64 {
+        self.machines.iter().filter(|it| it.role == Role::Depot).map(|it| it.lost_disks).sum()
+    }
+
     /// Says whether the machine's mainline has moved.
     pub fn audit_among_devices(&mut self, index: usize, replica: &Replica) -> Checked<bool> {
-        let mainline = mainline_of(replica)?;
+        let (mainline, losses) = (mainline_of(replica)?, self.depots_lost());
         let (id, machine) = (mainline.origin().mainline, &mut self.machines[index]);
         let record = self.among_devices.as_mut().expect("only such a run asks");
         let (mark, has_moved) = ((mainline.origin(), mainline.root()), machine.known.mainline != Some(id));
@@ -32,16 +41,19 @@ impl World {
             }
             // A depot whose disk was failing may have given a mainline that could not be read here.
             if let Some(whole) = record.mainlines.get(&id) {
-                let is_slice = whole.iter().filter(|(key, _)| coverage.contains(key)).eq(&held);
-                Check::SlicesAreTrue
-                    .require(is_slice, || format!("{held:?} is not {coverage:?} of {whole:?}"))?;
+                judge_slice(coverage, &held, whole)?;
                 has_moved.then(|| trace::note("check: a device equals its ranges of its mainline", ""));
-            } else if has_moved {
-                trace::note("check: a device names a mainline that was not read", "");
+            } else {
+                record.unjudged.entry(id).or_default().push((coverage.clone(), held));
+                has_moved.then(|| trace::note("check: a device names a mainline that was not read", ""));
             }
         } else {
             let is_same = *record.mainlines.entry(id).or_insert_with(|| held.clone()) == held;
             Check::OrderIsIrrelevant.require(is_same, || format!("{id:?} is not as it was elsewhere"))?;
+            record.losses_before.entry(id).or_insert(losses);
+            for (coverage, slice) in record.unjudged.remove(&id).into_iter().flatten() {
+                judge_slice(&coverage, &slice, &held)?;
+            }
         }
         machine.known.mainline = Some(id);
         machine.known.last_read.insert("main".into(), mark);

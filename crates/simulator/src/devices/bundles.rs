@@ -1,6 +1,5 @@
 //! Rounds by file between a device and a full replica. Files are lost, and come late.
 
-use larchdb::ErrorKind;
 use larchdb::bundle::{Bundle, Scope};
 
 use crate::trace;
@@ -41,7 +40,7 @@ impl World {
         })
     }
 
-    /// A refusal is no fault, since the file may be stale, or its reader restored.
+    /// A refusal needs a cause, such as that the file is stale.
     fn with_a_file(
         &mut self,
         index: usize,
@@ -52,12 +51,17 @@ impl World {
         trace::speak_as(replica.name());
         self.maybe_plan_disk_fault(index);
         let is_unconfirmed = self.machines[index].known.is_unconfirmed;
-        let is_refusal = |kind| {
-            matches!(kind, ErrorKind::Invalid | ErrorKind::Refused)
-                || is_unconfirmed && kind == ErrorKind::Peer
-        };
+        let (device, was_restored) = (&self.machines[index].device, self.machines[index].lost_disks > 0);
+        let causes = [
+            ("the device has synced, or needs other ranges", device.is_some()),
+            ("the device has been restored since", was_restored),
+            ("is a reply to a device", device.as_ref().is_some_and(|it| it.widens)),
+            ("was made for the mainline whose ledger", device.as_ref().is_some_and(|it| it.widens)),
+            ("so it serves nobody yet", is_unconfirmed),
+        ];
+        let has_a_cause = |words: String| causes.iter().any(|&(cause, holds)| holds && words.contains(cause));
         let done: Checked<_> = match job(&replica) {
-            Err(error) if is_refusal(error.kind()) => {
+            Err(error) if has_a_cause(error.to_string()) => {
                 trace::note("bundle: is refused", error);
                 Ok(None)
             }

@@ -74,7 +74,8 @@ impl World {
         let key = Bytes::copy_from_slice(key.as_bytes());
         let edit = Edit { key: key.clone(), value: (!deletes).then(|| format!("v{}", writes.len()).into()) };
         let save = || branch.resolving().save([edit.clone()]);
-        let replaces = match values_at(&branch.snapshot()?, &key) {
+        let before = branch.snapshot()?;
+        let replaces = match values_at(&before, &key) {
             Err(error) if error.kind() == ErrorKind::NotHeld => {
                 trace::note("crew: tries a key that is not held", format_args!("{key:?}"));
                 return match save() {
@@ -89,6 +90,8 @@ impl World {
             "crew: saves",
             format_args!("{} {key:?}: {replaces:?} to {:?}", branch.name(), edit.value),
         );
+        let slice_of = self.machines[machine].device.as_ref().and(Some(before.origin().mainline));
+        drop(before);
         let saved = save();
         let lost_disks = self.machines[machine].lost_disks;
         writes.push(Write {
@@ -98,6 +101,7 @@ impl World {
             value: edit.value,
             replaces,
             is_acknowledged: saved.is_ok(),
+            slice_of,
         });
         Ok(saved.map(drop)?)
     }

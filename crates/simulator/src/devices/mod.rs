@@ -57,6 +57,10 @@ pub struct Record {
     writes: Writes,
     /// As full replicas have held them.
     mainlines: BTreeMap<MainlineId, Contents>,
+    /// How many disks the depots had lost when each was first read.
+    losses_before: BTreeMap<MainlineId, u64>,
+    /// What devices have held of mainlines that have yet to be read.
+    unjudged: BTreeMap<MainlineId, Vec<(Coverage, Contents)>>,
 }
 
 pub async fn play(seed: u64) {

@@ -8,7 +8,7 @@ use tokio::time::{Instant, sleep};
 
 use super::audit::{contents_of, mainline_of};
 use super::crew::{draft_or_merge, has_draft};
-use super::writes::Contents;
+use super::writes::{Contents, Write};
 use crate::settle::stays_busy;
 use crate::violation::{Checked, Problem};
 use crate::world::{Shared, World};
@@ -82,10 +82,14 @@ impl World {
 
     fn check_writes(&self) -> Checked {
         let lost_disks = |index: usize| if index == 0 { 0 } else { self.machines[index].lost_disks };
-        let writes = &self.among_devices.as_ref().expect("a record").writes;
-        let has_lost_a_depot = self.machines.iter().any(|it| it.role == Role::Depot && it.lost_disks > 0);
-        let may_lose_sight = |index: usize| has_lost_a_depot && self.machines[index].device.is_some();
-        writes.judge(&self.last_contents()?, lost_disks, may_lose_sight)
+        let record = self.among_devices.as_ref().expect("a record");
+        let was_merged = |write: &Write| {
+            record.mainlines.values().filter_map(|it| it.get(&write.key)).any(|it| it.contains(&write.value))
+        };
+        // A mainline that was first made after the last loss is still there.
+        let may_be_lost =
+            |id| record.losses_before.get(&id).copied().unwrap_or_default() < self.depots_lost();
+        record.writes.judge(&self.last_contents()?, lost_disks, was_merged, may_be_lost)
     }
 }
 

@@ -66,11 +66,20 @@ impl History {
         Ok(())
     }
 
-    pub fn check_view(&self, seen: &Seen) -> Checked {
+    pub fn check_view(
+        &self,
+        seen: &Seen,
+        is_provisional: impl Fn(&[u8]) -> larchdb::Result<bool>,
+    ) -> Checked {
         self.check_closed(&seen.commits)?;
         for key in self.keys(&seen.contents) {
             let held = self.mainlines.get(&seen.origin.mainline).map(|it| sides(&it.contents, key));
-            self.oracle.judge_branch(&seen.sight, key, sides(&seen.contents, key), held)?;
+            let judge = |is_marked| {
+                self.oracle.judge_branch(&seen.sight, key, sides(&seen.contents, key), is_marked, held)
+            };
+            if judge(false).is_err() {
+                judge(is_provisional(key)?)?;
+            }
         }
         Ok(())
     }
