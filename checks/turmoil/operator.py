@@ -274,7 +274,9 @@ class Operator:
         extent: Sequence[object] = ["--seed", seed] if seed else []
         if not replica.is_whole:
             extent = only = [f"--only={prefix}" for prefix in DEVICES_PREFIXES]
-            flags = [*flags, *only] if replica.name == LIMITED_DEVICE else flags
+            # With its old key, a member keeps its limits.
+            if replica.name == LIMITED_DEVICE and "--keep-old-key" not in flags:
+                flags = [*flags, *only]
         self._redeem(
             replica,
             depot,
