@@ -47,6 +47,11 @@ An edit has no record of the change that it followed, and one key can stand for 
 Taking a split back whenever an edit of its parent is kept would delete pieces that the office had not looked at.
 So a ruling opens a conflict wherever an edit and the right land cannot both stay. Two features with one geometry are taken for the same land.
 
+## Outlines
+
+Equal geometry was too strict a test, since one moved corner hid whether a kept key held the piece or the whole. So a value counts as the land that it is most like,
+by its extent, centre and size. Resolving, reverting and `verify` share that test. It only ever opens a conflict or names a key, and no merge uses it, so depots need not agree on its arithmetic.
+
 ## Rule 12
 
 Two faults cannot be mended where the write is made. Larch 0.2 resolves a lineage and deletes no pieces. And a van that brings a parent back cannot know that another crew had deleted it too.

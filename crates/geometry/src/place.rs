@@ -1,6 +1,6 @@
 //! Finding the geometry in a stored value.
 
-use geo::CoordsIter;
+use geo::{Area, Centroid, CoordsIter};
 use larch_formats::json::{Object, text_of};
 
 use crate::Bounds;
@@ -91,6 +91,25 @@ impl<'a> Place<'a> {
                 Shape::WellKnown(it) => bounds_of(&it).is_some_and(|own| own.touches(area, || it)),
             }),
         }
+    }
+
+    /// How far two geometries differ in their extents, centres and sizes. It serves only to find the likest of several.
+    pub fn unlikeness(self, other: Place) -> Option<f64> {
+        Some(
+            std::iter::zip(self.measures()?, other.measures()?).map(|(own, other)| (own - other).abs()).sum(),
+        )
+    }
+
+    fn measures(self) -> Option<[f64; 7]> {
+        if let Written::Feature { value, .. } = self.0 {
+            return Place::parse(value)?.measures();
+        }
+        let geometry = match self.read()? {
+            Shape::Json(blob) => outline(&read_binary(&blob.bytes)?),
+            Shape::WellKnown(geometry) => geometry,
+        };
+        let (Bounds { low, high }, centre) = (bounds_of(&geometry)?, geometry.centroid()?);
+        Some([low[0], low[1], high[0], high[1], centre.x(), centre.y(), geometry.unsigned_area().sqrt()])
     }
 
     fn read(self) -> Option<Shape> {

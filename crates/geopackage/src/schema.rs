@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 
 use bytes::Bytes;
-use itertools::Itertools;
 use larch_formats::feature::{Record, system, text_of};
 use larch_formats::{Source, fold_parts};
 use larch_geometry::{self as geometry, Blob};
@@ -20,7 +19,7 @@ use crate::{Bounds, Result};
 /// SQLite allows 2,000, and the layer has some of its own.
 const MOST_COLUMNS: usize = 1990;
 /// How many entries are searched for the system of a range that has none.
-const NEIGHBOURS: usize = 1000;
+pub const NEIGHBOURS: usize = 1000;
 pub const OTHER_SYSTEM: &str = "has another coordinate system than the other features";
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -144,8 +143,8 @@ pub fn lies_in(feature: &Record, area: Option<Bounds>) -> bool {
 pub struct Survey {
     pub schema: Schema,
     /// The fields that end the key in every feature, each with the one text that comes before it.
-    key_fields: Vec<(String, String)>,
-    features: u64,
+    pub key_fields: Vec<(String, String)>,
+    pub features: u64,
 }
 
 impl Survey {
@@ -174,16 +173,6 @@ impl Survey {
 
     pub fn has_key_field(&self) -> bool {
         self.key_fields.iter().any(|(prefix, _)| prefix.is_empty())
-    }
-
-    /// The pattern that makes every feature's key, if one field holds more of it than any other does.
-    pub fn key_pattern(&self) -> Option<String> {
-        match self.key_fields.iter().min_set_by_key(|(prefix, _)| prefix.len())[..] {
-            [(prefix, field)] if prefix.contains(['{', '}']) || field.contains(['{', '}']) => None,
-            [(prefix, field)] if prefix.is_empty() => Some(field.clone()),
-            [(prefix, field)] if !field.is_empty() => Some(format!("{prefix}{{{field}}}")),
-            _ => None,
-        }
     }
 
     fn add(&mut self, key: &[u8], feature: &Record) -> Result<()> {

@@ -174,6 +174,28 @@ fn a_frame_renames_a_feature_only_with_its_edits() {
 }
 
 #[test]
+fn an_edit_that_is_taken_back_after_a_lost_answer_is_a_side() {
+    for usage in ["wood", "farm"] {
+        let (_dir, work) = six_lots();
+        work.set("b", "owner", "Typo").set("b", "use", usage).copied("sent").checkin();
+        let done = work.set("b", "owner", "Ines").checkin();
+        let sides = ["Ines", "Typo"].map(|owner| Some(lot("b", owner, usage).into()));
+        assert_eq!(states(&done.saved)[&b"b"[..]], sides);
+        assert_eq!(done.joined, ["b"]);
+    }
+}
+
+#[test]
+fn a_sequence_of_projected_features_comes_with_a_note() {
+    let crs = r#"{"crs":{"properties":{"name":"EPSG:27700"},"type":"name"},"#;
+    let (_dir, depot) = depot_with([("a".into(), lot("a", "Ines", "wood").replacen('{', crs, 1))]);
+    for (format, notes) in [(Format::GeoJsonLines, 1), (Format::GeoJsonSeq, 1), (Format::GeoJson, 0)] {
+        let options = ExportOptions { format, range: KeyRange::ALL, name: None };
+        assert_eq!(depot.export("main", &options, Vec::new(), |_| ()).unwrap().notes.len(), notes);
+    }
+}
+
+#[test]
 fn a_pasted_row_is_kept_and_dates_no_other_edit() {
     let (_dir, work) = six_lots();
     let clipboard = work.copied("clipboard");

@@ -311,6 +311,7 @@ fn an_undone_split_conflicts_with_a_split_of_its_piece() {
     crew.undo().unwrap();
     assert!(main.merge("crew").unwrap().state(lineage("E")).unwrap().is_conflict());
     main.resolving().delete(lineage("E")).unwrap();
+    assert_eq!(map(&main), "A=12 B=34 C=56 D=78");
 }
 
 #[test]

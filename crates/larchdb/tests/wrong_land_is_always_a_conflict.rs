@@ -231,6 +231,100 @@ fn pieces_that_name_no_parent_are_still_a_split() {
 }
 
 #[test]
+fn an_edited_child_of_a_reverted_change_is_a_conflict() {
+    let changes: [(&[&str], &Pieces); 3] = [
+        (&["7"], &[("7", 0..4), ("7B", 4..8)]),
+        (&["7", "8"], &[("7", 0..16)]),
+        (&["7"], &[("7A", 0..4), ("7B", 4..8)]),
+    ];
+    for ((old, new), has_heard) in changes.into_iter().cartesian_product([true, false]) {
+        let ((_dir, depot, main, _), child) = (road(), new[0].0);
+        supersede(&main, old, new);
+        let change = main.commit("").unwrap().unwrap();
+        depot.integrate().unwrap();
+        let crew = depot.create_branch("crew", "main").unwrap();
+        sell(if has_heard { &main } else { &crew }, child, "Wen");
+        main.revert(&change.short()).unwrap();
+        main.merge("crew").unwrap();
+        depot.integrate().unwrap();
+        if !has_heard {
+            assert_eq!(main_of(&depot).leftovers().unwrap(), [child.into()].into());
+        } else {
+            assert_eq!(open(&main), [child]);
+            keep(&main, child, if child == "7" { "Ines" } else { "" });
+            assert_eq!(map(&main), "7=0..8 8=8..16 9=16..24");
+        }
+    }
+}
+
+#[test]
+fn an_outline_like_the_parents_puts_its_join_in_question() {
+    for (kept, stands) in [(1..8, false), (2..9, false), (0..15, true)] {
+        let (_dir, _depot, main, other) = road();
+        supersede(&other, &["7", "8"], &[("7", 0..16)]);
+        other.put("7", parcel("7", &(0..15))).unwrap();
+        main.put("7", parcel("7", &(1..8))).unwrap();
+        main.merge("other").unwrap();
+        main.resolving().put("7", parcel("7", &kept)).unwrap();
+        assert_eq!(open(&main).is_empty(), stands, "{kept:?}");
+    }
+}
+
+#[test]
+fn pieces_that_are_joined_again_have_their_parents() {
+    let (_dir, depot, main, _) = road();
+    supersede(&main, &["7"], &[("7", 0..4), ("7B", 4..8)]);
+    depot.integrate().unwrap();
+    supersede(&depot.create_branch("rival", "main").unwrap(), &["7"], &[("7X", 0..2), ("7Y", 2..4)]);
+    Work::of(&depot, &Extent::default()).divide(&["7", "7B"], &[("7B", 0..8)]).checkin();
+    main.merge("rival").unwrap();
+    assert_eq!(open(&main), ["7*"]);
+}
+
+#[test]
+fn a_piece_of_an_undone_split_is_not_cut_further() {
+    let (_dir, depot, main, _) = road();
+    let work = Work::of(&depot, &Extent::default());
+    work.divide(&["7"], &[("7", 0..4), ("7B", 4..8)]).checkin();
+    work.branch.undo().unwrap();
+    work.divide(&["7"], &[("7", 0..2), ("7C", 2..4)]).is_refused("after an earlier split or join");
+    assert_eq!(map(&main), "7=0..8 8=8..16 9=16..24");
+}
+
+#[test]
+fn a_piece_whose_corner_was_moved_out_is_still_a_child() {
+    let (_dir, depot, _, _) = road();
+    let work = Work::of(&depot, &Extent::default());
+    for (lot, metres) in [("7W", 0..3), ("7E", 3..9)] {
+        work.sql(&copy("7", lot))
+            .sql(&format!("UPDATE work SET geom = {} WHERE lot = '{lot}'", outline(&metres)));
+    }
+    assert!(work.erase("7").checkin().saved.contains(format!("7{LINEAGE_SUFFIX}")).unwrap());
+}
+
+#[test]
+fn no_field_names_the_features_on_a_doubtful_guess() {
+    let with = |lot: &str, usage: &str| parcel(lot, &(0..1)).replace("wood", usage);
+    let (_dir, depot) = depot_with(["1", "2", "3"].map(|n| (format!("house/{n}"), with("x", "2"))));
+    let work = Work::of(&depot, &Extent { range: ("house/2"..="house/2").into(), ..Extent::default() });
+    assert_eq!(text(&work.set("x", "use", "12").checkin().saved, "house/2"), Some(with("x", "12")));
+
+    let (_dir, depot) = depot_with(["1", "2"].map(|n| (format!("roads/Ash/{n}"), with(n, "Ash"))));
+    let work = Work::of(&depot, &Extent::default());
+    work.draw("9").set("9", "use", "Elm").is_refused("has no key");
+    assert!(work.set("9", "larch_key", "roads/Elm/9").checkin().saved.contains("roads/Elm/9").unwrap());
+
+    let (_dir, depot) = depot_with(["1", "2"].map(|n| (format!("roads/Ash/{n}"), with(n, "lane"))));
+    let work = Work::of(&depot, &Extent::default());
+    assert!(
+        work.draw("9").set("9", "larch_key", "roads/Elm/9").checkin().saved.contains("roads/Elm/9").unwrap()
+    );
+
+    let (_dir, depot) = depot_with(["1", "2"].map(|n| (format!("parcel/{n}"), with(n, n))));
+    Work::of(&depot, &Extent::default()).set("1", "lot", "9").is_refused("would stay under its old key");
+}
+
+#[test]
 fn patterned_keys_follow_their_field() {
     let lots = [("7", 0..8), ("8", 8..16), ("9", 16..24)];
     let with_id =
@@ -278,7 +372,7 @@ fn work_a_day(view: &Branch, file: Option<&Work>, crew: usize, random: &mut ChaC
 #[test]
 fn random_splits_and_edits_leave_no_land_wrong_without_a_conflict() {
     let setting = |name, usual| std::env::var(name).map_or(usual, |number| number.parse().unwrap());
-    for seed in (setting("FIRST_SEED", 0)..setting("END_SEED", 40)).chain([20669, 30833, 40167]) {
+    for seed in (setting("FIRST_SEED", 0)..setting("END_SEED", 40)).chain([5001, 5382, 20669, 30833, 40167]) {
         let ((dir, depot, main, _), mut random) = (road(), ChaCha8Rng::seed_from_u64(seed));
         depot.set_merges_fields(seed % 2 == 0).unwrap();
         let file = Work { branch: main.clone(), path: dir.path().join("work.gpkg") };

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use bytes::Bytes;
 use itertools::Itertools;
-use larch_formats::feature::{KEY, KeyPattern, Record, excerpt, text_of};
+use larch_formats::feature::{KEY, KeyPattern, Record, excerpt};
 use rusqlite::params;
 
 use super::age::{Age, Label, Writing};
@@ -65,6 +65,8 @@ pub struct Edits {
     pub other_names: BTreeSet<Token>,
     /// In order of key.
     pub edits: Vec<Edit>,
+    /// The rows that were edited in place and are as they began, with their records.
+    pub restored: BTreeMap<String, Option<Stashed>>,
     /// It has their records.
     pub stash: Stash,
     /// The sides that are marked in the layer of conflicts.
@@ -162,7 +164,7 @@ impl WorkingCopy {
             let (value, cells, Labels { fid, typed, named_parents, label }) = row?;
             let base = label.base().filter(|base| base.value.is_some());
             let value = value.map_err(in_row(fid, typed.as_deref()))?;
-            let key = key_of_row(pattern.as_ref(), base, typed.clone(), &value).ok_or_else(|| {
+            let key = key_of_row(pattern.as_ref(), &label, typed.clone(), &value).ok_or_else(|| {
                 let fields = pattern.iter().flat_map(KeyPattern::fields).join(" and ");
                 refusal(format!(
                     "feature {fid} has no key; fill in {}",
@@ -242,7 +244,7 @@ impl WorkingCopy {
         found.name_parents(parents, &offspring, pattern.as_ref())?;
         for edit in found.edits.iter().filter(|_| pattern.is_none()) {
             if found.misfiled.is_none() {
-                found.misfiled = misfiled(&edit.key, &edit.records()?);
+                found.misfiled = about.key_fields.misfiled(&edit.key, &edit.records()?);
             }
         }
         found.notes.extend((!found.outdated.is_empty()).then(|| {
@@ -326,16 +328,6 @@ impl WorkingCopy {
     }
 }
 
-/// For a file that does not know how its keys are made.
-fn misfiled(key: &str, [base, edited]: &[Option<Bytes>; 2]) -> Option<String> {
-    let (old, new) = (Record::parse(base.as_ref()?)?, Record::parse(edited.as_ref()?)?);
-    let id = key.rsplit('/').next()?;
-    let holds_id = |json: &str| text_of(json).is_ok_and(|text| text == id);
-    let (field, _) = old.fields.iter().find(|(_, json)| holds_id(json))?;
-    (!new.fields.values().any(|json| holds_id(json)))
-        .then(|| format!("{key:?} has another {field:?} now, but would stay under its old key"))
-}
-
 fn shared_key(key: &str, first: i64, second: i64) -> Error {
     refusal(format!(
         "features {first} and {second} both have the key {:?}; give one of them another",
@@ -346,16 +338,26 @@ fn shared_key(key: &str, first: i64, second: i64) -> Error {
 /// A row keeps the key of its base until somebody changes the fields that make keys, or the key that is `typed` in it.
 fn key_of_row(
     pattern: Option<&KeyPattern>,
-    base: Option<&Base>,
+    label: &Label,
     typed: Option<String>,
     value: &Bytes,
 ) -> Option<String> {
+    let base = label.base().filter(|base| base.value.is_some());
     let made = |value: &Bytes| key_of(pattern, &Record::parse(value)?);
     let typed =
         typed.filter(|typed| base.is_none_or(|base| base.key != *typed)).map(|typed| typed.trim().into());
     match base.and_then(|base| Some((&base.key, base.value.as_ref()?))) {
         Some((key, old)) if old == value || made(old) == made(value) => typed.or_else(|| Some(key.clone())),
-        _ => made(value).or(typed),
+        _ => {
+            // Such as `roads/Elm/9` for the road 9, where the pattern is `roads/Ash/{id}`.
+            let is_filed_elsewhere = |made: &String| {
+                typed.as_ref().zip(pattern).is_some_and(|(typed, pattern)| {
+                    !pattern.can_make(typed.as_bytes())
+                        && typed.rsplit_once('/').is_some_and(|(_, id)| made.rsplit('/').next() == Some(id))
+                })
+            };
+            made(value).filter(|made| matches!(label, Label::Foreign) || !is_filed_elsewhere(made)).or(typed)
+        }
     }
 }
 
@@ -382,6 +384,8 @@ impl Edits {
                 base_id,
                 unlabelled,
             });
+        } else if self.is_tracked && self.age.writing == Writing::InPlace {
+            self.restored.insert(key, self.stash.keep(base, None)?);
         }
         Ok(())
     }

@@ -10,6 +10,7 @@ mod batches;
 mod conflicts;
 mod deletions;
 mod edits;
+mod naming;
 mod old_rows;
 mod parents;
 mod refresh;
@@ -33,6 +34,7 @@ pub(crate) use larch_formats::feature::LABEL;
 use larch_formats::feature::{KEY, KeyPattern, Record};
 use larch_formats::{LeftOut, Source};
 use larch_tree::KeyRange;
+use naming::KeyFields;
 pub use refresh::{Refreshed, Staleness};
 use rusqlite::Connection;
 use rusqlite::types::Value;
@@ -138,6 +140,8 @@ struct About {
     /// Whether every base has its lineage noted. Larch 0.3.0 notes none, and drops this.
     #[serde(default)]
     has_lineages: bool,
+    #[serde(default)]
+    key_fields: KeyFields,
 }
 
 impl About {
@@ -221,7 +225,8 @@ impl WorkingCopy {
         let Extent { range: KeyRange { start, end }, bbox, key } = extent.clone();
         let pattern = key.as_deref().map(KeyPattern::parse).transpose()?;
         let survey = Survey::of(source, bbox, order)?;
-        let (key, mut schema) = (key.or_else(|| survey.key_pattern()), survey.schema);
+        let key_fields = KeyFields::of(&survey, whole);
+        let (key, mut schema) = (key.or_else(|| key_fields.pattern(whole)), survey.schema);
         if schema == Schema::default() {
             schema.crs = crs_near(whole, start.clone());
         }
@@ -246,6 +251,7 @@ impl WorkingCopy {
             open_in: BTreeSet::new(),
             lingering: BTreeSet::new(),
             has_lineages: true,
+            key_fields,
         };
         let mut file = layer::start_file(path)?;
         file.execute_batch(concat!(include_str!("tables.sql"), include_str!("later_tables.sql")))?;

@@ -64,13 +64,18 @@ impl Edits {
             let Edit { key, base, edited, .. } = &self.edits[at];
             let is_piece = (base.is_none() || key == parent)
                 && outline(edited)?
-                    .is_some_and(|(own, within)| own != whole && bounds.union(within) == bounds);
+                    .is_some_and(|(own, within)| own != whole && is_centred_in(within, bounds));
             pieces.extend(is_piece.then_some(at));
         }
         let is_cut =
             self.position(parent).is_some_and(|at| self.edits[at].edited.is_none() || pieces.contains(&at));
         Ok(if is_cut && pieces.len() > 1 { pieces } else { Vec::new() })
     }
+}
+
+/// A piece need not lie wholly within its parent, since its corners may have been moved after the cut.
+fn is_centred_in(Bounds { low, high }: Bounds, whole: Bounds) -> bool {
+    (0..2).all(|axis| (whole.low[axis]..=whole.high[axis]).contains(&low[axis].midpoint(high[axis])))
 }
 
 fn outline(value: &Option<Stashed>) -> Result<Option<(Vec<u8>, Bounds)>> {

@@ -71,6 +71,7 @@ impl WorkingCopy {
             ),
             outdated: Vec::new(),
             edits: Vec::new(),
+            restored: Default::default(),
             stash: Stash::beside(&self.path),
             choices: conflicts::choices(file, about, &mut notes)?,
             overruled: Default::default(),

@@ -2,6 +2,7 @@
 
 use std::io::Write;
 
+use larch_formats::feature::{Record, system};
 use larch_formats::{ExportId, Format, LeftOut, WriteOptions, short_hash};
 use larch_tree::{Edit, Tree};
 
@@ -88,6 +89,11 @@ impl Replica {
             format!("the export could not be noted, so an import of {file} may refuse rows that other work has changed: {error}")
         }));
         notes.extend(scan_note);
+        if matches!(options.format, Format::GeoJsonLines | Format::GeoJsonSeq) {
+            notes.extend(first_system(&from, range).map(|name| {
+                format!("the features are in {name}, but GIS programs take any sequence of features for longitudes and latitudes; for those, export .geojson or .gpkg")
+            }));
+        }
         notes.extend(guess.map(|key| {
             format!(
                 "the key \"{}\", and perhaps others, is provisional until a depot has merged a withdrawal; for a file that is certain, sync and export again",
@@ -159,4 +165,12 @@ impl Replica {
         let note = Shown::note((from.nodes(), &session), id, &head, branch, options.range.clone())?;
         Ok(from.nodes().commit(note)?)
     }
+}
+
+/// The coordinate system of the first feature, unless that is GeoJSON's own.
+fn first_system(from: &Snapshot, range: &crate::KeyRange) -> Option<String> {
+    let mut values = from.range(range.clone()).map_while(Result::ok);
+    values.find_map(|(_, value)| {
+        Some(system(Record::parse(&value).filter(|it| it.members.is_some())?.member("crs")))
+    })?
 }

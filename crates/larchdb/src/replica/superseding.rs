@@ -11,7 +11,7 @@ use rayon::prelude::*;
 use super::{Branch, HeadEdit, Snapshot};
 use crate::history::past::Past;
 use crate::history::superseded::{
-    Entries, Lineage, Ruling, Succession, lineage_key, parent_of, was_also_deleted,
+    Entries, Lineage, Ruling, Succession, is_rather, lineage_key, parent_of, was_also_deleted,
 };
 use crate::history::{Change, Sight, State, Version, Writers, is_on_a_depot};
 use crate::{Error, Result};
@@ -284,7 +284,23 @@ pub(super) fn record_revert(edit: &mut HeadEdit, reverted: &[Succession]) -> Res
         let joined = state.is_conflict().then(|| state.joined(&value, edit.replica.name()));
         states.insert(key, joined.unwrap_or(State::Settled(value)));
     }
-    edit.head.working = version.apply(&edit.session, states.into_iter().map(Ok))?;
+    let version = version.apply(&edit.session, states.into_iter().map(Ok))?;
+    let mut ruling = Ruling::new(|key: &[u8]| {
+        bounds.require_key(key)?;
+        version.state(&edit.session, key)
+    });
+    for change in reverted {
+        match ruling.doubt_children_of(change) {
+            // An earlier change reaches beyond this device. A depot's `verify` names what is left.
+            Err(Error::NotHeld(_)) => {}
+            judged => judged?,
+        }
+    }
+    let disputed = ruling.doubts.into_iter().map(|(key, side)| {
+        let state = version.state(&edit.session, &key)?;
+        Ok((key, state.joined(&side, edit.replica.name())))
+    });
+    edit.head.working = version.apply(&edit.session, disputed)?;
     edit.seal("Record a reverted split or join").map(drop)
 }
 
@@ -365,6 +381,15 @@ impl Snapshot {
                     let given_back =
                         overruled.iter().map(|it| (parent.clone(), it.follows(&parent).cloned()));
                     due.extend(given_back.map(|outcome| (outcome, true)));
+                    let (value, last) = (self.get(&parent)?, changes.last().map(|it| &it.id));
+                    let is_its_child = |it: &Succession| {
+                        let due = match it.follows(&parent) == last {
+                            true => it.before(&parent),
+                            false => changes.last().and_then(|winner| winner.after(&parent)),
+                        };
+                        due.is_some() && is_rather(&value, &it.after(&parent), &due)
+                    };
+                    suspects.extend(overruled.iter().any(is_its_child).then(|| parent.clone()));
                 }
                 fallen.extend(overruled.iter().map(|it| it.id.clone()));
                 let own = overruled.iter().flat_map(Succession::new_keys).filter(|_| !state.is_conflict());

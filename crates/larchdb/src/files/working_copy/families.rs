@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use larch_formats::fit::Place;
 use larch_geopackage::{Edit, Stashed};
 
 use super::plan::Plan;
@@ -15,11 +16,16 @@ pub fn families<'a>(edits: &'a [Edit], version: &Snapshot) -> Result<Vec<Vec<&'a
     let mut links = BTreeMap::<usize, Vec<usize>>::new();
     for (child, edit) in edits.iter().enumerate() {
         for name in &edit.parents {
+            let parent =
+                edits.binary_search_by(|it| it.key.cmp(name)).ok().filter(|at| edits[*at].base.is_some());
             // A script may have written back a cell that an earlier check-in has dealt with.
-            if edit.base.is_some() && is_recorded(name, &edit.key, version)? {
+            if edit.base.is_some()
+                && !parent.map_or(Ok(false), |at| changes_land(&edits[at]))?
+                && is_recorded(name, &edit.key, version)?
+            {
                 continue;
             }
-            match edits.binary_search_by(|it| it.key.cmp(name)).ok().filter(|at| edits[*at].base.is_some()) {
+            match parent {
                 Some(parent) => {
                     links.entry(child).or_default().push(parent);
                     links.entry(parent).or_default().push(child);
@@ -43,6 +49,22 @@ pub fn families<'a>(edits: &'a [Edit], version: &Snapshot) -> Result<Vec<Vec<&'a
         families.extend((family.len() > 1).then(|| family.into_iter().map(|at| &edits[at]).collect()));
     }
     Ok(families)
+}
+
+fn changes_land(edit: &Edit) -> Result<bool> {
+    let [Some(base), Some(edited)] = edit.records()? else { return Ok(true) };
+    Ok(Place::changed(&base, &edited).iter().any(Place::is_outline))
+}
+
+/// Whether the feature is as a split or join left it, of which `version` has no trace. Splitting it further would lose
+/// that change's other pieces.
+pub fn rests_on_an_unknown_change(edit: &Edit, version: &Snapshot) -> Result<bool> {
+    let Some(seen) = edit.lineage.iter().flatten().next_back() else { return Ok(false) };
+    let is_known = version.state(lineage_key(&edit.key))?.values().any(|side| {
+        let lineage = Lineage::read(side.as_ref());
+        lineage.changes.iter().chain(&lineage.overruled).any(|change| change.id == *seen)
+    });
+    Ok(!is_known && !is_same_land(&version.get(&edit.key)?, &Stashed::read(&edit.base)?))
 }
 
 fn is_recorded(parent: &str, child: &str, version: &Snapshot) -> Result<bool> {

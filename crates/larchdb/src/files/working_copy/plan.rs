@@ -39,6 +39,12 @@ impl<'a> Plan<'a> {
             Plan { stash: &found.stash, writes: BTreeMap::new(), report, passed_over: BTreeSet::new() };
         found.choices.iter().try_for_each(|choice| plan.choose(choice))?;
         found.edits.iter().try_for_each(|edit| plan.merge(edit, copies.may_have_saved(edit)?))?;
+        for edit in &found.edits {
+            if copies.has_saved(edit)? {
+                plan.take_back(&edit.key, [&edit.base, &edit.edited], copies)?;
+            }
+        }
+        found.restored.iter().try_for_each(|(key, record)| plan.take_back(key, [record; 2], copies))?;
         families(&found.edits, &plan.report.saved)?.iter().try_for_each(|family| plan.record(family))?;
         plan.explain_doubts(found);
         Ok(plan)
@@ -72,8 +78,9 @@ impl<'a> Plan<'a> {
     }
 
     fn write_stashed(&mut self, key: Bytes, value: Option<Stashed>, effect: Effect) {
-        self.report.joined.extend(matches!(effect, Effect::Joins(_)).then(|| key.clone()));
-        self.writes.insert(key, (value, effect));
+        let joins = matches!(effect, Effect::Joins(_));
+        let earlier = self.writes.insert(key.clone(), (value, effect));
+        self.report.joined.extend((joins && !matches!(earlier, Some((_, Effect::Joins(_))))).then_some(key));
     }
 
     fn choose(&mut self, choice: &Choice) -> Result<()> {
@@ -90,6 +97,27 @@ impl<'a> Plan<'a> {
                 "the choice for {:?} is passed over, since its conflict has been settled or has other sides now",
                 choice.key
             )),
+        }
+        Ok(())
+    }
+
+    /// A file that never heard of its last check-in, as when an answer over HTTP is lost, may since have taken one of those
+    /// edits back. Or it is a copy that never had the edit. So both sides are kept.
+    fn take_back(&mut self, key: &str, [base, row]: [&Option<Stashed>; 2], copies: &Copies) -> Result<()> {
+        let receipt = copies.receipt(key)?;
+        if receipt.is_empty() {
+            return Ok(());
+        }
+        let Some((base, row)) = Stashed::read(base)?.zip(Stashed::read(row)?) else { return Ok(()) };
+        let state = self.report.saved.state(key)?;
+        let planned = self.writes.get(key.as_bytes());
+        if matches!(planned, Some((_, Effect::Replaces))) {
+            return Ok(());
+        }
+        let stored = planned.map_or(Ok(state.value().cloned()), |(value, _)| Stashed::read(value))?;
+        let side = receipt.taken_back(&base, &row, stored.as_ref());
+        if side.is_some() && !state.holds(&side) {
+            self.write(key.to_owned().into(), side, Effect::Joins(None))?;
         }
         Ok(())
     }

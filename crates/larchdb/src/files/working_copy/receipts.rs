@@ -84,8 +84,17 @@ impl<'a> Copies<'a> {
 
     /// The same, for the copies that were checked in on this branch.
     pub fn has_saved(&self, edit: &Edit) -> Result<bool> {
+        let receipt = self.receipt(&edit.key)?;
+        if receipt.is_empty() {
+            return Ok(false);
+        }
         let [base, edited] = edit.records()?;
-        Ok(self.receipts.get(self.session, edit.key.as_bytes())?.brought(edited.as_ref(), base.as_ref()))
+        Ok(receipt.brought(edited.as_ref(), base.as_ref()))
+    }
+
+    /// What the copies that were checked in on this branch have saved of `key`.
+    pub fn receipt(&self, key: &str) -> Result<Receipt> {
+        self.receipts.get(self.session, key.as_bytes())
     }
 
     /// Records `edits`, after whose save the branch has made so many `moves`.

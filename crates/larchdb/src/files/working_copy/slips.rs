@@ -1,10 +1,12 @@
 //! What a check-in refuses unless it is forced.
 
+use std::collections::HashSet;
 use std::fmt;
 
 use larch_formats::fit::Place;
 use larch_geopackage::{Doubt, Edit, Edits, Intended, Origin, Stashed};
 
+use super::families::rests_on_an_unknown_change;
 use super::receipts::Copies;
 use super::standing;
 use crate::files::rows::Keys;
@@ -30,7 +32,12 @@ pub fn find(
 ) -> Result<Vec<Slip>> {
     let (mut of_unknown_age, mut premature) = (Keys::default(), Keys::default());
     let is_covered = found.edits.is_empty() || standing::is_covered(origin, branch, version)?;
+    let (parents, mut baseless): (HashSet<_>, _) =
+        (found.edits.iter().flat_map(|edit| &edit.parents).collect(), Keys::default());
     for edit in &found.edits {
+        if parents.contains(&edit.key) && rests_on_an_unknown_change(edit, version)? {
+            baseless.add(edit.key.as_bytes());
+        }
         if edit.doubt == Some(Doubt::UnknownAge) {
             of_unknown_age.add(edit.key.as_bytes());
         }
@@ -44,6 +51,10 @@ pub fn find(
         premature.named().map(|keys| Slip {
             problem: format!("the file shows work that {} may not have yet, so its corrections of {keys} cannot be saved here", branch.name()),
             advice: "Sync first, or check the file in where it came from. To drop those corrections",
+        }),
+        baseless.named().map(|keys| Slip {
+            problem: format!("the file splits or joins {keys} after an earlier split or join that {} does not have", branch.name()),
+            advice: "If that was undone, make the change in a new checkout, and otherwise sync first. To save it even so",
         }),
         of_unknown_age.named().map(|keys| Slip {
             problem: format!("nothing shows how old the rows for {keys} are, since larch_row is empty, gone or from another working copy"),

@@ -12,6 +12,7 @@ use bytes::Bytes;
 use itertools::Itertools;
 pub use larch_formats::LINEAGE_SUFFIX;
 use larch_formats::feature::{Record, is_same_geometry};
+use larch_geometry::Place;
 use larch_tree::Coverage;
 pub use merging::{Risk, was_also_deleted};
 pub use ruling::Ruling;
@@ -38,6 +39,13 @@ pub fn is_same_land(first: &Option<Bytes>, second: &Option<Bytes>) -> bool {
         feature.member("geometry").filter(|json| *json != "null").map(String::from)
     };
     first == second || outline(first).zip(outline(second)).is_some_and(|(a, b)| is_same_geometry(&a, &b))
+}
+
+/// Whether `value` is `wrong` land under a key that should have `due`: its outline is more like the first. One key can
+/// stand for a piece or for the whole, and an edit may have moved the corners of either.
+pub fn is_rather(value: &Option<Bytes>, wrong: &Option<Bytes>, due: &Option<Bytes>) -> bool {
+    let unlike = |other: &Option<Bytes>| Place::of(value.as_ref()?)?.unlikeness(Place::of(other.as_ref()?)?);
+    unlike(wrong).is_some_and(|gap| due.is_none() || unlike(due).is_some_and(|other| gap < other))
 }
 
 pub fn too_large() -> Error {

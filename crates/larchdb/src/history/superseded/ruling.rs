@@ -6,7 +6,7 @@ use bytes::Bytes;
 use itertools::Itertools;
 
 use super::family::Family;
-use super::{Lineage, Succession, is_same_land, lineage_key};
+use super::{Lineage, Succession, is_rather, is_same_land, lineage_key};
 use crate::history::State;
 use crate::{Error, Result};
 
@@ -70,7 +70,7 @@ impl<F: Fn(&[u8]) -> Result<State>> Ruling<F> {
     /// of a split or join of the record, then whether that change stands is a conflict too.
     pub fn keep_side(&mut self, key: &str, was: &State, chosen: &Option<Bytes>) -> Result<()> {
         let Ok([mut lineage]) = <[Lineage; 1]>::try_from(self.lineages(key)?) else { return Ok(()) };
-        let Some(last) = lineage.changes.last().filter(|_| was.holds(chosen)) else { return Ok(()) };
+        let Some(last) = lineage.changes.last() else { return Ok(()) };
         let mut due = last.after(key);
         if due.is_none() && chosen.is_some() {
             // A later change may have used the key again.
@@ -84,12 +84,34 @@ impl<F: Fn(&[u8]) -> Result<State>> Ruling<F> {
         };
         let has_lost_to_it = was.values().any(|side| is_same_land(side, &due));
         let older_base = was.base().filter(|base| has_lost_to_it && !is_same_land(base, &due));
-        let first_unseen = replacing(chosen)
+        let by_side = replacing(chosen)
             .or_else(|| replacing(&older_base?))
             .or((has_lost_to_it && due.is_none()).then(|| lineage.changes.len() - 1));
+        let mut by_outline = (None, due);
+        for (at, replaced) in lineage.changes.iter().map(|it| it.before(key)).enumerate().rev() {
+            if is_rather(chosen, &replaced, &by_outline.1) {
+                by_outline = (Some(at), replaced);
+            }
+        }
+        let first_unseen = by_side.filter(|_| was.holds(chosen)).or(by_outline.0);
         if let Some(first_unseen) = first_unseen {
             lineage.changes.truncate(first_unseen);
             self.doubts.insert(lineage_key(key), lineage.value());
+        }
+        Ok(())
+    }
+
+    /// Follows up the revert of `change`. Later edits of its children stay, and so may their outlines.
+    pub fn doubt_children_of(&mut self, change: &Succession) -> Result<()> {
+        let Some(parent) = change.parents().next() else { return Ok(()) };
+        let (family, _) = self.family_of(parent)?;
+        for key in change.into.0.keys() {
+            let sides = self.values(key)?;
+            if let Some(due) = family.value(key, &sides)
+                && sides.iter().all(|side| is_rather(side, &change.after(key), &due))
+            {
+                self.doubts.insert(key.clone().into(), due);
+            }
         }
         Ok(())
     }
@@ -139,10 +161,13 @@ impl<F: Fn(&[u8]) -> Result<State>> Ruling<F> {
         };
         let (explained, edits): (Vec<_>, Vec<_>) =
             sides.iter().partition(|side| family.writers(key).any(|change| explains(change, side)));
+        let is_like = |edit: &Option<Bytes>, land: &Option<Bytes>| {
+            is_same_land(edit, land) || is_rather(edit, land, &due)
+        };
         let may_be_misplaced_by =
             |edit: &Option<Bytes>, change: &Succession| match (family.stands(change), change.after(key)) {
-                (true, _) => is_same_land(edit, &change.before(key)) && edit.is_some(),
-                (false, made) => made.is_some() && (is_same_land(edit, &made) || !explained.contains(&&made)),
+                (true, _) => is_like(edit, &change.before(key)) && edit.is_some(),
+                (false, made) => made.is_some() && (is_like(edit, &made) || !explained.contains(&&made)),
             };
         let is_doubtful = edits.iter().any(|edit| {
             !is_same_land(edit, &due)
