@@ -31,7 +31,7 @@ Six doctored records that each broke a promise passed the rules. `checks/tests/t
 | An absence could be a side at any time | It needs a deletion, withdrawal or copy that the replacing write may not have had. A conflict on a van's branch is exempt, since that goes by values |
 | Deleting the crew's own value need never show | Only if it may have put back a creation that was still pending |
 | No write from before a raw copy need replace anything | Only if it may have been unsealed: no checkpoint or other replica had shown it |
-| A kept, picked, copied or uncovered value could return for ever | Only until a write that had that event replaced the value |
+| A kept, picked, copied or uncovered value could return for ever | Only until a write that had that event replaced the value. A write has a restore only after the next checkpoint |
 | An unguarded write could drop any earlier write | Only its own crew's |
 | A write could be lost with its disk unless a wait or checkpoint followed | Nor if a depot that kept its disk had shown it |
 | After any write-off, any conflict could have replaced sides | Only until the next checkpoint |

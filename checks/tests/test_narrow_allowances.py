@@ -3,7 +3,7 @@
 Each history has endings that Larch may give it, and one that breaks a promise. A dash is an absence.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import pytest
 
@@ -109,6 +109,12 @@ CASES = {
     ),
     "a raw copy has a save that another van had shown": Case(
         [FIRST, EDIT, read(3, "van-2", "B"), raw_restore(6, 5)], ["B"], "AB", BACK
+    ),
+    "a raw copy replaces a save that its original may have sent too": Case(
+        [FIRST, EDIT, raw_restore(4, 3), replace(write(5, "van-1", "C", "AB"), life=1)],
+        ["C", "BC"],
+        "AC",
+        BACK,
     ),
     "a lost disk had a save that a depot had shown": Case(
         [FIRST, EDIT, read(3, "depot", "B"), raw_restore(6, 0)], ["B"], "A", LOST
