@@ -55,3 +55,20 @@ fn a_van_merges_by_field_only_on_the_word_of_a_depot_that_is_in() {
         );
     }
 }
+
+#[test]
+fn a_van_goes_on_merging_by_field_when_its_depot_changes_keys() {
+    let fleet = Fleet::with_keys(1);
+    let (van, other) = (fleet.van("van"), fleet.join("other", Role::Depot));
+    let elder = fleet.join("elder", Role::Depot);
+    let messenger = Replica::open(elder.back_up(fleet.dir.path().join("elder-copy")).unwrap().dir()).unwrap();
+    elder.set_merges_fields(true).unwrap();
+    van.sync(&serve(&elder, &[]).address).unwrap();
+    // The van hears of the new key before any word that it has signed.
+    let messenger = messenger.rekey().unwrap();
+    messenger.confirm_members().unwrap();
+    let served = serve(&other, &[]);
+    messenger.sync(&served.address).unwrap();
+    van.sync(&served.address).unwrap();
+    assert!(van.merges_fields().unwrap());
+}

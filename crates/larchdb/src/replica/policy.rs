@@ -99,8 +99,10 @@ impl Replica {
     pub(crate) fn drop_policy_of_a_revoked_depot(&self) -> Result<()> {
         let _turn = self.lock(Lock::Policy)?;
         let (session, mut batch) = (self.session()?, Batch::default());
+        let roster = self.roster(&session)?;
         if let Some(word) = POLICY_WORD.get(&session, &())?
-            && self.roster(&session)?.is_revoked(&word.signer)
+            && roster.is_revoked(&word.signer)
+            && !roster.is_merely_replaced(word.signer)
             && Policy::read(&session)? == word.policy
         {
             POLICY.set(&mut batch, &(), &Policy::WITHDRAWN);

@@ -288,6 +288,13 @@ impl Roster {
         self.revocations.iter().any(|it| it.1.who().key() == key && it.1.is_retirement())
     }
 
+    /// Whether it has, and neither a depot nor a ruling has shut it out as well.
+    pub fn is_merely_replaced(&self, key: PublicKey) -> bool {
+        self.is_retired(key)
+            && !self.is_firmly_revoked(key)
+            && self.ruling().is_none_or(|ruling| ruling.revoked().all(|out| *out != key))
+    }
+
     /// The revocations that count, and that this roster has learned since it was `earlier`.
     pub fn in_force_since(&self, earlier: &Roster) -> impl Iterator<Item = &Revocation> + use<'_> {
         let news = self.revocations.iter().skip(earlier.revocations.len());
