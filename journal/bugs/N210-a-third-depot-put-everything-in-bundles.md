@@ -4,6 +4,8 @@
 
 **Cause.** That bundle carried all that any other depot might lack, and one that was never met might lack everything.
 
-**Fix.** Depots that were never met are left out, unless none was met. A first meeting by bundles then takes one more bundle, which the reply asks for. A depot that was met once and never again still makes bundles grow until it is revoked, and a new depot's very first bundle still has everything.
+**Fix.** Depots that were never met are left out, unless none was met. A first meeting by bundles then takes one more bundle, which the reply asks for. A clone counts as a meeting, so a new depot's first bundle is small.
+
+**Open.** A depot that was met once and never again makes bundles grow until it is revoked. `checks/open_bugs/night/a-depot-that-was-met-once-makes-bundles-grow.py` shows it.
 
 **Test.** `a_depot_that_was_never_met_adds_nothing_to_a_bundle`

@@ -274,3 +274,60 @@ fn a_van_that_must_compare_trees_says_why() {
     assert_eq!((&noted.peer[..], noted.reason), ("van-2", larchdb::sync::NoDelta::NoDepot));
     assert_eq!(Vec::from_iter(noted.counts), [(noted.reason, 1)]);
 }
+
+#[test]
+fn a_van_gets_a_delta_from_a_mainline_whose_signer_has_a_new_key_or_is_revoked() {
+    for is_revoked in [false, true] {
+        let fleet = Fleet::with_keys(20_000);
+        let (van, crew) = (fleet.van("van-1"), fleet.van("van-2"));
+        home(&crew).save((0..100).map(|n| Edit::put(key(n * 200), "seen"))).unwrap();
+        fleet.sync(&crew);
+        let heir = is_revoked.then(|| fleet.join("depot-2", larchdb::Role::Depot));
+        let Fleet { depot, served, dir: _dir } = fleet;
+        drop(served);
+        let depot = heir.unwrap_or_else(|| depot.rekey().unwrap());
+        if is_revoked {
+            depot.revoke("depot-1").unwrap();
+        }
+        depot.set_settings(&Settings { version_days: 0, change_days: 45 }).unwrap();
+        depot.gc().unwrap();
+
+        let synced = van.sync(&serve(&depot, &[]).address).unwrap();
+        assert_eq!(text(&main_of(&van), &key(200)).unwrap(), "seen");
+        assert!(van.status().unwrap().tree_comparisons.is_none(), "{:?}", synced.traffic);
+    }
+}
+
+#[test]
+fn a_van_on_a_fork_does_not_trade_ledgers_at_each_step_of_its_depot() {
+    let fleet = Fleet::with_keys(3);
+    // The van's clock stands still, so it never asks for the fork to be mended.
+    let now = (larchdb::Environment::default().clock)();
+    let van = fleet.van_in(
+        "van-1",
+        larchdb::Environment { clock: std::sync::Arc::new(move || now), ..Default::default() },
+    );
+    let (crew, other) = (fleet.van("van-2"), fleet.join("depot-2", larchdb::Role::Depot));
+    let work = |author: &Replica, commits: std::ops::Range<usize>| {
+        commits.for_each(|n| _ = commit_edit(&home(author), Edit::put(key(n), "seen")));
+    };
+    work(&crew, 0..300);
+    fleet.sync(&crew);
+    fleet.sync(&van);
+    work(&other, 300..610);
+    // With no steps and no old mainlines, the depot has no chain to offer.
+    other.write_bundle(&Scope::Commits, Vec::new()).unwrap();
+    for replica in [&van, &other] {
+        replica.set_settings(&Settings { version_days: 0, change_days: 0 }).unwrap();
+        replica.gc().unwrap();
+    }
+
+    let to_van = other.sync(&serve(&van, &[]).address).unwrap().traffic.sent;
+    let served = serve(&other, &[]);
+    let [_, from_van] = [610, 611].map(|n| {
+        work(&other, n..n + 1);
+        van.sync(&served.address).unwrap().traffic.sent
+    });
+    assert_ne!(main_of(&van).root(), main_of(&other).root());
+    assert!(to_van < HANDSHAKE && from_van < HANDSHAKE, "{to_van} bytes to the van, and {from_van} from it");
+}

@@ -638,3 +638,49 @@ fn a_depot_that_was_never_met_adds_nothing_to_a_bundle() {
     fleet.depot.apply_bundle(&bundle[..]).unwrap();
     assert!(main_of(&fleet.depot).contains("note").unwrap());
 }
+
+/// Two vans that share no mainline. The first has taken `earlier`, and the second `later` too, in one step.
+fn vans_that_synced_apart(earlier: Vec<Edit>, later: Vec<Edit>) -> ([Replica; 2], tempfile::TempDir) {
+    let fleet = Fleet::with_keys(3);
+    home(&fleet.depot).put("scan", noise(1, 500_000)).unwrap();
+    let vans = ["early", "late"].map(|name| fleet.van(name));
+    let Fleet { depot, served, dir } = fleet;
+    drop(served);
+    for (van, edits) in vans.iter().zip([earlier, later]) {
+        home(&depot).save(edits).unwrap();
+        round(van, &depot);
+    }
+    drop_old_mainlines(&vans[0], 0);
+    (vans, dir)
+}
+
+#[test]
+fn vans_that_share_no_mainline_exchange_only_the_keys_that_have_lately_changed() {
+    for early_begins in [true, false] {
+        let ([early, late], _dir) = vans_that_synced_apart(
+            vec![Edit::put("both", "first"), Edit::delete(key(0))],
+            vec![Edit::put("both", "second"), Edit::put("empty", ""), Edit::delete(key(1))],
+        );
+        let file = if early_begins {
+            bundle(&late, reply_to(&bundle(&early, Scope::Commits)))
+        } else {
+            assert_eq!(stuck(round(&late, &early)), [0, 1]);
+            bundle(&late, Scope::Commits)
+        };
+        assert!(file.len() < 20_000, "{} bytes", file.len());
+        assert_eq!(early.apply_bundle(&file[..]).unwrap().commits_stuck, 0);
+        assert_eq!(mainline(&early), mainline(&late));
+        assert_eq!(text(&home(&early).snapshot().unwrap(), "both").unwrap(), "second");
+    }
+}
+
+#[test]
+fn an_overlay_that_does_not_fit_is_reported_and_the_next_round_brings_mainline() {
+    let ([early, late], _dir) =
+        vans_that_synced_apart(vec![Edit::put("slip", "oops")], vec![Edit::delete("slip")]);
+    home(&late).put("day", "work").unwrap();
+    let [_, reply] = round(&early, &late);
+    assert_eq!((reply.commits_taken, reply.commits_gained, reply.commits_stuck), (1, 0, 1));
+    assert_eq!(stuck(round(&early, &late)), [0, 0]);
+    assert_eq!(mainline(&early), mainline(&late));
+}

@@ -52,7 +52,10 @@ pub fn choose(exchange: &Exchange, session: &Session, scope: &Scope) -> Result<C
         Scope::Reply(request) => (request.makers_mainlines.clone(), Some(&**request)),
     };
     let known = starts.iter().filter_map(|id| retained(session, *id).transpose()).next().transpose()?;
-    let legs = choose_legs(exchange, session, starts, request)?;
+    // An overlay may not fit, and the commits must be taken all the same.
+    let (offered, legs): (Vec<_>, Vec<_>) = choose_legs(exchange, session, starts, request)?
+        .into_iter()
+        .partition(|leg| leg.overlay_since.is_some());
     let safekept = Safekept::choose(maker, session, &legs, request)?;
     let mut ids = BTreeSet::new();
     if !maker.duties().keeps_history && !matches!(scope, Scope::Whole) {
@@ -65,7 +68,7 @@ pub fn choose(exchange: &Exchange, session: &Session, scope: &Scope) -> Result<C
         }
     }
     let known = known.unwrap_or_default();
-    Ok(Contents { legs, safekept, ..Contents::of(session, ids, known.ledger, known)? })
+    Ok(Contents { legs, offered, safekept, ..Contents::of(session, ids, known.ledger, known)? })
 }
 
 impl Contents {

@@ -5,6 +5,7 @@ use itertools::{Either, Itertools};
 use larch_store::Session;
 
 use super::header::{Bundle, Leg};
+use super::overlay::{self, ANY_START};
 use crate::exchange::route::{Holdings, Steps};
 use crate::exchange::step::Step;
 use crate::exchange::{Exchange, sections};
@@ -30,18 +31,30 @@ pub fn choose_legs(
         // recipient can tell, and that is not worth all of mainline.
         starts.extend(is_shorter.then(|| Mainline::default().id()));
     }
-    match way_from(exchange, session, &starts)? {
+    match way_from(exchange, session, &starts, request.map_or(0, |it| it.makers_commits))? {
         None if is_shorter => Err(Error::NotRetained("that mainline".into())),
         legs => Ok(legs.unwrap_or_default()),
     }
 }
 
-/// The way from the first of `starts` that has one.
-pub fn way_from(exchange: &Exchange, session: &Session, starts: &[MainlineId]) -> Result<Option<Vec<Leg>>> {
+/// The way from the first of `starts` that has one, for a replica whose mainline has so many `commits`.
+pub fn way_from(
+    exchange: &Exchange,
+    session: &Session,
+    starts: &[MainlineId],
+    commits: u64,
+) -> Result<Option<Vec<Leg>>> {
     if let Some(legs) = legs_from_an_older_mainline(exchange, session, starts)? {
         return Ok(Some(legs));
     }
-    starts.iter().find_map(|start| legs_from(exchange, session, *start).transpose()).transpose()
+    let way = |start| {
+        if start == ANY_START {
+            Ok(overlay::choose(&exchange.replica, session, commits)?.map(|leg| vec![leg]))
+        } else {
+            legs_from(exchange, session, start)
+        }
+    };
+    starts.iter().find_map(|start| way(*start).transpose()).transpose()
 }
 
 /// One direct leg if this replica still has the trees of `from`, or else the steps that it has stored.
@@ -50,7 +63,7 @@ fn legs_from(exchange: &Exchange, session: &Session, from: MainlineId) -> Result
         return Ok(Some(Vec::new()));
     };
     if retained(session, from)?.is_some() {
-        return Ok(Some(vec![Leg { from, step: head }]));
+        return Ok(Some(vec![Leg { from, step: head, overlay_since: None }]));
     }
     let steps = exchange.chain(session, from, head.claim.to)?;
     Ok(steps.map(legs_of))
@@ -71,7 +84,7 @@ fn legs_from_an_older_mainline(
 }
 
 fn legs_of(steps: Vec<Step>) -> Vec<Leg> {
-    steps.into_iter().map(|step| Leg { from: step.claim.from, step }).collect()
+    steps.into_iter().map(|step| Leg { from: step.claim.from, step, overlay_since: None }).collect()
 }
 
 /// The stored parcel of the leg, or else a delta between its two mainlines.
@@ -86,8 +99,11 @@ pub fn blocks_of<'a>(
         return Ok(Either::Left(exchange.shelf.blocks(parcel)?));
     }
     let trees = |id| retained(session, id)?.ok_or_else(|| Error::NotRetained(format!("mainline {id}")));
-    let (old, new) = (trees(leg.from)?, trees(claim.to)?);
+    let (old, new) = (trees(leg.overlay_since.unwrap_or(leg.from))?, trees(claim.to)?);
     let edits =
         if old.version.is_empty() { u64::MAX } else { old.ledger.edits_until(session, new.ledger)? };
-    Ok(Either::Right(sections::step_blocks(session, edits, old, new)))
+    Ok(Either::Right(match leg.overlay_since {
+        Some(_) => Either::Left(overlay::blocks(session, edits, old, new)),
+        None => Either::Right(sections::step_blocks(session, edits, old, new)),
+    }))
 }

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::header::{Bundle, Header, Leg};
 use super::legs::{blocks_of, way_from};
+use super::overlay::{self, ANY_START};
 use super::stream::{Reader, Writer};
 use crate::encoding::encode;
 use crate::exchange::step::Step;
@@ -63,8 +64,10 @@ fn for_neighbours(exchange: &Exchange, session: &Session) -> Result<Vec<Leg>> {
             continue;
         }
         let afresh = van.is_left_behind.then(|| Mainline::default().id());
-        let starts = van.mainlines.iter().copied().chain(afresh).collect_vec();
-        let way = way_from(exchange, session, &starts)?.unwrap_or_default();
+        // An overlay is made for where the van stands, which is known only just after a round.
+        let named = van.mainlines.iter().copied().filter(|id| van.is_left_behind || *id != ANY_START);
+        let starts = named.chain(afresh).collect_vec();
+        let way = way_from(exchange, session, &starts, van.commits)?.unwrap_or_default();
         if van.is_left_behind {
             // Once only, or a bundle too large for its stick would keep the crew's work from the depot.
             NEIGHBOURS.set(&mut batch, &name, &Neighbour { is_left_behind: false, ..van });
@@ -77,7 +80,12 @@ fn for_neighbours(exchange: &Exchange, session: &Session) -> Result<Vec<Leg>> {
 }
 
 fn edits_in(session: &Session, way: &[Leg], own: Mainline) -> Result<u64> {
-    match way.first().map(|leg| retained(session, leg.from)).transpose()?.flatten() {
+    match way
+        .first()
+        .map(|leg| retained(session, leg.overlay_since.unwrap_or(leg.from)))
+        .transpose()?
+        .flatten()
+    {
         Some(start) => start.ledger.edits_until(session, own.ledger),
         None => Ok(way.iter().fold(0, |edits, leg| leg.step.claim.edits.saturating_add(edits))),
     }
@@ -93,7 +101,7 @@ fn unasked(exchange: &Exchange, session: &Session, head: Step) -> Result<Vec<Leg
         if start.ledger.edits_until(session, own.mainline.ledger)? > UNASKED_EDITS {
             break;
         }
-        let leg = Leg { from: start.id(), step: head };
+        let leg = Leg { from: start.id(), step: head, overlay_since: None };
         for block in blocks_of(exchange, session, &leg)? {
             bytes += block?.len();
             if bytes > limits().unasked_bytes {
@@ -128,6 +136,8 @@ pub fn write(
 pub struct Taken {
     legs: Vec<(Mainline, Mainline, Step)>,
     has_failed: bool,
+    /// The mainline that an overlay did not fit.
+    misfit: Option<MainlineId>,
 }
 
 impl Taken {
@@ -138,18 +148,24 @@ impl Taken {
         header: &Header,
         roster: &Roster,
     ) -> Result<Taken> {
-        let is_of_use =
-            !replica.duties().merges && header.mainline_commits >= current(session)?.mainline.ledger.len();
+        let own = current(session)?.mainline;
+        let is_of_use = !replica.duties().merges && header.mainline_commits >= own.ledger.len();
         let mut taken = Taken::default();
         reader.item()?;
-        for Leg { from, step } in &header.outlook.offered {
+        for Leg { from, step, .. } in &header.outlook.offered {
             reader.item()?;
             let is_wanted =
                 is_of_use && step.check(roster).is_ok() && taken.find(session, step.claim.to)?.is_none();
-            let base = taken.find(session, *from)?.filter(|_| is_wanted);
+            let base = if *from == ANY_START { Some(own) } else { taken.find(session, *from)? };
+            let base = base.filter(|_| is_wanted);
             reader.blocks().process_results(|mut blocks| {
                 let apply = |base| {
-                    sections::Reader::new(blocks.by_ref().map(Ok)).apply_step(session, base, step.claim.to)
+                    let sections = sections::Reader::new(blocks.by_ref().map(Ok));
+                    if *from != ANY_START {
+                        return sections.apply_step(session, base, step.claim.to);
+                    }
+                    let made = overlay::apply(sections, session, base)?;
+                    sections::checked(made, step.claim.to).inspect_err(|_| taken.misfit = Some(own.id()))
                 };
                 match base.zip(base.map(apply)) {
                     Some((base, Ok(new))) => taken.legs.push((base, new, *step)),
@@ -174,7 +190,9 @@ impl Taken {
     /// The session that they were read with must be alive. Returns by how many commits a leg that failed leaves the van behind.
     pub fn keep(&self, exchange: &Exchange, header: &Header) -> Result<u64> {
         self.legs.iter().try_for_each(|(base, new, step)| exchange.arrive(*base, *new, step, false))?;
-        let own = current(&exchange.replica.session()?)?.mainline.ledger.len();
+        let session = exchange.replica.session()?;
+        self.misfit.map(|base| overlay::note_misfit(&session, base)).transpose()?;
+        let own = current(&session)?.mainline.ledger.len();
         Ok(if self.has_failed { header.mainline_commits.saturating_sub(own) } else { 0 })
     }
 }

@@ -2,8 +2,11 @@
 
 use super::{Table, schema};
 use crate::bundle::BulkBase;
+use crate::history::MainlineId;
 
 schema! {
     /// The mainline to write bulk commits against, after a recipient has lacked the usual one.
     BULK_BASE = "bulk-base", () => BulkBase, Derived;
+    /// On a van: the last mainline that an overlay did not fit.
+    MISFIT_AT = "misfit-at", () => MainlineId, Derived;
 }

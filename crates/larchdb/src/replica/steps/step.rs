@@ -70,10 +70,22 @@ impl Step {
         !roster.is_revoked(&self.signer)
     }
 
+    /// Checks that a depot signed it, though perhaps with a key that has since been revoked or replaced.
+    pub fn check_origin(&self, roster: &Roster) -> Result<(), Refusal> {
+        depot_with(roster, self.signer)?.verify(SIGNED_AS, &encode(&self.claim), &self.signature)
+    }
+
     /// Only a depot in good standing may move `main`.
     pub fn check(&self, roster: &Roster) -> Result<(), Refusal> {
         check_depots_word(roster, self.signer, SIGNED_AS, &encode(&self.claim), &self.signature).map(drop)
     }
+}
+
+fn depot_with(roster: &Roster, key: PublicKey) -> Result<&Certificate, Refusal> {
+    let unknown = || Refusal::NotOwner { name: key.to_string(), branch: crate::names::MAIN.into() };
+    let depot = roster.member(&key).ok_or_else(unknown)?.certificate;
+    depot.require_depot()?;
+    Ok(depot)
 }
 
 /// Checks that `signer` is a depot in good standing, and signed `message` for `purpose`.
@@ -84,9 +96,7 @@ pub fn check_depots_word<'a>(
     message: &[u8],
     signature: &Signature,
 ) -> Result<&'a Certificate, Refusal> {
-    let unknown = || Refusal::NotOwner { name: signer.to_string(), branch: crate::names::MAIN.into() };
-    let signer = roster.member(&signer).ok_or_else(unknown)?.certificate;
-    signer.require_depot()?;
+    let signer = depot_with(roster, signer)?;
     roster.standing(signer)?;
     signer.verify(purpose, message, signature).map(|()| signer)
 }

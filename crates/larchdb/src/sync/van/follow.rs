@@ -382,6 +382,11 @@ impl Follower {
     }
 
     async fn fetch_mainline(&self, peer: &Peer, announced: Step, reason: NoDelta) -> Result<()> {
+        // The depot has compared the two ledgers already.
+        if reason == NoDelta::LacksCommits && self.view().branch.is_some() {
+            self.give_up_on(peer, announced);
+            return Ok(());
+        }
         tracing::debug!(peer = peer.name(), "no steps lead to the mainline, so trees are compared");
         let (head, [ledger, version @ ..]) = self.borrow_head(peer, false).await?;
         let mut sessions = vec![self.replica.session()?];
