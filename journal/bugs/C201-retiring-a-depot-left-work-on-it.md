@@ -6,7 +6,7 @@
 
 **Cause.** A depot gave only what no other had, and refusals were only logged. The recipe synced before it stopped the service.
 
-**Fix.** See [what is unconfirmed](../unconfirmed.md). A depot that had no room for a barred commit takes it once it has, where it used to refuse it for good. The recipe now stops the service first, and a sync of a depot that is still served says so. The script of C445 follows the old recipe, and its control follows the new one.
+**Fix.** See [what is unconfirmed](../unconfirmed.md). A depot that had no room for a barred commit takes it once it has, where it used to refuse it for good. The recipe now stops the service first, and a server [repeats an earlier sync](C445-retiring-a-served-depot-loses-work-that-came-after-its-sync.md) as it stops.
 
 **Tests.** `a_retiring_depot_hands_everything_over.rs`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** A van never looked again at a purge that it knew.
 
-**Fix.** It asks a depot about each whose signer is out. A good signature replaces the old one. If the depot keeps the file and the signer was revoked, the van forgets the purge. That takes a link.
+**Fix.** It asks a depot about each whose signer is out. A good signature replaces the old one. If the depot keeps the file and the signer was revoked, the van forgets the purge. It asks over a link and in its bundles.
 
 **Tests.** `a_purge_destroys_just_what_it_should.rs`.
 

@@ -3,6 +3,7 @@
 
 use larchdb::{ErrorKind, Replica, Role};
 
+use crate::cli_support::Scratch;
 use crate::support::photos::{attach, has, read, round};
 use crate::support::{Fleet, copy_dir, serve};
 
@@ -54,15 +55,22 @@ fn a_purge_goes_on_spreading_after_its_signer_has_left() {
 
 #[test]
 fn a_van_forgets_a_thiefs_purge() {
-    let fleet = Fleet::with_keys(1);
-    let (stolen, crew) = (fleet.join("depot-2", Role::Depot), fleet.van("van-1"));
-    let photo = attach(&fleet.depot, "photo", 1);
-    fleet.depot.revoke("depot-2").unwrap();
-    stolen.attachments().purge(&photo).unwrap();
-    round(&crew, &stolen);
-    assert!(crew.attachments().is_purged(&photo).unwrap());
-    fleet.sync(&crew);
-    read(&crew, &photo, None).unwrap();
+    for is_by_link in [true, false] {
+        let fleet = Fleet::with_keys(1);
+        let (stolen, crew) = (fleet.join("depot-2", Role::Depot), fleet.van("van-1"));
+        let photo = attach(&fleet.depot, "photo", 1);
+        fleet.depot.revoke("depot-2").unwrap();
+        stolen.attachments().purge(&photo).unwrap();
+        round(&crew, &stolen);
+        assert!(crew.attachments().is_purged(&photo).unwrap());
+        if is_by_link {
+            fleet.sync(&crew);
+        } else {
+            _ = [(); 2].map(|()| round(&crew, &fleet.depot));
+        }
+        assert!(!crew.attachments().is_purged(&photo).unwrap());
+        read(&crew, &photo, None).unwrap();
+    }
 }
 
 #[test]
@@ -96,4 +104,21 @@ fn a_purge_that_a_restore_would_undo_fails_until_it_is_recorded() {
     std::fs::remove_dir(&record).unwrap();
     depot.attachments().purge(&photo).unwrap();
     assert!(std::fs::read(record).unwrap().starts_with(&photo.id.0));
+}
+
+#[test]
+fn a_file_that_no_commit_names_stops_a_purge_by_key_and_goes_by_its_reference() {
+    let here = Scratch::with_depot();
+    let [wrong, _] = ["wrong", "right"].map(|name| {
+        here.write(name, name);
+        here.ok(&format!("attach photo {name}"));
+        here.ok("get photo").trim().to_owned()
+    });
+    here.ok("integrate");
+    here.fails(4, "attachment photo --purge", &wrong);
+    here.fails(3, &format!("attachment plan {wrong} --purge"), "no file here");
+    assert_eq!(here.ok(&format!("attachment photo {wrong}")), "wrong");
+    here.ok(&format!("attachment photo {wrong} --purge"));
+    here.fails(3, &format!("attachment photo {wrong}"), "purged");
+    assert_eq!(here.ok("attachment photo"), "right");
 }

@@ -5,6 +5,7 @@ use larch_store::MemoryDisk;
 use larchdb::bundle::Scope;
 use larchdb::{Replica, Role};
 
+use crate::cli_support::Scratch;
 use crate::support::members::bundle;
 use crate::support::photos::{attach, has, lose_volume, round, status};
 use crate::support::{Fleet, eventually, home, in_memory, noise, serve};
@@ -79,4 +80,22 @@ fn a_replaced_depots_old_key_counts_as_no_copy() {
     let heir = Replica::clone_from(&fleet.served.address, dir, &invitation, Default::default()).unwrap();
     let _serving = serve(&heir, &[&fleet.served.address]);
     eventually("the copy was made again", || has(&heir, &photo));
+}
+
+#[test]
+fn a_server_repeats_its_depots_last_sync_as_it_stops() {
+    let here = Scratch::with_depot();
+    let (_heir, address) = here.serve("depot");
+    here.write("invitation", here.ok("invite old --role depot"));
+    here.ok(&format!("clone {address} old --invite invitation"));
+    let stop_after = |late_work: &[&str]| {
+        let (server, _) = here.serve("old");
+        here.ok(&format!("-C old sync {address}"));
+        late_work.iter().for_each(|line| _ = here.ok(&format!("-C old {line}")));
+        server.terminate().code()
+    };
+    here.write("gate", "a gate");
+    assert_eq!(stop_after(&["attach photo gate"]), Some(0));
+    assert_eq!(here.ok("attachment photo"), "a gate");
+    assert_eq!(stop_after(&["branch trial", "--branch trial put parcel orchard"]), Some(11));
 }

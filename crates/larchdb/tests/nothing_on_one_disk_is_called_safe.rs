@@ -167,3 +167,14 @@ fn a_depot_finds_the_references_whose_bytes_no_depot_has() {
         [("lost".into(), lost)]
     );
 }
+
+#[test]
+fn a_file_that_is_deleted_at_once_stays_on_the_van_after_any_number_of_saves() {
+    let fleet = Fleet::with_keys(1);
+    let crew = fleet.van("van-1");
+    (0..20).for_each(|number| _ = home(&crew).put(format!("parcel/{number}"), "seen").unwrap());
+    let photo = attach(&crew, "photo", 1);
+    home(&crew).delete("photo").unwrap();
+    fleet.sync(&crew);
+    assert!(!has(&fleet.depot, &photo));
+}

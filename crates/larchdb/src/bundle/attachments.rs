@@ -60,9 +60,10 @@ impl Luggage {
             let told = PURGES.keys(session)?.into_iter().map(|id| attachments.purge_to_tell(session, id));
             luggage.purges = told.flatten_ok().try_collect()?;
         }
-        // The reply then has every purge, with a good signature.
-        if !attachments.doubtful_purges()?.is_empty() {
-            luggage.purge_sums = None;
+        // The reply then has every purge, with a good signature, and says which of these files a depot still keeps.
+        luggage.asked = attachments.doubtful_purges()?.into_iter().take(MOST).collect();
+        if !luggage.asked.is_empty() {
+            (luggage.purge_sums, luggage.is_reply) = (None, request.is_some());
         }
         let is_for_depots = match request {
             _ if matches!(scope, Scope::Whole) => false,
@@ -161,6 +162,10 @@ impl Luggage {
                 .0
                 .despite_full_disk(|| attachments.note_keepers(&keepers, is_keeper.then(|| maker.key())))?;
             attachments.trim_cache()?;
+            if !is_keeper {
+                let kept = keepers.iter().filter(|it| !it.1.is_empty()).map(|it| it.0).collect();
+                attachments.forget_void_purges(&kept)?;
+            }
         }
         let to_answer: &[Id] = match (is_from_depot, self.is_reply) {
             (true, _) => &self.files,

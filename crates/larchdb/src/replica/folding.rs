@@ -12,7 +12,7 @@ use super::{HeadEdit, days, undo};
 use crate::Result;
 use crate::history::{Change, Version};
 use crate::streams::batches;
-use crate::tables::SAVE_TIMES;
+use crate::tables::{SAVE_TIMES, UNCOMMITTED_ATTACHMENTS};
 
 /// Saves to fewer keys than these fold whatever they do, or a program with a few busy keys would commit at every save.
 /// If they turn out to begin a slip, they are [unfolded](super::unfolding).
@@ -79,9 +79,9 @@ impl HeadEdit<'_> {
             let parts =
                 keys.chunks(MOST_IN_A_LOOKUP).map(|part| self.unsealed().touches(&self.session, part));
             let touched: Vec<_> = parts.flatten_ok().try_collect()?;
-            // Correcting the last save, or counting in one key, is no slip.
+            // Correcting the last save, counting in one key, or deleting a photo just attached, is no slip.
             if touched == [true]
-                && deleted == [false]
+                && (deleted == [false] || self.has_new_attachment(&keys[0])?)
                 && other_keys == 0
                 && undo::last_saved_only(self, &keys[0])?
             {
@@ -105,6 +105,13 @@ impl HeadEdit<'_> {
             policy.edits.into_iter().chain(policy.deletes.filter(|_| deletes)).any(|it| it < floor);
         let needed = if is_strict { 0 } else { floor.saturating_sub(other_keys) as usize };
         Ok(self.unsealed().updates(&self.session).take(needed).process_results(|all| all.count())? == needed)
+    }
+
+    /// Whether `key` names a file that no commit does. Sealing it would send that file to the depots for good.
+    fn has_new_attachment(&self, key: &[u8]) -> Result<bool> {
+        let state = self.head.working.state(&self.session, key)?;
+        let reference = state.value().and_then(|it| crate::Reference::parse(it));
+        reference.map_or(Ok(false), |it| UNCOMMITTED_ATTACHMENTS.has(&self.session, &it.id))
     }
 
     /// A save must not fail for want of room for the commit's copy of the earlier ones.

@@ -2,6 +2,7 @@
 
 use super::{Table, schema};
 use crate::exchange::sightings;
+use crate::replica::handover::Heir;
 use crate::replica::{KnownDepots, LinkSettings, Tickets, Underway};
 
 schema! {
@@ -11,6 +12,8 @@ schema! {
     KNOWN_DEPOTS = "known-depots", () => KnownDepots, Standing;
     /// What the links last knew of work on its way.
     UNDERWAY = "underway", () => Underway, Derived;
+    /// On a depot: the sync that its server must repeat as it stops.
+    HANDOVER = "handover-to", () => Option<Heir>, Derived;
     /// The waits that have begun and ended.
     TICKETS = "waits", () => Tickets, Derived;
     /// How each member stood when it was last linked.

@@ -7,7 +7,7 @@ use larch_attachments::Reference;
 use super::{Attachments, Place};
 use crate::history::CommitId;
 use crate::tables::PURGES;
-use crate::{KeyRange, Result, Snapshot, State};
+use crate::{Error, KeyRange, Result, Snapshot, State};
 
 /// The values of all its sides.
 pub fn values_of(state: &State) -> impl Iterator<Item = &Bytes> {
@@ -31,6 +31,22 @@ impl Snapshot {
 }
 
 impl Attachments<'_> {
+    /// The files here that were attached to `key`, even those that no commit names. It reads every file's label.
+    pub fn attached_to(self, key: impl AsRef<[u8]>) -> Result<Vec<Reference>> {
+        let mut found = Vec::new();
+        self.each_page(&Place::ALL, |page| {
+            for (id, _) in page {
+                match self.open_labelled(*id) {
+                    Ok(Some((label, _))) if label.key() == key.as_ref() => found.push(label.reference()),
+                    Ok(_) | Err(Error::Attachment(larch_attachments::Error::Damaged(_))) => {}
+                    Err(error) => return Err(error),
+                }
+            }
+            Ok(())
+        })?;
+        Ok(found)
+    }
+
     /// On a depot: the keys of mainline that refer to attachments which it does not keep, and which are not purged.
     pub fn not_kept_here(self) -> Result<Vec<(Bytes, Reference)>> {
         let (all, mut absent) = (self.0.snapshot("main")?.attachments(KeyRange::ALL)?, Vec::new());

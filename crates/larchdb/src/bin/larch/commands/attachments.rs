@@ -7,11 +7,12 @@ use std::path::PathBuf;
 use anyhow::{Context as _, Result};
 use clap::Args;
 use indicatif::DecimalBytes;
+use itertools::Itertools;
 use larchdb::rows::{attachment_row, fetched_row};
 use larchdb::sync::FetchedAttachments;
 use larchdb::{
-    AttachmentCount, AttachmentStatus, Bytes, CommitId, ErrorKind, KeyRange, MAX_ATTACHMENT, Reference,
-    Replica, Role,
+    AttachmentCount, AttachmentStatus, Bytes, ErrorKind, KeyRange, MAX_ATTACHMENT, Reference, Replica, Role,
+    Snapshot,
 };
 
 use super::files::write_whole;
@@ -73,33 +74,15 @@ pub struct Attachment {
 
 pub fn attachment(context: &mut Context, it: Attachment) -> Result<()> {
     let (replica, from) = (context.replica()?, it.from.as_deref());
-    let Some(key) = it.key else {
-        let range = KeyRange::prefix(&it.spelling.bytes(&it.prefix.unwrap_or_default())?);
+    let Some(key) = &it.key else {
+        let range = KeyRange::prefix(&it.spelling.bytes(it.prefix.as_deref().unwrap_or_default())?);
         let snapshot = context.snapshot_of(&it.revision, range.clone())?;
         let found = progress::busy("Looking", || snapshot.attachments(range))?;
         drop(snapshot);
         return print_fetched(context, fetch(&replica, &Vec::from_iter(found.iter().map(|it| it.1)), from)?);
     };
-    let key = it.spelling.bytes(&key)?;
-    let snapshot = context.snapshot_of(&it.revision, (&key[..]..=&key[..]).into())?;
-    let Some(reference) = snapshot.attachment(&key)? else {
-        let message = format!("{} has no key \"{}\"", context.revision_name(&it.revision)?, OneLine(&key));
-        return Err(failure(ErrorKind::NotFound, message));
-    };
-    if snapshot.stored_conflict(&key)?.is_some() {
-        if it.purge {
-            return Err(invalid(
-                "this key is in conflict; name a revision in which it has just the side to purge",
-            ));
-        }
-        context.out.note(
-            "this key is in conflict, and this is its provisional side. Settle it with `larch resolve`",
-        );
-    }
-    if it.purge && it.revision.revision.is_none() && replica.role() == Role::Depot {
-        require_no_earlier(&replica, &snapshot.attachments_ever(&key)?, &reference)?;
-    }
-    drop(snapshot);
+    let key = it.spelling.bytes(key)?;
+    let reference = choose(context, &it, &key)?;
     if it.purge {
         replica.attachments().purge(&reference)?;
         let text = || format!("Purged {}. Each other replica drops it at its next sync", reference.id);
@@ -141,20 +124,59 @@ pub fn attachment(context: &mut Context, it: Attachment) -> Result<()> {
     context.out.emit(|| attachment_row(&key, &reference), text)
 }
 
+/// The attachment that the command names.
+fn choose(context: &mut Context, it: &Attachment, key: &[u8]) -> Result<Reference> {
+    let replica = context.replica()?;
+    if let Some(reference) = it.revision.revision.as_ref().and_then(|it| Reference::parse(it.as_bytes())) {
+        let attachments = replica.attachments();
+        if !attachments.is_purged(&reference)? && !attachments.attached_to(key)?.contains(&reference) {
+            let message = format!("no file here was attached to \"{}\" with that reference", OneLine(key));
+            return Err(failure(ErrorKind::NotFound, message));
+        }
+        return Ok(reference);
+    }
+    let snapshot = context.snapshot_of(&it.revision, (key..=key).into())?;
+    let present = snapshot.attachment(key)?;
+    if present.is_some() && snapshot.stored_conflict(key)?.is_some() {
+        if it.purge {
+            return Err(invalid(
+                "this key is in conflict; name a revision in which it has just the side to purge",
+            ));
+        }
+        context.out.note(
+            "this key is in conflict, and this is its provisional side. Settle it with `larch resolve`",
+        );
+    }
+    if it.purge && it.revision.revision.is_none() && replica.role() == Role::Depot {
+        require_no_other(&replica, &snapshot, key, present)?;
+    }
+    let message = format!("{} has no key \"{}\"", context.revision_name(&it.revision)?, OneLine(key));
+    present.ok_or_else(|| failure(ErrorKind::NotFound, message))
+}
+
 /// The photo that must go may have been replaced by a harmless one, and a purge cannot be undone.
-fn require_no_earlier(replica: &Replica, ever: &[(CommitId, Reference)], present: &Reference) -> Result<()> {
+fn require_no_other(
+    replica: &Replica,
+    version: &Snapshot,
+    key: &[u8],
+    present: Option<Reference>,
+) -> Result<()> {
+    let committed = version.attachments_ever(key)?.into_iter().map(|(commit, it)| (commit.to_string(), it));
+    // One that was replaced or undone before a commit is in no revision.
+    let here = replica.attachments().attached_to(key)?.into_iter().map(|it| (it.to_string(), it));
     let mut lines = String::new();
-    for (commit, it) in ever.iter().filter(|it| it.1.id != present.id) {
-        if !replica.attachments().is_purged(it)? {
-            let same = if it.hash == present.hash { ", the same bytes as the present one" } else { "" };
-            lines += &format!("\n  {commit}: {}{same}", DecimalBytes(it.bytes));
+    for (name, it) in committed.chain(here).unique_by(|it| it.1.id) {
+        if present.is_none_or(|present| present.id != it.id) && !replica.attachments().is_purged(&it)? {
+            let is_same = present.is_some_and(|present| present.hash == it.hash);
+            let same = if is_same { ", the same bytes as the present one" } else { "" };
+            lines += &format!("\n  {name}: {}{same}", DecimalBytes(it.bytes));
         }
     }
     match lines.is_empty() {
         true => Ok(()),
         false => Err(invalid(format!(
-            "this key has had other attachments. Name the revision of each that must go, as in `larch attachment KEY \
-            REVISION --purge`. The branch's name gives the present one, and the others are in these commits:{lines}"
+            "this key has had other attachments. Name each that must go, as in `larch attachment KEY REVISION \
+            --purge`. The branch's name gives the present one, and these commits or references give the others:{lines}"
         ))),
     }
 }

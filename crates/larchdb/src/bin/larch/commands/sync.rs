@@ -83,6 +83,9 @@ pub fn sync(context: &mut Context, Exchange { address, except_local }: Exchange)
         traffic,
         unconfirmed,
     } = replica.sync_observed(&address, showing_progress("Syncing"))?;
+    let is_depot = |it: &larchdb::Member| it.name == peer && it.role == Role::Depot;
+    let are_depots = replica.role() == Role::Depot && replica.members()?.iter().any(is_depot);
+    let is_unfinished = are_depots && !except_local && replica.note_handover(&peer, &address)?;
     let row =
         Row::new().with("peer", &peer).text("mainline", mainline).with("same_mainline", is_same_mainline);
     let row = row.with("commits_gained", commits_gained).with("commits_waiting", commits_waiting);
@@ -131,12 +134,11 @@ pub fn sync(context: &mut Context, Exchange { address, except_local }: Exchange)
             ),
         ).into());
     }
-    let is_depot = |it: &larchdb::Member| it.name == peer && it.role == Role::Depot;
-    if replica.role() == Role::Depot && replica.members()?.iter().any(is_depot) {
+    if are_depots {
         if except_local { unconfirmed.except_local() } else { unconfirmed }.require_none()?;
-        if replica.attachments().is_served()? && !context.out.json {
+        if is_unfinished && !context.out.json {
             context.out.note(
-                "this depot is still served, and may take more work. To retire it, stop that and sync again",
+                "this depot is still served, and may take more work. `larch serve` repeats this sync as it stops",
             );
         }
     }
