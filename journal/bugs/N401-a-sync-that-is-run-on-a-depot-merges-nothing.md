@@ -2,4 +2,12 @@
 
 **Found by** the review of the core.
 
-**Open.** A test that is expected to fail shows it.
+**How it showed.** `sync` on a depot that was not served exited with 0, and its `main` kept the old value.
+
+**Cause.** Only a server, `integrate` or a bundle merged. A sync left what it had fetched in the inbox.
+
+**Fix.** With no server, the sync merges before it ends, by the peer's steps where it can. One more round then tells the peer.
+
+**Test.** `a_sync_merges_on_a_depot_that_is_not_served`
+
+**Cost.** Such a sync takes as long as the merge, and one more round trip.

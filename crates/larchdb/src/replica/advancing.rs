@@ -45,6 +45,30 @@ impl Replica {
         self.retry_unmergeable(|_| true)?;
         self.seal_default_branch()?;
         super::coverage::place_strays(self)?;
+        let (mut commits, mut failure) = (0, None);
+        loop {
+            let (merged, set_aside) = self.merge_inbox(on_progress)?;
+            (commits, failure) = (commits + merged, failure.or(set_aside));
+            let unanswered = |session| Ok::<_, Error>([REPLACED.keys(&session)?, OLD_IMAGES.keys(&session)?]);
+            let (before, main) = (unanswered(self.session()?)?, self.follow_mainline()?);
+            // Each that has gone may have left a commit to merge.
+            if unanswered(self.session()?)? == before {
+                return Ok((Integrated { commits, main }, failure));
+            }
+        }
+    }
+
+    /// The same where a van waits. As on a link, it is answered without a branch that a user holds.
+    pub(crate) fn integrate_for_a_van(&self) -> Result<()> {
+        if super::Lock::Branch(self.default_branch()).take_from_the_dying(self.store())?.is_some() {
+            return self.integrate_the_rest(None).map(drop);
+        }
+        super::coverage::place_strays(self)?;
+        self.merge_inbox(None).map(drop)
+    }
+
+    /// Says how many commits merged, and why one was set aside.
+    fn merge_inbox(&self, on_progress: OnProgress) -> Result<(usize, Option<Error>)> {
         let (mut commits, mut done, mut failure) = (0, 0u64, None);
         let mut choose = |session: &Session, mainline: Mainline| {
             let ready = Inbox::read(session, mainline.ledger)?.ready;
@@ -57,20 +81,12 @@ impl Replica {
             Ok(step)
         };
         loop {
-            loop {
-                match self.advance_or_set_aside(&mut choose, integrate)? {
-                    Advance::Merged(0) => break,
-                    Advance::Merged(more) => commits += more,
-                    Advance::SetAside(error) => failure = failure.or(Some(error)),
-                }
-                super::indexing::index_unless_served(self);
+            match self.advance_or_set_aside(&mut choose, integrate)? {
+                Advance::Merged(0) => return Ok((commits, failure)),
+                Advance::Merged(more) => commits += more,
+                Advance::SetAside(error) => failure = failure.or(Some(error)),
             }
-            let unanswered = |session| Ok::<_, Error>([REPLACED.keys(&session)?, OLD_IMAGES.keys(&session)?]);
-            let (before, main) = (unanswered(self.session()?)?, self.follow_mainline()?);
-            // Each that has gone may have left a commit to merge.
-            if unanswered(self.session()?)? == before {
-                return Ok((Integrated { commits, main }, failure));
-            }
+            super::indexing::index_unless_served(self);
         }
     }
 

@@ -14,10 +14,25 @@ use super::review::HeardHolds;
 use super::transfers::OwnWork;
 use super::{Replica, Unconfirmed, current, retained};
 use crate::history::{CommitId, Mainline, MainlineId, plain_record, tables};
-use crate::tables::TICKETS;
+use crate::tables::{OVERTAKEN_RECEIPTS, TICKETS};
 use crate::{Error, Result};
 
-plain_record!(Tickets);
+plain_record!(Overtaken, Tickets);
+
+/// A wait asks again for work that was saved while its receipt was on the way, but only so often. A program that keeps
+/// saving would otherwise never let it end.
+const MOST_OVERTAKEN_RECEIPTS: u32 = 3;
+
+/// For each [`Goal`], a ticket, and how many of its receipts the crew's work has overtaken.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub struct Overtaken([(u64, u32); 2]);
+
+impl Overtaken {
+    fn has_given_up(self, goal: Goal, ticket: u64) -> bool {
+        let (counted, receipts) = self.0[goal as usize];
+        counted >= ticket && receipts >= MOST_OVERTAKEN_RECEIPTS
+    }
+}
 
 /// A queue for each [`Goal`].
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
@@ -101,6 +116,12 @@ impl Wait {
         Ok(true)
     }
 
+    /// Whether it ended beside a program that kept saving, so that the depot lacked that program's latest saves.
+    pub fn has_left_newer_work(&self) -> Result<bool> {
+        let overtaken = OVERTAKEN_RECEIPTS.get(&self.replica.session()?, &())?;
+        Ok(overtaken.is_some_and(|it| it.has_given_up(self.goal, self.ticket)))
+    }
+
     fn is_over(&self) -> Result<bool> {
         let is_closed = Tickets::read(&self.replica.session()?)?.0[self.goal as usize].closed >= self.ticket
             && self.replica.attachments().are_delivered(self.number)?;
@@ -159,16 +180,23 @@ impl Replica {
 
     /// Ends the waits up to `ticket`, given a receipt for `delivered` from a depot whose mainline was `depots`.
     /// False if the crew has worked on meanwhile, or lacks some of that mainline and wants to be current.
+    /// `owed` has the crew's commits at a moment after the ticket was taken, if those had all its saves.
     pub(crate) fn close_wait(
         &self,
         goal: Goal,
         ticket: u64,
         delivered: &BTreeSet<CommitId>,
+        owed: Option<&BTreeSet<CommitId>>,
         depots: MainlineId,
     ) -> Result<bool> {
+        // Saves that come back from a rescue are older than they look.
+        let owed = if self.has_readable_edits_aside(&self.session()?)? { None } else { owed };
         self.take_back_edits_if_able()?;
         let session = self.session()?;
-        let OwnWork { saves, commits, .. } = OwnWork::read(self, &session)?;
+        let OwnWork { saves, mut commits, .. } = OwnWork::read(self, &session)?;
+        let is_newer = |id: &CommitId| owed.is_some_and(|owed| !owed.contains(id)) && !delivered.contains(id);
+        let is_overtaken = saves.is_some() || commits.keys().any(is_newer);
+        commits.retain(|id, _| !is_newer(id));
         let is_delivered = commits.keys().all(|id| delivered.contains(id));
         let is_reached = match goal {
             Goal::Delivered => is_delivered,
@@ -182,8 +210,18 @@ impl Replica {
                     && matches!(retained(&session, depots)?.map(first_lacked).transpose()?, Some(None))
             }
         };
-        if !is_reached || self.has_readable_edits_aside(&session)? || saves.is_some() {
+        if !is_reached || self.has_readable_edits_aside(&session)? {
             return Ok(false);
+        }
+        if is_overtaken {
+            let count = |all: &mut Overtaken| {
+                let (counted, receipts) = &mut all.0[goal as usize];
+                let earlier = if std::mem::replace(counted, ticket) == ticket { *receipts } else { 0 };
+                *receipts = if owed.is_some() { earlier + 1 } else { 0 };
+            };
+            if !self.update_record(&OVERTAKEN_RECEIPTS, count)?.has_given_up(goal, ticket) {
+                return Ok(false);
+            }
         }
         self.update_record(&TICKETS, |tickets| {
             let queue = &mut tickets.0[goal as usize];

@@ -88,6 +88,7 @@ pub fn samples(Thawed { depot, van, .. }: &Thawed, blocks: Vec<Bytes>) -> Vec<(&
         is_disk_down: None,
         is_busy: false,
         cannot_store: false,
+        sought_hops: None,
         has_slice_news: false,
         is_cut_off: None,
         intents: vec![Intent { from, commits: vec![id], commits_after: 9 }],

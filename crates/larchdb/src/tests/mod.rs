@@ -37,3 +37,4 @@ pub(crate) mod support;
 mod twins_cost_no_square;
 mod unknown_rules_wait;
 mod what_failed_is_not_tried_again;
+mod work_finds_its_way_home;

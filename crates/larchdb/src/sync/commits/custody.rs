@@ -1,7 +1,7 @@
 //! Storing what peers say of who has which commits, for collections and bundles that other processes make.
 
 use crate::Result;
-use crate::replica::custody::InCommon;
+use crate::replica::custody::{Hops, InCommon};
 use crate::sync::Node;
 use crate::sync::link::peer::Peer;
 use crate::sync::role::Tie;
@@ -12,8 +12,7 @@ impl Node {
         match self.tie_to(peer) {
             Tie::DepotToDepot(_) => self.note_mainline_of(peer).await,
             Tie::DepotToVan(_) => Ok(()),
-            Tie::VanToVan(_) => self.note_mirrored_by(peer).await,
-            Tie::VanToDepot(_) => {
+            Tie::VanToVan(_) | Tie::VanToDepot(_) => {
                 self.note_mirrored_by(peer).await?;
                 self.note_sought_by(peer).await
             }
@@ -35,15 +34,19 @@ impl Node {
     async fn note_sought_by(&self, peer: &Peer) -> Result<()> {
         let (sought, mainline) = {
             let state = peer.state();
+            let sought: Hops = match peer.is_depot() {
+                true => state.sought.iter().map(|id| (*id, 0)).collect(),
+                false => state.sought_hops.iter().map(|(id, hops)| (*id, hops.saturating_add(1))).collect(),
+            };
             (
-                Some(state.sought.clone())
-                    .filter(|it| state.news_heard > 0 && state.noted_sought.as_ref() != Some(it)),
-                state.mainline(),
+                Some(sought).filter(|it| state.news_heard > 0 && state.noted_sought.as_ref() != Some(it)),
+                // A van may have the very mainline that was lost.
+                peer.is_depot().then(|| state.mainline()),
             )
         };
         if let Some(sought) = sought {
-            let (name, commits) = (peer.name().to_owned(), sought.iter().map(|id| (*id, 0)).collect());
-            self.work(move |node| node.replica.note_sought(&name, commits, Some(mainline))).await?;
+            let (name, commits) = (peer.name().to_owned(), sought.clone());
+            self.work(move |node| node.replica.note_sought(&name, commits, mainline)).await?;
             peer.state().noted_sought = Some(sought);
         }
         Ok(())

@@ -24,6 +24,9 @@ impl Node {
             let stored = self.write(move |node| fresh_starts.store(&node.replica)).await;
             _ = stored.inspect_err(|error| tracing::debug!(%error, "word of acceptances cannot be stored"));
         }
+        if let Some(HeardHolds(holds)) = &holds {
+            peer.state().says_held = holds.iter().map(|hold| hold.commit).collect();
+        }
         let holds = match self.tie_to(peer) {
             // A depot that holds nothing says nothing.
             Tie::VanToDepot(_) if peer.state().news_heard == 0 && !view.heard_holds.0.is_empty() => {

@@ -65,8 +65,9 @@ impl Device {
             let (replica, session) = (&device.replica, device.replica.session()?);
             let own = current(&session)?.mainline;
             if goal == Goal::Delivered || Slice::fleets_name_for(&session, own)?.0 == mainline {
-                replica
-                    .despite_full_disk(|| replica.close_wait(goal, ticket, &question.commits, own.id()))?;
+                replica.despite_full_disk(|| {
+                    replica.close_wait(goal, ticket, &question.commits, Some(&question.commits), own.id())
+                })?;
             } else if Access::of(&replica.identity(&session)?.certificate).only.is_some()
                 && FUTILE_WAIT.get(&session, &())? != Some(ticket)
                 && device.linked(Role::Depot).is_empty()

@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 use crate::exchange::stream::Voucher;
 use crate::history::{CommitId, Mainline, MainlineId};
-use crate::replica::custody::Mirrored;
+use crate::replica::custody::{Hops, Mirrored};
 use crate::sync::commits::bases::HeldByPeer;
 use crate::sync::commits::ledgers::LastLedger;
 use crate::sync::commits::wanted::Wanted;
@@ -59,7 +59,11 @@ pub struct PeerState {
     pub mirrored: Option<Mirrored>,
     /// What is stored of its mainline, and of the commits that it seeks.
     pub noted_mainline: Option<MainlineId>,
-    pub noted_sought: Option<BTreeSet<CommitId>>,
+    pub noted_sought: Option<Hops>,
+    /// From a van: what it seeks and wants remembered.
+    pub sought_hops: Hops,
+    /// The commits that it last said were held for review.
+    pub says_held: Vec<CommitId>,
     /// Commits to pull that have not been started, and those that have.
     pub wanted: Wanted,
     pub pulling: BTreeSet<CommitId>,
@@ -112,6 +116,7 @@ pub struct Told {
     pub holds: crate::replica::review::HeardHolds,
     pub keepsake: Option<crate::replica::members::keepsake::Keepsake>,
     pub sought: BTreeSet<CommitId>,
+    pub sought_hops: Hops,
     /// Those that the peer seeks and has been offered.
     pub found: BTreeSet<CommitId>,
     pub addresses: crate::sync::link::addresses::Addresses,

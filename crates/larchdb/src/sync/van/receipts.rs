@@ -17,6 +17,7 @@ use crate::{Goal, Result};
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(3600);
+const SPELLS_OF_WORK: u32 = 3;
 
 impl Van {
     /// A ticket stays open after its waiter has given up. So while nothing changes, questions grow ever rarer.
@@ -43,16 +44,22 @@ impl Van {
         let turn = self.until(None, |view| view.tickets.open(goal)).await;
         let lot = (self.replica.environment().random)()[0];
         let mut first_heard = None;
-        let (ticket, peer) = self
-            .until(None, |view| {
-                let peer = self.way_to_depot(lot).filter(|_| !view.has_saves())?;
-                // Asking for the newest hurries a depot's merging, so a van first takes all that it knows of.
-                let is_ready = goal == Goal::Delivered
-                    || view.due_to_merge(self.replica.name()).is_none()
-                        && has_caught_up(&peer, view, &mut first_heard);
-                is_ready.then(|| (view.tickets.open(goal).unwrap_or(turn), peer))
-            })
-            .await;
+        let ready = self.until(None, |view| {
+            let peer = self.way_to_depot(lot).filter(|_| !view.has_saves())?;
+            // Asking for the newest hurries a depot's merging, so a van first takes all that it knows of.
+            let is_ready = goal == Goal::Delivered
+                || view.due_to_merge(self.replica.name()).is_none()
+                    && has_caught_up(&peer, view, &mut first_heard);
+            is_ready.then(|| (view.tickets.open(goal).unwrap_or(turn), peer))
+        });
+        let (ticket, peer) = tokio::select! { biased;
+            ready = ready => ready,
+            peer = self.until_crew_keeps_working(lot) => {
+                let ticket = self.view().tickets.open(goal).unwrap_or(turn);
+                self.update_branch(true).await?;
+                (ticket, peer)
+            }
+        };
         // A peer may never answer, so it gives way to a better one. A neighbour also does to another, in time.
         let better_way = self.until(None, |_| self.way_to_depot(lot).filter(|it| rank(it) < rank(&peer)));
         Ok(tokio::select! { biased;
@@ -61,6 +68,19 @@ impl Van {
             _ = better_way => false,
             () = sleep(Awaited::Receipt.limit()), if !peer.is_depot() => false,
         })
+    }
+
+    /// Gives a way to a depot once the crew has added work several times, so that no quiet moment may come.
+    async fn until_crew_keeps_working(&self, lot: u8) -> Arc<Peer> {
+        for _ in 0..SPELLS_OF_WORK {
+            let before = self.view();
+            let has_worked = |view: &View| {
+                view.has_saves() && view.branch != before.branch || view.own.last() > before.own.last()
+            };
+            self.until(None, |view| self.way_to_depot(lot).filter(|_| has_worked(view))).await;
+            sleep(ASK_AGAIN_AFTER).await;
+        }
+        self.until(None, |_| self.way_to_depot(lot).filter(|_| self.may_seal())).await
     }
 
     async fn confirm(&self, peer: &Peer, goal: Goal, ticket: u64) -> Result<bool> {
@@ -109,7 +129,8 @@ impl Van {
     }
 
     fn close_wait(&self, goal: Goal, ticket: u64, question: &Question, depots: MainlineId) -> Result<bool> {
-        self.replica.despite_full_disk(|| self.replica.close_wait(goal, ticket, &question.commits, depots))
+        let asked = &question.commits;
+        self.replica.despite_full_disk(|| self.replica.close_wait(goal, ticket, asked, Some(asked), depots))
     }
 
     /// Passes another van's question on. `None` if there is no way to a depot.

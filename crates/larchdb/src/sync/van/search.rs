@@ -72,7 +72,7 @@ impl Van {
                     if tables::COMMITS.has(&session, &id)? {
                         search.found.insert(id);
                     } else if search.sought.len() < limits().sought
-                        && (upstream.contains(&id) || view.sought.contains(&id))
+                        && (upstream.contains(&id) || view.sought.contains_key(&id))
                     {
                         search.sought.insert(id);
                     }
@@ -87,7 +87,7 @@ impl Van {
 
     fn sought_by_anyone(&self, view: &View) -> BTreeSet<CommitId> {
         let peers = self.peers().into_iter().flat_map(|peer| peer.state().sought.clone());
-        peers.chain(view.sought.iter().copied()).collect()
+        peers.chain(view.sought.keys().copied()).collect()
     }
 
     pub(in crate::sync) fn sought_upstream(&self) -> BTreeSet<CommitId> {

@@ -51,7 +51,7 @@ impl Van {
     }
 
     /// A van first hears from a depot whether it is a disk image, unless there is none to ask.
-    fn may_seal(&self) -> bool {
+    pub(super) fn may_seal(&self) -> bool {
         let peers = self.peers();
         let is_stranded = self.state.carriers.lock().is_stranded(Instant::now());
         let has_spoken = |peer: &Arc<Peer>| {

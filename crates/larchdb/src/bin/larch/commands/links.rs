@@ -73,7 +73,15 @@ pub fn wait(context: &mut Context, Wait { delivered, current, except_local, time
     }
     let transfers = replica.transfers()?;
     let row = || transfers_row(Row::new().with("reached", true), transfers.as_ref());
+    let has_newer = wait.has_left_newer_work()?;
+    if has_newer {
+        context.out.note("a program keeps saving here. Before you wipe this van, stop that and wait again");
+    }
     context.out.emit(row, || match current {
+        true if has_newer => {
+            "This van's work is in mainline but for the latest saves, and its mainline is current"
+        }
+        false if has_newer => "A depot has this van's work but for the latest saves",
         true => "This van's work is in mainline, and its mainline is current",
         false if except_local => "A depot has all the work of this crew's branch",
         false => "A depot has all of this van's work",

@@ -55,7 +55,7 @@ pub fn serve(context: &mut Context, serve: Serve) -> Result<()> {
             .worker_threads(workers)
             .thread_keep_alive(THREAD_KEEP_ALIVE),
     )?;
-    let _inside = runtime.enter();
+    let inside = runtime.enter();
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     // Log rotation and closing terminals send this one. There is nothing to reload, so serving goes on.
     let _hangup = signal(SignalKind::hangup())?;
@@ -63,7 +63,7 @@ pub fn serve(context: &mut Context, serve: Serve) -> Result<()> {
     let tls = http_cert.zip(http_key).map(|(certificate, key)| TlsFiles { certificate, key });
     let http = http.map(|address| HttpServer::start(&node, &HttpOptions { address, tls })).transpose()?;
     runtime.spawn(return_freed_memory());
-    let stopped = runtime.block_on(async {
+    let stopped: Result<()> = runtime.block_on(async {
         tokio::select! { biased;
             _ = terminate.recv() => Ok(()),
             _ = interrupt.recv() => Ok(()),
@@ -76,6 +76,7 @@ pub fn serve(context: &mut Context, serve: Serve) -> Result<()> {
     if let Err(error) = node.save_sightings() {
         tracing::warn!(%error, "cannot note how the peers stood");
     }
+    drop(inside);
     // Every step is atomic and resumes, so there is no reason to wait for a long one.
     runtime.shutdown_background();
     if !output.finish() && stopped.is_err() {
@@ -83,7 +84,6 @@ pub fn serve(context: &mut Context, serve: Serve) -> Result<()> {
         std::process::exit(1);
     }
     stopped?;
-    drop(_inside);
     finish_handover(&replica)
 }
 
