@@ -4,7 +4,7 @@ use std::io::Write;
 use std::rc::Rc;
 
 use larchdb::bundle::{Bundle, Scope};
-use larchdb::{CommitId, Error, MainlineId, Replica, Role};
+use larchdb::{CommitId, Error, MainlineId, Refusal, Replica, Role};
 use tempfile::NamedTempFile;
 
 use crate::audit::holds;
@@ -59,7 +59,7 @@ impl World {
         self.check_second_copies(near, far, &(&*self.machines[far].known.commits - &had))?;
         let (near_machine, far_machine) = (&self.machines[near], &self.machines[far]);
         let (ours, theirs) = (&near_machine.known.commits, &far_machine.known.commits);
-        let is_plain = !near_machine.is_ailing && !far_machine.is_ailing && !self.has_lost_a_depot;
+        let is_plain = !near_machine.is_ailing && !far_machine.is_ailing;
         let is_due = is_plain && far_machine.role == Role::Depot && self.history.written_off.is_empty();
         let is_behind = ours.is_subset(theirs) && ours != theirs;
         let detail = || format!("a reply left it at {ours:?}, behind {theirs:?}");
@@ -79,7 +79,7 @@ impl World {
             self.command(maker, "writing a bundle", |replica| replica.write_bundle(scope, &mut bytes))?;
         let bundle = match made {
             Err(Error::NotRetained(_)) if matches!(scope, Scope::Since(_)) => return None,
-            Err(Error::Refused(_)) if self.may_refuse_members() => return None,
+            Err(Error::Refused(ref refusal)) if self.explains(refusal) => return None,
             Err(error) if self.is_holding_off(maker, &error) => return None,
             made => self.judge(maker, made.map_err(Problem::from))?,
         };
@@ -112,7 +112,7 @@ impl World {
         })?;
         let kind = match &applied {
             Err(Error::Invalid(_)) if !must_fit => "bundle: does not fit",
-            Err(Error::Refused(_)) if self.may_refuse_members() => "bundle: is refused",
+            Err(Error::Refused(refusal)) if self.explains(refusal) => "bundle: is refused",
             Err(error) if self.is_holding_off(index, error) => "bundle: is held off",
             _ => {
                 trace::note(
@@ -189,10 +189,20 @@ impl World {
         self.machines[index].known.is_unconfirmed && error.to_string().contains("members --confirm")
     }
 
-    /// Whether somebody may have been shut out, or a certificate may seem to have lapsed.
-    fn may_refuse_members(&self) -> bool {
-        self.has_changed_keys
-            || self.machines.iter().any(|it| it.has_left || it.role == Role::Depot && it.has_wrong_clock())
+    /// Whether the member that it names may have been shut out, or its certificate may seem to have lapsed.
+    pub fn explains(&self, refusal: &Refusal) -> bool {
+        let is_out = |name: &String| {
+            let mut keys = self.machines.iter().filter(|it| it.name == *name).flat_map(|it| &it.all_keys);
+            keys.any(|key| self.machines.iter().any(|it| it.known.revoked.contains(key)))
+        };
+        match refusal {
+            Refusal::Expired { .. } => {
+                self.machines.iter().any(|it| it.role == Role::Depot && it.has_wrong_clock())
+            }
+            Refusal::Revoked { name } | Refusal::KeyReplaced { name } => is_out(name),
+            Refusal::IssuerRevoked { issuer, .. } => is_out(issuer),
+            _ => false,
+        }
     }
 
     /// Runs a command, perhaps into a fault of the disk. `None` if the machine is down.

@@ -112,7 +112,7 @@ impl World {
     /// made there and is on no other depot.
     pub fn check_second_copies(&self, near: usize, far: usize, new: &BTreeSet<CommitId>) -> Option<()> {
         let (van, depot) = (&self.machines[near], &self.machines[far]);
-        let is_due = (van.role, depot.role) == (Role::Van, Role::Depot) && !van.known.copies.has_lacked_room;
+        let is_due = (van.role, depot.role) == (Role::Van, Role::Depot);
         let Some(replica) = van.replica.as_ref().filter(|_| is_due && !van.is_ailing) else {
             return Some(());
         };

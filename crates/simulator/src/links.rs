@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use larch_trust::PublicKey;
 use larchdb::sync::{Event, Link, Node, Observer, Synced};
-use larchdb::{Replica, Role};
+use larchdb::{Error, Replica, Role};
 use tokio::time::{Instant, sleep};
 
 use crate::audit::holds;
@@ -126,7 +126,7 @@ impl World {
                     if is_unanswered {
                         sleep(DIAL_DEADLINE).await;
                     }
-                    link.ok_or_else(|| larchdb::Error::Peer("the peer is out of reach".into()))
+                    link.ok_or_else(|| Error::Peer("the peer is out of reach".into()))
                 }
             };
             match node.keep_linked(count, dial).await {}
@@ -158,7 +158,7 @@ impl World {
         let Some(link) = self.dial(index, self.machines[index].key, to) else { return };
         let ends = [(index, self.machines[to].key), (to, self.machines[index].key)];
         let barred = Vec::from_iter(ends.into_iter().filter(|&(at, key)| self.has_shut_out(at, key)));
-        let revoked = self.machines[to].known.revoked.clone();
+        let (revoked, pauses) = (self.machines[to].known.revoked.clone(), self.link_pauses([index, to]));
         let (world, machine) = (self.shared(), &mut self.machines[index]);
         machine.syncing_since = Some(Instant::now());
         let sealed = machine.known.branches.get(node.replica().default_branch());
@@ -182,7 +182,7 @@ impl World {
             let detail = || "it refused the bundle of a key that may sync".into();
             world.judge(to, Check::BundlesDeliver.require(!is_unexplained, detail));
             match synced {
-                Ok(_) if wire.is_some_and(|wire| wire.is_altered() || wire.is_broken()) => {}
+                Ok(_) if wire.as_ref().is_some_and(|wire| wire.is_altered() || wire.is_broken()) => {}
                 Ok(synced) => {
                     world.check_delivery(index, to, &sealed, &synced);
                     // A van that serves may have gained more meanwhile, from others.
@@ -190,9 +190,42 @@ impl World {
                         world.check_second_copies(index, to, &new);
                     }
                 }
-                Err(error) => trace::note("sync: fails", error),
+                Err(error) => {
+                    trace::note("sync: fails", &error);
+                    if wire.is_none_or(|wire| !wire.is_altered() && !wire.is_broken()) {
+                        let was_paused = pauses.is_none() || pauses != world.link_pauses([index, to]);
+                        world.check_cause([index, to], was_paused, &error);
+                    }
+                }
             }
         });
+    }
+
+    /// How often their links have been paused. `None` if they may be now.
+    fn link_pauses(&self, ends: [usize; 2]) -> Option<u32> {
+        let count = |machine: &Machine| {
+            let is_paused =
+                machine.link_pauses > 0 && machine.replica.as_ref()?.status().ok()?.links.is_paused;
+            (!is_paused).then_some(machine.link_pauses)
+        };
+        ends.iter().map(|&end| count(&self.machines[end])).sum()
+    }
+
+    /// Unless its link closes, a sync fails only for something that is wrong at one of its `ends`.
+    fn check_cause(&self, ends: [usize; 2], was_paused: bool, error: &Error) {
+        let either = |is_so: fn(&Machine) -> bool| ends.iter().any(|&end| is_so(&self.machines[end]));
+        let is_explained = match error {
+            _ if either(|it| it.is_ailing) => true,
+            Error::Net(larch_net::Error::Closed(_)) => true,
+            Error::Refused(refusal) => self.explains(refusal),
+            Error::Paused | Error::PeerPaused => was_paused,
+            _ => {
+                error.to_string().contains("members --confirm")
+                    && either(|it| it.role == Role::Depot && it.known.is_copy)
+            }
+        };
+        let detail = || format!("its sync failed with no cause: {error:?}");
+        self.judge(ends[0], Check::SyncDelivers.require(is_explained, detail));
     }
 
     /// The peer has every commit of the machine's own that was sealed before the sync and not yet merged.

@@ -63,6 +63,8 @@ pub struct Machine {
     pub syncing_since: Option<Instant>,
     pub paused_until: Instant,
     pub slow_until: Instant,
+    /// How often an operator has tried to pause its links.
+    pub link_pauses: u32,
     pub sick_disk: Option<Arc<SickDisk>>,
     pub side: bool,
     /// Whether it is a depot that reaches no other.
@@ -101,6 +103,7 @@ impl Machine {
             processes: Vec::new(),
             syncing_since: None,
             paused_until: Instant::now(),
+            link_pauses: 0,
             slow_until: Instant::now(),
             sick_disk: None,
             side: false,

@@ -1,29 +1,34 @@
 //! Drivers who wait until they may switch off, and operators who pause links.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use larchdb::{CommitId, Goal, Replica, Role, Wait};
+use larchdb::{CommitId, Error, Goal, Replica, Role, Wait};
 use tokio::time::{Instant, sleep};
 
 use crate::audit::holds;
-use crate::model::Commits;
+use crate::model::{Commits, Contents};
 use crate::violation::{Checked, Problem};
 use crate::world::World;
 use crate::{Check, trace};
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 const TIMEOUT: Duration = Duration::from_secs(60);
+/// A wait gives up on newer work once that has overtaken so many receipts.
+const OVERTAKEN_RECEIPTS: usize = 3;
 
 /// A wait, with how the fleet stood when it began.
 struct Driver {
     wait: Wait,
     goal: Goal,
     replica: Replica,
-    /// Each depot, how often its disk had been lost, and its mainline's commits.
-    depots: Vec<(usize, u64, Commits)>,
+    excuses_local: bool,
+    /// Each depot that has run during the wait, how often its disk had been lost, and its mainline's commits at first.
+    depots: BTreeMap<(usize, u64), Commits>,
     /// The crew's commits, and whether it had saves, at the last look before the wait ended.
     owed: (BTreeSet<CommitId>, bool),
+    /// The same after each time that the crew worked, with its saves.
+    spells: Vec<(BTreeSet<CommitId>, Contents)>,
 }
 
 impl World {
@@ -33,13 +38,12 @@ impl World {
         trace::note("wait: starts", format_args!("{goal:?}"));
         let wait = self.judge(index, replica.start_wait(goal).map_err(Problem::from));
         self.end_turn(index, "waiting");
-        // Crews keep local branches, and the wait is judged by the crew's own.
-        let wait = wait.filter(|_| self.machines[index].is_on)?.except_local();
-        let depots = self.all(|it| it.role == Role::Depot).into_iter();
-        let depots =
-            depots.map(|at| (at, self.machines[at].lost_disks, self.machines[at].known.commits.clone()));
-        let depots = depots.collect();
-        let mut driver = Driver { wait, goal, replica, depots, owed: Default::default() };
+        let (wait, excuses_local) =
+            (wait.filter(|_| self.machines[index].is_on)?, trace::count("wait: starts").is_multiple_of(3));
+        let wait = if excuses_local { wait.except_local() } else { wait };
+        let (depots, owed, spells) = Default::default();
+        let mut driver = Driver { wait, goal, replica, excuses_local, depots, owed, spells };
+        driver.note_depots(self);
         let (world, started) = (self.shared(), Instant::now());
         self.spawn_on(index, async move {
             while started.elapsed() < TIMEOUT {
@@ -61,6 +65,7 @@ impl World {
         let replica = self.machines[index].replica.clone()?;
         trace::speak_as(replica.name());
         trace::note("operator: pauses links", "");
+        self.machines[index].link_pauses += 1;
         self.judge(index, replica.pause().map_err(Problem::from));
         self.end_turn(index, "pausing");
         self.resume_later(index);
@@ -98,43 +103,107 @@ impl Driver {
         Ok(has_heard && is_tagged && !holds(&self.replica, id))
     }
 
+    /// Only these can have given the receipt.
+    fn note_depots(&mut self, world: &World) {
+        for at in world.all(|it| it.role == Role::Depot && it.replica.is_some()) {
+            let depot = &world.machines[at];
+            self.depots.entry((at, depot.lost_disks)).or_insert_with(|| depot.known.commits.clone());
+        }
+    }
+
+    /// A local branch with saves, or with a commit of edits that has gone neither to the crew's branch nor to a depot.
+    fn local_work<'a>(&self, world: &'a World, index: usize) -> Checked<Option<&'a String>> {
+        let van = &world.machines[index];
+        let home = self.replica.default_branch();
+        let inbox = BTreeSet::from_iter(self.replica.status()?.inbox.iter().map(|it| it.id));
+        for (name, branch) in van.known.branches.iter().filter(|it| it.0 != home && !it.1.may_vanish) {
+            let mut has_work = branch.doubts.is_empty() && branch.working != branch.sealed.contents;
+            for id in branch.sealed.commits.difference(&van.known.commits) {
+                let is_shared = inbox.contains(id) || world.history.written_off.contains(id);
+                has_work |= !is_shared && self.replica.show(&id.to_string())?.entry.summary.edits > 0;
+            }
+            if has_work {
+                return Ok(Some(name));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Whether the crew's branch has reached the goal. By default a wait then fails just if there is local work.
+    fn has_ended(&self, world: &World, index: usize) -> Checked<bool> {
+        let minds_local = self.goal == Goal::Delivered && !self.excuses_local;
+        match self.wait.at_most(Duration::ZERO) {
+            Err(Error::Unconfirmed(left)) if minds_local => {
+                trace::note("wait: names local work", &left);
+                let (tags, branches) = (self.replica.tags()?, &world.machines[index].known.branches);
+                let is_unmodelled = |name: &String| {
+                    tags.contains(name)
+                        || branches.get(name).is_some_and(|it| it.may_vanish || !it.doubts.is_empty())
+                };
+                let is_right = self.local_work(world, index)?.is_some()
+                    || left.local_work.iter().any(|it| is_unmodelled(&it.name));
+                Check::WaitsAreTrue
+                    .require(is_right, || format!("it has no local work, but says: {left}"))?;
+                Ok(true)
+            }
+            Ok(true) if minds_local => {
+                let local = self.local_work(world, index)?;
+                Check::WaitsAreTrue.require(local.is_none(), || format!("{local:?} is only on the van"))?;
+                Ok(true)
+            }
+            ended => Ok(ended?),
+        }
+    }
+
     /// Says whether the wait is over.
     fn look(&mut self, world: &World, index: usize) -> Checked<bool> {
+        self.note_depots(world);
         let van = &world.machines[index];
         let Some(branch) = van.known.branches.get(self.replica.default_branch()) else { return Ok(false) };
         let is_own = |id: &&CommitId| world.history.commits[id].author == van.name;
         let own = BTreeSet::from_iter(branch.sealed.commits.iter().filter(is_own).copied());
         let has_saves = self.replica.snapshot(self.replica.default_branch())?.origin().has_saves;
-        if !self.wait.at_most(Duration::ZERO)? {
+        let spell = (own.clone(), if has_saves { branch.working.clone() } else { Contents::default() });
+        if self.spells.last() != Some(&spell) {
+            self.spells.push(spell);
+        }
+        if !self.has_ended(world, index)? {
             self.owed = (own, has_saves);
             return Ok(false);
         }
         trace::note(&format!("wait: succeeds for {:?}", self.goal), "");
-        let is_unchanged = |(at, lost, _): &(usize, u64, _)| world.machines[*at].lost_disks == *lost;
-        // The depot that answered may be the one that has been lost since.
-        if !self.depots.iter().all(is_unchanged) {
-            return Ok(true);
+        if self.wait.has_left_newer_work()? {
+            // It must have been overtaken that often, and then owes what the crew had before the last time.
+            let is_busy = self.spells.len() > OVERTAKEN_RECEIPTS;
+            Check::WaitsAreTrue.require(is_busy, || "it gave up on a crew that was not busy".into())?;
+            trace::note("wait: ends beside a busy crew", "");
+            self.owed = (self.spells[OVERTAKEN_RECEIPTS - 1].0.clone(), false);
         }
         let is_left_unsealed = self.owed.1 && has_saves && self.owed.0 == own;
         Check::WaitsAreTrue.require(!is_left_unsealed, || "its saves were never sealed".into())?;
-        let depots = world.all(|it| it.role == Role::Depot);
-        // A depot that is off or failing cannot be read, and may have the commit.
-        let is_at = |at: &usize, id: CommitId| {
-            let depot = &world.machines[*at];
-            depot.is_ailing || depot.replica.as_ref().is_none_or(|replica| holds(replica, id))
+        // The depot that answered may have been lost or switched off since, or be failing.
+        let may_be_at = |&(at, lost_disks): &(usize, u64), id: CommitId| {
+            let depot = &world.machines[at];
+            let may_hold = |replica: &Replica| match replica.show(&id.to_string()) {
+                Ok(commit) => commit.base().is_some(),
+                Err(error) => depot.excuses(&error),
+            };
+            depot.lost_disks != lost_disks || depot.replica.as_ref().is_none_or(may_hold)
         };
         let mut only_here = None;
-        for &id in self.owed.0.intersection(&own).filter(|id| !depots.iter().any(|at| is_at(at, **id))) {
+        for &id in
+            self.owed.0.intersection(&own).filter(|id| !self.depots.keys().any(|it| may_be_at(it, **id)))
+        {
             only_here = only_here.or((!self.has_given_up(world, index, id)?).then_some(id));
         }
         Check::WaitsAreTrue.require(only_here.is_none(), || format!("no depot has {only_here:?}"))?;
-        let has_all_of = |(.., commits): &(_, _, Commits)| {
+        let has_all_of = |commits: &Commits| {
             commits.difference(&branch.sealed.commits).all(|id| world.history.written_off.contains(id))
         };
-        let is_current = self.depots.len() < depots.len() || self.depots.iter().any(has_all_of);
-        Check::WaitsAreTrue.require(self.goal == Goal::Delivered || is_current, || {
-            "it lacks some of every depot's mainline".into()
-        })?;
+        Check::WaitsAreTrue
+            .require(self.goal == Goal::Delivered || self.depots.values().any(has_all_of), || {
+                "it lacks some of every depot's mainline".into()
+            })?;
         Ok(true)
     }
 }
