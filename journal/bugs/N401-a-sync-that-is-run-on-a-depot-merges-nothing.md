@@ -6,8 +6,8 @@
 
 **Cause.** Only a server, `integrate` or a bundle merged. A sync left what it had fetched in the inbox.
 
-**Fix.** With no server, the sync merges before it ends, by the peer's steps where it can. One more round then tells the peer.
+**Fix.** With no server, the sync merges before it ends, by the peer's steps where it can. A van then takes the result.
 
 **Test.** `a_sync_merges_on_a_depot_that_is_not_served`
 
-**Cost.** Such a sync takes as long as the merge, and one more round trip.
+**Cost.** Such a sync takes as long as the merge, and with a van one more round.

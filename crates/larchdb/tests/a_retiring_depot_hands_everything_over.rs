@@ -7,7 +7,7 @@ use larchdb::{Replica, Role};
 
 use crate::cli_support::Scratch;
 use crate::support::members::bundle;
-use crate::support::photos::{attach, has, lose_volume, round, status};
+use crate::support::photos::{attach, has, lose_volume, read, round, status};
 use crate::support::{Fleet, eventually, home, in_memory, noise, serve};
 
 fn fleet_on(disk: &MemoryDisk) -> Fleet {
@@ -98,4 +98,42 @@ fn a_server_repeats_its_depots_last_sync_as_it_stops() {
     assert_eq!(stop_after(&["attach photo gate"]), Some(0));
     assert_eq!(here.ok("attachment photo"), "a gate");
     assert_eq!(stop_after(&["branch trial", "--branch trial put parcel orchard"]), Some(11));
+}
+
+#[test]
+fn a_depot_keeps_what_it_has_read_once_another_is_lost() {
+    let fleet = Fleet::with_keys(1);
+    let [reader, heir] = ["reader", "heir"].map(|name| fleet.join(name, Role::Depot));
+    let photo = attach(&fleet.depot, "photo", 1);
+    read(&reader, &photo, Some(&fleet.served.address)).unwrap();
+    let heirs = serve(&heir, &[]);
+    reader.sync(&heirs.address).unwrap();
+    reader.revoke("depot-1").unwrap();
+    assert!(reader.sync(&heirs.address).unwrap().unconfirmed.is_empty() && has(&heir, &photo));
+}
+
+#[test]
+fn work_that_comes_while_a_bundle_is_on_the_road_is_unconfirmed() {
+    let fleet = Fleet::with_keys(1);
+    let (leaver, mut out) = (fleet.join("old", Role::Depot), Vec::new());
+    let request = leaver.write_bundle(&Scope::Commits, &mut out).unwrap();
+    home(&leaver).put("parcel", "orchard").unwrap();
+    fleet.depot.apply_bundle(&out[..]).unwrap();
+    let left =
+        leaver.apply_bundle(&bundle(&fleet.depot, Scope::Reply(request.into()))[..]).unwrap().unconfirmed;
+    assert_eq!(left.parts(), ["1 commit"]);
+    assert!(left.except_local().is_empty() && round(&leaver, &fleet.depot).unconfirmed.is_empty());
+}
+
+#[test]
+fn a_reply_does_not_confirm_a_file_that_its_maker_has_lost() {
+    let fleet = Fleet::with_keys(1);
+    let [leaver, heir] = ["old", "heir"].map(|name| fleet.join(name, Role::Depot));
+    let crew = fleet.van("van-1");
+    attach(&crew, "photo", 1);
+    _ = [&leaver, &heir].map(|depot| crew.sync(&serve(depot, &[]).address).unwrap());
+    lose_volume(&heir);
+    let request = leaver.write_bundle_within(&Scope::Commits, 0, Vec::new()).unwrap();
+    let applied = leaver.apply_bundle(&bundle(&heir, Scope::Reply(request.into()))[..]).unwrap();
+    assert_eq!(applied.unconfirmed.attachments.count, 1);
 }

@@ -178,3 +178,33 @@ fn a_file_that_is_deleted_at_once_stays_on_the_van_after_any_number_of_saves() {
     fleet.sync(&crew);
     assert!(!has(&fleet.depot, &photo));
 }
+
+#[test]
+fn a_wait_names_a_damaged_attachment_under_any_key_and_on_any_side() {
+    for is_renumbered in [true, false] {
+        let fleet = Fleet::with_keys(1);
+        let crew = fleet.van("van-1");
+        let photo = attach(&crew, "photo", 1);
+        flip(&file_of(&crew, &photo), 100_000);
+        if is_renumbered {
+            home(&crew).put("renumbered", photo.to_string()).unwrap();
+            home(&crew).delete("photo").unwrap();
+        } else {
+            home(&fleet.depot).put("photo", "no photo").unwrap();
+        }
+        fleet.sync(&crew);
+        let _serving = serve(&crew, &[&fleet.served.address]);
+        assert_eq!(wait(&crew).unwrap_err().kind(), ErrorKind::Damaged);
+    }
+}
+
+#[test]
+fn a_wait_counts_carried_attachments_whose_volume_is_away() {
+    let fleet = Fleet::with_keys(1);
+    let (crew, carrier) = (fleet.van("van-1"), fleet.van("van-2"));
+    let photo = attach(&crew, "photo", 1);
+    round(&crew, &carrier);
+    std::fs::remove_file(file_of(&carrier, &photo)).unwrap();
+    let _serving = serve(&carrier, &[&fleet.served.address]);
+    assert!(matches!(wait(&carrier), Err(Error::Unconfirmed(left)) if left.attachments.count == 1));
+}

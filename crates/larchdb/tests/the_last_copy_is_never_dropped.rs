@@ -125,7 +125,10 @@ fn a_write_off_frees_the_depots_own_work() {
     drop(served);
     let theft = commit_edit(&home(&stolen), Edit::put("theft", "thief"));
     let review = depot.create_branch("review", "main").unwrap();
+    // So the sync leaves the merging to a server, which never gets to it.
+    let as_if_served = depot.lock_for_serving().unwrap();
     depot.sync(&serve(&stolen, &[]).address).unwrap();
+    drop(as_if_served);
     review.merge("crew/stolen").unwrap();
     review.put("office", "before").unwrap();
     depot.revoke("stolen").unwrap();

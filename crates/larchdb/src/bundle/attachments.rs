@@ -8,14 +8,18 @@ use larch_attachments::{Id, Label, Purge};
 use larch_store::Session;
 use larch_trust::{Certificate, PublicKey, Role};
 
+use super::contents::mainline_or_nothing;
 use super::header::Bundle;
 use super::outlook::Outlook;
 use super::stream::{Reader, Writer};
 use super::write::Scope;
 use crate::encoding::{decode, encode};
 use crate::history::CommitId;
+use crate::history::tables::INBOX;
 use crate::replica::attachments::{Attachments, Offered, Place, PurgeSums, Source};
 use crate::replica::commits::Gate;
+use crate::replica::current;
+use crate::replica::custody::InCommon;
 use crate::tables::{ATTACHMENTS_BY_BUNDLE, ATTACHMENTS_TO_HAND_OVER, PURGES};
 use crate::tagged::tagged;
 use crate::{Error, Replica, Result, Unconfirmed};
@@ -101,7 +105,11 @@ impl Luggage {
                     page.iter().filter(|it| it.1.source != Source::Fetched && !unnamed.contains(&it.0))
                 {
                     let is_due = holding.depots.is_empty() || lacked.contains(id);
-                    if is_due && self.files.len() < MOST && holding.bytes <= room {
+                    if is_due
+                        && self.files.len() < MOST
+                        && holding.bytes <= room
+                        && attachments.folder().has(*id).unwrap_or(false)
+                    {
                         self.files.push(*id);
                         room -= holding.bytes;
                     }
@@ -204,6 +212,17 @@ pub fn left_after_reply(
     // A reply carries every barred commit that its maker holds. Others that it lacks count as stuck.
     let barred = Gate::open(depot, &session)?.barred()?;
     left.commits = barred.iter().filter(|it| it.is_here && !carried.contains(&it.id)).count() as u64;
+    // What has come since the round began was not in its first bundle.
+    let asked = mainline_or_nothing(&session, outlook.answers.as_ref().map(|it| it.1))?.ledger;
+    let common = InCommon::among(&session, &[], &outlook.ledgers)?.ledger;
+    let own = current(&session)?.mainline.ledger;
+    let merged =
+        own.gained_since(&session, std::cmp::max_by_key(common, asked, |it| it.len())).map_ok(|it| it.0);
+    for id in merged.chain(INBOX.keys(&session)?.into_iter().map(Ok)) {
+        let id = id?;
+        let is_known = carried.contains(&id) || common.lists(&session, id)? || asked.lists(&session, id)?;
+        left.newer_commits += u64::from(!is_known);
+    }
     if PurgeSums::read(&session)? != reply.purge_sums.clone().unwrap_or_default() {
         let theirs = BTreeSet::from_iter(reply.purges.iter().map(|it| it.id));
         left.purges = PURGES.keys(&session)?.iter().filter(|id| !theirs.contains(id)).count() as u64;

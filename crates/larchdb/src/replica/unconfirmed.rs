@@ -4,7 +4,7 @@ use std::fmt;
 
 use itertools::Itertools;
 
-use super::attachments::Summary;
+use super::attachments::{Source, Summary};
 use super::local_work::local_work;
 use super::{AttachmentCount, LocalWork, Replica};
 use crate::{Error, Result};
@@ -14,6 +14,8 @@ use crate::{Error, Result};
 pub struct Unconfirmed {
     /// From a depot: its commits, whether merged, waiting, held or barred.
     pub commits: u64,
+    /// From a depot that ends a round of bundles: the commits that it has gained since it began the round.
+    pub newer_commits: u64,
     /// From a depot, the attachments that it keeps. From a van, those that it attached or carries.
     pub attachments: AttachmentCount,
     /// From a depot: its purges.
@@ -28,20 +30,24 @@ impl Unconfirmed {
     /// The part that needs no question: local work, and on a van the attachments that no depot had when last asked.
     pub fn read(replica: &Replica) -> Result<Unconfirmed> {
         let (session, mut attachments) = (replica.session()?, AttachmentCount::default());
-        // A damaged one cannot be sent.
-        let at_no_depot = replica.attachments().at_no_depot(&session)?;
-        at_no_depot.iter().filter(|it| !it.is_damaged).for_each(|it| attachments.add(it.holding.bytes));
+        let mut at_no_depot = replica.attachments().at_no_depot(&session)?;
+        // A wait names the crew's own damaged ones, unless the crew has replaced them.
+        at_no_depot.retain(|it| !it.is_damaged || it.holding.source != Source::Own);
+        at_no_depot.iter().for_each(|it| attachments.add(it.holding.bytes));
+        let is_stuck = !at_no_depot.is_empty() && at_no_depot.iter().all(|it| it.is_damaged);
+        let damage =
+            is_stuck.then(|| "files that this van carries for other crews are missing or damaged".into());
         Ok(Unconfirmed {
             attachments,
             local_work: local_work(&session, replica.default_branch())?,
-            obstacle: Summary::read(&session)?.obstacle,
+            obstacle: damage.or(Summary::read(&session)?.obstacle),
             ..Unconfirmed::default()
         })
     }
 
-    /// Leaves out local branches and tags, for a replica that will not be wiped.
+    /// Leaves out local branches and tags, and newer commits, for a replica that will not be wiped.
     pub fn except_local(self) -> Unconfirmed {
-        Unconfirmed { local_work: Vec::new(), ..self }
+        Unconfirmed { local_work: Vec::new(), newer_commits: 0, ..self }
     }
 
     /// Whether there is nothing.
@@ -56,9 +62,10 @@ impl Unconfirmed {
 
     /// Each kind that there is any of, in words.
     pub fn parts(&self) -> Vec<String> {
-        let Unconfirmed { commits, attachments, purges, local_work, obstacle: _ } = self;
+        let Unconfirmed { commits, newer_commits, attachments, purges, local_work, obstacle: _ } = self;
         let some = |count, noun| format!("{count} {noun}{}", if count == 1 { "" } else { "s" });
-        let counts = [(*commits, "commit"), (attachments.count, "attachment"), (*purges, "purge")];
+        let counts =
+            [(commits + newer_commits, "commit"), (attachments.count, "attachment"), (*purges, "purge")];
         let local = local_work.iter().map(|it| format!("{} on {}", some(it.edits, "edit"), it.name));
         counts.into_iter().filter(|it| it.0 > 0).map(|(count, noun)| some(count, noun)).chain(local).collect()
     }

@@ -62,12 +62,11 @@ fn syncs_bring_a_lost_commit_back_through_two_vans_and_then_stop_asking() {
         fleet.sync(van);
         home(van).put(van.name(), "1").unwrap();
     }
-    let served = serve(&survivor, &[]);
     let meet = |caller: &Replica, peer| _ = caller.sync(&serve(peer, &[]).address).unwrap();
-    for _ in 0..8 {
+    for _ in 0..10 {
         meet(&far, &between);
         meet(&between, &near);
-        near.sync(&served.address).unwrap();
+        meet(&near, &survivor);
         meet(&near, &between);
         meet(&between, &far);
     }

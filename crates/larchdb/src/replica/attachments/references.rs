@@ -1,8 +1,10 @@
 //! Which attachments a version refers to, and which of those have no bytes here.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use itertools::{Either, Itertools};
-use larch_attachments::Reference;
+use larch_attachments::{Id, Reference};
 
 use super::{Attachments, Place};
 use crate::history::CommitId;
@@ -18,6 +20,17 @@ pub fn values_of(state: &State) -> impl Iterator<Item = &Bytes> {
 }
 
 impl Snapshot {
+    /// One of `ids` that is named under any key, on any side and anywhere in a value. It reads every value.
+    pub(super) fn names_one_of(&self, ids: &BTreeSet<Id>) -> Result<Option<Id>> {
+        let mut found = None;
+        let mut look = |value: &[u8]| found = found.or_else(|| Id::all_in(value).find(|id| ids.contains(id)));
+        self.for_each(KeyRange::ALL, |_, value| look(value))?;
+        for conflict in self.conflicts(KeyRange::ALL) {
+            conflict?.sides.iter().filter_map(|side| side.value.as_deref()).for_each(&mut look);
+        }
+        Ok(found)
+    }
+
     /// Every attachment that the commits of this version have given `key`, newest first, each with such a commit.
     pub fn attachments_ever(&self, key: impl AsRef<[u8]>) -> Result<Vec<(CommitId, Reference)>> {
         let mut found = Vec::new();

@@ -228,6 +228,10 @@ impl Register<'_> {
         if source == Source::Taken && !self.replica.duties().keeps_history {
             new.depots.clear();
         }
+        // Any of these may be the one that keeps it, so its leaving must be noticed.
+        if source == Source::Fetched && self.replica.duties().keeps_history {
+            self.summary.placed_among.extend(&self.depots);
+        }
         new.depots.extend(also_at);
         self.set(id, old, Some(new));
         if DAMAGED_ATTACHMENTS.has(&self.session, &id)? {

@@ -1,12 +1,14 @@
 //! Where a replica's attachments are.
 
-use larch_attachments::{Id, Reference};
+use std::collections::BTreeSet;
+
+use larch_attachments::Id;
 use larch_store::Session;
 use serde::{Deserialize, Serialize};
 
 use super::{Attachments, Holding, Place, Source, Summary};
+use crate::Result;
 use crate::tables::{DAMAGED_ATTACHMENTS, OWED_ATTACHMENTS};
-use crate::{KeyRange, Result};
 
 /// Some attachments.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -126,21 +128,13 @@ impl Attachments<'_> {
         if own.iter().any(|it| !it.is_damaged) {
             return Ok(false);
         }
-        for Undelivered { id, .. } in own {
-            let branch = self.0.snapshot(self.0.default_branch())?;
-            let is_needed = match self.folder().label_set_aside(id)? {
-                Some(label) => {
-                    branch.get(label.key())?.and_then(|it| Reference::parse(&it)) == Some(label.reference())
-                }
-                None => {
-                    branch.attachments(KeyRange::ALL).map_or(true, |all| all.iter().any(|it| it.1.id == id))
-                }
-            };
-            if is_needed {
-                return Err(larch_attachments::Error::Damaged(id).into());
-            }
+        let damaged = BTreeSet::from_iter(own.iter().map(|it| it.id));
+        let Some(&first) = damaged.first() else { return Ok(true) };
+        // In any doubt it is needed.
+        match self.0.snapshot(self.0.default_branch())?.names_one_of(&damaged).unwrap_or(Some(first)) {
+            Some(id) => Err(larch_attachments::Error::Damaged(id).into()),
+            None => Ok(true),
         }
-        Ok(true)
     }
 }
 

@@ -103,7 +103,24 @@ impl Attachments<'_> {
         if summary.placed_among == depots || summary.uses == 0 {
             return Ok(());
         }
+        let roster = self.0.roster(&session)?;
         drop(session);
+        // What a depot has only read may be the last copy, once another is gone.
+        if self.0.duties().keeps_history
+            && summary.placed_among.difference(&depots).any(|&it| !roster.is_retired(it))
+        {
+            let keep = |it: &mut Holding| it.source = it.source.max(Source::Taken);
+            self.each_page(&[Place::Cached], |page| {
+                self.edit(|register| {
+                    for (id, _) in page {
+                        if register.folder.has(*id)? {
+                            register.update(*id, keep)?;
+                        }
+                    }
+                    Ok(())
+                })
+            })?;
+        }
         // What a depot owes, it owes whoever joins or leaves.
         let places =
             if self.0.duties().keeps_history { &[Place::Kept][..] } else { &[Place::Owed, Place::Cached] };
