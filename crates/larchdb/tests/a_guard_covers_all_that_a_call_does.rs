@@ -29,8 +29,10 @@ fn the_version_returned_holds_no_work_that_merged_afterwards() {
     for key in ["during the merge", "during the revert"] {
         home(&van).put(key, "1").unwrap();
         let theirs = home(&van).commit("").unwrap().unwrap();
-        // A depot that is not serving takes commits into its inbox, and merges them when it next integrates.
+        // The sync of a depot that seems to be served leaves commits in its inbox.
+        let as_if_served = depot.lock_for_serving().unwrap();
         depot.sync(&served.address).unwrap();
+        drop(as_if_served);
         assert!(depot.status().unwrap().inbox.iter().any(|entry| entry.id == theirs));
         let guarded = main.expecting(main_of(&depot).stamp());
         let made = if key.ends_with("merge") { guarded.merge("side") } else { guarded.revert(&ours) };

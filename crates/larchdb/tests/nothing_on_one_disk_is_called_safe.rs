@@ -208,3 +208,18 @@ fn a_wait_counts_carried_attachments_whose_volume_is_away() {
     let _serving = serve(&carrier, &[&fleet.served.address]);
     assert!(matches!(wait(&carrier), Err(Error::Unconfirmed(left)) if left.attachments.count == 1));
 }
+
+#[test]
+fn a_restored_van_does_not_owe_what_was_in_its_cache() {
+    let fleet = Fleet::with_keys(1);
+    let crew = fleet.van("van-1");
+    attach(&crew, "photo", 1);
+    fleet.sync(&crew);
+    let [backup, place] = ["backup", "restored"].map(|name| fleet.dir.path().join(name));
+    drop((crew.back_up(&backup).unwrap(), fleet.join("depot-2", larchdb::Role::Depot)));
+    crate::support::copy_dir(&backup, &place);
+    let restored = larchdb::Replica::open(place).unwrap();
+    fleet.sync(&restored);
+    let found = status(&restored);
+    assert_eq!([found.damaged, found.on_one_depot.count, found.undelivered.count], [0; 3]);
+}

@@ -200,7 +200,9 @@ impl Register<'_> {
             let mut new = old.clone();
             change(&mut new);
             new.depots.retain(|depot| self.depots.contains(depot) && *depot != self.replica.key());
-            self.set(id, Some((place, old)), Some(new));
+            // A backup lists the cache without its files, and nobody can owe one of those.
+            let is_gone = place == Place::Cached && self.place_of(&new) != place && !self.folder.has(id)?;
+            self.set(id, Some((place, old)), (!is_gone).then_some(new));
         }
         Ok(())
     }
@@ -231,6 +233,7 @@ impl Register<'_> {
         // Any of these may be the one that keeps it, so its leaving must be noticed.
         if source == Source::Fetched && self.replica.duties().keeps_history {
             self.summary.placed_among.extend(&self.depots);
+            self.summary.signals.owed = self.summary.signals.owed.max(1);
         }
         new.depots.extend(also_at);
         self.set(id, old, Some(new));

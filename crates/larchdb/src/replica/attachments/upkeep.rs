@@ -111,14 +111,7 @@ impl Attachments<'_> {
         {
             let keep = |it: &mut Holding| it.source = it.source.max(Source::Taken);
             self.each_page(&[Place::Cached], |page| {
-                self.edit(|register| {
-                    for (id, _) in page {
-                        if register.folder.has(*id)? {
-                            register.update(*id, keep)?;
-                        }
-                    }
-                    Ok(())
-                })
+                self.edit(|register| page.iter().try_for_each(|(id, _)| register.update(*id, keep)))
             })?;
         }
         // What a depot owes, it owes whoever joins or leaves.
@@ -155,10 +148,7 @@ impl Attachments<'_> {
                 match is_sound {
                     Some(true) => found.sound.add(holding.bytes),
                     // It has been dropped or purged meanwhile, or this is a backup, which has no cache.
-                    None if !matches!(
-                        Holding::find(&self.0.session()?, *id)?,
-                        Some((Place::Owed | Place::Kept, _))
-                    ) => {}
+                    None if !self.is_still_held(*id, may_change)? => {}
                     _ => {
                         found.damaged.push(*id);
                         if may_change {
@@ -170,6 +160,12 @@ impl Attachments<'_> {
             Ok(())
         })?;
         Ok(found)
+    }
+
+    /// A file is removed before its record, so this waits for any removal that is under way, if it `may_lock`.
+    fn is_still_held(self, id: Id, may_lock: bool) -> Result<bool> {
+        let _turn = may_lock.then(|| self.0.lock(crate::replica::Lock::Attachments).ok());
+        self.must_keep_all(&[id])
     }
 
     /// Rehashes those whose turn it is in this hour, so that rot is found while the other copy is still sound.
@@ -226,4 +222,20 @@ fn a_month_of_scrubbing_finds_all_damage() {
         depot.attachments().scrub().unwrap();
     }
     assert_eq!(depot.attachments().status().unwrap().damaged, 30);
+}
+
+#[test]
+fn a_removal_that_is_under_way_is_no_damage() {
+    let dir = tempfile::tempdir().unwrap();
+    let depot = crate::Replica::init(dir.path().join("depot"), "depot-1").unwrap();
+    let (photo, _) = depot.branch("main").unwrap().attach("photo", &b"a gate"[..]).unwrap();
+    let (reader, (done, ended)) = (depot.clone(), std::sync::mpsc::channel::<()>());
+    let verifying = depot.attachments().edit(|register| {
+        register.remove(photo.id)?;
+        let verifying =
+            std::thread::spawn(move || reader.attachments().verify(true, None).inspect(|_| drop(done)));
+        _ = ended.recv_timeout(std::time::Duration::from_millis(300));
+        Ok(verifying)
+    });
+    assert!(verifying.unwrap().join().unwrap().unwrap().damaged.is_empty());
 }
