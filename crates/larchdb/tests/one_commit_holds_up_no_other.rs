@@ -39,6 +39,8 @@ fn when_it_needs_something_that_is_damaged() {
     home(&vans[0]).save((0..3000).map(edits)).unwrap();
     home(&vans[1]).put("road", "gravel").unwrap();
     for van in &vans {
+        // So the sync leaves the commits in the inbox.
+        let _as_if_served = depot.lock_for_serving().unwrap();
         depot.sync(&serve(van, &[]).address).unwrap();
     }
     depot.gc().unwrap();
