@@ -285,3 +285,40 @@ fn a_cloned_depot_reads_the_dates_of_its_source() {
     last_at(&fleet.join("depot-2", Role::Depot), MARCH[2])
         .expect("retiring the first depot would end such reads");
 }
+
+#[test]
+fn a_backup_and_its_own_backup_know_no_later_date() {
+    let dir = tempfile::tempdir().unwrap();
+    let [place, near, far] = ["depot", "near", "far"].map(|name| dir.path().join(name));
+    drop(depot_written_on(&place, &MARCH[..1]));
+    let knows_just_its_dates = |dir, commits| {
+        let copy = Replica::open(dir).unwrap();
+        assert_eq!(last_at(&copy, "2025-03-02").unwrap(), MARCH[0]);
+        assert_eq!(last_at(&copy, "2025-03-04"), Err(ErrorKind::NotFound));
+        assert_eq!(main_of(&copy).log_within(1..u64::MAX, None).unwrap().count(), commits);
+    };
+    Replica::open_in(at(MARCH[1]), &place).unwrap().back_up(&near).unwrap();
+    knows_just_its_dates(&near, 1);
+    Replica::open_in(at(MARCH[2]), &near).unwrap().back_up(&far).unwrap();
+    write_on(&far, MARCH[3]);
+    knows_just_its_dates(&far, 2);
+}
+
+#[test]
+fn a_range_of_a_dropped_mainline_gives_its_conflicts_by_date() {
+    let dir = tempfile::tempdir().unwrap();
+    let place = dir.path().join("depot");
+    let depot = Replica::init_in(at(MARCH[0]), &place, "depot-1").unwrap();
+    depot.create_branch("survey", "main").unwrap().put("p/1", "one").unwrap();
+    home(&depot).put("p/1", "other").unwrap();
+    home(&depot).merge("survey").unwrap();
+    drop(depot);
+    MARCH.iter().for_each(|date| write_on(&place, date));
+    let depot = Replica::open(&place).unwrap();
+    drop_old_mainlines(&depot);
+    let range = larchdb::KeyRange::prefix(b"p/");
+    let part = depot.snapshot_of("main@2025-03-02", range.clone()).unwrap();
+    assert!(part.coverage().is_some());
+    let filter = larchdb::ConflictFilter { range, since: Some(1), ..Default::default() };
+    assert_eq!(part.find_conflicts(&filter).map(|it| it.is_ok()).collect_vec(), [true]);
+}

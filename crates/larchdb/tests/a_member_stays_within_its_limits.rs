@@ -99,7 +99,10 @@ fn lineage_and_messages_tell_nothing_of_other_ranges() {
 
     let [crossing, inside] = ["a1", "a2"].map(|key| format!("{key}{LINEAGE_SUFFIX}"));
     assert_eq!(text(&main_of(&member), &inside), text(&main_of(&fleet.depot), &inside));
-    assert!(main_of(&member).state(&crossing).unwrap().is_conflict());
+    let conflict = main_of(&member).state(&crossing).unwrap();
+    assert!(conflict.is_conflict());
+    // Larch 0.3 refuses to resolve it only if it is related to a key outside the ranges.
+    assert!(format!("{conflict:?}").contains(r#"related\":[\"\"]"#), "{conflict:?}");
 }
 
 #[test]
@@ -231,4 +234,28 @@ fn no_run_of_recipes_takes_a_member_beyond_its_range() {
             assert!(!mentions(member.dir(), b"b-secret"), "seed {seed}");
         }
     }
+}
+
+#[test]
+fn a_photo_follows_its_accepted_commit_after_the_limits_have_narrowed() {
+    let fleet = Fleet::with_keys(1);
+    let member = fleet.van("acme");
+    let photo = attach(&member, "photo", 1);
+    let commit = commit_edit(&home(&member), Edit::put("note", "unsent"));
+    let member = change_limits(&fleet, &member, &READER).unwrap();
+    _ = member.sync(&fleet.served.address);
+    assert!(read(&fleet.depot, &photo, None).is_err());
+    fleet.depot.accept(&[commit]).unwrap();
+    fleet.depot.integrate().unwrap();
+    fleet.sync(&member);
+    read(&fleet.depot, &photo, None).unwrap();
+}
+
+#[test]
+fn a_restored_depot_remembers_that_limits_were_narrowed() {
+    let fleet = Fleet::with_keys(1);
+    let member = acme(&fleet, &only(&["a", "b"]));
+    let backup = fleet.depot.back_up(fleet.dir.path().join("backup")).unwrap().dir().to_owned();
+    change_limits(&fleet, &member, &only(&["a"])).unwrap();
+    assert_eq!(Replica::open(backup).unwrap().limits_of("acme").unwrap(), Some(only(&["a"])));
 }

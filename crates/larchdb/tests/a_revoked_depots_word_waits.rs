@@ -1,7 +1,7 @@
 //! What a depot's key signed is neither obeyed nor dropped in silence, once that key is out.
 #![allow(clippy::unwrap_used)]
 
-use larchdb::{Replica, ReviewPolicy, Role};
+use larchdb::{PolicyChange, Replica, ReviewPolicy, Role};
 
 use crate::support::photos::{attach, read};
 use crate::support::*;
@@ -71,4 +71,32 @@ fn a_van_goes_on_merging_by_field_when_its_depot_changes_keys() {
     messenger.sync(&served.address).unwrap();
     van.sync(&served.address).unwrap();
     assert!(van.merges_fields().unwrap());
+}
+
+#[test]
+fn a_thiefs_later_policy_frees_nothing_and_is_never_signed() {
+    let holding = ReviewPolicy { members: ["contractor".into()].into(), ..ReviewPolicy::default() };
+    for thiefs in [ReviewPolicy::OFF, ReviewPolicy { edits: Some(0), ..holding.clone() }] {
+        let fleet = Fleet::with_keys(1);
+        let (van, contractor) = (fleet.van("van"), fleet.van("contractor"));
+        let backup = fleet.depot.back_up(fleet.dir.path().join("backup")).unwrap().dir().to_owned();
+        for (policy, carrier) in [(&holding, &contractor), (&thiefs, &van)] {
+            fleet.depot.review().set_policy(policy.clone()).unwrap();
+            fleet.sync(carrier);
+        }
+        home(&contractor).put("day", "unreviewed").unwrap();
+
+        let depot = Replica::open(backup).unwrap().rekey().unwrap();
+        depot.confirm_members().unwrap();
+        let served = serve(&depot, &[]);
+        contractor.sync(&served.address).unwrap();
+        van.sync(&served.address).unwrap();
+        assert_eq!(text(&depot.integrate().unwrap().main, "day"), None);
+
+        let repeat = PolicyChange { hold: vec!["contractor".into()], ..PolicyChange::default() };
+        depot.review().set_policy(repeat).unwrap();
+        assert_eq!(doubts(&depot), usize::from(!thiefs.is_off()));
+        depot.dismiss_doubted_words().unwrap();
+        assert_eq!(depot.review().policy().unwrap(), holding);
+    }
 }

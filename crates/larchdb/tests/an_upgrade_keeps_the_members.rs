@@ -185,3 +185,14 @@ fn a_copy_from_0_1_shuts_a_revoked_van_out_once_it_has_met_another_depot() {
     restored.sync(&served.address).unwrap();
     assert!(van.sync(&serve(&restored, &[]).address).is_err_and(|it| it.to_string().contains("revoked")));
 }
+
+#[test]
+fn a_copy_from_0_1_voids_its_token() {
+    let dir = tempfile::tempdir().unwrap();
+    let (place, token) = (dir.path().join("d2"), dir.path().join("d2/http-token"));
+    copy_dir(&stored("d2"), &place);
+    // As `cp -a` leaves a file: changed before it was made.
+    std::fs::File::create(&token).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    open(&place);
+    assert!(!token.exists());
+}

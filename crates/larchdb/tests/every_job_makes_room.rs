@@ -125,3 +125,19 @@ fn a_depots_cache_gives_way_to_a_commit() {
     write_mib(&van, 1, 2);
     van.sync(&serve(&second, &[]).address).unwrap();
 }
+
+/// An open bug: what is left of D580.
+#[test]
+#[should_panic(expected = "the evening's mainline")]
+fn old_versions_stay_if_their_room_could_not_help() {
+    let (fleet, disk) = (Fleet::with_keys(3).without_review(), MemoryDisk::new());
+    let van = fleet.van_on("van", &disk);
+    for night in 0..3 {
+        home(&fleet.depot).put(key(0), night.to_string()).unwrap();
+        fleet.sync(&van);
+    }
+    leave_free(&disk, 40);
+    let too_much = (0..120).map(|n| Edit::put(key(n), noise(n, MIB)));
+    assert!(home(&van).save(too_much).is_err());
+    van.snapshot("main@evening").unwrap();
+}

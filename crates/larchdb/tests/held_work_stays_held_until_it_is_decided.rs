@@ -83,6 +83,10 @@ fn an_eased_policy_does_not_overtake_a_rejection() {
         fleet.sync(&carrier);
         send(&carrier, &second);
         assert_eq!((second.review().policy().unwrap().is_off(), held(&second)), (true, vec![wipe]));
+        let unrelated = larchdb::PolicyChange { hold: vec!["carrier".into()], ..Default::default() };
+        second.review().set_policy(unrelated).unwrap();
+        second.integrate().unwrap();
+        assert_eq!(held(&second), [wipe]);
         fleet.sync(&second);
         second.integrate().unwrap();
         assert_eq!((held(&second), fewest_keys(&second)), (vec![], if is_rejected { 100 } else { 0 }));

@@ -268,7 +268,9 @@ impl<'a> Log<'a> {
     ) -> Result<impl Iterator<Item = Result<(CommitId, bool)>> + use<'a>> {
         let (session, ledger, order) = (self.session, self.ledger, self.order.clone());
         // Commits that a restore lost were taken again later, so a range that ends in between would omit them.
-        Timeline::require_no_lapse(session, times.end.saturating_sub(1))?;
+        if times.end != u64::MAX {
+            Timeline::require_no_lapse(session, times.end.saturating_sub(1))?;
+        }
         let cloned = Timeline::last_cloned(session)?;
 
         let rest = self.commits(after)?.take_while(|id| id.as_ref().map_or(true, |id| self.is_untaken(*id)));

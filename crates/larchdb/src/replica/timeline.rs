@@ -6,6 +6,7 @@ use larch_store::{Batch, Session};
 use serde::{Deserialize, Serialize};
 
 use super::arrivals::Order;
+use super::copies::is_backup;
 use crate::history::plain_record;
 use crate::tables::{ARRIVALS, BACKED_UP_AT, JOINED_WITH, LAPSES, TIMELINE};
 use crate::{Error, Replica, Result, minute_in_utc};
@@ -22,6 +23,12 @@ plain_record!(Timeline);
 
 fn date_of(session: &Session, number: u64) -> Result<u64> {
     Ok(ARRIVALS.get(session, &number)?.map_or(0, |it| it.time))
+}
+
+/// The last time that a copy is sure to have seen.
+fn known_until(session: &Session) -> Result<u64> {
+    let last = date_of(session, Order::read(session)?.arrivals())?;
+    Ok(last.max(BACKED_UP_AT.get(session, &())?.unwrap_or(0)))
 }
 
 /// The first of a run that is dated `time` or later, or else the run's end.
@@ -77,15 +84,20 @@ impl Timeline {
 
     /// For a replica that finds `now` that it has gone back in time.
     pub fn note_lapse(session: &Session, batch: &mut Batch, now: u64) -> Result<()> {
-        let last = date_of(session, Order::read(session)?.arrivals())?;
-        let known_until = last.max(BACKED_UP_AT.get(session, &())?.unwrap_or(0));
         BACKED_UP_AT.remove(batch, &());
-        LAPSES.set(batch, &(known_until + 1), &now);
+        LAPSES.set(batch, &(known_until(session)? + 1), &now);
         Ok(())
     }
 
     /// Refuses a `time` whose steps may have been lost.
     pub fn require_no_lapse(session: &Session, time: u64) -> Result<()> {
+        // A restored backup notes its lapse only at its first write.
+        if is_backup(session)? && time > known_until(session)? {
+            let end = minute_in_utc(known_until(session)?);
+            return Err(Error::UnknownDate(format!(
+                "it is a backup, and has no record of the time after {end}"
+            )));
+        }
         for lapse in LAPSES.all(session) {
             let (start, end) = lapse?;
             if (start..end).contains(&time) {

@@ -7,6 +7,7 @@ mod ruling;
 mod words;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
 
 use bytes::Bytes;
 use itertools::Itertools;
@@ -53,6 +54,16 @@ pub fn too_large() -> Error {
         "a split or join may have {} MiB of records, counted once for each old key; make it in several steps",
         MOST_BYTES >> 20
     ))
+}
+
+/// A name whose lineage is not in `only`. It tells nothing of which keys exist.
+fn any_parent_outside(only: &Coverage) -> Option<String> {
+    let others = Coverage::all().without(only);
+    let starts = others.ranges().filter_map(|gap| match gap.start {
+        Bound::Included(key) | Bound::Excluded(key) => String::from_utf8(key.into()).ok(),
+        Bound::Unbounded => Some(String::new()),
+    });
+    starts.chain([char::MAX.to_string()]).find(|name| !only.contains(&lineage_key(name)))
 }
 
 fn reaches_further() -> Error {
@@ -196,7 +207,11 @@ impl Lineage {
     pub fn read(value: Option<&Bytes>) -> Lineage {
         value
             .and_then(|value| serde_json::from_slice(value).ok())
-            .map(|[only]: [Lineage; 1]| only)
+            .map(
+                |[only]: [Lineage; 1]| {
+                    if only.is_withheld() { Lineage { related: BTreeSet::new(), ..only } } else { only }
+                },
+            )
             .unwrap_or_default()
     }
 
@@ -223,7 +238,9 @@ impl Lineage {
             return value;
         }
         let withheld = Some(hex::encode(&digest("larch withheld lineage", &value).0[..8]));
-        Lineage { withheld, ..Lineage::default() }.to_bytes()
+        // Larch 0.3 knows no placeholders, but refuses to resolve a lineage that is related to a key which it lacks.
+        Lineage { withheld, related: any_parent_outside(only).into_iter().collect(), ..Lineage::default() }
+            .to_bytes()
     }
 
     fn to_bytes(&self) -> Bytes {

@@ -87,14 +87,7 @@ impl Attachments<'_> {
     /// A member's own word counts for what it attached under an earlier key, and a depot's for anything.
     fn require_allowed(self, label: &Label, sender: &Certificate) -> Result<()> {
         label.check(self.0.fleet())?;
-        require_access(sender, label.key())?;
         let author = label.author();
-        if sender.role() == Role::Depot || sender.name() == author.name() {
-            return Ok(Access::require_writer(sender)?);
-        }
-        let roster = self.0.roster(&self.0.session()?)?;
-        // A member that has only replaced its key is no thief.
-        let is_replaced = roster.is_retired(author.key()) && !roster.is_firmly_revoked(author.key());
         // Its commit has merged, before the revocation or by an operator's word.
         let is_in_mainline = || -> Result<bool> {
             Ok(self
@@ -104,6 +97,19 @@ impl Attachments<'_> {
                 .iter()
                 .any(|it| it.1 == label.reference()))
         };
+        if sender.role() == Role::Depot || sender.name() == author.name() {
+            // The member's limits may have been wider when it attached this.
+            return match require_access(sender, label.key())
+                .and_then(|()| Ok(Access::require_writer(sender)?))
+            {
+                Err(_) if is_in_mainline()? => Ok(()),
+                judged => judged,
+            };
+        }
+        require_access(sender, label.key())?;
+        let roster = self.0.roster(&self.0.session()?)?;
+        // A member that has only replaced its key is no thief.
+        let is_replaced = roster.is_retired(author.key()) && !roster.is_firmly_revoked(author.key());
         if let Err(refusal) = roster.vet(author)
             && !is_replaced
             && !is_in_mainline()?

@@ -27,7 +27,12 @@ impl Mark {
 
     /// Stores a mark for `moment`, and adds it and the time to the `changes` that make a backup of that.
     pub fn leave(replica: &Replica, moment: &Session, changes: &mut Batch) -> Result<()> {
-        BACKED_UP_AT.set(changes, &(), &replica.now());
+        // A copy that nothing has written to has seen no more than when it was made.
+        let seen_until = match replica.is_fresh_copy(moment)? {
+            true => BACKED_UP_AT.get(moment, &())?.unwrap_or(0),
+            false => replica.now(),
+        };
+        BACKED_UP_AT.set(changes, &(), &seen_until);
         let mark =
             digest("larch backup", &(moment.sequence(), replica.now(), current(moment)?.mainline.id()));
         match replica.may_tidy() && try_to_commit(replica, |batch| MARKS_OF_BACKUPS.set(batch, &mark, &())) {

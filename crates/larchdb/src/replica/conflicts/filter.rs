@@ -5,6 +5,7 @@ use std::ops::Bound;
 use larch_tree::KeyRange;
 
 use super::StoredConflict;
+use crate::history::is_on_a_depot;
 use crate::{Error, Result, Snapshot};
 
 /// Which conflicts to list, count or resolve. A conflict must pass every test that is set.
@@ -72,7 +73,7 @@ impl ConflictFilter {
 
     /// A device would find too few, since it does not know when other members saved.
     pub(super) fn check_dates(&self, version: &Snapshot) -> Result<()> {
-        if self.has_dates() && version.coverage().is_some() {
+        if self.has_dates() && version.coverage().is_some() && !is_on_a_depot(&version.session)? {
             let why =
                 "a device does not know when other members saved, so it cannot choose conflicts by date";
             return Err(Error::Invalid(format!("{why}; use a depot or a full van")));

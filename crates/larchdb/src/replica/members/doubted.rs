@@ -62,7 +62,8 @@ impl Doubted {
     ) -> Result<()> {
         let key = match &word {
             Word::Purge(id) => purge_key(*id),
-            Word::ReviewPolicy(_) => format!("{REVIEW_POLICY}{}", by.key()),
+            // The operator and the thief sign with one key, so a later edition replaces none.
+            Word::ReviewPolicy(_) => format!("{REVIEW_POLICY}{}/{edition:020}", by.key()),
             Word::MergeFields(_) => format!("{MERGE_FIELDS}{}", by.key()),
         };
         if DOUBTED_WORDS.get(session, &key)?.is_none_or(|known| known.edition < edition) {
@@ -77,7 +78,24 @@ impl Doubted {
 
     /// An operator has decided about this `topic`, up to that `edition`. The empty topic covers them all.
     pub fn settle(session: &Session, batch: &mut Batch, topic: &str, edition: u64) -> Result<()> {
-        for item in Doubted::open(session, topic).filter_ok(|(_, it)| it.edition <= edition) {
+        Doubted::settle_if(session, batch, topic, |it| it.edition <= edition)
+    }
+
+    /// An operator has `chosen` a policy. That repeats each doubted one that would hold no more.
+    pub fn settle_repeated(session: &Session, batch: &mut Batch, chosen: &ReviewPolicy) -> Result<()> {
+        let with = |other: &ReviewPolicy| stricter(chosen.clone(), other.clone());
+        let is_repeated =
+            |it: &Doubted| matches!(&it.word, Word::ReviewPolicy(other) if with(other) == with(chosen));
+        Doubted::settle_if(session, batch, REVIEW_POLICY, is_repeated)
+    }
+
+    fn settle_if(
+        session: &Session,
+        batch: &mut Batch,
+        topic: &str,
+        is_decided: impl Fn(&Doubted) -> bool,
+    ) -> Result<()> {
+        for item in Doubted::open(session, topic).filter_ok(|(_, it)| is_decided(it)) {
             let (key, doubted) = item?;
             DOUBTED_WORDS.set(batch, &key, &Doubted { is_settled: true, ..doubted });
             batch.take_if_long().map_or(Ok(()), |part| session.commit(part))?;
@@ -115,7 +133,7 @@ impl Doubted {
                 Word::Purge(id) if PURGES.has(session, &id)? => return Ok(None),
                 Word::Purge(id) => (format!("purged the attachment {id}"), "attachment KEY --purge"),
                 Word::ReviewPolicy(policy) => {
-                    (format!("chose a later policy, which names the members {:?}", policy.members), "policy")
+                    (format!("chose a later policy, which holds {}", held_by(&policy)), "policy")
                 }
                 Word::MergeFields(is_on) => (format!("set --merge-fields to {is_on}"), "settings"),
             };
@@ -126,6 +144,16 @@ impl Doubted {
         };
         Doubted::open(session, "").map(|item| item.and_then(warning)).flatten_ok().take(MOST_NAMED).collect()
     }
+}
+
+fn held_by(policy: &ReviewPolicy) -> String {
+    let ReviewPolicy { deletes, deletes_percent, edits, members } = policy;
+    let parts = [
+        deletes.map(|most| format!("deletions of over {most} keys and {deletes_percent}% of all")),
+        edits.map(|most| format!("over {most} edits")),
+        (!members.is_empty()).then(|| format!("all work of {members:?}")),
+    ];
+    if policy.is_off() { "nothing".into() } else { parts.into_iter().flatten().join(", and ") }
 }
 
 fn stricter(left: ReviewPolicy, right: ReviewPolicy) -> ReviewPolicy {

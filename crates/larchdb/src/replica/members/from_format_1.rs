@@ -21,7 +21,7 @@ impl Replica {
             let (disk, made_by) = (&self.environment().disk, own.certificate.issued() + days(1));
             if [self.dir(), &self.dir().join("segments")].iter().any(|dir| disk.may_be_a_copy(dir, made_by)) {
                 HOLD.set(batch, &(), &());
-                return lapse_unused(session, batch, |_| true).map(|()| Vec::new());
+                return self.distrust_restored_state(session, batch).map(|()| Vec::new());
             }
             let names = BTreeSet::from_iter(roster.in_force().map(|it| it.who().name()));
             lapse_unused(session, batch, |name| names.contains(name))?;
@@ -52,4 +52,19 @@ fn an_old_revocation_comes_to_cover_its_name() {
 
     depot.upgrade_members().unwrap();
     assert!(roster().vet(&newer).is_err() && depot.redeem(&invitation.secret, joiner, None).is_err());
+}
+
+#[test]
+fn an_upgrade_that_had_no_room_is_still_due_after_a_write() {
+    use crate::tables::LIFE;
+    let dir = tempfile::tempdir().unwrap();
+    let depot = Replica::init(dir.path().join("depot"), "depot-1").unwrap();
+    let mut batch = larch_store::Batch::default();
+    LIFE.remove(&mut batch, &());
+    depot.session().unwrap().commit(batch).unwrap();
+    let is_done = || LIFE.has(&depot.session().unwrap(), &()).unwrap();
+    depot.notice_copy().unwrap();
+    assert!(!is_done());
+    depot.note_place_after_upgrade().unwrap();
+    assert!(is_done());
 }

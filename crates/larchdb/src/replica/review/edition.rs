@@ -89,7 +89,11 @@ impl Edition {
     }
 
     pub fn policy_in(session: &Session) -> Result<ReviewPolicy> {
-        Doubted::tighten(session, Edition::read(session)?.map_or(ReviewPolicy::OFF, |it| it.policy))
+        Doubted::tighten(session, Edition::stored_policy(session)?)
+    }
+
+    fn stored_policy(session: &Session) -> Result<ReviewPolicy> {
+        Ok(Edition::read(session)?.map_or(ReviewPolicy::OFF, |it| it.policy))
     }
 
     pub fn found(batch: &mut Batch) {
@@ -104,7 +108,8 @@ impl Edition {
     pub(super) fn choose(depot: &Replica, change: PolicyChange) -> Result<ReviewPolicy> {
         let _turn = depot.lock(Lock::Policy)?;
         let (session, mut batch) = (depot.session()?, Batch::default());
-        let policy = change.applied_to(Edition::policy_in(&session)?)?;
+        // A doubted policy may be a thief's, so nothing of it is signed.
+        let policy = change.clone().applied_to(Edition::stored_policy(&session)?)?;
         // A depot that is cut off or restored may not know the last edition, so the clock says which is later.
         let number = Edition::read(&session)?
             .map_or(0, |it| it.number)
@@ -112,11 +117,14 @@ impl Edition {
             .max(depot.now().saturating_mul(EDITIONS_IN_A_SECOND));
         let own = depot.identity(&session)?;
         let signed = Some((own.certificate.key(), own.sign(SIGNED_AS, &encode(&(number, &policy)))));
-        Doubted::settle(&session, &mut batch, doubted::REVIEW_POLICY, u64::MAX)?;
-        REVIEW_POLICY.set(&mut batch, &(), &Edition { number, policy: policy.clone(), signed });
-        HELD_UNDER.keys(&session)?.iter().for_each(|id| HELD_UNDER.remove(&mut batch, id));
+        match change.start {
+            Some(_) => Doubted::settle(&session, &mut batch, doubted::REVIEW_POLICY, u64::MAX)?,
+            None => Doubted::settle_repeated(&session, &mut batch, &policy)?,
+        }
+        REVIEW_POLICY.set(&mut batch, &(), &Edition { number, policy, signed });
+        change_kept_holds(&session, &mut batch, &change)?;
         session.commit(batch)?;
-        Ok(policy)
+        Edition::policy_in(&depot.session()?)
     }
 
     /// Takes it, if no later one is known and a depot in good standing has sent or signed it.
@@ -138,6 +146,21 @@ impl Edition {
         }
         commit_if_any(&session, batch)
     }
+}
+
+/// Work that waits under an earlier policy is freed only from the limits that `change` mentions.
+fn change_kept_holds(session: &Session, batch: &mut Batch, change: &PolicyChange) -> Result<()> {
+    for item in HELD_UNDER.all(session) {
+        let (id, former) = item?;
+        let mut change = change.clone();
+        change.release.retain(|name| former.members.contains(name));
+        if change.start.is_some() || !INBOX.has(session, &id)? {
+            HELD_UNDER.remove(batch, &id);
+        } else if let Ok(changed) = change.applied_to(former) {
+            HELD_UNDER.set(batch, &id, &changed);
+        }
+    }
+    Ok(())
 }
 
 /// Notes the present policy for each commit that it holds.

@@ -14,6 +14,8 @@ use crate::tables::ROOM_DUE;
 
 /// The log has room in hand, so a smaller job may succeed on a full disk. Nothing gives way until it has failed.
 const SMALL_JOB: u64 = 256 << 10;
+/// A job's size may be a guess. But old versions stay if it seems to lack this many times all that is stored.
+const MOST_OVERESTIMATE: u64 = 4;
 /// So much of a stream is read before it is saved, to learn its size.
 const READ_AHEAD: u64 = 8 << 20;
 /// A server's jobs end within so many looks. A user's snapshot may stay for ever.
@@ -140,7 +142,9 @@ impl DiskBudget<'_> {
     }
 
     fn give_up_old_versions_for(self, bytes: u64) -> Result<()> {
-        if self.unreserved()? < bytes && self.0.despite_full_disk(|| self.0.drop_old_versions())? {
+        let short = bytes.saturating_sub(self.unreserved()?);
+        let may_matter = short > 0 && self.space()?.stored >= short / MOST_OVERESTIMATE;
+        if may_matter && self.0.despite_full_disk(|| self.0.drop_old_versions())? {
             self.collect()?;
         }
         Ok(())
