@@ -9,6 +9,7 @@ mod a_depot_reads_any_date;
 mod a_depot_that_went_back_notices;
 mod a_device_does_what_a_van_does;
 mod a_device_holds_only_its_ranges;
+mod a_device_is_safe_by_every_route;
 mod a_device_keeps_in_step_by_bundles;
 mod a_device_says_what_it_lacks_in_every_interface;
 mod a_devices_commit_keeps_one_id;

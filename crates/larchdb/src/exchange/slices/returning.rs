@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use itertools::Itertools;
-use larch_store::Session;
+use larch_store::{Batch, Session};
 use larch_tree::{Coverage, Edit, Hash};
 use larch_trust::Signature;
 use serde::{Deserialize, Serialize};
@@ -12,9 +12,11 @@ use serde::{Deserialize, Serialize};
 use super::Cutter;
 use crate::exchange::packing::unpack;
 use crate::exchange::sections::Reader;
-use crate::history::{Commit, CommitId, HeldCommit, Ledger, Slice, Whole};
+use crate::history::{Commit, CommitId, HeldCommit, KeptLedger, Ledger, Slice, Whole};
+use crate::replica::Lock;
+use crate::replica::commits::Commits;
 use crate::replica::coverage::DeviceStanding;
-use crate::tables::COMMITS;
+use crate::tables::{COMMITS, UNRETURNED};
 use crate::{Access, Replica, Result};
 
 /// A commit on its way back to its device. Its change follows it.
@@ -38,12 +40,23 @@ struct Step {
 
 impl Returned {
     /// The ledger that the next commit's is compared with, if this one's was with `after`.
-    pub fn leads_to(&self, after: Hash) -> Hash {
+    fn leads_to(&self, after: Hash) -> Hash {
         if self.step.is_some() { self.commit.ledger } else { after }
     }
 }
 
 impl Cutter<'_> {
+    /// Those of the ascending `commits` that can be given back.
+    pub fn give_all_back(
+        &self,
+        session: &Session,
+        commits: impl IntoIterator<Item = CommitId>,
+        mut after: Hash,
+    ) -> Result<Vec<(Returned, HeldCommit)>> {
+        let give = |id| Ok(self.give_back(session, id, after)?.inspect(|(it, _)| after = it.leads_to(after)));
+        commits.into_iter().map(give).flatten_ok().collect()
+    }
+
     /// `None` unless the commit is here, is the device's own, and has only keys that the device may still read.
     pub fn give_back(
         &self,
@@ -87,6 +100,8 @@ pub struct Homecoming {
     /// The fleet's ledger that the next commit's is compared with, and the device's form of that.
     pub after: Hash,
     last: Ledger,
+    /// The device's ledger before it heard of these commits.
+    first: Ledger,
     coverage: Coverage,
     pub commits: Vec<HeldCommit>,
 }
@@ -108,9 +123,49 @@ impl Homecoming {
             entries,
             after,
             last: mainline.ledger,
+            first: mainline.ledger,
             coverage: needed.clone(),
             commits: Vec::new(),
         })
+    }
+
+    /// For the commits that earlier servers listed and could not give.
+    pub fn overdue(standing: &DeviceStanding) -> Result<Homecoming> {
+        let (session, mut overdue) = (&standing.session, Homecoming::of(standing, BTreeMap::new())?);
+        for item in UNRETURNED.all(session) {
+            let (id, KeptLedger { ledger }) = item?;
+            if overdue.lacking.is_empty()
+                && let Some(slice) = Slice::under(session, ledger)?
+            {
+                (overdue.after, overdue.last, overdue.first) = (slice.of.ledger, ledger, ledger);
+            }
+            overdue.lacking.insert(id);
+        }
+        Ok(overdue)
+    }
+
+    /// What a bundle says to ask for them.
+    pub fn request(&self) -> Option<(Hash, BTreeSet<CommitId>)> {
+        (!self.lacking.is_empty()).then(|| (self.after, self.lacking.clone()))
+    }
+
+    /// Stores the overdue commits that have come. The caller's session keeps their trees.
+    pub fn store(self, device: &Replica) -> Result<()> {
+        if self.commits.is_empty() {
+            return Ok(());
+        }
+        let _turn = device.lock(Lock::Mainline)?;
+        let session = device.session()?;
+        for held in &self.commits {
+            // Another process may have been first, or made this a full van.
+            if UNRETURNED.has(&session, &held.id)? {
+                let mut batch = Batch::default();
+                Commits::store(&mut batch, held);
+                UNRETURNED.remove(&mut batch, &held.id);
+                session.commit(batch)?;
+            }
+        }
+        Ok(())
     }
 
     pub fn take(
@@ -135,8 +190,8 @@ impl Homecoming {
         }
         let commits = step.as_ref().map_or(0, |it| it.commits);
         let of = Whole { id: commit.mainline, ledger: commit.ledger, commits, next_height: commit.height };
-        let ledger = match standing.slice.as_ref().is_some_and(|it| it.of.id == of.id) {
-            true => standing.mainline.ledger,
+        let ledger = match Slice::under(session, self.first)?.is_some_and(|it| it.of.id == of.id) {
+            true => self.first,
             false => {
                 Slice { of, coverage: self.coverage.clone() }.ledger_never_held(session, own, trail_of)?
             }

@@ -43,20 +43,30 @@ impl Device {
         }
     }
 
+    /// `None` unless a depot in good standing has answered.
+    async fn inquire(&self, van: &Peer, question: &Question) -> Result<Option<Finding>> {
+        let request = Request::Receipt { question: question.clone(), hops: UNREACHED };
+        let receipt = ask::<Option<Receipt>>(&van.caller, &request).await?;
+        Ok(receipt.and_then(|it| it.check(question, &self.view().roster).ok()).map(|(finding, _)| finding))
+    }
+
     async fn confirm(&self, van: &Peer, goal: Goal, ticket: u64) -> Result<()> {
         let standing = self.standing().await?;
-        let question = Question {
+        let mut question = Question {
             nonce: (self.replica.environment().random)().first_chunk().copied().unwrap_or_default(),
             mainline: standing.slice.as_ref().map(|slice| slice.of.id),
             commits: standing.outgoing.clone(),
             wants_newest: goal == Goal::Current,
         };
         drop(standing);
-        let request = Request::Receipt { question: question.clone(), hops: UNREACHED };
-        let Some(receipt) = ask::<Option<Receipt>>(&van.caller, &request).await? else { return Ok(()) };
-        let Ok((Finding::HasAll { mainline, .. }, _)) = receipt.check(&question, &self.view().roster) else {
-            return Ok(());
-        };
+        let mut finding = self.inquire(van, &question).await?;
+        if finding == Some(Finding::UnknownMainline) {
+            // Of that mainline a device has only its own commits, so only those can depend on it.
+            let standing = self.standing().await?;
+            (question.mainline, question.commits) = (None, self.work(move |_| standing.all_sent()).await?);
+            finding = self.inquire(van, &question).await?;
+        }
+        let Some(Finding::HasAll { mainline, .. }) = finding else { return Ok(()) };
         // With no ledger, a device cannot tell that a later mainline has all of the depot's. It must have that very one.
         if goal == Goal::Current {
             Box::pin(self.catch_up(van, false)).await?;

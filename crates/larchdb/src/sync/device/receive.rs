@@ -7,7 +7,7 @@ use larch_store::Session;
 use super::Device;
 use super::message::{Ask, Call, Load, Offer};
 use crate::exchange::slices::Homecoming;
-use crate::history::{HeldCommit, Version};
+use crate::history::Version;
 use crate::replica::coverage::{DeviceStanding, SliceArrival};
 use crate::sync::link::peer::Peer;
 use crate::{Error, Result};
@@ -36,7 +36,9 @@ impl Device {
                 self.fetch_version(server, offer.roots, standing.seed.unwrap_or(base), &mut sessions).await?
             }
         };
-        let returned = self.take_back(server, standing, &offer).await?;
+        let (from, entries) = (standing.clone(), offer.entries.clone());
+        let homecoming = self.work(move |_| Homecoming::of(&from, entries)).await?;
+        let returned = self.take_back(server, standing, homecoming).await?.commits;
         let (from, standing) = (server.certificate.role(), standing.clone());
         self.work(move |device| {
             Ok((offer.accept((&device.replica, &standing), from, &ask, version, returned)?, sessions))
@@ -44,15 +46,21 @@ impl Device {
         .await
     }
 
+    /// Fetches the device's own commits that an earlier server could not give.
+    pub(super) async fn take_back_overdue(&self, depot: &Peer, standing: &Arc<DeviceStanding>) -> Result<()> {
+        let from = standing.clone();
+        let overdue = self.work(move |_| Homecoming::overdue(&from)).await?;
+        let (come, keeps_trees) = (self.take_back(depot, standing, overdue).await?, standing.clone());
+        self.write(move |device| come.store(&device.replica).inspect(|()| drop(keeps_trees))).await
+    }
+
     /// Fetches the device's own commits that it lacks, since it was restored from before them.
     async fn take_back(
         &self,
         server: &Peer,
         standing: &Arc<DeviceStanding>,
-        offer: &Offer,
-    ) -> Result<Vec<HeldCommit>> {
-        let (from, entries) = (standing.clone(), offer.entries.clone());
-        let mut homecoming = self.work(move |_| Homecoming::of(&from, entries)).await?;
+        mut homecoming: Homecoming,
+    ) -> Result<Homecoming> {
         for commit in homecoming.lacking.clone() {
             let answer: Option<(_, Load)> =
                 Call::TakeBack { commit, after: homecoming.after }.to(server).await?;
@@ -68,7 +76,7 @@ impl Device {
             });
             homecoming = taking.await?;
         }
-        Ok(homecoming.commits)
+        Ok(homecoming)
     }
 
     /// `None` if the delta cannot be had or decoded.

@@ -103,7 +103,7 @@ impl Node {
             Request::Settle => {
                 let settled = match self.acting() {
                     Acting::Van(van) => van.settle(peer).await,
-                    Acting::Depot(depot) => depot.settle_a_sync(peer).await,
+                    Acting::Depot(depot) => depot.settle_a_sync(peer).await.map(|(settled, _)| settled),
                 };
                 encode(&match settled {
                     Err(Error::Refused(refusal)) => Err(refusal),

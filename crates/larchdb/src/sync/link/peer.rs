@@ -64,6 +64,8 @@ pub struct PeerState {
     pub sought_hops: Hops,
     /// The commits that it last said were held for review.
     pub says_held: Vec<CommitId>,
+    /// Of a van's device: the commits that the depots seek, and that may be its own.
+    pub sought_from_it: BTreeSet<CommitId>,
     /// Commits to pull that have not been started, and those that have.
     pub wanted: Wanted,
     pub pulling: BTreeSet<CommitId>,
