@@ -6,6 +6,6 @@
 
 **Cause.** `reject` withdrew the deletions and let the new keys merge.
 
-**Fix.** It also withdraws new keys that have the values of the returning records, if there are eight or more. A record that was changed as it moved is not recognised.
+**Fix.** It also withdraws new keys that have the values of the returning records, if there are eight or more, or one for each of several. A record that was changed as it moved is not recognised.
 
 **Test.** `a_rejected_renumbering_doubles_no_record`, in `crates/larchdb/tests/a_decision_takes_back_just_what_was_meant.rs`.

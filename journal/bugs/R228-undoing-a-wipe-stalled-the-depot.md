@@ -6,4 +6,4 @@
 
 **Fix.** See [taking back what was meant](../taking-back-what-was-meant.md).
 
-**Test.** The review's script, in which the slowest other sync now takes 2.4 s. It goes by the clock, so CI has no test yet.
+**Test.** The review's script, in which the slowest other sync now takes 2.4 s. `a_held_wipe_is_not_read_again_as_it_grows_or_is_undone` counts the work.

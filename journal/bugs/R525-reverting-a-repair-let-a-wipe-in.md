@@ -4,6 +4,6 @@
 
 **Cause.** A depot's revert cancels all of a commit's put-backs, and the repair shared the typo's commit. No release has this bug.
 
-**Fix.** A revert is refused if it would bring back more of that crew's own unchosen deletions than the policy allows. Fewer, and overwrites, still come back, as the reference says. The model's `is_choice` excuses this case, and has yet to be tightened.
+**Fix.** A revert is refused if it would bring back any unchosen edit that review might have held, and that merged in one step with its undoing.
 
-**Test.** `reverting_a_repair_lets_no_wipe_in`
+**Test.** `reverting_a_repair_lets_no_wipe_in`, `reverting_a_repair_lets_in_nothing_that_review_would_have_held`

@@ -393,15 +393,24 @@ fn another_crews_edit_of_rejected_work_is_held() {
 }
 
 #[test]
-#[should_panic(expected = "the deleted key is back")]
 fn a_pick_of_a_rejected_commit_repeats_only_what_was_rejected() {
     let (fleet, van, _) = wary_fleet();
     home(&van).save((0..50).map(|n| Edit::delete(key(n))).chain([Edit::put("note", "good")])).unwrap();
     let slip = fleet.sync(&van).held[0].commit;
     reject(&fleet.depot);
+    fleet.sync(&van);
+    let trial = van.create_branch("trial", "main").unwrap();
+    assert_eq!(trial.cherry_pick(&slip.short()).unwrap().len(), 51);
     home(&fleet.depot).delete("note").unwrap();
+    fleet.depot.integrate().unwrap();
+    fleet.sync(&van);
+    match home(&van).cherry_pick(&slip.short()) {
+        Ok(picked) => assert_eq!(picked.len(), 50),
+        // A van need not have the rejection itself.
+        Err(refusal) => assert!(refusal.to_string().contains("on a depot"), "{refusal}"),
+    }
     let picked = home(&fleet.depot).cherry_pick(&slip.short()).unwrap();
-    assert_eq!(text(&picked, "note"), None, "the deleted key is back");
+    assert_eq!((text(&picked, "note"), picked.len()), (None, 50));
 }
 
 #[test]
@@ -452,4 +461,46 @@ fn a_slip_and_the_saves_that_it_replaced_are_undone_one_by_one() {
     roots.iter().rev().skip(1).for_each(|root| assert_eq!(home(&van).undo().unwrap().root(), *root));
     fleet.sync(&van);
     assert_eq!(main_of(&fleet.depot).root(), roots[0]);
+}
+
+#[test]
+fn a_renumbering_in_several_commits_or_of_a_few_records_doubles_none() {
+    for (moved, is_copied_first) in [(50, true), (50, false), (3, true)] {
+        let fleet = with_policy(PolicyChange { deletes: Some(2), ..PolicyChange::default() });
+        let (van, _) = van_with_a_calendar(&fleet);
+        for copies in [is_copied_first, !is_copied_first] {
+            let copy = |n: usize| Edit::put(key(500 + n), format!("value {n}"));
+            home(&van).save((0..moved).map(|n| if copies { copy(n) } else { Edit::delete(key(n)) })).unwrap();
+            home(&van).put(format!("note {copies}"), "good").unwrap();
+            commit(&van);
+        }
+        send(&van, &fleet.depot);
+        assert_eq!(reject(&fleet.depot).keys, 2 * moved as u64);
+        assert_eq!(counts(&fleet.depot, "good"), (KEYS + 2, 2));
+        fleet.sync(&van);
+        assert_eq!(home(&van).snapshot().unwrap().root(), main_of(&fleet.depot).root());
+    }
+}
+
+#[test]
+fn reverting_a_repair_lets_in_nothing_that_review_would_have_held() {
+    let most_edits = PolicyChange { edits: Some(40), ..PolicyChange::default() };
+    let most_deletes = PolicyChange { deletes: Some(40), ..PolicyChange::default() };
+    for (policy, is_wipe) in [(most_edits, false), (holding("van"), false), (most_deletes, true)] {
+        let fleet = with_policy(policy);
+        let (van, _) = van_with_a_calendar(&fleet);
+        if is_wipe {
+            delete(&van, 60..100);
+            fleet.sync(&van);
+            delete(&van, 0..30);
+        } else {
+            edit(&van, 0..50, "blank");
+        }
+        commit(&van);
+        home(&van).undo().unwrap();
+        let repair = newest(&van).short();
+        send(&van, &fleet.depot);
+        let refusal = home(&fleet.depot).revert(&repair).unwrap_err();
+        assert!(refusal.to_string().contains("nobody has reviewed"), "{refusal}");
+    }
 }

@@ -1,7 +1,7 @@
 //! No acceptance of other work, change of policy, revocation or write-off lets held work into mainline.
 #![allow(clippy::unwrap_used)]
 
-use larchdb::{CommitId, Replica, ReviewPolicy, Role};
+use larchdb::{CommitId, PolicyChange, Replica, ReviewPolicy, Role};
 
 use crate::a_decision_takes_back_just_what_was_meant::{
     commit, held, holding, range, reject, send, wary_fleet, with_policy,
@@ -102,4 +102,33 @@ fn a_device_brings_the_policy_to_a_depot_that_lacks_it() {
     round(&tablet, &fleet.depot);
     send(&tablet, &behind);
     assert_eq!(held(&behind).len(), 1);
+}
+
+#[test]
+fn a_wipe_that_comes_after_an_eased_policy_still_waits_for_its_rejection() {
+    for is_rejected in [false, true] {
+        let fleet = with_policy(PolicyChange { deletes: Some(40), ..PolicyChange::default() });
+        let van = fleet.van("van");
+        let (second, carrier) = (fleet.join("depot-2", Role::Depot), fleet.van("carrier"));
+        delete(&van, 0..100);
+        send(&van, &fleet.depot);
+        _ = is_rejected.then(|| reject(&fleet.depot));
+        fleet.depot.review().set_policy(ReviewPolicy::OFF).unwrap();
+        fleet.sync(&carrier);
+        [&carrier, &van].into_iter().for_each(|it| send(it, &second));
+        assert_eq!((second.review().policy().unwrap().is_off(), held(&second).len()), (true, 1));
+        fleet.sync(&second);
+        second.integrate().unwrap();
+        assert_eq!((held(&second), fewest_keys(&second)), (vec![], if is_rejected { 100 } else { 0 }));
+    }
+}
+
+#[test]
+fn a_van_that_meets_only_vans_hears_of_the_policy() {
+    let fleet = Fleet::with_keys(1);
+    let [near, far] = ["near", "far"].map(|name| fleet.van(name));
+    let chosen = fleet.depot.review().set_policy(holding("acme")).unwrap();
+    fleet.sync(&near);
+    far.sync(&serve(&near, &[]).address).unwrap();
+    assert_eq!(far.review().policy().unwrap(), chosen);
 }

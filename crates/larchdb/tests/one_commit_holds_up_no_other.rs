@@ -2,7 +2,7 @@
 #![allow(clippy::unwrap_used)]
 
 use larch_store::MemoryDisk;
-use larchdb::{Edit, ErrorKind, Replica};
+use larchdb::{Edit, ErrorKind, PolicyChange, Replica};
 
 use crate::support::damage::ruin_every_copy;
 use crate::support::*;
@@ -31,12 +31,27 @@ fn when_its_edits_rewrite_more_than_fits() {
 
 #[test]
 fn when_it_needs_something_that_is_damaged() {
+    damage_one_crews_commit(|_| {});
+}
+
+#[test]
+fn when_the_other_crew_has_undone_a_slip() {
+    damage_one_crews_commit(|other| {
+        home(other).save((0..3).map(|it| Edit::delete(key(it)))).unwrap();
+        home(other).commit("").unwrap();
+        home(other).undo().unwrap();
+    });
+}
+
+fn damage_one_crews_commit(others_morning: fn(&Replica)) {
     let fleet = Fleet::with_keys(3);
+    fleet.depot.review().set_policy(PolicyChange { deletes: Some(1), ..PolicyChange::default() }).unwrap();
     let vans = ["unlucky", "other"].map(|name| fleet.van(name));
     let Fleet { depot, served, dir: _dir } = fleet;
     drop(served);
     let edits = |it| Edit::put(format!("lot/{it}"), noise(it, 60));
     home(&vans[0]).save((0..3000).map(edits)).unwrap();
+    others_morning(&vans[1]);
     home(&vans[1]).put("road", "gravel").unwrap();
     for van in &vans {
         // So the sync leaves the commits in the inbox.

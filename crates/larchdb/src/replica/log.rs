@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::arrivals::{Arrival, Order};
 use super::conflicts::Dating;
+use super::review::Repeated;
 use super::revision::require_commit;
 use super::timeline::Timeline;
 use super::{Replica, Snapshot, current};
@@ -100,15 +101,24 @@ impl CommitView {
     }
 
     /// What a cherry-pick repeats: the values that the author saved, and the true results of its withdrawals.
-    pub(super) fn updates_to_repeat(&self) -> Result<impl Iterator<Item = Result<Update>>> {
+    pub(super) fn updates_to_repeat(
+        &self,
+        session: Session,
+        onto: crate::history::Mainline,
+    ) -> Result<impl Iterator<Item = Result<Update>>> {
         let updates = self.updates_working_out(KeyRange::ALL, |mark| matches!(mark, Mark::Withdraw(_)))?;
-        let marks = self.held()?.marks;
-        Ok(updates.map(move |update| {
-            let (Update { key, old, new }, _) = update?;
-            // A join replaced nothing, and so neither may its pick.
-            let is_join = !new.is_conflict() && Mark::of(&self.session, marks, &key)? == Some(Mark::Join);
-            Ok(Update { key, old: if is_join { new.clone() } else { old }, new })
-        }))
+        let (marks, repeated) = (self.held()?.marks, Repeated::of(&session, onto, self.held()?)?);
+        Ok(updates
+            .map(move |update| {
+                let (Update { key, old, new }, _) = update?;
+                if !repeated.includes(&session, &key)? {
+                    return Ok(None);
+                }
+                // A join replaced nothing, and so neither may its pick.
+                let is_join = !new.is_conflict() && Mark::of(&self.session, marks, &key)? == Some(Mark::Join);
+                Ok(Some(Update { key, old: if is_join { new.clone() } else { old }, new }))
+            })
+            .flatten_ok())
     }
 
     /// Whether the key is provisional among the [`changes`](CommitView::changes).

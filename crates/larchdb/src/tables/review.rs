@@ -12,6 +12,8 @@ schema! {
     REVIEW_POLICY = "review/policy", () => Edition, Standing;
     /// On a depot: the policy under which a commit was held, when word of another came.
     HELD_UNDER = "review/held-under/", CommitId => ReviewPolicy, Standing;
+    /// On a depot: each policy that a van's word of another ended, by the time at which that other was chosen.
+    FORMER_POLICIES = "review/former-policy/", u64 => ReviewPolicy, Standing;
     /// On a depot, by author: how much of its work on its last few dates has merged.
     DAYS = "review/days/", String => Days, Derived;
     /// Commits that passed a limit and were let through. Their authors' totals start afresh after them.

@@ -26,6 +26,7 @@ mod no_wait_lasts_for_ever;
 mod other_protocols_are_refused;
 mod protocol_2_keeps_its_bytes;
 mod put_backs_cost_no_square;
+mod review_costs_no_square;
 mod rogue;
 mod rogue_vans_hold_nobody_up;
 mod rule_12_keeps_rival_splits_open;

@@ -1,5 +1,6 @@
 //! Gathering the facts that [admission](super::admission) goes by, and carrying out what it decides.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use larch_store::{Batch, Session};
@@ -225,19 +226,27 @@ impl<'a> Gate<'a> {
         if step.iter().all(|held| !verdict.bound.contains_key(&held.id)) {
             return Ok(step);
         }
-        let mut last = step.iter().map(|held| held.id).max();
-        let needed = verdict.cleared.iter().take_while(|&&id| {
-            let is_needed = Some(id) <= last;
-            last = last.max(verdict.bound.get(&id).copied());
-            is_needed
-        });
-        let needed = Vec::from_iter(needed.copied());
-        // Some may have been barred since, and the rest must not merge without them.
-        let is_all_here = needed.iter().map(|id| INBOX.has(self.commits.session, id));
-        if is_all_here.collect::<Result<Vec<_>>>()?.contains(&false) {
-            return Ok(Vec::new());
+        let Commits { session, ledger } = self.commits;
+        let (mut needed, mut next) = (BTreeSet::new(), Vec::from_iter(step.iter().map(|held| held.id)));
+        loop {
+            while let Some(id) = next.pop() {
+                if verdict.cleared.contains(&id) && needed.insert(id) {
+                    // It may have been barred since, and the rest must not merge without it.
+                    if !INBOX.has(session, &id)? {
+                        return Ok(Vec::new());
+                    }
+                    next.extend(verdict.bound.get(&id).into_iter().flatten());
+                    next.extend(held(session, id)?.commit.parents);
+                }
+            }
+            // Some may have been made on a mainline that has other commits of the inbox.
+            let Inbox { ready, waiting, .. } = Inbox::sort(session, ledger, Vec::from_iter(needed.clone()))?;
+            next.extend(waiting.into_iter().flat_map(|(_, needs)| needs));
+            next.retain(|id| verdict.cleared.contains(id) && !needed.contains(id));
+            if next.is_empty() {
+                return Ok(if ready.len() == needed.len() { ready } else { Vec::new() });
+            }
         }
-        needed.into_iter().map(|id| held(self.commits.session, id)).collect()
     }
 
     fn bar_if_due(&self, batch: &mut Batch, held: &HeldCommit) -> Result<()> {

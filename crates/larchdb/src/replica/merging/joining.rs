@@ -21,10 +21,13 @@ pub enum Effect {
 
 impl Branch {
     /// Saves the change that `commit` made. Where a key is no longer as that commit found it, the commit's value
-    /// joins the key's as one more side of a [conflict](Snapshot::conflicts).
+    /// joins the key's as one more side of a [conflict](Snapshot::conflicts). Of a commit that was partly rejected, it
+    /// saves only that part.
     pub fn cherry_pick(&self, commit: &str) -> Result<Snapshot> {
         let commit = self.replica.show(commit)?;
-        self.update_with_room(|edit| edit.pick(commit.updates_to_repeat()?))
+        self.update_with_room(|edit| {
+            edit.pick(commit.updates_to_repeat(edit.session.clone(), edit.head.mainline)?)
+        })
     }
 }
 

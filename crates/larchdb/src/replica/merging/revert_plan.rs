@@ -1,6 +1,6 @@
 //! What a revert of some commits withdraws, what it cancels, and what it must leave.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 use larch_store::Session;
@@ -8,7 +8,10 @@ use larch_tree::{KeyRange, Tree};
 use larch_trust::Role;
 
 use crate::history::superseded::{Succession, parent_of};
-use crate::history::{CommitId, HeldCommit, Mark, Purpose, Reason, Withdrawal, Withdrawing, Work};
+use crate::history::{
+    Change, CommitId, HeldCommit, Mark, Purpose, Reason, Update, Withdrawal, Withdrawing, Work,
+};
+use crate::replica::review::{Effect, Load};
 use crate::replica::{HeadEdit, superseding, undo};
 use crate::streams::join;
 use crate::{Error, Result};
@@ -81,35 +84,44 @@ impl HeadEdit<'_> {
         cancelled: &[HeldCommit],
         range: &KeyRange,
     ) -> Result<()> {
-        let Some(most) = self.replica.review().policy()?.deletes else { return Ok(()) };
-        let chosen = BTreeSet::from_iter(targets.iter().map(|it| it.id));
-        let (mut repairs, mut slips) = (Vec::new(), BTreeSet::new());
+        let (session, review) = (&self.session, self.replica.review());
+        let (chosen, mut slips) = (BTreeSet::from_iter(targets.iter().map(|it| it.id)), BTreeMap::new());
         for repair in cancelled {
-            for id in Mark::all_targets(&self.session, repair.marks)?.difference(&chosen) {
-                let summary = self.head.mainline.ledger.summary(&self.session, *id)?;
-                if summary.is_some_and(|it| it.author == repair.author() && it.counts().deleted > 0) {
-                    repairs.push(repair.clone());
-                    slips.insert(*id);
-                }
+            for &id in Mark::all_targets(session, repair.marks)?.difference(&chosen) {
+                slips.extend(review.unjudged_for(session, id, repair)?.map(|reason| (id, reason)));
             }
         }
-        repairs.dedup_by_key(|it| it.id);
-        let Some(&slip) = slips.first() else { return Ok(()) };
-        let marks = self.draft().withdrawing(Withdrawing::Withdrawals, &repairs, range)?.marks;
-        let work = Work {
-            author: repairs[0].author().into(),
-            first: repairs[0].id.into(),
-            commits: repairs.len() as u64,
-        };
+        let Some(first) = cancelled.first().filter(|_| !slips.is_empty()) else { return Ok(()) };
+        let work =
+            Work { author: first.author().into(), first: first.id.into(), commits: cancelled.len() as u64 };
+        let marks = self.draft().withdrawing(Withdrawing::Withdrawals, cancelled, range)?.marks;
         let after = self.version_with(marks, &Reason::cancelling(work).purpose)?;
-        match self.head.working.contents.len().saturating_sub(after.contents.len()) {
-            deleted if deleted > most => Err(Error::Invalid(format!(
-                "this would delete {deleted} keys again, which the crew had put back after commit {}. Revert just a \
-                 range of keys, or all of that crew's work from before the deletion on",
-                slip.short()
-            ))),
-            _ => Ok(()),
+        let (mut returning, mut load) = (BTreeSet::new(), Load::default());
+        for update in (Change { before: self.head.working, after }).updates(session) {
+            let Update { key, old, new } = update?;
+            let effect = match (old.value(), new.value()) {
+                _ if new.holds(&None) => Effect::Deletes,
+                (None, _) => Effect::Adds,
+                _ => Effect::Overwrites,
+            };
+            let mut hidden = Vec::new();
+            for repair in Mark::of(session, marks, &key)?.iter().flat_map(Mark::targets) {
+                hidden.extend(Mark::of(session, self.retained(*repair)?.marks, &key)?);
+            }
+            let mut hidden = hidden.iter().flat_map(Mark::targets);
+            if let Some(&slip) = hidden.find(|id| slips.get(id).is_some_and(|it| it.covers(effect))) {
+                returning.insert(slip);
+                load = load.plus(effect.into());
+            }
         }
+        let Some(slip) = returning.first() else { return Ok(()) };
+        let keys = load.added + load.replaced();
+        Err(Error::Invalid(format!(
+            "this would {} {keys} keys again, which the crew had put back after commit {} and nobody has reviewed. Revert \
+             just other keys, or that commit too. To have its edits, cherry-pick it",
+            if keys == load.deleted { "delete" } else { "change" },
+            slip.short()
+        )))
     }
 
     fn may_cancel(&self, HeldCommit { id, commit, .. }: &HeldCommit) -> Result<bool> {

@@ -9,7 +9,7 @@ use crate::encoding::encode;
 use crate::history::plain_record;
 use crate::replica::members::doubted::{self, Doubted, Word, signing_depot};
 use crate::replica::{Lock, commit_if_any};
-use crate::tables::{HELD_UNDER, HOLDS, INBOX, REVIEW_POLICY};
+use crate::tables::{FORMER_POLICIES, HELD_UNDER, HOLDS, INBOX, REVIEW_POLICY};
 use crate::{Error, Replica, Result, names};
 
 plain_record!(Edition);
@@ -123,6 +123,7 @@ impl Edition {
         }
         REVIEW_POLICY.set(&mut batch, &(), &Edition { number, policy, signed });
         change_kept_holds(&session, &mut batch, &change)?;
+        FORMER_POLICIES.keys(&session)?.iter().for_each(|time| FORMER_POLICIES.remove(&mut batch, time));
         session.commit(batch)?;
         Edition::policy_in(&depot.session()?)
     }
@@ -139,6 +140,10 @@ impl Edition {
             self.signed.and_then(|signed| signing_depot(&roster, signed, SIGNED_AS, &encode(&chosen)));
         if sender == Role::Depot || signer.is_some_and(|it| roster.standing(it).is_ok()) {
             keep_holds(&session, &mut batch)?;
+            let time = self.number / EDITIONS_IN_A_SECOND;
+            if sender == Role::Van && replica.duties().merges && !FORMER_POLICIES.has(&session, &time)? {
+                FORMER_POLICIES.set(&mut batch, &time, &Edition::policy_in(&session)?);
+            }
             REVIEW_POLICY.set(&mut batch, &(), self);
             Doubted::settle(&session, &mut batch, doubted::REVIEW_POLICY, self.number)?;
         } else if let Some(by) = signer.filter(|_| replica.duties().judges_members) {

@@ -62,6 +62,7 @@ pub struct Write {
 
 impl Write {
     pub fn new(Update { key, old, new }: Update, mark: Option<Mark>) -> Write {
+        crate::work::note(1);
         let effect = match (old.value(), new.value()) {
             (Some(_), None) => Effect::Deletes,
             // Withdrawing a deletion undoes somebody's work, which a new key does not.

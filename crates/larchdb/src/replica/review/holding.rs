@@ -16,7 +16,7 @@ use super::{Edition, Hold, ReviewPolicy, Vouched};
 use crate::history::{CommitId, HeldCommit, Inbox, Sight};
 use crate::replica::commits::Commits;
 use crate::replica::current;
-use crate::tables::{ACCEPTED, APPROVED, HELD_UNDER, INBOX};
+use crate::tables::{ACCEPTED, APPROVED, FORMER_POLICIES, HELD_UNDER, INBOX};
 use crate::{Replica, Result};
 
 #[derive(Default)]
@@ -25,8 +25,8 @@ pub struct Verdict {
     pub holds: BTreeMap<CommitId, Hold>,
     /// Commits that pass a limit by themselves, and that another depot has let through.
     pub approved: BTreeSet<CommitId>,
-    /// Commits that may merge only along with later ones that take their writes back, each with the highest of those.
-    pub bound: BTreeMap<CommitId, CommitId>,
+    /// Commits that may merge only along with later ones that take their writes back, each with those.
+    pub bound: BTreeMap<CommitId, BTreeSet<CommitId>>,
     /// The commits that may merge. Any that has arrived since is in neither this nor `holds`.
     pub cleared: BTreeSet<CommitId>,
 }
@@ -34,7 +34,7 @@ pub struct Verdict {
 impl Verdict {
     fn bind(&mut self, id: CommitId, to: CommitId) {
         if id < to {
-            self.bound.entry(id).and_modify(|highest| *highest = to.max(*highest)).or_insert(to);
+            self.bound.entry(id).or_default().insert(to);
         }
     }
 
@@ -163,13 +163,22 @@ impl<'a> Reviewer<'a> {
     }
 
     /// Work that was held here when another depot eased the policy stays under the old one. That depot may have rejected
-    /// it first, and otherwise merges it and so vouches for it.
+    /// it first, and otherwise merges it and so vouches for it. A van brings a policy without the rejections, so then
+    /// this goes for all work that is older than the policy.
     fn policy_for(&self, own: &[&HeldCommit], all: &Candidates) -> Result<ReviewPolicy> {
         let (session, mut policy) = (self.evidence.sight.session, self.policy.clone());
+        let is_open = |id| Ok::<_, crate::Error>(!APPROVED.has(session, &id)? && !self.is_vouched(id, all)?);
+        for item in FORMER_POLICIES.all(session) {
+            let (ended, former) = item?;
+            let older = own.iter().filter(|it| it.commit.summary.sealed() <= ended);
+            if older.map(|it| is_open(it.id)).process_results(|mut all| all.contains(&true))? {
+                policy = policy.and(former);
+            }
+        }
         for item in HELD_UNDER.all(session) {
             let (id, former) = item?;
             let is_waiting = own.binary_search_by_key(&id, |it| it.id).is_ok();
-            if is_waiting && !APPROVED.has(session, &id)? && !self.is_vouched(id, all)? {
+            if is_waiting && is_open(id)? {
                 policy = policy.and(former);
             }
         }

@@ -63,7 +63,7 @@ impl HoldReason {
     }
 
     /// Whether a write with that effect is part of what is held against the commit.
-    pub(super) fn covers(self, effect: Effect) -> bool {
+    pub(crate) fn covers(self, effect: Effect) -> bool {
         self.covers_some(effect.into())
     }
 

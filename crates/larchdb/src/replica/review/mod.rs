@@ -12,6 +12,7 @@ mod fresh_starts;
 mod holding;
 mod limits;
 mod net;
+mod picking;
 mod prefix;
 mod rejecting;
 mod rejections;
@@ -37,15 +38,17 @@ pub(crate) use self::evidence::Findings;
 pub use self::fields::FieldCounts;
 pub(crate) use self::fresh_starts::FreshStarts;
 pub(crate) use self::holding::{Reviewer, Verdict};
-pub(crate) use self::limits::Load;
+pub(crate) use self::limits::{Effect, Load};
 pub use self::limits::{HoldReason, ReviewPolicy};
+pub(crate) use self::picking::Repeated;
 pub use self::rejecting::Rejected;
 pub use self::telling::TakenBack;
 pub(crate) use self::telling::{HeardHolds, Notices};
 pub(crate) use self::vouching::Vouched;
+use super::arrivals::Order;
 use super::mainline::Move;
-use crate::history::{CommitId, Stint, Summary, held, plain_record};
-use crate::tables::{HOLDS, INBOX, VERSIONS};
+use crate::history::{CommitId, HeldCommit, Stint, Summary, held, plain_record};
+use crate::tables::{APPROVED, HOLDS, INBOX, VERSIONS};
 use crate::{Error, Replica, Result};
 
 plain_record!(Hold, ReviewPolicy);
@@ -229,6 +232,30 @@ impl Review<'_> {
                 commit.short()
             ))),
         }
+    }
+
+    /// Why the merged commit `slip` might have been held, had it not come along with the `repair` that took it back.
+    pub(super) fn unjudged_for(
+        self,
+        session: &Session,
+        slip: CommitId,
+        repair: &HeldCommit,
+    ) -> Result<Option<HoldReason>> {
+        let (order, mainline) = (Order::read(session)?, super::current(session)?.mainline);
+        let summary = mainline.ledger.summary(session, slip)?.filter(|it| it.author == repair.author());
+        let Some(summary) = summary else { return Ok(None) };
+        if repair.ledger.has_merged(session, slip)?
+            || order.arrival_of(session, slip)? != order.arrival_of(session, repair.id)?
+            || APPROVED.has(session, &slip)?
+        {
+            return Ok(None);
+        }
+        let day = Days::find(session, &summary.author, days::date_of(&summary))?;
+        let (policy, load) = (self.policy()?, day.map_or(Load::of(&summary), |it| it.at_most));
+        Ok(match policy.members.contains(&summary.author) {
+            true => Some(HoldReason::Member),
+            false => policy.passed_limit(Default::default(), load, mainline.version.contents.len()),
+        })
     }
 
     /// Adds to `batch`, which moves mainline, what review needs to know of the commits that it gains.

@@ -12,7 +12,7 @@ use super::evidence::{Evidence, Write};
 use super::holding::{Reviewer, Verdict};
 use super::limits::Effect;
 use super::rejections::{Rejection, Unheard};
-use super::wholes::{childless_lineage, is_superseded, moved_to};
+use super::wholes::{childless_lineage, is_superseded, moved_to, start_of_move};
 use crate::history::{
     BranchHead, CommitId, HeldCommit, Inbox, MOST_PARENTS, Mark, Purpose, Reason, Rules, Stint, Summary,
     Work, held,
@@ -22,7 +22,7 @@ use crate::replica::copies::life;
 use crate::replica::save_times::SaveTimes;
 use crate::replica::{Lock, Policy};
 use crate::streams::batches;
-use crate::tables::INBOX;
+use crate::tables::{APPROVED, INBOX};
 use crate::{Error, Replica, Result};
 
 /// What [`Review::reject`](super::Review::reject) did.
@@ -91,7 +91,7 @@ pub fn reject(depot: &Replica, id: CommitId, range: KeyRange, why: &str) -> Resu
     if !evidence.mainline.ledger.covers(&session, first.ledger)? {
         return refuse("rests on mainline work that this depot has yet to merge; sync with the other depots");
     }
-    let (marks, targets) = withdrawals(evidence, &verdict, id, range.clone())?;
+    let (marks, targets, copies) = withdrawals(evidence, &verdict, id, range.clone())?;
     let Some(&lowest) = targets.first() else {
         return match is_rejected(evidence, &first, range)? {
             true => Ok(Rejected { author, ..Rejected::default() }),
@@ -104,8 +104,16 @@ pub fn reject(depot: &Replica, id: CommitId, range: KeyRange, why: &str) -> Resu
     if !why.is_empty() {
         reason.message = format!("{}: {why}", reason.message);
     }
-    let rejection = commit_beside_the_branch(depot, evidence, targets, reason, marks)?;
-    Ok(Rejected { rejection: Some(rejection), author, commits, keys: marks.len(), ..Rejected::default() })
+    let mut batch = Batch::default();
+    let rejection = Some(commit_beside_the_branch(depot, &mut batch, evidence, targets, reason, marks)?);
+    let copier = Mark::all_targets(&session, copies)?.pop_first();
+    if let Some(copier) = copier {
+        let purpose = Purpose::RevertsSome(Work { author: author.clone(), first: copier.into(), commits: 1 });
+        commit_beside_the_branch(depot, &mut batch, evidence, Vec::new(), purpose.into(), copies)?;
+    }
+    session.commit(batch)?;
+    let (commits, keys) = (commits + u64::from(copier.is_some()), marks.len() + copies.len());
+    Ok(Rejected { rejection, author, commits, keys, ..Rejected::default() })
 }
 
 /// Whether some of the commit's writes in `range` are rejected, and none of that kind is left there.
@@ -125,7 +133,8 @@ fn is_rejected(evidence: &Evidence, held: &HeldCommit, range: KeyRange) -> Resul
     Ok(has_some)
 }
 
-/// The marks that withdraw the held writes of `first` and its followers, and the commits that made those.
+/// The marks that withdraw the held writes of `first` and its followers, the commits that made those, and the marks
+/// that withdraw any merged copies of the records which return.
 ///
 /// A follower that writes a rejected key again may be the crew's own repair, so it is left for another decision,
 /// with all that come after it. So is one that waits for something else as well.
@@ -134,12 +143,12 @@ fn withdrawals(
     verdict: &Verdict,
     first: CommitId,
     range: KeyRange,
-) -> Result<(Tree, Vec<CommitId>)> {
+) -> Result<(Tree, Vec<CommitId>, Tree)> {
     let (session, ledger) = (evidence.sight.session, evidence.mainline.ledger);
     let (mut marks, mut covered, mut targets) = (Tree::EMPTY, BTreeSet::new(), Vec::new());
     let commits = with_followers(session, &[first])?;
     let rejections = rejections_over(evidence, &commits)?;
-    'commits: for held in commits {
+    'commits: for held in commits.iter().cloned() {
         let unheard = evidence.unheard_by(&held, &rejections)?;
         let is_repair = |write: &Write| {
             !write.targets().is_empty() && write.targets().iter().all(|it| covered.contains(it))
@@ -176,15 +185,22 @@ fn withdrawals(
                 Ok(is_held.then_some(write.key).into_iter().chain(lineage))
             });
             marks = withdraw(session, marks, held.id, keys.flatten_ok())?;
-            if marks != before {
-                marks =
-                    withdraw(session, marks, held.id, moved_to(session, &held, marks)?.into_iter().map(Ok))?;
-                targets.push(held.id);
-            }
+            targets.extend((marks != before).then_some(held.id));
         }
         covered.insert(held.id);
     }
-    Ok((marks, targets))
+    let (mut movers, mut copies) = (commits, Tree::EMPTY);
+    movers.retain(|it| covered.contains(&it.id));
+    movers.extend(start_of_move(session, &held(session, first)?)?);
+    for (id, keys) in moved_to(session, &movers, marks)? {
+        if covered.contains(&id) {
+            marks = withdraw(session, marks, id, keys.into_iter().map(Ok))?;
+            targets.push(id);
+        } else if ledger.has_merged(session, id)? && !APPROVED.has(session, &id)? {
+            copies = withdraw(session, copies, id, keys.into_iter().map(Ok))?;
+        }
+    }
+    Ok((marks, targets.into_iter().sorted().dedup().collect(), copies))
 }
 
 fn unrejected(
@@ -218,13 +234,14 @@ fn withdraw(
 /// and wait with it.
 fn commit_beside_the_branch(
     depot: &Replica,
+    batch: &mut Batch,
     Evidence { sight, mainline, .. }: &Evidence,
     targets: Vec<CommitId>,
     Reason { message, purpose }: Reason,
     marks: Tree,
 ) -> Result<CommitId> {
     Summary::check_message(&message)?;
-    let (session, mut batch, now) = (sight.session, Batch::default(), depot.now());
+    let (session, now) = (sight.session, depot.now());
     let mut head = BranchHead { tips: sight.latest(targets)?, ..BranchHead::at(*mainline) };
     if head.tips.len() > MOST_PARENTS {
         return Err(Error::Invalid(format!("reject work of at most {MOST_PARENTS} branches at a time")));
@@ -242,8 +259,7 @@ fn commit_beside_the_branch(
     let saves = (head.saves(session)?, marks);
     let held = head.seal(session, &depot.identity(session)?, summary, Vec::new(), rules, saves)?;
     held.commit.check_form()?;
-    Commits::store(&mut batch, &held);
-    Commits::share(&mut batch, held.id);
-    session.commit(batch)?;
+    Commits::store(batch, &held);
+    Commits::share(batch, held.id);
     Ok(held.id)
 }

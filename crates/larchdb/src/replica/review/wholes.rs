@@ -1,18 +1,20 @@
 //! Edits to several keys that make sense only together, so that a rejection takes all of one or none.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
 use bytes::Bytes;
 use itertools::Itertools;
 use larch_store::Session;
 use larch_tree::{Hash, Tree};
 
+use super::days::date_of;
 use crate::Result;
 use crate::encoding::digest;
 use crate::history::superseded::{Lineage, lineage_key};
-use crate::history::{HeldCommit, Mark, Update};
+use crate::history::{CommitId, HeldCommit, Mark, Update};
+use crate::tables::COMMITS;
 
-/// A few new keys can have the values of deleted ones by chance.
+/// A few new keys can have the values of deleted ones by chance, unless every deleted one has its own.
 const FEWEST_MOVED: usize = 8;
 
 /// The lineage key of `key`, if the commit splits or joins that record, and whether it leaves any of the children.
@@ -41,31 +43,52 @@ pub fn childless_lineage(session: &Session, held: &HeldCommit, key: &[u8]) -> Re
     Ok(succession(session, held, key)?.and_then(|(name, has_children)| (!has_children).then_some(name)))
 }
 
-/// The ascending keys to which the commit moved the records whose deletions `marks` withdraw. If those keys merged,
-/// each record would be there twice.
-pub fn moved_to(session: &Session, held: &HeldCommit, marks: Tree) -> Result<Vec<Bytes>> {
-    let counts = held.commit.summary.counts();
-    if counts.added.min(counts.deleted) < FEWEST_MOVED as u64 {
-        return Ok(Vec::new());
-    }
+/// The ascending keys to which each of the `commits` moved records whose deletions `marks` withdraw. If those keys
+/// stood, each record would be there twice.
+pub fn moved_to(
+    session: &Session,
+    commits: &[HeldCommit],
+    marks: Tree,
+) -> Result<BTreeMap<CommitId, Vec<Bytes>>> {
     let name = |value: &Bytes| digest("larch moved record", value);
-    let mut by_value = HashMap::<Hash, (Vec<Bytes>, usize)>::new();
-    for update in held.change.updates(session) {
-        let Update { key, old, new } = update?;
-        if let (None, Some(value)) = (old.value(), new.value()) {
-            by_value.entry(name(value)).or_default().0.push(Bytes::copy_from_slice(&key));
+    let mut by_value = HashMap::<Hash, (Vec<(CommitId, Bytes)>, usize)>::new();
+    for held in commits.iter().filter(|it| it.commit.summary.counts().added > 0) {
+        for update in held.change.updates(session) {
+            let Update { key, old, new } = update?;
+            if let (None, Some(value)) = (old.value(), new.value())
+                && marks.get(session, &key)?.is_none()
+                && held.marks.get(session, &key)?.is_none()
+            {
+                by_value.entry(name(value)).or_default().0.push((held.id, Bytes::copy_from_slice(&key)));
+            }
         }
     }
-    for update in held.change.updates(session) {
-        let Update { key, old, new } = update?;
-        if let (Some(value), None) = (old.value(), new.value())
-            && let Some((_, returning)) = by_value.get_mut(&name(value))
-            && Mark::of(session, marks, &key)?.is_some_and(|it| it.targets().contains(&held.id))
-        {
-            *returning += 1;
+    if by_value.is_empty() {
+        return Ok(BTreeMap::new());
+    }
+    for held in commits.iter().filter(|it| it.commit.summary.counts().deleted > 0) {
+        for update in held.change.updates(session) {
+            let Update { key, old, new } = update?;
+            if let (Some(value), None) = (old.value(), new.value())
+                && let Some((_, returning)) = by_value.get_mut(&name(value))
+                && Mark::of(session, marks, &key)?.is_some_and(|it| it.targets().contains(&held.id))
+            {
+                *returning += 1;
+            }
         }
     }
-    let paired = by_value.into_values().filter(|(added, returning)| added.len() == *returning);
-    let moved = paired.flat_map(|(added, _)| added).sorted().collect_vec();
-    Ok(if moved.len() < FEWEST_MOVED { Vec::new() } else { moved })
+    by_value.retain(|_, (added, returning)| added.len() == *returning);
+    let is_no_chance = by_value.len() > 1 && by_value.len() as u64 == marks.len();
+    let moved = by_value.into_values().flat_map(|(added, _)| added).sorted().collect_vec();
+    let is_move = is_no_chance || moved.len() >= FEWEST_MOVED;
+    Ok(moved.into_iter().filter(|_| is_move).into_group_map().into_iter().collect())
+}
+
+/// The commit that may have made the copies, if `held` only ends a move: its parent, by the same crew on the same date,
+/// which had not merged by then.
+pub fn start_of_move(session: &Session, held: &HeldCommit) -> Result<Option<HeldCommit>> {
+    let [parent] = held.commit.parents[..] else { return Ok(None) };
+    let day = |it: &HeldCommit| (it.author().to_owned(), date_of(&it.commit.summary));
+    let was_pending = !held.ledger.lists(session, parent)?;
+    Ok(COMMITS.get(session, &parent)?.filter(|it| was_pending && day(it) == day(held)))
 }
