@@ -8,8 +8,8 @@ Bugs R201 to R228 had three roots: review trusted a commit's marks, every withdr
 2. **An operator can withdraw any write of a crew, whatever its mark.** A depot's revert cancels a crew's put-backs and reverts with a commit whose purpose is `Rejects`. Rule 6 merges that already, so there is no new rule of merging.
 3. **A withdrawal marks every write of its target,** since an earlier withdrawal may yet be cancelled.
 4. **A rejection releases no edit of the kind that it rejected.**
-5. **A branch commits before a save that begins a new date, or that replaces an uncommitted save.** The second begins at 16 keys for a deletion, and 256 for an overwrite.
-6. **A van that seals what may be a slip first commits the saves that it replaced,** from the log of moves. A commit may be a slip if it has that many deletions or overwrites, or passes a limit along with the van's day. The van also looks at every 500th save, since the log keeps 1,000.
+5. **A branch commits before a save that begins a new date.**
+6. **A van that seals what may be a slip first commits the saves that it replaced,** from the log of moves. A commit may be a slip if it has 16 deletions or 256 edits, or passes a limit along with the van's day. The van also looks at every 500th save, since the log keeps 1,000.
 
 ## Tried in a model, and dropped
 
@@ -21,11 +21,12 @@ Bugs R201 to R228 had three roots: review trusted a commit's marks, every withdr
 | Netting before removing rejected writes | Rejecting a wipe releases a slip beneath it |
 | One reason for all followers | Rejecting Monday's slip takes Tuesday's good edits |
 | Committing before every replaced save | Adding and deleting 25,000 keys makes 25,001 commits |
+| Committing at once before a save that replaces one of many | It was built. `revert` then missed most of what the crew took for one commit (S545, S546, S549) |
 | The van saves replaced values again when it hears of a rejection | They are lost with the van, and it cannot see which keys were rejected. This was not modelled |
 
 ## Costs
 
-- More commits. In the model, 50,000 single saves made 1 with distinct keys, 35 with 1% corrections, 171 over 10,000 random keys, and 1,191 for a queue. Values that once folded away now travel and stay in history.
+- Values that once folded away now travel and stay in history.
 - A large commit with a correction in it becomes two. Sealing on a van reads up to 1,000 saves again, and so does every 500th save. The table `review/own-day` is new.
 - Only the first of those two commits is the twin of a disk image's commit. The image's other writes count as another crew's would.
 - Some rejections need an `accept` afterwards.
@@ -37,5 +38,6 @@ Bugs R201 to R228 had three roots: review trusted a commit's marks, every withdr
 
 ## What remains
 
-- A save still folds away if 500 other saves pass between its replacement and the rest of the slip, if the slip writes its key twice, or if the disk has no room for a second commit.
+- A save still folds away if 500 other saves pass between its replacement and the rest of the slip, if the slip overwrites its key twice, if a collection has dropped the log of moves, or if the disk has no room for a second commit.
+- `revert` of an id leaves the commits that a new date or a 500th save made before it.
 - A van of 0.3 or earlier still folds its saves. They never leave that van, so no depot can keep them.

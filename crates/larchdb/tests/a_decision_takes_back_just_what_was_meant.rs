@@ -504,3 +504,34 @@ fn reverting_a_repair_lets_in_nothing_that_review_would_have_held() {
         assert!(refusal.to_string().contains("nobody has reviewed"), "{refusal}");
     }
 }
+
+#[test]
+fn the_id_that_commit_gives_stands_for_all_of_its_saves() {
+    for is_cleared_first in [true, false] {
+        let fleet = Fleet::with_keys(300);
+        let (van, _) = van_with_a_calendar(&fleet);
+        let (before, trial) = (main_of(&van).root(), van.create_branch("trial", "main").unwrap());
+        if is_cleared_first {
+            delete(&van, 0..300)
+        } else {
+            edit(&van, 0..300, "wrong")
+        }
+        edit(&van, if is_cleared_first { 0..300 } else { 0..1 }, "new");
+        let (id, saved) = (commit(&van).short(), home(&van).snapshot().unwrap().root());
+        assert_eq!(trial.cherry_pick(&id).unwrap().root(), saved);
+        fleet.sync(&van);
+        assert_eq!(home(&fleet.depot).revert(&id).unwrap().root(), before);
+    }
+}
+
+#[test]
+fn a_correction_to_many_saves_commits_nothing() {
+    let fleet = Fleet::with_keys(300);
+    let (van, _) = van_with_a_calendar(&fleet);
+    van.create_branch("trial", "main").unwrap().put("note", "trial").unwrap();
+    home(&van).merge("trial").unwrap();
+    edit(&van, 0..300, "wrong");
+    edit(&van, 0..1, "new");
+    (0..2).for_each(|_| drop(home(&van).undo().unwrap()));
+    assert_eq!(home(&van).undo().unwrap().root(), main_of(&van).root());
+}

@@ -132,3 +132,16 @@ fn a_van_that_meets_only_vans_hears_of_the_policy() {
     far.sync(&serve(&near, &[]).address).unwrap();
     assert_eq!(far.review().policy().unwrap(), chosen);
 }
+
+#[test]
+fn reverting_the_edits_beneath_a_wipe_does_not_free_it() {
+    let (fleet, van, _) = wary_fleet();
+    edit(&van, 0..100, "surveyed");
+    let survey = commit(&van);
+    fleet.sync(&van);
+    delete(&van, 0..100);
+    let wipe = commit(&van);
+    home(&van).revert(&survey.short()).unwrap();
+    send(&van, &fleet.depot);
+    assert_eq!((held(&fleet.depot), fewest_keys(&fleet.depot)), (vec![wipe], 100));
+}

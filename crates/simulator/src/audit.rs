@@ -221,13 +221,14 @@ fn read_made(replica: &Replica, id: CommitId) -> Checked<Made> {
     };
     let purpose = match commit.entry.summary.message.as_str() {
         RESTATING => Purpose::Restates(written()?),
+        "Saves that were later replaced" => Purpose::Unfolds,
         WRITE_OFF => Purpose::WritesOff,
         message if TELLING.contains(&message) => Purpose::Tells,
         _ => Some(larch_model::oracle::cancellations(&commit)?)
             .filter(|it| !it.is_empty())
             .map_or(Purpose::Seals, Purpose::Cancels),
     };
-    Ok(Made { id, change: change_of(replica, id)?, purpose })
+    Ok(Made { id, date: commit.entry.summary.time / 86_400, change: change_of(replica, id)?, purpose })
 }
 
 /// The keys whose values a commit changed. A join leaves the old sides beside its own, and is a write even if the

@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 
 use itertools::Itertools;
 use larch_model::Value;
+use larch_model::oracle::Intent;
 use larchdb::{Bytes, Choice, CommitId, Edit, Error, KeyRange, Replica, Role, Settings};
 
 use crate::audit::holds;
 use crate::machine::Machine;
-use crate::model::{Doubt, sides};
+use crate::model::{Doubt, History, sides};
 use crate::violation::Problem;
 use crate::world::World;
 use crate::{Check, trace};
@@ -20,6 +21,13 @@ const VALUES: [&str; 4] = ["a", "b", "c", ""];
 const FIELD_EDITS: [&str; 7] = ["A..", "B..", ".x.", ".y.", "..p", "..q", "Axp"];
 /// Too long for a leaf, for a conflict's entry, and for a change that travels with its commit.
 const LARGE_VALUES: [usize; 5] = [2100, 2100, 5000, 5000, 36_000];
+/// The simulator keeps no log of moves. The crew model and the review model judge whether such a reason is true.
+const LIMITS_OF_UNDO: [&str; 4] = [
+    "nothing is left to undo",
+    "is in mainline already",
+    "other work has changed the key",
+    "the last merge on",
+];
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Task {
@@ -114,7 +122,13 @@ impl World {
                 if task == Task::Pick {
                     self.pick(index, &branch, id)?
                 } else {
-                    self.revert(index, &branch, id)?
+                    match self.revert(index, &branch, id) {
+                        Err(error @ Error::Invalid(_)) if self.may_have_nothing_standing(id) => {
+                            trace::note("crew: is told no", error);
+                            return Ok(None);
+                        }
+                        reverted => reverted?,
+                    }
                 }
             }
             (Task::Import, _) => {
@@ -263,6 +277,19 @@ impl World {
         Ok(collected.freed_bytes.to_string())
     }
 
+    /// Whether each of the commit's writes may be a withdrawal, or may have been withdrawn.
+    fn may_have_nothing_standing(&self, id: CommitId) -> bool {
+        let History { oracle, commits, .. } = &self.history;
+        oracle.writes_of(id).all(|write| {
+            let is_known = |id| {
+                oracle.writes_of(id).any(|it| it.key == write.key && !matches!(it.intent, Intent::Unknown(_)))
+            };
+            let others = oracle.writers(&write.key, commits.keys().filter(|it| **it != id));
+            !is_known(id)
+                || others.iter().any(|it| !is_known(*it) || commits[it].author == commits[&id].author)
+        })
+    }
+
     /// Whether the task takes in a mainline, and the commit is the replica's own and has been written off.
     fn would_hide(&self, replica: &Replica, task: Task, id: CommitId) -> bool {
         matches!(task, Task::MergeLocal | Task::MergeCrew | Task::MergeMain | Task::Revert)
@@ -273,10 +300,12 @@ impl World {
 
 /// Whether the product may say no to this on a sound replica.
 fn is_fair_refusal(task: Task, error: &Error) -> bool {
+    if let (Task::Undo, Error::Invalid(reason)) = (task, error) {
+        return LIMITS_OF_UNDO.iter().any(|it| reason.contains(it));
+    }
     matches!(
         (task, error),
-        (Task::Undo | Task::Revert | Task::Pick, Error::Invalid(_))
-            | (Task::Revert | Task::Pick, Error::NotRetained(_))
+        (Task::Revert | Task::Pick, Error::NotRetained(_))
             | (Task::MergeCrew, Error::MainlineBehind(_) | Error::MissingChange(_))
     )
 }

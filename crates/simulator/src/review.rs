@@ -37,18 +37,46 @@ pub struct Decisions {
     accepted: BTreeSet<CommitId>,
     /// For each commit, the rejections that name it.
     rejections: BTreeMap<CommitId, BTreeSet<CommitId>>,
+    /// The date towards whose limit each commit counts.
+    pub dates: BTreeMap<CommitId, u64>,
 }
 
 impl History {
     /// A mainline has no commit that passes the limit by itself, unless that was accepted or its rejection is there too.
     pub fn check_reviewed(&self, commits: &Commits) -> Checked {
-        let Decisions { is_in_force, accepted, rejections } = &self.decisions;
+        let Decisions { is_in_force, accepted, rejections, .. } = &self.decisions;
         for id in commits.iter().filter(|id| *is_in_force && !accepted.contains(id)) {
             let is_rejected = rejections.get(id).is_some_and(|by| !by.is_disjoint(commits));
             let is_slip =
                 self.commits[id].author.starts_with("van") && self.deletions(*id).count() > MOST_DELETES;
             Check::SlipsAreHeld
                 .require(!is_slip || is_rejected, || format!("{id:?} merged, and nobody accepted it"))?;
+        }
+        if *is_in_force { self.check_days(commits) } else { Ok(()) }
+    }
+
+    /// Nor do a crew's small commits pass it together, on one date and since the last that was accepted.
+    fn check_days(&self, commits: &Commits) -> Checked {
+        let Decisions { accepted, rejections, dates, .. } = &self.decisions;
+        let by_crews = commits.iter().filter(|id| self.commits[id].author.starts_with("van"));
+        for (author, own) in by_crews.into_group_map_by(|id| &self.commits[id].author).into_iter().sorted() {
+            // Whether the crew found the key there, and the date on which it has deleted it for good.
+            let mut keys = BTreeMap::new();
+            let fresh_start = own.iter().copied().rfind(|id| accepted.contains(id));
+            for id in own {
+                let counts = Some(id) > fresh_start && !rejections.contains_key(id);
+                for deed in self.oracle.writes_of(*id) {
+                    let was_there = !deed.shown.0.contains(&larch_model::Value::Absent);
+                    let deletes = counts && self.deletions(*id).any(|it| it.key == deed.key);
+                    keys.entry(&deed.key).or_insert((was_there, None)).1 =
+                        dates.get(id).filter(|_| deletes && was_there);
+                }
+            }
+            let deleted = keys.into_values().filter_map(|(was_there, date)| date.filter(|_| was_there));
+            let most = deleted.counts().into_values().max().unwrap_or_default();
+            Check::SlipsAreHeld.require(most <= MOST_DELETES, || {
+                format!("{most} deletions of one day by {author} merged")
+            })?;
         }
         Ok(())
     }
@@ -208,10 +236,15 @@ impl World {
         Ok(depot.accept(&[id]).map(drop)?)
     }
 
+    /// Whether the commit has just been freed, or had seen work that the depot has yet to merge.
+    fn is_beyond(&self, depot: &Replica, id: CommitId) -> Checked<bool> {
+        let merged: BTreeSet<_> = depot.status()?.mainline.log()?.map_ok(|it| it.id).try_collect()?;
+        Ok(depot.review().held_commit(id)?.is_none() || !self.history.commits[&id].saw.is_subset(&merged))
+    }
+
     fn reject(&mut self, depot: &Replica, id: CommitId) -> Checked {
         let rejection = match depot.review().reject(id, KeyRange::ALL, "") {
-            // It has just been freed, or was made on a mainline that this depot lacks.
-            Err(error @ Error::Invalid(_)) => {
+            Err(error @ Error::Invalid(_)) if self.is_beyond(depot, id)? => {
                 trace::note("operator: is told no", error);
                 None
             }

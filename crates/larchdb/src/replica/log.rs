@@ -101,16 +101,29 @@ impl CommitView {
     }
 
     /// What a cherry-pick repeats: the values that the author saved, and the true results of its withdrawals.
-    pub(super) fn updates_to_repeat(
-        &self,
-        session: Session,
-        onto: crate::history::Mainline,
-    ) -> Result<impl Iterator<Item = Result<Update>>> {
+    pub(super) fn updates_to_repeat<'a>(
+        &'a self,
+        edit: &super::HeadEdit,
+    ) -> Result<impl Iterator<Item = Result<Update>> + use<'a>> {
+        let (session, onto) = (edit.session.clone(), edit.head.mainline);
         let updates = self.updates_working_out(KeyRange::ALL, |mark| matches!(mark, Mark::Withdraw(_)))?;
         let (marks, repeated) = (self.held()?.marks, Repeated::of(&session, onto, self.held()?)?);
+        let parts = edit.with_earlier_part(self.held()?.clone())?;
+        // Of a rejected commit, the earlier part has merged.
+        let earlier =
+            parts.iter().rev().nth(1).filter(|_| matches!(repeated, Repeated::All)).map(|it| it.change);
+        let earlier = earlier.into_iter().flat_map(|it| it.updates(&self.session));
+        let updates =
+            crate::streams::join(earlier, updates.map_ok(|it| it.0), |left, right| left.key.cmp(&right.key));
+        let updates = updates.filter_map_ok(|it| match it {
+            itertools::EitherOrBoth::Both(first, last) => {
+                (first.old != last.new).then_some(Update { old: first.old, ..last })
+            }
+            alone => Some(alone.into_left()),
+        });
         Ok(updates
             .map(move |update| {
-                let (Update { key, old, new }, _) = update?;
+                let Update { key, old, new } = update?;
                 if !repeated.includes(&session, &key)? {
                     return Ok(None);
                 }

@@ -2,16 +2,17 @@
 //!
 //! There are ten keys. In a day a crew may delete two, and delete or overwrite four. All the work of `v3` is held.
 
+mod acting;
 mod record;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 use larch_workload::Random;
-use larchdb::bundle::Scope;
-use larchdb::{CommitId, Edit, ErrorKind, KeyRange, Replica, Reverting, ReviewPolicy, Role};
+use larchdb::{CommitId, Edit, ErrorKind, Replica, ReviewPolicy, Role};
 
-use self::record::Record;
+use self::acting::Move;
+use self::record::{Command, Record, Setting};
 use crate::machine::{Clock, Machine};
 use crate::violation::Checked;
 use crate::{Fault, Violation};
@@ -82,22 +83,10 @@ struct Yard {
     machines: BTreeMap<String, Machine>,
     clock: Clock,
     record: Record,
+    /// What each machine could undo, oldest first. `None` is a merge.
+    moves: BTreeMap<String, Vec<Option<Move>>>,
     /// Every value is written only once.
     values: std::ops::RangeFrom<u32>,
-}
-
-/// False if the command was refused as one that makes no sense just now.
-fn is_done<T>(outcome: larchdb::Result<T>) -> Checked<bool> {
-    match outcome {
-        Err(error) if matches!(error.kind(), ErrorKind::Invalid | ErrorKind::NotFound) => Ok(false),
-        outcome => Ok(outcome.map(|_| true)?),
-    }
-}
-
-fn carry(from: &Replica, scope: &Scope, to: &Replica) -> Checked<bool> {
-    let mut bytes = Vec::new();
-    from.write_bundle(scope, &mut bytes)?;
-    is_done(to.apply_bundle(&bytes[..]))
 }
 
 impl Yard {
@@ -117,9 +106,9 @@ impl Yard {
             let role = if name.starts_with('d') { Role::Depot } else { Role::Van };
             machines.insert(name.into(), first.enlist(name, role, &clock)?);
         }
-        record.learn_from(&first.replica)?;
+        record.learn_from(&first.replica, &Command::Other)?;
         machines.insert("d1".into(), first);
-        Ok(Yard { machines, clock, record, values: 1.. })
+        Ok(Yard { machines, clock, record, moves: BTreeMap::new(), values: 1.. })
     }
 
     fn take(&mut self, step: &str) -> Checked {
@@ -128,16 +117,35 @@ impl Yard {
             return Err(Fault::Failed.with("a step is too short"));
         };
         self.clock.tick(1);
-        if self.act(name, verb, rest)? {
-            self.record.happened.insert(verb.into());
-        }
+        let machine =
+            self.machines.get(name).ok_or_else(|| Fault::Failed.with(format!("{name} is no machine")))?;
+        let setting = Setting::of(&machine.replica)?;
+        let command = match self.act(name, verb, rest, &setting)? {
+            None => Command::Other,
+            Some((command, Err(error)))
+                if matches!(error.kind(), ErrorKind::Invalid | ErrorKind::NotFound) =>
+            {
+                self.record.judge_refusal(name, &command, &setting, &error)?;
+                Command::Other
+            }
+            Some((command, done)) => {
+                done?;
+                self.record.happened.insert(verb.into());
+                command
+            }
+        };
+        let mut made = BTreeSet::new();
         let touched =
             Vec::from_iter(words.iter().filter_map(|word| Some(&self.machines.get(*word)?.replica)));
         for replica in &touched {
             if replica.role() == Role::Depot {
                 replica.integrate()?;
             }
-            self.record.learn_from(replica)?;
+            made.extend(self.record.learn_from(replica, &command)?);
+        }
+        self.record.judge_command(name, &command, &setting, &made)?;
+        if matches!(command, Command::Revert { .. }) && !made.is_empty() {
+            self.moves.remove(name);
         }
         let mut depots_first = touched.iter().sorted_by_key(|it| it.role() == Role::Van);
         depots_first.try_for_each(|replica| self.record.judge(replica))?;
@@ -146,70 +154,6 @@ impl Yard {
                 self.record.judge_telling(van, depot)
             }
             _ => Ok(()),
-        }
-    }
-
-    fn act(&mut self, name: &str, verb: &str, rest: &[&str]) -> Checked<bool> {
-        let unknown = || Fault::Failed.with(format!("`{name} {verb} {}` is no step", rest.join(" ")));
-        let machine = self.machines.get(name).ok_or_else(unknown)?;
-        let (replica, peer) = (&machine.replica, rest.first().and_then(|it| self.machines.get(*it)));
-        let home = replica.branch(replica.default_branch())?.resolving();
-        let shown = home.snapshot()?;
-        let present = KEYS.into_iter().filter(|key| shown.get(key).is_ok_and(|it| it.is_some()));
-        let mut put =
-            |key: &str| Edit::put(key.to_owned(), self.values.next().unwrap_or_default().to_string());
-        let save = |edits: Vec<Edit>| Ok(home.save(edits).and_then(|_| home.commit(""))?.is_some());
-        let first_held = || Ok::<_, Violation>(replica.review().held()?.first().map(|it| it.hold.commit));
-        match (verb, rest, peer) {
-            ("night", [], _) => {
-                self.clock.tick(86_400);
-                Ok(true)
-            }
-            ("put", [key], _) => save(vec![put(key)]),
-            ("wipe", [], _) => save(present.take(1).map(Edit::delete).collect()),
-            ("slip", [good], _) => {
-                save(present.filter(|it| it != good).take(3).map(Edit::delete).chain([put(good)]).collect())
-            }
-            ("blank", [first], _) => {
-                save(KEYS.into_iter().filter(|it| it >= first).take(5).map(put).collect())
-            }
-            ("undo", [], _) => is_done(home.undo().and_then(|_| home.commit(""))),
-            ("revert", [nth, keys @ ..], _) => {
-                let log: Vec<_> = shown.log()?.try_collect()?;
-                let nth = nth.parse().map_err(|_| unknown())?;
-                let Some(entry) = log.iter().sorted_by_key(|it| it.id).skip(1).nth_back(nth) else {
-                    return Ok(false);
-                };
-                let commit = Some(entry.id.to_string());
-                match keys.first().map(|key| KeyRange::prefix(key.as_bytes())) {
-                    Some(range) => {
-                        is_done(home.revert_some(&Reverting { commit, range, ..Reverting::default() }))
-                    }
-                    None => is_done(home.revert(&entry.id.to_string())),
-                }
-            }
-            ("revert-all", [author], _) => is_done(
-                home.revert_some(&Reverting { author: Some(author.to_string()), ..Reverting::default() }),
-            ),
-            ("accept", [], _) => {
-                let Some(id) = first_held()? else { return Ok(false) };
-                self.record.accept(id, replica)?;
-                Ok(replica.accept(&[id]).map(|_| true)?)
-            }
-            ("reject", until, _) => {
-                let Some(id) = first_held()? else { return Ok(false) };
-                let range = KeyRange::within(None, None, until.first().map(|key| format!("{key}~").into()));
-                is_done(replica.review().reject(id, range, "a slip"))
-            }
-            (_, [other], Some(_)) if *other == name => Ok(false),
-            ("merge", _, Some(peer)) => is_done(home.merge(peer.replica.default_branch())),
-            ("sync", _, Some(peer)) => Ok(machine.sync(peer).map(|()| true)?),
-            ("send", _, Some(peer)) => carry(replica, &Scope::Commits, &peer.replica),
-            ("get", _, Some(peer)) => {
-                let request = replica.write_bundle(&Scope::Commits, std::io::sink())?;
-                carry(&peer.replica, &Scope::Reply(Box::new(request)), replica)
-            }
-            _ => Err(unknown()),
         }
     }
 

@@ -1,13 +1,15 @@
 //! What each commit did and had seen, and what review must make of that. It knows nothing of how depots decide.
 
+mod commands;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 use larchdb::{Bytes, CommitId, Hash, KeyRange, LogEntry, Mark, Replica, Role, Snapshot, State, Status};
 
+pub use self::commands::{Command, Setting, States};
 use super::{KEYS, MOST_DELETES, MOST_EDITS, NAMED};
 use crate::Fault;
-use crate::oracle::cancellations;
 use crate::violation::Checked;
 
 type Commits = BTreeSet<CommitId>;
@@ -29,7 +31,7 @@ struct Deed {
     merged: Commits,
     pending: Commits,
     is_rejection: bool,
-    /// Whether it can withdraw a withdrawal, as a rejection and part of an operator's revert can.
+    /// Whether it can withdraw a withdrawal, as a rejection and an operator's revert can.
     overrules: bool,
     writes: BTreeMap<Bytes, Write>,
 }
@@ -52,7 +54,7 @@ pub struct Record {
     pub happened: BTreeSet<String>,
 }
 
-fn values(state: &State) -> Values {
+pub fn values(state: &State) -> Values {
     match state {
         State::Settled(value) => [value.clone()].into(),
         State::Conflict(sides) => sides.iter().map(|side| side.value.clone()).collect(),
@@ -64,9 +66,9 @@ fn log(version: &Snapshot) -> Checked<Vec<LogEntry>> {
 }
 
 impl Record {
-    /// Notes the commits that the replica has just made.
-    pub fn learn_from(&mut self, replica: &Replica) -> Checked {
-        let status = replica.status()?;
+    /// Notes the commits that the replica has just made for that `command`.
+    pub fn learn_from(&mut self, replica: &Replica, command: &Command) -> Checked<Commits> {
+        let (status, mut made) = (replica.status()?, Commits::new());
         let all = log(&status.mainline)?.into_iter().chain(status.inbox).sorted_by_key(|it| it.id);
         for LogEntry { id, summary, .. } in all {
             if self.deeds.contains_key(&id) || summary.author != replica.name() {
@@ -97,13 +99,15 @@ impl Record {
                 write.adds &= write.targets.is_empty();
                 write.gives.retain(|_| !matches!(mark, Mark::Withdraw(_)));
             }
-            let (date, is_rejection) = (summary.time / 86_400, summary.message.ends_with("a slip"));
-            let overrules = is_rejection || !cancellations(&commit)?.is_empty();
+            let (date, is_rejection) = (summary.time / 86_400, matches!(command, Command::Reject { .. }));
+            let overrules =
+                is_rejection || replica.role() == Role::Depot && matches!(command, Command::Revert { .. });
             let deed =
                 Deed { author: summary.author, date, merged, pending, is_rejection, overrules, writes };
             self.deeds.insert(id, deed);
+            made.insert(id);
         }
-        Ok(())
+        Ok(made)
     }
 
     /// An operator's word covers the commit, and its author's that can merge only along with it and a rejection.
@@ -171,16 +175,21 @@ impl Record {
         };
         let plain = standing.iter().copied().filter(|(_, it)| it.targets.is_empty());
         let mut frontier = plain.clone().flat_map(shown_to).collect_vec();
-        let (surely, mut perhaps) = (Commits::from_iter(frontier.iter().map(|it| it.0)), Commits::new());
+        let mut replaced = Commits::new();
         while let Some(write) = frontier.pop() {
-            frontier.extend(if perhaps.insert(write.0) { shown_to(write) } else { Vec::new() });
+            // A put-back withdraws, and replaces nothing.
+            frontier.extend(if replaced.insert(write.0) && write.1.targets.is_empty() {
+                shown_to(write)
+            } else {
+                Vec::new()
+            });
         }
-        for (id, write) in plain.filter(|(id, _)| !perhaps.contains(id)) {
+        for (id, write) in plain.filter(|(id, _)| !replaced.contains(id)) {
             Fault::Lost
                 .unless(write.gives.is_subset(&found), || format!("{name} is {found:?}, without {id:?}"))?;
         }
         let allowed =
-            standing.iter().filter(|(id, _)| !surely.contains(id)).flat_map(|(_, it)| it.gives.clone());
+            standing.iter().filter(|(id, _)| !replaced.contains(id)).flat_map(|(_, it)| it.gives.clone());
         let mut allowed = Values::from_iter(allowed);
         // Before the first commit, every key was absent.
         allowed.extend(standing.first().is_none_or(|(id, _)| id.height > 1).then_some(None));
@@ -254,11 +263,7 @@ impl Record {
         let Some(step) = steps.iter().find(|it| it.contains(&id)) else { return Ok(()) };
         // Another depot may take the same commits in other steps.
         let first_step = self.first_steps.entry(id).or_insert_with(|| step.clone()).clone();
-        // An operator who reverts a withdrawal has chosen to have the write.
-        let is_choice = |it: &CommitId| self.deeds[it].overrules && !self.deeds[it].is_rejection;
-        let unchosen = step.iter().copied().filter(|it| !is_choice(it)).collect();
-        let standing =
-            self.reviewed(id, &first_step).filter(|(key, _)| !self.is_withdrawn(id, key, &unchosen));
+        let standing = self.reviewed(id, &first_step).filter(|(key, _)| !self.is_withdrawn(id, key, step));
         let fresh =
             standing.map(|(key, _)| (id, key.clone())).filter(|it| !self.released.contains(it)).collect_vec();
         self.released.extend(fresh.clone());
@@ -290,8 +295,9 @@ impl Record {
                 || is_on_rejected && write.targets.is_empty()
                 || replaces && write.deletes && replaced.iter().filter(|it| **it).count() > MOST_DELETES
                 || replaces && replaced.len() > MOST_EDITS;
-            Fault::Unreviewed
-                .unless(!is_leak, || format!("{id:?} brought {key:?}, and nobody accepted it"))?;
+            Fault::Unreviewed.unless(!is_leak, || {
+                format!("{id:?} brought {key:?} in {steps:?}, with only {:?} accepted", self.accepted)
+            })?;
         }
         Ok(())
     }
@@ -321,17 +327,19 @@ impl Record {
             if !held.contains(&id) {
                 let may_wait =
                     !deed.pending.is_disjoint(&held) || !(&deed.merged | &deed.pending).is_subset(&here);
-                let is_unheeded = |it: &CommitId| {
-                    self.deeds[it].author == NAMED && !self.deeds[it].merged.is_subset(merged)
-                };
-                Fault::Stuck.unless(may_wait || is_unheeded(&id), || {
-                    format!("{id:?} waits for nothing of its own")
-                })?;
+                // No depot takes a held member's word for what has merged elsewhere.
+                let is_unheeded = deed.author == NAMED && !deed.merged.is_disjoint(&held);
+                Fault::Stuck
+                    .unless(may_wait || is_unheeded, || format!("{id:?} waits for nothing of its own"))?;
                 continue;
             }
             // What one rejection names merges together.
             let rejections = here.iter().map(|it| &self.deeds[it]).filter(|it| it.is_rejection);
-            let tied = rejections.filter(|it| it.pending.contains(&id)).flat_map(|it| &it.pending);
+            let named = rejections.map(|it| it.writes.values().flat_map(|it| &it.targets).collect_vec());
+            let tied = named
+                .filter(|all| all.contains(&&id))
+                .flatten()
+                .filter(|it| self.deeds[it].pending.contains(&id));
             let has_cause =
                 tied.chain([&id]).any(|it| held.contains(it) && self.has_cause(*it, &here, merged));
             Fault::Stuck.unless(has_cause, || format!("{id:?} is held for no cause"))?;

@@ -36,6 +36,8 @@ pub type Change = BTreeMap<Bytes, (Sides, Sides)>;
 /// A commit that is new to the fleet.
 pub struct Made {
     pub id: CommitId,
+    /// Of its saves, in days since 1970.
+    pub date: u64,
     pub change: Change,
     pub purpose: Purpose,
 }
@@ -44,6 +46,8 @@ pub struct Made {
 #[derive(PartialEq)]
 pub enum Purpose {
     Seals,
+    /// It has saves that later ones replaced, and comes just before the commit of those.
+    Unfolds,
     WritesOff,
     /// It has no writes, and tells of saves that cancelled out or of a merge.
     Tells,
@@ -63,6 +67,8 @@ pub struct BranchModel {
     pub working: Contents,
     pub doubts: Vec<Doubt>,
     pub stint: Stint,
+    /// The states that saves have replaced since the last commit.
+    pub replaced: Vec<(Bytes, Sides)>,
     /// Whether its saves were found on a copy that can tell what it is, and so must be sealed as joins.
     pub is_copied: bool,
     /// What a revert, a cherry-pick or an import has just committed, in place of saves.
@@ -84,6 +90,7 @@ impl BranchModel {
             working,
             doubts,
             stint: Stint::default(),
+            replaced: Vec::new(),
             is_copied: false,
             errand,
             restated: Vec::new(),
@@ -168,6 +175,7 @@ impl BranchModel {
         if contents != self.working {
             for (key, (before, after)) in difference(&self.working, &contents) {
                 self.stint.save(&key, sides(&self.sealed.contents, &key), &before, &after);
+                self.replaced.push((key, before));
             }
             self.doubts.clear();
             self.working = contents;
@@ -250,10 +258,11 @@ impl BranchModel {
         let mut shown = self.sealed.contents.clone();
         let sealing = made.iter().find(|it| it.purpose == Purpose::Seals).map(|it| it.id);
         if sealing.is_none() && !has_repeated && !keeps_saves && self.unpredicted().next().is_none() {
-            self.deeds_of_saves(&Change::new())?;
+            self.deeds_of_saves(&shown, &Change::new())?;
             history.oracle.judge_unsealed(&self.errand, &sight)?;
         }
-        for Made { id, change, purpose } in made {
+        for Made { id, date, change, purpose } in made {
+            history.decisions.dates.insert(id, date);
             trace::note("work: a commit is made", format_args!("{id:?} {}", describe(&change)));
             let is_first = sealing == Some(id);
             let deeds = match &purpose {
@@ -264,12 +273,15 @@ impl BranchModel {
                             || self.restated.contains(&(key.clone(), value.clone()))
                     })?
                 }
-                Purpose::Cancels(deeds) => deeds.clone(),
+                Purpose::Unfolds => self.deeds_of_replaced_saves(&change)?,
+                Purpose::Cancels(deeds) => self.asked_cancellations(history, author, deeds)?,
                 _ if is_first && !self.errand.is_empty() => self.errand.clone(),
                 Purpose::Seals if self.unpredicted().next().is_some() => {
                     self.unknown_deeds(history, &sight, &shown, &change)
                 }
-                _ if is_first && !(has_repeated && change.is_empty()) => self.deeds_of_saves(&change)?,
+                _ if is_first && !(has_repeated && change.is_empty()) => {
+                    self.deeds_of_saves(&shown, &change)?
+                }
                 _ => Check::SavesSurvive
                     .require(change.is_empty(), || describe(&change))
                     .map(|()| Vec::new())?,
@@ -297,17 +309,46 @@ impl BranchModel {
             }
             Rc::make_mut(&mut saw).insert(id);
             sight.pending.insert(id);
-            if purpose == Purpose::Seals {
+            if matches!(purpose, Purpose::Seals | Purpose::Unfolds) {
                 shown.extend(change.into_iter().map(|(key, (_, new))| (key, new)));
             }
         }
         Ok(())
     }
 
+    /// Only a depot cancels, and only in the crew's commit that its operator has just reverted.
+    fn asked_cancellations(&self, history: &History, author: &str, deeds: &[Deed]) -> Checked<Vec<Deed>> {
+        let is_asked = |deed: &Deed| {
+            let Intent::Cancel(target) = deed.intent else { return false };
+            let is_reverted =
+                self.errand.iter().any(|it| it.key == deed.key && it.intent == Intent::Revert(target))
+                    || self.unpredicted().contains(&Some(target));
+            is_reverted
+                && author.starts_with("depot")
+                && !history.commits[&target].author.starts_with("depot")
+        };
+        let unasked = deeds.iter().find(|it| !is_asked(it));
+        Check::WritesStand.require(unasked.is_none(), || format!("nobody asked for {unasked:?}"))?;
+        Ok(deeds.into())
+    }
+
+    fn deeds_of_replaced_saves(&self, change: &Change) -> Checked<Vec<Deed>> {
+        trace::note("work: replaced saves get a commit", "");
+        let deed = |(key, (shown, written)): (Bytes, (Sides, Sides))| {
+            // The save that replaced it may have reported a failure.
+            let was_saved = self.replaced.contains(&(key.clone(), written.clone()))
+                || *sides(&self.working, &key) == written;
+            let is_right = was_saved && *sides(&self.sealed.contents, &key) == shown;
+            Check::SavesSurvive.require(is_right, || format!("it never saved {}", describe(change)))?;
+            Ok(Deed { key, intent: Intent::Put, shown, written })
+        };
+        change.clone().into_iter().map(deed).collect()
+    }
+
     /// The saves that a commit seals. It has all of them and no more, and a copy's are joins.
-    fn deeds_of_saves(&self, sealed: &Change) -> Checked<Vec<Deed>> {
+    fn deeds_of_saves(&self, beneath: &Contents, sealed: &Change) -> Checked<Vec<Deed>> {
         let explain = |contents: &Contents| {
-            let saves = difference(&self.sealed.contents, contents);
+            let saves = difference(beneath, contents);
             sealed.keys().all(|key| saves.contains_key(key)).then_some(())?;
             let deed = |(key, (shown, written)): (Bytes, (Sides, Sides))| {
                 let (old, new) = sealed.get(&key).map_or((&shown, &shown), |(old, new)| (old, new));

@@ -25,9 +25,7 @@ impl Branch {
     /// saves only that part.
     pub fn cherry_pick(&self, commit: &str) -> Result<Snapshot> {
         let commit = self.replica.show(commit)?;
-        self.update_with_room(|edit| {
-            edit.pick(commit.updates_to_repeat(edit.session.clone(), edit.head.mainline)?)
-        })
+        self.update_with_room(|edit| edit.pick(commit.updates_to_repeat(edit)?))
     }
 }
 

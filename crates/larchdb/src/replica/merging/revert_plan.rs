@@ -8,9 +8,7 @@ use larch_tree::{KeyRange, Tree};
 use larch_trust::Role;
 
 use crate::history::superseded::{Succession, parent_of};
-use crate::history::{
-    Change, CommitId, HeldCommit, Mark, Purpose, Reason, Update, Withdrawal, Withdrawing, Work,
-};
+use crate::history::{Change, CommitId, HeldCommit, Mark, Purpose, Reason, Withdrawal, Withdrawing, Work};
 use crate::replica::review::{Effect, Load};
 use crate::replica::{HeadEdit, superseding, undo};
 use crate::streams::join;
@@ -91,27 +89,31 @@ impl HeadEdit<'_> {
                 slips.extend(review.unjudged_for(session, id, repair)?.map(|reason| (id, reason)));
             }
         }
-        let Some(first) = cancelled.first().filter(|_| !slips.is_empty()) else { return Ok(()) };
-        let work =
-            Work { author: first.author().into(), first: first.id.into(), commits: cancelled.len() as u64 };
-        let marks = self.draft().withdrawing(Withdrawing::Withdrawals, cancelled, range)?.marks;
-        let after = self.version_with(marks, &Reason::cancelling(work).purpose)?;
+        if slips.is_empty() {
+            return Ok(());
+        }
+        let standing = self.draft().withdrawing(Withdrawing::Withdrawals, cancelled, range)?.standing;
         let (mut returning, mut load) = (BTreeSet::new(), Load::default());
-        for update in (Change { before: self.head.working, after }).updates(session) {
-            let Update { key, old, new } = update?;
-            let effect = match (old.value(), new.value()) {
-                _ if new.holds(&None) => Effect::Deletes,
-                (None, _) => Effect::Adds,
-                _ => Effect::Overwrites,
-            };
-            let mut hidden = Vec::new();
-            for repair in Mark::of(session, marks, &key)?.iter().flat_map(Mark::targets) {
+        for entry in standing.range(session, KeyRange::ALL) {
+            let ((key, mark), mut hidden) = (entry?, Vec::new());
+            for repair in Mark::read(&mark).targets() {
                 hidden.extend(Mark::of(session, self.retained(*repair)?.marks, &key)?);
             }
-            let mut hidden = hidden.iter().flat_map(Mark::targets);
-            if let Some(&slip) = hidden.find(|id| slips.get(id).is_some_and(|it| it.covers(effect))) {
-                returning.insert(slip);
-                load = load.plus(effect.into());
+            for (&slip, reason) in
+                hidden.iter().flat_map(Mark::targets).filter_map(|id| slips.get_key_value(id))
+            {
+                let Change { before, after } = self.retained(slip)?.change;
+                let effect = match (before.state(session, &key)?.value(), after.state(session, &key)?.value())
+                {
+                    (_, None) => Effect::Deletes,
+                    (None, _) => Effect::Adds,
+                    _ => Effect::Overwrites,
+                };
+                if reason.covers(effect) {
+                    returning.insert(slip);
+                    load = load.plus(effect.into());
+                    break;
+                }
             }
         }
         let Some(slip) = returning.first() else { return Ok(()) };

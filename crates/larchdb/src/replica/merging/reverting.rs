@@ -171,7 +171,12 @@ impl HeadEdit<'_> {
                     id.short()
                 )));
             } else if which.includes(summary.time) {
-                chosen.targets.push(self.retained(id)?);
+                let target = self.retained(id)?;
+                chosen.targets.extend(if only.is_some() {
+                    self.with_earlier_part(target)?
+                } else {
+                    vec![target]
+                });
             } else if order.arrival_of(session, id)?.is_some_and(|it| which.includes(it.time)) {
                 chosen.dated_outside.push(id);
             }

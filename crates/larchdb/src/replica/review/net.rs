@@ -135,6 +135,9 @@ impl Standing {
     fn effects(&self, chain: &[Link], start: Option<Hash>, had_value: bool) -> Vec<(u64, Effect)> {
         let Some(last) = self.positions.last().map(|&at| &chain[at]) else { return Vec::new() };
         let is_harmless = !had_value || start == Some(last.states[1]);
+        // Reverting a write beneath a deletion changes nothing, and so must not make an overwrite of it.
+        let changes = |link: &&Link| link.states[0] != link.states[1];
+        let last = self.positions.iter().map(|&at| &chain[at]).rfind(changes).unwrap_or(last);
         let effect = |date: u64, load: Load| match last.effect {
             _ if is_harmless || load.replaced() == 0 => Effect::Adds,
             Effect::Deletes if date == last.date || load.overwritten == 0 => Effect::Deletes,

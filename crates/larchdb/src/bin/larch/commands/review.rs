@@ -4,7 +4,7 @@ use anyhow::Result;
 use clap::Args;
 use indicatif::HumanCount;
 use itertools::Itertools;
-use larchdb::{FieldCounts, HeldWork, PolicyChange, ReviewPolicy, Role, Status};
+use larchdb::{FieldCounts, HeldWork, HoldReason, PolicyChange, ReviewPolicy, Role, Status};
 
 use crate::context::Context;
 use crate::options::TakenBack;
@@ -95,6 +95,10 @@ pub fn held(context: &mut Context) -> Result<()> {
                 "`larch show COMMIT` lists the edits. Then run `larch accept COMMIT` or `larch reject COMMIT`"
             }
         });
+        if all.iter().any(|it| it.hold.reason != HoldReason::Member) {
+            context.out.note("if a van runs Larch 0.3 or earlier, have its crew `undo` the slip. Rejecting it also erases the \
+                 uncommitted saves that it replaced");
+        }
         for (author, own) in
             all.iter().into_group_map_by(|it| &it.hold.author).into_iter().sorted_by_key(|it| it.0)
         {

@@ -1,0 +1,187 @@
+//! What the user asked for. A command's commits must do all of that and no more, and a refusal needs a cause.
+
+use std::collections::BTreeMap;
+
+use itertools::Itertools;
+use larchdb::{Bytes, CommitId, Error, HoldReason, KeyRange, Replica};
+
+use super::{Commits, Record, Values, Write, log};
+use crate::Fault;
+use crate::violation::Checked;
+
+pub type States = BTreeMap<Bytes, Values>;
+
+#[derive(Debug)]
+pub enum Command {
+    /// It writes no key, and cannot be refused.
+    Other,
+    Save(States),
+    /// It has the states from before the last save, and says whether other work has changed its keys.
+    Undo {
+        states: States,
+        is_overtaken: bool,
+    },
+    /// The last move was a merge, or is out of reach.
+    UndoNoSave,
+    Merge {
+        author: String,
+    },
+    Revert {
+        chosen: Commits,
+        range: KeyRange,
+    },
+    /// It has what `held` showed the operator.
+    Reject {
+        first: CommitId,
+        range: KeyRange,
+        reasons: BTreeMap<CommitId, HoldReason>,
+    },
+}
+
+/// The commits that a replica had when it was given a command.
+pub struct Setting {
+    pub merged: Commits,
+    pub on_branch: Commits,
+    pub here: Commits,
+}
+
+impl Setting {
+    pub fn of(replica: &Replica) -> Checked<Setting> {
+        let (status, branch) = (replica.status()?, replica.branch(replica.default_branch())?.snapshot()?);
+        let merged = Commits::from_iter(log(&status.mainline)?.iter().map(|it| it.id));
+        let here = &merged | &status.inbox.iter().map(|it| it.id).collect();
+        Ok(Setting { merged, here, on_branch: log(&branch)?.iter().map(|it| it.id).collect() })
+    }
+}
+
+/// A commit's write to a key.
+type Place<'a> = (CommitId, &'a Bytes);
+
+impl Record {
+    pub fn judge_command(&self, name: &str, command: &Command, at: &Setting, made: &Commits) -> Checked {
+        let writes = made.iter().flat_map(|id| self.deeds[id].writes.iter().map(move |it| (*id, it)));
+        for (id, (key, write)) in writes.clone() {
+            let deed = &self.deeds[&id];
+            let only_withdraws = write.gives.is_empty() && !write.targets.is_empty();
+            let mut targets = write.targets.iter();
+            let is_asked = match command {
+                Command::Other | Command::Merge { .. } | Command::UndoNoSave => false,
+                Command::Save(states) | Command::Undo { states, .. } => {
+                    states.get(key) == Some(&write.gives)
+                        && targets.all(|it| deed.pending.contains(it) && self.deeds[it].author == name)
+                }
+                Command::Revert { chosen, range } => {
+                    only_withdraws
+                        && targets.all(|&it| self.revertible(name, chosen, range, at).contains(&(it, key)))
+                }
+                Command::Reject { first, range, reasons } => {
+                    let is_meant = |it: &CommitId| {
+                        let target = &self.deeds[it];
+                        (it == first
+                            || target.pending.contains(first) && target.author == self.deeds[first].author)
+                            && reasons.get(it).is_some_and(|&reason| self.is_held_for(reason, (*it, key), at))
+                    };
+                    only_withdraws && range.contains(key) && targets.all(is_meant)
+                }
+            };
+            Fault::Lost
+                .unless(is_asked, || format!("{id:?} writes {key:?}, which is not what {command:?} asks"))?;
+        }
+        let undone = match command {
+            Command::Save(states) | Command::Undo { states, .. } => {
+                states.keys().find(|&key| writes.clone().all(|(_, it)| it.0 != key))
+            }
+            _ => self.still_owed(name, command, at, made).map(|(_, key)| key),
+        };
+        Fault::CameBack.unless(undone.is_none(), || format!("{command:?} leaves out {undone:?}"))
+    }
+
+    pub fn judge_refusal(&self, name: &str, command: &Command, at: &Setting, error: &Error) -> Checked {
+        let is_idle = self.still_owed(name, command, at, &Commits::new()).is_none();
+        let is_fair = match command {
+            Command::Other | Command::Save(_) => false,
+            Command::Undo { is_overtaken, .. } => *is_overtaken,
+            Command::UndoNoSave => true,
+            Command::Merge { author } => {
+                let theirs = at.here.difference(&at.merged).filter(|it| self.deeds[it].author == *author);
+                let gained = theirs.flat_map(|it| self.deeds[it].pending.iter().chain([it]));
+                let gained = Commits::from_iter(gained.filter(|it| !at.on_branch.contains(it)).copied());
+                gained.is_empty()
+                    || gained
+                        .iter()
+                        .any(|it| !at.here.contains(it) || self.has_cause(*it, &at.here, &at.merged))
+            }
+            // A van keeps only some changes.
+            Command::Revert { chosen, .. } if matches!(error, Error::NotRetained(_)) => {
+                name.starts_with('v') && chosen.iter().any(|it| self.deeds[it].author != name)
+            }
+            Command::Revert { chosen, range } => {
+                let lets_a_slip_in = |(id, key): Place| {
+                    self.deeds[&id].writes[key].targets.difference(chosen).any(|it| self.may_be_a_slip(*it))
+                };
+                is_idle || self.revertible(name, chosen, range, at).into_iter().any(lets_a_slip_in)
+            }
+            Command::Reject { first, .. } => is_idle || !self.deeds[first].merged.is_subset(&at.merged),
+        };
+        Fault::Failed.unless(is_fair, || format!("{command:?} is refused with no cause: {error}"))
+    }
+
+    /// A write that the command should take back, and that stands in spite of the commits that it `made`.
+    fn still_owed(&self, name: &str, command: &Command, at: &Setting, made: &Commits) -> Option<Place<'_>> {
+        match command {
+            Command::Revert { chosen, range } => {
+                let seen = &at.on_branch | made;
+                let mut all = self.revertible(name, chosen, range, at).into_iter();
+                all.find(|&(id, key)| !self.is_withdrawn(id, key, &seen))
+            }
+            Command::Reject { first, range, reasons } => {
+                let all = self.deeds[first]
+                    .writes
+                    .keys()
+                    .filter(|key| range.contains(key))
+                    .map(|key| (*first, key));
+                let mut held = all.filter(|&place| self.is_held_for(reasons[first], place, at));
+                held.find(|&(id, key)| !self.is_rejected(id, key, &(&at.here | made)))
+            }
+            _ => None,
+        }
+    }
+
+    /// Only a depot cancels a withdrawal, and only a crew's merged one.
+    fn revertible(&self, name: &str, chosen: &Commits, range: &KeyRange, at: &Setting) -> Vec<Place<'_>> {
+        let of_commit = |id: &CommitId| {
+            let deed = &self.deeds[id];
+            let cancels = name.starts_with('d') && deed.author.starts_with('v') && at.merged.contains(id);
+            let is_meant =
+                |(key, it): &(&Bytes, &Write)| range.contains(key) && (cancels || it.targets.is_empty());
+            deed.writes.iter().filter(is_meant).map(|(key, _)| (*id, key)).collect_vec()
+        };
+        chosen.iter().flat_map(of_commit).collect()
+    }
+
+    /// The table of what `reject` withdraws, in the reference.
+    fn is_held_for(&self, reason: HoldReason, (id, key): Place, at: &Setting) -> bool {
+        let (deed, write) = (&self.deeds[&id], &self.deeds[&id].writes[key]);
+        match reason {
+            _ if write.targets.is_empty()
+                && deed.pending.iter().any(|it| self.is_rejected(*it, key, &at.here)) =>
+            {
+                true
+            }
+            HoldReason::Member => true,
+            HoldReason::Deletes(_) => write.deletes,
+            HoldReason::Edits(_) => !write.adds,
+            _ => false,
+        }
+    }
+
+    /// Whether the commit's author is held, or passed a limit with all its work of that date.
+    fn may_be_a_slip(&self, id: CommitId) -> bool {
+        let deed = &self.deeds[&id];
+        let day = self.deeds.values().filter(|it| (&it.author, it.date) == (&deed.author, deed.date));
+        let day = day.flat_map(|it| it.writes.values()).filter(|it| !it.adds).collect_vec();
+        deed.author == super::NAMED
+            || day.len() > super::MOST_EDITS
+            || day.iter().filter(|it| it.deletes).count() > super::MOST_DELETES
+    }
+}
