@@ -6,6 +6,6 @@
 
 **Cause.** A van told only depots.
 
-**Fix.** It tells vans too, once on each link. They take it only with a depot's signature.
+**Fix.** It also tells a van that is further from a depot, or that it meets in a one-off sync. Telling every neighbour made a small night too costly. They take it only with a depot's signature.
 
 **Test.** `a_van_that_meets_only_vans_hears_of_the_policy`
