@@ -4,6 +4,8 @@
 //! had replaced. Once a commit turns out to be large enough for one, the log of moves still has those, and they get a
 //! commit of their own beneath it.
 
+use std::collections::BTreeSet;
+
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
@@ -41,9 +43,22 @@ impl HeadEdit<'_> {
     pub(super) fn must_keep_saves(&self, more: u64) -> Result<bool> {
         let looks = |moves: u64| moves / MOVES_BETWEEN_LOOKS;
         let has_to_look = looks(self.head.moves) != looks(self.head.moves + more);
-        let is_due =
-            || Ok((self.is_new_date()? || has_to_look && self.may_hide_saves()?) && self.has_room_to_seal()?);
+        let is_due = || {
+            Ok((self.is_new_date()?
+                || has_to_look && self.may_hide_saves()? && self.will_forget_a_replacement()?)
+                && self.has_room_to_seal()?)
+        };
         Ok(unless_damaged(is_due())? == Some(true))
+    }
+
+    /// Whether some key's last replacement may leave the log before the next look. A busy key's never does.
+    fn will_forget_a_replacement(&self) -> Result<bool> {
+        let saves = undo::unsealed_saves(&self.session, &self.name, self.head.moves)?;
+        let (older, newer) = saves.split_at(saves.len().saturating_sub(MOVES_BETWEEN_LOOKS as usize / 2));
+        let recent = newer.iter().flat_map(|&save| self.replacements(save).take(MOST_IN_A_LOOKUP));
+        let recent: BTreeSet<_> = recent.map_ok(|it| it.key.to_vec()).try_collect()?;
+        let old = older.iter().flat_map(|&save| self.replacements(save));
+        old.process_results(|mut all| all.any(|it| !recent.contains(&it.key[..])))
     }
 
     /// Whether the unsealed saves were made on an earlier date.
