@@ -19,7 +19,8 @@ fn merge_jobs(van: &Replica, count: usize) {
         let mut head = BranchHead::at(mainline);
         let edit = Edit::put(format!("job/{number}"), "done");
         head.working = head.working.write(&session, [Ok(edit)].into_iter()).unwrap();
-        let summary = Summary { author: van.name().into(), branch: "job".into(), ..Summary::default() };
+        let summary =
+            Summary { author: van.name().into(), branch: format!("job-{number}"), ..Summary::default() };
         let saves = (head.saves(&session).unwrap(), Tree::EMPTY);
         let held = head.seal(&session, &identity, summary, Vec::new(), Default::default(), saves).unwrap();
         Commits::store(&mut batch, &held);
