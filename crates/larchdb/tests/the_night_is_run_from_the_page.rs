@@ -132,7 +132,10 @@ fn a_van_whose_earlier_work_waits_or_merges_is_still_silent() {
     home(&van).save((0..1100).map(|it| Edit::delete(key(it)))).unwrap();
     fleet.sync(&van);
     let Fleet { served, depot, dir: _dir } = fleet;
-    drop(served);
+    // Dropping this server is like killing it, so it must first have noted the visit.
+    let onlooker = larchdb::sync::Node::new(&depot, Arc::new(drop)).unwrap();
+    eventually("the visit is noted", || onlooker.overview().unwrap().members[0].seen.is_some());
+    drop((served, onlooker));
     later.store(3 * 86_400, SeqCst);
     let served = page_of(&depot);
     let assert_is_silent = || {
