@@ -199,9 +199,7 @@ impl Ager {
             Measured { change: Change::default().with(session, &updates).unwrap(), counts, bulk: false };
         let (author, branch) = (format!("van-{van}"), format!("crew/van-{van}"));
         // Two of a van's commits on one mainline would otherwise look like a disk image's and its original's.
-        let life = u32::from_le_bytes(
-            *blake3::hash(&crate::encoding::encode(&saves.change)).as_bytes().first_chunk().unwrap(),
-        );
+        let life = u32::from_le_bytes(*Change::digest(&saves.change.roots()).0.first_chunk().unwrap());
         let summary = Summary { author, branch, life, time: depot.now(), ..Summary::default() };
         let (rules, change) = (Rules::default(), (saves, Tree::EMPTY));
         let held =
