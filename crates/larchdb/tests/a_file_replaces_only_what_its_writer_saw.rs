@@ -163,6 +163,27 @@ fn a_second_frame_that_changes_all_that_the_first_changed_keeps_both_sides() {
 }
 
 #[test]
+fn a_second_frame_loses_no_edit_of_a_renumbered_lot() {
+    for number in ["b", "x", "y"] {
+        let (_dir, work) = six_lots();
+        let (first, second) = (work.copied("first"), work.copied("second"));
+        work.write(first.set("b", "owner", "Wen").set("b", "lot", "x")).checkin();
+        let done = work.write(second.set("b", "lot", number)).checkin();
+        assert!(done.joined.contains(&"x".into()), "{number}");
+        assert!(states(&done.saved)[&b"x"[..]].contains(&Some(lot("x", "Wen", "wood").into())));
+    }
+}
+
+#[test]
+fn a_frame_goes_on_editing_a_lot_that_it_renumbered() {
+    let (_dir, work) = six_lots();
+    let frame = work.copied("frame");
+    work.write(frame.set("b", "lot", "x")).checkin();
+    let done = work.write(frame.set("x", "owner", "Wen")).checkin();
+    assert_eq!(states(&done.saved)[&b"x"[..]], [Some(lot("x", "Wen", "wood").into())]);
+}
+
+#[test]
 fn a_frame_renames_a_feature_only_with_its_edits() {
     for has_the_edit in [false, true] {
         let (_dir, work) = six_lots();

@@ -30,11 +30,14 @@ impl WorkingCopy {
         &self,
         found: &mut Edits,
         missing: BTreeSet<String>,
+        origins: &HashMap<String, i64>,
         has_rows_of_unknown_age: bool,
     ) -> Result<()> {
         let mut new_outlines = HashMap::new();
-        for edit in found.edits.iter().filter(|edit| edit.base.is_none()) {
-            new_outlines.extend(outline_of(Stashed::read(&edit.edited)?.as_ref()).zip(edit.edited.clone()));
+        // A doubted row may be the feature as it was before its renumbering, so it is no heir.
+        for edit in found.edits.iter().filter(|edit| edit.base.is_none() && edit.doubt.is_none()) {
+            let heir = edit.edited.clone().map(|value| (value, origins.get(&edit.key).copied()));
+            new_outlines.extend(outline_of(Stashed::read(&edit.edited)?.as_ref()).zip(heir));
         }
         let seen = *found.age.generations().start();
         for key in missing {
@@ -52,8 +55,10 @@ impl WorkingCopy {
                 )?;
                 continue;
             };
-            let heir = outline_of(base.value.as_ref()).and_then(|it| new_outlines.get(&it).cloned());
-            let mut compared = self.versions(&base, &found.age)?.compare_absence(Stashed::read(&heir)?);
+            let (heir, origin) =
+                outline_of(base.value.as_ref()).and_then(|it| new_outlines.get(&it).cloned()).unzip();
+            let mut compared =
+                self.versions(&base, origin.flatten(), &found.age)?.compare_absence(Stashed::read(&heir)?);
             if has_rows_of_unknown_age && found.age.writing != Writing::InPlace {
                 compared.doubt = Some(Doubt::UnknownAge);
             }

@@ -135,7 +135,7 @@ impl WorkingCopy {
         let reader = Reader::new(&schema, &found.table);
         let [label_at, key_at, parents_at] = [LABEL, KEY, PARENTS].map(|name| found.table.position(name));
         let (mut keys, mut strangers, mut parents) = (HashMap::new(), Vec::new(), BTreeMap::new());
-        let (mut offspring, mut copied) = (Offspring::new(), HashMap::new());
+        let (mut offspring, mut copied, mut origins) = (Offspring::new(), HashMap::new(), HashMap::new());
 
         let mut select = file.prepare(&found.table.select(if found.is_tracked {
             "IN gpkg_larch_touched"
@@ -198,12 +198,13 @@ impl WorkingCopy {
                             true => Ok(value.clone()),
                             false => reader.lay(&cells, over).map_err(in_row(fid, Some(&key))),
                         };
-                        let compared = self.versions(&base, &found.age)?.compare(None, lay)?;
+                        let compared = self.versions(&base, None, &found.age)?.compare(None, lay)?;
                         found.add((key, Some(fid)), Some(base.id), compared, false)?;
                     }
                     continue;
                 }
                 Label::Own(base) => {
+                    origins.insert(key.clone(), base.id);
                     offspring.entry(base.key).or_default().push(key.clone());
                     Source::New
                 }
@@ -225,8 +226,9 @@ impl WorkingCopy {
                 stranger.value = found.stash.add(&as_copy(stranger.value.load()?))?;
             }
             let cells = select.query_row([stranger.fid], |row| Ok(Cells::of(row)))?;
+            let origin = origins.get(&stranger.key).copied();
             has_rows_of_unknown_age |=
-                self.add_stranger(&mut found, stranger, |over| reader.lay(&cells, over))?;
+                self.add_stranger(&mut found, stranger, origin, |over| reader.lay(&cells, over))?;
         }
 
         let is_missing = |key: &String| !keys.contains_key(key);
@@ -234,7 +236,7 @@ impl WorkingCopy {
         if !found.is_tracked {
             bases.all(|all| missing.extend(all.map(|base| base.key).filter(is_missing)))?;
         }
-        self.add_deletions(&mut found, missing, has_rows_of_unknown_age)?;
+        self.add_deletions(&mut found, missing, &origins, has_rows_of_unknown_age)?;
         self.doubt_edits_of_unseen_work(&mut found, &copied)?;
         found.edits.sort_unstable_by(|a, b| a.key.cmp(&b.key));
         for edit in &mut found.edits {
@@ -259,10 +261,17 @@ impl WorkingCopy {
         Ok(found)
     }
 
-    pub(super) fn versions(&self, base: &Base, age: &Age) -> Result<Versions> {
+    /// `origin` is the id of another key's base that the row in question was made from.
+    pub(super) fn versions(&self, base: &Base, origin: Option<i64>, age: &Age) -> Result<Versions> {
+        let (bases, mut origins) = (Bases(&self.file), Vec::new());
+        if let Some(id) = origin.filter(|id| *id != base.id) {
+            origins.extend(bases.earlier(id)?.into_iter().filter_map(|it| it.value));
+            origins.extend(bases.by_id(id)?.and_then(|it| it.value));
+        }
         Ok(Versions {
             latest: base.value.clone(),
-            earlier: Bases(&self.file).earlier(base.id)?,
+            earlier: bases.earlier(base.id)?,
+            origins,
             generation: self.about.generation,
             is_rewritten: age.is_rewritten(),
         })
@@ -273,6 +282,7 @@ impl WorkingCopy {
         &self,
         found: &mut Edits,
         Stranger { fid, key, value, source }: Stranger,
+        origin: Option<i64>,
         lay: impl Fn(Option<&Bytes>) -> Result<Bytes, String>,
     ) -> Result<bool> {
         let (bases, age, value) = (Bases(&self.file), &found.age, value.load()?);
@@ -282,7 +292,7 @@ impl WorkingCopy {
         if base.is_none() && may_be_old {
             base = bases.first_in(&key, 0..=self.about.generation)?;
         }
-        let versions = base.as_ref().map(|base| self.versions(base, age)).transpose()?;
+        let versions = base.as_ref().map(|base| self.versions(base, origin, age)).transpose()?;
         let is_of_unknown_age = source == Source::OtherFile
             || (may_be_old && versions.as_ref().is_some_and(|it| !it.began_unlabelled()));
         let compared = match base.as_ref().zip(versions) {

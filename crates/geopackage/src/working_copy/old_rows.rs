@@ -31,6 +31,8 @@ impl Compared {
 pub struct Versions {
     pub latest: Option<Bytes>,
     pub earlier: Vec<Earlier>,
+    /// All that another key's base has been, if the row in question was renumbered or copied from that.
+    pub origins: Vec<Bytes>,
     /// The file's.
     pub generation: i64,
     pub is_rewritten: bool,
@@ -53,10 +55,15 @@ impl Versions {
     }
 
     /// Whether one of those edits wrote any of the `cells`. Whoever has the outline of a new feature has seen it drawn.
+    /// One that was made from another feature is an edit of that, since all who read it have its outline.
     fn may_be_unseen(&self, cells: &BTreeSet<Place>) -> bool {
+        let writes_any = |old: &Bytes, new: &Bytes| !cells.is_disjoint(&Place::changed(old, new));
         self.perhaps_unseen().any(|(earlier, left)| match earlier.value.as_ref().zip(left.as_ref()) {
-            Some((old, new)) => !cells.is_disjoint(&Place::changed(old, new)),
-            None => cells.iter().any(Place::is_outline),
+            Some((old, new)) => writes_any(old, new),
+            None => {
+                let differs = |new| self.origins.iter().any(|old| writes_any(old, new));
+                cells.iter().any(Place::is_outline) || left.as_ref().is_some_and(differs)
+            }
         })
     }
 
