@@ -77,6 +77,8 @@ pub struct PeerState {
     pub withheld: BTreeMap<CommitId, Certificate>,
     /// Other crews' commits that it offered, and that there was no room for at the last try.
     pub too_large: BTreeSet<CommitId>,
+    /// Whether it has failed to take the work of this one-off sync, which now only fetches mainline.
+    pub has_refused_this_sync: bool,
     /// Commits that it seeks for the depots.
     pub sought: BTreeSet<CommitId>,
     /// On a device's link, where no head is told: the mainline that it is level with, and how many commits that has.

@@ -16,6 +16,7 @@ impl Van {
         if let Err(error) = self.round(peer).await {
             // A depot that cannot take this van's work still has a mainline for it.
             if matches!(error, Error::Net(larch_net::Error::Refused(_))) && is_cloned && is_at_depot {
+                peer.state().has_refused_this_sync = self.is_brief;
                 self.work(|node| crate::replica::undo::Tip::note_refused(&node.replica)).await;
                 self.follower().caught_up_with(peer).await?;
                 self.update_branch(true).await?;
