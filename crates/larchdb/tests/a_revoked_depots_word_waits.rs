@@ -100,3 +100,20 @@ fn a_thiefs_later_policy_frees_nothing_and_is_never_signed() {
         assert_eq!(depot.review().policy().unwrap(), holding);
     }
 }
+
+#[test]
+fn a_van_stops_merging_by_field_once_that_word_is_dismissed() {
+    let fleet = Fleet::with_keys(1);
+    let van = fleet.van("van");
+    let backup = fleet.depot.back_up(fleet.dir.path().join("backup")).unwrap().dir().to_owned();
+    fleet.depot.set_merges_fields(true).unwrap();
+    van.sync(&fleet.served.address).unwrap();
+    let depot = Replica::open(backup).unwrap().rekey().unwrap();
+    depot.confirm_members().unwrap();
+    let served = serve(&depot, &[]);
+    van.sync(&served.address).unwrap();
+    assert_eq!(doubts(&depot), 1);
+    depot.dismiss_doubted_words().unwrap();
+    van.sync(&served.address).unwrap();
+    assert!(!van.merges_fields().unwrap());
+}

@@ -141,12 +141,15 @@ impl Driver {
                         || branches.get(name).is_some_and(|it| it.may_vanish || !it.doubts.is_empty())
                 };
                 let is_right = self.local_work(world, index)?.is_some()
+                    || left.has_newer_saves
                     || left.local_work.iter().any(|it| is_unmodelled(&it.name));
                 Check::WaitsAreTrue
                     .require(is_right, || format!("it has no local work, but says: {left}"))?;
                 Ok(true)
             }
             Ok(true) if minds_local => {
+                let is_whole = !self.wait.has_left_newer_work()?;
+                Check::WaitsAreTrue.require(is_whole, || "it succeeded without the latest saves".into())?;
                 let local = self.local_work(world, index)?;
                 Check::WaitsAreTrue.require(local.is_none(), || format!("{local:?} is only on the van"))?;
                 Ok(true)

@@ -18,11 +18,11 @@ pub struct Heir {
 }
 
 impl Replica {
-    /// Records a sync with another depot. True if it must be repeated, because this one is still served.
+    /// Records a sync with another depot. True if it must be repeated, because this one may be leaving and is still served.
     #[doc(hidden)]
-    pub fn note_handover(&self, name: &str, address: &str) -> Result<bool> {
-        let heir =
-            self.attachments().is_served()?.then(|| Heir { name: name.into(), address: address.into() });
+    pub fn note_handover(&self, name: &str, address: &str, may_leave: bool) -> Result<bool> {
+        let heir = (may_leave && self.attachments().is_served()?)
+            .then(|| Heir { name: name.into(), address: address.into() });
         self.despite_full_disk(|| self.update_record(&HANDOVER, |it| it.clone_from(&heir)))?;
         Ok(heir.is_some())
     }

@@ -36,6 +36,12 @@ impl Policy {
         Ok(POLICY.get(session, &())?.unwrap_or_default())
     }
 
+    /// The same choice, made later than that `edition`.
+    pub fn outranking(self, edition: u64) -> Policy {
+        let edition = u32::try_from(edition).unwrap_or(u32::MAX).max(self.edition).saturating_add(1);
+        Policy { edition, ..self }
+    }
+
     /// Whether any commit may merge by field. Those go on doing so once the fleet has opted out.
     pub fn may_have_merged_fields(self) -> bool {
         self != Policy::default()

@@ -16,6 +16,8 @@ pub struct Unconfirmed {
     pub commits: u64,
     /// From a depot that ends a round of bundles: the commits that it has gained since it began the round.
     pub newer_commits: u64,
+    /// From a van: whether a program kept saving until the wait ended.
+    pub has_newer_saves: bool,
     /// From a depot, the attachments that it keeps. From a van, those that it attached or carries.
     pub attachments: AttachmentCount,
     /// From a depot: its purges.
@@ -45,9 +47,9 @@ impl Unconfirmed {
         })
     }
 
-    /// Leaves out local branches and tags, and newer commits, for a replica that will not be wiped.
+    /// Leaves out local branches and tags, and newer work, for a replica that will not be wiped.
     pub fn except_local(self) -> Unconfirmed {
-        Unconfirmed { local_work: Vec::new(), newer_commits: 0, ..self }
+        Unconfirmed { local_work: Vec::new(), newer_commits: 0, has_newer_saves: false, ..self }
     }
 
     /// Whether there is nothing.
@@ -62,11 +64,21 @@ impl Unconfirmed {
 
     /// Each kind that there is any of, in words.
     pub fn parts(&self) -> Vec<String> {
-        let Unconfirmed { commits, newer_commits, attachments, purges, local_work, obstacle: _ } = self;
+        let Unconfirmed {
+            commits,
+            newer_commits,
+            has_newer_saves,
+            attachments,
+            purges,
+            local_work,
+            obstacle: _,
+        } = self;
         let some = |count, noun| format!("{count} {noun}{}", if count == 1 { "" } else { "s" });
         let counts =
             [(commits + newer_commits, "commit"), (attachments.count, "attachment"), (*purges, "purge")];
         let local = local_work.iter().map(|it| format!("{} on {}", some(it.edits, "edit"), it.name));
+        let local =
+            local.chain(has_newer_saves.then(|| "the latest work of a program that keeps saving".into()));
         counts.into_iter().filter(|it| it.0 > 0).map(|(count, noun)| some(count, noun)).chain(local).collect()
     }
 }

@@ -122,6 +122,11 @@ impl Wait {
         Ok(overtaken.is_some_and(|it| it.has_given_up(self.goal, self.ticket)))
     }
 
+    /// What would be lost with this disk, now that the wait has ended.
+    pub fn unconfirmed(&self) -> Result<Unconfirmed> {
+        Ok(Unconfirmed { has_newer_saves: self.has_left_newer_work()?, ..Unconfirmed::read(&self.replica)? })
+    }
+
     fn is_over(&self) -> Result<bool> {
         let is_closed = Tickets::read(&self.replica.session()?)?.0[self.goal as usize].closed >= self.ticket
             && self.replica.attachments().are_delivered(self.number)?;
@@ -133,7 +138,7 @@ impl Wait {
                 return Err(Error::Held(hold.into()));
             }
             if self.goal == Goal::Delivered && !self.excuses_local {
-                let left = Unconfirmed::read(&self.replica)?;
+                let left = self.unconfirmed()?;
                 let is_on_its_way = left.attachments.count > 0 && left.obstacle.is_none();
                 return if is_on_its_way { Ok(false) } else { left.require_none().map(|()| true) };
             }

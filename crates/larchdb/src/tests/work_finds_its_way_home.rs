@@ -137,7 +137,11 @@ fn a_wait_ends_though_the_crew_commits_while_each_answer_is_on_its_way() {
             });
             home(&van).put("parcel", "meadow").unwrap();
             let wait = van.start_wait(goal).unwrap();
-            assert!(holds_within(120, || wait.at_most(Duration::ZERO).unwrap()).await, "{goal:?}");
+            assert!(holds_within(120, || wait.at_most(Duration::ZERO).unwrap_or(true)).await, "{goal:?}");
+            let must_keep_the_disk =
+                matches!(wait.at_most(Duration::ZERO), Err(crate::Error::Unconfirmed(_)));
+            assert_eq!(must_keep_the_disk, goal == Goal::Delivered);
+            assert!(wait.except_local().at_most(Duration::ZERO).unwrap());
         });
         fleet.depot.integrate().unwrap();
         assert!(text(&main_of(&fleet.depot), "parcel").is_some());

@@ -173,6 +173,12 @@ impl Replica {
         self.require_depot()?;
         let _turn = self.lock(Lock::Policy)?;
         let (session, mut batch) = (self.session()?, Batch::default());
+        // Vans keep to the word of a key that was only replaced, until they hear a later one.
+        let editions = Doubted::open(&session, MERGE_FIELDS).map_ok(|(_, it)| it.edition);
+        if let Some(latest) = editions.process_results(|all| all.max())? {
+            let policy = crate::replica::Policy::read(&session)?.outranking(latest);
+            crate::tables::POLICY.set(&mut batch, &(), &policy);
+        }
         Doubted::settle(&session, &mut batch, "", u64::MAX)?;
         commit_if_any(&session, batch)
     }

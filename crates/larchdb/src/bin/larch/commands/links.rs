@@ -61,7 +61,7 @@ pub fn wait(context: &mut Context, Wait { delivered, current, except_local, time
     }
     drop(bar);
     if delivered && current && !except_local {
-        larchdb::Unconfirmed::read(&replica)?.require_none()?;
+        wait.unconfirmed()?.require_none()?;
     }
     let status = replica.status()?;
     status.taken_back.iter().for_each(|it| context.out.note(it));
