@@ -1,4 +1,5 @@
 #!/bin/bash
+# race: the program must overtake three receipts
 # N610. A program saves on a van with a slow link. One wait is paused (Ctrl-Z), and a second runs meanwhile.
 # Right: the first wait does not exit with 0 while saves are only on the van. CONTROL=1: no second wait.
 set -u
