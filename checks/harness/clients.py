@@ -47,7 +47,9 @@ class Client(ABC):
             self.replica.event("wait", self.face, until=until, depot=depot.name)
         ) as event:
             event.outcome, event.got = self._wait(until, timeout)
-            if event.ok and not event.got["reached"]:
+            # The command line has one exit code for these two ways of saying no.
+            is_overtaken = event.outcome == "refused" and "a program that keeps saving" in str(event.got)
+            if is_overtaken or (event.ok and not event.got["reached"]):
                 event.outcome = "waiting"
         return event
 

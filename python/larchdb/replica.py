@@ -387,7 +387,8 @@ class Replica:
         """On a van, waits until a depot has all its work, or until it also has the depot's mainline.
 
         Gives `False` if `timeout` seconds pass first. This or another process must serve the van.
-        `"delivered"` raises `RefusedError` if work is only on a local branch or tag, unless `except_local`.
+        Unless `except_local`, it raises `RefusedError` if a program keeps saving, and `"delivered"` also
+        does if work is only on a local branch or tag.
         """
         deadline = time.monotonic() + (math.inf if timeout is None else timeout)
         wait = self._writer().start_wait(until, except_local)

@@ -25,9 +25,7 @@ struct Driver {
     excuses_local: bool,
     /// Each depot that has run during the wait, how often its disk had been lost, and its mainline's commits at first.
     depots: BTreeMap<(usize, u64), Commits>,
-    /// The crew's commits, and whether it had saves, at the last look before the wait ended.
-    owed: (BTreeSet<CommitId>, bool),
-    /// The same after each time that the crew worked, with its saves.
+    /// The crew's commits and saves, after each time that it worked.
     spells: Vec<(BTreeSet<CommitId>, Contents)>,
 }
 
@@ -41,8 +39,8 @@ impl World {
         let (wait, excuses_local) =
             (wait.filter(|_| self.machines[index].is_on)?, trace::count("wait: starts").is_multiple_of(3));
         let wait = if excuses_local { wait.except_local() } else { wait };
-        let (depots, owed, spells) = Default::default();
-        let mut driver = Driver { wait, goal, replica, excuses_local, depots, owed, spells };
+        let (depots, spells) = Default::default();
+        let mut driver = Driver { wait, goal, replica, excuses_local, depots, spells };
         driver.note_depots(self);
         let (world, started) = (self.shared(), Instant::now());
         self.spawn_on(index, async move {
@@ -50,7 +48,10 @@ impl World {
                 // A job may have moved the branch since the machine's last turn.
                 world.borrow_mut().end_turn(index, "waiting");
                 let looked = driver.look(&world.borrow(), index);
-                if world.borrow().judge(index, looked) != Some(false) {
+                let is_over = world.borrow().judge(index, looked) != Some(false);
+                // A look may have taken another ticket.
+                world.borrow_mut().end_turn(index, "waiting");
+                if is_over {
                     return;
                 }
                 sleep(LOOK_EVERY).await;
@@ -133,24 +134,24 @@ impl Driver {
     fn has_ended(&self, world: &World, index: usize) -> Checked<bool> {
         let minds_local = self.goal == Goal::Delivered && !self.excuses_local;
         match self.wait.at_most(Duration::ZERO) {
-            Err(Error::Unconfirmed(left)) if minds_local => {
+            Err(Error::Unconfirmed(left)) if !self.excuses_local => {
                 trace::note("wait: names local work", &left);
                 let (tags, branches) = (self.replica.tags()?, &world.machines[index].known.branches);
                 let is_unmodelled = |name: &String| {
                     tags.contains(name)
                         || branches.get(name).is_some_and(|it| it.may_vanish || !it.doubts.is_empty())
                 };
-                let is_right = self.local_work(world, index)?.is_some()
-                    || left.has_newer_saves
+                let has_local = self.local_work(world, index)?.is_some()
                     || left.local_work.iter().any(|it| is_unmodelled(&it.name));
+                let is_right = minds_local && has_local || self.wait.has_left_newer_work();
                 Check::WaitsAreTrue
                     .require(is_right, || format!("it has no local work, but says: {left}"))?;
                 Ok(true)
             }
-            Ok(true) if minds_local => {
-                let is_whole = !self.wait.has_left_newer_work()?;
+            Ok(true) if !self.excuses_local => {
+                let is_whole = !self.wait.has_left_newer_work();
                 Check::WaitsAreTrue.require(is_whole, || "it succeeded without the latest saves".into())?;
-                let local = self.local_work(world, index)?;
+                let local = if minds_local { self.local_work(world, index)? } else { None };
                 Check::WaitsAreTrue.require(local.is_none(), || format!("{local:?} is only on the van"))?;
                 Ok(true)
             }
@@ -171,19 +172,19 @@ impl Driver {
             self.spells.push(spell);
         }
         if !self.has_ended(world, index)? {
-            self.owed = (own, has_saves);
             return Ok(false);
         }
         trace::note(&format!("wait: succeeds for {:?}", self.goal), "");
-        if self.wait.has_left_newer_work()? {
+        let owed = if self.wait.has_left_newer_work() {
             // It must have been overtaken that often, and then owes what the crew had before the last time.
             let is_busy = self.spells.len() > OVERTAKEN_RECEIPTS;
             Check::WaitsAreTrue.require(is_busy, || "it gave up on a crew that was not busy".into())?;
             trace::note("wait: ends beside a busy crew", "");
-            self.owed = (self.spells[OVERTAKEN_RECEIPTS - 1].0.clone(), false);
-        }
-        let is_left_unsealed = self.owed.1 && has_saves && self.owed.0 == own;
-        Check::WaitsAreTrue.require(!is_left_unsealed, || "its saves were never sealed".into())?;
+            &self.spells[OVERTAKEN_RECEIPTS - 1].0
+        } else {
+            Check::WaitsAreTrue.require(!has_saves, || "it has saves that are not sealed".into())?;
+            &own
+        };
         // The depot that answered may have been lost or switched off since, or be failing.
         let may_be_at = |&(at, lost_disks): &(usize, u64), id: CommitId| {
             let depot = &world.machines[at];
@@ -194,9 +195,7 @@ impl Driver {
             depot.lost_disks != lost_disks || depot.replica.as_ref().is_none_or(may_hold)
         };
         let mut only_here = None;
-        for &id in
-            self.owed.0.intersection(&own).filter(|id| !self.depots.keys().any(|it| may_be_at(it, **id)))
-        {
+        for &id in owed.intersection(&own).filter(|id| !self.depots.keys().any(|it| may_be_at(it, **id))) {
             only_here = only_here.or((!self.has_given_up(world, index, id)?).then_some(id));
         }
         Check::WaitsAreTrue.require(only_here.is_none(), || format!("no depot has {only_here:?}"))?;

@@ -248,7 +248,11 @@ const WAIT: &[Parameter] = &[
         "delivered: a depot has this van's work. current: and this van has mainline",
     ),
     parameter("timeout", Number, "Give up after this many seconds. The default is never"),
-    parameter("except_local", Flag, "Succeed although local branches or tags are only on this van"),
+    parameter(
+        "except_local",
+        Flag,
+        "Succeed although local branches, tags or a busy program's latest saves are only on this van",
+    ),
 ];
 const LINKS: &[Parameter] = &[
     parameter("link_rate", Text, "The most that each link may carry each way, such as 1mbit, or unlimited"),

@@ -2,37 +2,33 @@
 //!
 //! What a van last heard proves nothing about now. So a wait takes a ticket, and the process that serves the van
 //! closes it once a depot has given a fresh [receipt](crate::exchange::receipt).
+//!
+//! A closed ticket covers the work from before it was taken. Each wait judges for itself, as it ends, whether there is more.
 
 use std::collections::BTreeSet;
 use std::str::FromStr;
 use std::time::{Duration, Instant};
 
 use larch_store::Session;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::review::HeardHolds;
 use super::transfers::OwnWork;
 use super::{Replica, Unconfirmed, current, retained};
 use crate::history::{CommitId, Mainline, MainlineId, plain_record, tables};
-use crate::tables::{OVERTAKEN_RECEIPTS, TICKETS};
+use crate::tables::{FUTILE_WAIT, RECEIPTED, TICKETS};
 use crate::{Error, Result};
 
-plain_record!(Overtaken, Tickets);
+plain_record!(Receipted, Tickets);
 
-/// A wait asks again for work that was saved while its receipt was on the way, but only so often. A program that keeps
-/// saving would otherwise never let it end.
-const MOST_OVERTAKEN_RECEIPTS: u32 = 3;
+/// A wait asks again for work that its receipt does not cover, but only so often. A program that keeps saving would
+/// otherwise never let it end.
+const MOST_RECEIPTS: u32 = 3;
 
-/// For each [`Goal`], a ticket, and how many of its receipts the crew's work has overtaken.
-#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
-pub struct Overtaken([(u64, u32); 2]);
-
-impl Overtaken {
-    fn has_given_up(self, goal: Goal, ticket: u64) -> bool {
-        let (counted, receipts) = self.0[goal as usize];
-        counted >= ticket && receipts >= MOST_OVERTAKEN_RECEIPTS
-    }
-}
+/// The crew's unmerged commits that a depot had, by the last receipt for [`Goal::Delivered`].
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Receipted(BTreeSet<CommitId>);
 
 /// A queue for each [`Goal`].
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
@@ -61,10 +57,11 @@ impl Tickets {
     }
 }
 
-/// What to wait for.
+/// What to wait for. A wait succeeds only if its goal holds for all that has been saved by the time that it returns.
+/// Beside a program that keeps saving, it ends with [`Error::Unconfirmed`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Goal {
-    /// At some moment during the wait, a depot held all the work of the default branch, and all that was attached here.
+    /// During the wait, a depot held all the work of the default branch, and all that was attached here.
     /// If something else is only here, such as a local branch, the wait ends with [`Error::Unconfirmed`].
     Delivered,
     /// That work is in mainline too, and the default branch has all the mainline that a depot had at some
@@ -89,16 +86,24 @@ impl FromStr for Goal {
 pub struct Wait {
     replica: Replica,
     goal: Goal,
-    ticket: u64,
+    attempt: Mutex<Attempt>,
     /// How many waits for any goal had begun, with this one.
     number: u64,
     excuses_local: bool,
 }
 
+struct Attempt {
+    ticket: u64,
+    /// How many tickets the wait has taken.
+    count: u32,
+    has_left_newer_work: bool,
+}
+
 impl Wait {
     const POLL_EVERY: Duration = Duration::from_millis(50);
 
-    /// Lets it succeed although local branches and tags, or other crews' attachments that a depot refuses, are only here.
+    /// Lets it succeed although some work is only here: local branches and tags, other crews' attachments that a depot
+    /// refuses, and what a busy program has saved since the wait began.
     pub fn except_local(self) -> Wait {
         Wait { excuses_local: true, ..self }
     }
@@ -117,37 +122,59 @@ impl Wait {
     }
 
     /// Whether it ended beside a program that kept saving, so that the depot lacked that program's latest saves.
-    pub fn has_left_newer_work(&self) -> Result<bool> {
-        let overtaken = OVERTAKEN_RECEIPTS.get(&self.replica.session()?, &())?;
-        Ok(overtaken.is_some_and(|it| it.has_given_up(self.goal, self.ticket)))
+    pub fn has_left_newer_work(&self) -> bool {
+        self.attempt.lock().has_left_newer_work
     }
 
     /// What would be lost with this disk, now that the wait has ended.
     pub fn unconfirmed(&self) -> Result<Unconfirmed> {
-        Ok(Unconfirmed { has_newer_saves: self.has_left_newer_work()?, ..Unconfirmed::read(&self.replica)? })
+        let rest = Unconfirmed::read(&self.replica)?;
+        Ok(Unconfirmed { has_newer_saves: self.has_newer_work()?, ..rest })
+    }
+
+    /// Whether the crew's branch has work that is short of the goal, although the ticket is closed.
+    fn has_newer_work(&self) -> Result<bool> {
+        let session = self.replica.session()?;
+        let OwnWork { saves, commits, .. } = OwnWork::read(&self.replica, &session)?;
+        let Receipted(covered) = match self.goal {
+            Goal::Delivered => RECEIPTED.get(&session, &())?.unwrap_or_default(),
+            Goal::Current => Receipted::default(),
+        };
+        Ok(saves.is_some() || commits.keys().any(|id| !covered.contains(id)))
     }
 
     fn is_over(&self) -> Result<bool> {
-        let is_closed = Tickets::read(&self.replica.session()?)?.0[self.goal as usize].closed >= self.ticket
-            && self.replica.attachments().are_delivered(self.number)?;
-        if is_closed {
-            // The receipt is for what a rescue left on the branch.
-            self.replica.report_lost_edits()?;
-            let hold = HeardHolds::awaited(&self.replica, &self.replica.session()?)?.into_iter().next();
-            if let Some(hold) = hold.filter(|_| self.goal == Goal::Current) {
-                return Err(Error::Held(hold.into()));
-            }
-            if self.goal == Goal::Delivered && !self.excuses_local {
-                let left = self.unconfirmed()?;
-                let is_on_its_way = left.attachments.count > 0 && left.obstacle.is_none();
-                return if is_on_its_way { Ok(false) } else { left.require_none().map(|()| true) };
-            }
+        let mut attempt = self.attempt.lock();
+        if !self.is_closed(attempt.ticket)? || !self.replica.attachments().are_delivered(self.number)? {
+            return Ok(false);
         }
+        // The receipt is for what a rescue left on the branch.
+        self.replica.report_lost_edits()?;
+        let hold = HeardHolds::awaited(&self.replica, &self.replica.session()?)?.into_iter().next();
+        if let Some(hold) = hold.filter(|_| self.goal == Goal::Current) {
+            return Err(Error::Held(hold.into()));
+        }
+        let left = if self.goal == Goal::Delivered && !self.excuses_local {
+            self.unconfirmed()?
+        } else {
+            Unconfirmed { has_newer_saves: self.has_newer_work()?, ..Unconfirmed::default() }
+        };
+        if left.attachments.count > 0 && left.obstacle.is_none() {
+            return Ok(false);
+        }
+        if left.has_newer_saves && attempt.count < MOST_RECEIPTS {
+            attempt.ticket = self.replica.take_ticket(self.goal)?.0[self.goal as usize].taken;
+            attempt.count += 1;
+            return Ok(false);
+        }
+        attempt.has_left_newer_work = left.has_newer_saves;
+        if self.excuses_local { Ok(true) } else { left.require_none().map(|()| true) }
+    }
+
+    fn is_closed(&self, ticket: u64) -> Result<bool> {
         let session = self.replica.session()?;
-        if self.goal == Goal::Current
-            && Tickets::read(&session)?.0[self.goal as usize].closed < self.ticket
-            && crate::tables::FUTILE_WAIT.get(&session, &())? >= Some(self.ticket)
-        {
+        let is_closed = Tickets::read(&session)?.0[self.goal as usize].closed >= ticket;
+        if self.goal == Goal::Current && !is_closed && FUTILE_WAIT.get(&session, &())? >= Some(ticket) {
             return Err(Error::Peer(
                 "a depot has this member's saves, but the van that it is linked to may not give mainline to a member \
                  with limits; sync with a depot"
@@ -172,19 +199,24 @@ impl Replica {
         if self.duties().merges {
             return Err(Error::Invalid("only a van waits for a depot, and this is a depot".into()));
         }
-        let take = |tickets: &mut Tickets| tickets.0[goal as usize].taken += 1;
-        let tickets = self.despite_full_disk(|| self.update_record(&TICKETS, take))?;
+        let tickets = self.take_ticket(goal)?;
+        let ticket = tickets.0[goal as usize].taken;
         Ok(Wait {
             replica: self.clone(),
             goal,
-            ticket: tickets.0[goal as usize].taken,
+            attempt: Mutex::new(Attempt { ticket, count: 1, has_left_newer_work: false }),
             number: tickets.taken(),
             excuses_local: false,
         })
     }
 
-    /// Ends the waits up to `ticket`, given a receipt for `delivered` from a depot whose mainline was `depots`.
-    /// False if the crew has worked on meanwhile, or lacks some of that mainline and wants to be current.
+    fn take_ticket(&self, goal: Goal) -> Result<Tickets> {
+        let take = |tickets: &mut Tickets| tickets.0[goal as usize].taken += 1;
+        self.despite_full_disk(|| self.update_record(&TICKETS, take))
+    }
+
+    /// Closes the tickets up to `ticket`, given a receipt for `delivered` from a depot whose mainline was `depots`.
+    /// False if another receipt is needed: the goal is not reached, or the crew has worked on meanwhile.
     /// `owed` has the crew's commits at a moment after the ticket was taken, if those had all its saves.
     pub(crate) fn close_wait(
         &self,
@@ -215,23 +247,16 @@ impl Replica {
                     && matches!(retained(&session, depots)?.map(first_lacked).transpose()?, Some(None))
             }
         };
-        if !is_reached || self.has_readable_edits_aside(&session)? {
+        if !is_reached || is_overtaken && owed.is_none() || self.has_readable_edits_aside(&session)? {
             return Ok(false);
         }
-        if is_overtaken {
-            let count = |all: &mut Overtaken| {
-                let (counted, receipts) = &mut all.0[goal as usize];
-                let earlier = if std::mem::replace(counted, ticket) == ticket { *receipts } else { 0 };
-                *receipts = if owed.is_some() { earlier + 1 } else { 0 };
-            };
-            if !self.update_record(&OVERTAKEN_RECEIPTS, count)?.has_given_up(goal, ticket) {
-                return Ok(false);
-            }
+        if goal == Goal::Delivered {
+            self.update_record(&RECEIPTED, |it| it.0 = commits.into_keys().collect())?;
         }
         self.update_record(&TICKETS, |tickets| {
             let queue = &mut tickets.0[goal as usize];
             queue.closed = queue.closed.max(ticket);
         })?;
-        Ok(true)
+        Ok(!is_overtaken)
     }
 }

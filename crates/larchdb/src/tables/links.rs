@@ -3,7 +3,7 @@
 use super::{Table, schema};
 use crate::exchange::sightings;
 use crate::replica::handover::Heir;
-use crate::replica::{KnownDepots, LinkSettings, Overtaken, Tickets, Underway};
+use crate::replica::{KnownDepots, LinkSettings, Receipted, Tickets, Underway};
 
 schema! {
     /// What an operator has said about the links.
@@ -16,7 +16,8 @@ schema! {
     HANDOVER = "handover-to", () => Option<Heir>, Derived;
     /// The waits that have begun and ended.
     TICKETS = "waits", () => Tickets, Derived;
-    OVERTAKEN_RECEIPTS = "overtaken-receipts", () => Overtaken, Derived;
+    /// What the last receipt for a wait covered.
+    RECEIPTED = "receipted-commits", () => Receipted, Derived;
     /// How each member stood when it was last linked.
     SIGHTINGS = "sighting/", String => sightings::Sighting, Derived;
     /// Changes with every write of those, so that a server reads them again only after another process has written.

@@ -138,9 +138,16 @@ fn a_wait_ends_though_the_crew_commits_while_each_answer_is_on_its_way() {
             home(&van).put("parcel", "meadow").unwrap();
             let wait = van.start_wait(goal).unwrap();
             assert!(holds_within(120, || wait.at_most(Duration::ZERO).unwrap_or(true)).await, "{goal:?}");
-            let must_keep_the_disk =
-                matches!(wait.at_most(Duration::ZERO), Err(crate::Error::Unconfirmed(_)));
-            assert_eq!(must_keep_the_disk, goal == Goal::Delivered);
+            // Another wait changes nothing for the first, at any stage.
+            let second = van.start_wait(goal).unwrap();
+            let has_ended = || {
+                assert!(
+                    matches!(wait.at_most(Duration::ZERO), Err(crate::Error::Unconfirmed(_))),
+                    "{goal:?}"
+                );
+                second.at_most(Duration::ZERO).map(|is_reached| assert!(!is_reached)).is_err()
+            };
+            assert!(holds_within(120, has_ended).await, "{goal:?}");
             assert!(wait.except_local().at_most(Duration::ZERO).unwrap());
         });
         fleet.depot.integrate().unwrap();

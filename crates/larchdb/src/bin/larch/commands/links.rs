@@ -24,7 +24,7 @@ pub struct Wait {
     /// Until that work is in mainline too, and this van has the depot's mainline
     #[arg(long, group = "goal")]
     current: bool,
-    /// With --delivered, for a van that will not be wiped: succeed although local branches or tags are only here
+    /// For a van that will not be wiped: succeed although local branches, tags or a busy program's latest saves are only here
     #[arg(long)]
     except_local: bool,
     /// Give up after this long, and exit with 11 [default: never]
@@ -73,7 +73,7 @@ pub fn wait(context: &mut Context, Wait { delivered, current, except_local, time
     }
     let transfers = replica.transfers()?;
     let row = || transfers_row(Row::new().with("reached", true), transfers.as_ref());
-    let has_newer = wait.has_left_newer_work()?;
+    let has_newer = wait.has_left_newer_work();
     if has_newer {
         context.out.note("a program keeps saving here. Before you wipe this van, stop that and wait again");
     }
