@@ -7,7 +7,7 @@
 **Cause.** Rule 4 spares a commit that names no stint, so that old history merges as it did. The upgrade had also dropped 0.2's own check.
 
 **Fix.** The first depot to merge two such commits of the same saves joins the values that the later one replaced, in an ordinary commit. That is the one which came later or was sealed later.
-No rule of merging changes. Mainline has the typo alone for one step, and the later commit's other writes become needless conflicts, as they did under 0.2.
+No rule of merging changes. Mainline has the typo alone for one step, and the writes that only the later commit has become needless conflicts, as they did under 0.2.
 
 **What is left.** An undone merge. A commit of 0.2 does not say which merge was undone, or that it was made again, so a depot would have to doubt every later merge of that van's.
 

@@ -8,8 +8,11 @@
 
 **Fix.** Each save records its interface, its user and that user's sitting, and `undo` refuses another's unless it has a guard. [History](../../docs/design/history.md#whose-save-undo-takes-back) has the rule. It costs ten bytes for each move.
 
-Requiring the same sitting was simpler, but would refuse a lone crew after every restart, and every `curl`. Requiring a guard would break each program that undoes.
+The first fix let any new sitting of the same user through. So with two people on `curl`, one's undo still took the other's save. Those requests are the very ones that one person sends who saves twice and undoes,
+so no rule can serve both. A new sitting now passes only if the log has one sitting of its user, which leaves no choice to guess.
 
-**What is left.** Two callers pass for one if they have the same account or program, and the one who undoes has begun a new sitting since its save. So do the threads of a process, and clients behind one proxy.
+**Cost.** A client that opens a connection for each request needs `If-Match` once it has saved twice. The answer to its save has that tag.
+
+Requiring the same sitting everywhere would refuse a crew after every restart, for a job that the manual gives it. So on a van the command line's account counts as one crew, as it does in every commit.
 
 **Test.** `crates/larchdb/tests/undo_takes_back_only_your_own.rs`.

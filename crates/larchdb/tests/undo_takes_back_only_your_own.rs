@@ -8,6 +8,15 @@ use crate::cli_support::Scratch;
 use crate::http_support::Served;
 use crate::support::{Fleet, commit_edit, home, text};
 
+/// Whether `larch` succeeds with that line, when the command `prefix` runs it.
+fn after(prefix: &[&str], scratch: &Scratch, line: &str) -> bool {
+    let larch = scratch.command(line);
+    let mut command = std::process::Command::new(prefix[0]);
+    command.args(&prefix[1..]).arg(larch.get_program()).args(larch.get_args());
+    command.envs(larch.get_envs().filter_map(|(name, value)| Some((name, value?))));
+    command.current_dir(scratch.path("")).output().unwrap().status.success()
+}
+
 #[test]
 fn a_clerks_undo_spares_a_programs_write() {
     let scratch = Scratch::with_depot();
@@ -29,18 +38,13 @@ fn a_clerks_undo_spares_a_programs_write() {
 #[test]
 fn it_spares_the_save_of_another_account_or_terminal() {
     let scratch = Scratch::with_depot();
-    let as_colleague = |prefix: &[&str], line| {
-        let larch = scratch.command(line);
-        let mut command = std::process::Command::new(prefix[0]);
-        command.args(&prefix[1..]).arg(larch.get_program()).args(larch.get_args());
-        command.envs(larch.get_envs().filter_map(|(name, value)| Some((name, value?))));
-        assert!(command.current_dir(scratch.path("")).output().unwrap().status.success());
-    };
+    let as_colleague = |prefix: &[&str], line: &str| assert!(after(prefix, &scratch, line));
     for prefix in [["env", "SUDO_UID=54321"], ["setsid", "--wait"]] {
         scratch.ok("put lot typo");
         as_colleague(&prefix, "put job taken");
         scratch.fails(4, "undo", "another account or terminal");
-        as_colleague(&prefix, "undo");
+        let stamp = Replica::open(scratch.path("depot")).unwrap().snapshot("main").unwrap().stamp();
+        as_colleague(&prefix, &format!("undo --expect {stamp}"));
         scratch.ok("undo");
     }
     assert!(Replica::open(scratch.path("depot")).unwrap().snapshot("main").unwrap().is_empty());
@@ -55,9 +59,40 @@ fn it_spares_the_save_of_another_http_client() {
         mine.send("PUT /v1/value?key=lot&branch=office", &[], "typo").is(200);
         theirs.send("PUT /v1/value?key=job&branch=office", headers, "taken").is(200);
         assert!(mine.call("POST /v1/undo?branch=office").is(400).text().contains("another client"));
-        theirs.apart().send("POST /v1/undo?branch=office", headers, "").is(200);
+        theirs.send("POST /v1/undo?branch=office", headers, "").is(200);
         mine.ok("POST /v1/undo?branch=office");
     }
+}
+
+#[test]
+fn a_new_connection_undoes_only_if_one_other_has_saved() {
+    let served = Served::new();
+    let office = served.replica.create_branch("office", "main").unwrap();
+    let curl = |request, headers: &[_], body| served.client.apart().send(request, headers, body);
+    curl("PUT /v1/value?key=lot&branch=office", &[], "typo").is(200);
+    curl("PUT /v1/value?key=job&branch=office", &[], "taken").is(200);
+    assert!(curl("POST /v1/undo?branch=office", &[], "").is(400).text().contains("If-Match"));
+
+    let tag = format!("\"{}\"", office.snapshot().unwrap().stamp());
+    served.client.apart().send("POST /v1/undo?branch=office", &[("if-match", &tag)], "").is(200);
+    curl("POST /v1/undo?branch=office", &[], "").is(200);
+    assert!(office.snapshot().unwrap().is_empty());
+}
+
+#[test]
+fn a_new_terminal_is_a_vans_crew_but_may_be_any_of_a_depots_clerks() {
+    let scratch = Scratch::with_depot();
+    let in_a_new_terminal = |line: &str| after(&["setsid", "--wait"], &scratch, line);
+    assert!(in_a_new_terminal("put lot typo") && in_a_new_terminal("put job taken"));
+    assert!(!in_a_new_terminal("undo"));
+    scratch.ok("get job");
+
+    let fleet = Fleet::with_keys(1);
+    let van = fleet.van("van");
+    for line in ["put lot typo", "put job slip", "undo", "undo"] {
+        assert!(in_a_new_terminal(&format!("-C {} {line}", van.dir().display())));
+    }
+    assert_eq!(home(&van).snapshot().unwrap().len(), 1);
 }
 
 #[test]

@@ -49,7 +49,7 @@ impl Replica {
         loop {
             let (merged, set_aside) = self.merge_inbox(on_progress)?;
             (commits, failure) = (commits + merged, failure.or(set_aside));
-            let unanswered = |session| Ok::<_, Error>([REPLACED.keys(&session)?, OLD_IMAGES.keys(&session)?]);
+            let unanswered = |session| Ok::<_, Error>((REPLACED.keys(&session)?, OLD_IMAGES.keys(&session)?));
             let (before, main) = (unanswered(self.session()?)?, self.follow_mainline()?);
             // Each that has gone may have left a commit to merge.
             if unanswered(self.session()?)? == before {

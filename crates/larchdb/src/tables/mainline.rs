@@ -61,6 +61,8 @@ schema! {
     TWIN_NAMES = "twin-name/", CommitId => Hash, Derived;
     /// The ledger for which those four are complete. A record that is stale or missing costs only time.
     FORKS_INDEXED = "forks-indexed", () => ForksIndexed, Derived;
-    /// On a depot: merged commits that a disk image on Larch 0.2 may have made, whose keys have yet to get their old values.
-    OLD_IMAGES = "old-image/", CommitId => (), Derived;
+    /// On a depot: a merged commit, and one of the same saves that a disk image on Larch 0.2 may have made.
+    OLD_TWINS = "old-twin/", Pair => (), Derived;
+    /// Such an image's commit, and one that has yet to be compared with it: its twin, or a withdrawal of that twin.
+    OLD_IMAGES = "old-image-beside/", Pair => (), Derived;
 }

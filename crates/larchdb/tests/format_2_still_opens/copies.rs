@@ -64,16 +64,33 @@ fn an_undone_merge_is_doubted_though_its_van_is_never_upgraded() {
     assert_eq!(sides(&depot, "undid"), ["new", "old"], "the undone merge is back");
 }
 
+fn depot_after(fleet: &str, bundles: &[&str]) -> (Replica, tempfile::TempDir) {
+    let dir = tempfile::tempdir().unwrap();
+    copy_dir(&fixture(fleet, "depot"), &dir.path().join("depot"));
+    let environment = Environment { clock: Arc::new(|| NOW + 86_400), ..Environment::default() };
+    let depot = Replica::open_in(environment, &dir.path().join("depot")).unwrap();
+    depot.confirm_members().unwrap();
+    bundles.iter().for_each(|bundle| apply(&depot, fleet, &format!("{bundle}.bundle")));
+    (depot, dir)
+}
+
 #[test]
 fn a_save_that_was_taken_back_is_a_conflict_though_its_van_is_never_upgraded() {
-    for order in [["original.bundle", "image.bundle"], ["image.bundle", "original.bundle"]] {
-        let dir = tempfile::tempdir().unwrap();
-        copy_dir(&fixture("image-under-0.2", "depot"), &dir.path().join("depot"));
-        let environment = Environment { clock: Arc::new(|| NOW + 86_400), ..Environment::default() };
-        let depot = Replica::open_in(environment, &dir.path().join("depot")).unwrap();
-        depot.confirm_members().unwrap();
-        order.into_iter().for_each(|bundle| apply(&depot, "image-under-0.2", bundle));
+    for order in [["original", "image"], ["image", "original"]] {
+        let (depot, _dir) = depot_after("image-under-0.2", &order);
         assert_eq!(sides(&depot, "undone"), ["new", "old"]);
+    }
+}
+
+#[test]
+fn saves_that_such_an_image_only_repeats_stand_until_the_original_takes_them_back() {
+    let all = ["original", "image", "put-back"];
+    for order in all[..2].iter().copied().permutations(2).chain(all.into_iter().permutations(3)) {
+        let (depot, _dir) = depot_after("twins-under-0.2", &order);
+        assert_eq!(sides(&depot, "kept"), ["new"], "{order:?}");
+        assert_eq!(main_of(&depot).get("gone").unwrap(), None);
+        assert_eq!(sides(&depot, "record"), [r#"{"a":1,"b":0}"#, r#"{"a":1,"b":1}"#]);
+        assert_eq!(sides(&depot, "undone"), ["new", "old"][..order.len() - 1], "{order:?}");
     }
 }
 

@@ -107,14 +107,13 @@ pub(super) fn if_recorded<'de, D: Deserializer<'de>>(rest: D) -> Result<Vec<Call
 
 /// Refuses a move that may be somebody else's, since nobody has chosen to drop that.
 ///
-/// One from another sitting of the same user passes for the caller's, as after a restart. But a sitting that has a save
-/// of its own in the log probably means that one, and shares its account or program with somebody.
+/// One from another sitting of the same user can pass for the caller's, as after a restart.
 pub(super) fn require_own(edit: &HeadEdit, last: &Move) -> Result<()> {
     let (last, _) = super::shared::split_last(&edit.session, last.clone())?;
     let Some(other) = last.callers.last().filter(|it| **it != edit.caller) else { return Ok(()) };
     let source = if other.interface != edit.caller.interface {
         other.interface.to_string()
-    } else if other.user != edit.caller.user || has_saved(edit)? {
+    } else if other.user != edit.caller.user || may_mean_another_save(edit, other)? {
         other.interface.another_user().into()
     } else {
         return Ok(());
@@ -125,13 +124,27 @@ pub(super) fn require_own(edit: &HeadEdit, last: &Move) -> Result<()> {
         .process_results(|mut all| all.join(", "))?;
     let what = if keys.is_empty() { "merge".into() } else { format!("save, whose keys include {keys},") };
     let stamp = Snapshot::of_branch(edit.session.clone(), edit.head.clone(), &edit.name)?.stamp();
+    let insist = match edit.caller.interface {
+        Interface::CommandLine => format!("add --expect {stamp}"),
+        Interface::Library => format!("undo on the branch that is expecting {stamp}"),
+        Interface::Http | Interface::Page => format!("send If-Match: \"{stamp}\""),
+    };
     Err(Error::Invalid(format!(
-        "the last {what} came to {} from {source}, so it may not be yours; to take it back even so, add --expect {stamp}",
+        "the last {what} came to {} from {source}, so it may not be yours; to take it back even so, {insist}",
         edit.name
     )))
 }
 
-fn has_saved(edit: &HeadEdit) -> Result<bool> {
+/// Whether the log has a save that may be the caller's, beside those of the sitting that saved `last`. Two people who
+/// share an account look just like one who came back twice, so with two sittings in the log either may be the caller.
+///
+/// A van's account is its crew, whose work goes on from one terminal to the next.
+fn may_mean_another_save(edit: &HeadEdit, last: &Caller) -> Result<bool> {
+    let is_one_crew = last.interface == Interface::CommandLine && !edit.replica.duties().merges;
+    let may_be_own = |it: &Caller| match is_one_crew {
+        true => *it == edit.caller,
+        false => (it.interface, it.user) == (last.interface, last.user) && it.sitting != last.sitting,
+    };
     let moves = MOVES.starting_with(&edit.session, &super::prefix(&edit.name));
-    moves.process_results(|mut all| all.any(|(_, it)| it.callers.contains(&edit.caller)))
+    moves.process_results(|mut all| all.any(|(_, it)| it.callers.iter().any(may_be_own)))
 }
