@@ -236,3 +236,20 @@ def test_an_interrupted_iterator_is_whole_or_goes_on_failing(main: Branch, kind:
                 assert len(read) == 3
             if not ran:
                 break
+
+
+def test_a_signal_between_entering_and_the_block_frees_the_branch(main: Branch) -> None:
+    transaction = main.transaction()
+    with suppress(KeyboardInterrupt):
+        # The steps of `with` on Python 3.14, spelt out for every version.
+        _ = transaction.__exit__, transaction.__enter__(), interrupt()
+    main["a"] = "1"
+    assert main["a"] == b"1"
+
+
+def test_entering_twice_leaves_the_first_block_open(main: Branch) -> None:
+    with (transaction := main.transaction()) as entries:
+        with pytest.raises(InvalidError), transaction:
+            pass
+        entries["a"] = "1"
+    assert main["a"] == b"1"

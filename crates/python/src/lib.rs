@@ -7,6 +7,7 @@ mod branch;
 mod calling;
 mod conflicts;
 mod errors;
+mod exit;
 mod find;
 mod fork;
 mod handover;

@@ -1,7 +1,7 @@
 //! A `with` block as a transaction. Rust's takes a closure, so a helper thread waits inside that
 //! closure, holding the branch's lock, until the block ends.
 //!
-//! Entering and leaving are native, because Python runs no signal handler between those calls and the block.
+//! Entering and leaving are native, so that no signal handler runs in the middle of either.
 
 use std::sync::mpsc;
 
@@ -13,6 +13,7 @@ use pyo3::types::PyDict;
 use crate::arguments::to_edit;
 use crate::calling::call;
 use crate::errors::{Result, invalid};
+use crate::exit::Exit;
 use crate::fork::Unforked;
 use crate::owners::Owner;
 use crate::snapshot::Snapshot;
@@ -41,6 +42,28 @@ impl Transaction {
     pub fn new(branch: larchdb::Branch, folder: larchdb::FolderId, wrap: Py<PyAny>) -> Transaction {
         let branch = Unforked::new(Mutex::new(Some((branch, folder))));
         Transaction { branch, wrap, open: Unforked::new(Mutex::default()) }
+    }
+
+    pub fn is_unused(&self) -> bool {
+        self.branch.get().is_ok_and(|branch| branch.lock().is_some())
+    }
+
+    pub fn give_up(&self) {
+        drop(self.open.get().map(|open| open.lock().take()));
+    }
+
+    pub fn end(&self, raised: Bound<PyAny>) -> Result<()> {
+        let (py, open) = (raised.py(), self.open.get()?.lock().take());
+        let Open { to_save, job, owner, entries, writes } =
+            open.ok_or_else(|| invalid("the transaction is not open"))?;
+        entries.setattr(py, "_has_ended", true)?;
+        if raised.is_none() {
+            let edits = writes.bind(py).items().into_iter().map(|pair| to_edit(&pair, true));
+            _ = to_save.send(edits.collect::<PyResult<_>>()?);
+        }
+        // The helper now frees the lock by itself, so a signal handler may wait for it.
+        drop((to_save, owner));
+        job.finish(py).map(drop)
     }
 }
 
@@ -72,17 +95,8 @@ impl Transaction {
         Ok(entries)
     }
 
-    fn __exit__(&self, raised: Bound<PyAny>, _value: Bound<PyAny>, _traceback: Bound<PyAny>) -> Result<()> {
-        let (py, open) = (raised.py(), self.open.get()?.lock().take());
-        let Open { to_save, job, owner, entries, writes } =
-            open.ok_or_else(|| invalid("the transaction is not open"))?;
-        entries.setattr(py, "_has_ended", true)?;
-        if raised.is_none() {
-            let edits = writes.bind(py).items().into_iter().map(|pair| to_edit(&pair, true));
-            _ = to_save.send(edits.collect::<PyResult<_>>()?);
-        }
-        // The helper now frees the lock by itself, so a signal handler may wait for it.
-        drop((to_save, owner));
-        job.finish(py).map(drop)
+    #[classattr]
+    fn __exit__() -> Exit {
+        Exit
     }
 }

@@ -24,6 +24,7 @@ use crate::Snapshot;
 use crate::rows::Row;
 
 const PIECES_AHEAD: usize = 2;
+const ITEMS_IN_A_TURN: u64 = 256;
 /// Under the minute that proxies wait for an answer to start.
 const MEASURE_WITHIN: Duration = Duration::from_secs(45);
 
@@ -174,6 +175,27 @@ impl Writer<'_> {
 
     pub fn rows(&mut self, rows: impl IntoIterator<Item = crate::Result<Row>>) -> Outcome<()> {
         rows.into_iter().try_for_each(|row| self.row(row?))
+    }
+
+    /// The first `limit` rows of a filtered list. Each `None` is an item that was passed over.
+    pub fn sifted_rows(
+        &mut self,
+        items: impl Iterator<Item = crate::Result<Option<Row>>>,
+        limit: usize,
+    ) -> Outcome<()> {
+        let (mut items, mut left) = ((1..).zip(items), limit);
+        while left > 0
+            && let Some((read, item)) = items.next()
+        {
+            if let Some(row) = item? {
+                self.row(row)?;
+                left -= 1;
+            }
+            if read % ITEMS_IN_A_TURN == 0 {
+                self.give_way()?;
+            }
+        }
+        Ok(())
     }
 
     /// Long work that makes few rows calls this often, so that others get their turns.

@@ -229,16 +229,24 @@ impl Snapshot {
         times: Range<u64>,
         after: Option<CommitId>,
     ) -> Result<impl Iterator<Item = Result<LogEntry>> + Send> {
+        Ok(self.sift_log(times, after)?.flatten_ok())
+    }
+
+    /// The same, with `None` for each commit that was read and is of another time.
+    pub(crate) fn sift_log(
+        &self,
+        times: Range<u64>,
+        after: Option<CommitId>,
+    ) -> Result<impl Iterator<Item = Result<Option<LogEntry>>> + Send> {
         let log = Log::of(self)?;
         let commits = match times == (0..u64::MAX) {
             true => Either::Left(log.commits(after)?.map_ok(|id| (id, true))),
             false => Either::Right(log.commits_within(&times, after)?),
         };
-        let entries = commits.map(move |commit| {
+        Ok(commits.map(move |commit| {
             let (id, is_within) = commit?;
             Ok(Some(log.entry(id)?).filter(|entry| is_within || times.contains(&entry.summary.time)))
-        });
-        Ok(entries.flatten_ok())
+        }))
     }
 }
 

@@ -20,8 +20,11 @@ pub fn list(call: &Call, lines: &mut Lines) -> Outcome<()> {
     let (version, filter) = (call.snapshot()?, filter_in(&call.query)?);
     lines.come_from(&version);
     let detail = if call.query.flag("origins") { Detail::Origins } else { Detail::Times };
-    let found = || version.find_conflicts(&filter).take(call.query.limit());
-    lines.rows(|| found().map(|conflict| listed_conflict_row(&conflict?, detail)))
+    lines.whole(|out| {
+        let all = version.sift_conflicts(&filter);
+        let rows = all.map(|found| found?.map(|it| listed_conflict_row(&it, detail)).transpose());
+        out.sifted_rows(rows, call.query.limit())
+    })
 }
 
 pub fn summary(call: &mut Call) -> Outcome {

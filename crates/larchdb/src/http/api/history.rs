@@ -9,7 +9,7 @@ use crate::http::lines::Lines;
 use crate::http::problem::Outcome;
 use crate::http::reply;
 use crate::rows::{Row, commit_row, source_row, version_row, write_row};
-use crate::{Branch, CommitId, Snapshot};
+use crate::{Branch, CommitId, LogEntry, Snapshot};
 
 pub fn commit(call: &mut Call) -> Outcome {
     let id = call.branch()?.commit(call.query.text("message").unwrap_or_default())?;
@@ -45,10 +45,12 @@ pub fn log(call: &Call, lines: &mut Lines) -> Outcome<()> {
     let times = time("since", 0)?..time("until", u64::MAX)?;
     lines.come_from(&version);
     lines.whole(|out| {
-        let entries = version
-            .log_within(times.clone(), after(call)?)?
-            .filter_ok(|entry| author.is_none_or(|name| name == entry.summary.author));
-        out.rows(entries.take(call.query.limit()).map_ok(|entry| commit_row(&entry)))
+        let is_wanted = |entry: &LogEntry| author.is_none_or(|name| name == entry.summary.author);
+        let entries = version.sift_log(times.clone(), after(call)?)?;
+        out.sifted_rows(
+            entries.map_ok(|it| it.filter(is_wanted).as_ref().map(commit_row)),
+            call.query.limit(),
+        )
     })
 }
 

@@ -109,11 +109,18 @@ impl Snapshot {
         &'a self,
         filter: &ConflictFilter,
     ) -> impl Iterator<Item = Result<StoredConflict<'a>>> + Send + use<'a> {
+        self.sift_conflicts(filter).filter_map(Result::transpose)
+    }
+
+    /// The same, with `None` for each conflict that does not pass.
+    pub(crate) fn sift_conflicts<'a>(
+        &'a self,
+        filter: &ConflictFilter,
+    ) -> impl Iterator<Item = Result<Option<StoredConflict<'a>>>> + Send + use<'a> {
         let (refusal, filter) = (filter.check_dates(self).err(), filter.clone());
         let all =
             refusal.is_none().then(|| self.stored_conflicts(filter.range.clone())).into_iter().flatten();
-        let passing =
-            move |found: Result<_>| found.and_then(|it| Ok(filter.passes(&it)?.then_some(it))).transpose();
-        refusal.map(Err).into_iter().chain(all.filter_map(passing))
+        let passing = move |found: Result<_>| found.and_then(|it| Ok(filter.passes(&it)?.then_some(it)));
+        refusal.map(Err).into_iter().chain(all.map(passing))
     }
 }
