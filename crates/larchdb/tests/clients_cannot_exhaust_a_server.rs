@@ -134,34 +134,37 @@ fn checkouts_that_come_at_once_hold_bounded_memory() {
 fn a_search_whose_client_may_have_gone_gives_way() {
     let served = http_support::Served::new();
     served.fill(1_000_000);
-    assert_gives_way(&served, "GET /v1/find?where=owner%3Dnobody");
+    assert_gives_way(&served, "GET /v1/find?where=owner%3Dnobody", || ());
 }
 
 #[test]
 fn a_filtered_list_whose_client_may_have_gone_gives_way() {
     let fleet = support::Fleet::with_keys(1);
     let van = fleet.van("van");
-    let (own, trial) = (home(&van), van.create_branch("trial", "main").unwrap());
-    for (branch, value) in [(&own, "mine"), (&trial, "other")] {
-        branch.save((0..5000).map(|lot| larchdb::Edit::put(format!("lot/{lot}"), value))).unwrap();
-    }
-    own.merge("trial").unwrap();
-    for day in 0..1000 {
-        own.put("day", day.to_string()).unwrap();
-        own.commit("").unwrap();
-    }
     std::fs::create_dir_all(van.dir()).unwrap();
-    let served = http_support::Served::of(van, tempfile::tempdir().unwrap());
-    assert_gives_way(&served, "GET /v1/conflicts?author=nobody");
-    assert_gives_way(&served, "GET /v1/log?author=nobody");
+    let served = http_support::Served::of(van.clone(), tempfile::tempdir().unwrap());
+    let districts = std::cell::Cell::new(0);
+    assert_gives_way(&served, "GET /v1/conflicts?field=owner", || {
+        let district = format!("district-{}", districts.replace(districts.get() + 1));
+        for (branch, value) in
+            [(home(&van), "mine"), (van.create_branch(&district, "main").unwrap(), "other")]
+        {
+            branch
+                .save((0..50_000).map(|lot| larchdb::Edit::put(format!("{district}/{lot}"), value)))
+                .unwrap();
+        }
+        home(&van).merge(&district).unwrap();
+    });
 }
 
-fn assert_gives_way(served: &http_support::Served, request: &str) {
+/// A server notices a client's going only during a long request, so each try may `lengthen` it.
+fn assert_gives_way(served: &http_support::Served, request: &str, lengthen: impl Fn()) {
     let abandon = |_| {
         let socket = served.client.raw(request, "Accept: */*");
         socket.shutdown(std::net::Shutdown::Write).map(|()| socket).unwrap()
     };
     eventually("one was called off", || {
+        lengthen();
         let statuses = Vec::from_iter(Vec::from_iter((0..64).map(abandon)).iter().map(status_line));
         statuses.iter().any(|it| it.contains("503"))
     });

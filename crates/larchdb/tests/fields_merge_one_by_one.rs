@@ -167,3 +167,23 @@ fn beside_a_deletion_a_record_borrows_no_field_from_a_joined_side() {
     Story::by_field("v1 put Cx as old; v1 put Bx; v1 sync; v1 put By; d put -; v1 pick old")
         .ends_as("-|By|Cx");
 }
+
+#[test]
+fn a_record_of_over_100_000_fields_merges_whole() {
+    for (inner, conflicts) in [(99_999, 0), (100_000, 1)] {
+        let record = |edited: usize| {
+            let members = Vec::from_iter((0..inner).map(|at| format!(r#""{at}":{}"#, at == edited)));
+            format!(r#"{{"heights":{{{}}}}}"#, members.join(","))
+        };
+        let depot = &crate::support::Fleet::with_keys(1).depot;
+        depot.set_merges_fields(true).unwrap();
+        let main = depot.branch("main").unwrap();
+        main.put("grid", record(0)).unwrap();
+        depot.integrate().unwrap();
+        depot.create_branch("trial", "main").unwrap().put("grid", record(1)).unwrap();
+        main.put("grid", record(2)).unwrap();
+        main.merge("trial").unwrap();
+        let merged = depot.integrate().unwrap().main;
+        assert_eq!(merged.find_conflicts(&Default::default()).count(), conflicts);
+    }
+}

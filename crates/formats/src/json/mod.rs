@@ -5,6 +5,7 @@ mod disputes;
 mod meaning;
 mod patch;
 mod record;
+mod width;
 
 use std::borrow::Cow;
 use std::fmt;
@@ -18,6 +19,7 @@ pub use disputes::{FieldChoice, disputed_fields};
 pub use meaning::meaning;
 pub use patch::patch;
 pub use record::{Fields, Record};
+pub use width::count_members;
 
 const MAX_DEPTH: usize = 64;
 

@@ -12,7 +12,7 @@ use larch_tree::{Difference, Hash, KeyRange, Tree};
 use serde::{Deserialize, Serialize};
 
 use super::branch::beyond;
-use super::settle::{Sameness, guessed_fields, may_be_object};
+use super::settle::{Sameness, guessed_fields, is_too_wide, may_be_object};
 use super::{
     BranchHead, Change, CommitId, HeldCommit, Ledger, Mark, Purpose, Sight, Slice, State, Update, Version,
     is_on_a_depot, plain_record,
@@ -174,7 +174,12 @@ impl Guesses {
     /// seemed, though `mainline` has them otherwise. A depot finds any others that were guessed wrongly.
     pub(crate) fn mark_restated(&self, mainline: Version, saves: Change, mut marks: Tree) -> Result<Tree> {
         let is_record = |state: &State| state.values().all(|it| it.as_deref().is_some_and(may_be_object));
-        let is_by_field = |it: &Update| is_record(&it.old) && is_record(&it.new) && !it.new.is_conflict();
+        let is_by_field = |it: &Update| {
+            is_record(&it.old)
+                && is_record(&it.new)
+                && !it.new.is_conflict()
+                && !is_too_wide([&it.old, &it.new])
+        };
         let mark = |save: Result<Update>| {
             let save = save?;
             let mut paths =

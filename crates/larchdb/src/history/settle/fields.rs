@@ -5,13 +5,15 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use itertools::Itertools;
-use larch_formats::json::{Object, meaning};
+use larch_formats::json::{Object, count_members, meaning};
 use larch_tree::Hash;
 
 use crate::history::{State, Update};
 
 /// Deeper objects merge whole, which bounds the work on any value.
 const MOST_DEPTH: usize = 8;
+/// Each field takes some hundreds of bytes while it is merged.
+const MOST_FIELDS: usize = 100_000;
 
 /// What one value has at one field.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -100,6 +102,12 @@ pub fn may_be_object(text: &[u8]) -> bool {
     text.trim_ascii_start().starts_with(b"{")
 }
 
+/// Whether one of the values has too many fields to merge one by one.
+pub fn is_too_wide<const N: usize>(states: [&State; N]) -> bool {
+    let mut values = states.into_iter().flat_map(State::values).flatten();
+    values.any(|text| text.len() > MOST_FIELDS && count_members(text, MOST_DEPTH) > MOST_FIELDS)
+}
+
 /// The paths of the outermost fields that `save` leaves as its branch showed them, which is not as `mainline` has them.
 pub fn guessed_fields(mainline: &State, save: &Update, sameness: Sameness) -> Vec<Vec<String>> {
     let values = [mainline, &save.old, &save.new].map(|state| state.values().cloned().collect_vec());
@@ -111,7 +119,11 @@ pub fn guessed_fields(mainline: &State, save: &Update, sameness: Sameness) -> Ve
 }
 
 /// Whether some field that `net` leaves alone had another value `meanwhile`. One that has no object to be in does not count.
+/// A record that is too wide to cut may have.
 pub fn returns_a_field(meanwhile: &State, net: &Update) -> bool {
+    if is_too_wide([meanwhile, &net.old, &net.new]) {
+        return true;
+    }
     let values = [meanwhile, &net.old, &net.new].map(|state| state.values().cloned().collect_vec());
     let mut fields = Fields::of(values.iter().flatten(), Sameness::ByValue);
     let [meanwhile, old, new] = values.map(|values| fields.distinct_parts(&values));

@@ -14,7 +14,7 @@ use std::ops::Range;
 pub use act::{Act, Kind};
 use bytes::Bytes;
 use fields::{Fields, Part, Parts};
-pub use fields::{Sameness, guessed_fields, may_be_object, returns_a_field, with_edit};
+pub use fields::{Sameness, guessed_fields, is_too_wide, may_be_object, returns_a_field, with_edit};
 pub use guessing::restate_wrong_guesses;
 use itertools::Itertools;
 use replacing::Judge;
