@@ -1,10 +1,12 @@
 //! A purge reaches every copy by any route, and only a depot in good standing can order one.
 #![allow(clippy::unwrap_used)]
 
-use larchdb::{ErrorKind, Replica, Role};
+use larchdb::bundle::Scope;
+use larchdb::{ErrorKind, Replica, ReviewPolicy, Role};
 
 use crate::cli_support::Scratch;
-use crate::support::photos::{attach, has, read, round};
+use crate::support::members::bundle;
+use crate::support::photos::{PHOTO, attach, file_of, flip, has, lose_volume, read, round};
 use crate::support::{Fleet, copy_dir, serve};
 
 #[test]
@@ -121,4 +123,43 @@ fn a_file_that_no_commit_names_stops_a_purge_by_key_and_goes_by_its_reference() 
     here.ok(&format!("attachment photo {wrong} --purge"));
     here.fails(3, &format!("attachment photo {wrong}"), "purged");
     assert_eq!(here.ok("attachment photo"), "right");
+}
+
+#[test]
+fn a_damaged_file_is_still_among_its_keys_attachments() {
+    let fleet = Fleet::with_keys(1);
+    let photo = attach(&fleet.depot, "photo", 1);
+    flip(&file_of(&fleet.depot, &photo), PHOTO / 2);
+    read(&fleet.depot, &photo, None).unwrap_err();
+    assert_eq!(fleet.depot.attachments().attached_to("photo").unwrap(), [photo]);
+}
+
+#[test]
+fn a_held_commits_file_is_among_its_keys_attachments_without_its_bytes() {
+    let fleet = Fleet::with_keys(1);
+    let crew = fleet.van("van-1");
+    fleet
+        .depot
+        .review()
+        .set_policy(ReviewPolicy { members: ["van-1".into()].into(), ..Default::default() })
+        .unwrap();
+    let photo = attach(&crew, "photo", 1);
+    round(&crew, &fleet.depot);
+    lose_volume(&fleet.depot);
+    assert_eq!(fleet.depot.attachments().attached_to("photo").unwrap(), [photo]);
+}
+
+#[test]
+fn a_reply_from_a_depot_that_has_not_heard_of_a_purge_does_not_end_it() {
+    let fleet = Fleet::with_keys(1);
+    let (lost, crew) = (fleet.join("depot-2", Role::Depot), fleet.van("van-1"));
+    let photo = attach(&crew, "photo", 1);
+    let on_its_way = bundle(&crew, Scope::Commits);
+    round(&crew, &lost);
+    lost.attachments().purge(&photo).unwrap();
+    round(&crew, &lost);
+    fleet.depot.revoke("depot-2").unwrap();
+    let request = fleet.depot.apply_bundle(&on_its_way[..]).unwrap().bundle;
+    crew.apply_bundle(&bundle(&fleet.depot, Scope::Reply(request.into()))[..]).unwrap();
+    assert!(crew.attachments().is_purged(&photo).unwrap());
 }

@@ -20,6 +20,7 @@ use crate::replica::attachments::{Attachments, Offered, Place, PurgeSums, Source
 use crate::replica::commits::Gate;
 use crate::replica::current;
 use crate::replica::custody::InCommon;
+use crate::replica::members::doubted::Doubted;
 use crate::tables::{ATTACHMENTS_BY_BUNDLE, ATTACHMENTS_TO_HAND_OVER, PURGES};
 use crate::tagged::tagged;
 use crate::{Error, Replica, Result, Unconfirmed};
@@ -42,6 +43,8 @@ tagged! {
         5 => purge_sums: Option<PurgeSums>,
         /// A reply gets no reply, so a depot answers its questions in the bundle that begins the next round.
         6 => is_reply: bool,
+        /// Those of `keepers` of which the maker has heard a purge by a key that is out.
+        20 => doubted_purges: BTreeSet<Id>,
     }
 }
 
@@ -84,6 +87,7 @@ impl Luggage {
             let asked = theirs.iter().flat_map(|it| &it.asked).take(MOST_ASKED);
             for &id in asked.chain(brought.iter().flatten()).unique() {
                 luggage.keepers.push((id, attachments.keepers(&attachments.0.session()?, id)?));
+                luggage.doubted_purges.extend(Doubted::has_purge(session, id)?.then_some(id));
             }
         }
         Ok(Some(luggage).filter(|it| *it != Luggage::default()))
@@ -171,8 +175,9 @@ impl Luggage {
                 .despite_full_disk(|| attachments.note_keepers(&keepers, is_keeper.then(|| maker.key())))?;
             attachments.trim_cache()?;
             if !is_keeper {
-                let kept = keepers.iter().filter(|it| !it.1.is_empty()).map(|it| it.0).collect();
-                attachments.forget_void_purges(&kept)?;
+                let kept =
+                    keepers.iter().filter(|it| !it.1.is_empty() && self.doubted_purges.contains(&it.0));
+                attachments.forget_void_purges(&kept.map(|it| it.0).collect())?;
             }
         }
         let to_answer: &[Id] = match (is_from_depot, self.is_reply) {

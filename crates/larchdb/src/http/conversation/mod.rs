@@ -52,7 +52,7 @@ impl Length {
     fn of(path: &str) -> Length {
         match path {
             "/v1/watch" | "/v1/wait" => Length::Endless,
-            "/v1/find" | "/v1/checkout" => Length::Long,
+            "/v1/find" | "/v1/checkout" | "/v1/conflicts" | "/v1/log" => Length::Long,
             _ => Length::Short,
         }
     }

@@ -7,8 +7,9 @@ use itertools::{Either, Itertools};
 use larch_attachments::{Id, Reference};
 
 use super::{Attachments, Place};
-use crate::history::CommitId;
-use crate::tables::PURGES;
+use crate::history::tables::INBOX;
+use crate::history::{CommitId, Sight};
+use crate::tables::{BARRED, PURGES};
 use crate::{Error, KeyRange, Result, Snapshot, State};
 
 /// The values of all its sides.
@@ -44,19 +45,34 @@ impl Snapshot {
 }
 
 impl Attachments<'_> {
-    /// The files here that were attached to `key`, even those that no commit names. It reads every file's label.
+    /// The files here that were attached to `key`, even damaged ones and those that no commit names. Also those that
+    /// unmerged commits give it, whose bytes may be on their way. It reads every file's label.
     pub fn attached_to(self, key: impl AsRef<[u8]>) -> Result<Vec<Reference>> {
-        let mut found = Vec::new();
+        let mut found = self.given_by_unmerged_work(Bytes::copy_from_slice(key.as_ref()))?;
         self.each_page(&Place::ALL, |page| {
             for (id, _) in page {
-                match self.open_labelled(*id) {
-                    Ok(Some((label, _))) if label.key() == key.as_ref() => found.push(label.reference()),
-                    Ok(_) | Err(Error::Attachment(larch_attachments::Error::Damaged(_))) => {}
+                let label = match self.open_labelled(*id) {
+                    Ok(Some((label, _))) => Some(label),
+                    Ok(None) | Err(Error::Attachment(larch_attachments::Error::Damaged(_))) => {
+                        self.folder().label_set_aside(*id)?
+                    }
                     Err(error) => return Err(error),
-                }
+                };
+                found.extend(label.filter(|it| it.key() == key.as_ref()).map(|it| it.reference()));
             }
             Ok(())
         })?;
+        Ok(found.into_iter().unique_by(|it| it.id).collect())
+    }
+
+    fn given_by_unmerged_work(self, key: Bytes) -> Result<Vec<Reference>> {
+        let (session, keys, mut found) = (self.0.session()?, [key], Vec::new());
+        for id in INBOX.keys(&session)?.into_iter().chain(BARRED.keys(&session)?) {
+            let Some(held) = Sight::new(&session, &[]).find(id)? else { continue };
+            for update in held.change.updates_of(&session, &keys)?.flatten_ok() {
+                found.extend(values_of(&update?.new).filter_map(|value| Reference::parse(value)));
+            }
+        }
         Ok(found)
     }
 

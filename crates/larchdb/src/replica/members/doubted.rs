@@ -110,6 +110,10 @@ impl Doubted {
             .filter_ok(|(_, doubted)| !doubted.is_settled)
     }
 
+    pub fn has_purge(session: &Session, id: Id) -> Result<bool> {
+        DOUBTED_WORDS.has(session, &purge_key(id))
+    }
+
     pub fn withholds(session: &Session, id: Id) -> Result<bool> {
         Ok(DOUBTED_WORDS.get(session, &purge_key(id))?.is_some_and(|it| !it.is_settled)
             && WENT_BACK.has(session, &())?)
