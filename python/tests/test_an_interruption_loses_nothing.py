@@ -242,7 +242,7 @@ def test_a_signal_between_entering_and_the_block_frees_the_branch(main: Branch) 
     transaction = main.transaction()
     with suppress(KeyboardInterrupt):
         # The steps of `with` on Python 3.14, spelt out for every version.
-        _ = transaction.__exit__, transaction.__enter__(), interrupt()
+        _ = transaction.__exit__, transaction.__enter__(), signal.default_int_handler(signal.SIGINT, None)
     main["a"] = "1"
     assert main["a"] == b"1"
 
