@@ -12,4 +12,4 @@ Making the first sync fail would have broken every script that syncs two served 
 **Test.** `a_server_repeats_its_depots_last_sync_as_it_stops`
 
 **Cost.** That one stop takes as long as a sync, and exits with 7 if the peer is down. A second signal ends it. One new table.
-A server that is killed, or that runs inside another program, repeats nothing. So the manual still stops the service first.
+A server that is killed, or that runs inside another program, repeats nothing, and the handover stays owed until `larch serve` next stops. So the manual still stops the service first.

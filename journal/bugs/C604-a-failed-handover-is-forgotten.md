@@ -1,9 +1,13 @@
-# C604. A failed handover is reported only once (open)
+# C604. A failed handover was reported only once
 
 **Found by** the review of the fixes to waits and handovers.
 
-**Cause.** `take_unfinished_handover` clears the record before the sync
+**How it showed.** The heir was paused when a retiring depot stopped. It was served and stopped again, and exited with 0 with work that only it had.
 
-**Fix.** None has been tried
+**Cause.** The record of the handover was cleared before the sync.
 
-**Test.** `checks/open_bugs/a-failed-handover-is-forgotten.sh`.
+**Fix.** A handover is owed until a depot confirms all that this one holds while nothing serves it.
+
+**Test.** `a_handover_is_owed_until_it_succeeds`
+
+**Cost.** Each stop fails while no heir is in reach, until they are revoked or the depot says that it stays. One table replaces another.

@@ -1,9 +1,11 @@
-# C611. A sync with a third depot cancels a handover (open)
+# C611. A sync with a third depot cancelled a handover
 
 **Found by** the review of the fixes to N600 and N601.
 
-**Cause.** Any `sync --except-local` between depots clears the record, whoever the heir is
+**How it showed.** A served depot synced with its heir, and with a third depot under `--except-local`. It took more work, and stopped with 0.
 
-**Fix.** None has been tried
+**Cause.** There was one record, and any `sync --except-local` between depots cleared it.
 
-**Test.** `checks/open_bugs/another-sync-cancels-a-handover.sh`.
+**Fix.** Each heir has its own entry, and `--except-local` removes only that of its peer. A stop tries them in turn until one has everything.
+
+**Test.** `a_handover_is_owed_until_it_succeeds`

@@ -3,11 +3,11 @@
 
 use larch_store::MemoryDisk;
 use larchdb::bundle::Scope;
-use larchdb::{Replica, Role};
+use larchdb::{Replica, ReviewPolicy, Role};
 
 use crate::cli_support::Scratch;
 use crate::support::members::bundle;
-use crate::support::photos::{attach, has, lose_volume, read, round, status};
+use crate::support::photos::{attach, file_of, flip, has, lose_volume, read, round, status};
 use crate::support::{Fleet, eventually, home, in_memory, noise, serve};
 
 fn fleet_on(disk: &MemoryDisk) -> Fleet {
@@ -101,6 +101,48 @@ fn a_server_repeats_its_depots_last_sync_as_it_stops() {
 }
 
 #[test]
+fn a_handover_is_owed_until_it_succeeds() {
+    let here = Scratch::with_depot();
+    let (_heir, address) = here.serve("depot");
+    for name in ["old", "third"] {
+        here.write("invitation", here.ok(&format!("invite {name} --role depot")));
+        here.ok(&format!("clone {address} {name} --invite invitation"));
+    }
+    let ((server, _), (_third, thirds_address)) = (here.serve("old"), here.serve("third"));
+    here.ok(&format!("-C old sync {address}"));
+    here.ok(&format!("-C old sync {thirds_address} --except-local"));
+    here.ok("pause");
+    here.ok("-C old put parcel orchard");
+    assert_eq!(server.terminate().code(), Some(7));
+    here.ok("resume");
+    assert_eq!(here.serve("old").0.terminate().code(), Some(0));
+    assert_eq!(here.ok("get parcel").trim(), "orchard");
+    here.ok("pause");
+    assert_eq!(here.serve("old").0.terminate().code(), Some(0));
+}
+
+#[test]
+fn decisions_that_are_made_while_a_bundle_is_on_the_road_are_unconfirmed() {
+    let fleet = Fleet::with_keys(1);
+    let (_van, leaver) = (fleet.van("stolen"), fleet.join("old", Role::Depot));
+    let decisions: [fn(&Replica); 3] = [
+        |it| it.revoke("stolen").unwrap(),
+        |it| it.set_merges_fields(true).unwrap(),
+        |it| _ = it.review().set_policy(ReviewPolicy { edits: Some(5), ..ReviewPolicy::OFF }).unwrap(),
+    ];
+    for decide in decisions {
+        let mut out = Vec::new();
+        let request = leaver.write_bundle(&Scope::Commits, &mut out).unwrap();
+        fleet.depot.apply_bundle(&out[..]).unwrap();
+        let reply = bundle(&fleet.depot, Scope::Reply(request.into()));
+        decide(&leaver);
+        let left = leaver.apply_bundle(&reply[..]).unwrap().unconfirmed;
+        assert_eq!(left.parts(), ["1 decision on members, policy or held work"]);
+        assert!(left.except_local().is_empty() && round(&leaver, &fleet.depot).unconfirmed.is_empty());
+    }
+}
+
+#[test]
 fn a_depot_keeps_what_it_has_read_once_another_is_lost() {
     let fleet = Fleet::with_keys(1);
     let [reader, heir] = ["reader", "heir"].map(|name| fleet.join(name, Role::Depot));
@@ -110,6 +152,42 @@ fn a_depot_keeps_what_it_has_read_once_another_is_lost() {
     reader.sync(&heirs.address).unwrap();
     reader.revoke("depot-1").unwrap();
     assert!(reader.sync(&heirs.address).unwrap().unconfirmed.is_empty() && has(&heir, &photo));
+}
+
+#[test]
+fn a_depot_hands_over_what_it_has_only_read() {
+    for is_by_link in [true, false] {
+        let fleet = Fleet::with_keys(1);
+        let [reader, heir] = ["reader", "heir"].map(|name| fleet.join(name, Role::Depot));
+        let photo = attach(&fleet.depot, "photo", 1);
+        read(&reader, &photo, Some(&fleet.served.address)).unwrap();
+        drop(fleet.served);
+        let left = if is_by_link {
+            reader.sync(&serve(&heir, &[]).address).unwrap().unconfirmed
+        } else {
+            round(&reader, &heir);
+            round(&reader, &heir).unconfirmed
+        };
+        assert!(left.is_empty() && has(&heir, &photo));
+    }
+}
+
+#[test]
+fn a_reply_does_not_confirm_a_file_that_it_finds_damaged() {
+    for room in [0, u64::MAX] {
+        let fleet = Fleet::with_keys(1);
+        let ([leaver, heir], van) =
+            (["old", "heir"].map(|name| fleet.join(name, Role::Depot)), fleet.van("van-1"));
+        let (photo, mut out) = (attach(&van, "photo", 1), Vec::new());
+        round(&van, &leaver);
+        van.sync(&serve(&heir, &[]).address).unwrap();
+        flip(&file_of(&heir, &photo), 100_000);
+        let request = leaver.write_bundle_within(&Scope::Commits, room, &mut out).unwrap();
+        heir.apply_bundle(&out[..]).unwrap();
+        let left = leaver.apply_bundle(&bundle(&heir, Scope::Reply(request.into()))[..]).unwrap().unconfirmed;
+        assert_eq!([left.is_empty(), read(&heir, &photo, None).is_ok()], [room > 0; 2]);
+        assert!(round(&leaver, &heir).unconfirmed.is_empty() && read(&heir, &photo, None).is_ok());
+    }
 }
 
 #[test]

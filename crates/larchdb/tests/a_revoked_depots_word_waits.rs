@@ -117,3 +117,18 @@ fn a_van_stops_merging_by_field_once_that_word_is_dismissed() {
     van.sync(&served.address).unwrap();
     assert!(!van.merges_fields().unwrap());
 }
+
+#[test]
+fn a_doubted_word_is_only_on_its_depot() {
+    let fleet = Fleet::with_keys(1);
+    let (van, [lost, heir]) = (fleet.van("van"), ["lost", "heir"].map(|name| fleet.join(name, Role::Depot)));
+    lost.set_merges_fields(true).unwrap();
+    van.sync(&serve(&lost, &[]).address).unwrap();
+    fleet.depot.revoke("lost").unwrap();
+    fleet.sync(&van);
+    drop(fleet.served);
+    let left = || fleet.depot.sync(&serve(&heir, &[]).address).unwrap().unconfirmed;
+    assert!(!left().is_empty() && left().except_local().is_empty());
+    fleet.depot.dismiss_doubted_words().unwrap();
+    assert!(left().is_empty());
+}

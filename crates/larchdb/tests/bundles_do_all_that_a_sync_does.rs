@@ -639,6 +639,25 @@ fn a_depot_that_was_never_met_adds_nothing_to_a_bundle() {
     assert!(main_of(&fleet.depot).contains("note").unwrap());
 }
 
+#[test]
+fn a_depot_that_stays_away_stops_adding_to_bundles() {
+    use crate::support::photos::round;
+    let fleet = Fleet::with_keys(1);
+    let (away, dir) = (fleet.join("away", Role::Depot), fleet.dir.path().join("maker"));
+    round(&fleet.join("maker", Role::Depot), &away);
+    commit_edit(&home(&fleet.depot), Edit::put("scan", noise(1, 500_000)));
+    fleet.depot.integrate().unwrap();
+    let today = larchdb::Environment::default().clock;
+    let clock = std::sync::Arc::new(move || today() + 11 * 86_400);
+    let maker = Replica::open_in(larchdb::Environment { clock, ..Default::default() }, &dir).unwrap();
+    fleet.sync(&maker);
+    round(&maker, &fleet.depot);
+    assert_eq!(maker.write_bundle(&Scope::Commits, Vec::new()).unwrap().commits, 0);
+    assert!(round(&maker, &away).commits_stuck > 0);
+    assert_eq!(round(&maker, &away).commits_stuck, 0);
+    assert!(main_of(&away).contains("scan").unwrap());
+}
+
 /// Two vans that share no mainline. The first has taken `earlier`, and the second `later` too, in one step.
 fn vans_that_synced_apart(earlier: Vec<Edit>, later: Vec<Edit>) -> ([Replica; 2], tempfile::TempDir) {
     let fleet = Fleet::with_keys(3);

@@ -199,6 +199,18 @@ fn a_wait_names_a_damaged_attachment_under_any_key_and_on_any_side() {
 }
 
 #[test]
+fn a_wait_counts_a_missing_attachment_whose_key_was_deleted() {
+    let fleet = Fleet::with_keys(1);
+    let crew = fleet.van("van-1");
+    std::fs::remove_file(file_of(&crew, &attach(&crew, "photo", 1))).unwrap();
+    fleet.sync(&crew);
+    home(&fleet.depot).delete("photo").unwrap();
+    fleet.sync(&crew);
+    let _serving = serve(&crew, &[&fleet.served.address]);
+    assert!(matches!(wait(&crew), Err(Error::Unconfirmed(left)) if left.attachments.count == 1));
+}
+
+#[test]
 fn a_wait_counts_carried_attachments_whose_volume_is_away() {
     let fleet = Fleet::with_keys(1);
     let (crew, carrier) = (fleet.van("van-1"), fleet.van("van-2"));

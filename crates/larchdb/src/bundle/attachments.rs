@@ -9,7 +9,9 @@ use larch_store::Session;
 use larch_trust::{Certificate, PublicKey, Role};
 
 use super::contents::mainline_or_nothing;
+use super::facts::count_decisions_left;
 use super::header::Bundle;
+use super::header::Header;
 use super::outlook::Outlook;
 use super::stream::{Reader, Writer};
 use super::write::Scope;
@@ -82,12 +84,21 @@ impl Luggage {
             luggage.load(attachments, session, request.is_some(), room)?;
         }
         if is_keeper {
+            // The header says that these are kept here, so damage must be found before it is written.
+            let mut unread = BTreeSet::new();
+            for &id in &luggage.files {
+                let is_whole =
+                    attachments.rehash(id).is_ok() && attachments.folder().has(id).unwrap_or(false);
+                unread.extend((!is_whole).then_some(id));
+            }
+            luggage.files.retain(|id| !unread.contains(id));
             let brought =
                 ATTACHMENTS_BY_BUNDLE.get(session, &())?.filter(|_| is_for_depots || request.is_none());
             let asked = theirs.iter().flat_map(|it| &it.asked).take(MOST_ASKED);
             for &id in asked.chain(brought.iter().flatten()).unique() {
-                luggage.keepers.push((id, attachments.keepers(&attachments.0.session()?, id)?));
                 luggage.doubted_purges.extend(Doubted::has_purge(session, id)?.then_some(id));
+                let keepers = attachments.keepers(&attachments.0.session()?, id)?;
+                luggage.keepers.push((id, if unread.contains(&id) { BTreeSet::new() } else { keepers }));
             }
         }
         Ok(Some(luggage).filter(|it| *it != Luggage::default()))
@@ -105,10 +116,12 @@ impl Luggage {
         let lacked = BTreeSet::from_iter(ATTACHMENTS_TO_HAND_OVER.get(session, &())?.unwrap_or_default());
         for place in Place::ALL.into_iter().filter(|&it| it == Place::Owed || !(is_keeper && is_reply)) {
             attachments.each_page(&[place], |page| {
-                for (id, holding) in
-                    page.iter().filter(|it| it.1.source != Source::Fetched && !unnamed.contains(&it.0))
+                for (id, holding) in page
+                    .iter()
+                    .filter(|it| (is_keeper || it.1.source != Source::Fetched) && !unnamed.contains(&it.0))
                 {
-                    let is_due = holding.depots.is_empty() || lacked.contains(id);
+                    let is_due = holding.source != Source::Fetched
+                        && (holding.depots.is_empty() || lacked.contains(id));
                     if is_due
                         && self.files.len() < MOST
                         && holding.bytes <= room
@@ -154,6 +167,12 @@ impl Luggage {
         let (is_keeper, is_from_depot) = (attachments.0.duties().keeps_history, maker.role() == Role::Depot);
         for id in &self.files {
             let mut blocks = reader.blocks().map(|block| block.map_err(Error::from)).peekable();
+            // The reply will confirm this depot's copy, and the bundle can mend it.
+            if is_keeper && is_from_depot && attachments.folder().has(*id).unwrap_or(false) {
+                _ = attachments
+                    .rehash(*id)
+                    .inspect_err(|error| tracing::warn!(%error, "cannot read attachment {id}"));
+            }
             if (is_keeper || !is_from_depot)
                 && let Err(error) = take(attachments, maker, &mut blocks)
             {
@@ -197,14 +216,18 @@ impl Luggage {
 /// On a depot that has applied another's reply: what it holds and that one lacks. Its next bundle carries those files.
 pub fn left_after_reply(
     depot: &Replica,
-    outlook: &Outlook,
+    header: &Header,
     maker: &Certificate,
     carried: &BTreeSet<CommitId>,
 ) -> Result<Unconfirmed> {
+    let outlook = &header.outlook;
     let (mut left, mut lacked, nothing) = (Unconfirmed::read(depot)?, Vec::new(), Luggage::default());
     let reply = outlook.attachments.as_ref().unwrap_or(&nothing);
     let kept = reply.keepers.iter().filter(|it| it.1.contains(&maker.key())).map(|it| &it.0);
     let confirmed = BTreeSet::from_iter(kept.chain(&reply.files));
+    depot.attachments().each_page(&[Place::Cached], |page| {
+        depot.attachments().keep_cached(page.iter().map(|it| it.0).filter(|id| !confirmed.contains(id)))
+    })?;
     depot.attachments().each_page(&Place::HELD, |page| {
         for (id, holding) in page.iter().filter(|it| !confirmed.contains(&it.0)) {
             left.attachments.add(holding.bytes);
@@ -232,6 +255,7 @@ pub fn left_after_reply(
         let theirs = BTreeSet::from_iter(reply.purges.iter().map(|it| it.id));
         left.purges = PURGES.keys(&session)?.iter().filter(|id| !theirs.contains(id)).count() as u64;
     }
+    left.decisions = count_decisions_left(depot, header)?;
     left.obstacle = Some(format!("another round carries them, if {} has room", maker.name()));
     Ok(left)
 }

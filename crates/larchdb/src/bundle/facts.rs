@@ -1,11 +1,15 @@
-//! Which facts about members a bundle carries.
+//! Which facts about members a bundle carries, and which decisions a reply shows its maker to lack.
 
 use std::collections::BTreeSet;
 
 use larch_trust::{Fact, Roster};
 
+use super::header::Header;
 use crate::encoding::encode;
 use crate::history::CommitId;
+use crate::replica::Policy;
+use crate::replica::review::{Edition, FreshStarts};
+use crate::{Access, Replica, Result};
 
 /// For adoptions of commits that the bundle does not carry.
 const SPARE_BYTES: usize = 256 << 10;
@@ -28,4 +32,33 @@ pub fn facts_to_carry(
     let mut facts = Vec::from_iter(newest_first.cloned());
     facts.reverse();
     facts
+}
+
+/// How many decisions `depot` knows of and the maker of `reply` does not. Applying the reply has told it all the others.
+pub fn count_decisions_left(depot: &Replica, reply: &Header) -> Result<u64> {
+    let session = depot.session()?;
+    let roster = depot.roster(&session)?;
+    let mut theirs = Roster::new(roster.fleet());
+    reply.facts.iter().for_each(|fact| theirs.recall(fact.clone()));
+    let ours = facts_to_carry(&roster, true, std::iter::empty());
+    let all_fit = ours.len() == roster.facts().count();
+    let facts = ours.iter().filter(|fact| !theirs.has(fact)).filter(|fact| match fact {
+        // Any depot can renew a certificate again.
+        Fact::Admitted(admitted) => {
+            let access =
+                |roster: &Roster| roster.member(&admitted.key()).map(|it| Access::of(it.certificate));
+            access(&theirs) != access(&roster)
+        }
+        Fact::Adopted(_) => all_fit || fact.is_voucher(),
+        Fact::Ruled(ruling) => {
+            theirs.ruling().is_none_or(|it| it.rank() < ruling.rank()) && roster.ruling() == Some(ruling)
+        }
+        Fact::Revoked(_) | Fact::Endorsed(_) => true,
+    });
+    let policies = [
+        Policy::read(&session)? > reply.policy,
+        Edition::read(&session)?.is_some_and(|it| it.is_news_after(reply.outlook.review_policy.as_ref())),
+        !FreshStarts::read(&session)?.are_among(&reply.outlook.fresh_starts),
+    ];
+    Ok(facts.count() as u64 + policies.into_iter().map(u64::from).sum::<u64>())
 }

@@ -1,5 +1,5 @@
 //! A depot's `sync` with another may be the last before it is retired. If it is still served, it can take more work
-//! afterwards. So its server repeats that sync as it stops.
+//! afterwards. So it owes a handover, until a depot has confirmed all that it holds while nothing served it.
 
 use serde::{Deserialize, Serialize};
 
@@ -8,32 +8,68 @@ use crate::Result;
 use crate::history::plain_record;
 use crate::tables::HANDOVER;
 
-plain_record!(Option<Heir>);
+plain_record!(Heirs);
 
-/// The depot that this one last synced with.
+/// The depots to which a handover is owed, the latest first. Any one of them can take it.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Heirs(Vec<Heir>);
+
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub struct Heir {
+struct Heir {
     name: String,
     address: String,
 }
 
 impl Replica {
-    /// Records a sync with another depot. True if it must be repeated, because this one may be leaving and is still served.
+    /// Records a sync with another depot, which `has_all` or not. True if it must be repeated, because this one may be
+    /// leaving and is still served.
     #[doc(hidden)]
-    pub fn note_handover(&self, name: &str, address: &str, may_leave: bool) -> Result<bool> {
-        let heir = (may_leave && self.attachments().is_served()?)
-            .then(|| Heir { name: name.into(), address: address.into() });
-        self.despite_full_disk(|| self.update_record(&HANDOVER, |it| it.clone_from(&heir)))?;
-        Ok(heir.is_some())
+    pub fn note_handover(&self, name: &str, address: &str, may_leave: bool, has_all: bool) -> Result<bool> {
+        let is_served = self.attachments().is_served()?;
+        self.update_heirs(|heirs| {
+            let was_heir = heirs.iter().any(|it| it.name == name);
+            heirs.retain(|it| it.name != name);
+            if has_all && !is_served {
+                heirs.clear();
+            } else if may_leave && (is_served || was_heir) {
+                heirs.insert(0, Heir { name: name.into(), address: address.into() });
+            }
+        })?;
+        Ok(may_leave && is_served)
     }
 
-    /// The address of the sync to repeat, if its depot is still in the fleet. It is given only once.
+    /// The addresses of the depots that are owed a handover and are still in the fleet.
     #[doc(hidden)]
-    pub fn take_unfinished_handover(&self) -> Result<Option<String>> {
-        let Some(heir) = HANDOVER.get(&self.session()?, &())?.flatten() else { return Ok(None) };
-        // On a full disk the next stop repeats it too, which does no harm.
-        _ = self.update_record(&HANDOVER, |it| *it = None);
-        let is_member = self.roster(&self.session()?)?.depots().any(|it| it.name() == heir.name);
-        Ok(is_member.then_some(heir.address))
+    pub fn unfinished_handovers(&self) -> Result<Vec<String>> {
+        let session = self.session()?;
+        let Some(Heirs(heirs)) = HANDOVER.get(&session, &())? else { return Ok(Vec::new()) };
+        let roster = self.roster(&session)?;
+        let members = heirs.into_iter().filter(|heir| roster.depots().any(|it| it.name() == heir.name));
+        Ok(members.map(|heir| heir.address).collect())
+    }
+
+    /// Once serving has stopped, syncs with those in turn until one has all. If none does, it gives the first failure.
+    #[doc(hidden)]
+    pub fn finish_handover(&self) -> Result<()> {
+        let mut outcome = Ok(());
+        for address in self.unfinished_handovers()? {
+            let handed_over = self.sync(&address).and_then(|synced| {
+                if !self.roster(&self.session()?)?.depots().any(|it| it.name() == synced.peer) {
+                    return Err(crate::Error::Peer(format!("{} is not a depot", synced.peer)));
+                }
+                synced.unconfirmed.require_none()
+            });
+            if handed_over.is_ok() {
+                // On a full disk the next stop repeats it, which does no harm.
+                _ = self.update_heirs(Vec::clear);
+                return Ok(());
+            }
+            outcome = outcome.and(handed_over);
+        }
+        outcome
+    }
+
+    fn update_heirs(&self, update: impl Fn(&mut Vec<Heir>)) -> Result<()> {
+        self.despite_full_disk(|| self.update_record(&HANDOVER, |it| update(&mut it.0))).map(drop)
     }
 }

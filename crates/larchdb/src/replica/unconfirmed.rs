@@ -4,8 +4,9 @@ use std::fmt;
 
 use itertools::Itertools;
 
-use super::attachments::{Source, Summary};
+use super::attachments::Summary;
 use super::local_work::local_work;
+use super::members::doubted::Doubted;
 use super::{AttachmentCount, LocalWork, Replica};
 use crate::{Error, Result};
 
@@ -16,6 +17,10 @@ pub struct Unconfirmed {
     pub commits: u64,
     /// From a depot that ends a round of bundles: the commits that it has gained since it began the round.
     pub newer_commits: u64,
+    /// From a depot that ends a round of bundles: changes to members and policies, and acceptances of held work.
+    pub decisions: u64,
+    /// From a depot: purges and policies of a key that is out, which its operator has yet to repeat or dismiss.
+    pub doubted_words: u64,
     /// From a van: whether a program kept saving until the wait ended.
     pub has_newer_saves: bool,
     /// From a depot, the attachments that it keeps. From a van, those that it attached or carries.
@@ -33,15 +38,18 @@ impl Unconfirmed {
     pub fn read(replica: &Replica) -> Result<Unconfirmed> {
         let (session, mut attachments) = (replica.session()?, AttachmentCount::default());
         let mut at_no_depot = replica.attachments().at_no_depot(&session)?;
-        // A wait names the crew's own damaged ones, unless the crew has replaced them.
-        at_no_depot.retain(|it| !it.is_damaged || it.holding.source != Source::Own);
+        at_no_depot.retain(|it| !replica.attachments().is_judged_by_name(it));
         at_no_depot.iter().for_each(|it| attachments.add(it.holding.bytes));
         let is_stuck = !at_no_depot.is_empty() && at_no_depot.iter().all(|it| it.is_damaged);
-        let damage =
-            is_stuck.then(|| "files that this van carries for other crews are missing or damaged".into());
+        let damage = is_stuck.then(|| {
+            "those files are missing or damaged here. Check that their volume is mounted, and if \
+             they are lost for good, add --except-local"
+                .into()
+        });
         Ok(Unconfirmed {
             attachments,
             local_work: local_work(&session, replica.default_branch())?,
+            doubted_words: if replica.is_depot() { Doubted::warnings(&session)?.len() as u64 } else { 0 },
             obstacle: damage.or(Summary::read(&session)?.obstacle),
             ..Unconfirmed::default()
         })
@@ -49,7 +57,14 @@ impl Unconfirmed {
 
     /// Leaves out local branches and tags, and newer work, for a replica that will not be wiped.
     pub fn except_local(self) -> Unconfirmed {
-        Unconfirmed { local_work: Vec::new(), newer_commits: 0, has_newer_saves: false, ..self }
+        Unconfirmed {
+            local_work: Vec::new(),
+            newer_commits: 0,
+            decisions: 0,
+            doubted_words: 0,
+            has_newer_saves: false,
+            ..self
+        }
     }
 
     /// Whether there is nothing.
@@ -67,6 +82,8 @@ impl Unconfirmed {
         let Unconfirmed {
             commits,
             newer_commits,
+            decisions,
+            doubted_words,
             has_newer_saves,
             attachments,
             purges,
@@ -79,7 +96,12 @@ impl Unconfirmed {
         let local = local_work.iter().map(|it| format!("{} on {}", some(it.edits, "edit"), it.name));
         let local =
             local.chain(has_newer_saves.then(|| "the latest work of a program that keeps saving".into()));
-        counts.into_iter().filter(|it| it.0 > 0).map(|(count, noun)| some(count, noun)).chain(local).collect()
+        let decided = (*decisions > 0)
+            .then(|| format!("{} on members, policy or held work", some(*decisions, "decision")));
+        let counted = counts.into_iter().filter(|it| it.0 > 0).map(|(count, noun)| some(count, noun));
+        let doubted = (*doubted_words > 0)
+            .then(|| "the purges or policies that `larch status` asks you to repeat or dismiss".into());
+        counted.chain(decided).chain(doubted).chain(local).collect()
     }
 }
 

@@ -103,7 +103,7 @@ impl Wait {
     const POLL_EVERY: Duration = Duration::from_millis(50);
 
     /// Lets it succeed although some work is only here: local branches and tags, other crews' attachments that a depot
-    /// refuses, and what a busy program has saved since the wait began.
+    /// refuses, missing ones that the branch does not name, and what a busy program has saved since the wait began.
     pub fn except_local(self) -> Wait {
         Wait { excuses_local: true, ..self }
     }

@@ -1,5 +1,6 @@
 //! Work reaches mainline by whatever way is left, and a wait for it ends. Time on lasting links is simulated.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use larch_store::MemoryDisk;
@@ -9,12 +10,39 @@ use tokio::time::sleep;
 use super::no_wait_lasts_for_ever::{link_to, running, simulate};
 use super::support::*;
 use crate::bundle::Scope;
-use crate::sync::{Link, Node};
-use crate::{Edit, Goal, Replica, ReviewPolicy, Role};
+use crate::sync::{Link, Node, Synced};
+use crate::tables::COMMITS;
+use crate::{Edit, Goal, Replica, Result, ReviewPolicy, Role, Settings};
 
 fn stay_linked(from: &Node, to: &Node) {
     let (from, to) = (from.clone(), to.clone());
     tokio::spawn(async move { from.converse(link_to(from.replica(), &to)).await });
+}
+
+/// A link on which answers are slow, and `meanwhile` happens before each part of them arrives.
+fn slow_link(from: &Replica, to: &Node, mut meanwhile: impl FnMut() + Send + 'static) -> Link {
+    let ((near, near_wire), (far, far_wire)) = (tokio::io::duplex(1 << 16), tokio::io::duplex(1 << 16));
+    let (node, far) = (to.clone(), Link::over(far, from.key()));
+    tokio::spawn(async move { node.converse(far).await });
+    let ((mut up, mut to_near), (mut down, mut to_far)) =
+        (tokio::io::split(near_wire), tokio::io::split(far_wire));
+    tokio::spawn(async move { tokio::io::copy(&mut up, &mut to_far).await });
+    tokio::spawn(async move {
+        let mut bytes = vec![0; 1 << 16];
+        while let Ok(count @ 1..) = down.read(&mut bytes).await {
+            sleep(Duration::from_millis(400)).await;
+            meanwhile();
+            _ = to_near.write_all(&bytes[..count]).await;
+        }
+    });
+    Link::over(near, to.replica().key())
+}
+
+fn sync_slowly(van: &Replica, depot: &Replica, meanwhile: impl FnMut() + Send + 'static) -> Result<Synced> {
+    simulate(async {
+        let link = slow_link(van, &running(depot), meanwhile);
+        Node::brief(van, Arc::new(drop))?.exchange(link).await
+    })
 }
 
 async fn holds_within(seconds: u32, holds: impl Fn() -> bool) -> bool {
@@ -53,6 +81,24 @@ fn a_depot_answers_a_vans_bundle_beside_an_open_transaction() {
 }
 
 #[test]
+fn a_served_depot_applies_a_devices_bundle_beside_an_open_transaction() {
+    let fleet = Fleet::with_keys(1);
+    let invitation = fleet.depot.invite("tablet", Role::Van).unwrap();
+    let (dir, only) = (fleet.dir.path().join("tablet"), crate::KeyRange::prefix(b"p/").into());
+    let tablet =
+        Replica::clone_only(&fleet.served.address, dir, &invitation, &only, Default::default()).unwrap();
+    home(&tablet).put("p/1", "meadow").unwrap();
+    let (depot, mut bundle, (done, applied)) = (fleet.depot.clone(), Vec::new(), std::sync::mpsc::channel());
+    tablet.write_bundle(&Scope::Commits, &mut bundle).unwrap();
+    let ended = home(&fleet.depot).transaction(|_| {
+        std::thread::spawn(move || _ = done.send(depot.apply_bundle(&bundle[..]).map(drop)));
+        applied.recv_timeout(Duration::from_secs(90)).unwrap()
+    });
+    ended.unwrap();
+    eventually("it is on main", || text(&main_of(&fleet.depot), "p/1").is_some());
+}
+
+#[test]
 fn syncs_bring_a_lost_commit_back_through_two_vans_and_then_stop_asking() {
     let fleet = Fleet::with_keys(1);
     let [near, between, far] = ["van-1", "van-2", "van-3"].map(|name| fleet.van(name));
@@ -63,7 +109,7 @@ fn syncs_bring_a_lost_commit_back_through_two_vans_and_then_stop_asking() {
         home(van).put(van.name(), "1").unwrap();
     }
     let meet = |caller: &Replica, peer| _ = caller.sync(&serve(peer, &[]).address).unwrap();
-    for _ in 0..10 {
+    for _ in 0..8 {
         meet(&far, &between);
         meet(&between, &near);
         meet(&near, &survivor);
@@ -72,6 +118,24 @@ fn syncs_bring_a_lost_commit_back_through_two_vans_and_then_stop_asking() {
     }
     assert!(["lost", "van-1", "van-2", "van-3"].iter().all(|key| text(&main_of(&survivor), key).is_some()));
     assert!(vans.iter().all(|van| van.sought(&van.session().unwrap()).unwrap().is_empty()));
+}
+
+#[test]
+fn a_sync_just_after_a_fork_says_that_it_is_stuck() {
+    let fleet = Fleet::with_keys(1);
+    let [reader, lost] = ["van-1", "van-2"].map(|name| fleet.van(name));
+    let survivor = fleet.join("depot-2", Role::Depot);
+    home(&lost).put("monday", "1").unwrap();
+    fleet.sync(&lost);
+    fleet.sync(&reader);
+    drop(fleet.served);
+    commit_edit(&home(&survivor), Edit::put("tuesday", "1"));
+    survivor.integrate().unwrap();
+    let served = serve(&survivor, &[]);
+    assert_eq!(reader.sync(&served.address).unwrap().commits_stuck, 1);
+    lost.sync(&served.address).unwrap();
+    assert_eq!(reader.sync(&served.address).unwrap().commits_stuck, 0);
+    assert!(["monday", "tuesday"].iter().all(|key| text(&main_of(&reader), key).is_some()));
 }
 
 #[test]
@@ -99,7 +163,7 @@ fn a_commit_that_the_only_depot_refuses_does_not_spread_through_the_fleet() {
     drop(fleet.served);
     disk.set_capacity(Some(disk.used_bytes() + (1 << 20)));
     let id = commit_edit(&home(&vans[0]), Edit::put("scan", noise(1, 2 << 20)));
-    let has_it = |van: &Replica| crate::history::tables::COMMITS.has(&van.session().unwrap(), &id).unwrap();
+    let has_it = |van: &Replica| COMMITS.has(&van.session().unwrap(), &id).unwrap();
     simulate(async {
         let (depot, nodes) = (running(&fleet.depot), vans.each_ref().map(running));
         nodes.iter().for_each(|van| stay_linked(van, &depot));
@@ -116,25 +180,12 @@ fn a_wait_ends_though_the_crew_commits_while_each_answer_is_on_its_way() {
         let van = fleet.van("van-1");
         drop(fleet.served);
         simulate(async {
-            let (node, depot) = (running(&van), running(&fleet.depot));
-            let ((near, near_wire), (far, far_wire)) =
-                (tokio::io::duplex(1 << 16), tokio::io::duplex(1 << 16));
-            let (near, far) = (Link::over(near, fleet.depot.key()), Link::over(far, van.key()));
-            tokio::spawn(async move { node.converse(near).await });
-            tokio::spawn(async move { depot.converse(far).await });
-            let ((mut up, mut to_van), (mut down, mut to_depot)) =
-                (tokio::io::split(near_wire), tokio::io::split(far_wire));
-            tokio::spawn(async move { tokio::io::copy(&mut up, &mut to_depot).await });
-            let tracker = home(&van);
-            tokio::spawn(async move {
-                let (mut bytes, mut position) = (vec![0; 1 << 16], 0);
-                while let Ok(count @ 1..) = down.read(&mut bytes).await {
-                    sleep(Duration::from_millis(400)).await;
-                    position += 1;
-                    commit_edit(&tracker, Edit::put("position", position.to_string()));
-                    _ = to_van.write_all(&bytes[..count]).await;
-                }
+            let (node, tracker, mut position) = (running(&van), home(&van), 0);
+            let link = slow_link(&van, &running(&fleet.depot), move || {
+                position += 1;
+                commit_edit(&tracker, Edit::put("position", position.to_string()));
             });
+            tokio::spawn(async move { node.converse(link).await });
             home(&van).put("parcel", "meadow").unwrap();
             let wait = van.start_wait(goal).unwrap();
             assert!(holds_within(120, || wait.at_most(Duration::ZERO).unwrap_or(true)).await, "{goal:?}");
@@ -153,4 +204,30 @@ fn a_wait_ends_though_the_crew_commits_while_each_answer_is_on_its_way() {
         fleet.depot.integrate().unwrap();
         assert!(text(&main_of(&fleet.depot), "parcel").is_some());
     }
+}
+
+#[test]
+fn a_van_gets_its_second_copy_though_it_collects_during_the_sync() {
+    let fleet = Fleet::with_keys(1);
+    let van = fleet.van("van-1");
+    drop(fleet.served);
+    van.set_settings(&Settings { version_days: 0, change_days: 0 }).unwrap();
+    let ids = ["monday", "tuesday"].map(|day| {
+        let id = commit_edit(&home(&fleet.depot), Edit::put(day, "note"));
+        fleet.depot.integrate().unwrap();
+        let collector = van.clone();
+        sync_slowly(&van, &fleet.depot, move || _ = collector.gc().unwrap()).unwrap();
+        id
+    });
+    assert!(ids.iter().all(|id| COMMITS.has(&van.session().unwrap(), id).unwrap()));
+}
+
+#[test]
+fn a_van_with_little_room_takes_a_second_copy_that_fits() {
+    let (fleet, disk) = (Fleet::with_keys(1), MemoryDisk::new());
+    let van = fleet.van_on("van-1", &disk);
+    disk.set_capacity(Some(disk.used_bytes() + 120_000_000));
+    let id = commit_edit(&home(&fleet.depot), Edit::put("scan", noise(1, 10_000_000)));
+    fleet.sync(&van);
+    assert!(COMMITS.has(&van.session().unwrap(), &id).unwrap());
 }

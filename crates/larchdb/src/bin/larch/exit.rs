@@ -96,7 +96,7 @@ fn advice(error: &larchdb::Error) -> Option<&'static str> {
         larchdb::Error::NotHeld(_) => {
             "`larch scope` lists its ranges, and `larch scope add` adds one at the next sync"
         }
-        larchdb::Error::Unconfirmed(it) if !it.local_work.is_empty() || it.newer_commits > 0 => {
+        larchdb::Error::Unconfirmed(it) if **it != it.clone().except_local() => {
             "if this replica stays, add --except-local"
         }
         Paused => "run `larch resume`",

@@ -115,6 +115,17 @@ impl Attachments<'_> {
         Ok(found)
     }
 
+    /// Whether it is the crew's own and surely damaged, so that it matters only if the branch names it. A file that is
+    /// merely missing may be sound on a volume that is away, and a device cannot see what names one beyond its ranges.
+    pub(in crate::replica) fn is_judged_by_name(self, file: &Undelivered) -> bool {
+        let is_in_view =
+            |key: &[u8]| self.0.snapshot(self.0.default_branch()).and_then(|it| it.contains(key)).is_ok();
+        file.is_damaged
+            && file.holding.source == Source::Own
+            && self.folder().has_part_of(file.id).unwrap_or(false)
+            && self.folder().label_set_aside(file.id).ok().flatten().is_none_or(|it| is_in_view(it.key()))
+    }
+
     /// Whether a depot has said, since so many waits had begun, that it has all that was attached here. It fails once
     /// only damaged ones are left, unless the crew has replaced those.
     pub(in crate::replica) fn are_delivered(self, waits: u64) -> Result<bool> {

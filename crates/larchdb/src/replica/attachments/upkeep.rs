@@ -126,6 +126,25 @@ impl Attachments<'_> {
         })
     }
 
+    /// On a depot: takes those of these files that are sound out of its cache for good, since they may be the last copies.
+    pub(crate) fn keep_cached(self, ids: impl IntoIterator<Item = Id>) -> Result<()> {
+        for id in ids {
+            if self.is_sound(id, drop)? == Some(true) {
+                let keep = |it: &mut Holding| it.source = it.source.max(Source::Taken);
+                self.0.despite_full_disk(|| self.edit(|register| register.update(id, keep)))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Reads a file through, and sets it aside if it is damaged.
+    pub(crate) fn rehash(self, id: Id) -> Result<()> {
+        if self.is_sound(id, drop)? != Some(true) {
+            self.edit(|register| register.set_aside(id))?;
+        }
+        Ok(())
+    }
+
     /// Rehashes every file. A damaged one is set aside, if the replica `may_change`.
     pub(in crate::replica) fn verify(
         self,
@@ -178,11 +197,7 @@ impl Attachments<'_> {
             let ids = place.table().from(&session, &Id(start_of(hour).to_be_bytes())).map_ok(|it| it.0);
             let due: Vec<Id> = ids.take_while(|id| id.as_ref().map_or(true, is_due)).try_collect()?;
             drop(session);
-            for id in due {
-                if self.is_sound(id, drop)? != Some(true) {
-                    self.edit(|register| register.set_aside(id))?;
-                }
-            }
+            due.into_iter().try_for_each(|id| self.rehash(id))?;
         }
         Ok(())
     }

@@ -100,6 +100,11 @@ impl Edition {
         REVIEW_POLICY.set(batch, &(), &Edition { number: 0, policy: ReviewPolicy::default(), signed: None });
     }
 
+    /// Whether an operator chose it, and later than `known`.
+    pub fn is_news_after(&self, known: Option<&Edition>) -> bool {
+        self.number > 0 && known.is_none_or(|it| (self.number, &self.policy) > (it.number, &it.policy))
+    }
+
     /// Whether a replica would take it from one with that role.
     pub fn counts_from(&self, sender: Role) -> bool {
         sender == Role::Depot || self.signed.is_some()

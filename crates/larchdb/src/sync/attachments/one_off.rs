@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::{StreamExt, stream};
+use larch_attachments::Id;
 
 use super::Porter;
 use super::giving::AT_ONCE;
@@ -30,6 +31,7 @@ impl Porter<'_> {
         if are_depots {
             (left.purges, left.obstacle) = (purges, None);
             if owes {
+                self.keep_what_it_lacks(peer).await?;
                 self.hand_over(peer, &mut left).await?;
             }
         }
@@ -46,6 +48,26 @@ impl Porter<'_> {
     pub(super) async fn give_to_caller(self, depot: &Arc<Peer>) -> Result<()> {
         depot.certificate.require_depot()?;
         if self.are_depots(depot) { self.check(depot).await } else { self.give(depot, true).await }.map(drop)
+    }
+
+    /// Whoever kept what this depot has only read may have lost it since.
+    async fn keep_what_it_lacks(self, peer: &Peer) -> Result<()> {
+        let mut after = None;
+        loop {
+            let page = self.read(move |it| it.page(&[Place::Cached], after, PAGE)).await?;
+            let mut ids = Vec::from_iter(page.iter().map(|it| it.0));
+            let Some(&last) = ids.last() else { return Ok(()) };
+            after = Some(last);
+            let confirmed = self.confirmed_by(peer, ids.clone()).await?;
+            ids.retain(|id| !confirmed.contains(id));
+            self.write(move |it| it.keep_cached(ids)).await?;
+        }
+    }
+
+    /// Those of `ids` that the depot keeps, or has purged.
+    async fn confirmed_by(self, depot: &Peer, ids: Vec<Id>) -> Result<BTreeSet<Id>> {
+        let word = if depot.can(ATTACHMENTS) { self.ask_standing(depot, ids, 0, false).await? } else { None };
+        Ok(word.into_iter().flatten().filter(|it| !it.1.is_lacked()).map(|it| it.0).collect())
     }
 
     /// Gives another depot all that this one keeps. This may be its last sync, and the third depot that shares an
@@ -75,10 +97,7 @@ impl Porter<'_> {
                     }
                 }
             }
-            let word =
-                if peer.can(ATTACHMENTS) { self.ask_standing(peer, ids, 0, false).await? } else { None };
-            let confirmed =
-                BTreeSet::from_iter(word.into_iter().flatten().filter(|it| !it.1.is_lacked()).map(|it| it.0));
+            let confirmed = self.confirmed_by(peer, ids).await?;
             page.iter()
                 .filter(|it| !confirmed.contains(&it.0))
                 .for_each(|it| left.attachments.add(it.1.bytes));

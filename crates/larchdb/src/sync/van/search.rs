@@ -125,7 +125,7 @@ impl Van {
         }
     }
 
-    /// The same in a one-off sync, which goes by the age of the mainline unless the crew's own work is at stake.
+    /// The same in a one-off sync, which goes by the age of the mainline only if the peer may just be behind.
     /// True if there is a commit to send.
     pub(in crate::sync) async fn speak_up_now(&self, peer: &Peer) -> Result<bool> {
         if !self.is_stranded(&self.view()) {
@@ -134,17 +134,21 @@ impl Van {
         let arrived = self.work(|node| current(&node.replica.session()?)).await?.arrived;
         let is_due = arrived.abs_diff(self.replica.now()) >= STRANDED_AFTER.as_secs()
             || !self.view().is_published()
-            || peer.is_depot() && self.lacks_own_work(peer).await?;
+            || peer.is_depot() && self.is_more_than_behind(peer).await?;
         Ok(is_due && self.write_branch(|node, turn| node.commit_on_mainline(turn)).await?)
     }
 
-    /// Whether the depot's ledger lacks a commit of this van's that the van's own mainline has.
-    async fn lacks_own_work(&self, depot: &Peer) -> Result<bool> {
+    /// Whether the depot lacks some of the crew's own work, or has work that this van cannot take for what it lacks.
+    async fn is_more_than_behind(&self, depot: &Peer) -> Result<bool> {
         let (sessions, theirs) = self.published_ledger(depot).await?;
         self.work(move |node| {
             let ours = current(&sessions[0])?.mainline.ledger;
-            let lacked = ours.gained_since(&sessions[sessions.len() - 1], theirs);
-            lacked.process_results(|mut lacked| lacked.any(|(_, it)| it.author == node.replica.name()))
+            let session = &sessions[sessions.len() - 1];
+            let has_more = !ours.covers(session, theirs)?;
+            let lacked = ours.gained_since(session, theirs);
+            lacked.process_results(|mut lacked| {
+                lacked.any(|(_, it)| has_more || it.author == node.replica.name())
+            })
         })
         .await
     }

@@ -92,10 +92,10 @@ fn finish_handover(replica: &Replica) -> Result<()> {
     if replica.role() != Role::Depot {
         return Ok(());
     }
-    let Some(address) = replica.take_unfinished_handover()? else { return Ok(()) };
+    let Some(address) = replica.unfinished_handovers()?.into_iter().next() else { return Ok(()) };
     let advice = format!(
         "serving has stopped, but do not retire this depot until `larch sync {address}` succeeds, since it may have \
-         taken work after its last sync"
+         taken work after its last sync. If it stays, add --except-local"
     );
     let (replica, runtime) =
         (replica.clone(), tokio::runtime::Builder::new_current_thread().enable_all().build()?);
@@ -103,9 +103,7 @@ fn finish_handover(replica: &Replica) -> Result<()> {
     let handed_over: Result<()> = runtime.block_on(async {
         let (mut terminate, mut interrupt) =
             (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-        std::thread::Builder::new().spawn(move || {
-            _ = done.send(replica.sync(&address).and_then(|it| it.unconfirmed.require_none()))
-        })?;
+        std::thread::Builder::new().spawn(move || _ = done.send(replica.finish_handover()))?;
         tokio::select! {
             outcome = outcome => return Ok(outcome??),
             _ = terminate.recv() => {}

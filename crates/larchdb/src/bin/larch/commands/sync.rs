@@ -85,7 +85,8 @@ pub fn sync(context: &mut Context, Exchange { address, except_local }: Exchange)
     } = replica.sync_observed(&address, showing_progress("Syncing"))?;
     let is_depot = |it: &larchdb::Member| it.name == peer && it.role == Role::Depot;
     let are_depots = replica.role() == Role::Depot && replica.members()?.iter().any(is_depot);
-    let is_unfinished = are_depots && replica.note_handover(&peer, &address, !except_local)?;
+    let is_unfinished =
+        are_depots && replica.note_handover(&peer, &address, !except_local, unconfirmed.is_empty())?;
     let row =
         Row::new().with("peer", &peer).text("mainline", mainline).with("same_mainline", is_same_mainline);
     let row = row.with("commits_gained", commits_gained).with("commits_waiting", commits_waiting);
