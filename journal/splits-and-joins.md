@@ -41,7 +41,21 @@ So whatever takes a change back writes the lineage of all its keys, children too
 
 Crews that give one new key to parts of unrelated parcels make an ordinary conflict on that key. Lineage does not help there, and the test names children after a parent.
 
-## Edits
+## One history stands
+
+Those tests gave each crew's pieces their own keys. Real crews cut the same piece under the same key by different ways, and use a key again. A test that names parcels
+after their land, with undos and reverts, ended wrong in 91 of 9,000 histories.
+
+Each split or join keeps the land, so any history that one crew could have made keeps it too. That is the rule:
+
+- The changes that stand are replayed from the first parcels. One that finds no parent falls. So does one that fits a rival's pieces, but uses a key out of turn.
+- A key holds what those changes put there and did not take away. Two lands under one key are a conflict.
+- Once a family has no dispute left, each of its keys is checked, after a revert too. It has that land, or somebody's edit, or is put in conflict.
+
+A key of lineage for every child would make descent exact. But it would double those keys, and what 0.3 wrote would still need all this.
+
+**Cost.** Resolving or reverting a split reads the keys of all open conflicts, and the lineages under those of splits. A family that was rearranged by hand can get a needless conflict at its next ruling.
+
 
 An edit has no record of the change that it followed, and one key can stand for different land. Naming leftovers in `verify` missed every case with a kept key.
 Taking a split back whenever an edit of its parent is kept would delete pieces that the office had not looked at.
@@ -49,8 +63,9 @@ So a ruling opens a conflict wherever an edit and the right land cannot both sta
 
 ## Outlines
 
-Equal geometry was too strict a test, since one moved corner hid whether a kept key held the piece or the whole. So a value counts as the land that it is most like,
-by its extent, centre and size. Resolving, reverting and `verify` share that test. It only ever opens a conflict or names a key, and no merge uses it, so depots need not agree on its arithmetic.
+Equal geometry was too strict a test, since one moved corner hid whether a kept key held the piece or the whole. So a value counts as the land that it is most like.
+Extent, centre and size [were too coarse](bugs/F649-reverting-the-split-of-a-plot-lost-its-land.md). The measure is the area that only one of two outlines covers, or for lines how far each one's corners lie from the other.
+Resolving, reverting and `verify` share that test. It only ever opens a conflict or names a key, and no merge uses it, so depots need not agree on its arithmetic.
 
 ## Rule 12
 

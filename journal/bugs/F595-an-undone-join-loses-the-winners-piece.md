@@ -4,6 +4,8 @@
 
 **How it shows.** Two crews split 7 in rival ways, and both cut a piece 7y. One joins 7y with 8, commits, and undoes its last two changes. The other crew's side is chosen for 8 and then for 7, and its 7y is gone with no conflict. `revert` reaches it too. Resolving 7 first is right.
 
-**Open.** It is not traced. 7y is already gone once 8 is resolved. The suspects are `Family::value` and `Ruling::settle_record`, where a reverted change may explain a piece that a rival also made.
+**Cause.** No lineage leads back from a piece to a change that stands. So resolving 8 found only the loser's way to 7y, and deleted it.
 
-**Test.** [an-undone-join-loses-the-winners-piece.sh](../../checks/open_bugs/an-undone-join-loses-the-winners-piece.sh), which is expected to fail.
+**Fix.** A ruling also follows every open conflict of lineage down to its pieces. See [the rule](../splits-and-joins.md#one-history-stands).
+
+**Test.** `checks/tests/an-undone-join-loses-the-winners-piece.sh`, and `larchdb/tests/any_history_of_splits_keeps_the_land.rs`.

@@ -4,6 +4,8 @@
 
 **How it shows.** A crew undoes a committed join of 7. It then splits 7, joins the pieces and splits it again. Another crew makes the same split. Once the conflict is resolved, neither 7 nor its pieces are left, and `verify` names no hole.
 
-**Open.** It is not traced. The suspect is `Family::value`, with a reverted change in the lineage.
+**Cause.** The loser's join fitted the winner's equal pieces, so it stood and they were deleted. Two changes then claimed 7, which passed for an open dispute, so 7 was not written.
 
-**Test.** [a-repeated-split-after-an-undo-loses-the-parcel.sh](../../checks/open_bugs/a-repeated-split-after-an-undo-loses-the-parcel.sh), which is expected to fail.
+**Fix.** What stands must be [a history that one crew could have made](../splits-and-joins.md#one-history-stands). A key is left unsettled only while its own lineage is in conflict.
+
+**Test.** `checks/tests/a-repeated-split-after-an-undo-loses-the-parcel.sh`, and `larchdb/tests/any_history_of_splits_keeps_the_land.rs`.

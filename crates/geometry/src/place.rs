@@ -1,11 +1,11 @@
 //! Finding the geometry in a stored value.
 
-use geo::{Area, Centroid, CoordsIter};
+use geo::CoordsIter;
 use larch_formats::json::{Object, text_of};
 
-use crate::Bounds;
 use crate::blob::{Blob, MAX_DEPTH, read_binary};
 use crate::outline::outline;
+use crate::{Bounds, Ground};
 
 /// What programs call a table's column of geometries, in any case.
 const COLUMNS: [&str; 8] = ["geometry", "geom", "the_geom", "wkt", "wkb", "wkb_geometry", "shape", "outline"];
@@ -93,23 +93,15 @@ impl<'a> Place<'a> {
         }
     }
 
-    /// How far two geometries differ in their extents, centres and sizes. It serves only to find the likest of several.
-    pub fn unlikeness(self, other: Place) -> Option<f64> {
-        Some(
-            std::iter::zip(self.measures()?, other.measures()?).map(|(own, other)| (own - other).abs()).sum(),
-        )
-    }
-
-    fn measures(self) -> Option<[f64; 7]> {
+    /// The geometry, for comparing it with others.
+    pub fn ground(self) -> Option<Ground> {
         if let Written::Feature { value, .. } = self.0 {
-            return Place::parse(value)?.measures();
+            return Place::parse(value)?.ground();
         }
-        let geometry = match self.read()? {
+        Ground::new(match self.read()? {
             Shape::Json(blob) => outline(&read_binary(&blob.bytes)?),
             Shape::WellKnown(geometry) => geometry,
-        };
-        let (Bounds { low, high }, centre) = (bounds_of(&geometry)?, geometry.centroid()?);
-        Some([low[0], low[1], high[0], high[1], centre.x(), centre.y(), geometry.unsigned_area().sqrt()])
+        })
     }
 
     fn read(self) -> Option<Shape> {

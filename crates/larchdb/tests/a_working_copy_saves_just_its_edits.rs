@@ -372,16 +372,24 @@ fn a_day_of_edits_and_syncs_matches_a_model() {
             }
             fleet.sync(&van);
             let (mine, theirs) = (lots_in(&work), stored(&work.branch));
+            let old_keys =
+                ["lot", "larch_key"].map(|it| work.texts(&format!("SELECT {it} FROM work ORDER BY fid")));
+            // A renumbering is an edit, so it conflicts with their deletion.
+            let revived = std::iter::zip(&old_keys[0], &old_keys[1])
+                .filter_map(|(key, old)| {
+                    (!mine.contains_key(old) && !theirs.contains_key(old)).then_some(key)
+                })
+                .collect_vec();
             let saved =
                 states(&work.try_checkin(CheckinOptions { force: true, dry_run: false }).unwrap().saved);
             for key in base.keys().chain(mine.keys()).chain(theirs.keys()) {
                 let sides = saved.get(key.as_bytes()).cloned().unwrap_or(vec![None]);
                 let sides = sides.iter().map(|side| side.as_deref().map(cells)).sorted().collect_vec();
-                assert_eq!(
-                    sides,
-                    three_ways([&base, &mine, &theirs].map(|it| it.get(key))),
-                    "{seed} {round} {key}"
-                );
+                let due = match revived.contains(&key) {
+                    true => vec![None, mine.get(key).cloned()],
+                    false => three_ways([&base, &mine, &theirs].map(|it| it.get(key))),
+                };
+                assert_eq!(sides, due, "{seed} {round} {key}");
             }
             assert_eq!(lots_in(&work), stored(&work.branch));
             assert_eq!(counts(&work.checkin()), [0; 4]);

@@ -40,6 +40,7 @@ mod an_heir_stays_out_without_its_depot;
 mod an_unreadable_attachment_is_damaged;
 mod an_upgrade_keeps_the_members;
 mod an_upgrade_loses_nothing;
+mod any_history_of_splits_keeps_the_land;
 mod any_night_on_every_shape;
 mod attachments_are_kept_until_purged;
 mod attachments_work_in_every_interface;

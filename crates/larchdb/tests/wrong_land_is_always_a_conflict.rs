@@ -303,6 +303,56 @@ fn a_piece_whose_corner_was_moved_out_is_still_a_child() {
 }
 
 #[test]
+fn renumbering_a_lot_that_other_work_has_removed_is_a_conflict() {
+    for is_split in [false, true] {
+        let (_dir, depot, main, _) = road();
+        let work = Work::of(&depot, &Extent::default());
+        match is_split {
+            true => supersede(&main, &["7"], &[("7W", 0..4), ("7E", 4..8)]),
+            false => _ = main.delete("7").unwrap(),
+        }
+        work.set("7", "lot", "70").set("8", "lot", "80").checkin();
+        depot.integrate().unwrap();
+        assert_eq!(open(&main), ["70"]);
+        keep(&main, "70", "Ines");
+        assert!(map(&main).contains("70=0..8"));
+    }
+}
+
+#[test]
+fn a_checked_in_split_of_a_piece_that_a_rival_has_joined_conflicts() {
+    let (_dir, depot, main, other) = road();
+    supersede(&main, &["7"], &[("7W", 0..4), ("7E", 4..8)]);
+    supersede(&other, &["7"], &[("7V", 0..4), ("7E", 4..8)]);
+    supersede(&other, &["7E", "8"], &[("10", 4..16)]);
+    main.merge("other").unwrap();
+    Work::of(&depot, &Extent::default()).divide(&["7E"], &[("7X", 4..6), ("7Y", 6..8)]).checkin();
+    assert_eq!(open(&main), ["7*", "7E*"]);
+    keep(&main, "7*", "7W");
+    keep(&main, "7E*", "7X");
+    assert_eq!(map(&main), "7W=0..4 7X=4..6 7Y=6..8 8=8..16 9=16..24");
+}
+
+#[test]
+fn a_small_plot_counts_for_more_than_a_far_corner() {
+    let whole = |x: u32| format!("POLYGON ((0 0, {x} 0, 100 100, 0 100, 0 0))");
+    let rest = |x: u32| format!("POLYGON ((0 0, {x} 0, 100 90, 90 90, 90 100, 0 100, 0 0))");
+    for (x, is_moved_first) in [97, 103].into_iter().cartesian_product([false, true]) {
+        let (_dir, _depot, main, _) = road();
+        commit_edit(&main, Edit::put("farm", whole(100)));
+        let plot = "POLYGON ((90 90, 100 90, 100 100, 90 100, 90 90))".into();
+        main.supersede(["farm"], [("farm", rest(100)), ("plot", plot)]).unwrap();
+        let split = main.commit("").unwrap().unwrap();
+        is_moved_first.then(|| main.put("farm", rest(x)).unwrap());
+        main.revert(&split.short()).unwrap();
+        match is_moved_first {
+            true => assert_eq!(open(&main), ["farm"]),
+            false => assert_eq!(main.put("farm", whole(x)).unwrap().land().unwrap(), Default::default()),
+        }
+    }
+}
+
+#[test]
 fn no_field_names_the_features_on_a_doubtful_guess() {
     let with = |lot: &str, usage: &str| parcel(lot, &(0..1)).replace("wood", usage);
     let (_dir, depot) = depot_with(["1", "2", "3"].map(|n| (format!("house/{n}"), with("x", "2"))));

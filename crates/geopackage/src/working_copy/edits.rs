@@ -41,6 +41,8 @@ pub struct Edit {
     pub edited: Option<Stashed>,
     /// The keys that its row names as those that it was split or joined from.
     pub parents: Vec<String>,
+    /// The key that its row was read under, if the crew has deleted that.
+    pub old_key: Option<String>,
     /// With one, the edit may join a conflict but must replace nothing.
     pub doubt: Option<Doubt>,
     /// The ids of the splits and joins of this key that the crew saw, if the file knows.
@@ -389,6 +391,7 @@ impl Edits {
                 base: self.stash.keep(base, None)?,
                 edited: self.stash.keep(edited, None)?,
                 parents: Vec::new(),
+                old_key: None,
                 lineage: None,
                 doubt,
                 base_id,

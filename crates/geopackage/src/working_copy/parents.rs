@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use larch_formats::feature::{KeyPattern, Record, quoted, text_of};
-use larch_geometry::Blob;
+use larch_geometry::{Blob, Ground, Place};
 use serde_json::value::RawValue;
 
 use super::rows::key_of;
 use super::{Edit, Edits, PARENTS, Stashed};
+use crate::Result;
 use crate::system::UNDEFINED;
-use crate::{Bounds, Result};
 
 /// For each key, the other keys that its row or copies of it have been given.
 pub type Offspring = BTreeMap<String, Vec<String>>;
@@ -32,6 +32,11 @@ impl Edits {
         pattern: Option<&KeyPattern>,
     ) -> Result<()> {
         for (parent, copies) in offspring {
+            if self.of(parent).is_some_and(|edit| edit.edited.is_none()) {
+                for at in Vec::from_iter(copies.iter().filter_map(|key| self.position(key))) {
+                    self.edits[at].old_key = Some(parent.clone());
+                }
+            }
             for at in self.pieces_of(parent, copies)? {
                 self.edits[at].parents = vec![parent.clone()];
             }
@@ -56,15 +61,14 @@ impl Edits {
     /// A GIS program gives each piece a copy of the row, and a smaller outline.
     fn pieces_of(&self, parent: &String, copies: &[String]) -> Result<Vec<usize>> {
         let mut pieces = Vec::new();
-        let Some((whole, bounds)) = self.of(parent).map(|edit| outline(&edit.base)).transpose()?.flatten()
+        let Some((whole, ground)) = self.of(parent).map(|edit| outline(&edit.base)).transpose()?.flatten()
         else {
             return Ok(pieces);
         };
         for at in copies.iter().chain([parent]).filter_map(|key| self.position(key)) {
             let Edit { key, base, edited, .. } = &self.edits[at];
             let is_piece = (base.is_none() || key == parent)
-                && outline(edited)?
-                    .is_some_and(|(own, within)| own != whole && is_centred_in(within, bounds));
+                && outline(edited)?.is_some_and(|(own, piece)| own != whole && piece.is_piece_of(&ground));
             pieces.extend(is_piece.then_some(at));
         }
         let is_cut =
@@ -73,15 +77,10 @@ impl Edits {
     }
 }
 
-/// A piece need not lie wholly within its parent, since its corners may have been moved after the cut.
-fn is_centred_in(Bounds { low, high }: Bounds, whole: Bounds) -> bool {
-    (0..2).all(|axis| (whole.low[axis]..=whole.high[axis]).contains(&low[axis].midpoint(high[axis])))
-}
-
-fn outline(value: &Option<Stashed>) -> Result<Option<(Vec<u8>, Bounds)>> {
+fn outline(value: &Option<Stashed>) -> Result<Option<(Vec<u8>, Ground)>> {
     Ok(Stashed::read(value)?.and_then(|value| {
         let blob = Blob::of(Record::parse(&value)?.member("geometry")?, UNDEFINED)?;
-        Some((blob.bytes, blob.bounds?))
+        Some((blob.bytes, Place::of(&value)?.ground()?))
     }))
 }
 

@@ -5,6 +5,7 @@ use std::ops::Bound;
 
 use bytes::Bytes;
 use itertools::Itertools;
+use larch_store::Session;
 use larch_tree::{Difference, KeyRange, Tree};
 use rayon::prelude::*;
 
@@ -52,8 +53,15 @@ impl Branch {
         let old: BTreeSet<_> = old.into_iter().map(|key| as_text(key.as_ref())).try_collect()?;
         self.transaction(|save| {
             let start = save.start().clone();
-            let new = make(&start)?.into_iter().map(|(key, value)| Ok((as_text(&key)?, value)));
-            let new = new.collect::<Result<BTreeMap<String, Bytes>>>()?;
+            let mut new = BTreeMap::new();
+            for (key, value) in make(&start)? {
+                let key = as_text(&key)?;
+                if new.insert(key.clone(), value.clone()).is_some_and(|other| other != value) {
+                    return Err(Error::Invalid(format!(
+                        "two new records have the key {key:?}; give one of them another"
+                    )));
+                }
+            }
             if old.is_empty() || new.is_empty() {
                 return Err(Error::Invalid(
                     "a split or join needs at least one old key and one new record".into(),
@@ -68,6 +76,9 @@ impl Branch {
             for key in &old {
                 let absent = || Error::NotFound { kind: "key", name: key.clone() };
                 from.0.insert(key.clone(), settled(key.clone().into())?.ok_or_else(absent)?);
+                if let Some(parent) = start.dispute_that_shows(key)? {
+                    return Err(Error::InConflict { key: lineage_key(&parent) });
+                }
             }
             for key in new.keys().filter(|key| !old.contains(*key)) {
                 if start.contains(key)? {
@@ -131,12 +142,15 @@ pub(super) fn with_rulings(edit: &HeadEdit, after: Version, how: Settled) -> Res
         bounds.require_key(key)?;
         if is_given(key) { after } else { before }.state(session, key)
     });
-    let mut parents = Vec::new();
+    let (mut parents, mut knows_disputes) = (Vec::new(), false);
     for difference in before.conflicts.diff(session, after.conflicts, KeyRange::ALL) {
         let Difference { key, new: None, .. } = difference? else { continue };
         match (parent_of(&key), str::from_utf8(&key)) {
             (Some(parent), _) if !ruling.writes.contains_key(&key) => {
                 let chosen = after.contents.get(session, &key)?;
+                if !std::mem::replace(&mut knows_disputes, true) {
+                    ruling.note_disputes(disputed_parents(session, before)?)?;
+                }
                 ruling.resolve(parent, &Lineage::read(chosen.as_ref()))?;
                 ruling
                     .writes
@@ -155,7 +169,7 @@ pub(super) fn with_rulings(edit: &HeadEdit, after: Version, how: Settled) -> Res
         ruling.keep_side(&key, &before.state(session, key.as_bytes())?, &chosen)?;
     }
     for key in deleted_on_purpose(edit, &ruling.writes)? {
-        ruling.doubts.extend(ruling.writes.remove_entry(&key));
+        ruling.doubts.extend(ruling.writes.remove(&key).map(|value| (key, vec![value])));
     }
     for (key, value) in ruling.writes.iter().filter(|_| how == Settled::ByValue) {
         let given = after.state(session, key)?;
@@ -170,7 +184,17 @@ pub(super) fn with_rulings(edit: &HeadEdit, after: Version, how: Settled) -> Res
             )));
         }
     }
-    let mut states = BTreeMap::new();
+    carry_out(edit, ruling, [before, after], is_given)
+}
+
+/// `after`, with what the ruling has decided. A new value of a key that `is_given` by the caller gets no other side.
+fn carry_out<F>(
+    edit: &HeadEdit,
+    ruling: Ruling<F>,
+    [before, after]: [Version; 2],
+    is_given: impl Fn(&[u8]) -> bool,
+) -> Result<Version> {
+    let (session, mut states) = (&edit.session, BTreeMap::new());
     for (key, side) in &ruling.joins {
         states.insert(key.clone(), before.state(session, key)?.joined(side, edit.replica.name()));
     }
@@ -182,13 +206,22 @@ pub(super) fn with_rulings(edit: &HeadEdit, after: Version, how: Settled) -> Res
             .filter(|(key, _)| key.len() <= crate::MAX_KEY)
             .map(|(key, value)| (key, State::Settled(value))),
     );
-    for (key, side) in ruling.doubts {
+    for (key, sides) in ruling.doubts {
         let earlier = before.state(session, &key)?;
         let state = states.remove(&key).map_or_else(|| after.state(session, &key), Ok)?;
         let is_callers_own = is_given(&key) && !earlier.holds(&state.value().cloned());
-        states.insert(key, if is_callers_own { state } else { state.joined(&side, edit.replica.name()) });
+        states.insert(key, if is_callers_own { state } else { with_sides(edit, state, &sides) });
     }
     after.apply(session, states.into_iter().map(Ok))
+}
+
+fn with_sides(edit: &HeadEdit, state: State, sides: &[Option<Bytes>]) -> State {
+    sides.iter().fold(state, |state, side| state.joined(side, edit.replica.name()))
+}
+
+fn disputed_parents(session: &Session, version: Version) -> Result<Vec<String>> {
+    let conflicts = version.conflicts.range(session, KeyRange::ALL);
+    Ok(conflicts.filter_map_ok(|(key, _)| parent_of(&key).map(String::from)).try_collect()?)
 }
 
 /// The parents that `writes` bring back, and that [were also deleted](was_also_deleted), as far as this replica can
@@ -215,9 +248,16 @@ fn deleted_on_purpose(edit: &HeadEdit, writes: &BTreeMap<Bytes, Option<Bytes>>) 
         .collect()
 }
 
+/// What a revert or an undo does to lineage.
+pub(super) struct Withdrawn {
+    changes: Vec<Succession>,
+    /// Each key whose lineage loses a write, which may be that of a resolution.
+    parents: Vec<String>,
+}
+
 /// The splits and joins that `marks` withdraw. It refuses those that later work rests on, since land would be lost
 /// or doubled.
-pub(super) fn withdrawn_by(edit: &HeadEdit, changes: &[Change], marks: Tree) -> Result<Vec<Succession>> {
+pub(super) fn withdrawn_by(edit: &HeadEdit, changes: &[Change], marks: Tree) -> Result<Withdrawn> {
     let session = &edit.session;
     let sides_now = |key: &[u8]| -> Result<Vec<Lineage>> {
         edit.head
@@ -227,11 +267,12 @@ pub(super) fn withdrawn_by(edit: &HeadEdit, changes: &[Change], marks: Tree) -> 
             .map(|side| Lineage::read_whole(side.as_ref()))
             .collect()
     };
-    let mut withdrawn = BTreeMap::new();
+    let (mut withdrawn, mut parents) = (BTreeMap::new(), Vec::new());
     for entry in marks.range(session, KeyRange::ALL) {
         let (key, _) = entry?;
         let Some(parent) = parent_of(&key) else { continue };
         let sides = sides_now(&key)?;
+        parents.push(parent.to_owned());
         for change in changes {
             let [old, new] = [change.before, change.after].map(|it| it.state(session, &key));
             let old = old?.values().map(|side| Lineage::read(side.as_ref())).collect_vec();
@@ -263,13 +304,15 @@ pub(super) fn withdrawn_by(edit: &HeadEdit, changes: &[Change], marks: Tree) -> 
             }
         }
     }
-    Ok(withdrawn.into_values().collect())
+    Ok(Withdrawn { changes: withdrawn.into_values().collect(), parents })
 }
 
 /// A withdrawal conflicts with nothing. So an ordinary commit follows it, which writes the lineage of every parent and
 /// child, and conflicts with whatever another replica has built on those changes meanwhile.
-pub(super) fn record_revert(edit: &mut HeadEdit, reverted: &[Succession]) -> Result<()> {
+pub(super) fn record_revert(edit: &mut HeadEdit, withdrawn: &Withdrawn) -> Result<()> {
+    let Withdrawn { changes: reverted, parents } = withdrawn;
     let (version, bounds, mut states) = (edit.head.working, edit.bounds(), BTreeMap::new());
+    let mut upheld = BTreeSet::new();
     for (name, changes) in reverted.iter().flat_map(|it| it.keys().map(move |key| (key, it))).into_group_map()
     {
         let key = lineage_key(name);
@@ -278,6 +321,7 @@ pub(super) fn record_revert(edit: &mut HeadEdit, reverted: &[Succession]) -> Res
         }
         bounds.require_key(&key)?;
         let state = version.state(&edit.session, &key)?;
+        upheld.extend(state.values().flat_map(|side| Lineage::read(side.as_ref()).changes).map(|it| it.id));
         let mut lineage = Lineage::read_whole(state.value())?;
         changes.iter().for_each(|change| lineage.revert(name, change));
         let value = lineage.value();
@@ -289,18 +333,16 @@ pub(super) fn record_revert(edit: &mut HeadEdit, reverted: &[Succession]) -> Res
         bounds.require_key(key)?;
         version.state(&edit.session, key)
     });
-    for change in reverted {
-        match ruling.doubt_children_of(change) {
-            // An earlier change reaches beyond this device. A depot's `verify` names what is left.
-            Err(Error::NotHeld(_)) => {}
-            judged => judged?,
-        }
+    if !parents.is_empty() {
+        ruling.note_disputes(disputed_parents(&edit.session, version)?)?;
     }
-    let disputed = ruling.doubts.into_iter().map(|(key, side)| {
-        let state = version.state(&edit.session, &key)?;
-        Ok((key, state.joined(&side, edit.replica.name())))
-    });
-    edit.head.working = version.apply(&edit.session, disputed)?;
+    // If a family reaches beyond this device, a depot's `verify` names what is left.
+    let where_held = |judged| if matches!(judged, Err(Error::NotHeld(_))) { Ok(()) } else { judged };
+    for change in reverted {
+        where_held(ruling.follow_revert(change, upheld.contains(&change.id)))?;
+    }
+    parents.iter().try_for_each(|parent| where_held(ruling.audit(parent)))?;
+    edit.head.working = carry_out(edit, ruling, [version; 2], |_| false)?;
     edit.seal("Record a reverted split or join").map(drop)
 }
 
@@ -316,6 +358,17 @@ pub struct Land {
 }
 
 impl Snapshot {
+    /// The parent whose open conflict is the only reason why `key` [shows](Ruling::dispute_that_shows).
+    pub(crate) fn dispute_that_shows(&self, key: &str) -> Result<Option<String>> {
+        let lineage = Lineage::read(self.get(lineage_key(key))?.as_ref());
+        if lineage.changes.last().is_none_or(|last| last.after(key).is_some()) {
+            return Ok(None);
+        }
+        let mut ruling = Ruling::new(|key: &[u8]| self.state(key));
+        ruling.note_disputes(disputed_parents(self.nodes(), self.head.working)?)?;
+        ruling.dispute_that_shows(key)
+    }
+
     /// The other lineages that `change` must write, with their values: those that it [continues](Lineage::continued).
     pub(crate) fn continued_by(&self, change: &Succession) -> Result<Vec<(Bytes, Bytes)>> {
         let (nodes, [sealed, working]) = (self.nodes(), [self.head.sealed, self.head.working]);

@@ -95,7 +95,10 @@ impl Plan<'_> {
             let (parent, state) = (version.state(key)?, version.state(lineage_key(key))?);
             let replaces = matches!(planned, Some((_, Effect::Replaces)));
             let stored = Lineage::read_whole(state.value())?;
-            let lineage = as_seen(stored.clone(), (key, &Some(base.clone())), seen.as_deref(), &parent);
+            let mut lineage = as_seen(stored.clone(), (key, &Some(base.clone())), seen.as_deref(), &parent);
+            if lineage == stored && version.dispute_that_shows(key)?.is_some() {
+                lineage.changes.pop();
+            }
             let is_current = lineage == stored && parent.value().is_some();
             effects.push(match is_current {
                 _ if state.is_conflict() => Effect::Joins(None),

@@ -45,8 +45,10 @@ pub fn is_same_land(first: &Option<Bytes>, second: &Option<Bytes>) -> bool {
 /// Whether `value` is `wrong` land under a key that should have `due`: its outline is more like the first. One key can
 /// stand for a piece or for the whole, and an edit may have moved the corners of either.
 pub fn is_rather(value: &Option<Bytes>, wrong: &Option<Bytes>, due: &Option<Bytes>) -> bool {
-    let unlike = |other: &Option<Bytes>| Place::of(value.as_ref()?)?.unlikeness(Place::of(other.as_ref()?)?);
-    unlike(wrong).is_some_and(|gap| due.is_none() || unlike(due).is_some_and(|other| gap < other))
+    let [value, wrong, other] = [value, wrong, due].map(|it| Place::of(it.as_ref()?)?.ground());
+    value.zip(wrong).is_some_and(|(value, wrong)| {
+        due.is_none() || other.is_some_and(|due| value.unlikeness(&wrong) < value.unlikeness(&due))
+    })
 }
 
 pub fn too_large() -> Error {
@@ -197,6 +199,10 @@ pub struct Lineage {
     /// only this tells it from that of a crew which made the same change and kept them.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub continued: BTreeSet<String>,
+    /// Counts the reverts and rulings that changed the record, and nothing else here. They too must conflict with what
+    /// they had not heard of.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    retold: Option<u64>,
     /// On a limited member, this alone stands for a lineage that names keys outside its ranges.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     withheld: Option<String>,
@@ -225,16 +231,19 @@ impl Lineage {
         Some(Lineage::read(value)).filter(|it| !it.is_withheld()).ok_or_else(reaches_further)
     }
 
+    /// Every key that it names.
+    fn keys(&self) -> impl Iterator<Item = &String> {
+        let changes = self.changes.iter().chain(&self.overruled);
+        changes.flat_map(Succession::keys).chain(self.related.union(&self.continued))
+    }
+
     pub fn is_withheld(&self) -> bool {
         self.withheld.is_some()
     }
 
     /// The lineage `value`, as a member that may have `only` those keys gets it. Distinct values stay distinct.
     pub fn shown_within(only: &Coverage, value: Bytes) -> Bytes {
-        let Lineage { changes, overruled, related, continued, .. } = Lineage::read(Some(&value));
-        let mut keys =
-            changes.iter().chain(&overruled).flat_map(Succession::keys).chain(related.union(&continued));
-        if keys.all(|key| only.contains(key.as_bytes())) {
+        if Lineage::read(Some(&value)).keys().all(|key| only.contains(key.as_bytes())) {
             return value;
         }
         let withheld = Some(hex::encode(&digest("larch withheld lineage", &value).0[..8]));
@@ -261,6 +270,9 @@ impl Lineage {
     /// The lineage of `key`, which is a parent or a child of `change`, once that has been reverted.
     pub fn revert(&mut self, key: &str, change: &Succession) {
         if !change.from.0.contains_key(key) {
+            if change.parents().all(|parent| self.related.contains(parent)) {
+                self.retell();
+            }
             return self.related.extend(change.parents().cloned());
         }
         self.changes.retain(|it| it.id != change.id);
@@ -268,6 +280,10 @@ impl Lineage {
             self.overruled.insert(at, change.clone());
         }
         self.reverted.insert(change.id.clone());
+    }
+
+    fn retell(&mut self) {
+        self.retold = Some(self.retold.unwrap_or(0).wrapping_add(1));
     }
 
     pub fn last_id(&self) -> Option<&String> {

@@ -13,12 +13,17 @@ use crate::{Error, Result};
 /// The writes that follow from resolving some lineages. It reads keys through `state`, and then through its own writes.
 pub struct Ruling<F> {
     state: F,
+    /// For each key, the parents in dispute whose changes lead to it. No lineage points back from a child to a change
+    /// that stands, so only this finds a rival that cut the same piece.
+    disputes_over: BTreeMap<String, Vec<String>>,
+    /// The keys of the families that have been [audited](Ruling::audit).
+    audited: BTreeSet<String>,
     pub writes: BTreeMap<Bytes, Option<Bytes>>,
     /// A side to add to each lineage that stays in conflict, since no commit can remove just some sides. It says which
     /// changes have fallen, and keeps the conflict open if another replica chooses one of them meanwhile.
     pub joins: BTreeMap<Bytes, Option<Bytes>>,
-    /// A side to add after those writes, wherever an edit and the right land cannot both be kept.
-    pub doubts: BTreeMap<Bytes, Option<Bytes>>,
+    /// The sides to add after those writes, wherever a key cannot hold just the land that is due.
+    pub doubts: BTreeMap<Bytes, Vec<Option<Bytes>>>,
 }
 
 fn ids<'a>(changes: impl IntoIterator<Item = &'a Succession>) -> BTreeSet<String> {
@@ -27,7 +32,25 @@ fn ids<'a>(changes: impl IntoIterator<Item = &'a Succession>) -> BTreeSet<String
 
 impl<F: Fn(&[u8]) -> Result<State>> Ruling<F> {
     pub fn new(state: F) -> Self {
-        Ruling { state, writes: BTreeMap::new(), joins: BTreeMap::new(), doubts: BTreeMap::new() }
+        let (disputes_over, audited, writes, joins, doubts) = Default::default();
+        Ruling { state, disputes_over, audited, writes, joins, doubts }
+    }
+
+    /// Takes in all the `parents` whose lineage is in conflict.
+    pub fn note_disputes(&mut self, parents: Vec<String>) -> Result<()> {
+        let mut met = BTreeSet::new();
+        for parent in parents {
+            let mut waiting = vec![parent.clone()];
+            while let Some(key) = waiting.pop() {
+                let disputes = self.disputes_over.entry(key.clone()).or_default();
+                disputes.extend((disputes.last() != Some(&parent)).then(|| parent.clone()));
+                match met.insert(key.clone()).then(|| self.lineages(&key)) {
+                    None | Some(Err(Error::NotHeld(_))) => {}
+                    Some(sides) => waiting.extend(sides?.iter().flat_map(Lineage::keys).cloned()),
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Resolves the lineage of `parent` for `chosen`. The changes on its other sides are taken back.
@@ -63,6 +86,38 @@ impl<F: Fn(&[u8]) -> Result<State>> Ruling<F> {
             self.settle_record(&family, key, &carriers)?;
             self.settle_lineage(&family, key)?;
         }
+        self.audit(parent)
+    }
+
+    /// Once a family has no dispute left, each of its keys has the land that is due, or an edit, or is in conflict. Merging
+    /// alone does not see to that, since a commit that deletes a key and makes it again has no write of it.
+    pub fn audit(&mut self, member: &str) -> Result<()> {
+        if self.audited.contains(member) {
+            return Ok(());
+        }
+        let (mut family, disputed) = self.family_of(member)?;
+        if !disputed.is_empty() {
+            return Ok(());
+        }
+        family.take_back(family.had_fallen.clone());
+        let carriers = family.carriers_of_edits();
+        let baseless = family.fallen.difference(&family.had_fallen);
+        for key in baseless.flat_map(|id| family.changes[id].keys()).unique() {
+            self.settle_record(&family, key, &carriers)?;
+            self.settle_lineage(&family, key)?;
+        }
+        for key in family.changes.values().flat_map(Succession::keys).unique() {
+            let sides = self.values(key)?;
+            let mut due = family.lands(key, &sides);
+            due.extend(due.is_empty().then_some(None));
+            if !due.iter().all(|land| sides.contains(land))
+                && sides.iter().all(|side| family.explains(key, side, &carriers))
+            {
+                self.doubts.insert(key.clone().into(), due);
+                self.settle_lineage(&family, key)?;
+            }
+            self.audited.insert(key.clone());
+        }
         Ok(())
     }
 
@@ -74,7 +129,8 @@ impl<F: Fn(&[u8]) -> Result<State>> Ruling<F> {
         let mut due = last.after(key);
         if due.is_none() && chosen.is_some() {
             // A later change may have used the key again.
-            due = self.family_of(key)?.0.value(key, std::slice::from_ref(chosen)).flatten();
+            let lands = self.family_of(key)?.0.lands(key, std::slice::from_ref(chosen));
+            due = lands.into_iter().find_or_first(|land| is_same_land(land, chosen)).flatten();
         }
         if is_same_land(chosen, &due) {
             return Ok(());
@@ -96,24 +152,40 @@ impl<F: Fn(&[u8]) -> Result<State>> Ruling<F> {
         let first_unseen = by_side.filter(|_| was.holds(chosen)).or(by_outline.0);
         if let Some(first_unseen) = first_unseen {
             lineage.changes.truncate(first_unseen);
-            self.doubts.insert(lineage_key(key), lineage.value());
+            self.doubts.insert(lineage_key(key), vec![lineage.value()]);
         }
         Ok(())
     }
 
-    /// Follows up the revert of `change`. Later edits of its children stay, and so may their outlines.
-    pub fn doubt_children_of(&mut self, change: &Succession) -> Result<()> {
+    /// Follows up the revert of `change`. Other commits may still hold its pieces, as an `undo` or an equal change does.
+    /// Its parents come back only if one of those `upheld` it, since a revert may have taken their creation too.
+    pub fn follow_revert(&mut self, change: &Succession, upheld: bool) -> Result<()> {
         let Some(parent) = change.parents().next() else { return Ok(()) };
-        let (family, _) = self.family_of(parent)?;
-        for key in change.into.0.keys() {
+        let (mut family, _) = self.family_of(parent)?;
+        family.take_back(family.had_fallen.clone());
+        let carriers = family.carriers_of_edits();
+        for key in change.keys().filter(|key| !family.lineage(key).1) {
             let sides = self.values(key)?;
-            if let Some(due) = family.value(key, &sides)
-                && sides.iter().all(|side| is_rather(side, &change.after(key), &due))
-            {
-                self.doubts.insert(key.clone().into(), due);
+            let lands = family.lands(key, &sides);
+            let due = lands.first().cloned().flatten();
+            if sides.iter().all(|side| family.explains(key, side, &carriers)) {
+                if upheld || sides != [None] {
+                    self.settle_record(&family, key, &carriers)?;
+                }
+            } else if lands.len() < 2 && sides.iter().all(|side| is_rather(side, &change.after(key), &due)) {
+                self.doubts.insert(key.clone().into(), vec![due]);
             }
         }
         Ok(())
+    }
+
+    /// A parent in dispute, if `key` shows only because of that: one crew has split or joined it, and another has cut the
+    /// same piece.
+    pub fn dispute_that_shows(&self, key: &str) -> Result<Option<String>> {
+        let Some(parent) = self.disputes_over.get(key).and_then(|all| all.first()) else { return Ok(None) };
+        let ((family, _), sides) = (self.family_of(key)?, self.values(key)?);
+        let is_a_piece = family.writers(key).any(|it| it.before(key).is_none());
+        Ok((is_a_piece && family.lands(key, &sides).is_empty()).then(|| parent.clone()))
     }
 
     fn values(&self, key: impl AsRef<[u8]>) -> Result<Vec<Option<Bytes>>> {
@@ -135,6 +207,7 @@ impl<F: Fn(&[u8]) -> Result<State>> Ruling<F> {
         while let Some(key) = waiting.pop() {
             let sides = if met.insert(key.clone()) { self.lineages(&key)? } else { continue };
             let is_conflict = sides.len() > 1;
+            waiting.extend(self.disputes_over.get(&key).into_iter().flatten().cloned());
             for Lineage { changes, overruled, reverted, related, .. } in sides {
                 family.reverted.extend(reverted);
                 waiting.extend(related);
@@ -154,13 +227,19 @@ impl<F: Fn(&[u8]) -> Result<State>> Ruling<F> {
     /// land than is due, it stays as one side of a conflict.
     fn settle_record(&mut self, family: &Family, key: &str, carriers: &BTreeSet<String>) -> Result<()> {
         let (sides, name) = (self.values(key)?, Bytes::from(key.to_owned()));
-        let Some(due) = family.value(key, &sides) else { return Ok(()) };
-        let explains = |change: &Succession, side: &Option<Bytes>| {
-            (*side == change.after(key) && (side.is_none() || !carriers.contains(&change.id)))
-                || (*side == change.before(key) && (side.is_some() || family.had_fallen.contains(&change.id)))
+        // Resolving its own lineage will settle it.
+        if family.lineage(key).1 {
+            return Ok(());
+        }
+        let due = match family.lands(key, &sides).into_iter().at_most_one() {
+            Ok(land) => land.flatten(),
+            Err(lands) => {
+                self.doubts.insert(name, lands.collect());
+                return Ok(());
+            }
         };
         let (explained, edits): (Vec<_>, Vec<_>) =
-            sides.iter().partition(|side| family.writers(key).any(|change| explains(change, side)));
+            sides.iter().partition(|side| family.explains(key, side, carriers));
         let is_like = |edit: &Option<Bytes>, land: &Option<Bytes>| {
             is_same_land(edit, land) || is_rather(edit, land, &due)
         };
@@ -176,22 +255,32 @@ impl<F: Fn(&[u8]) -> Result<State>> Ruling<F> {
         let is_claimed = family.writers(key).any(|change| family.stands(change));
         self.doubts.remove(&name);
         match edits[..] {
-            [] => self.writes.insert(name, due),
-            _ if sides.contains(&due) && (is_claimed || is_doubtful) => None,
-            _ if is_doubtful => self.doubts.insert(name, due),
-            [edit] => self.writes.insert(name, edit.clone()),
-            _ => None,
-        };
+            [] => _ = self.writes.insert(name, due),
+            _ if sides.contains(&due) && (is_claimed || is_doubtful) => {}
+            _ if is_doubtful => _ = self.doubts.insert(name, vec![due]),
+            [edit] => _ = self.writes.insert(name, edit.clone()),
+            _ => {}
+        }
         Ok(())
     }
 
     fn settle_lineage(&mut self, family: &Family, parent: &str) -> Result<()> {
-        let ((lineage, is_disputed), key) = (family.lineage(parent), lineage_key(parent));
+        let ((mut lineage, is_disputed), key) = (family.lineage(parent), lineage_key(parent));
         if !is_disputed {
+            if let State::Settled(stored) = (self.state)(&key)? {
+                let stored = Lineage::read(stored.as_ref());
+                lineage.retold = stored.retold;
+                if lineage == stored && !(self.state)(parent.as_bytes())?.values().eq(&self.values(parent)?) {
+                    lineage.retell();
+                }
+            }
             self.joins.remove(&key);
             self.writes.insert(key, lineage.value());
-        } else if !ids(&lineage.overruled)
-            .is_subset(&ids(self.lineages(parent)?.iter().flat_map(|it| &it.overruled)))
+            return Ok(());
+        }
+        let sides = self.lineages(parent)?;
+        if !ids(&lineage.overruled).is_subset(&ids(sides.iter().flat_map(|it| &it.overruled)))
+            || !lineage.related.iter().all(|key| sides.iter().any(|it| it.related.contains(key)))
         {
             self.joins.insert(key, lineage.value());
         }

@@ -7,7 +7,7 @@ use larch_store::Session;
 use larch_tree::{KeyRange, Tree};
 use larch_trust::Role;
 
-use crate::history::superseded::{Succession, parent_of};
+use crate::history::superseded::parent_of;
 use crate::history::{Change, CommitId, HeldCommit, Mark, Purpose, Reason, Withdrawal, Withdrawing, Work};
 use crate::replica::review::{Effect, Load};
 use crate::replica::{HeadEdit, superseding, undo};
@@ -19,7 +19,7 @@ pub(super) struct RevertPlan {
     writes: Withdrawal,
     /// Of the targets' own put-backs and reverts.
     cancelling: Withdrawal,
-    splits: Vec<Succession>,
+    splits: superseding::Withdrawn,
     /// The targets whose put-backs and reverts stay, since only a depot can cancel one, and only a crew's.
     pub left: BTreeSet<CommitId>,
 }
@@ -133,7 +133,7 @@ impl HeadEdit<'_> {
             && self.head.mainline.ledger.has_merged(&self.session, *id)?)
     }
 
-    fn splits_among(&self, targets: &[HeldCommit], marks: Tree) -> Result<Vec<Succession>> {
+    fn splits_among(&self, targets: &[HeldCommit], marks: Tree) -> Result<superseding::Withdrawn> {
         let lineages =
             marks.range(&self.session, KeyRange::ALL).filter_ok(|(key, _)| parent_of(key).is_some());
         let lineages: Vec<_> = lineages.map_ok(|(key, mark)| (key, Mark::read(&mark))).try_collect()?;
