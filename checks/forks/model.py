@@ -40,6 +40,7 @@ class Model:
         self.fields, self.clock = fields, 0
         self.heads = {name: Head(self.mainline) for name in "aw"}
         self.minds: dict[Commit, dict[Commit, bool]] = {}
+        self.copied = NONE
 
     def step(self, text: str) -> bool:
         who, verb, *rest = text.split()
@@ -53,7 +54,7 @@ class Model:
         said = [(by, it, is_in) for by in self.mainline for it, is_in in self.minds.get(by, {}).items()]
         outdated = {(by, it) for later, it, _ in said for by in later.seen}
         undone = frozenset(it for by, it, is_in in said if not is_in and (by, it) not in outdated)
-        return oracle.faults(self.mainline, undone, state)
+        return oracle.faults(self.mainline, undone, self.copied, state)
 
     def _edit(self, who: str, **changes: Any) -> None:  # noqa: ANN401
         self.heads[who] = replace(self.heads[who], **changes)
@@ -153,6 +154,7 @@ class Model:
         Model.image(self, who, to)
         for name, head in [it for it in self.heads.items() if it[0][0] == to]:
             unsent = NONE.union(*head.merges)
+            self.copied |= unsent
             self._edit(name, stint=replace(head.stint, doubted=unsent), seals_as_joins=True, merges=())
             self.seal(name)
             self._edit(name, seals_as_joins=False)

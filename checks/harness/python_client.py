@@ -61,7 +61,8 @@ def _sides(replica: larchdb.Replica, request: dict[str, Any]) -> dict[str, Any]:
     lines = []
     for key, value in rows:
         sides = [side for side, _authors in value.sides] if isinstance(value, larchdb.Conflicted) else [value]
-        lines.append(_bytes(key=key) | {"sides": [_bytes(value=side) for side in sides]})
+        line = {"sides": [_bytes(value=side) for side in sides], "provisional": version.is_provisional(key)}
+        lines.append(_bytes(key=key) | line)
     return {"stamp": version.stamp, "lines": lines}
 
 

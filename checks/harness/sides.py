@@ -34,6 +34,8 @@ class View:
     stamp: str
     states: States
     etag: str | None = None
+    guesses: frozenset[bytes] = frozenset()
+    """The keys that were marked provisional."""
 
 
 def encoded(data: bytes) -> str:
@@ -53,6 +55,10 @@ def key_of(row: Json) -> bytes:
 
 def sides_in(row: Json) -> Sides:
     return [member(side, "value") for side in row.get("sides", [row])]
+
+
+def guesses_in(rows: Sequence[Json]) -> frozenset[bytes]:
+    return frozenset(key_of(row) for row in rows if row.get("provisional"))
 
 
 def as_rows(edits: Edits) -> list[Json]:
@@ -125,14 +131,15 @@ class Face(ABC):
                 )
                 assert sides[-1:] == states[key_of(row)], "the provisional value is not the last side"
                 states[key_of(row)] = sides
-        return View(scan["stamp"], states)
+        return View(scan["stamp"], states, guesses=guesses_in(scan["lines"]))
 
 
 def _as_one(views: Sequence[View]) -> View:
     if len({view.stamp for view in views}) > 1:
         raise Refused("head_moved", "between reads")
     states = {key: sides for view in views for key, sides in view.states.items()}
-    return views[0] if len(views) == 1 else View(views[0].stamp, states)
+    guesses = frozenset(key for view in views for key in view.guesses)
+    return views[0] if len(views) == 1 else View(views[0].stamp, states, guesses=guesses)
 
 
 class ByCommand(Face):
@@ -145,7 +152,7 @@ class ByCommand(Face):
         if outcome == "not_found" and (stamps := [note["stamp"] for note in notes if "stamp" in note]):
             return View(stamps[0], {key: [None]})
         row = checked(f"{self.replica.name} get", (outcome, lines[0] if lines else {}))
-        return View(row["stamp"], {key: sides_in(row)})
+        return View(row["stamp"], {key: sides_in(row)}, guesses=guesses_in([row]))
 
     def get(self, keys: Sequence[bytes], at: str | None = None) -> View:
         return _as_one([self._get(key, at) for key in keys])
@@ -168,7 +175,7 @@ class ByHttp(Face):
     def _get(self, key: bytes, at: str | None) -> View:
         row = request(self.replica, "GET", "entry", {"key": key, "at": at})
         is_there = "key" in row or "key_base64" in row
-        return View(row["stamp"], {key: sides_in(row)}, row["etag"] if is_there else None)
+        return View(row["stamp"], {key: sides_in(row)}, row["etag"] if is_there else None, guesses_in([row]))
 
     def get(self, keys: Sequence[bytes], at: str | None = None) -> View:
         return _as_one([self._get(key, at) for key in keys])
@@ -198,7 +205,8 @@ class ByPython(Face):
 
     def _view(self, **details: object) -> View:
         answer = self.ask("sides", **details)
-        return View(answer["stamp"], {key_of(row): sides_in(row) for row in answer["lines"]})
+        states = {key_of(row): sides_in(row) for row in answer["lines"]}
+        return View(answer["stamp"], states, guesses=guesses_in(answer["lines"]))
 
     def get(self, keys: Sequence[bytes], at: str | None = None) -> View:
         return self._view(keys=[encoded(key) for key in keys], at=at)

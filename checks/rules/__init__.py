@@ -8,6 +8,7 @@ from checks.rules import (
     durable,
     features,
     health,
+    land,
     linearizable,
     turmoil,
     versions,
@@ -40,6 +41,7 @@ RULES: list[Rule] = [
     turmoil.no_stale_reads,
     turmoil.guards_hold,
     turmoil.plain_writes_settle_nothing,
+    turmoil.only_guards_and_conflicts_refuse_writes,
     turmoil.saves_are_whole,
     turmoil.nothing_is_lost,
     turmoil.nothing_comes_back,
@@ -51,14 +53,17 @@ RULES: list[Rule] = [
     features.attachments_last_until_they_are_purged,
     features.land_is_covered_once,
     features.splits_stand_until_a_crew_chooses,
+    land.strips_are_covered_once,
+    land.fields_stand_until_they_are_replaced,
     health.nothing_fails_without_a_cause,
     health.unfinished_clones_answer_no_reads,
     health.claims_hold,
 ]
 
 EXPECTED_TO_FAIL: list[Rule] = [
-    turmoil.settled_lost_fields_stay_gone,
+    turmoil.pending_work_hides_no_kept_side,
     features.a_pending_choice_hides_no_rival,
+    land.a_pending_ruling_hides_no_rival,
 ]
 """Each is among the README's known issues. Its breaches are reported, and fail no run."""
 

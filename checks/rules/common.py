@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Callable, Hashable, Iterable, Sequence
+from math import inf
 from typing import TypeVar
 
 from checks.record import Event
@@ -38,6 +39,7 @@ class Disks:
 
     def __init__(self, record: Record) -> None:
         self._restores = grouped(of_kind(record, "restore"), lambda event: event.replica)
+        self._commits = grouped(of_kind(record, "commit"), lambda event: (event.replica, event.life))
 
     def holds(self, event: Event, life: int | None = None) -> bool:
         """Whether the disk holds what it held at the end of `event`, in the given life or else its last."""
@@ -47,10 +49,13 @@ class Disks:
             if event.life <= restore.life and (life is None or restore.life < life)
         )
 
-    def was_copied_after(self, event: Event) -> bool:
-        """Whether the event began before a copy from which its replica was restored."""
+    def was_copied_unsealed(self, save: Event) -> bool:
+        """Whether its replica was restored from files that may have had it, but not yet as a commit."""
+        commits = self._commits[save.replica, save.life]
+        sealed = min((it.end for it in commits if it.ok and it.start > save.end), default=inf)
         return any(
-            event.start <= restore.got["copied_at"] for restore in self._restores.get(event.replica, [])
+            restore.got["how"] != "backup" and save.start <= restore.got["copied_at"] < sealed
+            for restore in self._restores.get(save.replica, [])
         )
 
 

@@ -39,8 +39,14 @@ def shared_keys_hold_their_latest_writes(record: Record) -> Iterator[str]:
                     yield f"{key} ends as {sides}, which never saw {dropped} of {event}"
                     break
         for side in replaced.intersection(sides):
-            # docs/design/history.md allows this of a save that a restored copy holds.
-            if side not in writes or not disks.was_copied_after(writes[side]):
+            # A save that a restored copy holds unsealed is a side, and replaces nothing.
+            author = writes[side].replica if side in writes else None
+            own = [
+                it
+                for stamp, it in writes.items()
+                if it.replica == author and side in (stamp, *it.sent["saw"])
+            ]
+            if not any(map(disks.was_copied_unsealed, own)):
                 yield f"{key} ends as {sides}, although {side} was seen and replaced"
 
 

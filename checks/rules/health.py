@@ -7,6 +7,7 @@ from math import inf
 from checks.rules.common import Record, of_kind
 
 ORDINARY = ("ok", "absent", "head_moved", "unknown", "unsent", "peer", "declined")
+NEED_NO_PEER = ("get", "scan", "count", "save", "commit")
 ANSWERS = {"wait": ["waiting"], "watch": ["expired"]}
 """Errors that are a request's way of saying no. Other rules judge whether it was right to."""
 
@@ -35,14 +36,16 @@ def nothing_fails_without_a_cause(record: Record) -> Iterator[str]:
             excused[event.replica] = event.got["errors"]
         elif event.outcome not in ORDINARY and event.outcome not in allowed:
             yield f"{event}"
+        elif event.outcome == "peer" and event.kind in NEED_NO_PEER:
+            yield f"a request that needs no link failed for want of one: {event}"
         elif event.outcome == "head_moved" and "guard" not in event.sent:
             yield f"a request with no condition was refused: {event}"
         elif "damaged" not in allowed and event.kind == "verify" and event.got.get("damaged"):
             yield f"a head lacks a node: {event}"
-        elif SIGNS_OF_DAMAGE.search(event.got.get("reason", "")) and not any(
-            "damaged" in e for e in excused.values()
-        ):
-            yield f"a server met damage: {event}"
+        elif SIGNS_OF_DAMAGE.search(reason := event.got.get("reason", "")):
+            is_own = "on this disk" in reason and "the peer" not in reason
+            if not any("damaged" in errors for errors in ([allowed] if is_own else excused.values())):
+                yield f"a server met damage: {event}"
 
 
 def unfinished_clones_answer_no_reads(record: Record) -> Iterator[str]:

@@ -22,16 +22,27 @@ def only_saved_values_show(record: Record) -> Iterator[str]:
                     yield f"{register} shows {token} on {_where(read)}, which nobody saved or was refused"
 
 
-def own_writes_show(record: Record) -> Iterator[str]:
+def _hidden_writes(record: Record) -> Iterator[tuple[str, bool]]:
+    """Each with whether it kept a side, which pending work on a van's branch is known to hide."""
     lineage = Lineage(record)
     for read in lineage.reads:
         for register, shown in read.got["registers"].items():
             for write in lineage.own_writes(read, register)[-1:]:
                 is_due = lineage.must_show(write, register, read.end)
                 is_due = is_due and not lineage.is_set_aside(write, register, read)
-                is_due = is_due and not lineage.may_mistake_a_kept_side(write, register, read)
                 if is_due and not lineage.accounts_for(write, register, shown, read.end, set()):
-                    yield f"{register} shows {shown} on {_where(read)}, which hides {write}"
+                    yield (
+                        f"{register} shows {shown} on {_where(read)}, which hides {write}",
+                        lineage.may_mistake_a_kept_side(write, register, read),
+                    )
+
+
+def own_writes_show(record: Record) -> Iterator[str]:
+    return (text for text, is_known in _hidden_writes(record) if not is_known)
+
+
+def pending_work_hides_no_kept_side(record: Record) -> Iterator[str]:
+    return (text for text, is_known in _hidden_writes(record) if is_known)
 
 
 def no_stale_reads(record: Record) -> Iterator[str]:
@@ -45,11 +56,14 @@ def no_stale_reads(record: Record) -> Iterator[str]:
             is_provisional = "#" in register and len(shown) > 1 and read.sent["at"] != "main"
             if is_provisional or rides_along(read, register):
                 continue
+            if len(shown) > 1 and lineage.guesses_at_a_withdrawal(read, register):
+                continue
             # A van's branch goes by values, so in a conflict it cannot tell one deletion from another.
             is_by_values = read.sent["at"] != "main" and not read.replica.startswith("depot")
             judged = [it for it in shown if it or not is_by_values or len(shown) == 1]
             for write in lineage.own_writes(read, register):
-                for token in [] if write.sent.get("may_join") else seen_by(write, register):
+                may_join = write.sent.get("may_join") or lineage.lacks_proof_of_seeing(write, register, shown)
+                for token in [] if may_join else seen_by(write, register):
                     if token in judged and not lineage.may_return(register, token, read.end, write):
                         yield f"{register} shows {token} on {_where(read)}, which was replaced by {write}"
 
@@ -72,6 +86,17 @@ def plain_writes_settle_nothing(record: Record) -> Iterator[str]:
     for write in of_kind(record, "write"):
         if write.ok and write.sent.get("plain_on_conflict"):
             yield f"a key in conflict took {write}"
+
+
+def only_guards_and_conflicts_refuse_writes(record: Record) -> Iterator[str]:
+    """The crews take these two refusals for races, so this asks whether the write could lose one."""
+    for write in [it for it in of_kind(record, "write") if it.outcome == "declined"]:
+        refusal = write.got.get("message", "").partition(":")[0]
+        if refusal == "head_moved" and (write.sent.get("blind") or "attaches" in write.sent):
+            yield f"a write with no guard was refused for one: {write}"
+        saw_a_conflict = any(len(put["saw"]) > 1 for put in write.sent["puts"].values())
+        if refusal == "conflict" and saw_a_conflict and not write.sent.get("plain_on_conflict"):
+            yield f"a resolution was refused as a plain write: {write}"
 
 
 def saves_are_whole(record: Record) -> Iterator[str]:
@@ -97,8 +122,7 @@ def nothing_is_lost(record: Record) -> Iterator[str]:
                     break
 
 
-def _comebacks(record: Record) -> Iterator[tuple[str, bool]]:
-    """Each with whether it is a side that a write-off made and a crew settled."""
+def nothing_comes_back(record: Record) -> Iterator[str]:
     lineage = Lineage(record)
     for checkpoint in lineage.checkpoints:
         time = checkpoint.start
@@ -108,23 +132,13 @@ def _comebacks(record: Record) -> Iterator[tuple[str, bool]]:
                 if write.end > time or rides_along(checkpoint, register):
                     continue
                 may_join = write.sent.get("may_join") or lineage.may_replace_nothing(write, time)
+                may_join = may_join or lineage.lacks_proof_of_seeing(write, register, shown)
                 gone = seen_by(write, register) if lineage.whereabouts.is_safe(write) and not may_join else []
                 value = value_of(write, register)
                 gone += [value] if value and lineage.is_withdrawn(write, time) else []
                 for token in gone:
                     if token in shown and not lineage.may_return(register, token, time, write):
-                        yield (
-                            f"{register} has {token} at {time:.2f}, replaced by or withdrawn as {write}",
-                            len(shown) > 1 and lineage.settles_a_lost_field(write, register, token),
-                        )
-
-
-def nothing_comes_back(record: Record) -> Iterator[str]:
-    return (text for text, was_lost in _comebacks(record) if not was_lost)
-
-
-def settled_lost_fields_stay_gone(record: Record) -> Iterator[str]:
-    return (text for text, was_lost in _comebacks(record) if was_lost)
+                        yield f"{register} has {token} at {time:.2f}, replaced by or withdrawn as {write}"
 
 
 def mainline_keeps_its_commits(record: Record) -> Iterator[str]:
@@ -141,10 +155,19 @@ def mainline_keeps_its_commits(record: Record) -> Iterator[str]:
 
 
 def current_means_current(record: Record) -> Iterator[str]:
-    restores = [event.start for event in of_kind(record, "restore") if event.replica.startswith("depot")]
+    restores = [event for event in of_kind(record, "restore") if event.replica.startswith("depot")]
+    checkpoints = of_kind(record, "checkpoint")
     for event in of_kind(record, "current"):
         asked, answered = event.got["during"]
-        if event.got["has"] < event.got["depots_had"] and not any(asked < it < answered for it in restores):
+        # A depot that is restored meanwhile still has all that had merged before its copy was made.
+        restored_with = [
+            max(
+                (len(it.got["commits"]) for it in checkpoints if it.end < restore.got["copied_at"]), default=0
+            )
+            for restore in restores
+            if asked < restore.start < answered
+        ]
+        if event.got["has"] < min([event.got["depots_had"], *restored_with]):
             yield f"a van was called current with fewer commits than every depot had: {event}"
 
 

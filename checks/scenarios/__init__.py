@@ -70,6 +70,7 @@ TURMOILS: dict[str, Callable[[Stage], None]] = {
     "turmoil": turmoil.run,
     "turmoil-by-field": turmoil.run_by_field,
     "turmoil-of-depots": turmoil.run_restoring_all_depots,
+    "turmoil-of-depots-and-devices": turmoil.run_restoring_all_depots_with_devices,
     "turmoil-of-machines": turmoil.run_on_bad_machines,
     "turmoil-of-features": turmoil.run_every_feature,
     "turmoil-of-features-on-bad-disks": turmoil.run_every_feature_on_bad_disks,
@@ -79,7 +80,7 @@ TURMOILS: dict[str, Callable[[Stage], None]] = {
 CORES_FOR_A_TURMOIL = 6
 SCENARIOS |= TURMOILS
 
-ONLY_BY_NAME = ("turmoil-of-features", "turmoil-of-features-on-bad-disks")
+ONLY_BY_NAME = ("turmoil-of-depots-and-devices", "turmoil-of-features", "turmoil-of-features-on-bad-disks")
 """Timing is not seeded, so a scenario joins the usual ones only once it has passed many runs in a row."""
 
 CROWDED = ("fleet", "transfers", "steps", "many-vans")

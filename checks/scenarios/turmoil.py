@@ -13,6 +13,7 @@ from checks.harness.stage import Stage
 from checks.turmoil.checkpoint import reach_checkpoint
 from checks.turmoil.crew import Crew
 from checks.turmoil.features import FEATURES, use_any
+from checks.turmoil.features.devices import Devices
 from checks.turmoil.features.feature import Feature
 from checks.turmoil.fleet import Fleet, Plot
 from checks.turmoil.operator import Operator
@@ -61,7 +62,10 @@ def _play(stage: Stage, plot: Plot, disks: Mapping[str, Path]) -> None:
     fleet = Fleet(stage, plot, disks)
     operators = [Operator(fleet, stage.random(f"operator {number}")) for number in range(OPERATORS)]
     chief = operators[0]
-    features = [kind(fleet) for kind in FEATURES] if plot.has_every_feature else []
+    kinds: Sequence[type[Feature]] = (
+        list(FEATURES) if plot.has_every_feature else [Devices] * plot.has_devices
+    )
+    features = [kind(fleet) for kind in kinds]
     _found(chief, features)
     crews = [
         Crew(fleet, it, number, stage.random(f"{it.name}/{number}"))
@@ -103,6 +107,10 @@ def run_restoring_all_depots(stage: Stage) -> None:
     _play(stage, Plot(EVERYDAY | OF_MEMBERS, restores_all_depots=True), {})
 
 
+def run_restoring_all_depots_with_devices(stage: Stage) -> None:
+    _play(stage, Plot(EVERYDAY | OF_MEMBERS, restores_all_depots=True, has_devices=True), {})
+
+
 def _play_on_own_disks(stage: Stage, plot: Plot) -> None:
     with ExitStack() as mounted:
         disks = {}
@@ -119,8 +127,10 @@ def run_on_bad_machines(stage: Stage) -> None:
 
 
 def run_every_feature(stage: Stage) -> None:
-    _play(stage, Plot(EVERYDAY | OF_MEMBERS | {"replace": 1}, has_every_feature=True), {})
+    _play(stage, Plot(EVERYDAY | OF_MEMBERS | {"replace": 1}, has_devices=True, has_every_feature=True), {})
 
 
 def run_every_feature_on_bad_disks(stage: Stage) -> None:
-    _play_on_own_disks(stage, Plot(EVERYDAY | OF_DISKS | {"rekey": 1.5}, has_every_feature=True))
+    _play_on_own_disks(
+        stage, Plot(EVERYDAY | OF_DISKS | {"rekey": 1.5}, has_devices=True, has_every_feature=True)
+    )

@@ -23,6 +23,10 @@ def lot(whole: bool = False, disputed: bool = False, **pieces: int) -> Json:
     return {"lots": {"lot": {"whole": whole, "pieces": pieces, "disputed": disputed}}}
 
 
+def farm(*fields: str) -> Json:
+    return {"farms": {"f": {"fields": list(fields), "disputed": False}}}
+
+
 def sound() -> Events:
     end = {"district": ["A"], "slip": ["W"], "photo": ["7"], "secret": ["9"]}
     found, purged = {"answer": "ok", "digest": "x"}, {"answer": "not_found", "digest": "y"}
@@ -41,6 +45,8 @@ def sound() -> Events:
         "dispute": event("survey", 11, "depot-1", lot(disputed=True, m=2, n=2), at=None, is_last_word=True),
         "choice": event("choice", 12, "van-2", lot="lot", against=["n"]),
         "survey": event("survey", 13, "depot-1", lot(m=2), at=None, is_last_word=True),
+        "join": event("reshape", 13.1, "van-1", farm="f", parents=["f/0-2", "f/2-4"], children=["f/0-4"]),
+        "walk": event("walk", 13.8, "depot-1", farm("f/0-4", "f/4-6"), at=None, is_last_word=True),
         "fetch": event("fetch", 14, "depot-2", found, key="photo", is_last_word=True),
         "purged there": event("fetch", 15, "depot-2", dict(purged), key="secret", is_last_word=True),
         "end": event("checkpoint", 16, "depot-1", {"registers": end, "mixed": {}, "commits": []}),
@@ -73,6 +79,9 @@ DOCTORINGS: list[tuple[str, Doctor]] = [
     ("splits_stand_until_a_crew_chooses", getting("dispute", **lot(m=2))),
     ("splits_stand_until_a_crew_chooses", getting("survey", **lot(n=2))),
     ("splits_stand_until_a_crew_chooses", getting("survey", **lot(whole=True))),
+    ("strips_are_covered_once", getting("walk", **farm("f/0-4", "f/2-4", "f/4-6"))),
+    ("strips_are_covered_once", getting("walk", **farm("f/0-4"))),
+    ("fields_stand_until_they_are_replaced", getting("walk", **farm("f/0-2", "f/2-4", "f/4-6"))),
 ]
 
 

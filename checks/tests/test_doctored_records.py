@@ -189,6 +189,18 @@ CASES: dict[str, tuple[str, list[Event], Event, Event]] = {
         final({S: "c"}),
         final({S: "c"}, {S: ["a", "c"]}),
     ),
+    "a resolved side comes back though the copy had it as a commit": (
+        "shared_keys_hold_their_latest_writes",
+        [*RIVALS, note("commit", 1.5), swap(3, S, ["a", "b"], "c"), RESTORE],
+        final({S: "c"}),
+        final({S: "c"}, {S: ["a", "c"]}),
+    ),
+    "a resolved side comes back from a backup": (
+        "shared_keys_hold_their_latest_writes",
+        [*RIVALS, swap(3, S, ["a", "b"], "c"), final({S: "c"}, {S: ["a", "c"]})],
+        RESTORE,
+        doctored(RESTORE, how="backup"),
+    ),
     "a conflict is not flagged": (
         "conflicts_are_reported",
         RIVALS,
@@ -201,6 +213,13 @@ CASES: dict[str, tuple[str, list[Event], Event, Event]] = {
         doctored(note("verify", 1, "depot"), "damaged"),
         doctored(note("verify", 1), "damaged"),
     ),
+    "a server blames its own disk for another's damage": (
+        "nothing_fails_without_a_cause",
+        [note("excuse", 0, "depot", errors=["damaged"])],
+        note("serve", 1, reason="the peer refused: node 1 is damaged"),
+        note("serve", 1, reason="malformed data on this disk: 1 nodes are damaged"),
+    ),
+    "a save needs a peer": ("nothing_fails_without_a_cause", [], doctored(SYNC, "peer"), save(0, A, "peer")),
     "work waits though nothing was lost": (
         "nothing_fails_without_a_cause",
         [RESTORE],

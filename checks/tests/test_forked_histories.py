@@ -34,6 +34,13 @@ def test_the_oracle_sees_both_faults_without_the_rule(monkeypatch: pytest.Monkey
     assert faults_of(KNOWN["S41"][0]) == {"a value is lost", "a value came back"}
 
 
+@pytest.mark.parametrize("text", ["a put x; a seal; a put y", "a put x; a image b; a sync; w get; w put y"])
+def test_the_oracle_sees_a_side_with_no_cause(text: str) -> None:
+    model = History(1, f"{text}; a sync; w sync; w put z").modelled()
+    assert model.faults((frozenset("z"),)) == set()
+    assert model.faults((frozenset("yz"),)) == {"a side has no cause"}
+
+
 @pytest.mark.parametrize("name", PLAYED)
 def test_real_programs_end_as_the_model_does(name: str, program: Path) -> None:
     endings, wrong = replay(PLAYED[name], Programs(program, program))

@@ -98,6 +98,29 @@ CASES = {
     "nobody deletes the key": Case([FIRST, EDIT], ["B"], "-B", BACK),
     "a deletion is withdrawn": Case([*DISPUTED_DELETION, withdrawal(4, "depot", 2)], ["C"], "-C", BACK),
     "a kept side is replaced": Case([*KEPT, write(5, "van-1", "D", "B")], ["D"], "BD", BACK),
+    "a crew chooses against its own merged side while another replaces the chosen one": Case(
+        [
+            *RIVALS,
+            checkpoint(4, "BC"),
+            write(5, "van-2", "D", "BC"),
+            write(6, "van-1", "C", "BC", keeps_a_side=True),
+        ],
+        ["CD"],
+        "D",
+        LOST,
+    ),
+    "a device's commit needs a footing": Case(
+        [FIRST, EDIT, write(3, "tablet", "C", "B"), note("footing", 11, "tablet", registers=["k"])],
+        ["C", "BC"],
+        "AC",
+        BACK,
+    ),
+    "another of a device's commits needs a footing": Case(
+        [FIRST, EDIT, write(3, "tablet", "C", "B"), note("footing", 11, "tablet", registers=["j"])],
+        ["C"],
+        "BC",
+        BACK,
+    ),
     "a side is kept and replaced at once": Case(
         [*KEPT, write(5, "van-2", "D", "BC")], ["BD", "D"], "CD", BACK
     ),
@@ -134,3 +157,41 @@ def test_a_write_off_excuses_a_replaced_side_only_until_the_next_checkpoint() ->
     history = [FIRST, EDIT, note("fault", 3, "depot", fault="writing off a commit")]
     assert judge([*history, read(5, "van-1", "AB")]) == {}
     assert "no_stale_reads" in judge([*history, checkpoint(4, "B"), read(5, "van-1", "AB")])
+
+
+@pytest.mark.parametrize(("is_marked", "is_withdrawn"), [(True, True), (True, False), (False, True)])
+def test_a_replaced_side_needs_both_a_withdrawal_and_a_mark(is_marked: bool, is_withdrawn: bool) -> None:
+    guess = read(7, "van-3", "BD")
+    guess.got["guesses"] = ["k"] * is_marked
+    history = [*RIVALS, write(4, "van-3", "D", "BC"), *[withdrawal(5, "van-2", 3)] * is_withdrawn]
+    assert ("no_stale_reads" not in judge([*history, guess])) == (is_marked and is_withdrawn)
+
+
+@pytest.mark.parametrize(
+    ("edited_at", "checkpoint_at", "may_return"),
+    [(2, None, True), (2, 3, False), (8, None, True), (8, 7, False)],
+)
+def test_a_picked_record_has_only_the_old_fields_of_its_time(
+    edited_at: int, checkpoint_at: int | None, may_return: bool
+) -> None:
+    def edit(time: int, replica: str, field: str, value: str, saw: str) -> Event:
+        event = write(time, replica, value, saw)
+        event.sent["puts"] = {field: event.sent["puts"]["k"]}
+        return event
+
+    history = [edit(1, "depot", "k#use", "A", "-"), edit(edited_at, "van-1", "k#use", "B", "A")]
+    history += [edit(4, "van-2", "k#zone", "Z", "-"), replace(withdrawal(6, "van-2", 4), kind="pick")]
+    history += [checkpoint(checkpoint_at, "-")] if checkpoint_at else []
+    end = note("checkpoint", 10, registers={"k#use": ["A", "B"], "k#zone": ["Z"]}, mixed={}, commits=[])
+    comebacks = judge([*history, end]).get(BACK, [])
+    assert any(it.startswith("k#use has A at 10") for it in comebacks) != may_return
+
+
+@pytest.mark.parametrize(("has", "is_right"), [(2, True), (1, False)])
+def test_a_restore_during_a_wait_excuses_only_the_commits_that_it_lost(has: int, is_right: bool) -> None:
+    history = [
+        note("checkpoint", 1, registers={}, mixed={}, commits=["1-a", "2-b"]),
+        note("restore", 4, "depot", copied_at=2, how="backup"),
+        note("current", 5, during=[3, 5], has=has, depots_had=9),
+    ]
+    assert ("current_means_current" not in judge(history)) == is_right

@@ -7,7 +7,7 @@ from collections.abc import Sequence
 from random import Random
 
 from checks.harness.replica import PATIENCE, Replica
-from checks.harness.sides import ByHttp, States, as_file, command, encoded, member
+from checks.harness.sides import ByHttp, States, as_file, command, encoded, key_of, member
 from checks.record import Json
 from checks.turmoil.features.feature import Feature
 from checks.turmoil.fleet import Fleet
@@ -44,7 +44,8 @@ def _accept(fleet: Fleet, depot: Replica) -> None:
 def _write_off_what_is_lost(operator: Operator, depot: Replica, status: Json, lost: set[str]) -> None:
     for commit in {commit for waiting in status["waiting"] for commit in waiting["missing"]} - lost:
         lost.add(commit)
-        holders = [van.name for van in operator.fleet.vans if van.execute(["show", commit])[0] == "ok"]
+        crews = operator.fleet.vans + operator.fleet.devices
+        holders = [it.name for it in crews if it.execute(["show", commit])[0] == "ok"]
         operator.fleet.record.claim(
             f"no van holds {commit}, for which {depot.name} waits", holders, equals=[]
         )
@@ -104,6 +105,16 @@ def _read_the_write_off_tags(fleet: Fleet, replica: Replica) -> None:
     fleet.record.note("write-off tags", replica.name, replica.life, versions=versions)
 
 
+def _read_the_footings(fleet: Fleet, log: list[Json]) -> None:
+    """Records what each commit wrote that a depot let merge without its device's mainline."""
+    footings = (re.fullmatch(r"Let (\S+) merge, whose mainline is lost", row["message"]) for row in log)
+    for commit in sorted({it[1] for it in footings if it}):
+        if any(row["commit"].startswith(commit) for row in log):
+            head, *changes = fleet.depots[0].must("show", commit)
+            written = fleet.registers.holding(map(key_of, changes))
+            fleet.record.note("footing", head["author"], commit=commit, registers=written)
+
+
 def _compare_with_a_fresh_import(fleet: Fleet, states: States, chance: Random) -> None:
     fresh, keys = (
         fleet.stage.found(f"depot-fresh-{next(fleet.numbers)}"),
@@ -140,8 +151,9 @@ def reach_checkpoint(operator: Operator, features: Sequence[Feature]) -> bool:
             replica.run("verify")
             _read_the_write_off_tags(fleet, replica)
         registers, mixed = fleet.registers.read(view.states)
-        commits = [row["commit"] for row in fleet.depots[0].must("log", "-n", "1000000")]
-        event.got = {"registers": registers, "mixed": mixed, "commits": commits}
+        log = fleet.depots[0].must("log", "-n", "1000000")
+        event.got = {"registers": registers, "mixed": mixed, "commits": [row["commit"] for row in log]}
+    _read_the_footings(fleet, log)
     if view.states:
         for key in chance.choices(list(view.states), k=5) + SHARED[:15:7] + RECORDS[:1]:
             _compare_histories(fleet, key)

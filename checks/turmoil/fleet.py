@@ -39,7 +39,8 @@ DEVICES_DIALS = {
 LIMITED_DEVICE = "tablet-3"
 """Its invitation names its ranges. The other devices choose their own."""
 
-DEVICES_PREFIXES = ("s/", "r/", "c/", "o/tablet", "wipe/tablet", "slip/", "photo/", "plot/", "lot/", "deed/")
+DEVICES_PREFIXES = ["s/", "r/", "c/", "o/tablet", "wipe/tablet", "slip/", "photo/"]
+DEVICES_PREFIXES += ["plot/", "lot/", "farm/", "deed/"]
 
 OUT_OF_DEPOTS_REACH = ("van-5", "van-6", "van-7")
 ANYONE = "anyone"
@@ -57,12 +58,13 @@ class Plot:
     starts_empty: bool = False
     restores_all_depots: bool = False
     """Then every van keeps its disk. Otherwise one depot in a round may lose its disk, and any van."""
+    has_devices: bool = False
     has_every_feature: bool = False
-    """Then the fleet has devices, review stays on, and crews use all of `checks.turmoil.features`."""
+    """Then review stays on, and crews use all of `checks.turmoil.features`."""
 
     @property
     def dials(self) -> Mapping[str, Sequence[Sequence[str]]]:
-        return DIALS | DEVICES_DIALS if self.has_every_feature else DIALS
+        return DIALS | DEVICES_DIALS if self.has_devices else DIALS
 
 
 class Gate:
@@ -209,6 +211,7 @@ class Fleet:
         floor = floor or (0 if at else start)
         with self.record.timing(face.replica.event("read", face.name, at=at, floor=floor)) as event:
             event.start, event.got = start, {"registers": registers, "mixed": mixed}
+            event.got["guesses"] = self.registers.holding(view.guesses)
         return view
 
     def get(self, face: Face, keys: Sequence[bytes], at: str | None = None) -> View:

@@ -7,6 +7,7 @@ saved together. Every value is unique, and is recorded by its hash, which is its
 import hashlib
 import re
 from collections import Counter, defaultdict
+from collections.abc import Iterable
 from functools import cache
 from random import Random
 
@@ -26,8 +27,8 @@ RECORD = (
 MARKS = {"photo": rb"^larch-attachment:\w+:\w+:(\d+)$", "plot": rb'"mark": ?"(\w+)"'}
 """Larch spells the values under these prefixes itself, so a unique part of each is its token."""
 
-LOTS = "lot/"
-"""These keys are split, and are in no register."""
+LOTS, FARMS = "lot/", "farm/"
+"""These keys are split or joined, and are in no register."""
 
 Tokens = dict[str, list[str | None]]
 
@@ -149,6 +150,9 @@ class Registers:
         mark = side.partition(b'"mark":"')[2][:16].decode("latin1")
         return mark if side == self.group_value(mark, index) else "altered"
 
+    def holding(self, keys: Iterable[bytes]) -> list[str]:
+        return sorted(self.read({key: [None] for key in keys})[0])
+
     def read(self, states: States) -> tuple[Tokens, Json]:
         """Turns keys' sides into registers' tokens. Also gives the groups whose keys disagree."""
         registers: Tokens = {}
@@ -164,7 +168,7 @@ class Registers:
                     registers[f"{name}#{field}"] = list(dict.fromkeys(tokens))
             elif pattern := MARKS.get(name.split("/")[0]):
                 registers[name] = [None if side is None else _mark_in(side, pattern) for side in sides]
-            elif not name.startswith(LOTS):
+            elif not name.startswith((LOTS, FARMS)):
                 registers[name] = [token(side) for side in sides]
         mixed = {}
         for group, found in groups.items():

@@ -9,6 +9,7 @@ from checks.turmoil.features.damage import Damage
 from checks.turmoil.features.devices import Devices
 from checks.turmoil.features.feature import Feature
 from checks.turmoil.features.finding import Finding
+from checks.turmoil.features.joins import Joins
 from checks.turmoil.features.review import Review
 from checks.turmoil.features.splits import Splits
 from checks.turmoil.features.working_copies import WorkingCopies
@@ -20,6 +21,7 @@ FEATURES: dict[type[Feature], float] = {
     Attachments: 4,
     WorkingCopies: 4,
     Splits: 2,
+    Joins: 3,
     Finding: 2,
     Backups: 1,
 }

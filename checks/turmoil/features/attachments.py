@@ -1,9 +1,10 @@
 """Crews attach photos and read each other's, and depots purge some. A photo's size tells which it is."""
 
+import re
 from random import Random
 
 from checks.harness.replica import Replica
-from checks.harness.sides import checked, command
+from checks.harness.sides import Refused, checked, command
 from checks.harness.stage import eventually
 from checks.record import Event
 from checks.turmoil.crew import Crew
@@ -43,6 +44,19 @@ class Attachments(Feature):
         path.unlink(missing_ok=True)
         return event
 
+    @staticmethod
+    def _purge(depot: Replica, key: str) -> None:
+        try:
+            command(depot, "attachment", key, "--purge")
+        except Refused as refusal:
+            # The bytes can come before their commit. The refusal then names the key's only reference.
+            named = re.findall(rf"larch-attachment:\w+:\w+:{key.removeprefix('photo/')}\b", str(refusal))
+            if refusal.kind != "invalid" or len(named) != 1:
+                raise
+            outcome, lines = depot.execute(["attachment", key, named[0], "--purge"])
+            assert outcome != "not_found", f"{depot.name} cannot purge {named[0]}, which it has just named"
+            checked(f"{depot.name} purges {named[0]}", (outcome, lines[0] if lines else {}))
+
     def found(self, founder: Replica) -> None:
         for size in FIRST_SIZES:
             self._attach(founder, size)
@@ -56,7 +70,7 @@ class Attachments(Feature):
         elif dice < 0.5 and replica.is_depot:
             key = crew.chance.choice(later)
             with self.fleet.tolerating(replica, "not_found"), self.fleet.recording("purge", replica, key=key):
-                command(replica, "attachment", key, "--purge")
+                self._purge(replica, key)
                 self._purged.add(key)
         else:
             with self.fleet.tolerating(replica, "not_found", "peer", "refused"):

@@ -4,7 +4,7 @@ import shutil
 from pathlib import Path
 
 from checks.harness.replica import Replica
-from checks.harness.sides import Refused, command, key_of, sides_in
+from checks.harness.sides import Refused, command, guesses_in, key_of, sides_in
 from checks.turmoil.crew import Crew
 from checks.turmoil.features.feature import Feature
 from checks.turmoil.fleet import Fleet
@@ -50,8 +50,10 @@ class Backups(Feature):
         stage = self.fleet.stage
         backup = Replica(path.name, path, stage.options.program, stage.record, stage.directory)
         backup.must("verify")
-        states = {key_of(row): sides_in(row) for row in backup.must("scan") + backup.must("conflicts")}
+        rows = backup.must("scan") + backup.must("conflicts")
+        states = {key_of(row): sides_in(row) for row in rows}
         registers, mixed = self.fleet.registers.read(states)
         registers.setdefault(f"c/{replica.name}", [None])
         with stage.record.timing(replica.event("read", "backup", at=None, floor=began)) as read:
             read.start, read.got = began, {"registers": registers, "mixed": mixed}
+            read.got["guesses"] = self.fleet.registers.holding(guesses_in(rows))

@@ -30,6 +30,8 @@ class Splits(Feature):
             name, *piece = key.removesuffix(LINEAGE).decode().split(".")
             lot = lots[name]
             lot["disputed"] |= len(sides) > 1
+            if key in view.guesses:
+                lot["is_a_guess"] = True
             if key.endswith(LINEAGE):
                 continue
             if piece:
