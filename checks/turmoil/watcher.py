@@ -22,7 +22,6 @@ class Watcher:
         self.fleet, self.replica, self.chance = fleet, replica, chance
         self.python = ByPython(replica)
         self.cursor = ""
-        self.began_in_life = 0
         self.copy: dict[bytes, bytes | None] = {}
 
     def _by_python(self, seconds: float) -> list[Json]:
@@ -78,13 +77,9 @@ class Watcher:
         with self.fleet.tolerating(self.replica, "expired"):
             if not self.cursor:
                 self.cursor, self.copy = self._scan()
-                self.began_in_life = self.replica.life
             try:
                 lines = getattr(self, f"_by_{face}")(self.chance.uniform(0.3, 1.5))
-            except Refused as refusal:
-                if refusal.kind == "expired":
-                    watch = {"cursor": self.cursor, "began_in_life": self.began_in_life}
-                    self.fleet.record.note("expiry", self.replica.name, self.replica.life, **watch)
+            except Refused:
                 self.cursor = ""
                 raise
             move: list[Json] = []
