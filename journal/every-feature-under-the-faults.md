@@ -12,6 +12,7 @@ Wherever it can, a feature is recorded as the writes and reads that the rules al
 | Attachments | A write, whose token is the file's size | Reads give the attached bytes. A depot has them until a purge, and not after |
 | Working copies | A write that lasts from the edit to the first check-in that answers | |
 | Splits | Each read says which pieces a lot has | A lot is covered once or is in conflict. A split stands until a crew chooses against it |
+| Joins | Each read says which fields a farm has, and a field's key says which strips it covers | Each strip is covered once, unless the farm is in conflict. A field stands until it is replaced, or a crew rules on that farm |
 | Searches | A search and a scan of one stamp must agree | |
 | Backups | An updated backup is a read of its replica, and may be restored | |
 
@@ -19,8 +20,18 @@ Limits:
 
 - Bits flip only in values and attachments that never change, since a peer can mend those. `rot` covers the rest, with no other faults.
 - A crew deletes nothing else between its wipe and the decision, so the record can say exactly what was rejected.
-- A check-in may always join a conflict, so a needless side there passes. No lot is joined, or split twice, or split in a working copy.
-- Only one depot loses its disk in a round, so devices seldom need a footing.
+- A check-in may always join a conflict, so a needless side there passes. No split or join is undone, or made in a working copy.
+- Only one depot loses its disk in a round, so devices seldom need a footing. `turmoil-of-depots-and-devices` restores all three, but has no other feature.
+
+## False alarms
+
+Four of 22 runs on one build failed, for three causes. Larch did what its reference says each time.
+
+| What was seen | Why it is right | The check now |
+|---|---|---|
+| A purge by key was refused | The bytes had come before their commit, and the refusal named them | Purges that reference, which must work |
+| A device's write left a side that it had seen | The only depot with its mainline was restored, so the commit had a footing | Reads the footings from the log, and allows a side on the keys of just those commits |
+| A van's branch showed a side that it had replaced | It had merged another crew's revert of the other side, so the key was a guess | Records the provisional marks. The side needs both a mark and a withdrawal |
 
 ## Narrower allowances
 
@@ -35,5 +46,16 @@ Six doctored records that each broke a promise passed the rules. `checks/tests/t
 | An unguarded write could drop any earlier write | Only its own crew's |
 | A write could be lost with its disk unless a wait or checkpoint followed | Nor if a depot that kept its disk had shown it |
 | After any write-off, any conflict could have replaced sides | Only until the next checkpoint |
+| By field, a join let any old value of the record return for ever | Not one that the joined write knew to be replaced, nor one that was replaced after the join had merged |
+| A van's branch could hide a kept side, unreported | It is reported. The key must be marked, unless the pending write was shown no conflict |
+| Keeping another crew's side could be a put-back | Only while the crew's own side may be pending |
+| A field that was settled after a write-off could come back | It may not |
+| Any request could fail for want of a peer | No read, save or commit may |
+| One replica's damage excused damage in every server's log | Not where the server blames its own disk |
+| Any save from before any copy could be a side again | Not from a backup, nor if it was in a commit by then |
+| A depot's restore excused any `wait --current` that spanned it | The van must have all that had merged before the copy |
+| `head_moved` and `conflict` were always fair | Not the first for a write with no guard, nor the second for a resolution |
+| In `checks.forks`, a conflict could have any side | A side must stand, or be owed to a copied, forked or undone commit |
 
-By field, a join still lets any old value of that record return.
+These remain: an answer may be lost with no recorded cause, and after any restore a `sync` may exit with 11. A depot's cursor may expire, since the record cannot tell one that names a save in the middle of a commit.
+And the oracle of `checks.forks` never requires a put-back.

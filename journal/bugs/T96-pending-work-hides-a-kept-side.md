@@ -17,6 +17,6 @@ That may be a choice or a revert, so the key is marked provisional. [Where it mu
 
 **What is left.** The pending write may have been shown just `A`, and mainline has just `A`. Values cannot tell that anything has happened.
 Mainline would have to name the writer of every value. Showing a conflict wherever an unread commit might have written the key would put nearly every pending key in conflict.
-So the turmoils' allowance `may_mistake_a_kept_side` remains, for every van.
+So the turmoils' rule `pending_work_hides_no_kept_side` is expected to fail. It covers only that case, and keys that are marked.
 
 **Tests.** `a_resolution_is_in_conflict_once_another_has_kept_a_side_that_it_dropped`, and `crates/model/tests/a_branch_shows_a_kept_side.rs`. After every step of every history, the oracle now requires a branch to show its own replica's merged writes.
