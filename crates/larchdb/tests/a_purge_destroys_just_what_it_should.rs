@@ -163,3 +163,27 @@ fn a_reply_from_a_depot_that_has_not_heard_of_a_purge_does_not_end_it() {
     crew.apply_bundle(&bundle(&fleet.depot, Scope::Reply(request.into()))[..]).unwrap();
     assert!(crew.attachments().is_purged(&photo).unwrap());
 }
+
+#[test]
+fn a_van_forgets_a_replaced_keys_purge_only_once_an_operator_dismisses_it() {
+    for is_by_link in [true, false] {
+        let fleet = Fleet::with_keys(1);
+        let (crew, photo) = (fleet.van("van-1"), attach(&fleet.depot, "photo", 1));
+        let backup = fleet.depot.back_up(fleet.dir.path().join("backup")).unwrap().dir().to_owned();
+        fleet.depot.attachments().purge(&photo).unwrap();
+        fleet.sync(&crew);
+        let depot = Replica::open(backup).unwrap().rekey().unwrap();
+        depot.confirm_members().unwrap();
+        let served = serve(&depot, &[]);
+        let meet = || match is_by_link {
+            true => _ = crew.sync(&served.address).unwrap(),
+            false => _ = [(); 2].map(|()| round(&crew, &depot)),
+        };
+        meet();
+        assert!(crew.attachments().is_purged(&photo).unwrap());
+        depot.dismiss_doubted_words().unwrap();
+        meet();
+        assert!(!crew.attachments().is_purged(&photo).unwrap());
+        read(&crew, &photo, Some(&served.address)).unwrap();
+    }
+}

@@ -11,7 +11,7 @@ use crate::transaction::Transaction;
 #[pyclass(frozen, module = "larchdb._native")]
 pub struct Exit;
 
-/// The method as `with` takes it, just before entering.
+/// Lives as long as the method that `with` takes, just before entering.
 #[pyclass(frozen, module = "larchdb._native")]
 struct BoundExit {
     transaction: Py<Transaction>,
@@ -28,7 +28,7 @@ impl Exit {
         let Some(transaction) = transaction else { return Ok(this.into_any()) };
         // A second `with` fails to enter, and must leave the first one open.
         let is_owed = transaction.get().is_unused();
-        Ok(Bound::new(this.py(), BoundExit { transaction, is_owed })?.into_any())
+        Bound::new(this.py(), BoundExit { transaction, is_owed })?.getattr("__exit__")
     }
 
     #[pyo3(signature = (transaction, raised, _value, _traceback, /))]
@@ -46,7 +46,7 @@ impl Exit {
 #[pymethods]
 impl BoundExit {
     #[pyo3(signature = (raised, _value, _traceback, /))]
-    fn __call__(&self, raised: Bound<PyAny>, _value: Bound<PyAny>, _traceback: Bound<PyAny>) -> Result<()> {
+    fn __exit__(&self, raised: Bound<PyAny>, _value: Bound<PyAny>, _traceback: Bound<PyAny>) -> Result<()> {
         self.transaction.get().end(raised)
     }
 }

@@ -47,6 +47,7 @@ tagged! {
         6 => is_reply: bool,
         /// Those of `keepers` of which the maker has heard a purge by a key that is out.
         20 => doubted_purges: BTreeSet<Id>,
+        21 => dismissed_purges: BTreeSet<Id>,
     }
 }
 
@@ -100,6 +101,7 @@ impl Luggage {
                 let keepers = attachments.keepers(&attachments.0.session()?, id)?;
                 luggage.keepers.push((id, if unread.contains(&id) { BTreeSet::new() } else { keepers }));
             }
+            luggage.dismissed_purges = attachments.dismissed_among(luggage.doubted_purges.iter().copied())?;
         }
         Ok(Some(luggage).filter(|it| *it != Luggage::default()))
     }
@@ -196,7 +198,7 @@ impl Luggage {
             if !is_keeper {
                 let kept =
                     keepers.iter().filter(|it| !it.1.is_empty() && self.doubted_purges.contains(&it.0));
-                attachments.forget_void_purges(&kept.map(|it| it.0).collect())?;
+                attachments.forget_void_purges(&kept.map(|it| it.0).collect(), &self.dismissed_purges)?;
             }
         }
         let to_answer: &[Id] = match (is_from_depot, self.is_reply) {

@@ -104,6 +104,7 @@ fn one(call: &Call, status: &Status, work: &HeldWork) -> Outcome<Markup> {
         HoldReason::Member => "all its writes",
         HoldReason::FollowsRejected => "its writes to the rejected keys",
     };
+    let scope = html! { @if behind > 0 { " A decision also covers the crew's later commits that wait behind this one." } };
     let row = |name: Markup, counts| html! { tr { th.text scope="row" { (name) } (members::edits(counts)) } };
     let form = Seal::for_page(call)?.zip(seen(status, *commit)).map(|(seal, seen)| {
         html! { (seal.fields(seen, &[])) input type="hidden" name="commit" value=(commit); }
@@ -127,7 +128,7 @@ fn one(call: &Call, status: &Status, work: &HeldWork) -> Outcome<Markup> {
             .choices {
                 section { form method="post" action="held" {
                     h2 { "Reject" }
-                    p.hint { "This withdraws " (withdrawn) ". The rest merges under the crew's name." }
+                    p.hint { "This withdraws " (withdrawn) ". The rest merges under the crew's name." (scope) }
                     (hidden)
                     label { "What to tell the crew" input name="message" maxlength="1000"; }
                     label { "Only keys that start with (optional)" input name="prefix"; }
@@ -135,7 +136,7 @@ fn one(call: &Call, status: &Status, work: &HeldWork) -> Outcome<Markup> {
                 } }
                 section { form method="post" action="held" {
                     h2 { "Accept" }
-                    p.hint { "This lets all of it into mainline, and so to every van." @if behind > 0 { " A decision also covers the crew's later commits that wait behind this one." } }
+                    p.hint { "This lets all of it into mainline, and so to every van." (scope) }
                     (hidden)
                     button.current name="choice" value="accept" { "Accept" }
                 } }

@@ -116,13 +116,21 @@ impl Attachments<'_> {
         PURGES.all(&session).filter_map_ok(|(id, it)| roster.vet(&it.by).is_err().then_some(id)).collect()
     }
 
+    /// On a depot: those whose purges its operator has called a thief's.
+    pub(crate) fn dismissed_among(self, ids: impl Iterator<Item = Id>) -> Result<BTreeSet<Id>> {
+        let session = self.0.session()?;
+        ids.map(|id| Ok(Doubted::is_dismissed(&session, id)?.then_some(id))).flatten_ok().collect()
+    }
+
     /// Forgets the purges of `kept`, which a depot has just said that it keeps, if their signer was revoked. A key that was
-    /// only replaced was no thief's, so then it is the depot that has forgotten.
-    pub(crate) fn forget_void_purges(self, kept: &BTreeSet<Id>) -> Result<()> {
+    /// only replaced was no thief's, unless an operator has `dismissed` the purge. Otherwise the depot has forgotten it.
+    pub(crate) fn forget_void_purges(self, kept: &BTreeSet<Id>, dismissed: &BTreeSet<Id>) -> Result<()> {
         self.edit(|register| {
             let (roster, mut sums) = (self.0.roster(&register.session)?, PurgeSums::read(&register.session)?);
-            let is_void =
-                |it: Purge| roster.is_firmly_revoked(it.by.key()) && !roster.is_retired(it.by.key());
+            let is_void = |it: Purge| match dismissed.contains(&it.id) {
+                true => roster.vet(&it.by).is_err(),
+                false => roster.is_firmly_revoked(it.by.key()) && !roster.is_retired(it.by.key()),
+            };
             for id in kept {
                 if PURGES.get(&register.session, id)?.is_some_and(is_void) {
                     PURGES.remove(&mut register.batch, id);

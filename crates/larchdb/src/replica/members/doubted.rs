@@ -114,6 +114,10 @@ impl Doubted {
         DOUBTED_WORDS.has(session, &purge_key(id))
     }
 
+    pub fn is_dismissed(session: &Session, purged: Id) -> Result<bool> {
+        Ok(DOUBTED_WORDS.get(session, &purge_key(purged))?.is_some_and(|it| it.is_settled))
+    }
+
     pub fn withholds(session: &Session, id: Id) -> Result<bool> {
         Ok(DOUBTED_WORDS.get(session, &purge_key(id))?.is_some_and(|it| !it.is_settled)
             && WENT_BACK.has(session, &())?)

@@ -99,6 +99,9 @@ impl Porter<'_> {
                 self.get(id, key, piece, via).await?
             }
             Call::Give => encode(&Box::pin(self.give_to_caller(peer)).await?),
+            Call::Dismissed { ids } => {
+                encode(&self.read(|it| it.dismissed_among(ids.into_iter().take(PAGE))).await?)
+            }
             Call::Owed { after } => {
                 peer.certificate.require_depot()?;
                 let page = self

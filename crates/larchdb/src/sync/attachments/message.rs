@@ -46,6 +46,8 @@ tagged! {
         /// From a depot on a one-off sync. A van gives it what it owes. A depot checks the copies that the two share, so
         /// that any which the asker has lost are owed again. Answer: `()`.
         199 => Give,
+        /// To a depot. Answer: `BTreeSet<Id>`, those of these whose purges its operator has dismissed.
+        209 => Dismissed { 1 => ids: Vec<Id> },
     }
 }
 

@@ -9,6 +9,7 @@ use super::Porter;
 use super::message::{Call, MOST_HOPS, PAGE, Standing};
 use crate::Result;
 use crate::replica::attachments::{Attachments, PurgeSums};
+use crate::sync::link::message::GIVES_ATTACHMENTS;
 use crate::sync::link::peer::Peer;
 use crate::sync::view::View;
 
@@ -78,7 +79,14 @@ impl Porter<'_> {
                     Standing::At(depots) => kept.extend((!depots.is_empty()).then_some(id)),
                 }
             }
-            self.write(move |it| it.hear_purges(purges).and_then(|()| it.forget_void_purges(&kept))).await?;
+            let dismissed = match peer.is_depot() && peer.can(GIVES_ATTACHMENTS) {
+                true => Call::Dismissed { ids: kept.iter().copied().collect() }.to(peer).await?,
+                false => BTreeSet::new(),
+            };
+            self.write(move |it| {
+                it.hear_purges(purges).and_then(|()| it.forget_void_purges(&kept, &dismissed))
+            })
+            .await?;
         }
         Ok(())
     }
