@@ -8,4 +8,4 @@ Each of these commits is merged with no effect, so that it can be taken up again
 | 7cba6943 | Its fixes N132 and N135, and its stricter turmoils | It lacks N132's change to `fetch_tree`. Two simulator tests did not end, for a cause that is not known |
 
 From the first, the product has the fixes S58, S61, S164, S168, T96, T131 and N131. Its rule 8 is rule 10 here.
-Its wider checks (S161, S163, N134 and T130) await an independent reading, and so do the 14 histories that pass only with them.
+S161 and S163 say which of its corrections the crew model has. Its wider checks N134 and T130 await an independent reading.

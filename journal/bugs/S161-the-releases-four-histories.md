@@ -1,6 +1,6 @@
 # S161. The four histories of the release's search were misjudged
 
-The checks that this page widens are in [the unreleased work](../the-unreleased-work.md), which says which of them have been brought over.
+The model has these corrections, with three exceptions. Seeds 150803303 and 151102636 were faults of Larch, S207 and S208. The save that changed nothing is [S356](S356-a-doubted-put-back-ignores-a-revert.md).
 
 All four of [S160](S160-what-the-releases-searches-found.md)'s histories were traced through the depot's replay. In each, Larch did what the promises say and the model asked for something else.
 So no rule of merging changed. Each is in `crates/model/tests/dense_histories_end_right.rs`, with its end pinned.

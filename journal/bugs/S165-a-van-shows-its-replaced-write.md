@@ -8,6 +8,6 @@
 
 **Cause.** The change had not seen the van's write, and the van cannot read the resolution that had replaced it. With no write-off, whoever had seen the resolution would have seen the write too.
 
-**No fix was built.** Going by values after a write-off would mend this, and would hide the crew's write wherever nobody had replaced it. A needless side is the lesser harm.
+**No fix was built.** Going by values after a write-off would mend this, and would hide the crew's write wherever nobody had replaced it. A needless side is the lesser harm, and the key is now marked provisional.
 
 **Test.** The last in `crates/model/tests/a_branch_shows_a_kept_side.rs` is expected to fail.

@@ -1,6 +1,6 @@
 # S167. Two more needless sides, by field
 
-**Open.** Nothing is lost, and the key is marked as a conflict. Release 0.3 ends both the same way. Each has a test in the crew model that is expected to fail.
+Nothing is lost, and the key is marked as a conflict. Release 0.3 ends both the same way. Later fixes to rules 10, 11 and 13 ended them, and their histories pass.
 
 | Seed | What happened | Cause, from the depot's replay |
 |---|---|---|

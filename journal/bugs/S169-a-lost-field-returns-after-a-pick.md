@@ -1,12 +1,14 @@
 # S169. A lost field is a side again, if a pending pick opened the conflict
 
-**Open.** Nothing is lost, and the key is marked as a conflict. Release 0.3 ends the same way.
+Nothing is lost, and the key is marked as a conflict. Release 0.3 ends the same way.
 
 **Found by** the crew model, at seed 180025583.
 
 **How it shows.** By field, a depot writes a commit off, opens a conflict with a cherry-pick, and resolves it before the pick is merged. When the commit turns up, its field is a side again.
 If the pick is merged first, the key stays settled.
 
-**Cause,** from reading the code. A resolution names [rule 10](../rule-10.md) only if it finds a write-off at or below the commits that its sides name. Here it seems to miss, as in [S167](S167-two-more-needless-sides-by-field.md).
+**Cause.** A resolution names [rule 10](../rule-10.md) only if it finds a write-off near the commits that its sides name. The sides of a pending pick name none.
 
-**Test.** `a_lost_field_does_not_come_back_if_a_pending_pick_opened_the_conflict`, in `crates/model/tests/a_late_commit_stays_settled.rs`, is expected to fail.
+**Fix.** It then searches the newest commits.
+
+**Test.** `a_lost_field_does_not_come_back_if_a_pending_pick_opened_the_conflict`, in `crates/model/tests/a_late_commit_stays_settled.rs`.

@@ -1,6 +1,6 @@
 # S170. An older line of a key's history lacks a side
 
-**Open.** Mainline loses nothing. Release 0.3 does the same.
+Mainline loses nothing. Release 0.3 does the same.
 
 **Found by** the crew model, at seed 180024655.
 
@@ -9,4 +9,6 @@ Mainline has four sides. Once a later write arrives, the row's line gives three,
 
 **Cause,** from reading the code. `Merges` takes a write that had seen all earlier ones to have left just what it wrote. But this one has the key settled by field for the first time, which makes a put-back a side.
 
-**Test.** `a_join_by_field_has_a_line_with_every_side`, in `crates/model/tests/a_keys_history_is_true.rs`, is expected to fail.
+**Fix.** A depot works out the line of the first write by field, if that leaves a conflict.
+
+**Test.** `a_join_by_field_has_a_line_with_every_side`, in `crates/model/tests/a_keys_history_is_true.rs`.

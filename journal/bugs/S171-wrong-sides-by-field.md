@@ -1,6 +1,6 @@
 # S171. Two needless sides and a stale one, by field
 
-**Open.** Nothing is lost, and the key is marked as a conflict. Release 0.3 ends each the same way. No cause has been traced. Each has a test in the crew model that is expected to fail.
+Nothing is lost, and the key is marked as a conflict. Release 0.3 ends each the same way. Later fixes to rules 10, 11 and 13 ended them, and their histories pass.
 
 | Seed | What happened | Test |
 |---|---|---|

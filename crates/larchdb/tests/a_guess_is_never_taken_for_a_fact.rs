@@ -51,6 +51,67 @@ fn a_resolution_is_in_conflict_once_another_has_kept_a_side_that_it_dropped() {
 }
 
 #[test]
+fn an_edit_is_a_guess_if_the_value_that_it_replaced_has_been_disputed_and_kept() {
+    let fleet = support::Fleet::with_keys(1);
+    let office = home(&fleet.depot);
+    let rival = fleet.van("rival");
+    office.put(KEY, "A").unwrap();
+    fleet.depot.integrate().unwrap();
+    let van = fleet.van("van");
+    let trial = van.create_branch("trial", "main").unwrap();
+    trial.save([Edit::put(KEY, "C"), Edit::put("another", "C")]).unwrap();
+    home(&rival).put(KEY, "B").unwrap();
+    fleet.sync(&rival);
+    fleet.depot.integrate().unwrap();
+    office.resolving().put(KEY, "A").unwrap();
+    fleet.sync(&van);
+    let guesses = trial.merge("main").unwrap().guesses().unwrap();
+    assert_eq!(guesses.keys(KeyRange::ALL).map(Result::unwrap).collect_vec(), [KEY]);
+    home(&van).merge("trial").unwrap();
+    fleet.sync(&van);
+    let shown = home(&van).snapshot().unwrap();
+    assert!(shown.state(KEY).unwrap().is_conflict() && !shown.is_provisional(KEY).unwrap());
+}
+
+#[test]
+#[should_panic(expected = "the side is hidden")]
+fn or_if_it_has_been_changed_and_saved_again() {
+    let fleet = support::Fleet::with_keys(1);
+    let van = fleet.van("van");
+    let save = |value| home(&fleet.depot).put(KEY, value).and_then(|_| fleet.depot.integrate()).unwrap();
+    save("A");
+    fleet.sync(&van);
+    let trial = van.create_branch("trial", "main").unwrap();
+    trial.put(KEY, "C").unwrap();
+    save("B");
+    save("A");
+    fleet.sync(&van);
+    assert!(trial.merge("main").unwrap().is_provisional(KEY).unwrap(), "the side is hidden");
+}
+
+#[test]
+fn the_pieces_of_rival_splits_are_guesses_while_the_choice_between_them_is() {
+    let fleet = support::Fleet::with_keys(1);
+    let office = home(&fleet.depot);
+    office.put("7", "orchard").unwrap();
+    let van = fleet.van("van");
+    office.supersede(["7"], [("7A", "north"), ("7B", "south")]).unwrap();
+    home(&van).supersede(["7"], [("7X", "east"), ("7Y", "west")]).unwrap();
+    fleet.sync(&van);
+    fleet.depot.integrate().unwrap();
+    let trial = van.create_branch("trial", "main").unwrap();
+    for (branch, author) in [(&trial, van.name()), (&office, fleet.depot.name())] {
+        branch.resolve(KeyRange::ALL, &larchdb::Choice::Author(author.into())).unwrap();
+    }
+    fleet.sync(&van);
+    let shown = trial.merge("main").unwrap();
+    assert_eq!(["7A", "7B", "7X", "7Y"].map(|piece| shown.is_provisional(piece).unwrap()), [true; 4]);
+    home(&van).merge("trial").unwrap();
+    fleet.sync(&van);
+    assert!(home(&van).snapshot().unwrap().guesses().unwrap().is_empty());
+}
+
+#[test]
 fn a_save_of_the_guessed_value_arrives() {
     for saves in ["v1 put A", "v1 put X; v1 put A", "v1 put A; v1 put A"] {
         Story::whole(&format!("{WRONG_GUESS}; {saves}; v1 shows A")).ends_as("A|B");

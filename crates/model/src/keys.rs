@@ -14,8 +14,8 @@ pub struct Keys {
     pub revoked: BTreeSet<PublicKey>,
     /// Those of them that an earlier revocation of their name covered as soon as they were made.
     pub covered: BTreeSet<PublicKey>,
-    /// For each name, the keys that were revoked under it, each with the key of the depot that did it.
-    pub revoked_as: BTreeMap<String, Vec<(PublicKey, PublicKey)>>,
+    /// For each name, the keys that were revoked under it, each with the number of that revocation.
+    pub revoked_as: BTreeMap<String, Vec<(PublicKey, usize)>>,
     /// Whether anybody has used the recovery key.
     pub has_ruling: bool,
 }

@@ -72,8 +72,8 @@ pub struct Machine {
     pub carried_over: Commits,
     /// The keys that it has revoked since it was started.
     pub has_revoked: BTreeSet<PublicKey>,
-    /// On a depot: revocations that it surely knows, each as the key and the key of the depot that revoked it.
-    pub has_heard: BTreeSet<(PublicKey, PublicKey)>,
+    /// On a depot: revocations that it surely knows, each as the key and the number of that revocation.
+    pub has_heard: BTreeSet<(PublicKey, usize)>,
 }
 
 /// The secret that the operator keeps.

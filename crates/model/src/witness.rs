@@ -34,8 +34,8 @@ pub struct Witness {
     authors: BTreeMap<CommitId, String>,
     /// The commits that each depot has ever merged, on any of its disks.
     merged_at: BTreeMap<String, Commits>,
-    /// Saves of a value that the branch showed already. Each has the commits that had written its key by then.
-    repeated: Vec<(&'static str, Value, Commits)>,
+    /// Saves of a value that the branch showed already. Each has what its branch held.
+    repeated: Vec<(&'static str, Value, Sight)>,
     mainlines: BTreeMap<MainlineId, (Commits, Contents)>,
     /// What the first depot that had each mainline gave as a key's history.
     histories: BTreeMap<(MainlineId, &'static str), BTreeMap<CommitId, [Sides; 2]>>,
@@ -87,13 +87,6 @@ impl Witness {
 
         let (sight, own) = sight_of(&snapshot, replica.name(), name)?;
         let mut made = own.into_iter().filter(|id| !self.commits.contains(id)).collect_vec();
-        if made.is_empty() && origin.has_saves && origin.mainline != notebook.origin.mainline {
-            return follow_beneath(notebook, origin, sight, found);
-        }
-        self.require_saves_unmoved(notebook)?;
-        // The saves have seen only what the branch held when they began.
-        let start = notebook.start.take();
-        let first_sight = start.as_ref().map_or(&notebook.sight, |start| &start.sight).clone();
         self.commits.extend(&made);
         notebook.made.extend(&made);
         // A van may report its mainline beside the branch, which then meets that commit only in mainline.
@@ -103,6 +96,13 @@ impl Witness {
             })
         };
         made.retain(|id| !(sight.merged.contains(id) && is_report(id)));
+        if made.is_empty() && origin.has_saves && origin.mainline != notebook.origin.mainline {
+            return follow_beneath(notebook, origin, sight, found);
+        }
+        self.require_saves_unmoved(notebook)?;
+        // The saves have seen only what the branch held when they began.
+        let start = notebook.start.take();
+        let first_sight = start.as_ref().map_or(&notebook.sight, |start| &start.sight).clone();
         let mut under = first_sight.pending.clone();
         for &id in &made {
             self.origins.insert(id, (replica.key(), under.clone()));
@@ -316,9 +316,14 @@ impl Witness {
         // A revert that changes nothing has no line, though it may have been the last write of its step.
         let has_every_line = self.oracle.writers(key.as_bytes(), commits.iter()).len() == writes.len();
         // It may still change what a later write leaves, so states are compared by their writers and not by their lines.
-        let log: Vec<_> = mainline.log()?.map_ok(|it| it.id).try_collect()?;
+        let log: Vec<_> =
+            mainline.log()?.map_ok(|it| (it.id, it.taken.map(|it| it.mainline))).try_collect()?;
         let up_to = |oracle: &Oracle, line: usize| {
-            let earlier = log.iter().skip_while(|id| line > 0 && **id != writes[line].entry.id);
+            let (own, step) = (writes[line].entry.id, writes[line].entry.taken.map(|it| it.mainline));
+            let step = step.filter(|_| writes[line].merged.is_some());
+            let is_later =
+                |(id, taken): &&(_, _)| line > 0 && *id != own && (step.is_none() || *taken != step);
+            let earlier = log.iter().skip_while(is_later).map(|(id, _)| id);
             (key, oracle.writers(key.as_bytes(), earlier))
         };
         self.held_after.entry(up_to(&self.oracle, 0)).or_default().push(held.clone());
@@ -357,7 +362,7 @@ impl Witness {
 
     /// Notes a save that seemed to change nothing, on a branch that has these commits and no other save to the key.
     pub fn note_repeated(&mut self, key: &'static str, value: Value, sight: &Sight) {
-        self.repeated.push((key, value, self.oracle.writers(key.as_bytes(), sight.all())));
+        self.repeated.push((key, value, sight.clone()));
     }
 
     /// Whether a second depot has ever had the commit.
@@ -366,8 +371,13 @@ impl Witness {
     }
 
     pub fn judge_contents(&self, commits: &Commits, contents: &Contents) -> Checked {
-        for (key, value, writers) in self.repeated.iter().filter(|_| self.written_off.is_empty()) {
-            let is_last = self.oracle.writers(key.as_bytes(), commits.iter()) == *writers;
+        for (key, value, sight) in self.repeated.iter().filter(|_| self.written_off.is_empty()) {
+            let (oracle, name) = (&self.oracle, key.as_bytes());
+            // A copy's saves that cancel out write no key, and yet a mainline without them lacks work that the crew had.
+            let lacks_a_doubt = !sight.merged.is_subset(commits)
+                && !oracle.doubted(name, &sight.merged).is_subset(&oracle.doubted(name, commits));
+            let is_last =
+                oracle.writers(name, commits.iter()) == oracle.writers(name, sight.all()) && !lacks_a_doubt;
             let detail = || format!("{key}={}, which lacks the last save, {value}", contents[key]);
             Fault::Lost.unless(!is_last || contents[key].0.contains(value), detail)?;
         }

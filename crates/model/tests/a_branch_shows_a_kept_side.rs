@@ -45,9 +45,20 @@ fn but_not_one_that_an_equal_value_replaced_while_it_was_written_off() {
 }
 
 #[test]
-#[should_panic(expected = "j=Bxp|T, which lacks A.., its crew's merged write")]
 fn by_field_beside_another_crews_unsent_text() {
     let kept = "fields; v1 set j B..; v1 set j ..q; v1 commit; v2 import j .._; d1 save ..q .x.; v1 load d1";
     let picked = "v1 import j ..p; v1 keep j 0; v2 meet v1; v1 set j ..p; v1 pick 3; v1 sync d2";
     ends("k=Axp", &format!("{kept}; {picked}; v2 set j T; v2 send v1; v1 adopt v2"));
+}
+
+#[test]
+fn a_resolution_still_replaces_its_crews_equal_value() {
+    let opened = "v4 set k B; v4 sync d2; v1 put k C; v2 put k C; v3 load d2; v1 sync d2; v3 send v2";
+    ends("k=-|D", &format!("{opened}; v2 set k -; v1 set k D; v1 send v2; v2 adopt v1"));
+}
+
+#[test]
+fn an_edit_of_a_creation_that_was_put_back_is_marked_as_a_guess() {
+    let remade = "fields; v2 set k -; v2 commit; v2 set k B..; v2/t set k .y.";
+    ends("j=-", &format!("{remade}; v2 set k A..; v2 sync d1; v2 merge t"));
 }

@@ -31,9 +31,19 @@ fn a_save_is_no_put_back_once_a_twin_has_changed_what_lay_under_it() {
 }
 
 #[test]
-#[should_panic(expected = "the history of k says Axq|Cxp|Cyp where mainline held Axp|Axq|Cxp|Cyp")]
 fn a_join_by_field_has_a_line_with_every_side() {
     let twins = "records; v2 set k ..q; v2 commit; v2 twin; v2+ undo; v2+ set k C..; v2 undo; v2 send d1; v2+ send d1";
     let joined = "d2 set k ..q; d1 sync d2; v1 hear d1; d2 set k A..; d1 fields on; d1 import k .y.";
     ends("j=-", &format!("{twins}; {joined}"));
+}
+
+#[test]
+fn a_line_gives_the_end_of_its_step_though_that_was_a_revert_with_no_line() {
+    let copied =
+        "fields; v2 set k .~~; d2 rotate; v2 sync d1; v1 twin; v1+ meet v2; v1+ set k .x.; v1+ send d1";
+    let opened = "v1 set k .~~; v2 sync d1; v2 set k .y.; v2 send d1; v1 load d1; v1 set k ..q; v2 set k .~~";
+    ends(
+        "j=-",
+        &format!("{copied}; {opened}; v1+ set k ..p; v2 sync d2; v1+ sync d2; v2 revert 1; v2 sync d2"),
+    );
 }

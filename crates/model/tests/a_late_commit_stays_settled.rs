@@ -41,7 +41,6 @@ fn a_lost_field_that_an_older_side_has_too_does_not_come_back() {
 }
 
 #[test]
-#[should_panic(expected = "k=Axp|Ayp, where only .x. can stand")]
 fn a_lost_field_does_not_come_back_if_a_pending_pick_opened_the_conflict() {
     let lost = "fields; d3 set k B..; v2 set k .y.; d3 sync d2; v1 set k .y.; v1 sync d3; v2 load d3";
     ends("k=Axp", &format!("{lost}; v2 set k A..; v2 send d2; d2 write-off; d2 pick 3; d2 set k .x."));

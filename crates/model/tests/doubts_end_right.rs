@@ -96,3 +96,46 @@ fn a_cancelled_put_back_doubts_no_twin() {
     let image = "v1 sync d1; v1 restore; v1 load d2; v1 set k B..; v1 send d1";
     ends("k=Axp|B~~", &format!("{original}; {image}; d1 revert 0"));
 }
+
+#[test]
+fn a_doubted_put_back_casts_no_doubt_on_a_twin() {
+    let twins = "fields; v2 set j .y.; v2 commit; v2 set j .x.; v2 mirror; v2+ set j B..; v2 commit";
+    ends("j=-|Bxp", &format!("{twins}; v2 set j -; v2 snapshot; v2 set j A..; v2 send d1; v2 restore"));
+}
+
+#[test]
+fn going_back_to_a_value_over_a_new_doubt_is_an_ordinary_write() {
+    let doubted = "v1 set k -; v1 mirror; v1+ set k A; v1 send d1; v1 load d1; v1+ send d1; v1 set k B";
+    ends(
+        "k=B",
+        &format!(
+            "{doubted}; v1 snapshot; v1 set k -; v1 send d1; v1 restore; v2 send v1; v1 set k A; v1 load d1; v1 set k B"
+        ),
+    );
+}
+
+#[test]
+fn making_an_inner_object_leaves_a_doubted_record_in_doubt() {
+    let put_back =
+        "fields; v1 set j .~~; v1 commit; v1 mirror; v1+ set j .y.; d1 set j .~~; v1 set j -; v1 send d1";
+    let doubted = "v1 set j .~~; v1 snapshot; v1 set j -; v1 send d1; v1 restore; v1 send d1";
+    ends("j=-|Ay_", &format!("{put_back}; {doubted}; d1 set j .y."));
+}
+
+#[test]
+fn an_edit_of_a_doubted_record_conflicts_with_a_put_back_of_the_deletion_under_it() {
+    let remade =
+        "fields; v1 set k B..; v1 send d1; v2 load d1; v2 set k -; v2 send d3; v2 set k .y.; v2 set k B..";
+    ends(
+        "k=Axp|Ayp|Byp",
+        &format!("{remade}; v2 mirror; v2 send d1; v2+ set k .x.; v2 undo; v2+ sync d1; d1 revert 1"),
+    );
+}
+
+/// Expected to fail.
+#[test]
+#[should_panic(expected = "k=-|C, which lacks the last save, A")]
+fn a_save_that_changed_nothing_is_a_side_once_the_put_back_under_it_is_doubted() {
+    let copied = "v1 set k -; v1 send d1; v1 set k C; v1 commit; v1 set k A; v1 mirror; v1+ set k C";
+    ends("k=-|A|C", &format!("{copied}; v1 set k -; v1 revert 1; v1 set k A"));
+}

@@ -50,9 +50,7 @@ fn a_save_of_a_wrong_guess_is_a_side_in_any_spelling() {
     }
 }
 
-/// Expected to fail.
 #[test]
-#[should_panic(expected = "a save joined a value of its own accord")]
 fn a_pick_of_an_undo_joins_only_what_that_wrote() {
     let opened = "spellings; v2 save .~~ C..; v1 set k -; d1 set k .y.; v1 sync d1; v2 send d1; v2 undo";
     let undone = "v2 set j ..q; v2 load d1; v2 save .~~ .y.; v2 commit; v2 undo; v2 undo";

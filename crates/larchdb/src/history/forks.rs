@@ -205,6 +205,18 @@ impl Forks {
         FORKS_INDEXED.set(batch, &(), &ForksIndexed { ledger: self.ledger.hash(), entries: self.count() });
     }
 
+    /// Each commit that its author has made again without a save, if `step` has it or the new one.
+    pub fn remade(&self, sight: &Sight, step: &[HeldCommit]) -> Result<BTreeSet<CommitId>> {
+        let mut remade = BTreeSet::new();
+        for &(old, new) in self.found.pairs.iter().filter(|(old, new)| old.height == new.height) {
+            let [first, second] = [old, new].map(|id| Stint::of(&header(sight, id)?.commit));
+            let (first, second) = (first?, second?);
+            let is_disowned = first.id == second.id && second.words.get(&old) == Some(&Word::Unmerged);
+            remade.extend((is_disowned && step.iter().any(|it| [old, new].contains(&it.id))).then_some(old));
+        }
+        Ok(remade)
+    }
+
     fn count(&self) -> u64 {
         self.stored + (self.found.pairs.len() + self.found.names.len()) as u64
     }

@@ -12,10 +12,12 @@ use larch_tree::{Difference, Hash, KeyRange, Tree};
 use serde::{Deserialize, Serialize};
 
 use super::branch::beyond;
+use super::overtaken::{Missed, OvertakenEdits};
 use super::settle::{Sameness, guessed_fields, is_too_wide, may_be_object};
+use super::superseded::{Lineage, parent_of};
 use super::{
-    BranchHead, Change, CommitId, HeldCommit, Ledger, Mark, Purpose, Sight, Slice, State, Update, Version,
-    is_on_a_depot, plain_record,
+    BranchHead, Change, CommitId, HeldCommit, Ledger, Mark, Sight, State, Update, Version, is_on_a_depot,
+    plain_record,
 };
 use crate::Result;
 use crate::encoding::encode;
@@ -25,7 +27,7 @@ use crate::streams::batches;
 const MOST_PATH_BYTES: usize = 16 << 10;
 
 /// Those of `tips` and their ancestors that `ledger` lacks, and that withdraw a write which it lists, or that
-/// settle a conflict and were made on another ledger.
+/// were made on another ledger and settle a conflict or have [`OvertakenEdits`].
 /// A branch keeps this, so that a save need not read every pending commit.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Withdrawals {
@@ -49,13 +51,17 @@ impl Withdrawals {
         let mut known = if self.ledger == Some(ledger.hash()) { self } else { Withdrawals::default() };
         let mut unreached = known.tips.clone();
         unreached.retain(|tip| !head.tips.contains(tip));
+        let mut older = Vec::new();
         for id in beyond(sight, head.mainline, &head.tips, &known.tips)? {
             let held = sight.commit(id)?;
             unreached.retain(|tip| !held.commit.parents.contains(tip));
             if has_guessed_keys(sight.session, ledger, held.marks)? || may_be_overtaken(&held, ledger) {
                 known.commits.push(id);
+            } else if held.ledger != ledger {
+                older.push(id);
             }
         }
+        known.commits.extend(OvertakenEdits::among(sight, head, &older)?.iter().map(|it| it.commit));
         // An undone merge has taken commits off the branch.
         if !unreached.is_empty() {
             return Withdrawals::default().updated(sight, head);
@@ -68,7 +74,7 @@ impl Withdrawals {
 
 /// The keys of one version whose states are provisional, because the version withdraws a write that mainline has and
 /// only a depot can tell what that leaves. So are its own conflicts, if mainline has had a revert since their writes,
-/// and the conflicts that it settles, if mainline has changed them since.
+/// its edits that have missed a revert or a resolution of their key, and the conflicts that it settles, if mainline has changed them since.
 /// A depot has none. See [`Snapshot::guesses`](crate::Snapshot::guesses).
 pub struct Guesses {
     session: Session,
@@ -80,6 +86,7 @@ pub struct Guesses {
     resolutions: Vec<Change>,
     /// The keys at which one of those may hide a side that somebody else has kept since.
     overtaken: BTreeSet<Bytes>,
+    edits: Vec<OvertakenEdits>,
 }
 
 impl Guesses {
@@ -90,15 +97,27 @@ impl Guesses {
             commits.clear();
         }
         let (session, ledger) = (sight.session.clone(), head.mainline.ledger);
-        let (mut marks, mut resolutions) = (Vec::new(), Vec::new());
+        let (mut marks, mut resolutions, mut older) = (Vec::new(), Vec::new(), Vec::new());
         for id in commits {
             let held = sight.commit(id)?;
             let resolves = may_be_overtaken(&held, ledger);
-            marks
-                .extend((!resolves || has_guessed_keys(&session, ledger, held.marks)?).then_some(held.marks));
+            let is_older = held.ledger != ledger;
+            if !is_older || has_guessed_keys(&session, ledger, held.marks)? {
+                marks.push(held.marks);
+            }
             resolutions.extend(resolves.then_some(held.change));
+            older.extend(is_older.then_some(id));
         }
-        Ok(Guesses { session, ledger, marks, conflicts: None, resolutions, overtaken: BTreeSet::new() })
+        let edits = OvertakenEdits::among(sight, head, &older)?;
+        Ok(Guesses {
+            session,
+            ledger,
+            marks,
+            conflicts: None,
+            resolutions,
+            overtaken: BTreeSet::new(),
+            edits,
+        })
     }
 
     /// With the keys where a pending commit dropped a side, and `mainline` has since changed the conflict but still has
@@ -112,7 +131,15 @@ impl Guesses {
                     continue;
                 }
                 let (chosen, now) = (after.state(session, &key)?, mainline.state(session, &key)?);
-                if before.state(session, &key)?.values().any(|it| now.holds(it) && !chosen.holds(it)) {
+                let shown = before.state(session, &key)?;
+                let is_of_lineage = parent_of(&key).is_some();
+                if is_of_lineage || shown.values().any(|it| now.holds(it) && !chosen.holds(it)) {
+                    // Which of the rival splits stands decides which of their pieces are there.
+                    for side in shown.values().filter(|_| is_of_lineage) {
+                        let Lineage { changes, .. } = Lineage::read(side.as_ref());
+                        let parcels = changes.iter().flat_map(|change| change.keys());
+                        self.overtaken.extend(parcels.map(|parcel| Bytes::from(parcel.clone())));
+                    }
                     self.overtaken.insert(key);
                 }
             }
@@ -121,7 +148,7 @@ impl Guesses {
     }
 
     /// With the keys where the head may show an old value beside a pending write, which has in fact replaced it by way
-    /// of a write that mainline has since withdrawn.
+    /// of a write that mainline has since withdrawn, or where it has merged another crew's older work.
     pub(crate) fn with_doubtful_conflicts(self, sight: &Sight, head: &BranchHead) -> Result<Guesses> {
         let (session, conflicts) = (sight.session, [head.mainline.version.conflicts, head.working.conflicts]);
         if head.tips.is_empty()
@@ -130,19 +157,24 @@ impl Guesses {
         {
             return Ok(self);
         }
-        let ledgers = head.pending_in(sight)?.into_iter().map(|id| sight.commit(id).map(|held| held.ledger));
-        let oldest = ledgers.process_results(|all| all.min_by_key(Ledger::len))?.unwrap_or(self.ledger);
-        let news = self.ledger.purposes_since(session, oldest);
-        let has_withdrawal = news.process_results(|mut all| all.any(|(.., it)| it != Purpose::Ordinary))?;
-        // A device's ledger lists only its own commits.
-        let is_doubtful =
-            has_withdrawal || oldest != self.ledger && Slice::under(session, self.ledger)?.is_some();
+        let pending = head.pending_in(sight)?;
+        let source = |&id: &CommitId| {
+            let held = sight.commit(id)?;
+            Ok::<_, crate::Error>((held.ledger != self.ledger).then(|| held.author().to_owned()))
+        };
+        let own = super::tables::IDENTITY.get(session, &())?.map(|it| it.certificate.name().to_owned());
+        let authors = pending.iter().map(source).flatten_ok();
+        let is_doubtful = authors.process_results(|mut all| all.any(|author| Some(author) != own))?
+            || Missed::by(sight, self.ledger, pending.iter().copied())?.may_have_a_revert;
         Ok(Guesses { conflicts: is_doubtful.then_some(conflicts), ..self })
     }
 
     /// Whether there are none.
     pub fn is_empty(&self) -> bool {
-        self.marks.is_empty() && self.conflicts.is_none() && self.overtaken.is_empty()
+        self.marks.is_empty()
+            && self.conflicts.is_none()
+            && self.overtaken.is_empty()
+            && self.edits.is_empty()
     }
 
     /// Whether `key` is one of them. It may read as absent.
@@ -157,9 +189,19 @@ impl Guesses {
                 return Ok(true);
             }
         }
+        let only = || KeyRange::from(key.as_ref()..=key.as_ref());
+        if self
+            .edits
+            .iter()
+            .flat_map(|it| it.clone().keys(&self.session, only()))
+            .next()
+            .transpose()?
+            .is_some()
+        {
+            return Ok(true);
+        }
         let Some(conflicts) = self.conflicts else { return Ok(false) };
-        let only = KeyRange::from(key.as_ref()..=key.as_ref());
-        Ok(own_conflicts(&self.session, conflicts, only).next().transpose()?.is_some())
+        Ok(own_conflicts(&self.session, conflicts, only()).next().transpose()?.is_some())
     }
 
     /// Gives each of `updates` with whether its key is one of them.
@@ -172,7 +214,9 @@ impl Guesses {
 
     /// `marks`, with one for each of them that `saves` edit as a record. It names the fields that they leave as they
     /// seemed, though `mainline` has them otherwise. A depot finds any others that were guessed wrongly.
-    pub(crate) fn mark_restated(&self, mainline: Version, saves: Change, mut marks: Tree) -> Result<Tree> {
+    pub(crate) fn mark_restated(mut self, mainline: Version, saves: Change, mut marks: Tree) -> Result<Tree> {
+        // A further edit of such a record merges as the first one does.
+        self.edits.clear();
         let is_record = |state: &State| state.values().all(|it| it.as_deref().is_some_and(may_be_object));
         let is_by_field = |it: &Update| {
             is_record(&it.old)
@@ -213,6 +257,8 @@ impl Guesses {
         let each = each.map(Either::Left).chain(disputed.map(Either::Right));
         let overtaken = self.overtaken.iter().filter(|key| range.contains(key)).cloned().collect_vec();
         let each = each.map(Either::Left).chain([Either::Right(overtaken.into_iter().map(Ok))]);
+        let edited = self.edits.iter().map(|it| it.clone().keys(session, range.clone()));
+        let each = each.map(Either::Left).chain(edited.map(Either::Right));
         let merged =
             each.collect_vec().into_iter().kmerge_by(|low, high| low.as_ref().ok() < high.as_ref().ok());
         merged.dedup_by(|one, next| matches!((one, next), (Ok(one), Ok(next)) if one == next))

@@ -82,12 +82,7 @@ pub(super) fn spare(reader: &KeyReader, mainline: Ledger, start: &State, act: &m
             }
         }
     }
-    // With every side kept it replaces nothing, which is what a join does.
-    if shown.iter().all(|side| kept.contains(&&side.value)) {
-        (act.kind, act.old) = (Kind::Join, act.new.clone());
-    } else {
-        act.old = act.old.without(&kept);
-    }
+    act.spared = kept.into_iter().cloned().collect();
     Ok(())
 }
 

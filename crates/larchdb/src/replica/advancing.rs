@@ -157,6 +157,9 @@ impl Replica {
         self.install(&session, &mut batch, &retained)?;
         carry_reverts_over(&session, &mut batch, new.ledger, &commits)?;
         super::old_images::note(&session, &mut batch, new.ledger, &commits)?;
+        for id in forks.remade(&crate::history::Sight::new(&session, &commits), &commits)? {
+            super::undo::withdraw_left_out(&session, &mut batch, id)?;
+        }
         NEXT.set(&mut batch, &old.mainline.id(), &new.id());
         tables::RUNS.set(&mut batch, &!retained.number, &run);
         forks.store(&mut batch);

@@ -60,6 +60,12 @@ pub(super) fn note(session: &Session, batch: &mut Batch, ledger: Ledger, step: &
     Ok(())
 }
 
+/// Notes a commit that an image has merged, and that its original went on without.
+pub fn note_undone_merge(batch: &mut Batch, merged: CommitId, original: CommitId) {
+    OLD_TWINS.set(batch, &(original, merged), &());
+    OLD_IMAGES.set(batch, &(merged, original), &());
+}
+
 fn note_twins(
     sight: &Sight,
     batch: &mut Batch,
@@ -95,7 +101,8 @@ impl HeadEdit<'_> {
     /// Gives each key that still shows a doubted write of a noted commit the value that it replaced, as another side.
     pub(crate) fn keep_sides_against_old_images(&mut self) -> Result<()> {
         let (session, ledger) = (self.session.clone(), self.head.mainline.ledger);
-        for (image, other) in OLD_IMAGES.keys(&session)? {
+        // Each commit of a merge uncovers the writes of the one before it.
+        for (image, other) in OLD_IMAGES.keys(&session)?.into_iter().rev() {
             if ledger.has_merged(&session, image)? && ledger.has_merged(&session, other)? {
                 // Whoever withdrew only one of two twins that they had seen meant the other to stay.
                 if !Sight::new(&session, &[]).saw(other, image)? {

@@ -54,14 +54,21 @@ fn a_merge_that_was_undone_before_the_upgrade_is_doubted_until_it_is_made_again(
     }
 }
 
+fn require_a_doubt_after(bundles: [&str; 2]) {
+    let ([_, depot], _dir) = thaw_with_depot("undid");
+    bundles.into_iter().for_each(|bundle| apply(&depot, FLEET, bundle));
+    assert_eq!(sides(&depot, "undid"), ["new", "old"], "the undone merge is back");
+}
+
+#[test]
+fn an_undone_merge_is_doubted_though_its_van_is_never_upgraded() {
+    require_a_doubt_after(["undid-later.bundle", "undid-image.bundle"]);
+}
+
 #[test]
 #[should_panic(expected = "the undone merge is back")]
-fn an_undone_merge_is_doubted_though_its_van_is_never_upgraded() {
-    let ([_, depot], _dir) = thaw_with_depot("undid");
-    for bundle in ["undid-later.bundle", "undid-image.bundle"] {
-        apply(&depot, FLEET, bundle);
-    }
-    assert_eq!(sides(&depot, "undid"), ["new", "old"], "the undone merge is back");
+fn even_if_the_image_is_heard_first() {
+    require_a_doubt_after(["undid-image.bundle", "undid-later.bundle"]);
 }
 
 fn depot_after(fleet: &str, bundles: &[&str]) -> (Replica, tempfile::TempDir) {

@@ -74,6 +74,7 @@ pub fn reimport(scene: &mut Scene) -> Checked<bool> {
         let options = ImportOptions { replace, force: true, if_stale, dry_run, name, ..Default::default() };
         branch.import_with(rows, &options, || Ok(()))
     };
+    let earlier = branch.snapshot()?;
     let doubted = import(IfStale::default(), true)?.doubted;
     // The crew answers a refusal if it knows the answer: it has not touched those rows, or replaces its own values.
     let doubted = doubted.iter().map(|key| super::scene::known_key(key)).collect_vec();
@@ -90,7 +91,18 @@ pub fn reimport(scene: &mut Scene) -> Checked<bool> {
     let after = contents_of(&imported.saved)?;
     let (mut deeds, mut meant) = (Vec::new(), Vec::new());
     for key in KEYS {
-        let (shown, found) = (&before[key], &after[key]);
+        let (shown, mut found) = (&before[key], &after[key]);
+        // Joining a guess can show that it was wrong. The oracle judges the other side, which is not the row's.
+        let repeats_a_guess = file.rows[key] != file.saved[key]
+            && earlier.is_provisional(key)?
+            && laid_over(shown, &file.saved[key], &file.rows[key])
+                .filter(|_| file.is_table)
+                .iter()
+                .chain([&file.rows[key]])
+                .any(|row| shown.0.contains(row));
+        if repeats_a_guess && found.0.is_superset(&shown.0) {
+            found = shown;
+        }
         // A table with no stamp at all is no export. It may add a key, and never deletes a value that is no record.
         let is_bare = file.is_table && !file.stamps.keys().any(|key| file.rows[key].is_record());
         let is_plain = file.is_table
@@ -102,7 +114,9 @@ pub fn reimport(scene: &mut Scene) -> Checked<bool> {
         }
         // Rows of JSON Lines with no stamp among them are plain writes, edited or not.
         let is_written = !file.is_table && file.stamps.is_empty() && shown.0.contains(&file.rows[key]);
-        if found == shown && (is_written || file.rows[key] != file.saved[key]) {
+        // `--keep-mine` saves each row that the refusal named, edited or not.
+        let is_kept = if_stale == IfStale::KeepMine && doubted.contains(&key);
+        if found == shown && (is_written || is_kept || file.rows[key] != file.saved[key]) {
             let laid = laid_over(shown, &file.saved[key], &file.rows[key]).filter(|_| file.is_table);
             let row = laid.iter().chain([&file.rows[key]]).find(|row| shown.0.contains(row));
             meant.push((key, row.unwrap_or(shown.last()).clone()));

@@ -82,11 +82,10 @@ pub fn revoke(scene: &mut Scene) -> Checked<bool> {
     let name = machines[scene.peer].replica.name();
     let heirs = machines.values().filter(|it| it.replica.name() == name && !known.contains(&it.key()));
     keys.revoked.extend(heirs.map(|it| it.key()).chain([key]));
-    keys.revoked_as.entry(name.into()).or_default().push((key, machines[scene.name].key()));
-    scene.fleet.witness.keys.spend_heirs(key, &known);
-    // Whoever has heard of an earlier revocation of the key has yet to hear of this one.
-    let revocation = (key, scene.machine().key());
-    scene.fleet.machines.values_mut().for_each(|it| _ = it.has_heard.remove(&revocation));
+    let earlier = keys.revoked_as.entry(name.into()).or_default();
+    let revocation = (key, earlier.len());
+    earlier.push(revocation);
+    keys.spend_heirs(key, &known);
     let machine = scene.machine();
     machine.has_revoked.insert(key);
     machine.has_heard.insert(revocation);

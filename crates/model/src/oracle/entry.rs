@@ -61,6 +61,8 @@ pub struct Entry {
     pub author: String,
     pub deed: Deed,
     pub grain: Grain,
+    /// What its branch's mainline held, if that is known.
+    on_mainline: Option<Sides>,
     /// The fields that it may write without changing them.
     may_restate: [bool; FIELDS + 1],
     /// The entries that the branch held, and those of them that its mainline lacked.
@@ -95,6 +97,7 @@ impl Entry {
             author: String::new(),
             deed,
             grain: Grain::Whole,
+            on_mainline: None,
             may_restate: Default::default(),
             knew: Positions::new(),
             pending: Positions::new(),
@@ -117,6 +120,7 @@ impl Entry {
             grain: if has_record { occasion.grain } else { Grain::Whole },
             knew: among(earlier, |id| occasion.sight.holds(id)),
             pending: &among(earlier, |id| occasion.sight.pending.contains(id)) - &[0].into(),
+            on_mainline: on_mainline.cloned(),
             chain: occasion.sight.pending.clone(),
             ..Entry::bare(deed)
         };
@@ -254,7 +258,19 @@ impl Entry {
             if !rests_on_pending && on_mainline.is_some_and(|held| *held != self.deed.written) {
                 continue;
             }
-            if is_one_line && is_undisturbed && is_clear && is_typed && !self.may_be_on_a_guess(earlier) {
+            // A doubt can put mainline in conflict with no new write, and taking the writes back would then give that.
+            let is_newly_disputed = first
+                .on_mainline
+                .as_ref()
+                .zip(on_mainline)
+                .is_some_and(|(then, now)| now.is_conflict() && then != now);
+            if is_one_line
+                && is_undisturbed
+                && !is_newly_disputed
+                && is_clear
+                && is_typed
+                && !self.may_be_on_a_guess(earlier)
+            {
                 return Bounds { may: run.clone(), must: run };
             }
             // The crew's writes on another branch are in no order with these, and so may be among its last.
@@ -368,14 +384,29 @@ impl Entry {
                 }
             }
         }
+        // One that makes or removes `site` still says nothing of the record around it.
+        let is_record = |state: &Sides| state.0.iter().all(Value::is_record);
+        if self.may_be_by_field() && is_record(&self.deed.shown) && is_record(&self.deed.written) {
+            let doubted = self.knew.iter().map(|&at| &earlier[at]).filter(|it| it.is_doubted.may);
+            for claim in doubted.flat_map(|it| &it.fields[field].replaces.may).filter(|it| !it.1.is_record())
+            {
+                replaces.must.remove(claim);
+            }
+        }
         // Any other write does say whether it is there. The absence is one write, and goes whole.
         let is_inside =
             self.grain == Grain::Fields && has_room(&self.deed.shown) && has_room(&self.deed.written);
         for &at in self.knew.iter().filter(|&&at| earlier[at].is_doubted.may) {
             let mut object = earlier[at].creation_around(field).unwrap_or_default();
             let may_write_it = !is_inside || object.clone().all(|inner| self.may_restate[inner]);
+            let beneath = earlier[at].fields[field].replaces.may.iter().cloned();
+            // That `site` is there is a field of its own, which any record with a `site` shows.
+            let was_shown_site =
+                object == IN_SITE && self.deed.shown.0.iter().any(|it| it.has_room_for(field));
             if may_write_it && object.any(|inner| self.was_shown_work_on(earlier, at, inner)) {
-                replaces.may.extend(earlier[at].fields[field].replaces.may.iter().cloned());
+                replaces.may.extend(beneath);
+            } else if may_write_it && was_shown_site {
+                replaces.may.extend(beneath.filter(|(by, _)| !has_room(&earlier[*by].deed.written)));
             }
         }
         replaces
@@ -393,9 +424,18 @@ impl Entry {
 }
 
 /// The entries as those doubts leave them. A doubted put-back withdraws nothing, and is a write of its value.
-/// One that is `cancelled` withdraws nothing, and writes nothing.
-pub fn under<'a>(entries: &'a [Entry], doubts: &Doubts, cancelled: &Positions) -> Cow<'a, [Entry]> {
-    let Some(&first) = doubts.writes.may.union(cancelled).next() else { return entries.into() };
+/// One that is `cancelled` withdraws nothing, and writes nothing. No depot can read one that is `lost` to a write-off, so
+/// until it turns up, a write that had seen it may replace what it would have without it.
+pub fn under<'a>(
+    entries: &'a [Entry],
+    doubts: &Doubts,
+    cancelled: &Positions,
+    mut lost: Positions,
+) -> Cow<'a, [Entry]> {
+    lost.retain(|&at| !entries[at].takes_back.must.is_empty());
+    let Some(&first) = doubts.writes.may.iter().chain(cancelled).chain(&lost).min() else {
+        return entries.into();
+    };
     let mut earlier = entries[..first].to_vec();
     for (at, entry) in entries.iter().enumerate().skip(first) {
         let mut entry = entry.clone();
@@ -414,7 +454,8 @@ pub fn under<'a>(entries: &'a [Entry], doubts: &Doubts, cancelled: &Positions) -
         if entry.is_doubted.must && entry.deed.intent == Intent::Put {
             entry.takes_back.may.clear();
         }
-        let gone = taken_back(&earlier, &entry.knew);
+        let must = taken_back(&earlier, &(&entry.knew - &lost)).must;
+        let gone = Bounds { must, ..taken_back(&earlier, &entry.knew) };
         entry.fields = std::array::from_fn(|field| entry.write(&earlier, &gone, field));
         if cancelled.contains(&at) {
             (entry.was_put_back, entry.takes_back, entry.fields) =

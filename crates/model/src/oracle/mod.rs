@@ -226,9 +226,14 @@ impl Oracle {
 
     /// Whether a mainline of these commits may doubt a write to the key.
     pub(crate) fn has_doubts(&self, key: &[u8], commits: &Commits) -> bool {
+        !self.doubted(key, commits).is_empty()
+    }
+
+    /// The places of those writes among the key's.
+    pub(crate) fn doubted(&self, key: &[u8], commits: &Commits) -> BTreeSet<usize> {
         let doubts =
             self.entries.get(key).map(|entries| self.stints.doubts(entries, commits, &Commits::new()));
-        doubts.is_some_and(|it| !it.writes.may.is_empty())
+        doubts.map(|it| it.writes.may).unwrap_or_default()
     }
 
     /// Whether one of `commits` reverts `target`.
@@ -371,9 +376,10 @@ impl Oracle {
         let verdict = match self.entries.get(key) {
             Some(entries) => {
                 let doubts = self.stints.doubts(entries, merged, pending);
-                let cancelled =
-                    cancelling::cancelled(entries, |id| merged.contains(id) || pending.contains(id));
-                cancelled.and_then(|cancelled| judge(&entry::under(entries, &doubts, &cancelled)))
+                let holds = |id: &CommitId| merged.contains(id) || pending.contains(id);
+                let lost = entry::written_off_under(entries, &entry::among(entries, holds));
+                let cancelled = cancelling::cancelled(entries, holds);
+                cancelled.and_then(|cancelled| judge(&entry::under(entries, &doubts, &cancelled, lost)))
             }
             None => judge(&[Entry::absence()]),
         };

@@ -159,14 +159,16 @@ impl Stints {
                 bounds.must.extend(readings.iter().all(|held| holds(held, Bound::Must)).then_some(at));
             };
             judge(&mut doubts.unmerged, &|held, bound| self.is_last_word(id, Merge::Undone, held, bound));
-            judge(&mut doubts.writes, &|held, bound| {
-                [Merge::Undone, Merge::Copied]
-                    .into_iter()
-                    .any(|word| self.is_last_word(id, word, held, bound))
-                    || self.is_doubted_by_a_twin(entries, at, held, bound)
-            });
+            judge(&mut doubts.writes, &|held, bound| self.is_doubted(entries, at, held, bound));
         }
         doubts
+    }
+
+    fn is_doubted(&self, entries: &[Entry], at: usize, held: &Commits, bound: Bound) -> bool {
+        entries[at].commit.filter(|id| self.critics.contains_key(id)).is_some_and(|id| {
+            [Merge::Undone, Merge::Copied].into_iter().any(|word| self.is_last_word(id, word, held, bound))
+                || self.is_doubted_by_a_twin(entries, at, held, bound)
+        })
     }
 
     fn critics_of<'a>(
@@ -228,10 +230,12 @@ impl Stints {
             let is_held = |it: &Entry| it.commit.is_some_and(|id| held.contains(&id));
             let is_cancelled =
                 |id| entries.iter().any(|it| it.deed.intent == Intent::Cancel(id) && is_held(it));
-            let is_withdrawn_unawares = entries.iter().any(|it| {
+            let is_withdrawn_unawares = entries.iter().enumerate().any(|(maker, it)| {
                 it.commit.is_some_and(|id| held.contains(&id) && !is_cancelled(id))
                     && !it.knew.contains(&at)
                     && !bound.of(&it.takes_back).is_disjoint(&writes)
+                    // A put-back that is doubted in its turn withdraws nothing.
+                    && (bound == Bound::May || it.deed.written.0.is_empty() || !self.is_doubted(entries, maker, held, Bound::May))
             });
             (has_taken_back && !agrees) || is_withdrawn_unawares
         })

@@ -8,6 +8,7 @@ use larchdb::CommitId;
 
 use super::entry::{Bounds, Claim, Entry, Positions, WHOLE, among, taken_back, written_off_under};
 use super::{Commits, Grain, Intent, Sight};
+use crate::value::IN_SITE;
 use crate::violation::Checked;
 use crate::{Fault, Sides, Value};
 
@@ -280,6 +281,9 @@ impl<'a> Case<'a> {
         claims.iter().try_for_each(|(field, bounds)| {
             let mut known = values_of(&bounds.may);
             known.0.extend(excused.iter().flat_map(|&at| self.entries[at].deed.written.field(*field).0));
+            if *field != WHOLE && found.is_conflict() && !found.0.iter().all(|it| it.has_room_for(*field)) {
+                known.0.extend(self.but_for_removals(*field).0);
+            }
             let detail = || format!("{found}, where only {known} can show");
             Fault::FalseConflict.unless(found.field(*field).0.is_subset(&known.0), detail)
         })
@@ -332,6 +336,15 @@ impl<'a> Case<'a> {
     /// No depot can then tell that it does.
     fn is_cut_off(&self, heir: usize, creation: usize, object: Range<usize>) -> bool {
         let entry = &self.entries[heir];
+        // Whether `site` is there is a field too, and whoever changes it may have found it as the creation left it.
+        let has_site =
+            |state: &Sides| BTreeSet::from_iter(state.0.iter().map(|it| it.has_room_for(IN_SITE.start)));
+        let changed = &has_site(&entry.deed.shown) - &has_site(&entry.deed.written);
+        if entry.knew.contains(&creation)
+            && !changed.is_disjoint(&has_site(&self.entries[creation].deed.written))
+        {
+            return false;
+        }
         object.filter(|&field| !entry.fields[field].values.0.is_empty()).all(|field| {
             let shown = entry.deed.shown.field(field);
             let leads_there = |&at: &usize| {
@@ -381,7 +394,11 @@ impl<'a> Case<'a> {
             let Bounds { may: may_take, must: takes } = &entry.takes_back;
             let is_aware = |other: &usize| self.entries[*other].knew.contains(&at);
             let may_build_on_it = |other: &usize| {
-                !is_aware(other) && replaces(other).may.iter().any(|(target, _)| may_take.contains(target))
+                // An edit of a doubted creation leaves the deletion under it standing, and yet rests on that.
+                let under = replaces(other).may.iter().filter(|(by, _)| self.entries[*by].is_doubted.may);
+                let mut built_on =
+                    replaces(other).may.iter().chain(under.flat_map(|(by, _)| &replaces(by).may));
+                !is_aware(other) && built_on.any(|(target, _)| may_take.contains(target))
             };
             let builds_on_it = |other: &usize| {
                 // If the put-back was written off, the target may be known only through a write that had seen both.
@@ -394,7 +411,10 @@ impl<'a> Case<'a> {
                 // Following a mainline that hid a write is not building on it.
                 let mut built_on = replaces(other).must.intersection(&replaces(other).may);
                 // An earlier put-back among the targets only restored a value, so it is nothing to build on.
-                let is_target = |at: usize| takes.contains(&at) && self.entries[at].takes_back.may.is_empty();
+                let is_target = |at: usize| {
+                    let target = &self.entries[at];
+                    takes.contains(&at) && target.takes_back.may.is_empty() && target.fields[field].is_certain
+                };
                 !is_aware(other) && built_on.any(|claim| is_target(claim.0) && !is_inherited(claim))
             };
             let must_count = write.is_certain

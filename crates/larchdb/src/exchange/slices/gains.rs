@@ -53,7 +53,9 @@ impl Cutter<'_> {
         gains: &mut Gains,
     ) -> Result<()> {
         let (others, is_limited) = (Coverage::all().without(keys), Access::of(self.device).only.is_some());
-        while gains.imports.len() < MOST_TOLD
+        let is_import = |notices: &[Notice]| !notices.iter().all(Notice::is_of_old_values);
+        let mut imports = gains.imports.iter().filter(|(_, it)| is_import(it)).count();
+        while imports < MOST_TOLD
             && let Some((id, summary)) = importers.next().transpose()?
         {
             // An edit that was imported and then changed back is in no commit.
@@ -64,7 +66,12 @@ impl Cutter<'_> {
                 continue;
             }
             let notices = Notice::all_in(&summary).map(|it| if is_limited { it.for_every_key() } else { it });
-            gains.imports.push((id, notices.collect()));
+            let notices = Vec::from_iter(notices);
+            imports += usize::from(is_import(&notices));
+            // Word of a resolution takes no import's place.
+            if is_import(&notices) || gains.imports.len() < MOST_TOLD {
+                gains.imports.push((id, notices));
+            }
         }
         Ok(())
     }

@@ -14,7 +14,7 @@ use larch_formats::ExportId;
 use larch_formats::fit::Receipt;
 use larch_store::{Batch, Session};
 use larch_tree::{Edit, Tree};
-pub use notices::{Notice, Waiting};
+pub use notices::{Named, Notice, Waiting};
 use serde::{Deserialize, Serialize};
 
 use crate::Result;

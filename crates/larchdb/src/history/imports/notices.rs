@@ -3,6 +3,7 @@
 //! An edit that was imported and then changed back may leave no trace in the data, and a van holds few commits. But every
 //! replica has the ledger. So the branch's next commit says in its summary which export came back, and for which keys.
 
+use std::collections::HashSet;
 use std::fmt::Display;
 
 use itertools::Itertools;
@@ -20,6 +21,8 @@ use crate::history::{Summary, plain_record};
 const MOST_KEYS: u64 = 64;
 /// Past this many, only the latest notice of each export waits.
 const MOST_WAITING: usize = 1000;
+/// In place of an export's name, on a notice of keys that a commit has resolved or put back. No file has it.
+const OLD_VALUES: &str = "=";
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Notice {
@@ -37,7 +40,50 @@ pub struct Notice {
 pub struct Waiting(Vec<(Option<u64>, Notice)>);
 plain_record!(Waiting);
 
+/// The keys that some notices may cover. `None` is every key.
+pub struct Named(Option<HashSet<[u8; 3]>>);
+
+impl Named {
+    pub fn by<'a>(notices: impl Iterator<Item = &'a Notice>) -> Named {
+        let lists = notices.map(|it| it.keys.as_ref()).collect::<Option<Vec<_>>>();
+        Named(lists.map(|lists| lists.into_iter().flatten().copied().collect()))
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.as_ref().is_some_and(HashSet::is_empty)
+    }
+
+    pub fn covers(&self, key: &[u8]) -> bool {
+        self.0.as_ref().is_none_or(|keys| keys.contains(&short_hash::<3>(key)))
+    }
+}
+
 impl Notice {
+    /// `None` if there are no `keys`.
+    pub fn of_old_values(keys: impl Iterator<Item = bytes::Bytes>) -> Option<Notice> {
+        let keys = keys.take(MOST_KEYS as usize + 1).map(|key| short_hash(&key)).collect_vec();
+        (!keys.is_empty()).then(|| Notice {
+            keys: Some(keys).filter(|it| it.len() as u64 <= MOST_KEYS),
+            ..Notice::of_any_old_value()
+        })
+    }
+
+    pub fn of_any_old_value() -> Notice {
+        Notice { export: OLD_VALUES.into(), receipts: [0; 4], keys: None, sketch: None }
+    }
+
+    pub fn is_of_old_values(&self) -> bool {
+        self.is_of(OLD_VALUES)
+    }
+
+    /// Adds it to those that a commit carries, unless the message leaves no room even for one without keys.
+    pub fn add_to(&self, summary: &mut Summary) {
+        let texts = [self, &self.for_every_key()]
+            .map(|it| summary.imports.iter().chain([&hex::encode(it.to_bytes())]).join(" "));
+        let fitting = texts.into_iter().find(|it| it.len() <= Summary::room_for_imports(&summary.message));
+        summary.imports = fitting.or(summary.imports.take());
+    }
+
     /// For all that the imports of `export` have brought to a branch.
     pub fn of(session: &Session, export: impl Display, receipts: Tree) -> Result<Notice> {
         let keys =

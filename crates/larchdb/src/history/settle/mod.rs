@@ -189,8 +189,12 @@ impl<'a> Case<'a> {
             let is_its = |field: usize| {
                 let mut alike =
                     start.iter().filter(|it| self.fields.around(field).all(|at| it.parts[at] == parts[at]));
-                // The sides of a dispute name their commits.
-                alike.clone().count() == start.len() || alike.any(|it| it.side.commits.contains(&name))
+                // A side names only the commits that are in dispute, and also has its author's other fields.
+                let is_own = |side: &Side| {
+                    side.commits.contains(&name)
+                        || parts.len() > 1 && side.authors.contains(&self.acts[act].author)
+                };
+                alike.clone().count() == start.len() || alike.any(|it| is_own(&it.side))
             };
             let kept = (0..parts.len()).map(|at| covers[at] && is_its(at)).collect_vec();
             if kept.contains(&true) {

@@ -46,6 +46,7 @@ impl Merges {
         // A ledger that lists a writer lists all that the writer's own did, so each is looked up about once.
         let (mut unseen, mut contested) = (Vec::new(), BTreeSet::new());
         let cloned = Timeline::last_cloned(session)?;
+        let mut has_whole_writes = false;
         // Where the steps are not known, any write may have ended one.
         for step in
             placed.chunk_by(|(one, _), (other, _)| one.arrival == other.arrival && one.arrival > Some(cloned))
@@ -56,9 +57,16 @@ impl Merges {
                     unseen.pop();
                 }
                 unseen.push(id);
+                has_whole_writes |= !sight.commit(id)?.commit.merges_fields;
             }
             let (_, last) = step[step.len() - 1];
-            if unseen.len() > 1 || sight.has_lost_ancestor(&*sight.commit(last)?)? {
+            let held = sight.commit(last)?;
+            // Such a join has the older sides worked out again by field, which can give more of them.
+            let cuts_older_sides = has_whole_writes
+                && held.commit.merges_fields
+                && held.change.after.conflicts.get_unloaded(session, &key[0])?.is_some();
+            has_whole_writes &= !held.commit.merges_fields;
+            if unseen.len() > 1 || cuts_older_sides || sight.has_lost_ancestor(&held)? {
                 contested.insert(last);
             }
         }

@@ -54,7 +54,8 @@ impl HeadEdit<'_> {
             {
                 return restated.note(&key, &new.value().cloned()).map(|()| (key, new));
             }
-            let written = new.values().filter(|value| !new.is_conflict() || !old.holds(value));
+            let is_added = |value: &&Option<Bytes>| !old.holds(&sameness.as_spelt_in(&old, value));
+            let written = new.values().filter(|value| !new.is_conflict() || is_added(value));
             let written = written.map(|value| sameness.as_spelt_in(&state, value)).collect_vec();
             written.iter().try_for_each(|value| restated.note(&key, value))?;
             let mut replaced = state.sides(None);

@@ -29,7 +29,7 @@ use crate::{Error, Replica, Result};
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Replaced {
     #[serde(skip)]
-    pub(super) keys: Tree,
+    pub(in crate::replica) keys: Tree,
 }
 
 pub(super) fn token(value: &Option<Bytes>) -> Bytes {

@@ -1,19 +1,22 @@
 //! Undoing a save whose commit a depot could not store.
 //!
 //! A put-back would rest on that commit, and so would all of the crew's later work. So the commit is made again without
-//! the save. The new one disowns it, as after an undone merge: if it reaches a depot after all, it replaces nothing.
+//! the save. The new one disowns it, as after an undone merge: if it reaches a depot after all, it replaces nothing,
+//! and that depot withdraws it.
 
 use std::time::{Duration, Instant};
 
 use itertools::Itertools;
 use larch_store::{Batch, Session};
+use larch_tree::{Edit, Tree};
 
-use crate::history::{BranchHead, Change, CommitId, HeldCommit, Measured, Stint, Update, Word, held};
+use crate::history::{BranchHead, Change, CommitId, HeldCommit, Mark, Measured, Stint, Update, Word, held};
 use crate::replica::commits::Commits;
+use crate::replica::rescue::Replaced;
 use crate::replica::underway::Underway;
 use crate::replica::{HeadEdit, commit_if_any};
 use crate::streams::batches;
-use crate::tables::{BRANCHES, BUNDLED_TIP, REFUSED_TIP, RESENT_TIP, TAGS, Table};
+use crate::tables::{BRANCHES, BUNDLED_TIP, REFUSED_TIP, REPLACED, RESENT_TIP, TAGS, Table};
 use crate::{Replica, Result};
 
 /// A depot with no room for fewer bytes than this holds up every crew, so leaving such a commit out would not help.
@@ -140,6 +143,20 @@ pub(super) fn leave_out(edit: &mut HeadEdit, id: CommitId, save: Change) -> Resu
     edit.keep_own(new).map(Some)
 }
 
+/// For a depot that has merged both a commit that was left out, and the one that has the rest of its saves.
+pub fn withdraw_left_out(session: &Session, batch: &mut Batch, id: CommitId) -> Result<()> {
+    let old = held(session, id)?;
+    let if_a_write = |update: Result<Update>| {
+        let key = update?.key;
+        let is_a_write = Mark::of(session, old.marks, &key)?.is_none_or(|it| it.targets().is_empty());
+        Ok::<_, crate::Error>(is_a_write.then(|| Edit::put(key, "")))
+    };
+    let writes = old.change.updates(session).map(if_a_write).flatten_ok();
+    let keys = writes.process_results(|writes| Tree::EMPTY.apply(session, writes.map(Ok)))??;
+    REPLACED.set(batch, &id, &Replaced { keys });
+    Ok(())
+}
+
 /// Whether a depot has refused the commit, and it has left in no other way that the van knows of.
 fn is_stranded(session: &Session, id: CommitId) -> Result<bool> {
     Ok(REFUSED_TIP.get(session, &())? == Some(Tip(id))
@@ -200,6 +217,31 @@ mod tests {
         assert!(is_left_out(|_| ())?);
         assert!(!is_left_out(|van| drop(van.create_branch("trial", van.default_branch())))?);
         assert!(!is_left_out(|van| drop(van.session_for_sending(|_| true)))?);
+        Ok(())
+    }
+
+    #[test]
+    fn a_depot_withdraws_one_that_was_left_out_and_arrives_all_the_same() -> Result<()> {
+        for is_first in [true, false] {
+            let fleet = Fleet::with_keys(1);
+            let van = fleet.van("van");
+            home(&van).put("kept", "typed")?;
+            home(&van).put("k", vec![b'x'; LEAST_BYTES])?;
+            let (mut unheard_of, mut batch) = (Vec::new(), Batch::default());
+            van.write_bundle(&crate::bundle::Scope::Commits, &mut unheard_of)?;
+            BUNDLED_TIP.remove(&mut batch, &());
+            van.session()?.commit(batch)?;
+            Tip::note_refused(&van);
+            assert_eq!(home(&van).undo()?.head.pending(&van.session()?, &[])?.len(), 1);
+            let mut rest = Vec::new();
+            van.write_bundle(&crate::bundle::Scope::Commits, &mut rest)?;
+            for bundle in if is_first { [unheard_of, rest] } else { [rest, unheard_of] } {
+                fleet.depot.apply_bundle(&bundle[..])?;
+            }
+            let main = fleet.depot.integrate()?.main;
+            assert!(main.get("k")?.is_none() && !main.state("kept")?.is_conflict());
+            assert_eq!(main.get("kept")?, Some("typed".into()));
+        }
         Ok(())
     }
 }
