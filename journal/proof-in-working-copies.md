@@ -13,7 +13,7 @@ Everybody who reads a row gets the same label. So a row that lacks a checked-in 
 | By writing the whole layer, and its check-in was killed | Takes it back. Nothing had confirmed the edit, and the same write would have removed it from the file |
 
 A third value in such a cell makes a conflict too. Two frames of one generation give the very same bytes as one that goes on editing, and letting the value through [lost the first frame's edit](bugs/F363-a-second-frame-overwrote-the-first.md).
-A frame may go on filling in a feature that it drew, since the outline shows that it has seen that. A lot that it renumbered or copied [counts as an edit of the old one](bugs/F591-a-second-frame-overwrote-a-renumbered-lot.md).
+A frame may go on filling in the empty cells of a feature that it drew. Its outline [proves nothing](bugs/F642-a-second-frames-new-feature-deleted-the-firsts.md). A lot that it renumbered or copied [counts as an edit of the old one](bugs/F591-a-second-frame-overwrote-a-renumbered-lot.md).
 
 Check-ins share receipts, notices and the merge with imports, but not the judging of rows. An import must search for a row's base, and a working copy holds it.
 

@@ -206,6 +206,34 @@ def test_another_programs_geopackage_is_imported(fleet: Fleet) -> None:
         fleet.checkin("depot")
 
 
+@pytest.mark.parametrize(
+    ("edit", "taking_back"),
+    [
+        (
+            "UPDATE work SET MAP = MAP || '?' WHERE fid = 1",
+            "UPDATE work SET MAP = rtrim(MAP, '?'), LOT = 'x' WHERE fid = 1",
+        ),
+        ("INSERT INTO work (ML) VALUES ('new')", "DELETE FROM work WHERE ML = 'new'"),
+        ("INSERT INTO work (ML) VALUES ('nwe')", "UPDATE work SET ML = 'new' WHERE ML = 'nwe'"),
+    ],
+)
+@pytest.mark.parametrize("is_rewritten", [False, True])
+def test_what_is_taken_back_after_a_lost_answer_is_a_conflict(
+    fleet: Fleet, edit: str, taking_back: str, is_rewritten: bool
+) -> None:
+    fleet.fetch(f"checkout?prefix={DISTRICT}&name=work.gpkg")
+    sql(fleet.file, edit)
+    sent = fleet.file.read_bytes()
+    fleet.fetch("checkin", sent)
+    fleet.file.write_bytes(sent)
+    sql(fleet.file, taking_back)
+    if is_rewritten:
+        geopandas.read_file(fleet.file).to_file(fleet.file)
+    assert fleet.fetch("checkin", fleet.file.read_bytes())["joined"] == 1
+    assert "lacks edits" in fleet.notes[0]
+    assert len(fleet.larch("depot", "conflicts")) == 1
+
+
 def test_a_tablet_works_over_http(fleet: Fleet) -> None:
     assert fleet.fetch(f"checkout?prefix={DISTRICT}&name=work.gpkg")["checked_out"] > 4
     for text in ("tpyo", "typo"):
@@ -326,24 +354,33 @@ def test_gdal_reads_every_feature_of_an_export(fleet: Fleet, ending: str) -> Non
     assert len(geopandas.read_file(file, ignore_geometry=True)) == len(fleet.values("depot"))
 
 
-def test_a_checkin_does_not_hold_its_features_in_memory(program: Path, tmp_path: Path) -> None:
-    fleet, lots, deed = Fleet(program, tmp_path), tmp_path / "lots.geojsonl", "x" * 100_000
+def peak_of_a_checkin(program: Path, folder: Path, count: int, deed: str) -> int:
+    """The most bytes of memory that it takes to check in an edit of every feature."""
+    folder.mkdir()
+    fleet, lots = Fleet(program, folder), folder / "lots.geojsonl"
     with lots.open("w") as file:
-        for lot in range(1800):
+        for lot in range(count):
             fields = {"lot": lot, "owner": "Ines", "deed": deed}
             print(json.dumps({"type": "Feature", "geometry": None, "properties": fields}), file=file)
-    run(program, "init", tmp_path / "depot", "--name", "depot")
+    run(program, "init", folder / "depot", "--name", "depot")
     fleet.larch("depot", "import", lots, "--key=lot")
     fleet.larch("depot", "checkout", fleet.file)
     sql(fleet.file, "UPDATE work SET owner = 'Town'")
     # A child of this process would start with its peak.
     measure = "import os, sys; os.posix_spawn(sys.argv[1], sys.argv[1:], {}); print(os.wait3(0)[2].ru_maxrss)"
     report = run(
-        sys.executable, "-c", measure, program, "--json", "-C", tmp_path / "depot", "checkin", fleet.file
+        sys.executable, "-c", measure, program, "--json", "-C", folder / "depot", "checkin", fleet.file
     )
     done, peak_kib = map(json.loads, report.splitlines())
-    assert done["changed"] == 1800
+    assert done["changed"] == count
     lots.unlink()
     fleet.file.unlink()
-    # Caches take the most of this. Each record used to be held four times.
-    assert peak_kib * 1024 < 3 * 1800 * len(deed)
+    return int(peak_kib) * 1024
+
+
+def test_a_checkin_does_not_hold_its_features_in_memory(program: Path, tmp_path: Path) -> None:
+    few, many, deed = 900, 3600, "x" * 100_000
+    small, large = (peak_of_a_checkin(program, tmp_path / str(count), count, deed) for count in (few, many))
+    # Caches are still filling. Holding each record just once would add its whole size.
+    assert large - small < (many - few) * len(deed) * 3 // 4
+    assert large < 540_000_000

@@ -44,7 +44,7 @@ impl Work {
         self.sql(&format!("DELETE FROM work WHERE lot = '{key}'"))
     }
 
-    fn force(&self) -> CheckedIn {
+    pub fn force(&self) -> CheckedIn {
         self.try_checkin(CheckinOptions { force: true, dry_run: false }).unwrap()
     }
 
@@ -115,12 +115,12 @@ fn a_frame_deletes_no_feature_that_it_never_had() {
         let frame = work.copied("frame");
         work.branch.put("cc", lot("cc", "Wen", "pond")).unwrap();
         work.checkin();
-        frame.erase("a").erase("f").draw("x");
-        for usage in ["farm", "quarry"] {
-            let done = work.write(frame.set("x", "use", usage)).checkin();
+        frame.erase("a").erase("f").sql("INSERT INTO work (lot) VALUES ('x')");
+        for (field, cell) in [("use", "farm"), ("owner", "Omar")] {
+            let done = work.write(frame.set("x", field, cell)).checkin();
             assert!(done.joined.is_empty() && done.notes.concat().contains("\"cc\""), "{done:?}");
             assert_eq!(work.keys(), if keys.is_empty() { "cc x" } else { "b c cc d e x" });
-            assert_eq!(lots_in(&work)["x"][1], usage);
+            assert_eq!(work.texts(&format!("SELECT {field} FROM work WHERE lot = 'x'")), [cell]);
         }
     }
 }
@@ -172,6 +172,32 @@ fn a_second_frame_loses_no_edit_of_a_renumbered_lot() {
         assert!(done.joined.contains(&"x".into()), "{number}");
         assert!(states(&done.saved)[&b"x"[..]].contains(&Some(lot("x", "Wen", "wood").into())));
     }
+}
+
+#[test]
+fn a_second_frames_new_feature_replaces_none_of_the_firsts() {
+    for (outline, number) in ["geom", "NULL"].into_iter().cartesian_product(["x", "y"]) {
+        let (_dir, work) = six_lots();
+        let frames = [(work.copied("first"), "x", "Wen"), (work.copied("second"), number, "Omar")];
+        let [_, done] = frames.map(|(frame, key, owner)| {
+            let add = format!("INSERT INTO work (geom, lot, owner, use) SELECT {outline}, '{key}', '{owner}', use FROM work LIMIT 1");
+            work.write(frame.sql(&add)).checkin()
+        });
+        assert_eq!(done.joined, ["x"]);
+        assert!(states(&done.saved)[&b"x"[..]].iter().flatten().any(|side| cells(side)[0] == "Wen"));
+    }
+}
+
+#[test]
+fn an_edit_does_not_pass_to_the_lot_that_takes_its_key() {
+    let (_dir, depot) = depot_with(["a", "b", "c"].map(|key| (key.into(), lot(key, "Ines", &key.repeat(2)))));
+    let work = Work::of(&depot, &Extent::default());
+    work.branch.put("b", lot("b", "Omar", "bb")).unwrap();
+    depot.set_merges_fields(true).unwrap();
+    work.set("b", "lot", "x").set("a", "lot", "b").is_refused("would pass to another feature");
+    depot.set_merges_fields(false).unwrap();
+    let sides = [lot("b", "Ines", "aa"), lot("b", "Omar", "bb")].map(|side| Some(side.into()));
+    assert_eq!(states(&work.checkin().saved)[&b"b"[..]], sides);
 }
 
 #[test]

@@ -375,6 +375,36 @@ fn no_field_names_the_features_on_a_doubtful_guess() {
 }
 
 #[test]
+fn a_lone_feature_proves_no_pattern() {
+    let (_dir, depot) = depot_with([("parcel/2/building/1".into(), parcel("1", &(0..1)))]);
+    let work = Work::of(&depot, &Extent::default());
+    work.set("1", "lot", "3").is_refused("would stay under its old key");
+    assert_eq!((work.force().changed, &map(&work.branch)[..]), (1, "parcel/2/building/1=0..1"));
+}
+
+#[test]
+fn a_typed_key_yields_to_a_given_pattern_and_is_refused_beside_a_guessed_one() {
+    for given in [None, Some("roads/Ash-{lot}".to_owned())] {
+        let (_dir, depot) =
+            depot_with(["1", "2", "3", "4"].map(|n| (format!("roads/Ash-{n}"), parcel(n, &(0..1)))));
+        let work = Work::of(&depot, &Extent { key: given.clone(), ..Extent::default() });
+        for (number, typed) in [("8", "proposed/Ash-8"), ("9", "roads/Elm-9")] {
+            work.draw(number).set(number, "larch_key", typed);
+            if given.is_some() {
+                let done = work.checkin();
+                assert!(
+                    done.saved.contains(format!("roads/Ash-{number}")).unwrap()
+                        && done.notes[0].contains(typed)
+                );
+            } else {
+                work.is_refused("but its fields make");
+                assert!(work.force().saved.contains(typed).unwrap());
+            }
+        }
+    }
+}
+
+#[test]
 fn patterned_keys_follow_their_field() {
     let lots = [("7", 0..8), ("8", 8..16), ("9", 16..24)];
     let with_id =

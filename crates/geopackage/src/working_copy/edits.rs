@@ -43,6 +43,8 @@ pub struct Edit {
     pub parents: Vec<String>,
     /// The key that its row was read under, if the crew has deleted that.
     pub old_key: Option<String>,
+    /// Whether its row is of another feature than its base, and has been given that one's key.
+    pub takes_over_key: bool,
     /// With one, the edit may join a conflict but must replace nothing.
     pub doubt: Option<Doubt>,
     /// The ids of the splits and joins of this key that the crew saw, if the file knows.
@@ -67,7 +69,7 @@ pub struct Edits {
     pub other_names: BTreeSet<Token>,
     /// In order of key.
     pub edits: Vec<Edit>,
-    /// The rows that were edited in place and are as they began, with their records.
+    /// The keys that may have been edited and are as they began, with their records.
     pub restored: BTreeMap<String, Option<Stashed>>,
     /// It has their records.
     pub stash: Stash,
@@ -79,6 +81,8 @@ pub struct Edits {
     pub suspect_deletions: Option<String>,
     /// Why some row seems to need another key than it has, if one does.
     pub misfiled: Option<String>,
+    /// Why some row may be meant to have either of two keys, if one may.
+    pub ambiguous_key: Option<String>,
     /// What the file's owner may want to know.
     pub notes: Vec<String>,
     pub(super) table: Table,
@@ -166,13 +170,20 @@ impl WorkingCopy {
             let (value, cells, Labels { fid, typed, named_parents, label }) = row?;
             let base = label.base().filter(|base| base.value.is_some());
             let value = value.map_err(in_row(fid, typed.as_deref()))?;
-            let key = key_of_row(pattern.as_ref(), &label, typed.clone(), &value).ok_or_else(|| {
+            let mut key = key_of_row(pattern.as_ref(), &label, typed.clone(), &value).ok_or_else(|| {
                 let fields = pattern.iter().flat_map(KeyPattern::fields).join(" and ");
                 refusal(format!(
                     "feature {fid} has no key; fill in {}",
                     if fields.is_empty() { KEY } else { &fields }
                 ))
             })?;
+            let other_key =
+                typed.as_deref().filter(|typed| base.is_none_or(|it| it.key != *typed)).map(str::trim);
+            if let Some((typed, pattern)) = other_key.filter(|typed| *typed != key).zip(pattern.as_ref())
+                && !matches!(label, Label::Foreign)
+            {
+                key = self.typed_or_made(&mut found, pattern, fid, [typed, &key])?.into();
+            }
             // A feature that is pasted under another key may have been on the clipboard for any time.
             let shows_age = |base: &&Base| base.key == key || found.age.writing != Writing::InPlace;
             label.base().filter(shows_age).inspect(|base| found.age.learn_from(base));
@@ -242,6 +253,11 @@ impl WorkingCopy {
         self.doubt_edits_of_unseen_work(&mut found, &copied)?;
         found.edits.sort_unstable_by(|a, b| a.key.cmp(&b.key));
         for edit in &mut found.edits {
+            if let Some(id) = edit.base_id.filter(|_| edit.base.is_some() && origins.contains_key(&edit.key))
+            {
+                // A frame that goes on editing a feature which it renumbered still has the old label.
+                edit.takes_over_key = bases.earlier(id)?.first().is_none_or(|first| first.value.is_some());
+            }
             edit.lineage =
                 edit.base_id.filter(|_| about.has_lineages).map(|id| bases.lineage(id)).transpose()?;
         }
@@ -261,6 +277,15 @@ impl WorkingCopy {
         }));
         found.suspect_deletions = self.suspect_deletions(&found, &offspring)?;
         Ok(found)
+    }
+
+    /// Takes in that an earlier state of this file had an edit of `key`, though the file was never told of its check-in.
+    pub fn note_earlier_edit(&self, found: &mut Edits, key: String) -> Result<()> {
+        if found.of(&key).is_none() {
+            let shown = Bases(&self.file).current(&key)?.and_then(|base| base.value);
+            found.restored.insert(key, found.stash.keep(shown, None)?);
+        }
+        Ok(())
     }
 
     /// `origin` is the id of another key's base that the row in question was made from.
@@ -360,16 +385,7 @@ fn key_of_row(
         typed.filter(|typed| base.is_none_or(|base| base.key != *typed)).map(|typed| typed.trim().into());
     match base.and_then(|base| Some((&base.key, base.value.as_ref()?))) {
         Some((key, old)) if old == value || made(old) == made(value) => typed.or_else(|| Some(key.clone())),
-        _ => {
-            // Such as `roads/Elm/9` for the road 9, where the pattern is `roads/Ash/{id}`.
-            let is_filed_elsewhere = |made: &String| {
-                typed.as_ref().zip(pattern).is_some_and(|(typed, pattern)| {
-                    !pattern.can_make(typed.as_bytes())
-                        && typed.rsplit_once('/').is_some_and(|(_, id)| made.rsplit('/').next() == Some(id))
-                })
-            };
-            made(value).filter(|made| matches!(label, Label::Foreign) || !is_filed_elsewhere(made)).or(typed)
-        }
+        _ => made(value).or(typed),
     }
 }
 
@@ -392,6 +408,7 @@ impl Edits {
                 edited: self.stash.keep(edited, None)?,
                 parents: Vec::new(),
                 old_key: None,
+                takes_over_key: false,
                 lineage: None,
                 doubt,
                 base_id,

@@ -142,6 +142,9 @@ struct About {
     has_lineages: bool,
     #[serde(default)]
     key_fields: KeyFields,
+    /// Whether `key` comes from those, and not from the user.
+    #[serde(default)]
+    is_key_guessed: bool,
 }
 
 impl About {
@@ -252,6 +255,7 @@ impl WorkingCopy {
             lingering: BTreeSet::new(),
             has_lineages: true,
             key_fields,
+            is_key_guessed: extent.key.is_none(),
         };
         let mut file = layer::start_file(path)?;
         file.execute_batch(concat!(include_str!("tables.sql"), include_str!("later_tables.sql")))?;

@@ -4,14 +4,21 @@
 use bytes::Bytes;
 use itertools::Itertools;
 use larch_formats::Source;
-use larch_formats::feature::{Record, text_of};
+use larch_formats::feature::{KEY, KeyPattern, Record, excerpt, text_of};
 use larch_tree::KeyRange;
 use serde::{Deserialize, Serialize};
 
+use super::bases::Bases;
+use super::rows::key_of;
+use super::{Edits, WorkingCopy};
+use crate::Result;
 use crate::schema::{NEIGHBOURS, Survey};
 
 /// In fewer features, a field may well end each key by chance.
 const FEWEST_TO_TELL: u64 = 4;
+/// With fewer, the features beside them must agree by this many.
+const LEAST_MAJORITY: i64 = 3;
+const MOST_NOTES: usize = 10;
 
 /// The fields that ended the key of every feature at the checkout.
 #[derive(Default, Serialize, Deserialize)]
@@ -20,24 +27,29 @@ pub struct KeyFields {
     likely: Vec<(String, String)>,
     /// Those that do not end the keys of most other such features.
     by_chance: Vec<(String, String)>,
+    #[serde(skip)]
+    features: u64,
 }
 
 impl KeyFields {
     pub fn of(survey: &Survey, whole: &impl Source) -> KeyFields {
         let (likely, by_chance) = survey.key_fields.iter().cloned().partition(|(prefix, field)| {
-            let fits = |(id, value): (String, Bytes)| {
-                Some(holds(Record::parse(&value)?.fields.get(&field[..])?, &id))
-            };
-            let votes = || siblings(whole, prefix).filter_map(fits).map(|fits| if fits { 1 } else { -1 });
-            survey.features >= FEWEST_TO_TELL || votes().sum1().is_none_or(|sum: i64| sum > 0)
+            survey.features >= FEWEST_TO_TELL || majority(prefix, field, whole).is_none_or(|votes| votes > 0)
         });
-        KeyFields { likely, by_chance }
+        KeyFields { likely, by_chance, features: survey.features }
+    }
+
+    fn is_proven(&self, prefix: &str, field: &str, whole: &impl Source) -> bool {
+        // A field that holds whole keys needs no more than that most have it, so a small store still has one.
+        let needed = if prefix.is_empty() { 1 } else { LEAST_MAJORITY };
+        self.features >= FEWEST_TO_TELL || majority(prefix, field, whole) >= Some(needed)
     }
 
     /// The pattern that makes every feature's key, if one field holds more of it than any other does.
     pub fn pattern(&self, whole: &impl Source) -> Option<String> {
         match self.likely.iter().min_set_by_key(|(prefix, _)| prefix.len())[..] {
             [(prefix, field)] if prefix.contains(['{', '}']) || field.contains(['{', '}']) => None,
+            [(prefix, field)] if !self.is_proven(prefix, field, whole) => None,
             [(prefix, field)] if prefix.is_empty() => Some(field.clone()),
             [(prefix, field)] if !field.is_empty() && is_fixed_text(prefix, field, whole) => {
                 Some(format!("{prefix}{{{field}}}"))
@@ -61,8 +73,46 @@ impl KeyFields {
     }
 }
 
+impl WorkingCopy {
+    /// The key of a row that has one `typed` in it, and whose fields have `made` another. The first may be meant, or may
+    /// have come with a feature that was pasted from an export.
+    pub(super) fn typed_or_made<'k>(
+        &self,
+        found: &mut Edits,
+        pattern: &KeyPattern,
+        fid: i64,
+        [typed, made]: [&'k str; 2],
+    ) -> Result<&'k str> {
+        let [quoted_typed, quoted_made] = [typed, made].map(|key| excerpt(key.as_bytes()));
+        let both =
+            format!("feature {fid} has {quoted_typed:?} in {KEY}, but its fields make {quoted_made:?}");
+        if !pattern.can_make(typed.as_bytes()) {
+            let shown = Bases(&self.file).current(typed)?.and_then(|base| base.value);
+            // Such a row has only lost its label.
+            if shown.and_then(|value| key_of(Some(pattern), &Record::parse(&value)?)).as_deref() == Some(made)
+            {
+                return Ok(typed);
+            }
+            if self.about.is_key_guessed {
+                found.ambiguous_key.get_or_insert(both);
+                return Ok(typed);
+            }
+        }
+        found.notes.extend(
+            (found.notes.len() < MOST_NOTES).then(|| format!("{both}, which is the key that it gets")),
+        );
+        Ok(made)
+    }
+}
+
 fn holds(json: &str, text: &str) -> bool {
     text_of(json).is_ok_and(|own| own == text)
+}
+
+/// How many more of the features under `prefix` have their id in `field` than have something else there.
+fn majority(prefix: &str, field: &str, whole: &impl Source) -> Option<i64> {
+    let fits = |(id, value): (String, Bytes)| Some(holds(Record::parse(&value)?.fields.get(field)?, &id));
+    siblings(whole, prefix).filter_map(fits).map(|fits| if fits { 1 } else { -1 }).sum1()
 }
 
 /// Some entries whose keys are `prefix` and an id, with that id. A device may not hold them.

@@ -54,15 +54,16 @@ impl Versions {
         })
     }
 
-    /// Whether one of those edits wrote any of the `cells`. Whoever has the outline of a new feature has seen it drawn.
-    /// One that was made from another feature is an edit of that, since all who read it have its outline.
+    /// Whether one of those edits wrote any of the `cells`. A feature that was made from another is an edit of that, and one
+    /// that was drawn is an edit of an empty record. Having its outline proves nothing, since anybody may have copied that.
     fn may_be_unseen(&self, cells: &BTreeSet<Place>) -> bool {
-        let writes_any = |old: &Bytes, new: &Bytes| !cells.is_disjoint(&Place::changed(old, new));
-        self.perhaps_unseen().any(|(earlier, left)| match earlier.value.as_ref().zip(left.as_ref()) {
-            Some((old, new)) => writes_any(old, new),
-            None => {
-                let differs = |new| self.origins.iter().any(|old| writes_any(old, new));
-                cells.iter().any(Place::is_outline) || left.as_ref().is_some_and(differs)
+        self.perhaps_unseen().any(|(earlier, left)| {
+            let wrote_any =
+                |old: &[u8]| !cells.is_disjoint(&Place::changed(old, left.as_deref().unwrap_or_default()));
+            match &earlier.value {
+                Some(old) => wrote_any(old),
+                None if self.origins.is_empty() => wrote_any(b""),
+                None => cells.iter().any(Place::is_outline) || self.origins.iter().any(|old| wrote_any(old)),
             }
         })
     }

@@ -77,6 +77,7 @@ impl WorkingCopy {
             overruled: Default::default(),
             suspect_deletions: None,
             misfiled: None,
+            ambiguous_key: None,
             notes,
             table,
             schema,

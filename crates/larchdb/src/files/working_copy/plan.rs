@@ -20,6 +20,7 @@ pub struct Plan<'a> {
     pub report: CheckedIn,
     /// The keys whose choices settle nothing.
     pub passed_over: BTreeSet<String>,
+    taken_back: Keys,
 }
 
 impl<'a> Plan<'a> {
@@ -35,8 +36,13 @@ impl<'a> Plan<'a> {
             notes: found.notes.clone(),
             saved: version,
         };
-        let mut plan =
-            Plan { stash: &found.stash, writes: BTreeMap::new(), report, passed_over: BTreeSet::new() };
+        let mut plan = Plan {
+            stash: &found.stash,
+            writes: BTreeMap::new(),
+            report,
+            passed_over: BTreeSet::new(),
+            taken_back: Keys::default(),
+        };
         found.choices.iter().try_for_each(|choice| plan.choose(choice))?;
         let mut revived = Keys::default();
         for edit in &found.edits {
@@ -51,7 +57,7 @@ impl<'a> Plan<'a> {
             )
         }));
         for edit in &found.edits {
-            if copies.has_saved(edit)? {
+            if copies.was_uploaded || copies.has_saved(edit)? {
                 plan.take_back(&edit.key, [&edit.base, &edit.edited], copies)?;
             }
         }
@@ -63,13 +69,16 @@ impl<'a> Plan<'a> {
 
     /// A renumbering is an edit, so it conflicts with other work's deletion. On the old key the two would agree.
     fn doubt_if_revived(&mut self, edit: &Edit) -> Result<bool> {
-        if let Some(old_key) =
-            edit.old_key.as_ref().filter(|_| edit.parents.is_empty() && edit.base.is_none())
+        if let Some(old_key) = edit
+            .old_key
+            .as_ref()
+            .filter(|_| edit.parents.is_empty() && (edit.base.is_none() || edit.takes_over_key))
             && let Some((value, Effect::Replaces)) = self.writes.get(edit.key.as_bytes())
             && self.report.saved.state(old_key)?.holds(&None)
-            && !self.report.saved.contains(&edit.key)?
+            && let base = Stashed::read(&edit.base)?
+            && self.report.saved.state(&edit.key)? == State::Settled(base.clone())
         {
-            self.write_stashed(edit.key.clone().into(), value.clone(), Effect::Joins(Some(None)));
+            self.write_stashed(edit.key.clone().into(), value.clone(), Effect::Joins(Some(base)));
             return Ok(true);
         }
         Ok(false)
@@ -84,6 +93,9 @@ impl<'a> Plan<'a> {
         {
             edit.doubt.inspect(|doubt| doubts.entry(*doubt).or_default().add(edit.key.as_bytes()));
         }
+        self.report.notes.extend(self.taken_back.named().map(|keys| {
+            format!("both sides are kept as a conflict on {keys}, since the file lacks edits that it or a copy has checked in")
+        }));
         for (doubt, keys) in doubts {
             let cause = match doubt {
                 Doubt::UnknownAge => "the rows may be older than what is stored",
@@ -133,16 +145,21 @@ impl<'a> Plan<'a> {
         if receipt.is_empty() {
             return Ok(());
         }
-        let Some((base, row)) = Stashed::read(base)?.zip(Stashed::read(row)?) else { return Ok(()) };
         let state = self.report.saved.state(key)?;
         let planned = self.writes.get(key.as_bytes());
-        if matches!(planned, Some((_, Effect::Replaces))) {
+        let replaces = matches!(planned, Some((_, Effect::Replaces)));
+        if replaces && (state.is_conflict() || !copies.was_uploaded) {
             return Ok(());
         }
         let stored = planned.map_or(Ok(state.value().cloned()), |(value, _)| Stashed::read(value))?;
-        let side = receipt.taken_back(&base, &row, stored.as_ref());
-        if side.is_some() && !state.holds(&side) {
+        let side = match (Stashed::read(base)?, Stashed::read(row)?) {
+            (Some(base), Some(row)) => receipt.taken_back(&base, &row, stored.as_ref()).map(Some),
+            (None, None) => copies.was_uploaded.then_some(None),
+            _ => None,
+        };
+        if let Some(side) = side.filter(|side| !state.holds(side)) {
             self.write(key.to_owned().into(), side, Effect::Joins(None))?;
+            self.taken_back.add(key.as_bytes());
         }
         Ok(())
     }
@@ -167,7 +184,8 @@ impl<'a> Plan<'a> {
                 edit.key
             )));
         }
-        let Merged { value, clashes } = merge(base.as_ref(), edited.as_ref(), state.value(), true);
+        let Merged { value, clashes } =
+            merge(base.as_ref(), edited.as_ref(), state.value(), !edit.takes_over_key);
         // A value that the branch shows may be only a guess, so it is saved even so.
         if state.holds(&value) && !self.report.saved.is_provisional(&key)? {
             return Ok(());

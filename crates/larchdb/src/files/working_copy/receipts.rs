@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use itertools::Itertools;
 use larch_formats::fit::Receipt;
-use larch_geopackage::{Edit, Edits, Token};
+use larch_geopackage::{Edit, Edits, Token, WorkingCopy};
 use larch_store::{Batch, Session};
 use serde::{Deserialize, Serialize};
 
@@ -18,7 +18,7 @@ use crate::{Error, Result, Snapshot};
 
 const MOST_KEPT: usize = 1000;
 
-/// The tokens of a branch's check-ins, newest first.
+/// The tokens of a branch's check-ins, newest first. An upload has the [name of its file](Edits::file) too.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Tokens(VecDeque<Token>);
 plain_record!(Tokens);
@@ -32,8 +32,8 @@ impl Tokens {
         self.0.contains(&token)
     }
 
-    pub fn add(mut self, batch: &mut Batch, branch: &str, token: Token) {
-        self.0.push_front(token);
+    pub fn add(mut self, batch: &mut Batch, branch: &str, tokens: impl Iterator<Item = Token>) {
+        tokens.for_each(|token| self.0.push_front(token));
         self.0.truncate(MOST_KEPT);
         CHECKINS.set(batch, &branch.into(), &self);
     }
@@ -45,6 +45,8 @@ pub struct Copies<'a> {
     imports: Imports<'a>,
     file: String,
     receipts: Receipts,
+    /// Whether one of those was of an upload, which leaves the sender's own file as it was.
+    pub was_uploaded: bool,
     /// Of the check-ins that this branch has no receipts for.
     notices: Vec<Notice>,
 }
@@ -74,7 +76,16 @@ impl<'a> Copies<'a> {
                 notices.extend(Notice::all_in(&summary?).filter(is_news));
             }
         }
-        Ok(Copies { session, imports, file, receipts, notices })
+        let was_uploaded = receipts.exist() && Tokens::of(session, branch)?.has(edits.file);
+        Ok(Copies { session, imports, file, receipts, was_uploaded, notices })
+    }
+
+    /// Adds the keys that uploads of this file had edited, and that it now has as they began.
+    pub fn add_restored(&self, copy: &WorkingCopy, edits: &mut Edits) -> Result<()> {
+        for key in self.receipts.keys(self.session).take_while(|_| self.was_uploaded) {
+            copy.note_earlier_edit(edits, String::from_utf8_lossy(&key?).into())?;
+        }
+        Ok(())
     }
 
     /// Whether a copy may have saved the edit already, in whole or in part.

@@ -8,12 +8,13 @@ mod sketch;
 use std::collections::BTreeSet;
 use std::fmt::Display;
 
+use bytes::Bytes;
 pub use cells::ImportedCells;
 use itertools::Itertools;
 use larch_formats::ExportId;
 use larch_formats::fit::Receipt;
 use larch_store::{Batch, Session};
-use larch_tree::{Edit, Tree};
+use larch_tree::{Edit, KeyRange, Tree};
 pub use notices::{Named, Notice, Waiting};
 use serde::{Deserialize, Serialize};
 
@@ -69,6 +70,10 @@ impl Receipts {
 
     pub fn get(&self, session: &Session, key: &[u8]) -> Result<Receipt> {
         self.standing.get(session, key)?.map_or(Ok(Receipt::default()), |receipt| decode(&receipt))
+    }
+
+    pub fn keys(&self, session: &Session) -> impl Iterator<Item = Result<Bytes>> {
+        self.standing.range(session, KeyRange::ALL).map(|entry| Ok(entry?.0))
     }
 
     /// Whether an import that wrote `key` was undone. Its commit may remain.

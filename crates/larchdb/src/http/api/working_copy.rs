@@ -51,7 +51,12 @@ pub fn checkin(call: &mut Call) -> Outcome {
     let upload = BufReader::with_capacity(PIECE_BYTES, Counted(&mut call.upload, count));
     let spool = Spool::of(upload, branch.replica.dir());
     let (spool, _turn) = (refusal.or(spool)?, take_turn(call));
-    let done = working_copy::checkin(&branch, &spool.path, options, || Ok(()))?;
+    let done = working_copy::save_and_refresh(
+        &branch,
+        (&spool.path, working_copy::Arrival::Uploaded),
+        options,
+        || Ok(()),
+    )?;
     send((spool, claim), &done.saved, done.row(), &done.notes)
 }
 
