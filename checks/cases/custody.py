@@ -21,10 +21,13 @@ class History:
         self.depots.append(self.join("depot"))
         self.vans = [self.join("van") for _ in range(3)]
 
+    def place_for(self, role: str) -> Path | None:
+        return None
+
     def join(self, role: str) -> Replica:
         self.joined += 1
         self.scene.depot = self.depots[-1]
-        replica = self.scene.join(f"{role}-{self.joined}")
+        replica = self.scene.join(f"{role}-{self.joined}", self.place_for(role))
         if replica.is_depot:
             replica.serve()
         return replica
@@ -53,8 +56,8 @@ class History:
         rounds = ({self.exchange(*pair) for pair in pairs} for _ in range(TRIES))
         self.scene.claim("the depots come level", {True} in rounds, equals=True)
 
-    def work(self) -> None:
-        crew, number = self.chance.choice(self.vans + self.depots[:1]), len(self.saves)
+    def work(self, crew: Replica | None = None) -> None:
+        crew, number = crew or self.chance.choice(self.vans + self.depots[:1]), len(self.saves)
         self.saves[f"lot{number}"] = self.chance.randbytes(8).hex()
         self.photos[f"photo{number}"] = self.chance.randbytes(40_000)
         put(crew, **{f"lot{number}": self.saves[f"lot{number}"]})
@@ -89,11 +92,14 @@ class History:
             depot.restore((backup, 0.0), "backup")
             depot.serve()
         elif files and self.chance.random() < 0.5:
-            with self.chance.choice(files).open("r+b") as rotting:
-                rotting.write(bytes(512))
-            self.scene.claim("rot is found", outcome(depot, "verify"), equals="damaged")
+            self.rot(depot, self.chance.choice(files))
         elif files:
             shutil.rmtree(depot.directory / "attachments")
+
+    def rot(self, depot: Replica, file: Path) -> None:
+        with file.open("r+b") as rotting:
+            rotting.write(bytes(512))
+        self.scene.claim("rot is found", outcome(depot, "verify"), equals="damaged")
 
     def wipe(self, van: Replica) -> None:
         # A van gives a depot that lags behind another a minute to catch up.

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from functools import partial
 
-from checks.cases import custody, files, history, interfaces, links, mishaps, recipes
+from checks.cases import custody, custody_on_bad_disks, files, history, interfaces, links, mishaps, recipes
 from checks.cases.scene import play_cases
 from checks.harness.stage import Stage
 from checks.scenarios import (
@@ -63,6 +63,7 @@ SCENARIOS: dict[str, Callable[[Stage], None]] = {
     "interfaces": partial(play_cases, cases=interfaces.CASES),
     "mishaps": partial(play_cases, cases=mishaps.CASES),
     "custody": partial(play_cases, cases=custody.CASES),
+    "custody-on-bad-disks": partial(play_cases, cases=custody_on_bad_disks.CASES),
     "recipes": partial(play_cases, cases=recipes.CASES),
 }
 
@@ -80,7 +81,12 @@ TURMOILS: dict[str, Callable[[Stage], None]] = {
 CORES_FOR_A_TURMOIL = 6
 SCENARIOS |= TURMOILS
 
-ONLY_BY_NAME = ("turmoil-of-depots-and-devices", "turmoil-of-features", "turmoil-of-features-on-bad-disks")
+ONLY_BY_NAME = (
+    "custody-on-bad-disks",
+    "turmoil-of-depots-and-devices",
+    "turmoil-of-features",
+    "turmoil-of-features-on-bad-disks",
+)
 """Timing is not seeded, so a scenario joins the usual ones only once it has passed many runs in a row."""
 
 CROWDED = ("fleet", "transfers", "steps", "many-vans")
