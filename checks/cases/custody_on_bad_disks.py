@@ -1,4 +1,4 @@
-"""The history of `custody`, with vans and depots that ask to go while the depot that they ask is full or damaged."""
+"""The history of `custody`, in which vans and depots also ask to go at a depot that is full or damaged."""
 
 import itertools
 from contextlib import ExitStack

@@ -17,3 +17,4 @@ read `k=old` before the fix and `k=good` after it. The simulator's `ChangesAreKe
 
 **What was not done.** A van still takes no copy of a depot's commit that a second depot already has. That would send every commit of the office to every van.
 Such a commit is lost only with every disk that held it.
+`checks/open_bugs/a-save-that-two-depots-had-is-on-no-van.sh` shows it. No fix has been tried.
