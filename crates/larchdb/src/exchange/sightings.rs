@@ -11,7 +11,9 @@ use crate::encoding::digest;
 use crate::history::{CommitId, Ledger, MainlineId, plain_record, tables};
 use crate::replica::arrivals::Order;
 use crate::replica::commit_if_any;
-use crate::tables::{BUNDLE_TIMES, BUNDLED, OFFERED, SIGHTINGS, SIGHTINGS_EDITION, VERSIONS};
+use crate::tables::{
+    BUNDLE_TIMES, BUNDLED, OFFERED, SEEN_AS_DEVICES, SIGHTINGS, SIGHTINGS_EDITION, VERSIONS,
+};
 use crate::{Replica, Result};
 
 plain_record!(Sighting, Offered, Bundled, BundleTime, LarchVersion);
@@ -27,6 +29,8 @@ pub struct Sighting {
     pub offered: Offered,
     #[serde(skip)]
     pub version: Option<LarchVersion>,
+    #[serde(skip)]
+    pub is_device: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -105,7 +109,8 @@ pub fn read_sightings(
         let (name, sighting) = stored?;
         let (offered, version) =
             (OFFERED.get(&session, &name)?.unwrap_or_default(), VERSIONS.get(&session, &name)?);
-        Ok((name, Sighting { offered, version, ..sighting }))
+        let is_device = SEEN_AS_DEVICES.has(&session, &name)?;
+        Ok((name, Sighting { offered, version, is_device, ..sighting }))
     });
     all.collect()
 }
@@ -121,6 +126,11 @@ pub fn store_sightings(replica: &Replica, sightings: &[(String, Sighting)]) -> R
         SIGHTINGS.set(&mut batch, name, sighting);
         OFFERED.set(&mut batch, name, &sighting.offered);
         sighting.version.iter().for_each(|version| VERSIONS.set(&mut batch, name, version));
+        match (sighting.is_device, SEEN_AS_DEVICES.has(&session, name)?) {
+            (true, false) => SEEN_AS_DEVICES.set(&mut batch, name, &()),
+            (false, true) => SEEN_AS_DEVICES.remove(&mut batch, name),
+            _ => {}
+        }
     }
     let before = sightings_edition(&session)?;
     if batch.is_empty() {

@@ -30,4 +30,6 @@ schema! {
     BUNDLE_TIMES = "last-bundle-time/", String => sightings::BundleTime, Derived;
     /// The version of Larch that each member ran when it was last linked.
     VERSIONS = "last-version/", String => sightings::LarchVersion, Derived;
+    /// The members that were devices then.
+    SEEN_AS_DEVICES = "last-was-device/", String => (), Derived;
 }

@@ -90,7 +90,7 @@ pub struct MemberStatus {
     pub commits_behind: u64,
     /// The commits that this replica lacks, if the member is ahead.
     pub commits_ahead: u64,
-    /// The bytes that it must fetch, unless the deltas from its mainline are not stored here.
+    /// The bytes that it must fetch, unless it is a device or the deltas from its mainline are not stored here.
     pub bytes_behind: Option<u64>,
     /// Commits that it has offered, which are still to be fetched.
     pub commits_to_fetch: usize,
@@ -229,8 +229,13 @@ impl Node {
                 // Another mainline of the same length lacks at least one.
                 commits_behind: behind.map_or(0, |seen| (commits - seen.commits).max(1)),
                 commits_ahead: sighting.map_or(0, |seen| seen.commits.saturating_sub(commits)),
-                bytes_behind: behind
-                    .map_or(Ok(Some(0)), |seen| bytes_from(&session, seen.mainline, &mut distances))?,
+                bytes_behind: behind.map_or(Ok(Some(0)), |seen| {
+                    if seen.is_device {
+                        Ok(None)
+                    } else {
+                        bytes_from(&session, seen.mainline, &mut distances)
+                    }
+                })?,
                 commits_to_fetch,
                 last_work: work.map(|work| work.made.min(work.taken.unwrap_or(u64::MAX))),
                 recent_commits: work.map_or(0, |work| work.recent_commits),

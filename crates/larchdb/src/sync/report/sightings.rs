@@ -82,7 +82,8 @@ impl Node {
         sightings.unsaved.insert(status.name.clone());
         let (mainline, commits, version) =
             (status.mainline, status.commits, Some(LarchVersion(peer.version())));
-        let sighting = Sighting { time, mainline, commits, hours, offered, version };
+        let sighting =
+            Sighting { time, mainline, commits, hours, offered, version, is_device: peer.is_device() };
         sightings.by_name.insert(status.name, sighting);
     }
 

@@ -1,7 +1,6 @@
 #!/bin/bash
 # R7. Mainline gains 90 kB outside a device's range. Right: the depot does not say that the device must fetch that.
 # Exits 0 if right, 1 if wrong, and 99 if it could not be set up.
-# race: it shows once the depot has stored the step, which is usual
 set -u
 : "${LARCH:?set LARCH to the larch program}"
 LARCH=$(realpath "$LARCH"); work=$(mktemp -d); cd "$work" || exit 99
