@@ -6,6 +6,8 @@
 
 **Cause.** The edits and the wipe folded into one commit, which has only each key's last state.
 
-**Fix.** Sealing gives the replaced saves a commit of their own, from the log of moves (`replica/unfolding.rs`). A van of 0.3 [still folds](../taking-back-what-was-meant.md#what-remains).
+**Fix.** The van keeps the replaced saves, and gives them back when it hears of the rejection (`replica/replaced`). Two earlier fixes made commits of them, and [caused worse bugs](S621-drafts-became-a-commit.md).
+A van of 0.3 still folds, and the operator and its crew are now told. See [what remains](../taking-back-what-was-meant.md#what-remains).
 
-**Test.** `a_rejected_wipe_leaves_the_days_earlier_edits_and_new_keys` and the two tests of slips that are made `key_by_key`, in `crates/larchdb/tests/a_decision_takes_back_just_what_was_meant.rs`.
+**Test.** `crates/larchdb/tests/a_slip_hides_no_earlier_save.rs`.
+`checks/open_bugs/a-van-of-0.3-folds-saves-into-a-slip.sh` shows the rest.

@@ -1,5 +1,21 @@
-# R342. A few edits merge that the review model would hold
+# R342. A few edits merged that the review model would hold
 
-**Found by** `larch-model --review --from 101004 --seeds 1`, and likewise 101225, 101804, 103140, 104707, 105609 and 106742, among about 7,000 from 100000. In 103692 a commit is held for no cause that the check sees.
+**Found by** `larch-model --review`, in 8 of about 7,000 histories from seed 100000. Three causes were Larch's:
 
-**Open, and not traced.** It may be the check's fault. In 101225 the edit is a revert that merges along with its own target.
+| Seed | How it showed | Cause and fix |
+|---|---|---|
+| 101004 | A second depot merged work that the first held | It took a later commit for the accepted one, and began the day's totals there. It now goes by the acceptances that it has heard of. It guesses only if the work since the last possible one passes a limit |
+| 104707 | One deletion too many merged | A key counted as the crew's new one, though its revert had shown another's value there. Such a key now counts |
+| 103692 | A good edit between two rejected slips was held | The later slip counted against it, and made it "the rest of a rejected slip". Only work at or beneath a commit now does |
+
+The others were the model's, as were two from a later search:
+
+| Seed | Why the model was wrong |
+|---|---|
+| 101225, 106742 | A withdrawal merged in one step with its only target, and so changed nothing. The model went by another depot's steps |
+| 101804 | It netted a crew's work together with an accepted wipe beneath it. The same commits passed if they merged a step apart |
+| 103140, 200177 | Two depots merged a commit in one sync, one rightly and the other on its word. The model required cause at both |
+| 105609 | It counted deletions that had merged in an earlier step and been rejected since. It did not if the rejection came in that step |
+| 200833 | It ignored a second depot's `accept` of a commit, which there covered more |
+
+**Test.** `known_histories_end_right`, in `crates/model/tests/slips_are_reviewed_at_depots_apart.rs`.

@@ -4,6 +4,6 @@
 
 **Cause.** The branch committed between the copies and the deletions, and `reject` looked for a move in one commit.
 
-**Fix.** It looks in all the commits that it covers, and in the first one's parent. Copies in that parent have merged by then, so a revert is stored along with the rejection. Copies that an operator accepted, or that the van had seen merge, stay.
+**Fix.** Saves make one commit. The copy of the one edited record is not recognised, so its commit is [named](R219-rejected-renumbering-doubled-records.md).
 
-**Test.** `a_renumbering_in_several_commits_or_of_a_few_records_doubles_none`
+**Test.** `a_renumbering_in_several_commits_has_its_copies_named`

@@ -6,6 +6,6 @@
 
 **Cause.** The first fix of R201 silently committed before a save that replaced another.
 
-**Fix.** That commit is gone. Sealing commits only the replaced values apart, and `revert` and `cherry-pick` take both parts.
+**Fix.** That commit is gone, and saves make one commit.
 
 **Test.** `the_id_that_commit_gives_stands_for_all_of_its_saves`

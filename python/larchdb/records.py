@@ -259,7 +259,10 @@ class Counts(NamedTuple):
 
 
 class Held(NamedTuple):
-    """A held commit, what it does to keys and to the fields of records, and how many wait behind it."""
+    """A held commit, what it does to keys and to the fields of records, and how many wait behind it.
+
+    If it `may_hide_saves`, rejecting it also erases any uncommitted saves that it replaced.
+    """
 
     commit: str
     author: str
@@ -271,12 +274,14 @@ class Held(NamedTuple):
     fields: dict[str, Counts]
     waiting: int
     crew_is_told: bool
+    may_hide_saves: bool
 
 
 class Rejected(NamedTuple):
     """What a rejection withdrew. `rejection` is its commit, or None if the work was rejected already.
 
     `merged_since` is when the author's day began, if some of its work had merged before a limit was passed.
+    The commits in `may_have_copies` added keys that may double the records which return.
     """
 
     rejection: str | None
@@ -285,6 +290,8 @@ class Rejected(NamedTuple):
     withdrawn: int
     still_held: int
     merged_since: int | None
+    may_hide_saves: bool
+    may_have_copies: tuple[str, ...]
 
 
 class Reverted(NamedTuple):

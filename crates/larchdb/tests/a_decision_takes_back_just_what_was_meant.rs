@@ -72,38 +72,6 @@ fn newest(replica: &Replica) -> CommitId {
 }
 
 #[test]
-fn a_rejected_wipe_leaves_the_days_earlier_edits_and_new_keys() {
-    for (is_committed, is_one_save) in [(false, true), (false, false), (true, true)] {
-        let (fleet, van, _) = wary_fleet();
-        edit(&van, 90..110, "meadow");
-        if is_committed {
-            commit(&van);
-        }
-        match is_one_save {
-            true => delete(&van, 0..110),
-            false => (0..110).for_each(|n| delete(&van, n..n + 1)),
-        }
-        fleet.sync(&van);
-        assert_eq!(reject(&fleet.depot).still_held, 0);
-        assert_eq!(counts(&fleet.depot, "meadow"), (110, 20), "{is_committed}, {is_one_save}");
-        fleet.sync(&van);
-        assert_eq!(home(&van).snapshot().unwrap().root(), main_of(&fleet.depot).root());
-    }
-}
-
-#[test]
-fn under_a_low_limit_a_slip_of_two_keys_leaves_the_save_before_it() {
-    let fleet = with_policy(PolicyChange { deletes: Some(1), ..PolicyChange::default() });
-    let (van, _) = van_with_a_calendar(&fleet);
-    edit(&van, 0..1, "meadow");
-    delete(&van, 0..1);
-    delete(&van, 1..2);
-    fleet.sync(&van);
-    reject(&fleet.depot);
-    assert_eq!(counts(&fleet.depot, "meadow"), (KEYS, 1));
-}
-
-#[test]
 fn a_held_member_cannot_put_back_work_that_was_accepted() {
     let fleet = with_policy(holding("van"));
     let van = fleet.van("van");
@@ -164,22 +132,21 @@ fn a_write_over_a_cancelled_put_back_conflicts_with_what_returns_in_either_order
 
 #[test]
 fn a_rejected_wipe_leaves_no_hole_where_a_parcel_was_split() {
-    for (is_first, is_folded) in [(false, false), (true, false), (true, true)] {
+    for wiped in [&["east", "west"][..], &["east"]] {
         let (fleet, van, _) = wary_fleet();
         home(&van).supersede([key(7).as_str()], [("east", "half"), ("west", "half")]).unwrap();
-        let children = ["east", "west"].map(Edit::delete);
-        if is_first {
-            home(&van).save(children.clone()).unwrap();
-        }
-        if is_folded {
-            // So long before the wipe, deleting the children was no part of it.
-            (0..1000).for_each(|n| drop(home(&van).put("counter", n.to_string()).unwrap()));
-        }
-        home(&van).save((0..KEYS).map(|n| Edit::delete(key(n))).chain(children)).unwrap();
+        home(&van)
+            .save((0..KEYS).map(key).chain(wiped.iter().map(|it| it.to_string())).map(Edit::delete))
+            .unwrap();
         fleet.sync(&van);
         assert_eq!(reject(&fleet.depot).still_held, 0);
+        fleet.sync(&van);
+        // If no piece is left the parcel returns whole, and its pieces are under a tag.
+        let is_whole = wiped.len() == 2;
         let found = [&key(7), "east", "west"].map(|key| text(&main_of(&fleet.depot), key).is_some());
-        assert_eq!(found, [is_folded, !is_folded, !is_folded]);
+        assert_eq!(found, [is_whole, !is_whole, !is_whole]);
+        let tagged = van.tags().unwrap().iter().map(|tag| van.snapshot(tag).unwrap().len()).sum::<u64>();
+        assert_eq!(tagged, if is_whole { 2 } else { 0 });
     }
 }
 
@@ -198,7 +165,7 @@ fn a_revert_by_date_takes_only_that_dates_saves() {
 
 #[test]
 fn a_revert_by_time_names_the_commits_that_it_cannot_place() {
-    let (fleet, now) = (Fleet::with_keys(KEYS), (Environment::default().clock)());
+    let (fleet, now) = (Fleet::with_keys(0), (Environment::default().clock)());
     let (time, slow) = (Arc::new(AtomicU64::new(now)), (now / 86_400 - 3) * 86_400);
     let shown = time.clone();
     let van = fleet
@@ -214,6 +181,16 @@ fn a_revert_by_time_names_the_commits_that_it_cannot_place() {
         let refusal = home(&fleet.depot).revert_some(&by_the_van_since(since)).unwrap_err().to_string();
         assert!(refusal.contains(&id) && refusal.contains(words), "{refusal}");
     }
+    // Work that had seen a commit of the depot's is later than that.
+    edit(&fleet.depot, 2..3, "orchard");
+    fleet.sync(&van);
+    time.store(slow, SeqCst);
+    edit(&van, 2..3, "meadow");
+    let later = commit(&van);
+    time.store(now, SeqCst);
+    fleet.sync(&van);
+    let reverted = home(&fleet.depot).revert_some(&by_the_van_since(now - 3600)).unwrap();
+    assert_eq!((reverted.commits, reverted.dated_outside.len()), (vec![later], 1));
 }
 
 #[test]
@@ -252,6 +229,10 @@ fn a_crew_frees_its_own_slip_and_it_counts_no_more() {
     for is_undone in [true, false] {
         let (fleet, van, _) = wary_fleet();
         edit(&van, 0..50, "meadow");
+        if !is_undone {
+            // A revert takes all of its commit's saves.
+            commit(&van);
+        }
         delete(&van, 0..90);
         let slip = fleet.sync(&van).held[0].commit;
         if is_undone {
@@ -292,6 +273,7 @@ fn a_wipe_is_rejected_range_by_range_and_never_said_to_be_when_it_has_merged() {
         let (wipe, review) = (fleet.sync(&van).held[0].commit, fleet.depot.review());
         assert_eq!(review.reject(wipe, range(0..30), "").unwrap().still_held, 1);
         assert_eq!(review.reject(wipe, range(0..30), "").unwrap().rejection, None);
+        assert_eq!(review.held().unwrap()[0].keys.deleted, 30);
         if is_accepted {
             fleet.depot.accept(&[wipe]).unwrap();
         }
@@ -347,7 +329,8 @@ fn a_rejected_renumbering_doubles_no_record() {
     let moved = (0..50).flat_map(|n| [Edit::delete(key(n)), Edit::put(key(500 + n), format!("value {n}"))]);
     home(&van).save(moved.chain([Edit::put("note", "good")])).unwrap();
     fleet.sync(&van);
-    assert_eq!((reject(&fleet.depot).keys, counts(&fleet.depot, "good")), (100, (KEYS + 1, 1)));
+    let Rejected { keys, may_have_copies, .. } = reject(&fleet.depot);
+    assert_eq!((keys, may_have_copies.len(), counts(&fleet.depot, "good")), (100, 1, (KEYS + 1, 1)));
 }
 
 #[test]
@@ -414,43 +397,6 @@ fn a_pick_of_a_rejected_commit_repeats_only_what_was_rejected() {
 }
 
 #[test]
-fn a_wipe_that_is_made_key_by_key_leaves_even_a_few_earlier_saves() {
-    // With 39 deletions merged, a wipe of three keys is held.
-    for (merged, wiped) in [(0, 50), (39, 3)] {
-        let (fleet, van, _) = wary_fleet();
-        delete(&van, KEYS - merged..KEYS);
-        fleet.sync(&van);
-        edit(&van, 0..2, "typo");
-        edit(&van, 0..2, "meadow");
-        edit(&van, 500..501, "meadow");
-        for n in [500].into_iter().chain(0..wiped) {
-            delete(&van, n..n + 1);
-            home(&van).put("counter", n.to_string()).unwrap();
-        }
-        van.gc().unwrap();
-        fleet.sync(&van);
-        assert_eq!(reject(&fleet.depot).still_held, 0);
-        assert_eq!(counts(&fleet.depot, "meadow"), (KEYS - merged + 2, 3));
-    }
-}
-
-#[test]
-fn rejecting_a_slip_that_was_made_key_by_key_brings_back_what_it_replaced() {
-    // The last is longer than the log of moves.
-    for (is_wipe, keys) in [(true, 50), (false, 310), (false, 1100)] {
-        let fleet = Fleet::with_keys(keys);
-        let limits = PolicyChange { deletes: Some(40), edits: Some(300), ..PolicyChange::default() };
-        fleet.depot.review().set_policy(limits).unwrap();
-        let (van, _) = van_with_a_calendar(&fleet);
-        (0..3).rev().for_each(|n| edit(&van, n..n + 1, "meadow"));
-        (0..keys).for_each(|n| if is_wipe { delete(&van, n..n + 1) } else { edit(&van, n..n + 1, "blank") });
-        fleet.sync(&van);
-        assert_eq!(reject(&fleet.depot).still_held, 0);
-        assert_eq!(counts(&fleet.depot, "meadow"), (keys, 3), "{is_wipe}, {keys}");
-    }
-}
-
-#[test]
 fn a_slip_and_the_saves_that_it_replaced_are_undone_one_by_one() {
     let (fleet, van, _) = wary_fleet();
     let mut roots = vec![home(&van).snapshot().unwrap().root()];
@@ -464,7 +410,7 @@ fn a_slip_and_the_saves_that_it_replaced_are_undone_one_by_one() {
 }
 
 #[test]
-fn a_renumbering_in_several_commits_or_of_a_few_records_doubles_none() {
+fn a_renumbering_in_several_commits_has_its_copies_named() {
     for (moved, is_copied_first) in [(50, true), (50, false), (3, true)] {
         let fleet = with_policy(PolicyChange { deletes: Some(2), ..PolicyChange::default() });
         let (van, _) = van_with_a_calendar(&fleet);
@@ -475,7 +421,13 @@ fn a_renumbering_in_several_commits_or_of_a_few_records_doubles_none() {
             commit(&van);
         }
         send(&van, &fleet.depot);
-        assert_eq!(reject(&fleet.depot).keys, 2 * moved as u64);
+        let Rejected { keys, may_have_copies, .. } = reject(&fleet.depot);
+        assert_eq!(keys, moved as u64);
+        for id in may_have_copies {
+            let copies =
+                Reverting { commit: Some(id.short()), range: range(500..600), ..Reverting::default() };
+            _ = home(&fleet.depot).revert_some(&copies);
+        }
         assert_eq!(counts(&fleet.depot, "good"), (KEYS + 2, 2));
         fleet.sync(&van);
         assert_eq!(home(&van).snapshot().unwrap().root(), main_of(&fleet.depot).root());
@@ -534,4 +486,67 @@ fn a_correction_to_many_saves_commits_nothing() {
     edit(&van, 0..1, "new");
     (0..2).for_each(|_| drop(home(&van).undo().unwrap()));
     assert_eq!(home(&van).undo().unwrap().root(), main_of(&van).root());
+}
+
+#[test]
+fn copies_are_named_though_they_changed_or_had_merged() {
+    for has_merged in [false, true] {
+        let (fleet, van, _) = wary_fleet();
+        edit(&van, 500..550, "renumbered");
+        let copier = has_merged.then(|| commit(&van));
+        if has_merged {
+            fleet.sync(&van);
+        }
+        delete(&van, 0..50);
+        let slip = fleet.sync(&van).held[0].commit;
+        assert_eq!(reject(&fleet.depot).may_have_copies, [copier.unwrap_or(slip)]);
+    }
+}
+
+#[test]
+fn a_pick_of_a_rejected_renumbering_leaves_every_record() {
+    let (fleet, van, _) = wary_fleet();
+    home(&van).save((0..50).map(|n| Edit::put(key(500 + n), format!("value {n}")))).unwrap();
+    commit(&van);
+    delete(&van, 0..50);
+    let slip = fleet.sync(&van).held[0].commit;
+    reject(&fleet.depot);
+    assert_eq!(home(&fleet.depot).cherry_pick(&slip.short()).unwrap().len(), KEYS as u64);
+}
+
+#[test]
+fn a_pick_repeats_what_was_reverted_beside_a_rejection() {
+    let (fleet, van, _) = wary_fleet();
+    edit(&van, 99..100, "good");
+    delete(&van, 0..45);
+    let slip = commit(&van).short();
+    delete(&van, 45..90);
+    fleet.sync(&van);
+    reject(&fleet.depot);
+    edit(&van, 98..99, "later");
+    let later = commit(&van).short();
+    fleet.sync(&van);
+    for (replica, id, n, value) in [(&van, later, 98, "later"), (&fleet.depot, slip, 99, "good")] {
+        home(replica).revert(&id).unwrap();
+        assert_eq!(text(&home(replica).cherry_pick(&id).unwrap(), &key(n)).unwrap(), value);
+    }
+}
+
+#[test]
+fn a_policy_from_a_van_counts_for_older_work_once_the_depots_have_met() {
+    for have_met in [false, true] {
+        let (fleet, van, _) = wary_fleet();
+        let (other, carrier) = (fleet.join("depot-2", Role::Depot), fleet.van("carrier"));
+        delete(&van, 0..50);
+        commit(&van);
+        fleet.depot.review().set_policy(larchdb::ReviewPolicy::OFF).unwrap();
+        fleet.sync(&carrier);
+        carrier.sync(&serve(&other, &[]).address).unwrap();
+        match have_met {
+            true => drop(fleet.sync(&other)),
+            false => drop(other.review().set_policy(holding("somebody")).unwrap()),
+        }
+        send(&van, &other);
+        assert_eq!(held(&other).is_empty(), have_met);
+    }
 }

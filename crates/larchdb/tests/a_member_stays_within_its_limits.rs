@@ -159,8 +159,9 @@ fn a_reader_cannot_revert() {
 
 #[test]
 fn a_written_off_commit_that_a_new_key_brings_back_waits_for_the_operator() {
-    for (access, is_honest) in itertools::iproduct!([Access::default(), only(&["a"])], [false, true]) {
-        let fleet = Fleet::with_keys(1);
+    let cases = itertools::iproduct!([Access::default(), only(&["a"])], [false, true], [false, true]);
+    for (access, is_honest, has_review) in cases {
+        let fleet = if has_review { Fleet::with_keys(1) } else { Fleet::with_keys(1).without_review() };
         let (member, carrier) = (acme(&fleet, &access), fleet.van("carrier"));
         let id = commit_edit(&home(&member), Edit::put("a1", "doubted"));
         member.sync(&serve(&carrier, &[]).address).unwrap();

@@ -25,6 +25,7 @@ mod a_restored_depot_forgets_no_revocation;
 mod a_retiring_depot_hands_everything_over;
 mod a_revoked_depots_word_waits;
 mod a_search_equals_a_scan;
+mod a_slip_hides_no_earlier_save;
 mod a_slip_waits_for_an_operator;
 mod a_slow_download_outlasts_collections;
 mod a_transaction_cannot_wait_for_itself;

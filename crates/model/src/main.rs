@@ -9,7 +9,7 @@ use std::time::Instant;
 use clap::Parser;
 use larch_model::{Fault, History, Theme, errands, invent, play, play_errands, shrink, shrink_errands};
 use larch_model::{invent_devices, play_devices, shrink_devices};
-use larch_model::{invent_review, play_review, shrink_review};
+use larch_model::{invent_review, play_review, shrink_review, trace_review};
 use parking_lot::Mutex;
 
 #[global_allocator]
@@ -26,9 +26,9 @@ struct Arguments {
     /// Plays histories of exports and imports, with an oracle of their own.
     #[arg(long, conflicts_with_all = ["history", "replay"])]
     files: bool,
-    /// Plays histories of slips, holds and operators' decisions, with an oracle of their own.
-    #[arg(long, conflicts_with_all = ["history", "replay", "files"])]
-    review: bool,
+    /// Plays histories of slips, holds and operators' decisions, with an oracle of their own. Given one, plays that alone.
+    #[arg(long, value_name = "HISTORY", conflicts_with_all = ["history", "replay", "files"])]
+    review: Option<Option<String>>,
     /// Plays histories of devices whose ranges change, with an oracle of their own. Given one, plays that alone.
     #[arg(long, value_name = "HISTORY", conflicts_with_all = ["history", "replay", "files", "review"])]
     devices: Option<Option<String>>,
@@ -62,6 +62,10 @@ fn main() -> ExitCode {
     let arguments = Arguments::parse();
     if let Some(Some(history)) = &arguments.devices {
         let violation = play_devices(history, true).err().inspect(|violation| println!("{violation}"));
+        return ExitCode::from(u8::from(violation.is_some()));
+    }
+    if let Some(Some(history)) = &arguments.review {
+        let violation = trace_review(history).err().inspect(|violation| println!("{violation}"));
         return ExitCode::from(u8::from(violation.is_some()));
     }
     let mut themes = arguments.only.clone().unwrap_or_else(|| Theme::all().into());
@@ -111,7 +115,7 @@ fn search(arguments: &Arguments, themes: &[Theme]) -> bool {
                 }
                 continue;
             }
-            if arguments.review {
+            if arguments.review.is_some() {
                 match play_review(&invent_review(seed)) {
                     Ok(happened) => {
                         happened.into_iter().for_each(|it| counts.lock().entry(it).or_default()[0] += 1)

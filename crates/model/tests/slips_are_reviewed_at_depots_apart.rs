@@ -46,6 +46,20 @@ fn known_histories_end_right() {
         "v1 slip a; v1 send d1; v1 send d2; d2 accept; v2 get d2; v2 put j; v2 send d1",
         // A revert that one depot accepts and another rejects, with a write on it meanwhile.
         "d1 put a; d1 sync d2; v3 sync d1; v3 revert 0; v3 send d1; v3 send d2; d1 accept; d1 put a; d2 reject",
+        // A second depot must not take a later commit for the accepted one, and start the day's totals there.
+        "v1 slip d; v1 blank a; v1 slip c; v1 blank d; v1 send d2; d2 accept",
+        "v2 wipe; v2 blank c; v2 undo; v2 blank a; v2 sync d1; d2 sync d1",
+        // A key is not new, if a revert on the crew's branch showed another's value there.
+        "d2 put a; v2 wipe; v2 put a; v2 sync d2; d2 night; v2 revert 0 a; v2 wipe; v2 wipe; v2 wipe",
+        // A good edit between two slips that one rejection names.
+        "v1 slip a; d1 night; v1 put e; v1 blank e; v1 send d1; d1 reject",
+        // A held member's work and its withdrawal come to nothing at a depot that has not heard of their rejections.
+        "v3 wipe; v3 send d2; d2 reject f; v3 revert 0; v3 send d2; d2 reject",
+        "v3 put a; v3 send d2; d2 reject; v3 undo; v3 sync d2; d2 reject",
+        // Keys that an accepted wipe deleted are new when they are saved again.
+        "v1 slip a; v1 blank a; d1 night; v1 blank a; v1 send d1; d1 accept",
+        "v1 slip a; v1 blank a; v1 send d2; d2 reject; v1 undo; d2 reject; d2 put a",
+        "v1 slip a; v1 sync d2; v1 put b; v1 blank a; d2 reject",
     ] {
         assert_eq!(play_review(history).err(), None, "{history}");
     }

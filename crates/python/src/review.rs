@@ -29,8 +29,15 @@ impl Record for FieldCounts {
 
 impl Record for HeldWork {
     fn to_python(self, py: Python<'_>) -> Made<'_> {
-        let HeldWork { hold: Hold { commit, author, reason }, summary, keys, fields, waiting, is_crew_told } =
-            self;
+        let HeldWork {
+            hold: Hold { commit, author, reason },
+            summary,
+            keys,
+            fields,
+            waiting,
+            is_crew_told,
+            may_hide_saves,
+        } = self;
         let fields = fields.into_iter().map(|(name, counts)| Ok((name, counts.to_python(py)?)));
         let (fields, keys) = (fields.collect::<PyResult<BTreeMap<_, _>>>()?, keys.to_python(py)?);
         let (commit, why) = (commit.to_string(), reason.to_string());
@@ -46,7 +53,8 @@ impl Record for HeldWork {
                 keys,
                 fields,
                 waiting,
-                is_crew_told
+                is_crew_told,
+                may_hide_saves
             )
         )
     }
@@ -61,10 +69,21 @@ impl Record for TakenBack {
 
 impl Record for Rejected {
     fn to_python(self, py: Python<'_>) -> Made<'_> {
-        let Rejected { rejection, author, commits, keys, still_held, merged_since } = self;
+        let Rejected {
+            rejection,
+            author,
+            commits,
+            keys,
+            still_held,
+            merged_since,
+            may_hide_saves,
+            may_have_copies,
+        } = self;
+        let rejection = rejection.map(|id| id.to_string());
+        let copiers = PyTuple::new(py, may_have_copies.iter().map(ToString::to_string))?;
         record!(
             py,
-            Rejected(rejection.map(|id| id.to_string()), author, commits, keys, still_held, merged_since)
+            Rejected(rejection, author, commits, keys, still_held, merged_since, may_hide_saves, copiers)
         )
     }
 }

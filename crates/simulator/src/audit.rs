@@ -16,7 +16,7 @@ use crate::violation::{Checked, Problem};
 use crate::{Check, trace};
 
 const REPORT: &str = "Report a mainline that no depot in reach has";
-const WRITE_OFF: &str = "Write off lost commits";
+const WRITING_OFF: [&str; 2] = ["Write off lost commits", "Write off barred commits"];
 const TELLING: [&str; 3] = [
     "Saves that cancelled out",
     "A merge that was undone",
@@ -42,6 +42,8 @@ pub struct Known {
     /// On a disk that is set aside: those whose merge the original could still undo.
     pub undoable: BTreeSet<CommitId>,
     pub copies: Copies,
+    /// The states that saves on any branch had deleted, by the time that it last moved.
+    pub deleted: Vec<(larchdb::Bytes, larch_model::Sides)>,
     /// Each branch as it was last read in full. Forgetting one makes the next audit read it again.
     pub last_read: BTreeMap<String, (Origin, Hash)>,
 }
@@ -109,7 +111,7 @@ impl Known {
         };
 
         let log: Vec<_> = snapshot.log()?.try_collect()?;
-        let (merged, pending): (_, BTreeSet<_>) =
+        let (merged, pending): (BTreeSet<_>, BTreeSet<_>) =
             log.iter().partition_map(|it| if it.in_mainline { Left(it.id) } else { Right(it.id) });
         let commits: Commits = Rc::new(log.iter().map(|entry| entry.id).collect());
         let mut sealed = (!origin.has_saves).then(|| contents.clone());
@@ -136,7 +138,12 @@ impl Known {
             }
             self.unmerged.extend(branch.stint.undone().filter(|_| !made.is_empty()));
             sealed = sealed.or_else(|| branch.under_saves(&origin, &made, &contents));
-            branch.check_sealing(history, replica.name(), self.is_copy, made, origin.has_saves, &commits)?;
+            let sight = Sight { merged: merged.clone(), pending: pending.clone() };
+            let now =
+                Seen { origin: origin.clone(), sight, commits: commits.clone(), contents: contents.clone() };
+            branch.deleted.append(&mut self.deleted);
+            branch.check_sealing(history, replica.name(), self.is_copy, made, origin.has_saves, &now)?;
+            self.deleted = std::mem::take(&mut branch.deleted);
             stint = branch.stint.clone();
             let gained = &pending - &branch.sealed.commits;
             stint.merge(gained.into_iter().filter(|_| is_home), &self.unmerged);
@@ -221,8 +228,8 @@ fn read_made(replica: &Replica, id: CommitId) -> Checked<Made> {
     };
     let purpose = match commit.entry.summary.message.as_str() {
         RESTATING => Purpose::Restates(written()?),
-        "Saves that were later replaced" => Purpose::Unfolds,
-        WRITE_OFF => Purpose::WritesOff,
+        "Saves that a rejected wipe had deleted" => Purpose::Returns,
+        message if WRITING_OFF.contains(&message) => Purpose::WritesOff,
         message if TELLING.contains(&message) => Purpose::Tells,
         _ => Some(larch_model::oracle::cancellations(&commit)?)
             .filter(|it| !it.is_empty())

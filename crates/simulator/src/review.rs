@@ -36,7 +36,7 @@ pub struct Decisions {
     /// Each with its author's commits that waited behind it there.
     accepted: BTreeSet<CommitId>,
     /// For each commit, the rejections that name it.
-    rejections: BTreeMap<CommitId, BTreeSet<CommitId>>,
+    pub rejections: BTreeMap<CommitId, BTreeSet<CommitId>>,
     /// The date towards whose limit each commit counts.
     pub dates: BTreeMap<CommitId, u64>,
 }

@@ -92,6 +92,11 @@ impl Ledger {
         self.purposes(nodes, &[]).take_while(move |item| !matches!(item, Ok((id, _)) if id.height < height))
     }
 
+    /// `None` unless the commit has merged.
+    pub fn purpose(self, nodes: &dyn Nodes, id: CommitId) -> Result<Option<Purpose>> {
+        self.purposes(nodes, &id.to_bytes()).map_ok(|it| it.1).next().transpose()
+    }
+
     /// The merged commits whose ids start with `prefix`, highest first.
     pub(super) fn purposes<'a>(
         self,

@@ -105,25 +105,12 @@ impl CommitView {
         &'a self,
         edit: &super::HeadEdit,
     ) -> Result<impl Iterator<Item = Result<Update>> + use<'a>> {
-        let (session, onto) = (edit.session.clone(), edit.head.mainline);
+        let session = edit.session.clone();
         let updates = self.updates_working_out(KeyRange::ALL, |mark| matches!(mark, Mark::Withdraw(_)))?;
-        let (marks, repeated) = (self.held()?.marks, Repeated::of(&session, onto, self.held()?)?);
-        let parts = edit.with_earlier_part(self.held()?.clone())?;
-        // Of a rejected commit, the earlier part has merged.
-        let earlier =
-            parts.iter().rev().nth(1).filter(|_| matches!(repeated, Repeated::All)).map(|it| it.change);
-        let earlier = earlier.into_iter().flat_map(|it| it.updates(&self.session));
-        let updates =
-            crate::streams::join(earlier, updates.map_ok(|it| it.0), |left, right| left.key.cmp(&right.key));
-        let updates = updates.filter_map_ok(|it| match it {
-            itertools::EitherOrBoth::Both(first, last) => {
-                (first.old != last.new).then_some(Update { old: first.old, ..last })
-            }
-            alone => Some(alone.into_left()),
-        });
+        let (marks, repeated) = (self.held()?.marks, Repeated::of(edit, self.held()?)?);
         Ok(updates
             .map(move |update| {
-                let Update { key, old, new } = update?;
+                let (Update { key, old, new }, _) = update?;
                 if !repeated.includes(&session, &key)? {
                     return Ok(None);
                 }

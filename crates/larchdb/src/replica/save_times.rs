@@ -4,8 +4,10 @@ use larch_store::{Batch, Session};
 use serde::{Deserialize, Serialize};
 
 use super::arrivals::Order;
+use super::rescue::unless_damaged;
+use super::{HeadEdit, days};
 use crate::Result;
-use crate::history::{CommitId, HeldCommit, Summary, held, plain_record};
+use crate::history::{Change, CommitId, HeldCommit, Summary, held, plain_record};
 use crate::tables::{SAVE_TIMES, SEALED_IN_FLEET};
 
 /// Unix seconds.
@@ -55,5 +57,24 @@ impl SaveTimes {
         }
         let (span, delay) = (self.last.saturating_sub(self.first), sealed.saturating_sub(self.last));
         Ok(Summary { time: self.last, span, delay, ..Summary::default() })
+    }
+}
+
+impl HeadEdit<'_> {
+    /// Whether the saves so far need a commit before the next, since review counts a commit for one date. A save must not
+    /// fail for want of room for that.
+    pub(super) fn must_seal_for_the_date(&self) -> Result<bool> {
+        let (room, saves) =
+            (self.replica.room(), Change { before: self.head.sealed, after: self.head.working });
+        let bytes = || saves.updates(&self.session).map(|it| Ok(it?.weight() as u64)).sum::<Result<u64>>();
+        let is_due =
+            || Ok(self.is_new_date()? && !room.is_tight_with(0)? && !room.is_tight_with(2 * bytes()?)?);
+        Ok(unless_damaged(is_due())? == Some(true))
+    }
+
+    /// Whether the unsealed saves were made on an earlier date.
+    pub(super) fn is_new_date(&self) -> Result<bool> {
+        let times = SAVE_TIMES.get(&self.session, &self.name)?.filter(|_| self.fresh.is_empty());
+        Ok(times.is_some_and(|it| it.last / days(1) < self.replica.now() / days(1)))
     }
 }

@@ -22,7 +22,9 @@ pub fn held_row(work: &HeldWork) -> Row {
     let row = hold_row(&work.hold).with("time", work.summary.time).with("message", &work.summary.message);
     let fields = work.fields.iter().map(|(name, counts)| counted(Row::new().with("field", name), counts));
     let row = counted(row, &work.keys).rows("fields", fields);
-    row.with("waiting", work.waiting).with("crew_is_told", work.is_crew_told)
+    row.with("waiting", work.waiting)
+        .with("crew_is_told", work.is_crew_told)
+        .with("may_hide_saves", work.may_hide_saves)
 }
 
 /// Adds what has been held of a replica's work, and what has been taken back.
@@ -39,7 +41,10 @@ pub fn fate_row(row: Row, held: &[Hold], taken_back: &[TakenBack]) -> Row {
 pub fn rejected_row(it: &Rejected) -> Row {
     let row = Row::new().with("rejection", it.rejection.map(|id| id.to_string())).with("author", &it.author);
     let row = row.with("commits", it.commits).with("withdrawn", it.keys);
-    row.with("still_held", it.still_held).with("merged_since", it.merged_since)
+    let row = row.texts("may_have_copies", &it.may_have_copies);
+    row.with("still_held", it.still_held)
+        .with("merged_since", it.merged_since)
+        .with("may_hide_saves", it.may_hide_saves)
 }
 
 /// What a revert of chosen writes did to `branch`, or would do.

@@ -92,7 +92,7 @@ impl Fleet {
         self.van_at(name, environment, &self.dir.path().join(name))
     }
 
-    fn van_at(&self, name: &str, environment: larchdb::Environment, dir: &std::path::Path) -> Replica {
+    pub fn van_at(&self, name: &str, environment: larchdb::Environment, dir: &std::path::Path) -> Replica {
         let invitation = self.depot.invite(name, Role::Van).unwrap();
         let connect = async |key| Ok(larch_net::dial(&self.served.address, &key).await?);
         let cloning = clone_over(environment, dir, &invitation, CloneOptions::default(), connect);

@@ -7,6 +7,7 @@ use larchdb::{Bytes, CommitId, Edit, KeyRange, Replica, Reverting, Snapshot};
 use super::record::{Command, Setting, States, values};
 use super::{KEYS, Yard};
 use crate::Fault;
+use crate::machine::Machine;
 use crate::violation::Checked;
 
 /// A save that its crew may want to undo.
@@ -36,6 +37,19 @@ impl Yard {
         at: &Setting,
     ) -> Checked<Option<(Command, larchdb::Result<()>)>> {
         let unknown = || Fault::Failed.with(format!("`{name} {verb} {}` is no step", rest.join(" ")));
+        match verb {
+            "back-up" => {
+                self.backups.insert(name.into(), self.machines[name].back_up()?);
+                return Ok(None);
+            }
+            "restore" => {
+                let restored = Machine::open(&self.backups[name], Default::default(), &self.clock)?;
+                restored.replica.confirm_members()?;
+                self.old_disks.extend(self.machines.insert(name.into(), restored));
+                return Ok(None);
+            }
+            _ => {}
+        }
         let machine = &self.machines[name];
         let (replica, peer) = (&machine.replica, rest.first().and_then(|it| self.machines.get(*it)));
         let home = replica.branch(replica.default_branch())?.resolving();

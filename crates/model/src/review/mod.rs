@@ -13,7 +13,7 @@ use larchdb::{CommitId, Edit, ErrorKind, Replica, ReviewPolicy, Role};
 
 use self::acting::Move;
 use self::record::{Command, Record, Setting};
-use crate::machine::{Clock, Machine};
+use crate::machine::{Clock, Image, Machine};
 use crate::violation::Checked;
 use crate::{Fault, Violation};
 
@@ -21,6 +21,8 @@ const KEYS: [&str; 10] = ["a", "b", "c", "d", "e", "f", "g", "h", "i", "j"];
 const MOST_DELETES: usize = 2;
 const MOST_EDITS: usize = 4;
 const NAMED: &str = "v3";
+/// Histories from this seed on may also restore depots.
+const FIRST_WITH_RESTORES: u64 = 1_000_000;
 
 /// A history for that seed, such as `v1 wipe; v1 sync d1; d1 reject`.
 pub fn invent_review(seed: u64) -> String {
@@ -47,6 +49,9 @@ pub fn invent_review(seed: u64) -> String {
     ] {
         forms.extend(if below(5) < 3 { group } else { &[] });
     }
+    if seed >= FIRST_WITH_RESTORES {
+        forms.extend(["D back-up", "D restore"]);
+    }
     let steps = (0..[12, 20, 30][below(3)]).map(|_| {
         let words = forms[below(forms.len())].split(' ').map(|word| {
             let choices: &[&str] = match word {
@@ -66,7 +71,15 @@ pub fn invent_review(seed: u64) -> String {
 
 /// Plays a history, and then has all work reach every depot and be decided. Gives the kinds of thing that happened.
 pub fn play_review(history: &str) -> Checked<BTreeSet<String>> {
-    let mut yard = Yard::new(history)?;
+    play(Yard::new(history)?, history)
+}
+
+/// The same, printing each step with the commits that it makes, and what its depots have then merged and hold.
+pub fn trace_review(history: &str) -> Checked {
+    play(Yard { is_verbose: true, ..Yard::new(history)? }, history).map(drop)
+}
+
+fn play(mut yard: Yard, history: &str) -> Checked<BTreeSet<String>> {
     for step in history.split(';').filter(|step| !step.trim().is_empty()) {
         yard.take(step)?;
     }
@@ -81,12 +94,17 @@ pub fn shrink_review(history: &str, violation: Violation) -> (String, Violation)
 
 struct Yard {
     machines: BTreeMap<String, Machine>,
+    /// Each depot's last backup.
+    backups: BTreeMap<String, Image>,
+    /// The disks that restores have replaced. They turn up at the end, so that no commit has to be written off.
+    old_disks: Vec<Machine>,
     clock: Clock,
     record: Record,
     /// What each machine could undo, oldest first. `None` is a merge.
     moves: BTreeMap<String, Vec<Option<Move>>>,
     /// Every value is written only once.
     values: std::ops::RangeFrom<u32>,
+    is_verbose: bool,
 }
 
 impl Yard {
@@ -108,7 +126,19 @@ impl Yard {
         }
         record.learn_from(&first.replica, &Command::Other)?;
         machines.insert("d1".into(), first);
-        Ok(Yard { machines, clock, record, moves: BTreeMap::new(), values: 1.. })
+        let restored = machines.iter().filter(|(name, _)| history.contains(&format!("{name} restore")));
+        let backups =
+            restored.map(|(name, it)| Ok((String::clone(name), it.back_up()?))).collect::<Checked<_>>()?;
+        Ok(Yard {
+            machines,
+            backups,
+            old_disks: Vec::new(),
+            clock,
+            record,
+            moves: BTreeMap::new(),
+            values: 1..,
+            is_verbose: false,
+        })
     }
 
     fn take(&mut self, step: &str) -> Checked {
@@ -143,10 +173,23 @@ impl Yard {
             }
             made.extend(self.record.learn_from(replica, &command)?);
         }
+        if self.is_verbose {
+            println!("{}: {made:?}", step.trim());
+            for depot in touched.iter().filter(|it| it.role() == Role::Depot) {
+                let holds =
+                    depot.review().holds()?.into_iter().map(|it| (it.commit, it.reason)).collect_vec();
+                println!(
+                    "  {} merged {:?}, and holds {holds:?}",
+                    depot.name(),
+                    record::steps(&record::log(&depot.status()?.mainline)?)
+                );
+            }
+        }
         self.record.judge_command(name, &command, &setting, &made)?;
         if matches!(command, Command::Revert { .. }) && !made.is_empty() {
             self.moves.remove(name);
         }
+        self.record.judge_releases(touched.iter().copied().filter(|it| it.role() == Role::Depot))?;
         let mut depots_first = touched.iter().sorted_by_key(|it| it.role() == Role::Van);
         depots_first.try_for_each(|replica| self.record.judge(replica))?;
         match touched[..] {
@@ -185,6 +228,11 @@ impl Yard {
 
     /// Each decision must bring the end nearer, whichever it is.
     fn finish(&mut self) -> Checked {
+        for old in std::mem::take(&mut self.old_disks) {
+            self.machines.insert("d0".into(), old);
+            self.take("d1 get d0")?;
+            self.machines.remove("d0");
+        }
         self.gather()?;
         let depot = self.machines["d1"].replica.clone();
         let unmerged = |it: &Replica| -> Checked<Vec<CommitId>> {

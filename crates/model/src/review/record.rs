@@ -61,8 +61,16 @@ pub fn values(state: &State) -> Values {
     }
 }
 
-fn log(version: &Snapshot) -> Checked<Vec<LogEntry>> {
+pub fn log(version: &Snapshot) -> Checked<Vec<LogEntry>> {
     Ok(version.log()?.try_collect::<_, Vec<_>, _>()?.into_iter().sorted_by_key(|it| it.id).collect())
+}
+
+/// The commits that each step of a depot's mainline took.
+pub fn steps(entries: &[LogEntry]) -> Vec<Commits> {
+    let step_of = |entry: &LogEntry| {
+        Commits::from_iter(entries.iter().filter(|it| it.taken == entry.taken).map(|it| it.id))
+    };
+    entries.iter().map(step_of).unique().collect()
 }
 
 impl Record {
@@ -113,9 +121,10 @@ impl Record {
     /// An operator's word covers the commit, and its author's that can merge only along with it and a rejection.
     pub fn accept(&mut self, id: CommitId, depot: &Replica) -> Checked {
         let inbox = Commits::from_iter(depot.status()?.inbox.iter().map(|it| it.id));
-        let mut covered = vec![id];
+        let (mut covered, mut seen) = (vec![id], Commits::new());
         while let Some(id) = covered.pop() {
-            if self.accepted.insert(id) {
+            self.accepted.insert(id);
+            if seen.insert(id) {
                 let rejections = inbox.iter().map(|it| &self.deeds[it]).filter(|it| it.is_rejection);
                 let naming = rejections.filter(|it| it.writes.values().any(|it| it.targets.contains(&id)));
                 let is_behind = |it: &Deed| it.author == self.deeds[&id].author && it.pending.contains(&id);
@@ -123,6 +132,27 @@ impl Record {
             }
         }
         Ok(())
+    }
+
+    /// Either depot of a sync may have been the first to merge a write. One must have had cause, and the other may take its
+    /// word.
+    pub fn judge_releases<'a>(&mut self, depots: impl Iterator<Item = &'a Replica>) -> Checked {
+        let all = depots.map(|it| Ok(steps(&log(&it.status()?.mainline)?))).collect::<Checked<Vec<_>>>()?;
+        let known = Commits::from_iter(self.first_steps.keys().copied());
+        for step in all.iter().flatten() {
+            (step - &known).into_iter().for_each(|id| self.first_steps.entry(id).or_default().extend(step));
+        }
+        let mut leaks = Vec::new();
+        for steps in &all {
+            for &id in steps.iter().flatten() {
+                leaks.extend(self.leaks_of(id, steps).into_iter().map(|key| (id, key, steps)));
+            }
+        }
+        leaks.into_iter().try_for_each(|(id, key, steps)| {
+            Fault::Unreviewed.unless(self.released.contains(&(id, key.clone())), || {
+                format!("{id:?} brought {key:?} in {steps:?}, with only {:?} accepted", self.accepted)
+            })
+        })
     }
 
     pub fn judge(&mut self, replica: &Replica) -> Checked {
@@ -135,11 +165,6 @@ impl Record {
             self.judge_key(&merged, key, values(&status.mainline.state(key)?))?;
         }
         if replica.role() == Role::Depot {
-            let step_of = |entry: &LogEntry| {
-                Commits::from_iter(entries.iter().filter(|it| it.taken == entry.taken).map(|it| it.id))
-            };
-            let steps = entries.iter().map(step_of).unique().collect_vec();
-            merged.iter().try_for_each(|&id| self.judge_release(id, &steps))?;
             self.judge_holds(&status, &merged)?;
         }
         Ok(())
@@ -257,49 +282,55 @@ impl Record {
         last
     }
 
-    /// What a commit first brought into any mainline was within its author's limits, or was accepted.
-    /// That mainline was made by those `steps`.
-    fn judge_release(&mut self, id: CommitId, steps: &[Commits]) -> Checked {
-        let Some(step) = steps.iter().find(|it| it.contains(&id)) else { return Ok(()) };
+    /// The keys that a commit newly brought into the mainline of those `steps`, beyond its author's limits and unaccepted.
+    fn leaks_of(&mut self, id: CommitId, steps: &[Commits]) -> Vec<Bytes> {
+        let Some(step) = steps.iter().find(|it| it.contains(&id)) else { return Vec::new() };
         // Another depot may take the same commits in other steps.
-        let first_step = self.first_steps.entry(id).or_insert_with(|| step.clone()).clone();
-        let standing = self.reviewed(id, &first_step).filter(|(key, _)| !self.is_withdrawn(id, key, step));
+        let first_step = self.first_steps[&id].clone();
+        // A withdrawal that comes along with all its targets brings nothing in.
+        let standing = self.reviewed(id, &first_step).filter(|(key, _)| {
+            !self.is_withdrawn(id, key, step) && self.reviewed(id, step).any(|it| it.0 == *key)
+        });
         let fresh =
             standing.map(|(key, _)| (id, key.clone())).filter(|it| !self.released.contains(it)).collect_vec();
-        self.released.extend(fresh.clone());
         if fresh.is_empty() || self.accepted.contains(&id) {
-            return Ok(());
+            self.released.extend(fresh);
+            return Vec::new();
         }
         let deed = &self.deeds[&id];
         let is_of_day =
             |it: &&CommitId| (&self.deeds[it].author, self.deeds[it].date) == (&deed.author, deed.date);
         let earlier = self.day_until(id).into_iter().rev().take_while(|it| !self.accepted.contains(it));
         let later = step.range(id..).filter(is_of_day).take_while(|it| !self.accepted.contains(it));
-        let day = earlier.chain(later.copied()).collect();
-        let own = self.deeds.keys().copied().filter(|it| self.deeds[it].author == deed.author).collect();
-        // For each value that the day did away with, whether it deleted the key and that lasted to the end of the step.
-        let mut replaced = Vec::new();
+        let day = Commits::from_iter(earlier.chain(later.copied()));
+        // What follows an accepted commit is judged on top of that, even within one step.
+        let accepted = self.accepted.iter().filter(|it| deed.saw(it) && self.deeds[it].author == deed.author);
+        let is_decided = |it: &CommitId| accepted.clone().any(|last| last == it || self.deeds[last].saw(it));
+        let own = self.deeds.keys().filter(|it| self.deeds[it].author == deed.author && !is_decided(it));
+        let own = Commits::from_iter(own.copied());
+        let (day, merged) = (&day & &own, Commits::from_iter(steps.iter().flatten().copied()));
+        // For each value that the day did away with: the write, and whether it deleted the key for the rest of the step.
+        let mut replaced = BTreeMap::new();
         for step in steps {
             let all = self.net(&own, step);
-            for (key, (_, write, is_new)) in self.net(&day, step) {
+            for (key, (by, write, is_new)) in self.net(&day, step) {
                 let (_, last, was_absent) = all[key];
-                replaced.extend((!is_new && !was_absent).then_some(write.deletes && last.deletes));
+                if !is_new && !was_absent && (step.contains(&id) || !self.is_rejected(by, key, &merged)) {
+                    replaced.insert((by, key), write.deletes && last.deletes);
+                }
             }
         }
-        let net = self.net(&own, step);
-        for (_, key) in &fresh {
+        let (leaks, released): (Vec<_>, Vec<_>) = fresh.into_iter().partition(|(_, key)| {
             let write = &deed.writes[key];
             let is_on_rejected = deed.pending.iter().any(|it| self.is_rejected(*it, key, step));
-            let replaces = net.get(key).is_some_and(|&(last, _, is_new)| last == id && !is_new);
-            let is_leak = deed.author == NAMED
+            let deletes = replaced.iter().find(|it| it.0.0 == id && it.0.1 == key).map(|it| it.1);
+            deed.author == NAMED
                 || is_on_rejected && write.targets.is_empty()
-                || replaces && write.deletes && replaced.iter().filter(|it| **it).count() > MOST_DELETES
-                || replaces && replaced.len() > MOST_EDITS;
-            Fault::Unreviewed.unless(!is_leak, || {
-                format!("{id:?} brought {key:?} in {steps:?}, with only {:?} accepted", self.accepted)
-            })?;
-        }
-        Ok(())
+                || deletes == Some(&true) && replaced.values().filter(|it| **it).count() > MOST_DELETES
+                || deletes.is_some() && replaced.len() > MOST_EDITS
+        });
+        self.released.extend(released);
+        leaks.into_iter().map(|it| it.1).collect()
     }
 
     fn has_cause(&self, id: CommitId, here: &Commits, merged: &Commits) -> bool {

@@ -46,8 +46,8 @@ pub struct Made {
 #[derive(PartialEq)]
 pub enum Purpose {
     Seals,
-    /// It has saves that later ones replaced, and comes just before the commit of those.
-    Unfolds,
+    /// It has saves that a wipe had deleted, and is made on the mainline that rejects that.
+    Returns,
     WritesOff,
     /// It has no writes, and tells of saves that cancelled out or of a merge.
     Tells,
@@ -67,8 +67,8 @@ pub struct BranchModel {
     pub working: Contents,
     pub doubts: Vec<Doubt>,
     pub stint: Stint,
-    /// The states that saves have replaced since the last commit.
-    pub replaced: Vec<(Bytes, Sides)>,
+    /// The states that saves have deleted.
+    pub deleted: Vec<(Bytes, Sides)>,
     /// Whether its saves were found on a copy that can tell what it is, and so must be sealed as joins.
     pub is_copied: bool,
     /// What a revert, a cherry-pick or an import has just committed, in place of saves.
@@ -90,7 +90,7 @@ impl BranchModel {
             working,
             doubts,
             stint: Stint::default(),
-            replaced: Vec::new(),
+            deleted: Vec::new(),
             is_copied: false,
             errand,
             restated: Vec::new(),
@@ -175,7 +175,7 @@ impl BranchModel {
         if contents != self.working {
             for (key, (before, after)) in difference(&self.working, &contents) {
                 self.stint.save(&key, sides(&self.sealed.contents, &key), &before, &after);
-                self.replaced.push((key, before));
+                self.deleted.extend((after == *sides(&Contents::new(), &key)).then_some((key, before)));
             }
             self.doubts.clear();
             self.working = contents;
@@ -219,7 +219,7 @@ impl BranchModel {
         is_copy: bool,
         made: Vec<Made>,
         keeps_saves: bool,
-        now: &Commits,
+        now: &Seen,
     ) -> Checked {
         // The saves have seen only what the branch held when they began.
         let start = self.start.take().unwrap_or_else(|| self.sealed.clone());
@@ -243,7 +243,7 @@ impl BranchModel {
                 && commit.saw == start.commits
                 && self.candidates().any(|saves| difference(&self.sealed.contents, saves) == written)
         };
-        let has_repeated = is_copy && now.difference(&self.sealed.commits).any(is_repeat);
+        let has_repeated = is_copy && now.commits.difference(&self.sealed.commits).any(is_repeat);
         self.blur_if_a_save_failed();
         self.stint.is_copied = self.is_copied;
         match made.first() {
@@ -264,6 +264,11 @@ impl BranchModel {
         for Made { id, date, change, purpose } in made {
             history.decisions.dates.insert(id, date);
             trace::note("work: a commit is made", format_args!("{id:?} {}", describe(&change)));
+            if purpose == Purpose::Returns {
+                (under, sight) = (now, now.sight.clone());
+                sight.pending.retain(|it| it.height < id.height);
+                saw = Rc::new(sight.all().copied().collect());
+            }
             let is_first = sealing == Some(id);
             let deeds = match &purpose {
                 Purpose::Restates(values) => {
@@ -273,7 +278,7 @@ impl BranchModel {
                             || self.restated.contains(&(key.clone(), value.clone()))
                     })?
                 }
-                Purpose::Unfolds => self.deeds_of_replaced_saves(&change)?,
+                Purpose::Returns => self.deeds_of_returned_saves(history, author, &change)?,
                 Purpose::Cancels(deeds) => self.asked_cancellations(history, author, deeds)?,
                 _ if is_first && !self.errand.is_empty() => self.errand.clone(),
                 Purpose::Seals if self.unpredicted().next().is_some() => {
@@ -303,13 +308,13 @@ impl BranchModel {
                 follows.extend(history.commits[lost].follows.iter().chain([lost]));
             }
             history.commits.insert(id, Commit { author: author.into(), saw: saw.clone(), follows });
-            if under.origin.mainline != self.sealed.origin.mainline {
+            if purpose != Purpose::Returns && under.origin.mainline != self.sealed.origin.mainline {
                 under = &self.sealed;
                 (sight, saw) = (under.sight.clone(), under.commits.clone());
             }
             Rc::make_mut(&mut saw).insert(id);
             sight.pending.insert(id);
-            if matches!(purpose, Purpose::Seals | Purpose::Unfolds) {
+            if purpose == Purpose::Seals {
                 shown.extend(change.into_iter().map(|(key, (_, new))| (key, new)));
             }
         }
@@ -332,13 +337,16 @@ impl BranchModel {
         Ok(deeds.into())
     }
 
-    fn deeds_of_replaced_saves(&self, change: &Change) -> Checked<Vec<Deed>> {
-        trace::note("work: replaced saves get a commit", "");
+    fn deeds_of_returned_saves(
+        &self,
+        history: &History,
+        author: &str,
+        change: &Change,
+    ) -> Checked<Vec<Deed>> {
+        trace::note("work: saves return after a rejection", "");
+        let was_rejected = history.decisions.rejections.keys().any(|id| history.commits[id].author == author);
         let deed = |(key, (shown, written)): (Bytes, (Sides, Sides))| {
-            // The save that replaced it may have reported a failure.
-            let was_saved = self.replaced.contains(&(key.clone(), written.clone()))
-                || *sides(&self.working, &key) == written;
-            let is_right = was_saved && *sides(&self.sealed.contents, &key) == shown;
+            let is_right = was_rejected && self.deleted.contains(&(key.clone(), written.clone()));
             Check::SavesSurvive.require(is_right, || format!("it never saved {}", describe(change)))?;
             Ok(Deed { key, intent: Intent::Put, shown, written })
         };

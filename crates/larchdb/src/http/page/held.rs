@@ -129,6 +129,7 @@ fn one(call: &Call, status: &Status, work: &HeldWork) -> Outcome<Markup> {
                 section { form method="post" action="held" {
                     h2 { "Reject" }
                     p.hint { "This withdraws " (withdrawn) ". The rest merges under the crew's name." (scope) }
+                    @if work.may_hide_saves { p { b { "Have the crew undo it instead." } " Its van ran Larch 0.3 or earlier, or was full, so this also erases any uncommitted saves that it replaced." } }
                     (hidden)
                     label { "What to tell the crew" input name="message" maxlength="1000"; }
                     label { "Only keys that start with (optional)" input name="prefix"; }
@@ -151,7 +152,8 @@ fn edits(call: &Call, commit: CommitId) -> Outcome<Markup> {
     let range =
         KeyRange { start: from.clone().map_or(Bound::Unbounded, Bound::Included), end: Bound::Unbounded };
     let (view, mut rows, mut bytes_read, mut next) = (call.replica().show(&name)?, Vec::new(), 0, None);
-    for update in view.updates(range)? {
+    call.replica().review().unrejected(commit, view.updates(range)?, |updates| {
+    for update in updates {
         let update: Update = update?;
         if rows.len() == PER_PAGE || bytes_read > MOST_BYTES_READ {
             next = Some(update.key);
@@ -169,6 +171,7 @@ fn edits(call: &Call, commit: CommitId) -> Outcome<Markup> {
             }
         });
     }
+    Ok(()) })?;
     Ok(html! {
         section #edits {
             h2 { "Its edits" small { "by key" } }

@@ -74,6 +74,7 @@ impl Attachments<'_> {
         if unnamed.is_empty()
             || self.0.snapshot(home)?.origin().has_saves
             || self.0.has_readable_edits_aside(&session)?
+            || crate::replica::replaced::may_yet_return(&session)?
             || !local_work(&session, home)?.is_empty()
         {
             return Ok(());

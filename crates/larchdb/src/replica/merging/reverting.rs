@@ -151,6 +151,21 @@ fn nothing_to_revert(branch: &str, Chosen { targets, dated_outside }: &Chosen, k
 }
 
 impl HeadEdit<'_> {
+    /// Work that was made on a mainline with this commit is later than that time, whatever its author's clock says.
+    fn first_own_commit_since(&self, since: u64) -> Result<Option<CommitId>> {
+        let order = Order::read(&self.session)?;
+        let merged = self.head.mainline.ledger.commits(&self.session, &[]);
+        for item in merged.filter_ok(|(_, it)| {
+            it.author == self.replica.name() && (since..=self.replica.now()).contains(&it.time)
+        }) {
+            let (id, _) = item?;
+            if order.arrival_of(&self.session, id)?.is_some_and(|it| it.time >= since) {
+                return Ok(Some(id));
+            }
+        }
+        Ok(None)
+    }
+
     fn choose_to_revert(&self, which: &Reverting, only: Option<CommitId>) -> Result<Chosen> {
         let (session, prefix) = (&self.session, only.map_or(Vec::new(), CommitId::to_bytes));
         let is_authors = |it: &Summary| which.author.as_ref().is_none_or(|name| *name == it.author);
@@ -158,6 +173,7 @@ impl HeadEdit<'_> {
         let pending = self.pending()?.into_iter().filter(|id| only.is_none_or(|only| only == *id));
         let pending = pending.map(|id| Ok((id, self.retained(id)?.commit.summary)));
         let (order, mut chosen) = (Order::read(session)?, Chosen::default());
+        let first_own = which.since.map(|since| self.first_own_commit_since(since)).transpose()?.flatten();
         for item in merged.chain(pending).filter_ok(|(_, summary)| is_authors(summary)) {
             let (id, summary) = item?;
             if which.divides(&summary)
@@ -171,14 +187,13 @@ impl HeadEdit<'_> {
                     id.short()
                 )));
             } else if which.includes(summary.time) {
-                let target = self.retained(id)?;
-                chosen.targets.extend(if only.is_some() {
-                    self.with_earlier_part(target)?
-                } else {
-                    vec![target]
-                });
+                chosen.targets.push(self.retained(id)?);
             } else if order.arrival_of(session, id)?.is_some_and(|it| which.includes(it.time)) {
-                chosen.dated_outside.push(id);
+                let saw = |held: &HeldCommit, first| held.ledger.has_merged(session, first);
+                match crate::tables::COMMITS.get(session, &id)?.zip(first_own) {
+                    Some((held, first)) if saw(&held, first)? => chosen.targets.push(held),
+                    _ => chosen.dated_outside.push(id),
+                }
             }
         }
         chosen.targets.sort_by_key(|it| it.id);

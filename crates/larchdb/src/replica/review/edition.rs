@@ -1,5 +1,8 @@
 //! How the fleet's policy is chosen and passed on. The highest edition wins.
 
+use std::cmp::Ordering::Greater;
+
+use itertools::Itertools;
 use larch_store::{Batch, Session};
 use larch_trust::{PublicKey, Role, Signature};
 use serde::{Deserialize, Serialize};
@@ -128,7 +131,6 @@ impl Edition {
         }
         REVIEW_POLICY.set(&mut batch, &(), &Edition { number, policy, signed });
         change_kept_holds(&session, &mut batch, &change)?;
-        FORMER_POLICIES.keys(&session)?.iter().for_each(|time| FORMER_POLICIES.remove(&mut batch, time));
         session.commit(batch)?;
         Edition::policy_in(&depot.session()?)
     }
@@ -138,8 +140,15 @@ impl Edition {
         let _turn = replica.lock(Lock::Policy)?;
         let (session, mut batch) = (replica.session()?, Batch::default());
         let (roster, chosen) = (replica.roster(&session)?, (self.number, &self.policy));
-        if Edition::read(&session)?.is_some_and(|known| chosen <= (known.number, &known.policy)) {
-            return Ok(());
+        let order =
+            Edition::read(&session)?.map_or(Greater, |known| chosen.cmp(&(known.number, &known.policy)));
+        // A depot brings the rejections that a van's word of this policy lacked.
+        if sender == Role::Depot && order.is_ge() && FORMER_POLICIES.all(&session).next().is_some() {
+            keep_holds(&session, &mut batch)?;
+            FORMER_POLICIES.keys(&session)?.iter().for_each(|time| FORMER_POLICIES.remove(&mut batch, time));
+        }
+        if order.is_le() {
+            return commit_if_any(&session, batch);
         }
         let signer =
             self.signed.and_then(|signed| signing_depot(&roster, signed, SIGNED_AS, &encode(&chosen)));
@@ -160,14 +169,25 @@ impl Edition {
 
 /// Work that waits under an earlier policy is freed only from the limits that `change` mentions.
 fn change_kept_holds(session: &Session, batch: &mut Batch, change: &PolicyChange) -> Result<()> {
-    for item in HELD_UNDER.all(session) {
-        let (id, former) = item?;
+    let changed = |former: ReviewPolicy| {
         let mut change = change.clone();
         change.release.retain(|name| former.members.contains(name));
+        change.applied_to(former)
+    };
+    for item in HELD_UNDER.all(session) {
+        let (id, former) = item?;
         if change.start.is_some() || !INBOX.has(session, &id)? {
             HELD_UNDER.remove(batch, &id);
-        } else if let Ok(changed) = change.applied_to(former) {
+        } else if let Ok(changed) = changed(former) {
             HELD_UNDER.set(batch, &id, &changed);
+        }
+    }
+    for item in FORMER_POLICIES.all(session) {
+        let (ended, former) = item?;
+        if change.start.is_some() {
+            FORMER_POLICIES.remove(batch, &ended);
+        } else if let Ok(changed) = changed(former) {
+            FORMER_POLICIES.set(batch, &ended, &changed);
         }
     }
     Ok(())
@@ -180,7 +200,8 @@ fn keep_holds(session: &Session, batch: &mut Batch) -> Result<()> {
             HELD_UNDER.remove(batch, &id);
         }
     }
-    let policy = Edition::policy_in(session)?;
+    let policy =
+        FORMER_POLICIES.all(session).fold_ok(Edition::policy_in(session)?, |all, it| all.and(it.1))?;
     for item in HOLDS.all(session) {
         let (id, hold) = item?;
         if id == hold.commit && !HELD_UNDER.has(session, &id)? {

@@ -6,7 +6,7 @@ use larch_formats::json::{FieldChange, changed_fields};
 use larch_tree::Nodes;
 
 use crate::Result;
-use crate::history::{Change, Summary, Tally};
+use crate::history::{Change, Summary, Tally, Update};
 
 /// Records whose field names are data would otherwise give a line for each.
 const MOST_FIELDS: usize = 200;
@@ -21,6 +21,20 @@ pub struct FieldCounts {
 }
 
 impl FieldCounts {
+    pub(crate) fn of(Update { old, new, .. }: &Update) -> FieldCounts {
+        let (was_there, is_there) = (old.value().is_some(), new.value().is_some());
+        let (added, deleted) = (u64::from(is_there && !was_there), u64::from(was_there && !is_there));
+        FieldCounts { added, deleted, changed: 1 - added - deleted }
+    }
+
+    pub(crate) fn minus(self, other: FieldCounts) -> FieldCounts {
+        FieldCounts {
+            added: self.added.saturating_sub(other.added),
+            deleted: self.deleted.saturating_sub(other.deleted),
+            changed: self.changed.saturating_sub(other.changed),
+        }
+    }
+
     pub(crate) fn total(self) -> u64 {
         self.added.saturating_add(self.deleted).saturating_add(self.changed)
     }

@@ -110,7 +110,7 @@ impl<'a> Reviewer<'a> {
         let (evidence, policy) = (&self.evidence, &self.policy_for(own, all)?);
         let (counting, is_named) = (Counting { evidence, policy, author }, policy.members.contains(author));
         let (heavy_dates, suspect) = (counting.heavy_dates(own)?, self.perhaps_a_thiefs(own, all)?);
-        if !suspect.is_empty() && !policy.is_off() {
+        if !suspect.is_empty() && (!policy.is_off() || evidence.was_any_kept_out(&suspect)?) {
             let limits = Limits { policy, is_named: true, merged: BTreeMap::new() };
             self.judge_run(author, &suspect, rejections, &limits, verdict)?;
         }

@@ -17,6 +17,7 @@ mod prefix;
 mod rejecting;
 mod rejections;
 mod runs;
+mod suspects;
 mod telling;
 mod totals;
 mod vouching;
@@ -42,6 +43,9 @@ pub(crate) use self::limits::{Effect, Load};
 pub use self::limits::{HoldReason, ReviewPolicy};
 pub(crate) use self::picking::Repeated;
 pub use self::rejecting::Rejected;
+use self::rejecting::rejections_over;
+use self::rejections::RejectedWrites;
+pub(crate) use self::suspects::write_off_message;
 pub use self::telling::TakenBack;
 pub(crate) use self::telling::{HeardHolds, Notices};
 pub(crate) use self::vouching::Vouched;
@@ -86,6 +90,9 @@ pub struct HeldWork {
     pub waiting: u64,
     /// False if its author runs Larch 0.2 or earlier, which tells its crew nothing of holds and rejections.
     pub is_crew_told: bool,
+    /// Whether rejecting it would also erase any uncommitted saves that it replaced, since Larch 0.3 or earlier made it,
+    /// or a van with a full disk. If the crew runs `undo` first, those come back.
+    pub may_hide_saves: bool,
 }
 
 /// A replica's part in review. Any replica knows the policy, and only a depot does the rest.
@@ -138,11 +145,36 @@ impl Review<'_> {
         Ok(self.held_among(|it| it == commit)?.pop())
     }
 
+    /// Those of a commit's `updates` that no operator has rejected.
+    pub(crate) fn unrejected<T>(
+        self,
+        commit: CommitId,
+        updates: impl Iterator<Item = Result<crate::Update>>,
+        read: impl FnOnce(&mut dyn Iterator<Item = Result<crate::Update>>) -> Result<T>,
+    ) -> Result<T> {
+        let session = self.0.session()?;
+        let (reviewer, held) = (Reviewer::new(self.0, &session)?, held(&session, commit)?);
+        let rejected = RejectedWrites::of(
+            &reviewer.evidence,
+            &held,
+            &rejections_over(&reviewer.evidence, std::slice::from_ref(&held))?,
+        );
+        read(
+            &mut updates
+                .map(|it| it.and_then(|it| Ok((!rejected.contains(&it.key)?).then_some(it))))
+                .flatten_ok(),
+        )
+    }
+
     fn held_among(self, is_wanted: impl Fn(CommitId) -> bool) -> Result<Vec<HeldWork>> {
         self.0.require_depot()?;
         let session = self.0.session()?;
-        let verdict = Reviewer::new(self.0, &session)?.verdict()?;
+        let reviewer = Reviewer::new(self.0, &session)?;
+        let verdict = reviewer.verdict()?;
         let under = verdict.holds.values().counts_by(|hold| hold.commit);
+        let wanted = verdict.causes().filter(|hold| is_wanted(hold.commit));
+        let wanted: Vec<_> = wanted.map(|hold| held(&session, hold.commit)).try_collect()?;
+        let rejections = rejections_over(&reviewer.evidence, &wanted)?;
         let describe = |hold: &Hold| {
             let held = held(&session, hold.commit)?;
             let counts = held
@@ -151,9 +183,11 @@ impl Review<'_> {
                 .tally
                 .map_or_else(|| held.change.counts(&session).map(|it| it.tally), Ok)?;
             let keys = Summary { tally: Some(counts), ..held.commit.summary.clone() }.counts();
+            let keys = keys.minus(RejectedWrites::of(&reviewer.evidence, &held, &rejections).counts()?);
             let has_upgraded = VERSIONS.get(&session, &hold.author)?.is_some_and(|it| it.was_told());
             Ok(HeldWork {
                 is_crew_told: has_upgraded || held.commit.rules.has::<Stint>(),
+                may_hide_saves: rejecting::may_erase_saves(&held, hold.reason),
                 hold: hold.clone(),
                 keys,
                 fields: if keys.changed > 0 {
@@ -190,7 +224,12 @@ impl Review<'_> {
 
     /// On a van, the times in the last week that another member rejected or reverted its work, oldest first.
     pub fn taken_back(self) -> Result<Vec<TakenBack>> {
-        Notices::read(&self.0.session()?, self.0.name(), self.0.now())
+        let session = self.0.session()?;
+        let mut all = Notices::read(&session, self.0.name(), self.0.now())?;
+        for notice in &mut all {
+            notice.message += &super::replaced::Returned::words(&session, notice.commit)?;
+        }
+        Ok(all)
     }
 
     /// On a van, the holds that its work waits for, when a depot last said. On a depot, all that it has found.

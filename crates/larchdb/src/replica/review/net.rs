@@ -83,7 +83,9 @@ pub fn count(chain: &[Link], entries: &mut Entries) {
         let inside = Vec::from_iter(link.targets.iter().filter_map(find));
         let reaches_outside = inside.len() < link.targets.len();
         let is_on_other_work = at > 0 && chain[at - 1].states[1] != link.states[0];
-        if reaches_outside || is_on_other_work && link.targets.is_empty() {
+        // A withdrawal that changed nothing on its branch does not record the key's state.
+        let has_states = link.targets.is_empty() || link.states[0] != link.states[1];
+        if reaches_outside || is_on_other_work && has_states {
             (start, had_value) = (None, had_value || link.effect != Effect::Adds);
         }
         if link.is_rejected {

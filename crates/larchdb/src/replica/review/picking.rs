@@ -5,56 +5,66 @@ use itertools::Itertools;
 use larch_store::Session;
 use larch_tree::Tree;
 
-use crate::history::{Change, CommitId, HeldCommit, Ledger, Mainline, Mark, Reason};
+use crate::history::{Change, CommitId, HeldCommit, Ledger, Mark, Purpose, Reason};
+use crate::replica::HeadEdit;
 use crate::tables::COMMITS;
 use crate::{Error, Result};
 
 /// Which of a commit's writes a cherry-pick repeats.
 pub enum Repeated {
     All,
-    /// Those that any of these marks withdraws.
-    Rejected(CommitId, Vec<Tree>),
-    /// Those that differ between the commit's version and mainline.
-    Missing(Box<Change>),
+    /// Those that any of `marks` withdraws, and those that differ between the commit's version and mainline `since`.
+    Withdrawn {
+        id: CommitId,
+        marks: Vec<Tree>,
+        since: Option<Box<Change>>,
+    },
 }
 
 impl Repeated {
-    pub fn of(session: &Session, mainline: Mainline, held: &HeldCommit) -> Result<Repeated> {
+    pub fn of(edit: &HeadEdit, held: &HeldCommit) -> Result<Repeated> {
+        let (session, mainline, id) = (&edit.session, edit.head.mainline, held.id);
         let (mut marks, mut unread) = (Vec::new(), Vec::new());
-        for (id, keys) in rejections_that_may_name(session, mainline.ledger, held)? {
-            match COMMITS.get(session, &id)? {
-                Some(it) => {
-                    marks.extend(Mark::all_targets(session, it.marks)?.contains(&held.id).then_some(it.marks))
-                }
+        let naming = |it: HeldCommit| {
+            Ok::<_, Error>(Mark::all_targets(session, it.marks)?.contains(&id).then_some(it.marks))
+        };
+        for (rejection, keys) in rejections_that_may_name(session, mainline.ledger, held)? {
+            match COMMITS.get(session, &rejection)? {
+                Some(it) => marks.extend(naming(it)?),
                 None => unread.push(keys),
             }
         }
-        if unread.is_empty() {
-            return Ok(if marks.is_empty() { Repeated::All } else { Repeated::Rejected(held.id, marks) });
-        }
         // A van knows only how many keys were rejected.
         let (since, mut missing) = (Change { before: held.change.after, after: mainline.version }, 0);
-        for update in held.change.updates(session) {
+        for update in held.change.updates(session).take_while(|_| !unread.is_empty()) {
             missing += u64::from(since.touches(session, &[update?.key])? == [true]);
         }
-        match missing == 0 || unread.into_iter().sum::<Option<u64>>() == Some(missing) {
-            true => Ok(Repeated::Missing(since.into())),
-            false => Err(Error::Invalid(format!(
+        if missing == 0 && marks.is_empty() {
+            return Ok(Repeated::All);
+        } else if missing > 0 && unread.into_iter().sum::<Option<u64>>() != Some(missing) {
+            return Err(Error::Invalid(format!(
                 "this van cannot tell which edits of commit {} were rejected; cherry-pick it on a depot",
-                held.id.short()
-            ))),
+                id.short()
+            )));
         }
+        let reverts =
+            mainline.ledger.purposes_since(session, held.ledger).filter_map_ok(|(later, _, purpose)| {
+                (purpose.reverts(id) || matches!(purpose, Purpose::RevertsSome(_))).then_some(later)
+            });
+        for revert in reverts.chain(edit.pending()?.into_iter().map(Ok)) {
+            let revert =
+                COMMITS.get(session, &revert?)?.filter(|it| Purpose::of(&it.commit) != Purpose::Ordinary);
+            marks.extend(revert.map(naming).transpose()?.flatten());
+        }
+        Ok(Repeated::Withdrawn { id, marks, since: (missing > 0).then(|| since.into()) })
     }
 
     pub fn includes(&self, session: &Session, key: &Bytes) -> Result<bool> {
-        match self {
-            Repeated::All => Ok(true),
-            Repeated::Rejected(id, marks) => {
-                let found = marks.iter().map(|&it| Mark::of(session, it, key)).flatten_ok();
-                found.process_results(|mut all| all.any(|it| it.targets().contains(id)))
-            }
-            Repeated::Missing(since) => Ok(since.touches(session, std::slice::from_ref(key))? == [true]),
-        }
+        let Repeated::Withdrawn { id, marks, since } = self else { return Ok(true) };
+        let found = marks.iter().map(|&it| Mark::of(session, it, key)).flatten_ok();
+        let differs = since.as_ref().map(|it| it.touches(session, std::slice::from_ref(key))).transpose()?;
+        Ok(differs == Some(vec![true])
+            || found.process_results(|mut all| all.any(|it| it.targets().contains(id)))?)
     }
 }
 
@@ -69,10 +79,11 @@ fn rejections_that_may_name(
         for later in ledger.purposes_since(session, held.ledger) {
             let (id, summary, purpose) = later?;
             let reason = Reason { message: summary.message, purpose };
-            let work = reason
-                .purpose
-                .rejected()
-                .filter(|it| reason.reads_as_rejection() && it.may_include(held.author(), held.id));
+            let work = reason.purpose.rejected().filter(|it| {
+                reason.reads_as_rejection()
+                    && held.id.height < id.height
+                    && it.may_include(held.author(), held.id)
+            });
             found.extend(work.map(|it| (id, (it.commits == 1).then_some(summary.edits))));
         }
     }

@@ -39,6 +39,8 @@ struct Tally {
     /// What stood at the end of the last start that passed.
     passed: ByDate,
     rejected: ByDate,
+    /// What had been rejected by each date's last standing edit. A later slip does not count against earlier work.
+    rejected_beneath: BTreeMap<u64, Load>,
     /// How many keys the crew had on each date, before the run's deletions.
     keys: BTreeMap<u64, u64>,
     doubts: i64,
@@ -56,6 +58,9 @@ impl Limits<'_> {
             }
             tally.standing.follow(entry);
             tally.rejected.add(*date, entry.rejected);
+            for (&date, _) in entry.gained.0.iter().filter(|(_, load)| load.replaced() > 0) {
+                tally.rejected_beneath.insert(date, tally.rejected.on(date));
+            }
             tally.doubts += entry.doubts;
             tied_to = tied_to.max(*tie);
             if tied_to > at {
@@ -86,13 +91,13 @@ impl Limits<'_> {
 
     /// What keeps out the work of that date which has come since the last start that passed.
     fn fault(&self, tally: &Tally, date: u64) -> Option<HoldReason> {
-        let (standing, rejected) = (tally.standing.on(date), tally.rejected.on(date));
+        let standing = tally.standing.on(date);
         if self.is_named {
             return (standing != Load::default()).then_some(HoldReason::Member);
         }
         let new = standing.minus(tally.passed.on(date));
         let (passed, keys) = (standing.minus(new), tally.keys.get(&date).copied().unwrap_or_default());
-        let earlier = passed.plus(rejected);
+        let earlier = passed.plus(tally.rejected_beneath.get(&date).copied().unwrap_or_default());
         let before = self.policy.totals_after(*self.merged.get(&date)?, earlier, passed.deleted, keys);
         self.policy.passed_limit(before, new, keys.saturating_sub(earlier.deleted))
     }

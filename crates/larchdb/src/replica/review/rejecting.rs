@@ -12,7 +12,7 @@ use super::evidence::{Evidence, Write};
 use super::holding::{Reviewer, Verdict};
 use super::limits::Effect;
 use super::rejections::{Rejection, Unheard};
-use super::wholes::{childless_lineage, is_superseded, moved_to, start_of_move};
+use super::wholes::{childless_lineage, is_superseded, moved_to, start_of_move, with_many_new_keys};
 use crate::history::{
     BranchHead, CommitId, HeldCommit, Inbox, MOST_PARENTS, Mark, Purpose, Reason, Rules, Stint, Summary,
     Work, held,
@@ -20,9 +20,9 @@ use crate::history::{
 use crate::replica::commits::Commits;
 use crate::replica::copies::life;
 use crate::replica::save_times::SaveTimes;
-use crate::replica::{Lock, Policy};
+use crate::replica::{Lock, Policy, replaced};
 use crate::streams::batches;
-use crate::tables::{APPROVED, INBOX};
+use crate::tables::INBOX;
 use crate::{Error, Replica, Result};
 
 /// What [`Review::reject`](super::Review::reject) did.
@@ -40,6 +40,15 @@ pub struct Rejected {
     pub still_held: u64,
     /// If some of the author's work of that day had merged before the limit was passed: when the day began, in Unix seconds.
     pub merged_since: Option<u64>,
+    /// Whether the work [may have hidden saves](super::HeldWork::may_hide_saves). The crew is asked to check its keys.
+    pub may_hide_saves: bool,
+    /// The crew's commits whose new keys stand, and may be copies of the records that return, as in a renumbering.
+    pub may_have_copies: Vec<CommitId>,
+}
+
+/// Under any other `reason`, the operator would have rejected the replaced saves too.
+pub(super) fn may_erase_saves(held: &HeldCommit, reason: HoldReason) -> bool {
+    matches!(reason, HoldReason::Deletes(_) | HoldReason::Edits(_)) && replaced::may_hide_saves(held)
 }
 
 /// `firsts`, with the commits of the inbox that descend from one of them and have the same author. Lowest first.
@@ -91,7 +100,7 @@ pub fn reject(depot: &Replica, id: CommitId, range: KeyRange, why: &str) -> Resu
     if !evidence.mainline.ledger.covers(&session, first.ledger)? {
         return refuse("rests on mainline work that this depot has yet to merge; sync with the other depots");
     }
-    let (marks, targets, copies) = withdrawals(evidence, &verdict, id, range.clone())?;
+    let (marks, targets, may_have_copies) = withdrawals(evidence, &verdict, id, range.clone())?;
     let Some(&lowest) = targets.first() else {
         return match is_rejected(evidence, &first, range)? {
             true => Ok(Rejected { author, ..Rejected::default() }),
@@ -104,16 +113,23 @@ pub fn reject(depot: &Replica, id: CommitId, range: KeyRange, why: &str) -> Resu
     if !why.is_empty() {
         reason.message = format!("{}: {why}", reason.message);
     }
+    let mut may_hide_saves = false;
+    for hold in targets.iter().filter_map(|id| verdict.holds.get(id)) {
+        may_hide_saves |= may_erase_saves(&held(&session, hold.commit)?, hold.reason);
+    }
+    // A van of 0.3 prints the message, and has no other way to be told.
+    let advised = format!(
+        "{} (any uncommitted saves that those edits replaced are gone too, so check their keys)",
+        reason.message
+    );
+    if may_hide_saves && Summary::check_message(&advised).is_ok() {
+        reason.message = advised;
+    }
     let mut batch = Batch::default();
     let rejection = Some(commit_beside_the_branch(depot, &mut batch, evidence, targets, reason, marks)?);
-    let copier = Mark::all_targets(&session, copies)?.pop_first();
-    if let Some(copier) = copier {
-        let purpose = Purpose::RevertsSome(Work { author: author.clone(), first: copier.into(), commits: 1 });
-        commit_beside_the_branch(depot, &mut batch, evidence, Vec::new(), purpose.into(), copies)?;
-    }
     session.commit(batch)?;
-    let (commits, keys) = (commits + u64::from(copier.is_some()), marks.len() + copies.len());
-    Ok(Rejected { rejection, author, commits, keys, ..Rejected::default() })
+    let keys = marks.len();
+    Ok(Rejected { rejection, author, commits, keys, may_hide_saves, may_have_copies, ..Rejected::default() })
 }
 
 /// Whether some of the commit's writes in `range` are rejected, and none of that kind is left there.
@@ -133,8 +149,8 @@ fn is_rejected(evidence: &Evidence, held: &HeldCommit, range: KeyRange) -> Resul
     Ok(has_some)
 }
 
-/// The marks that withdraw the held writes of `first` and its followers, the commits that made those, and the marks
-/// that withdraw any merged copies of the records which return.
+/// The marks that withdraw the held writes of `first` and its followers, the commits that made those, and the
+/// commits that may still have copies of the records which return.
 ///
 /// A follower that writes a rejected key again may be the crew's own repair, so it is left for another decision,
 /// with all that come after it. So is one that waits for something else as well.
@@ -143,7 +159,7 @@ fn withdrawals(
     verdict: &Verdict,
     first: CommitId,
     range: KeyRange,
-) -> Result<(Tree, Vec<CommitId>, Tree)> {
+) -> Result<(Tree, Vec<CommitId>, Vec<CommitId>)> {
     let (session, ledger) = (evidence.sight.session, evidence.mainline.ledger);
     let (mut marks, mut covered, mut targets) = (Tree::EMPTY, BTreeSet::new(), Vec::new());
     let commits = with_followers(session, &[first])?;
@@ -189,18 +205,22 @@ fn withdrawals(
         }
         covered.insert(held.id);
     }
-    let (mut movers, mut copies) = (commits, Tree::EMPTY);
+    let mut movers = commits;
     movers.retain(|it| covered.contains(&it.id));
     movers.extend(start_of_move(session, &held(session, first)?)?);
+    let (returning, mut copiers) = (marks.len(), BTreeSet::new());
     for (id, keys) in moved_to(session, &movers, marks)? {
-        if covered.contains(&id) {
+        // Another commit is only named. Whoever picked the deletions again would otherwise be left with no record.
+        if targets.contains(&id) {
             marks = withdraw(session, marks, id, keys.into_iter().map(Ok))?;
-            targets.push(id);
-        } else if ledger.has_merged(session, id)? && !APPROVED.has(session, &id)? {
-            copies = withdraw(session, copies, id, keys.into_iter().map(Ok))?;
+        } else {
+            copiers.insert(id);
         }
     }
-    Ok((marks, targets.into_iter().sorted().dedup().collect(), copies))
+    // Beside a move that is certain, even one new key may be a record that changed.
+    let returning = if marks.len() > returning { 1 } else { returning };
+    copiers.extend(with_many_new_keys(session, &movers, marks, returning)?);
+    Ok((marks, targets, Vec::from_iter(copiers)))
 }
 
 fn unrejected(

@@ -4,13 +4,13 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use itertools::Itertools;
-use larch_tree::KeyRange;
+use larch_tree::{KeyRange, Tree};
 
-use super::HoldReason;
 use super::evidence::{Evidence, Write};
 use super::limits::Effect;
+use super::{FieldCounts, HoldReason};
 use crate::Result;
-use crate::history::{CommitId, HeldCommit, Mark};
+use crate::history::{CommitId, HeldCommit, Mark, Update};
 
 #[derive(Clone)]
 pub struct Rejection {
@@ -79,43 +79,52 @@ impl Evidence<'_> {
         let mut unheard = Vec::new();
         for rejection in rejections {
             if self.is_beneath(held, rejection)? {
-                let rest = self.kind_of(rejection, held.author(), rejections)?;
+                let rest = self.kind_of(rejection, held, rejections)?;
                 unheard.push(Unheard { rejection, rest });
             }
         }
         Ok(unheard)
     }
 
-    /// The kind of `author`'s edits that it rejects. Those that only followed one of the `others` do not count.
+    /// The kind of edits that it rejects in `held`, or in its author's earlier commits. Those
+    /// that only followed one of the `others` do not count.
     fn kind_of(
         &self,
         rejection: &Rejection,
-        author: &str,
+        held: &HeldCommit,
         others: &[Rejection],
     ) -> Result<Option<HoldReason>> {
         let others = others.iter().filter(|it| it.held.id != rejection.held.id).collect_vec();
         let ids = others.iter().map(|it| it.held.id).collect_vec();
         let is_all_here =
             rejection.targets.last().map(|&id| self.sight.find(id)).transpose()?.flatten().is_some();
-        self.findings.get_or(("kind", rejection.held.id, author, ids, is_all_here), u64::MAX, || {
-            let mut kind = None;
-            for entry in rejection.held.marks.range(self.sight.session, KeyRange::ALL) {
-                let (key, mark) = entry?;
-                for &target in Mark::read(&mark).targets() {
-                    let Some(held) = self.sight.find(target)?.filter(|it| it.author() == author) else {
-                        continue;
-                    };
-                    let write = self.write(&held, &key)?;
-                    match write.effect {
-                        _ if self.follows_rejected(&held, &write, others.iter().copied())? => {}
-                        Effect::Adds => {}
-                        Effect::Deletes => kind = Some(HoldReason::REST_OF_DELETES),
-                        Effect::Overwrites => return Ok(Some(HoldReason::REST_OF_EDITS)),
+        let author = held.author();
+        let firsts =
+            self.findings.get_or(("kind", rejection.held.id, author, ids, is_all_here), u64::MAX, || {
+                let mut firsts: [Option<CommitId>; 2] = [None; 2];
+                for entry in rejection.held.marks.range(self.sight.session, KeyRange::ALL) {
+                    let (key, mark) = entry?;
+                    for &target in Mark::read(&mark).targets() {
+                        let Some(held) = self.sight.find(target)?.filter(|it| it.author() == author) else {
+                            continue;
+                        };
+                        let write = self.write(&held, &key)?;
+                        let first = match write.effect {
+                            _ if self.follows_rejected(&held, &write, others.iter().copied())? => continue,
+                            Effect::Adds => continue,
+                            Effect::Overwrites => &mut firsts[0],
+                            Effect::Deletes => &mut firsts[1],
+                        };
+                        *first = Some(first.map_or(target, |it| it.min(target)));
+                    }
+                    if firsts[0].as_ref() == rejection.targets.first() {
+                        break;
                     }
                 }
-            }
-            Ok(kind)
-        })
+                Ok(firsts)
+            })?;
+        let mut kinds = firsts.into_iter().zip([HoldReason::REST_OF_EDITS, HoldReason::REST_OF_DELETES]);
+        Ok(kinds.find(|(first, _)| first.is_some_and(|it| it <= held.id)).map(|(_, kind)| kind))
     }
 
     /// Whether the write was made over a pending one that any of the `unheard` rejections withdraws.
@@ -142,5 +151,32 @@ impl Evidence<'_> {
     fn rejected_at(&self, rejection: &Rejection, key: &[u8]) -> Result<Vec<CommitId>> {
         Ok(Mark::of(self.sight.session, rejection.held.marks, key)?
             .map_or(Vec::new(), |it| it.targets().into()))
+    }
+}
+
+/// The writes of one commit that have been rejected.
+pub struct RejectedWrites<'a> {
+    evidence: &'a Evidence<'a>,
+    held: &'a HeldCommit,
+    marks: Vec<Tree>,
+}
+
+impl<'a> RejectedWrites<'a> {
+    pub fn of(evidence: &'a Evidence<'a>, held: &'a HeldCommit, all: &[Rejection]) -> RejectedWrites<'a> {
+        let naming = all.iter().filter(|it| it.is_in_force && it.targets.contains(&held.id));
+        RejectedWrites { evidence, held, marks: naming.map(|it| it.held.marks).collect() }
+    }
+
+    pub fn contains(&self, key: &[u8]) -> Result<bool> {
+        let found = self.marks.iter().map(|&it| Mark::of(self.evidence.sight.session, it, key)).flatten_ok();
+        found.process_results(|mut all| all.any(|it| it.targets().contains(&self.held.id)))
+    }
+
+    pub fn counts(&self) -> Result<FieldCounts> {
+        let updates =
+            self.held.change.updates(self.evidence.sight.session).take_while(|_| !self.marks.is_empty());
+        let counted =
+            |it: Update| Ok(if self.contains(&it.key)? { FieldCounts::of(&it) } else { Default::default() });
+        updates.map(|it| counted(it?)).sum()
     }
 }

@@ -70,7 +70,8 @@ pub struct TakenBack {
     pub is_rejection: bool,
     /// At how many keys.
     pub keys: u64,
-    /// The commit's message, which names the work and gives any reason.
+    /// The commit's message, which names the work and gives any reason. A van adds what became of the saves that the
+    /// work had replaced.
     pub message: String,
     /// When this van heard, in Unix seconds.
     pub heard: u64,

@@ -41,22 +41,41 @@ impl Counting<'_> {
         Ok(heavy)
     }
 
-    /// The last of the `decided` commits of that date which passes a limit by itself, so that an operator must have
-    /// accepted it. A smaller one may have merged only because totals had started afresh before it.
+    /// The last of the `decided` commits of that date which an operator must have accepted. It passes a limit by itself,
+    /// and along with all since the last that may have been accepted. Any other may have merged as totals began afresh.
     pub fn accepted_elsewhere(
         &self,
         date: u64,
         decided: &[&HeldCommit],
         rejections: &[Rejection],
     ) -> Result<Option<CommitId>> {
-        for held in decided.iter().rev().filter(|it| date_of(&it.commit.summary) == date) {
-            let keys = self.evidence.keys_before(held);
-            let is_over = |load| self.policy.passed_limit(Totals::default(), load, keys).is_some();
-            if APPROVED.has(self.evidence.sight.session, &held.id)? {
-                break;
-            } else if is_over(Load::at_most(&held.commit.summary, held.marks.len()))
-                && is_over(self.net(date, &[held], rejections)?.0)
-                && is_over(self.net(date, decided, rejections)?.0)
+        let session = self.evidence.sight.session;
+        let is_over = |held: &HeldCommit, load| {
+            self.policy.passed_limit(Totals::default(), load, self.evidence.keys_before(held)).is_some()
+        };
+        let fresh_starts = FreshStarts::read(session)?.commits();
+        // Each comes with whether it is known to have been accepted.
+        let candidates =
+            decided.iter().enumerate().rev().filter(|(_, it)| date_of(&it.commit.summary) == date);
+        let candidates = candidates.map(|(at, held)| -> Result<_> {
+            let is_known = fresh_starts.contains(&held.id) || APPROVED.has(session, &held.id)?;
+            let may_be = is_known
+                || is_over(held, Load::at_most(&held.commit.summary, held.marks.len()))
+                    && is_over(held, self.net(date, &[held], rejections)?.0)
+                    && self.evidence.targets_of(held)?.iter().all(|id| decided.iter().all(|it| it.id != *id));
+            Ok(may_be.then_some((at, is_known)))
+        });
+        let mut candidates = candidates.flatten_ok();
+        let mut next = candidates.next().transpose()?;
+        while let Some((at, is_known)) = next {
+            let held = decided[at];
+            if is_known {
+                return Ok((!APPROVED.has(session, &held.id)?).then_some(held.id));
+            }
+            next = candidates.next().transpose()?;
+            let since = &decided[next.map_or(0, |(before, _)| before + 1)..];
+            if is_over(held, self.net(date, since, rejections)?.0)
+                && is_over(held, self.net(date, decided, rejections)?.0)
             {
                 return Ok(Some(held.id));
             }

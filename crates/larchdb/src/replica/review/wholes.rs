@@ -16,6 +16,7 @@ use crate::tables::COMMITS;
 
 /// A few new keys can have the values of deleted ones by chance, unless every deleted one has its own.
 const FEWEST_MOVED: usize = 8;
+const MOST_COMMITS_SEARCHED: usize = 10_000;
 
 /// The lineage key of `key`, if the commit splits or joins that record, and whether it leaves any of the children.
 fn succession(session: &Session, held: &HeldCommit, key: &[u8]) -> Result<Option<(Bytes, bool)>> {
@@ -84,11 +85,33 @@ pub fn moved_to(
     Ok(moved.into_iter().filter(|_| is_move).into_group_map().into_iter().collect())
 }
 
-/// The commit that may have made the copies, if `held` only ends a move: its parent, by the same crew on the same date,
-/// which had not merged by then.
+/// Those of `commits` with new keys that `marks` leave, if there are at least half as many as keys are `returning`. A
+/// record that changed as it moved can be told in no other way.
+pub fn with_many_new_keys(
+    session: &Session,
+    commits: &[HeldCommit],
+    marks: Tree,
+    returning: u64,
+) -> Result<Vec<CommitId>> {
+    let returning = returning.min(commits.iter().map(|it| it.commit.summary.counts().deleted).sum());
+    let mut counts = BTreeMap::<CommitId, u64>::new();
+    for held in commits.iter().filter(|it| returning > 0 && it.commit.summary.counts().added > 0) {
+        for update in held.change.updates(session).filter_ok(|it| it.old.value().is_none()) {
+            if marks.get(session, &update?.key)?.is_none() {
+                *counts.entry(held.id).or_default() += 1;
+            }
+        }
+    }
+    let are_many = 2 * counts.values().sum::<u64>() >= returning;
+    Ok(counts.into_keys().filter(|_| are_many).collect())
+}
+
+/// The commit that may have made the copies, if `held` only ends a move: its crew's last before it, on the same date.
 pub fn start_of_move(session: &Session, held: &HeldCommit) -> Result<Option<HeldCommit>> {
-    let [parent] = held.commit.parents[..] else { return Ok(None) };
+    let merged = held.ledger.commits(session, &[]).rev().take(MOST_COMMITS_SEARCHED);
+    let own = merged.filter_map_ok(|(id, it)| (it.author == held.author()).then_some(id));
+    let last = held.commit.parents.last().map(|&id| Ok(id)).into_iter().chain(own).next();
+    let Some(last) = last.transpose()? else { return Ok(None) };
     let day = |it: &HeldCommit| (it.author().to_owned(), date_of(&it.commit.summary));
-    let was_pending = !held.ledger.lists(session, parent)?;
-    Ok(COMMITS.get(session, &parent)?.filter(|it| was_pending && day(it) == day(held)))
+    Ok(COMMITS.get(session, &last)?.filter(|it| day(it) == day(held)))
 }

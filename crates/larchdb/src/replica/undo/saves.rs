@@ -23,15 +23,21 @@ pub fn saves_in(session: &Session, branch: &str, commit: Option<CommitId>) -> Re
     Ok(saves)
 }
 
-/// The saves that no commit holds yet, of a branch that has made so many `moves`. It reads no others.
-pub fn unsealed_saves(session: &Session, branch: &str, moves: u64) -> Result<Vec<Change>> {
-    let mut saves = Vec::new();
-    for place in (moves.saturating_sub(MOST_MOVES)..moves).rev().map(|number| (branch.to_owned(), number)) {
+/// The `wanted` saves that no commit holds yet, of a branch that has made so many `moves`, each with its move's number.
+pub fn unsealed_saves(
+    session: &Session,
+    branch: &str,
+    moves: u64,
+    wanted: impl std::ops::RangeBounds<u64>,
+) -> Result<Vec<(u64, Change)>> {
+    let (oldest, mut saves) = (MOVES.starting_with(session, &prefix(branch)).next().transpose()?, Vec::new());
+    let oldest = oldest.map_or(moves, |(place, _)| place.1.max(moves.saturating_sub(2 * MOST_MOVES)));
+    for place in (oldest..moves).rev().map(|number| (branch.to_owned(), number)) {
         if HELD_BY.has(session, &place)? {
             break;
         }
-        let Some(found) = MOVES.get(session, &place)? else { continue };
-        saves.extend(saves_of(session, found)?.into_iter().rev());
+        let Some(found) = MOVES.get(session, &place)?.filter(|_| wanted.contains(&place.1)) else { continue };
+        saves.extend(saves_of(session, found)?.into_iter().rev().map(|save| (place.1, save)));
     }
     saves.reverse();
     Ok(saves)

@@ -15,11 +15,15 @@ impl Node {
         holds: Option<HeardHolds>,
     ) -> Result<()> {
         let (view, sender) = (self.view(), peer.certificate.role());
-        if let Some(edition) = edition.filter(|it| view.review_policy.as_ref() != Some(it)) {
+        // Between depots, a known policy is news too if it had come only from a van.
+        let is_between_depots = matches!(self.tie_to(peer), Tie::DepotToDepot(_));
+        if let Some(edition) =
+            edition.filter(|it| is_between_depots || view.review_policy.as_ref() != Some(it))
+        {
             self.write(move |node| node.replica.despite_full_disk(|| edition.hear(&node.replica, sender)))
                 .await?;
         }
-        if matches!(self.tie_to(peer), Tie::DepotToDepot(_)) && !fresh_starts.are_among(&view.fresh_starts) {
+        if is_between_depots && !fresh_starts.are_among(&view.fresh_starts) {
             // A full disk must not end the link.
             let stored = self.write(move |node| fresh_starts.store(&node.replica)).await;
             _ = stored.inspect_err(|error| tracing::debug!(%error, "word of acceptances cannot be stored"));

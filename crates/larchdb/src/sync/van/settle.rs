@@ -1,6 +1,7 @@
 //! A van's side of a one-off `sync`, as the caller and as the server.
 
 use crate::replica::OwnWork;
+use crate::replica::replaced::Returned;
 use crate::sync::link::message::Settled;
 use crate::sync::link::peer::Peer;
 use crate::sync::van::Van;
@@ -35,7 +36,8 @@ impl Van {
         }
         if is_cloned {
             self.update_branch(true).await?;
-            if self.speak_up_now(peer).await? {
+            let returned = self.work(|node| Returned::unmerged(&node.replica.session()?)).await?;
+            if self.speak_up_now(peer).await? || returned.iter().any(|id| !offered.inbox.contains_key(id)) {
                 offered = self.view();
                 self.round(peer).await?;
                 self.update_branch(true).await?;

@@ -69,6 +69,9 @@ impl Record {
                 Command::Save(states) | Command::Undo { states, .. } => {
                     states.get(key) == Some(&write.gives)
                         && targets.all(|it| deed.pending.contains(it) && self.deeds[it].author == name)
+                        && self
+                            .should_put_back((id, key))
+                            .is_none_or(|should| should != write.targets.is_empty())
                 }
                 Command::Revert { chosen, range } => {
                     only_withdraws
@@ -94,6 +97,21 @@ impl Record {
             _ => self.still_owed(name, command, at, made).map(|(_, key)| key),
         };
         Fault::CameBack.unless(undone.is_none(), || format!("{command:?} leaves out {undone:?}"))
+    }
+
+    /// Whether the save returns its key to what one of its crew's pending and standing writes found there. `None` if
+    /// other work has come between, or the key is or was in conflict.
+    fn should_put_back(&self, (id, key): Place) -> Option<bool> {
+        let (deed, write) = (&self.deeds[&id], &self.deeds[&id].writes[key]);
+        let (seen, pending) = (&deed.merged | &deed.pending, self.writes(&deed.pending, key).collect_vec());
+        let Some(&(first, _)) = pending.first() else { return Some(false) };
+        let is_plain =
+            pending.iter().all(|(by, it)| self.deeds[by].author == deed.author && it.shown.len() <= 1)
+                && self.writes(&deed.merged, key).all(|(by, _)| self.deeds[&first].merged.contains(&by));
+        let mut standing =
+            pending.iter().filter(|(by, it)| it.targets.is_empty() && !self.is_withdrawn(*by, key, &seen));
+        let has_a_revert = pending.iter().any(|(_, it)| it.gives.is_empty());
+        (is_plain && !has_a_revert).then(|| standing.any(|(_, it)| it.shown == write.gives))
     }
 
     pub fn judge_refusal(&self, name: &str, command: &Command, at: &Setting, error: &Error) -> Checked {

@@ -4,7 +4,7 @@ use anyhow::Result;
 use clap::Args;
 use indicatif::HumanCount;
 use itertools::Itertools;
-use larchdb::{FieldCounts, HeldWork, HoldReason, PolicyChange, ReviewPolicy, Role, Status};
+use larchdb::{FieldCounts, HeldWork, PolicyChange, ReviewPolicy, Role, Status};
 
 use crate::context::Context;
 use crate::options::TakenBack;
@@ -95,10 +95,6 @@ pub fn held(context: &mut Context) -> Result<()> {
                 "`larch show COMMIT` lists the edits. Then run `larch accept COMMIT` or `larch reject COMMIT`"
             }
         });
-        if all.iter().any(|it| it.hold.reason != HoldReason::Member) {
-            context.out.note("if a van runs Larch 0.3 or earlier, have its crew `undo` the slip. Rejecting it also erases the \
-                 uncommitted saves that it replaced");
-        }
         for (author, own) in
             all.iter().into_group_map_by(|it| &it.hold.author).into_iter().sorted_by_key(|it| it.0)
         {
@@ -113,7 +109,9 @@ pub fn held(context: &mut Context) -> Result<()> {
     Ok(())
 }
 
-fn held_text(HeldWork { hold, summary, keys, fields, waiting, is_crew_told }: &HeldWork) -> String {
+fn held_text(
+    HeldWork { hold, summary, keys, fields, waiting, is_crew_told, may_hide_saves }: &HeldWork,
+) -> String {
     let counts = |it: &FieldCounts| {
         let all = [(it.added, "added"), (it.deleted, "deleted"), (it.changed, "changed")].into_iter();
         all.filter(|(count, _)| *count > 0)
@@ -133,6 +131,13 @@ fn held_text(HeldWork { hold, summary, keys, fields, waiting, is_crew_told }: &H
     );
     if *waiting > 0 {
         lines.push(format!("  Waiting behind it: {}", show::count(*waiting, "commit")));
+    }
+    if *may_hide_saves {
+        lines.push(
+            "  Have the crew `undo` it: its van ran Larch 0.3 or earlier, or was full, so `reject` would also erase any \
+             uncommitted saves that it replaced"
+                .into(),
+        );
     }
     if !is_crew_told {
         lines.push(
@@ -185,6 +190,19 @@ pub fn reject(context: &mut Context, Reject { commit, message, range }: Reject) 
     };
     context.out.emit(|| show::rejected_row(&done), text)?;
     note_still_held(context, done.still_held);
+    if !done.may_have_copies.is_empty() {
+        context.out.note(format_args!(
+            "if the crew was moving those records to new keys, each is now there twice. Look with `larch show`, and \
+             `larch revert` the new keys of {}",
+            done.may_have_copies.iter().map(|it| it.short()).join(", ")
+        ));
+    }
+    if done.may_hide_saves {
+        context.out.note(
+            "that van ran Larch 0.3 or earlier, or was full, so any uncommitted saves that those edits replaced are in no \
+             commit. Until it next syncs, its crew can bring them back with `undo`",
+        );
+    }
     if let Some(time) = done.merged_since.map(show::time) {
         let (date, _) = time.split_once(' ').unwrap_or_default();
         context.out.note(format_args!(
