@@ -44,7 +44,7 @@ impl Replica {
         self.require_depot()?;
         self.retry_unmergeable(|_| true)?;
         self.seal_default_branch()?;
-        super::coverage::place_strays(self)?;
+        super::coverage::make_up_for_footings(self)?;
         let (mut commits, mut failure) = (0, None);
         loop {
             let (merged, set_aside) = self.merge_inbox(on_progress)?;
@@ -63,7 +63,7 @@ impl Replica {
         if super::Lock::Branch(self.default_branch()).take_from_the_dying(self.store())?.is_some() {
             return self.integrate_the_rest(None).map(drop);
         }
-        super::coverage::place_strays(self)?;
+        super::coverage::make_up_for_footings(self)?;
         self.merge_inbox(None).map(drop)
     }
 

@@ -12,7 +12,7 @@ use super::Cutter;
 use crate::history::{Change, Commit, CommitId, HeldCommit, Ledger, Slice};
 use crate::replica::commits::Commits;
 use crate::replica::coverage::{footing_for, has_footing, stray};
-use crate::replica::inbox;
+use crate::replica::{current, inbox};
 use crate::tables::{COMMITS, INBOX};
 use crate::{Replica, Result};
 
@@ -141,6 +141,36 @@ impl Placer {
 /// Whether a server needs the commit from its device.
 pub fn is_lacking(session: &Session, id: CommitId) -> Result<bool> {
     Ok(!Commits::read(session)?.state(id)?.is_admitted() || stray(session, id)?.is_some())
+}
+
+impl Cutter<'_> {
+    /// On a van: those of the `sought` commits that it lacks, unless it knows another member to have made them.
+    pub fn may_be_the_devices(
+        &self,
+        session: &Session,
+        sought: impl IntoIterator<Item = CommitId>,
+    ) -> Result<BTreeSet<CommitId>> {
+        let (ledger, mut found) = (current(session)?.mainline.ledger, BTreeSet::new());
+        for id in sought {
+            let may_be = ledger.summary(session, id)?.is_none_or(|it| it.author == self.device.name());
+            found.extend((may_be && !COMMITS.has(session, &id)?).then_some(id));
+        }
+        Ok(found)
+    }
+
+    /// The device's commits that are in mainline or the inbox. `None` if mainline has all of the device's ledger, `theirs`.
+    pub fn all_taken(&self, session: &Session, theirs: Option<Ledger>) -> Result<Option<BTreeSet<CommitId>>> {
+        let (ledger, name) = (current(session)?.mainline.ledger, self.device.name());
+        if theirs.map_or(Ok(false), |it| it.first_gained_since(session, ledger).map(|it| it.is_none()))? {
+            return Ok(None);
+        }
+        let merged = ledger.commits(session, &[]).filter_map_ok(|(id, it)| (it.author == name).then_some(id));
+        let mut all: BTreeSet<_> = merged.try_collect()?;
+        for id in INBOX.keys(session)? {
+            all.extend(COMMITS.get(session, &id)?.filter(|it| it.author() == name).map(|it| it.id));
+        }
+        Ok(Some(all))
+    }
 }
 
 /// Those of a device's `commits` that work in a depot's inbox waits for.

@@ -10,38 +10,47 @@ use larch_trust::Signature;
 use serde::{Deserialize, Serialize};
 
 use super::Cutter;
+use super::cutter::ledgers_before;
 use crate::exchange::packing::unpack;
 use crate::exchange::sections::Reader;
-use crate::history::{Commit, CommitId, HeldCommit, KeptLedger, Ledger, Slice, Whole};
+use crate::history::{Commit, CommitId, Footing, HeldCommit, KeptLedger, Ledger, Slice, Whole};
 use crate::replica::Lock;
 use crate::replica::commits::Commits;
 use crate::replica::coverage::DeviceStanding;
 use crate::tables::{COMMITS, UNRETURNED};
-use crate::{Access, Replica, Result};
+use crate::{Access, Replica, Result, Role};
 
 /// A commit on its way back to its device. Its change follows it.
 #[derive(Serialize, Deserialize)]
 pub struct Returned {
     commit: Commit,
     signature: Signature,
-    /// `None` if the server lacks either ledger.
-    step: Option<Step>,
+    step: Step,
 }
 
-/// How a commit's ledger differs from that of the commit before it, or for the first, of the device's mainline.
+/// How what a commit had seen differs from the ledger that the device asks to compare it with.
 #[derive(Serialize, Deserialize)]
 struct Step {
+    /// The server lacks that ledger, so it compares with an empty one.
+    is_from_nothing: bool,
+    /// The commit's ledger, or its footing's if that is lost. The next commit is compared with this.
+    to: Hash,
     commits: u64,
-    has_lost_none: bool,
+    /// Ledgers that it covers, oldest first. `None` if it covers the one that it is compared with, and so that one's trail.
+    new_trail: Option<Vec<Hash>>,
     /// The device's commits.
     gained: Vec<CommitId>,
     lost: Vec<CommitId>,
 }
 
 impl Returned {
-    /// The ledger that the next commit's is compared with, if this one's was with `after`.
-    fn leads_to(&self, after: Hash) -> Hash {
-        if self.step.is_some() { self.commit.ledger } else { after }
+    /// Leaves out what a van cannot prove, since a false trail could let the commit replace writes that it never saw.
+    pub fn told_by(mut self, server: Role) -> Returned {
+        if server != Role::Depot {
+            self.step.to = self.commit.ledger;
+            self.step.new_trail.iter_mut().for_each(Vec::clear);
+        }
+        self
     }
 }
 
@@ -53,7 +62,7 @@ impl Cutter<'_> {
         commits: impl IntoIterator<Item = CommitId>,
         mut after: Hash,
     ) -> Result<Vec<(Returned, HeldCommit)>> {
-        let give = |id| Ok(self.give_back(session, id, after)?.inspect(|(it, _)| after = it.leads_to(after)));
+        let give = |id| Ok(self.give_back(session, id, after)?.inspect(|(it, _)| after = it.step.to));
         commits.into_iter().map(give).flatten_ok().collect()
     }
 
@@ -79,16 +88,30 @@ impl Cutter<'_> {
                 .filter_map_ok(|(id, it)| (it.author == name).then_some(id))
                 .collect()
         };
-        let step = match self.ledger_here(session, after)?.filter(|_| !held.lacks_its_ledger()) {
-            Some(before) => Some(Step {
-                commits: held.ledger.len(),
-                has_lost_none: before.gained_since(session, held.ledger).next().transpose()?.is_none(),
-                gained: own(held.ledger, before)?,
-                lost: own(before, held.ledger)?,
-            }),
-            None => None,
+        let Some(seen) = self.seen_by(session, &held)? else { return Ok(None) };
+        let known = self.ledger_here(session, after)?;
+        let before = known.unwrap_or_default();
+        let goes_on = known.is_some() && before.gained_since(session, seen).next().transpose()?.is_none();
+        let step = Step {
+            is_from_nothing: known.is_none(),
+            to: seen.hash(),
+            commits: seen.len(),
+            new_trail: (!goes_on).then(|| ledgers_before(session, seen)).transpose()?,
+            gained: own(seen, before)?,
+            lost: own(before, seen)?,
         };
         Ok(Some((Returned { commit: held.commit.clone(), signature: held.signature, step }, held)))
+    }
+
+    /// The commit's ledger, or the part that its footing records. With `None` the device asks a depot later.
+    fn seen_by(&self, session: &Session, held: &HeldCommit) -> Result<Option<Ledger>> {
+        if !held.lacks_its_ledger() {
+            return Ok(Some(held.ledger));
+        }
+        let footings =
+            Footing::all_for(session, held.id)?.into_iter().filter(|_| self.server.duties().merges);
+        let highest = footings.rev().find_map(|id| COMMITS.get(session, &id).transpose()).transpose()?;
+        Ok(highest.map(|footing| footing.ledger))
     }
 }
 
@@ -177,28 +200,26 @@ impl Homecoming {
         let (session, id) = (&standing.session, commit.id());
         commit.check(device.fleet(), &signature)?;
         let (change, marks) = unpack(change, session, Default::default(), &commit)?;
-        let (mut own, mut trail_of) = (Ledger::default(), Ledger::default());
-        if let Some(Step { has_lost_none, gained, lost, .. }) = &step {
-            let edit = |id: &CommitId| {
-                let known = standing.mainline.ledger.0.get(session, &id.to_bytes())?;
-                let entry =
-                    self.entries.get(id).cloned().or(known).filter(|_| gained.binary_search(id).is_ok());
-                Ok(Edit { key: id.to_bytes().into(), value: entry })
-            };
-            own = Ledger(self.last.0.apply(session, gained.iter().chain(lost).sorted().dedup().map(edit))?);
-            trail_of = if *has_lost_none { self.last } else { trail_of };
-        }
-        let commits = step.as_ref().map_or(0, |it| it.commits);
-        let of = Whole { id: commit.mainline, ledger: commit.ledger, commits, next_height: commit.height };
-        let ledger = match Slice::under(session, self.first)?.is_some_and(|it| it.of.id == of.id) {
-            true => self.first,
-            false => {
-                Slice { of, coverage: self.coverage.clone() }.ledger_never_held(session, own, trail_of)?
-            }
+        let Step { is_from_nothing, to, commits, new_trail, gained, lost } = step;
+        let edit = |id: &CommitId| {
+            let known = standing.mainline.ledger.0.get(session, &id.to_bytes())?;
+            let entry = self.entries.get(id).cloned().or(known).filter(|_| gained.binary_search(id).is_ok());
+            Ok(Edit { key: id.to_bytes().into(), value: entry })
         };
-        if step.is_some() {
-            (self.after, self.last) = (commit.ledger, ledger);
-        }
+        let before = if is_from_nothing { Ledger::default() } else { self.last };
+        let own = Ledger(before.0.apply(session, gained.iter().chain(&lost).sorted().dedup().map(edit))?);
+        let slice_of = |ledger| Slice {
+            of: Whole { id: commit.mainline, ledger, commits, next_height: commit.height },
+            coverage: self.coverage.clone(),
+        };
+        let is_on_first = Slice::under(session, self.first)?.is_some_and(|it| it.of.id == commit.mainline);
+        let seen = slice_of(to).ledger_never_held(session, own, new_trail.as_deref())?;
+        let ledger = match to == commit.ledger {
+            _ if is_on_first => self.first,
+            true => seen,
+            false => slice_of(commit.ledger).ledger_never_held(session, seen, None)?,
+        };
+        (self.after, self.last) = (to, if to == commit.ledger { ledger } else { seen });
         if self.lacking.contains(&id) {
             self.commits.push(HeldCommit {
                 id,

@@ -6,18 +6,21 @@ use itertools::Itertools;
 use larch_store::{Batch, Session};
 use larch_tree::Tree;
 
+use super::LedgerSearch;
 use crate::history::{
-    BranchHead, Commit, CommitId, Footing, HeldCommit, Ledger, Mainline, Rules, Stint, Summary,
+    BranchHead, Commit, CommitId, Footing, HeldCommit, Ledger, MOST_PARENTS, Mainline, Rules, Stint, Summary,
 };
 use crate::replica::advancing::LONGEST_LOST_CHAIN;
 use crate::replica::commits::{Commits, Gate};
 use crate::replica::copies::life;
-use crate::replica::current;
+use crate::replica::{current, inbox};
 use crate::tables::{COMMITS, INBOX, LEDGERS};
 use crate::{Error, Replica, Result};
 
 /// A footing travels apart from its commit, and is given so many seconds to follow it.
 const FOOTING_FOLLOWS_WITHIN: u64 = 600;
+const MESSAGE_ENDS: &str = "merge, whose mainline is lost";
+const WRITE_OFF: &str = "Write off lost footings";
 
 /// The footing by which `commit` counts as having seen `ledger`. The caller stores it.
 pub fn footing_for(
@@ -31,24 +34,41 @@ pub fn footing_for(
     if !(ledger.next_height(session, &commit.parents)?..=highest).contains(&commit.height) {
         return Err(commit.mismatch("height"));
     }
-    let (id, mut head) = (commit.id(), BranchHead::at(Mainline { ledger, ..Mainline::default() }));
+    let rules = Rules::default().with(&Footing(commit.id()));
+    empty_commit(depot, session, ledger, message_for(commit.id()), rules, Vec::new())
+}
+
+/// One that is on no branch, so that no user of the depot can hold it up.
+fn empty_commit(
+    depot: &Replica,
+    session: &Session,
+    ledger: Ledger,
+    message: String,
+    rules: Rules,
+    writes_off: Vec<CommitId>,
+) -> Result<HeldCommit> {
+    let mut head = BranchHead::at(Mainline { ledger, ..Mainline::default() });
+    let stint = Stint::new((depot.environment().random)(), &message, &head);
     let summary = Summary {
         author: depot.name().into(),
         branch: depot.default_branch().into(),
         time: depot.now(),
-        message: message_for(id),
+        message,
         // A commit of this life that the branch lacks would prove the replica to be a copy.
         life: !life(session)?,
         ..Summary::default()
     };
-    let stint = Stint::new((depot.environment().random)(), &id.to_string(), &head);
-    let (rules, nothing) =
-        (Rules::default().with(&stint).with(&Footing(id)), (head.saves(session)?, Tree::EMPTY));
-    head.seal(session, &depot.identity(session)?, summary, Vec::new(), rules, nothing)
+    let nothing = (head.saves(session)?, Tree::EMPTY);
+    head.seal(session, &depot.identity(session)?, summary, writes_off, rules.with(&stint), nothing)
 }
 
 fn message_for(id: CommitId) -> String {
-    format!("Let {} merge, whose mainline is lost", id.short())
+    format!("Let {} {MESSAGE_ENDS}", id.short())
+}
+
+/// Whether a ledger's entry is that of a footing, or of a depot's own write-off of some.
+pub fn is_only_about_footings(summary: &Summary) -> bool {
+    summary.edits == 0 && (summary.message.ends_with(MESSAGE_ENDS) || summary.message == WRITE_OFF)
 }
 
 /// The footings in `ledger` for the commits that are kept here without their own. A ledger has only their messages.
@@ -93,8 +113,51 @@ pub fn with_its_ledger(session: &Session, held: &HeldCommit) -> Result<Option<He
     Ok(Some(HeldCommit { ledger, ..held.clone() }))
 }
 
+/// Ends every wait for a footing that is lost.
+pub fn make_up_for_footings(depot: &Replica) -> Result<()> {
+    place_strays(depot)?;
+    write_off_lost_footings(depot)
+}
+
+/// Whether a commit that `needs` those others lacks nothing but footings that its ledger lists.
+pub fn awaits_only_footings(session: &Session, held: &HeldCommit, needs: &[CommitId]) -> Result<bool> {
+    let mut has_one = false;
+    for &id in needs {
+        match held.ledger.summary(session, id)? {
+            Some(summary) if is_only_about_footings(&summary) => has_one = true,
+            None if held.ledger.has_written_off(session, id)? => {}
+            _ => return Ok(false),
+        }
+    }
+    Ok(has_one)
+}
+
+/// A van can supply a ledger that lists a footing which nobody has. That holds nobody's work, so no operator need decide.
+fn write_off_lost_footings(depot: &Replica) -> Result<()> {
+    let (session, mut lost) = (&depot.session()?, BTreeSet::new());
+    let inbox = inbox(session)?;
+    for (held, needs) in &inbox.waiting {
+        if awaits_only_footings(session, held, needs)?
+            && (LedgerSearch { depot, session }).is_lost(held.commit.ledger)?
+        {
+            for &id in needs {
+                lost.extend((!COMMITS.has(session, &id)?).then_some(id));
+            }
+        }
+    }
+    let ledger = current(session)?.mainline.ledger;
+    let highest = ledger.next_height(session, &[])?.saturating_add(LONGEST_LOST_CHAIN);
+    lost.retain(|id| id.height <= highest && !inbox.ready.iter().any(|it| it.commit.writes_off.contains(id)));
+    if lost.is_empty() {
+        return Ok(());
+    }
+    let lost = lost.into_iter().take(MOST_PARENTS - 1).collect();
+    let write_off = empty_commit(depot, session, ledger, WRITE_OFF.into(), Rules::default(), lost)?;
+    Gate::keep(depot, session, Batch::default(), &[write_off])
+}
+
 /// Lets the strays merge whose footings seem lost too. Their devices may be gone, so they count as having seen nothing.
-pub fn place_strays(depot: &Replica) -> Result<()> {
+fn place_strays(depot: &Replica) -> Result<()> {
     let (session, mut made) = (depot.session()?, Vec::new());
     let is_overdue = |held: &HeldCommit| held.arrived.abs_diff(depot.now()) >= FOOTING_FOLLOWS_WITHIN;
     for id in INBOX.keys(&session)? {

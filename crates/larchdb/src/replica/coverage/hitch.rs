@@ -22,6 +22,8 @@ pub struct Hitch {
 impl Hitch {
     /// It writes only if something has changed.
     pub fn store(device: &Replica, hitch: Option<Hitch>) -> Result<()> {
+        // A depot's word replaces any van's.
+        super::note_to_resend(device, [].into())?;
         let (session, mut batch) = (device.session()?, Batch::default());
         match hitch {
             same if same == HITCH.get(&session, &())? => return Ok(()),

@@ -9,7 +9,7 @@ use tokio::time::sleep;
 use crate::Result;
 use crate::history::{CommitId, tables};
 use crate::limits::limits;
-use crate::replica::coverage::place_strays;
+use crate::replica::coverage::{awaits_only_footings, make_up_for_footings};
 use crate::replica::inbox;
 use crate::replica::{Underway, current};
 use crate::sync::commits::missing::Search;
@@ -52,13 +52,16 @@ impl Depot {
         });
     }
 
-    /// The commits that others in the inbox wait for. One that has waited too long for a footing is given a new one.
+    /// The commits that others in the inbox wait for. It ends any wait for a footing that is lost.
     pub(in crate::sync) async fn needed(&self) -> Result<Vec<CommitId>> {
         self.work(|node| {
             let session = node.replica.session()?;
             let waiting = inbox(&session)?.waiting;
-            if waiting.iter().any(|(held, _)| held.lacks_its_ledger()) {
-                place_strays(&node.replica)?;
+            for (held, needs) in &waiting {
+                if held.lacks_its_ledger() || awaits_only_footings(&session, held, needs)? {
+                    make_up_for_footings(&node.replica)?;
+                    break;
+                }
             }
             Ok(waiting.into_iter().flat_map(|(_, needs)| needs).collect())
         })

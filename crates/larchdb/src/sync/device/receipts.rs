@@ -4,15 +4,16 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use larch_store::Batch;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Device;
 use crate::exchange::receipt::{Finding, Question, Receipt};
-use crate::history::Slice;
+use crate::history::{MainlineId, Slice};
 use crate::replica::current;
 use crate::sync::link::message::{Request, ask};
 use crate::sync::link::peer::{Peer, UNREACHED};
 use crate::sync::view::View;
+use crate::sync::waiting::patience::Awaited;
 use crate::tables::FUTILE_WAIT;
 use crate::{Access, Goal, Result, Role};
 
@@ -43,38 +44,67 @@ impl Device {
         }
     }
 
-    /// `None` unless a depot in good standing has answered.
-    async fn inquire(&self, van: &Peer, question: &Question) -> Result<Option<Finding>> {
+    /// The finding, and the name of the depot. `None` unless one in good standing has answered.
+    async fn inquire(&self, van: &Peer, question: &Question) -> Result<Option<(Finding, String)>> {
         let request = Request::Receipt { question: question.clone(), hops: UNREACHED };
         let receipt = ask::<Option<Receipt>>(&van.caller, &request).await?;
-        Ok(receipt.and_then(|it| it.check(question, &self.view().roster).ok()).map(|(finding, _)| finding))
+        Ok(receipt
+            .and_then(|it| it.check(question, &self.view().roster).ok())
+            .map(|(finding, depot)| (finding, depot.name)))
+    }
+
+    fn nonce(&self) -> [u8; 16] {
+        (self.replica.environment().random)().first_chunk().copied().unwrap_or_default()
+    }
+
+    /// Follows the van until the device has all of a `depot`'s mainline, of so many commits. Gives the one that it then has.
+    async fn reach(&self, van: &Peer, depot: &str, wanted: (MainlineId, u64)) -> Result<Option<MainlineId>> {
+        let deadline = Instant::now() + Awaited::Van.limit();
+        loop {
+            let is_level = Box::pin(self.catch_up(van, false)).await?.is_level;
+            let Some(own) = self.standing().await?.slice.as_ref().map(|it| it.of) else { return Ok(None) };
+            if own.id == wanted.0 {
+                return Ok(Some(own.id));
+            } else if own.commits > wanted.1 {
+                // A device has no ledger to compare. But each of one depot's mainlines has all of its shorter ones.
+                let (nonce, mainline) = (self.nonce(), Some(own.id));
+                let question = Question { nonce, mainline, commits: [].into(), wants_newest: false };
+                let answer = self.inquire(van, &question).await?;
+                return Ok(
+                    mainline.filter(|_| matches!(answer, Some((Finding::HasAll { .. }, it)) if it == depot))
+                );
+            } else if !is_level || Instant::now() >= deadline {
+                return Ok(None);
+            }
+            sleep(ASK_AGAIN_AFTER).await;
+        }
     }
 
     async fn confirm(&self, van: &Peer, goal: Goal, ticket: u64) -> Result<()> {
         let standing = self.standing().await?;
         let mut question = Question {
-            nonce: (self.replica.environment().random)().first_chunk().copied().unwrap_or_default(),
+            nonce: self.nonce(),
             mainline: standing.slice.as_ref().map(|slice| slice.of.id),
             commits: standing.outgoing.clone(),
             wants_newest: goal == Goal::Current,
         };
         drop(standing);
         let mut finding = self.inquire(van, &question).await?;
-        if finding == Some(Finding::UnknownMainline) {
+        if matches!(finding, Some((Finding::UnknownMainline, _))) {
             // Of that mainline a device has only its own commits, so only those can depend on it.
             let standing = self.standing().await?;
             (question.mainline, question.commits) = (None, self.work(move |_| standing.all_sent()).await?);
             finding = self.inquire(van, &question).await?;
         }
-        let Some(Finding::HasAll { mainline, .. }) = finding else { return Ok(()) };
-        // With no ledger, a device cannot tell that a later mainline has all of the depot's. It must have that very one.
-        if goal == Goal::Current {
-            Box::pin(self.catch_up(van, false)).await?;
-        }
+        let Some((Finding::HasAll { mainline, commits }, depot)) = finding else { return Ok(()) };
+        let reached = match goal {
+            Goal::Current => self.reach(van, &depot, (mainline, commits)).await?,
+            Goal::Delivered => None,
+        };
         self.write(move |device| {
             let (replica, session) = (&device.replica, device.replica.session()?);
             let own = current(&session)?.mainline;
-            if goal == Goal::Delivered || Slice::fleets_name_for(&session, own)?.0 == mainline {
+            if goal == Goal::Delivered || Some(Slice::fleets_name_for(&session, own)?.0) == reached {
                 replica.despite_full_disk(|| {
                     replica.close_wait(goal, ticket, &question.commits, Some(&question.commits), own.id())
                 })?;

@@ -6,7 +6,7 @@ use larch_store::Session;
 
 use super::Device;
 use super::message::{Ask, Call, Load, Offer};
-use crate::exchange::slices::Homecoming;
+use crate::exchange::slices::{Homecoming, Returned};
 use crate::history::Version;
 use crate::replica::coverage::{DeviceStanding, SliceArrival};
 use crate::sync::link::peer::Peer;
@@ -62,13 +62,13 @@ impl Device {
         mut homecoming: Homecoming,
     ) -> Result<Homecoming> {
         for commit in homecoming.lacking.clone() {
-            let answer: Option<(_, Load)> =
+            let answer: Option<(Returned, Load)> =
                 Call::TakeBack { commit, after: homecoming.after }.to(server).await?;
             let Some((returned, change)) = answer else { continue };
             if let Some(parcel) = change.parcel() {
                 self.swarm.fetch(parcel, server.name()).await?;
             }
-            let standing = standing.clone();
+            let (standing, returned) = (standing.clone(), returned.told_by(server.certificate.role()));
             let taking = self.work(move |device| {
                 let taken =
                     change.unpack(device, |it| homecoming.take((&device.replica, &standing), returned, it));

@@ -66,6 +66,8 @@ pub struct PeerState {
     pub says_held: Vec<CommitId>,
     /// Of a van's device: the commits that the depots seek, and that may be its own.
     pub sought_from_it: BTreeSet<CommitId>,
+    /// On a device: a mainline of its own, of whose commits this van has all that the device made.
+    pub carries_all_of: Option<MainlineId>,
     /// Commits to pull that have not been started, and those that have.
     pub wanted: Wanted,
     pub pulling: BTreeSet<CommitId>,
