@@ -5,5 +5,5 @@ Independent readings of the changes to oracles found these. Each has yet to be t
 - The simulator checks that each cancellation was asked for, but not that none is missing. It takes `undo`'s word for why it refuses. The review model checks both.
 - The review model takes from the commit whether a save was a put-back, if a revert, a conflict or another's work lies beneath it. A restored depot's old disk always turns up in the end, so nothing is written off.
 - The crew model takes three refusals at their word: that a merge can no longer be undone, that another crew's branch rests on work which is not here, and that a van with open saves has nothing left to revert.
-- Among devices, the simulator's values never recur, and it has no undo or revert. It takes a device's word that a reply is stale, and a device may lose sight of any mainline from before a depot's restore. The model of devices covers all but the reply.
+- Among devices, the simulator's values never recur, and it has no undo or revert. The model of devices has all three. Both take a device's word that a reply is stale if it was dropping a range.
 - The turmoils of features tolerate a refused fetch of an attachment, and commit before each wipe, so no uncommitted save lies under one.

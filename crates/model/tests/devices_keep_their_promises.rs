@@ -102,6 +102,15 @@ fn a_van_offers_no_slice_on_the_word_of_a_revoked_depot() {
     ends_with_no_needless_side("v1 put b; v1 sync d2; d2 destroy; t2 sync d1; t2 round v1; t2 sync v1");
 }
 
+#[test]
+fn a_restored_device_does_not_conflict_with_itself() {
+    for route in ["sync", "round"] {
+        let typo = "d1 backup; t1 backup; t2 put a; t2 sync d1; t1 sync d1; t1 put b; t1 sync d1; t1 put b";
+        let history = format!("{typo}; d1 restore; t1 restore d1 {route}; d1 restore; t1 sync d1");
+        assert!(ends_with_no_needless_side(&history).contains("a restored device"));
+    }
+}
+
 /// The revert's guess shows the van's value, whose commit the device's new mainline lacks.
 #[test]
 #[should_panic(expected = "FalseConflict")]

@@ -37,6 +37,11 @@ const GROUPS: [&[&str]; 11] = [
 const FIRST_HARSH_SEED: u64 = 1_000_000;
 const HARSH: [&str; 5] = ["v1 flip D K", "D backup", "D restore", "d2 destroy", "T delete K"];
 
+/// From this one on, devices are restored too, and more often meet the van.
+const FIRST_SEED_WITH_RESTORED_DEVICES: u64 = 10_000_000;
+const RESTORING: [&str; 6] =
+    ["T backup", "T restore D sync", "T restore D round", "D restore", "T sync v1", "T round v1"];
+
 /// A history for that seed, such as `t1 put a; t1 drop a; t1 sync d1`.
 pub fn invent_devices(seed: u64) -> String {
     let mut random = Random::new(seed);
@@ -45,6 +50,10 @@ pub fn invent_devices(seed: u64) -> String {
     let (depots, keys) = (&["d1", "d2"][..[1, 2, 2][below(3)]], &KEYS[..=below(KEYS.len())]);
     let mut forms = ALWAYS.iter().chain(GROUPS.into_iter().filter(|_| below(2) == 0).flatten()).collect_vec();
     forms.extend(HARSH.iter().filter(|_| seed >= FIRST_HARSH_SEED));
+    let restores_devices = seed >= FIRST_SEED_WITH_RESTORED_DEVICES;
+    forms.extend(RESTORING.iter().filter(|_| restores_devices));
+    let backups =
+        devices.iter().chain(depots).filter(|_| restores_devices).map(|name| format!("{name} backup"));
     let steps = (0..[15, 30, 45][below(3)]).map(|_| {
         let words = forms[below(forms.len())].split(' ').map(|word| match word {
             "T" => devices[below(devices.len())].into(),
@@ -55,5 +64,5 @@ pub fn invent_devices(seed: u64) -> String {
         });
         words.collect::<Vec<String>>().join(" ")
     });
-    steps.collect_vec().join("; ")
+    backups.chain(steps).join("; ")
 }

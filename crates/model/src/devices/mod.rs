@@ -57,8 +57,8 @@ struct Field {
     /// The mainlines that each depot has had.
     mainlines: BTreeMap<String, BTreeSet<MainlineId>>,
     destroyed: Option<String>,
-    /// The last reply that was made for each device.
-    replies: BTreeMap<String, Vec<u8>>,
+    /// The last reply that was made for each device, and how the device stood when it asked.
+    replies: BTreeMap<String, (Vec<u8>, Option<steps::Standing>)>,
     clock: Clock,
     record: Record,
     happened: BTreeSet<String>,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use itertools::Itertools;
 use larchdb::bundle::{Bundle, Scope};
 use larchdb::sync::Link;
-use larchdb::{Edit, ErrorKind, KeyRange, Replica};
+use larchdb::{Coverage, Edit, ErrorKind, KeyRange, MainlineId, Replica};
 
 use super::record::{Site, label, shown, values};
 use super::wire::Wire;
@@ -17,6 +17,20 @@ use crate::violation::Checked;
 /// The name of a machine's local branch.
 pub fn aside(name: &str) -> String {
     format!("aside-{name}")
+}
+
+/// A device's mainline and ranges.
+pub type Standing = (MainlineId, Coverage);
+
+/// `None` while it is dropping a range, which it may come to need again.
+fn standing(device: &Replica) -> Checked<Option<Standing>> {
+    let (held, mainline) = (device.scope().held()?, device.snapshot("main")?.origin().mainline);
+    Ok(device.scope().wanted()?.covers(&held).then_some((mainline, held)))
+}
+
+fn has_only_merged_work(device: &Replica) -> Checked<bool> {
+    let origin = device.snapshot(device.default_branch())?.origin();
+    Ok(!origin.has_saves && origin.commits.is_empty() && device.branch(&aside(device.name())).is_err())
 }
 
 fn bundle(maker: &Replica, scope: &Scope) -> Checked<Vec<u8>> {
@@ -107,8 +121,13 @@ impl Field {
             ("add", [_], _) => replica.scope().add(&ranges(rest))?,
             ("drop", [_], _) => replica.scope().remove(&ranges(rest))?,
             ("gc", [], _) => _ = replica.gc()?,
+            ("backup", [], _) if is_device(name) && !has_only_merged_work(&replica)? => return Ok(false),
+            ("restore", [depot, route], Some(_)) => return self.restore_device(name, depot, route),
             ("backup", [], _) => {
-                _ = self.backups.insert(name.into(), (machine.back_up()?, self.mainlines[name].clone()))
+                _ = self.backups.insert(
+                    name.into(),
+                    (machine.back_up()?, self.mainlines.get(name).cloned().unwrap_or_default()),
+                )
             }
             ("restore", [], _) => {
                 let Some((image, mainlines)) = self.backups.get(name) else { return Ok(false) };
@@ -120,7 +139,8 @@ impl Field {
             }
             ("destroy", [], _) => {
                 self.machines.remove(name);
-                self.replies.retain(|_, reply| Bundle::read(&reply[..]).is_ok_and(|it| it.maker != name));
+                self.replies
+                    .retain(|_, (reply, _)| Bundle::read(&reply[..]).is_ok_and(|it| it.maker != name));
                 self.mainlines.remove(name);
                 self.destroyed = Some(name.into());
                 self.go_on_after_a_loss()?;
@@ -141,16 +161,44 @@ impl Field {
                 server.apply_bundle(&request[..])?;
                 let reply = bundle(server, &Scope::Reply(Box::new(Bundle::read(&request[..])?)))?;
                 judge_heard(name, &reply)?;
-                self.replies.insert(name.into(), reply);
+                self.replies.insert(name.into(), (reply, standing(&replica)?));
                 return Ok(verb == "post" || self.act(&[name, "collect"])?);
             }
             ("collect", [], _) => {
-                let Some(reply) = self.replies.get(name) else { return Ok(false) };
-                return unless("since it made the bundle", replica.apply_bundle(&reply[..]));
+                let Some((reply, then)) = self.replies.get(name) else { return Ok(false) };
+                if then.is_none() || *then != standing(&replica)? {
+                    return unless("since it made the bundle", replica.apply_bundle(&reply[..]));
+                }
+                replica.apply_bundle(&reply[..])?;
             }
             _ => return Err(unknown()),
         }
         Ok(true)
+    }
+
+    /// The backup takes the device's place only if both come level with the depot, so that no work is lost with it.
+    fn restore_device(&mut self, name: &str, depot: &str, route: &str) -> Checked<bool> {
+        if !self.backups.contains_key(name) || !self.comes_level(name, depot, route)? {
+            return Ok(false);
+        }
+        let restored = Machine::open(&self.backups[name].0, Default::default(), &self.clock)?;
+        let original = self.machines.insert(name.into(), restored);
+        let is_level = self.comes_level(name, depot, route)?;
+        self.machines.extend(original.filter(|_| !is_level).map(|it| (name.into(), it)));
+        self.replies.remove(name);
+        self.happened.extend(is_level.then(|| "a restored device".into()));
+        Ok(is_level)
+    }
+
+    fn comes_level(&mut self, name: &str, depot: &str, route: &str) -> Checked<bool> {
+        for _ in 0..2 {
+            self.act(&[name, route, depot])?;
+            self.judge(route, &[depot])?;
+        }
+        let [device, depot] = [name, depot].map(|it| &self.machines[it].replica);
+        let [ours, theirs] =
+            [device, depot].map(|it| it.snapshot(it.default_branch()).map(|it| it.origin().mainline));
+        Ok(ours? == theirs? && has_only_merged_work(device)?)
     }
 
     fn go_on_after_a_loss(&mut self) -> Checked {

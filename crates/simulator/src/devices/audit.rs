@@ -50,7 +50,9 @@ impl World {
         } else {
             let is_same = *record.mainlines.entry(id).or_insert_with(|| held.clone()) == held;
             Check::OrderIsIrrelevant.require(is_same, || format!("{id:?} is not as it was elsewhere"))?;
-            record.losses_before.entry(id).or_insert(losses);
+            if *record.losses_before.entry(id).or_insert(losses) == losses && machine.role == Role::Depot {
+                record.keepers.entry(id).or_default().insert(index, machine.lost_disks);
+            }
             for (coverage, slice) in record.unjudged.remove(&id).into_iter().flatten() {
                 judge_slice(&coverage, &slice, &held)?;
             }

@@ -59,6 +59,8 @@ pub struct Record {
     mainlines: BTreeMap<MainlineId, Contents>,
     /// How many disks the depots had lost when each was first read.
     losses_before: BTreeMap<MainlineId, u64>,
+    /// The depots that were seen with each before any further loss, and how many disks each had lost by then.
+    keepers: BTreeMap<MainlineId, BTreeMap<usize, u64>>,
     /// What devices have held of mainlines that have yet to be read.
     unjudged: BTreeMap<MainlineId, Vec<(Coverage, Contents)>>,
 }

@@ -86,9 +86,12 @@ impl World {
         let was_merged = |write: &Write| {
             record.mainlines.values().filter_map(|it| it.get(&write.key)).any(|it| it.contains(&write.value))
         };
-        // A mainline that was first made after the last loss is still there.
-        let may_be_lost =
-            |id| record.losses_before.get(&id).copied().unwrap_or_default() < self.depots_lost();
+        // A mainline is still there if it was first made after the last loss, or a depot that had it has kept its disk.
+        let may_be_lost = |id| {
+            let mut keepers = record.keepers.get(&id).into_iter().flatten();
+            record.losses_before.get(&id).copied().unwrap_or_default() < self.depots_lost()
+                && keepers.all(|(&depot, &lost_disks)| self.machines[depot].lost_disks > lost_disks)
+        };
         record.writes.judge(&self.last_contents()?, lost_disks, was_merged, may_be_lost)
     }
 }
