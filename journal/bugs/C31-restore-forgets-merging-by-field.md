@@ -13,3 +13,4 @@ other vans kept the new one. All replicas still agreed on mainline, but some com
 
 **Cost.** About 110 bytes each way for a link or a bundle, and only in a fleet that has changed the setting. The new field and record are ones that e7d3cb9 ignores.
 What the depot commits before the first van calls has the old choice.
+Nothing on its disk can tell it otherwise. Each commit records the choice that it knew, so every replica still merges it alike.

@@ -9,3 +9,4 @@ Each was shrunk and played again, and the model is corrected. The histories are 
 | 180067125 | `Failed` | A depot and its raw copy each revoked a van. The van took a new key at the depot, and was refused once the copy's revocation arrived | A revocation covers a key that was admitted by a depot which had not heard of it. The model tells revocations apart by their depot's key, which a copy shares |
 | 610002391 | `FalseConflict` | Beside a text, a record had a field that the text had replaced, while another commit was written off | Rule 11 requires that. The model allowed it only where nothing was written off |
 | 611000265 | `FalseHistory` | A line gave what mainline held at the end of its step, whose last write was a revert with no line | The model compared it with another depot's mainline, which lacked the revert |
+| 612000714 | `Failed` | A restored van took back its own merge of a local branch, and `undo` was refused | `undo` stops at what another copy did. The model knew only of a copy's commits |

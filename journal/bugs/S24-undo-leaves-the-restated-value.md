@@ -12,5 +12,6 @@ reached mainline, as a side of a conflict.
 **Test.** In `a_guess_is_never_taken_for_a_fact.rs`: `undo_takes_back_the_guessed_value_with_the_rest_of_its_save`. The model still does
 not undo a save of several keys.
 
-**Cost.** Such an undo makes a commit. A save that only repeats a guess changes nothing on the branch, so it is still no move: `undo` takes the
-save before it, and the join must be reverted. docs/design/history.md says so.
+**Cost.** Such an undo makes a commit.
+
+A save that only repeated a guess was still no move, so `undo` took the save before it. It is now a move with an empty change.

@@ -12,4 +12,4 @@
 
 **Cost.** None to speak of.
 
-**Left as it is.** Python's lookups and scans give plain bytes, and `is_provisional(key)` tells. An exported row has no mark: the one for conflicts changes what an import of it does.
+**Left as it is.** Python's lookups and scans give plain bytes, as Rust's do, and `is_provisional(key)` tells. Marking each lookup would have it read the branch's pending work. An exported row now has a mark of its own.

@@ -120,6 +120,16 @@ fn a_save_of_the_guessed_value_arrives() {
 }
 
 #[test]
+fn undo_takes_back_a_save_that_only_repeated_a_guess() {
+    let story = Story::whole(WRONG_GUESS);
+    let crew = home(&story.replica("v1"));
+    crew.put("earlier", "kept").unwrap();
+    crew.put(KEY, "A").unwrap();
+    assert!(crew.undo().unwrap().get("earlier").unwrap().is_some());
+    story.ends_as("B");
+}
+
+#[test]
 fn so_does_a_deletion_of_a_key_that_is_guessed_to_be_absent() {
     let deleted = "d put -; v1 sync; v2 sync; v1 put B as mine; v2 put B; v2 sync; v1 sync; v1 revert mine";
     Story::whole(&format!("{deleted}; v1 shows -; v1 put -")).ends_as("-|B");

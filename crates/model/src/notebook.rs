@@ -42,6 +42,8 @@ pub struct Notebook {
     pub moves: Vec<Move>,
     /// The commits that were sealed on this branch, on this disk or on one that it was copied from.
     pub made: Commits,
+    /// Those that merges have brought it there.
+    pub brought: Commits,
     /// The crew's last export. It lies on the machine's disk, so it is copied and lost with that.
     pub file: Option<File>,
     /// How the branch spelt each key's value under its saves.
@@ -119,6 +121,7 @@ impl Notebook {
             unmerged: Commits::new(),
             moves: Vec::new(),
             made: Commits::new(),
+            brought: Commits::new(),
             file: None,
             sealed_texts: BTreeMap::new(),
         }

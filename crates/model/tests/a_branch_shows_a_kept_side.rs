@@ -62,3 +62,13 @@ fn an_edit_of_a_creation_that_was_put_back_is_marked_as_a_guess() {
     let remade = "fields; v2 set k -; v2 commit; v2 set k B..; v2/t set k .y.";
     ends("j=-", &format!("{remade}; v2 set k A..; v2 sync d1; v2 merge t"));
 }
+
+#[test]
+fn a_rival_creation_that_is_put_back_leaves_no_part_of_itself() {
+    let made =
+        "fields; v1 set k -; v1 sync d1; v1 set k B..; d1 send v2; v1 set k .y.; v1 commit; v2 set k .y.";
+    ends(
+        "k=Ayp",
+        &format!("{made}; v1 set k .~~; v1 send d1; v1 set k -; v1 get d1; v2 sync d1; v1 hear d1"),
+    );
+}

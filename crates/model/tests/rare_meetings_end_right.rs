@@ -124,7 +124,7 @@ fn a_save_that_may_be_a_put_back_is_a_side_against_a_write_that_missed_it() {
 #[test]
 fn neither_undo_nor_a_pick_goes_by_the_old_state_of_a_join() {
     let put_back = "v2 set k C; v2 commit; v2 set k B; v2 send d1; v2 undo";
-    ends("k=B", &format!("{put_back}; v2 set k B; v2 set k C; v2 load d1; v2 set k C; v2 undo"));
+    ends("k=B", &format!("{put_back}; v2 set k B; v2 set k C; v2 load d1; v2 set k C; v2 undo; v2 undo"));
     ends("k=A|B", "v1 set k B; v1 sync d1; v1 revert 0; v1 set k A; v1 set k B; v1 sync d1; v1 pick 1");
 }
 

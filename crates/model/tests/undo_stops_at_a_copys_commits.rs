@@ -2,6 +2,8 @@
 
 use larch_model::{History, play};
 
+use crate::support::ends;
+
 /// Plays `history`, whose last step is an undo, and gives whether that did anything, and the end of `k`.
 #[track_caller]
 fn last_undo(history: &str) -> (bool, String) {
@@ -32,4 +34,12 @@ fn other_saves_can_still_be_undone() {
     assert_eq!(last_undo("v1 set k B; v1 backup; v1 restore; v1 undo"), (true, "A".into()));
     let later = format!("v1 backup; v1 set k B; {RESTORED}; v1 set k C; v1 commit; v1 undo");
     assert_eq!(last_undo(&later), (true, "B".into()));
+}
+
+#[test]
+fn and_at_its_merge_of_a_commit_that_the_backup_has() {
+    ends(
+        "j=B",
+        "v3 set j B; v3/t set k C; v3 backup; v3 merge t; v3 send v2; v3 restore; v2 send v3; v3 undo",
+    );
 }

@@ -83,6 +83,7 @@ fn merge_in(scene: &mut Scene, source: &str, wanted: impl Fn(&Scene) -> Checked<
     let offered = if is_home { &brought - &offered } else { Commits::new() };
     let has_acted = !brought.is_empty();
     let shared = if is_home { &(&brought & &after.pending) - &inbox } else { Commits::new() };
+    scene.notebook().brought.extend(&brought);
     let Notebook { moves, stint, unmerged, .. } = scene.notebook();
     stint.merge(&brought & &after.pending, unmerged);
     if has_acted {

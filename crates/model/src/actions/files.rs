@@ -100,7 +100,7 @@ pub fn reimport(scene: &mut Scene) -> Checked<bool> {
                 .iter()
                 .chain([&file.rows[key]])
                 .any(|row| shown.0.contains(row));
-        if repeats_a_guess && found.0.is_superset(&shown.0) {
+        if repeats_a_guess && !shown.is_conflict() && found.0.is_superset(&shown.0) {
             found = shown;
         }
         // A table with no stamp at all is no export. It may add a key, and never deletes a value that is no record.

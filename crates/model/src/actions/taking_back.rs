@@ -72,8 +72,13 @@ fn causes_to_refuse(scene: &Scene, last: &Move) -> Checked<Vec<Cause>> {
         }
         Move::Merge { brought, .. } => (brought.iter().any(is_listed), ("cannot be undone, since", true)),
     };
-    let has_forgotten =
-        machine.has_collected || notebook.sight.all().any(|id| witness.is_a_copys(machine, id));
+    let local =
+        machine.notebooks.iter().filter(|(name, _)| **name != scene.branch).flat_map(|(_, it)| &it.made);
+    let has_a_copys_merge = scene.branch == machine.replica.default_branch()
+        && local.filter(|id| notebook.sight.holds(id)).any(|id| !notebook.brought.contains(id));
+    let has_forgotten = machine.has_collected
+        || has_a_copys_merge
+        || notebook.sight.all().any(|id| witness.is_a_copys(machine, id));
     Ok(vec![("is in mainline already", is_merged), ("nothing is left", has_forgotten), other])
 }
 

@@ -82,7 +82,7 @@ fn note_saves(scene: &mut Scene, saved: &Snapshot, values: Meant) -> Checked<boo
             written: after,
         };
         scene.seal_errand(changes.iter().cloned().map(deed).collect())?;
-        if is_change {
+        if is_change || restated.is_some() {
             let Notebook { moves, origin, .. } = scene.notebook();
             let seal = Seal::Done(origin.commits.last().copied());
             moves.push(Move::Save { changes, restated, seal, file_had: None });

@@ -213,7 +213,9 @@ impl<'a> Case<'a> {
         let own = self.claims[self.claims_of(Some(act))].iter().map(|it| it.parts.clone()).collect_vec();
         let start = self.claims_of(None);
         let side = start.clone().find(|&claim| own.contains(&self.claims[claim].parts));
-        if let Some(side) = side.filter(|_| start.len() > 1 && !self.acts[act].is_by_field) {
+        // Rival creations share no fields.
+        let is_whole = !self.acts[act].is_by_field || self.base == Some(None);
+        if let Some(side) = side.filter(|_| start.len() > 1 && is_whole) {
             self.claims.remove(side);
             // The other sides have replaced the base, and nothing that this one wrote since.
             let Act { old, .. } = &self.acts[act];
