@@ -8,7 +8,7 @@
 | 104707 | One deletion too many merged | A key counted as the crew's new one, though its revert had shown another's value there. Such a key now counts |
 | 103692 | A good edit between two rejected slips was held | The later slip counted against it, and made it "the rest of a rejected slip". Only work at or beneath a commit now does |
 
-The others were the model's, as were two from a later search:
+The others were the model's, as were three from later searches:
 
 | Seed | Why the model was wrong |
 |---|---|
@@ -16,6 +16,7 @@ The others were the model's, as were two from a later search:
 | 101804 | It netted a crew's work together with an accepted wipe beneath it. The same commits passed if they merged a step apart |
 | 103140, 200177 | Two depots merged a commit in one sync, one rightly and the other on its word. The model required cause at both |
 | 105609 | It counted deletions that had merged in an earlier step and been rejected since. It did not if the rejection came in that step |
+| 203831 | It saw no cause for refusing a merge of work that rests on a mainline which the van lacks |
 | 200833 | It ignored a second depot's `accept` of a commit, which there covered more |
 
 **Test.** `known_histories_end_right`, in `crates/model/tests/slips_are_reviewed_at_depots_apart.rs`.

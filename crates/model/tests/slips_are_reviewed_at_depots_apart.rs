@@ -49,6 +49,8 @@ fn known_histories_end_right() {
         // A second depot must not take a later commit for the accepted one, and start the day's totals there.
         "v1 slip d; v1 blank a; v1 slip c; v1 blank d; v1 send d2; d2 accept",
         "v2 wipe; v2 blank c; v2 undo; v2 blank a; v2 sync d1; d2 sync d1",
+        // A depot is restored from before its rejection.
+        "v1 slip a; v1 sync d1; d1 back-up; d1 reject; v1 sync d1; d1 restore; v1 sync d1",
         // A key is not new, if a revert on the crew's branch showed another's value there.
         "d2 put a; v2 wipe; v2 put a; v2 sync d2; d2 night; v2 revert 0 a; v2 wipe; v2 wipe; v2 wipe",
         // A good edit between two slips that one rejection names.
@@ -63,4 +65,11 @@ fn known_histories_end_right() {
     ] {
         assert_eq!(play_review(history).err(), None, "{history}");
     }
+}
+
+#[test]
+#[should_panic = "Unreviewed"]
+fn a_depot_that_catches_up_counts_a_day_by_the_steps_that_it_takes() {
+    let history = "v1 wipe; v1 wipe; d1 night; v1 slip c; d2 night; v1 blank d; v1 wipe; v1 sync d1; v1 wipe; v1 wipe; v1 put d";
+    play_review(history).unwrap();
 }

@@ -289,9 +289,12 @@ impl History {
         for (target, key) in withdrawn {
             let shown = self.oracle.writes_of(target).find(|it| it.key == key).map(|it| it.written.clone());
             let held = sides(&self.mainlines[&base].contents, &key).clone();
+            let mut marks =
+                depot.show(&target.to_string())?.marks(KeyRange::ALL)?.collect_vec().into_iter().flatten();
+            let is_put_back = marks.any(|(marked, mark)| marked == key && !mark.targets().is_empty());
             let deed = Deed {
                 key,
-                intent: Intent::Revert(target),
+                intent: if is_put_back { Intent::Cancel(target) } else { Intent::Revert(target) },
                 shown: shown.unwrap_or_default(),
                 written: Sides::default(),
             };

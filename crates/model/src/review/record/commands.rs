@@ -125,9 +125,11 @@ impl Record {
                 let gained = theirs.flat_map(|it| self.deeds[it].pending.iter().chain([it]));
                 let gained = Commits::from_iter(gained.filter(|it| !at.on_branch.contains(it)).copied());
                 gained.is_empty()
-                    || gained
-                        .iter()
-                        .any(|it| !at.here.contains(it) || self.has_cause(*it, &at.here, &at.merged))
+                    || gained.iter().any(|it| {
+                        !at.here.contains(it)
+                            || !self.deeds[it].merged.is_subset(&at.merged)
+                            || self.has_cause(*it, &at.here, &at.merged)
+                    })
             }
             // A van keeps only some changes.
             Command::Revert { chosen, .. } if matches!(error, Error::NotRetained(_)) => {

@@ -1,0 +1,11 @@
+# R344. A depot that catches up can count less of a crew's day (open)
+
+**Found by** `larch-model --review`, seed 1000713. Seed 200845 looks the same, and was not traced as far.
+
+**How it shows.** One depot holds a crew's third deletion of the day. A depot that had none of that day merges it when they meet.
+
+**Cause,** from reading. The second depot nets all the commits that it has yet to merge as one step, though it then takes them in several. A key that the crew added and deleted that day counts only at the first.
+
+**Not tried.** It could merge the vouched commits first, and judge the rest afterwards.
+
+**Test.** `a_depot_that_catches_up_counts_a_day_by_the_steps_that_it_takes`, which is expected to fail.
