@@ -550,3 +550,22 @@ fn a_policy_from_a_van_counts_for_older_work_once_the_depots_have_met() {
         assert_eq!(held(&other).is_empty(), have_met);
     }
 }
+
+#[test]
+fn a_rejected_or_undone_wipe_does_not_count_as_deleted() {
+    for is_rejected in [true, false] {
+        let (fleet, van, _) = wary_fleet();
+        delete(&van, 0..3);
+        fleet.sync(&van);
+        delete(&van, 3..60);
+        fleet.sync(&van);
+        match is_rejected {
+            true => drop(reject(&fleet.depot)),
+            false => drop(home(&van).undo().unwrap()),
+        }
+        fleet.sync(&van);
+        assert_eq!([&fleet.depot, &van].map(|it| it.status().unwrap().overnight.unwrap().deleted), [3, 3]);
+        let overview = larchdb::sync::Node::brief(&fleet.depot, Arc::new(drop)).unwrap().overview().unwrap();
+        assert_eq!((overview.members[0].recent_deleted, overview.recent_counts.changed), (3, 0));
+    }
+}

@@ -31,7 +31,7 @@ pub struct Overnight {
     pub commits: u64,
     /// Their edits.
     pub edits: u64,
-    /// How many of those are deletions.
+    /// How many of those are deletions, other than any that merged along with their rejection or `undo`.
     pub deleted: u64,
     /// The root of the evening's ledger, which is kept even if its version is not.
     pub(crate) ledger: Hash,
@@ -57,12 +57,15 @@ pub fn note_move(session: &Session, batch: &mut Batch, old: &Retained, new: &Ret
         ledger: old.mainline.ledger.hash(),
     };
     let mut night = OVERNIGHT.get(session, &())?.filter(goes_on).unwrap_or(begun);
-    for gained in new.mainline.ledger.gained_since(session, old.mainline.ledger) {
-        let (_, summary) = gained?;
+    let mut deletions = super::review::StepDeletions::default();
+    for gained in new.mainline.ledger.purposes_since(session, old.mainline.ledger) {
+        let (id, summary, purpose) = gained?;
         night.commits += 1;
         night.edits = night.edits.saturating_add(summary.edits);
-        night.deleted = night.deleted.saturating_add(summary.tally.map_or(0, |tally| tally.deleted));
+        deletions.add(id, summary, &purpose);
     }
+    night.deleted =
+        night.deleted.saturating_add(deletions.finish(session, batch, [old.mainline, new.mainline])?);
     OVERNIGHT.set(batch, &(), &night);
     Ok(())
 }

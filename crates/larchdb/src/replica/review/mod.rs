@@ -20,6 +20,7 @@ mod runs;
 mod suspects;
 mod telling;
 mod totals;
+mod voided;
 mod vouching;
 mod wholes;
 
@@ -48,6 +49,7 @@ use self::rejections::RejectedWrites;
 pub(crate) use self::suspects::write_off_message;
 pub use self::telling::TakenBack;
 pub(crate) use self::telling::{HeardHolds, Notices};
+pub(crate) use self::voided::{StepDeletions, standing_counts};
 pub(crate) use self::vouching::Vouched;
 use super::arrivals::Order;
 use super::mainline::Move;
