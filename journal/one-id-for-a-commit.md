@@ -39,3 +39,6 @@ A small model played 3,000 histories with splits, restores, destroyed depots and
 
 `larch-model --devices` played 20,000 histories from seed 2,000,000, and none went wrong. After one more change to the inbox's order it played 6,000 from seed 3,000,000. One had a needless side, and is a test that is expected to fail.
 `larch-sim --devices` ran 1,000 seeds from 5,000, and found [V228](bugs/V228-a-sound-reply-was-called-damaged.md). The simulator's devices still make no reverts, and their values never recur.
+
+From seed 10,000,000 the model restores devices too. Of 20,000 such histories none lost a value or was stuck. One had a needless side that the model does not excuse, and is a second test that is expected to fail.
+Both come from a footing that cannot prove what the device had seen. No fix was tried, since the rival that goes by old values lost data.

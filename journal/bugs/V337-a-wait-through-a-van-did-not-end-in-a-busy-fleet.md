@@ -1,8 +1,8 @@
-# V337. A device's wait through a van did not end in a busy fleet
+# V337. A device's wait through a van ended only by luck in a busy fleet
 
 **Found by** reading the known issues.
 
-**How it showed.** `wait --current` went on for as long as mainline kept moving.
+**How it showed.** With three writers at the depot, six runs of `wait --current` took up to 18 s. They now take up to 2 s.
 
 **Cause.** A device cannot compare ledgers, so it needed the very mainline that the depot's receipt named. The van was always just before or after that.
 

@@ -84,16 +84,21 @@ fn its_ledger_is_mended_though_a_whole_segment_is_lost() {
 
 #[test]
 fn it_sends_its_work_from_a_full_disk() {
-    send_from_a_full_disk(4900);
+    send_from_a_full_disk(4900, false);
+}
+
+#[test]
+fn it_sends_many_uncommitted_saves_from_a_full_disk() {
+    send_from_a_full_disk(100, false);
 }
 
 #[test]
 #[should_panic(expected = "its newest saves")]
-fn it_sends_many_uncommitted_saves_from_a_full_disk() {
-    send_from_a_full_disk(100);
+fn it_sends_many_scattered_saves_from_a_full_disk() {
+    send_from_a_full_disk(5000, true);
 }
 
-fn send_from_a_full_disk(first_uncommitted: usize) {
+fn send_from_a_full_disk(first_uncommitted: usize, edits_every_other_key: bool) {
     let (fleet, disk) = (Fleet::with_keys(100), MemoryDisk::new());
     let access = Access { only: Some(keys(0..100_000)), ..Access::default() };
     let environment = larchdb::Environment { disk: std::sync::Arc::new(disk.clone()), ..Default::default() };
@@ -106,6 +111,9 @@ fn send_from_a_full_disk(first_uncommitted: usize) {
     home(&tablet).save((99..first_uncommitted).map(edit)).unwrap();
     home(&tablet).commit("").unwrap();
     home(&tablet).save((first_uncommitted..5000).map(edit)).unwrap();
+    if edits_every_other_key {
+        home(&tablet).save((0..5000).step_by(2).map(|it| Edit::put(key(it), noise(it, 2000)))).unwrap();
+    }
     disk.set_capacity(Some(disk.used_bytes()));
 
     let refusal = tablet.sync(&fleet.served.address).unwrap_err().to_string();
@@ -152,4 +160,21 @@ fn a_reply_from_before_its_restore_is_not_called_damaged() {
     assert_eq!(restored.apply_bundle(&reply[..]).unwrap_err().kind(), ErrorKind::Invalid);
     round(&restored, &fleet.depot);
     assert_eq!(sides(&restored, 1), ["saved"]);
+}
+
+#[test]
+fn a_sync_goes_on_though_its_server_makes_it_a_full_van() {
+    let fleet = Fleet::with_keys(100);
+    let (invitation, dir) = (fleet.depot.invite("van", Role::Van).unwrap(), fleet.dir.path().join("van"));
+    let address = fleet.served.address.clone();
+    let van = Replica::clone_first(&address, dir, &invitation, &keys(0..10), Default::default()).unwrap();
+    let served = van.clone();
+    let widen = move || {
+        let _server = serve(&served, &[&address]);
+        eventually("it is a full van", || !served.scope().is_partial().unwrap());
+    };
+    let once = std::sync::Once::new();
+    let observe = move |_| once.call_once(|| std::thread::scope(|scope| drop(scope.spawn(&widen))));
+    van.sync_observed(&fleet.served.address, std::sync::Arc::new(observe)).unwrap();
+    assert!(!van.scope().is_partial().unwrap());
 }

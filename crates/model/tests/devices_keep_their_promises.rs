@@ -119,3 +119,12 @@ fn a_lost_value_that_a_revert_showed_is_no_side_once_it_is_replaced() {
         "d1 backup; v1 put a; v1 sync d1; t1 sync d1; d1 restore; t1 slip d1 a; t1 put a",
     );
 }
+
+/// Nothing shows that the slip had replaced the lost value, so that outlasts a write which was built on the slip.
+#[test]
+#[should_panic(expected = "FalseConflict")]
+fn a_lost_value_under_a_slip_is_no_side_once_the_slip_is_replaced() {
+    ends_with_no_needless_side(
+        "d1 backup; t1 put a; t1 sync d1; t2 sync d1; d1 restore; t2 slip d1 a; t3 sync d1; t3 put a",
+    );
+}

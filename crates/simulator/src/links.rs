@@ -166,6 +166,8 @@ impl World {
         // What merges during a sync may come too late for its copies, or a sync beside a busy depot would never end.
         let new = &*self.machines[to].known.commits - &self.machines[index].known.commits;
         let wire = self.connections.last().map(|connection| connection.wire.clone());
+        let was_a_device =
+            self.machines[index].device.is_some() && node.replica().scope().is_partial().is_ok_and(|it| it);
         self.spawn_on(index, async move {
             let synced = node.exchange(link).await;
             let world = &mut *world.borrow_mut();
@@ -192,7 +194,9 @@ impl World {
                 }
                 Err(error) => {
                     trace::note("sync: fails", &error);
-                    if wire.is_none_or(|wire| !wire.is_altered() && !wire.is_broken()) {
+                    if wire.is_none_or(|wire| !wire.is_altered() && !wire.is_broken())
+                        && !(was_a_device && world.explains_for_a_device(index, to, &error).unwrap_or(false))
+                    {
                         let was_paused = pauses.is_none() || pauses != world.link_pauses([index, to]);
                         world.check_cause([index, to], was_paused, &error);
                     }
@@ -209,6 +213,21 @@ impl World {
             (!is_paused).then_some(machine.link_pauses)
         };
         ends.iter().map(|&end| count(&self.machines[end])).sum()
+    }
+
+    /// Whether a van really lacks a mainline that the device's work was made on, or the device has really become a full
+    /// van. `Replica::sync` then calls again.
+    fn explains_for_a_device(&self, index: usize, to: usize, error: &Error) -> Option<bool> {
+        let (device, server) = (self.machines[index].replica.as_ref()?, self.machines[to].replica.as_ref()?);
+        let words = error.to_string();
+        if words.contains("has just become a full van") {
+            return Some(!device.scope().is_partial().ok()?);
+        }
+        let base_of = |id: String| Some(device.show(&id).ok()?.base()?.0);
+        let mut bases = device.status().ok()?.inbox.into_iter().filter_map(|it| base_of(it.id.to_string()));
+        let is_refused_by_a_van =
+            words.contains("cannot carry this device's work") && server.role() == Role::Van;
+        Some(is_refused_by_a_van && bases.any(|it| server.snapshot(&it.to_string()).is_err()))
     }
 
     /// Unless its link closes, a sync fails only for something that is wrong at one of its `ends`.

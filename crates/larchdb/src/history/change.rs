@@ -1,13 +1,18 @@
 //! A change, stored as two versions whose difference it is.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
-use larch_tree::{Hash, KeyRange, Nodes, Tree, Value};
+use larch_tree::{Coverage, Hash, KeyRange, Nodes, Tree, Value};
 
 use super::{Counts, Tally, Update, Version};
 use crate::Result;
 use crate::encoding::digest;
 use crate::limits::limits;
 use crate::streams::batches;
+
+/// Cutting a run of keys out of a tree holds the nodes at both its ends in memory.
+const MOST_RUNS_CUT_OUT: usize = 1000;
 
 /// Usually `before` and `after` hold only the keys that changed. A bulk change keeps the whole
 /// versions instead, so that its data is not stored twice.
@@ -59,10 +64,35 @@ impl Change {
         Ok(Measured { change: if bulk { self } else { sparse }, counts, bulk })
     }
 
-    /// The same change, holding only the keys that it changes.
+    /// The same change, holding only the keys that it changes. Where those adjoin, it shares their nodes and so needs no room.
     pub fn sparse(self, nodes: &dyn Nodes) -> Result<Change> {
+        if let Some(runs) = self.runs(nodes)? {
+            return Ok(Change {
+                before: self.before.slice(nodes, &runs)?,
+                after: self.after.slice(nodes, &runs)?,
+            });
+        }
         batches(self.updates(nodes), Update::weight)
             .try_fold(Change::default(), |so_far, batch| so_far.with(nodes, &batch?))
+    }
+
+    /// Ranges that have all the keys which it changes, and no other key of either version. `None` if they are too many.
+    fn runs(self, nodes: &dyn Nodes) -> Result<Option<Coverage>> {
+        // Each run's first and last keys, by how many unchanged keys come before it.
+        let (mut runs, mut written) = (BTreeMap::<u64, [Bytes; 2]>::new(), 0);
+        for batch in batches(self.updates(nodes), Update::weight) {
+            let keys = Vec::from_iter(batch?.into_iter().map(|update| update.key));
+            let contents = self.after.contents;
+            let (ranks, values) = (contents.ranks(nodes, &keys)?, contents.get_many_unloaded(nodes, &keys)?);
+            for (key, rank, value) in itertools::izip!(&keys, ranks, values) {
+                runs.entry(rank - written).or_insert_with(|| [key.clone(), key.clone()])[1] = key.clone();
+                written += u64::from(value.is_some());
+            }
+            if runs.len() > MOST_RUNS_CUT_OUT {
+                return Ok(None);
+            }
+        }
+        Ok(Some(runs.into_values().map(|[first, last]| KeyRange::from(&first[..]..=&last[..])).collect()))
     }
 
     /// This sparse change with more updates, whose keys ascend.
@@ -145,4 +175,39 @@ impl Change {
     pub fn trees_mut(&mut self) -> impl Iterator<Item = &mut Tree> {
         self.before.trees_mut().into_iter().chain(self.after.trees_mut())
     }
+}
+
+#[test]
+fn a_change_that_is_cut_out_equals_its_copy() -> Result<()> {
+    let store =
+        larch_store::Store::create(std::sync::Arc::new(larch_store::MemoryDisk::new()), "/store".as_ref())?;
+    let (session, mut random) = (store.session()?, larch_workload::Random::new(1));
+    for changed_in_ten in [1, 5, 9, 10] {
+        let state = |kind: u64| {
+            let side = |value: Option<&[u8]>| {
+                super::Side::by(value.map(Bytes::copy_from_slice), "van", super::Slice::ENTRY)
+            };
+            match kind {
+                0 => super::State::Settled(None),
+                1 | 2 => super::State::Settled(Some(vec![kind as u8; 300].into())),
+                3 => super::State::from_sides(vec![side(None), side(Some(b"short"))]),
+                _ => super::State::from_sides(vec![side(Some(&[7; 20_000])), side(Some(b"short"))]),
+            }
+        };
+        let kinds = Vec::from_iter((0..600u32).map(|key| {
+            let old = random.below(5);
+            let new = if random.below(10) < changed_in_ten { (old + 1 + random.below(4)) % 5 } else { old };
+            (Bytes::copy_from_slice(&key.to_be_bytes()), [old, new])
+        }));
+        let [before, after] = [0, 1].map(|end| {
+            Version::default()
+                .apply(&session, kinds.iter().map(|(key, it)| Ok((key.clone(), state(it[end])))))
+        });
+        let whole = Change { before: before?, after: after? };
+        assert_eq!(
+            whole.sparse(&session)?.roots(),
+            whole.measure(&session, true, |_| Ok(()))?.change.roots()
+        );
+    }
+    Ok(())
 }

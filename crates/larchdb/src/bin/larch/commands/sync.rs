@@ -112,8 +112,11 @@ pub fn sync(context: &mut Context, Exchange { address, except_local }: Exchange)
         context.out.note(format_args!("mainline came by comparing trees, because {}", last.reason));
     }
     for tag in write_off_tags {
+        // A device also gives up commits that the depots have lost, if it has dropped them too.
+        let cause =
+            if replica.scope().is_partial()? { "a write-off, or a depot's loss," } else { "a write-off" };
         context.out.note(format_args!(
-            "a write-off took values from mainline. `larch diff main {tag}` lists them among other changes; \
+            "{cause} took values from mainline. `larch diff main {tag}` lists them among other changes; \
              save any that you need again, then delete that tag"
         ));
     }
