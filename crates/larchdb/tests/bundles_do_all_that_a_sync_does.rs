@@ -653,6 +653,7 @@ fn a_depot_that_stays_away_stops_adding_to_bundles() {
     fleet.sync(&maker);
     round(&maker, &fleet.depot);
     assert_eq!(maker.write_bundle(&Scope::Commits, Vec::new()).unwrap().commits, 0);
+    home(&maker).put("today", "surveyed").unwrap();
     assert!(round(&maker, &away).commits_stuck > 0);
     assert_eq!(round(&maker, &away).commits_stuck, 0);
     assert!(main_of(&away).contains("scan").unwrap());
