@@ -1,6 +1,6 @@
 """Joins and splits neither double land nor lose it.
 
-A `reshape` replaces its `parents` with its `children`, a `ruling` chooses among rival ones,
+A `reshape` replaces its `parents` with its `children`, a `ruling` chooses among rival ones or undoes one,
 and a `walk` shows each farm's fields.
 """
 
@@ -19,14 +19,15 @@ def strips_of(field: str) -> range:
 
 
 def _miscovered_farms(record: Record) -> Iterator[tuple[str, bool]]:
-    """Each with whether a van's branch showed it, with one of several rulings perhaps pending there."""
+    """Each with whether a van's branch showed it as a guess, with a ruling perhaps pending there."""
     rulings, lineage = grouped(possible(record, "ruling"), lambda event: event.sent["farm"]), Lineage(record)
     for walk in [it for it in of_kind(record, "walk") if not lineage.may_lack_written_off_work(it)]:
         for name, farm in walk.got["farms"].items():
             covered = sorted(strip for field in farm["fields"] for strip in strips_of(field))
             if covered != [*range(STRIPS)] and not farm["disputed"]:
-                made = [it for it in rulings[name] if it.start < walk.end]
-                is_known = len(made) > 1 and any(lineage.may_be_pending(it, walk) for it in made)
+                is_known = "is_a_guess" in farm and any(
+                    lineage.may_be_pending(it, walk) for it in rulings[name]
+                )
                 yield f"{name} has {farm['fields']} on {walk.replica} at {walk.start:.2f}", is_known
 
 

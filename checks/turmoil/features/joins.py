@@ -3,6 +3,7 @@
 A farm is a row of strips. The field `farm/07/2-5.MARK` covers strips 2 to 4, and the mark names its change.
 """
 
+import time
 from itertools import pairwise
 
 from checks.harness.replica import Replica
@@ -13,6 +14,7 @@ from checks.turmoil.crew import Crew
 from checks.turmoil.features.feature import Feature
 from checks.turmoil.features.plots import plot
 from checks.turmoil.features.splits import LINEAGE
+from checks.turmoil.features.working_copies import WorkingCopy
 from checks.turmoil.registers import FARMS, new_mark
 
 NAMES = [f"{FARMS}{number:02}" for number in range(16)]
@@ -48,7 +50,8 @@ class Joins(Feature):
     def use(self, crew: Crew) -> None:
         chance = crew.chance
         self._walk(chance.choice(crew.scanners), "main")
-        with crew.writers.held():
+        undoes = chance.random() < 0.15
+        with crew.writers.held(alone=undoes):
             view, farms = self._walk(chance.choice(crew.scanners), None)
             rivals = [key for key, sides in view.states.items() if key.endswith(LINEAGE) and len(sides) > 1]
             calm = [name for name in NAMES if farms[name]["fields"] and not farms[name]["disputed"]]
@@ -56,7 +59,7 @@ class Joins(Feature):
                 self._choose(crew, chance.choice(rivals), view)
             elif calm:
                 farm = chance.choice(calm[:FARMS_IN_HAND])
-                self._reshape(crew, farm, farms[farm]["fields"], view)
+                self._reshape(crew, farm, farms[farm]["fields"], view, undoes)
 
     def _choose(self, crew: Crew, key: bytes, view: View) -> None:
         side, field = crew.chance.randrange(len(view.states[key])) + 1, key.removesuffix(LINEAGE).decode()
@@ -68,7 +71,7 @@ class Joins(Feature):
             if "has lost a conflict over another record" not in str(refusal):
                 raise
 
-    def _reshape(self, crew: Crew, farm: str, fields: list[str], view: View) -> None:
+    def _reshape(self, crew: Crew, farm: str, fields: list[str], view: View, undoes: bool) -> None:
         chance, mark = crew.chance, new_mark(crew.chance)
         joins = [
             ([west, east], [strips_of(west).start, strips_of(east).stop])
@@ -81,10 +84,31 @@ class Joins(Feature):
             return
         parents, borders = chance.choice(joins + splits)
         children = _fields(farm, borders, mark)
+        change = self.fleet.recording("reshape", crew.replica, farm=farm, parents=parents, children=children)
+        if not undoes and chance.random() < 0.4:
+            copy = WorkingCopy(self.fleet.scratch("farm.gpkg"), crew.replica.life)
+            command(crew.replica, "checkout", copy.path, "--prefix", f"{farm}/")
+            if sorted(copy.marks()) == fields:
+                copy.reshape(parents, children, mark)
+                time.sleep(chance.choice([0, 0.5]))
+                with change:
+                    command(crew.replica, "checkin", copy.path)
+            return copy.path.unlink()
         records = b"\n".join(plot(chance, it, mark) for it in children)
         options = "--with=-", "--format=geojsonl", "--key=name", "--expect", view.stamp
-        with self.fleet.recording("reshape", crew.replica, farm=farm, parents=parents, children=children):
+        with change:
             command(crew.replica, "supersede", *parents, *options, data=records)
+        if undoes:
+            self._undo(crew, farm)
+
+    def _undo(self, crew: Crew, farm: str) -> None:
+        """It is refused if mainline already has the change."""
+        replica = crew.replica
+        if crew.chance.random() < 0.5:
+            command(replica, "commit")
+        stamp = command(replica, "root")[0]["stamp"]
+        with self.fleet.tolerating(replica, "invalid"), self.fleet.recording("ruling", replica, farm=farm):
+            command(replica, "undo", "--expect", stamp)
 
     def inspect(self) -> None:
         self._walk(ByHttp(self.fleet.depots[0]), None, is_last_word=True)

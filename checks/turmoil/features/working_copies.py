@@ -1,5 +1,6 @@
 """Each member keeps a GeoPackage of the plots. Its crew checks in edits of it, or saves a plot directly."""
 
+import json
 import sqlite3
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
@@ -29,7 +30,7 @@ class WorkingCopy:
     @contextmanager
     def _opened(self) -> Iterator[sqlite3.Connection]:
         with closing(sqlite3.connect(self.path)) as file, file:
-            # The spatial index's triggers name these, but call them only when an outline changes.
+            # The spatial index's triggers name these, and do nothing if they give null.
             for name in ("IsEmpty", "MinX", "MaxX", "MinY", "MaxY"):
                 file.create_function(f"ST_{name}", 1, lambda _outline: None)
             yield file
@@ -42,6 +43,18 @@ class WorkingCopy:
         self.unsaved, self.edited_at = {name: {"value": mark, "saw": [self.marks()[name]]}}, now
         with self._opened() as file:
             file.execute(f'UPDATE "{self.path.stem}" SET mark = ? WHERE name = ?', (mark, name))
+
+    def reshape(self, parents: list[str], children: list[str], mark: str) -> None:
+        """Each child is drawn as a copy of the first parent."""
+        table = f'"{self.path.stem}"'
+        with self._opened() as file:
+            (outline,) = file.execute("SELECT column_name FROM gpkg_geometry_columns").fetchone()
+            copy = (
+                f"INSERT INTO {table} ({outline}, owner, name, larch_key, mark, larch_parents) "
+                f"SELECT {outline}, owner, ?1, ?1, ?2, ?3 FROM {table} WHERE name = ?4"
+            )
+            file.executemany(copy, [(child, mark, json.dumps(parents), parents[0]) for child in children])
+            file.executemany(f"DELETE FROM {table} WHERE name = ?", [(parent,) for parent in parents])
 
 
 class WorkingCopies(Feature):
