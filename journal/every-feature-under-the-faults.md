@@ -12,7 +12,7 @@ Wherever it can, a feature is recorded as the writes and reads that the rules al
 | Attachments | A write, whose token is the file's size | Reads give the attached bytes. A depot has them until a purge, and not after |
 | Working copies | A write that lasts from the edit to the first check-in that answers | |
 | Splits | Each read says which pieces a lot has | A lot is covered once or is in conflict. A split stands until a crew chooses against it |
-| Joins | Each read says which fields a farm has, and a field's key says which strips it covers | Each strip is covered once, unless the farm is in conflict. A field stands until it is replaced, or a crew rules on that farm |
+| Joins | Each read says which fields a farm has, and a field's key says which strips it covers | Each strip is covered once, unless the farm is in conflict. A field stands until it is replaced, or a crew resolves or undoes a change of that farm |
 | Searches | A search and a scan of one stamp must agree | |
 | Backups | An updated backup is a read of its replica, and may be restored | |
 
@@ -20,7 +20,7 @@ Limits:
 
 - Bits flip only in values and attachments that never change, since a peer can mend those. `rot` covers the rest, with no other faults.
 - A crew deletes nothing else between its wipe and the decision, so the record can say exactly what was rejected.
-- A check-in may always join a conflict, so a needless side there passes. No split or join is undone, or made in a working copy.
+- A check-in may always join a conflict, so a needless side there passes. Splits and joins are made by `supersede` or in a fresh working copy, and some are undone, but none is reverted.
 - Only one depot loses its disk in a round, so devices seldom need a footing. `turmoil-of-depots-and-devices` restores all three, but has no other feature.
 
 ## False alarms

@@ -59,7 +59,7 @@ def attachments_last_until_they_are_purged(record: Record) -> Iterator[str]:
 
 
 def _miscovered_lots(record: Record) -> Iterator[tuple[str, bool]]:
-    """Each with whether a van's branch showed it, with one of several choices perhaps pending there."""
+    """Each with whether a van's branch showed it as a guess, with one of several choices pending."""
     choices = grouped(possible(record, "choice"), lambda event: event.sent["lot"])
     splits = {(it.sent["lot"], it.sent["mark"]): it.start for it in possible(record, "split")}
     lineage = Lineage(record)
@@ -70,7 +70,7 @@ def _miscovered_lots(record: Record) -> Iterator[tuple[str, bool]]:
             is_made = all(splits.get((name, mark), inf) < survey.end for mark in lot["pieces"])
             is_covered = list(lot["pieces"].values()) == ([] if lot["whole"] else [PIECES_OF_A_SPLIT])
             if not (is_made and (is_covered or lot["disputed"] or may_lack_a_choice)):
-                has_rivals = is_made and len(choices[name]) > 1
+                has_rivals = is_made and "is_a_guess" in lot and len(choices[name]) > 1
                 is_known = has_rivals and any(lineage.may_be_pending(it, survey) for it in choices[name])
                 yield f"{name} is {lot} on {survey.replica} at {survey.start:.2f}", is_known
 

@@ -96,10 +96,12 @@ def test_a_doctored_record_is_refused(rule: str, doctor: Doctor) -> None:
 @pytest.mark.parametrize(
     ("replica", "at", "is_known"), [("van-2", None, True), ("van-2", "main", False), ("van-3", None, False)]
 )
-def test_only_a_branch_with_a_pending_choice_is_known_to_hide_a_rival(
+def test_only_a_marked_branch_with_a_pending_choice_is_known_to_hide_a_rival(
     replica: str, at: str | None, is_known: bool
 ) -> None:
     rival = event("choice", 12.1, "van-1", lot="lot", against=["m"])
     survey = event("survey", 13, replica, lot(m=2, n=2), at=at, is_last_word=False)
     record = [*sound().values(), rival, survey]
+    assert "land_is_covered_once" in judge(record)
+    survey.got["lots"]["lot"]["is_a_guess"] = True
     assert (not judge(record), bool(judge(record, EXPECTED_TO_FAIL))) == (is_known, is_known)
