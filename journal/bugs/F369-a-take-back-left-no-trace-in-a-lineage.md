@@ -2,7 +2,7 @@
 
 **Found by.** The random histories of splits, joins, undos, reverts and resolutions.
 
-**How it showed.** A join was reverted, made again and undone. Another crew's split of it then stood beside the parents. Two offices that resolved neighbouring conflicts could lose a piece in the same way.
+**How it showed.** A join was reverted, made again and undone. Another crew's split of it then stood beside the parents. Two offices that resolved neighbouring conflicts could lose a piece in the same way. A piece's key that was used again and split again in one commit could double it.
 
 **Cause.** The piece's lineage already had the value that was due, so the commit had no write of it and nothing conflicted.
 

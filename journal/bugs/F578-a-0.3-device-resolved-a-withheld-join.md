@@ -9,3 +9,6 @@
 **Fix.** The placeholder names a made-up related key outside the member's ranges, so 0.3 refuses to resolve it. That release still describes the side wrongly, and its `supersede` can still overwrite a settled placeholder.
 
 **Test.** `lineage_and_messages_tell_nothing_of_other_ranges`.
+
+**What stays.** Only a conflict on the lineage stops that release's `supersede`, and the placeholder is settled. Having a depot hold such a commit was not tried.
+`checks/open_bugs/a-limited-device-of-0.3-erases-a-lineage.sh` is expected to fail.

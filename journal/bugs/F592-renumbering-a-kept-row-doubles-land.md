@@ -12,3 +12,5 @@
 
 **What stays.** If the van has not heard of that work, the two deletions meet at a depot and agree. Naming the old key in `larch_parents` makes a rival split conflict.
 Recording every renumbering so was weighed and not tried: it would store each lot of a renumbered district three times.
+
+`a_renumbering_conflicts_with_a_split_that_it_had_not_heard_of` is expected to fail.

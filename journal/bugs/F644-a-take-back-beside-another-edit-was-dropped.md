@@ -12,4 +12,4 @@
 
 **Cost.** A second copy of an uploaded file conflicts with all of the first's edits.
 
-**What stays.** Another replica has no receipts, and takes the file for a copy that never had those edits.
+**What stays.** Another replica has no receipts, and takes the file for a copy that never had those edits. `an_edit_that_is_taken_back_after_a_lost_answer_is_a_side_elsewhere_too` is expected to fail. No fix was tried: commits do not say which check-ins were uploads.

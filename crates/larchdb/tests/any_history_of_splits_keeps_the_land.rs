@@ -207,6 +207,7 @@ fn histories_that_once_lost_or_doubled_land() {
         "2 g ef > efg; 2 commit c; 2 revert c; 2 g ef > efg; 2 send; 1 fetch; 2 undo; 1 efg > fg e",
         "3 abcd > cd ab; 3 ef > f e; 3 send; 2 ef > f e; 2 abcd e > abcde; 2 send; 2 fetch; 3 fetch; 3 resolve abcd* 1; 2 resolve ef* 1",
         "3 g ef > efg; 3 abcd > bcd a; 3 send; 2 abcd g > abcdg; 3 a efg > aefg; 2 fetch; 2 resolve abcd* 1; 2 commit c; 2 resolve g* 1; 2 revert c",
+        "1 abcd > ab cd; 1 ab cd > a bcd; 1 send; 2 fetch; 2 a bcd > abcd; 2 abcd > ab cd; 1 a bcd > abcd; 1 abcd > ab cd; 1 ab cd > abcd",
         // Two children have one key.
         "1 ef > e=f e",
         // Only a lineage that stays in dispute leads back to the winner.

@@ -258,6 +258,63 @@ fn an_edited_child_of_a_reverted_change_is_a_conflict() {
 }
 
 #[test]
+#[should_panic(expected = "nothing is in conflict")]
+fn an_edit_that_a_revert_had_not_heard_of_is_a_conflict_too() {
+    let (_dir, depot, main, crew) = road();
+    supersede(&main, &["7"], &[("7", 0..4), ("7B", 4..8)]);
+    let split = main.commit("").unwrap().unwrap();
+    crew.merge("main").unwrap();
+    sell(&crew, "7", "Wen");
+    main.revert(&split.short()).unwrap();
+    main.merge("other").unwrap();
+    depot.integrate().unwrap();
+    assert!(!open(&main).is_empty(), "nothing is in conflict: {}", map(&main));
+}
+
+#[test]
+#[should_panic(expected = "nothing is in conflict")]
+fn a_renumbering_conflicts_with_a_split_that_it_had_not_heard_of() {
+    let (_dir, depot, main, other) = road();
+    supersede(&other, &["7"], &[("7W", 0..4), ("7E", 4..8)]);
+    Work::of(&depot, &Extent::default()).set("7", "lot", "70").checkin();
+    main.merge("other").unwrap();
+    assert!(!open(&main).is_empty(), "nothing is in conflict: {}", map(&main));
+}
+
+#[test]
+fn a_renumbering_that_names_its_parent_does() {
+    let (_dir, depot, main, other) = road();
+    supersede(&other, &["7"], &[("7W", 0..4), ("7E", 4..8)]);
+    Work::of(&depot, &Extent::default()).set("7", "larch_parents", "7").set("7", "lot", "70").checkin();
+    main.merge("other").unwrap();
+    assert_eq!(open(&main), ["7*"]);
+}
+
+#[test]
+fn an_edit_under_a_reverted_split_can_be_reverted_too() {
+    let (_dir, depot, main, _) = road();
+    sell(&main, "7", "Typo");
+    let edit = main.commit("").unwrap().unwrap();
+    supersede(&main, &["7"], &[("7", 0..4), ("7B", 4..8)]);
+    for commit in [main.commit("").unwrap().unwrap(), edit] {
+        depot.integrate().unwrap();
+        main.revert(&commit.short()).unwrap();
+    }
+    assert_eq!(text(&main.snapshot().unwrap(), "7"), Some(parcel("7", &(0..8))));
+}
+
+#[test]
+fn a_lot_that_was_drawn_and_split_in_a_reverted_commit_is_gone() {
+    for kept in ["10", "10A"] {
+        let (_dir, _depot, main, _) = road();
+        main.put("10", parcel("10", &(24..32))).unwrap();
+        supersede(&main, &["10"], &[(kept, 24..28), ("10B", 28..32)]);
+        main.revert(&main.commit("").unwrap().unwrap().short()).unwrap();
+        assert_eq!(map(&main), "7=0..8 8=8..16 9=16..24");
+    }
+}
+
+#[test]
 fn an_outline_like_the_parents_puts_its_join_in_question() {
     for (kept, stands) in [(1..8, false), (2..9, false), (0..15, true)] {
         let (_dir, _depot, main, other) = road();

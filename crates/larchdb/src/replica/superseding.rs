@@ -149,7 +149,7 @@ pub(super) fn with_rulings(edit: &HeadEdit, after: Version, how: Settled) -> Res
             (Some(parent), _) if !ruling.writes.contains_key(&key) => {
                 let chosen = after.contents.get(session, &key)?;
                 if !std::mem::replace(&mut knows_disputes, true) {
-                    ruling.note_disputes(disputed_parents(session, before)?)?;
+                    ruling.note_disputes(parents_among(session, before.conflicts)?)?;
                 }
                 ruling.resolve(parent, &Lineage::read(chosen.as_ref()))?;
                 ruling
@@ -219,9 +219,10 @@ fn with_sides(edit: &HeadEdit, state: State, sides: &[Option<Bytes>]) -> State {
     sides.iter().fold(state, |state, side| state.joined(side, edit.replica.name()))
 }
 
-fn disputed_parents(session: &Session, version: Version) -> Result<Vec<String>> {
-    let conflicts = version.conflicts.range(session, KeyRange::ALL);
-    Ok(conflicts.filter_map_ok(|(key, _)| parent_of(&key).map(String::from)).try_collect()?)
+/// The keys whose lineage is in `tree`.
+fn parents_among(session: &Session, tree: Tree) -> Result<Vec<String>> {
+    let entries = tree.range(session, KeyRange::ALL);
+    Ok(entries.filter_map_ok(|(key, _)| parent_of(&key).map(String::from)).try_collect()?)
 }
 
 /// The parents that `writes` bring back, and that [were also deleted](was_also_deleted), as far as this replica can
@@ -334,7 +335,7 @@ pub(super) fn record_revert(edit: &mut HeadEdit, withdrawn: &Withdrawn) -> Resul
         version.state(&edit.session, key)
     });
     if !parents.is_empty() {
-        ruling.note_disputes(disputed_parents(&edit.session, version)?)?;
+        ruling.note_disputes(parents_among(&edit.session, version.conflicts)?)?;
     }
     // If a family reaches beyond this device, a depot's `verify` names what is left.
     let where_held = |judged| if matches!(judged, Err(Error::NotHeld(_))) { Ok(()) } else { judged };
@@ -365,7 +366,7 @@ impl Snapshot {
             return Ok(None);
         }
         let mut ruling = Ruling::new(|key: &[u8]| self.state(key));
-        ruling.note_disputes(disputed_parents(self.nodes(), self.head.working)?)?;
+        ruling.note_disputes(parents_among(self.nodes(), self.head.working.conflicts)?)?;
         ruling.dispute_that_shows(key)
     }
 
@@ -395,7 +396,7 @@ impl Snapshot {
                 };
                 let children = uncommitted.extract_if(.., is_child).cloned().collect_vec();
                 if !children.is_empty() {
-                    lineage.continued.extend(children);
+                    lineage.note_continued(children);
                     continued.extend(lineage.value().map(|value| (key, value)));
                 }
             }

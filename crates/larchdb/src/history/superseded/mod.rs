@@ -198,8 +198,8 @@ pub struct Lineage {
     /// The children that were split or joined again before any commit had them. The commit has no write of those, so
     /// only this tells it from that of a crew which made the same change and kept them.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
-    pub continued: BTreeSet<String>,
-    /// Counts the reverts and rulings that changed the record, and nothing else here. They too must conflict with what
+    continued: BTreeSet<String>,
+    /// Counts the saves and reverts that changed some record, and nothing else here. They too must conflict with what
     /// they had not heard of.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     retold: Option<u64>,
@@ -280,6 +280,19 @@ impl Lineage {
             self.overruled.insert(at, change.clone());
         }
         self.reverted.insert(change.id.clone());
+    }
+
+    /// Notes that `children` were split or joined again. Their keys may have been so before.
+    pub fn note_continued(&mut self, children: Vec<String>) {
+        if children.iter().any(|child| self.continued.contains(child)) {
+            self.retell();
+        }
+        self.continued.extend(children);
+    }
+
+    /// Without what it has only in order to conflict.
+    pub fn story(self) -> Lineage {
+        Lineage { continued: BTreeSet::new(), retold: None, ..self }
     }
 
     fn retell(&mut self) {

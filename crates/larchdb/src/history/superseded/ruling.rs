@@ -86,6 +86,7 @@ impl<F: Fn(&[u8]) -> Result<State>> Ruling<F> {
             self.settle_record(&family, key, &carriers)?;
             self.settle_lineage(&family, key)?;
         }
+        self.audited.remove(parent);
         self.audit(parent)
     }
 
@@ -96,6 +97,7 @@ impl<F: Fn(&[u8]) -> Result<State>> Ruling<F> {
             return Ok(());
         }
         let (mut family, disputed) = self.family_of(member)?;
+        self.audited.extend(family.changes.values().flat_map(Succession::keys).cloned());
         if !disputed.is_empty() {
             return Ok(());
         }
@@ -110,13 +112,16 @@ impl<F: Fn(&[u8]) -> Result<State>> Ruling<F> {
             let sides = self.values(key)?;
             let mut due = family.lands(key, &sides);
             due.extend(due.is_empty().then_some(None));
+            // A revert may have taken the creation of a parent back with its split.
+            let may_be_uncreated =
+                sides == [None] && family.writers(key).all(|it| family.reverted.contains(&it.id));
             if !due.iter().all(|land| sides.contains(land))
+                && !may_be_uncreated
                 && sides.iter().all(|side| family.explains(key, side, &carriers))
             {
                 self.doubts.insert(key.clone().into(), due);
                 self.settle_lineage(&family, key)?;
             }
-            self.audited.insert(key.clone());
         }
         Ok(())
     }

@@ -26,9 +26,7 @@ pub(super) fn lineages_in(edit: &HeadEdit, save: Change) -> Result<Option<Change
 
 /// The note that a later split leaves in a lineage is undone like any other value.
 fn story(value: &Option<Bytes>) -> Lineage {
-    let mut lineage = Lineage::read(value.as_ref());
-    lineage.continued.clear();
-    lineage
+    Lineage::read(value.as_ref()).story()
 }
 
 pub(super) fn undo(
