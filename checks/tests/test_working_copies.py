@@ -234,6 +234,18 @@ def test_what_is_taken_back_after_a_lost_answer_is_a_conflict(
     assert len(fleet.larch("depot", "conflicts")) == 1
 
 
+def test_an_upload_that_comes_again_leaves_later_work_alone(fleet: Fleet) -> None:
+    fleet.fetch(f"checkout?prefix={DISTRICT}&name=work.gpkg")
+    sql(fleet.file, "UPDATE work SET ML = 'new', MAP = 'mine' WHERE fid = 1")
+    sent = fleet.file.read_bytes()
+    fleet.fetch("checkin", sent)
+    corrected = fleet.values("depot")["new"].replace("mine", "theirs")
+    fleet.larch("depot", "put", "new", corrected)
+    assert fleet.fetch("checkin", sent)["joined"] == 0
+    assert fleet.values("depot")["new"] == corrected
+    assert "theirs" in set(geopandas.read_file(fleet.file).MAP)
+
+
 def test_a_tablet_works_over_http(fleet: Fleet) -> None:
     assert fleet.fetch(f"checkout?prefix={DISTRICT}&name=work.gpkg")["checked_out"] > 4
     for text in ("tpyo", "typo"):

@@ -11,6 +11,8 @@ const FARTHEST: f64 = 1e15;
 const LARGEST_SLIVER: f64 = 0.1;
 /// How far a cut may lie off its line through rounding, as a share of the line's extent.
 const ROUNDING: f64 = 1e-3;
+/// The same, for a cut that somebody has moved.
+const NUDGE: f64 = 0.05;
 
 /// A geometry that has some point.
 pub struct Ground {
@@ -53,6 +55,17 @@ impl Ground {
         }
         let slack = (whole.extent.width() + whole.extent.height()) * ROUNDING;
         whole.extent.intersects(&self.extent.center()) && self.gaps_to(whole).any(|gap| gap <= slack)
+    }
+
+    /// Whether this line may be a piece of `whole` whose corners have all been moved a little.
+    pub fn runs_along(&self, whole: &Ground) -> bool {
+        let slack = (whole.extent.width() + whole.extent.height()) * NUDGE;
+        self.areas.0.is_empty() && whole.areas.0.is_empty() && self.gaps_to(whole).all(|gap| gap <= slack)
+    }
+
+    /// Whether the two have a corner in common.
+    pub fn meets(&self, other: &Ground) -> bool {
+        self.geometry.coords_iter().any(|corner| other.geometry.coords_iter().any(|it| it == corner))
     }
 
     fn gaps_to(&self, other: &Ground) -> impl Iterator<Item = f64> {

@@ -210,6 +210,19 @@ fn a_frame_goes_on_editing_a_lot_that_it_renumbered() {
 }
 
 #[test]
+fn so_it_does_if_the_number_had_been_anothers() {
+    let (_dir, work) = six_lots();
+    let frame = work.copied("frame");
+    work.write(frame.set("b", "lot", "x").sql("UPDATE work SET lot = 'b', geom = NULL WHERE lot = 'a'"))
+        .checkin();
+    let stored = || text(&work.branch.snapshot().unwrap(), "b").unwrap();
+    work.branch.put("b", stored().replace("wood", "farm")).unwrap();
+    let done = work.write(frame.set("b", "owner", "Wen")).checkin();
+    assert!(done.joined.is_empty() && done.notes.is_empty(), "{done:?}");
+    assert_eq!(cells(stored().as_bytes()), ["Wen", "farm"]);
+}
+
+#[test]
 fn a_frame_renames_a_feature_only_with_its_edits() {
     for has_the_edit in [false, true] {
         let (_dir, work) = six_lots();

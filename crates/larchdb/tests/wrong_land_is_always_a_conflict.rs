@@ -360,6 +360,25 @@ fn a_piece_whose_corner_was_moved_out_is_still_a_child() {
 }
 
 #[test]
+fn a_moved_middle_piece_is_a_child_and_a_parallel_road_is_none() {
+    let (_dir, depot) = depot_with([("7".into(), parcel("7", &(0..9)).replace("[9,0]", "[9,9]"))]);
+    let work = Work::of(&depot, &Extent::default());
+    let lines = [
+        ("7A", [0., 0., 3., 3.1]),
+        ("7B", [3., 3.1, 6., 6.1]),
+        ("7C", [6., 6.1, 9., 9.]),
+        ("8", [1., 1.5, 8., 8.5]),
+    ];
+    for (lot, ends) in lines {
+        let ends = ends.map(|number: f64| hex::encode(number.to_le_bytes())).concat();
+        let line = format!("x'47500001e6100000010200000002000000{ends}'");
+        work.sql(&copy("7", lot)).sql(&format!("UPDATE work SET geom = {line} WHERE lot = '{lot}'"));
+    }
+    let lineage = text(&work.erase("7").checkin().saved, &format!("7{LINEAGE_SUFFIX}")).unwrap();
+    assert_eq!(lines.map(|(lot, _)| lineage.contains(&format!("\"{lot}\":"))), [true, true, true, false]);
+}
+
+#[test]
 fn renumbering_a_lot_that_other_work_has_removed_is_a_conflict() {
     for is_split in [false, true] {
         let (_dir, depot, main, _) = road();

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use bytes::Bytes;
 use itertools::Itertools;
 use larch_formats::feature::{KEY, KeyPattern, Record, excerpt};
+use larch_formats::fit::Place;
 use rusqlite::params;
 
 use super::age::{Age, Label, Writing};
@@ -177,8 +178,10 @@ impl WorkingCopy {
                     if fields.is_empty() { KEY } else { &fields }
                 ))
             })?;
-            let other_key =
-                typed.as_deref().filter(|typed| base.is_none_or(|it| it.key != *typed)).map(str::trim);
+            let other_key = typed
+                .as_deref()
+                .filter(|typed| label.base().is_none_or(|it| it.key != *typed))
+                .map(str::trim);
             if let Some((typed, pattern)) = other_key.filter(|typed| *typed != key).zip(pattern.as_ref())
                 && !matches!(label, Label::Foreign)
             {
@@ -256,7 +259,10 @@ impl WorkingCopy {
             if let Some(id) = edit.base_id.filter(|_| edit.base.is_some() && origins.contains_key(&edit.key))
             {
                 // A frame that goes on editing a feature which it renumbered still has the old label.
-                edit.takes_over_key = bases.earlier(id)?.first().is_none_or(|first| first.value.is_some());
+                let [base, edited] = edit.records()?.map(Option::unwrap_or_default);
+                let has_other_outline = Place::changed(&base, &edited).iter().any(Place::is_outline);
+                edit.takes_over_key =
+                    bases.earlier(id)?.first().is_none_or(|first| first.value.is_some() && has_other_outline);
             }
             edit.lineage =
                 edit.base_id.filter(|_| about.has_lineages).map(|id| bases.lineage(id)).transpose()?;

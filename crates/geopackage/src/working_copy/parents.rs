@@ -65,11 +65,19 @@ impl Edits {
         else {
             return Ok(pieces);
         };
+        let (mut found, mut alongside) = (Vec::new(), Vec::new());
         for at in copies.iter().chain([parent]).filter_map(|key| self.position(key)) {
             let Edit { key, base, edited, .. } = &self.edits[at];
-            let is_piece = (base.is_none() || key == parent)
-                && outline(edited)?.is_some_and(|(own, piece)| own != whole && piece.is_piece_of(&ground));
-            pieces.extend(is_piece.then_some(at));
+            match outline(edited)?.filter(|(own, _)| *own != whole && (base.is_none() || key == parent)) {
+                Some((_, piece)) if piece.is_piece_of(&ground) => found.push((at, piece)),
+                Some((_, line)) if line.runs_along(&ground) => alongside.push((at, line)),
+                _ => {}
+            }
+        }
+        // A middle piece whose ends were both moved still meets the others, as a parallel road does not.
+        while let Some((at, piece)) = found.pop() {
+            pieces.push(at);
+            found.extend(alongside.extract_if(.., |(_, line)| line.meets(&piece)));
         }
         let is_cut =
             self.position(parent).is_some_and(|at| self.edits[at].edited.is_none() || pieces.contains(&at));
