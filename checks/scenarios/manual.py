@@ -128,6 +128,8 @@ def _an_unedited_export_changes_nothing(stage: Stage, depot: Replica, van: Repli
 
 def _collection_keeps_what_is_retained(stage: Stage, depot: Replica, van: Replica) -> None:
     client = CommandLine(van)
+    # Review would hold these deletions whenever the new keys merged a step before them.
+    depot.must("policy", "--hold-deletes", "5000")
     stage.load(van, "tagged/", 2000)
     van.must("tag", "kept")
     van.must("branch", "aside")
