@@ -9,6 +9,7 @@ use larchdb::{Edit, Environment, ErrorKind, Replica, Role, Settings, parse_time}
 
 use crate::cli_support::Scratch;
 use crate::http_support;
+use crate::support::members::roll_back;
 use crate::support::*;
 
 fn at(date: &str) -> Environment {
@@ -94,12 +95,13 @@ fn a_log_between_any_two_dates_in_pages() {
 }
 
 #[test]
-fn a_van_and_a_clone_refuse_what_they_cannot_know() {
+fn a_van_refuses_what_it_cannot_know() {
     let dir = tempfile::tempdir().unwrap();
     let depot = depot_written_on(&dir.path().join("depot"), &MARCH);
     let fleet = Fleet { served: serve(&depot, &[]), depot, dir };
     for clone in [fleet.van("van-1"), fleet.join("depot-2", Role::Depot)] {
-        assert_eq!(last_at(&clone, MARCH[2]), Err(ErrorKind::NotFound));
+        let known = (clone.role() == Role::Depot).then(|| MARCH[2].into());
+        assert_eq!(last_at(&clone, MARCH[2]), known.ok_or(ErrorKind::NotFound));
         let (main, [since, until]) =
             (main_of(&clone), [MARCH[1], MARCH[3]].map(|it| parse_time(it).unwrap()));
         assert_eq!(main.log_within(since..until, None).unwrap().count(), 2, "those go by their own dates");
@@ -277,13 +279,66 @@ fn a_device_with_a_slow_clock_dates_its_commit_after_those_that_it_saw() {
 }
 
 #[test]
-#[should_panic(expected = "retiring the first depot would end such reads")]
-fn a_cloned_depot_reads_the_dates_of_its_source() {
+fn a_cloned_depot_reads_the_dates_of_its_source_and_so_does_its_own_clone() {
     let dir = tempfile::tempdir().unwrap();
-    let depot = depot_written_on(&dir.path().join("depot"), &MARCH);
+    let mut depot = depot_written_on(&dir.path().join("depot"), &MARCH);
+    for name in ["depot-2", "depot-3"] {
+        let (served, invitation) = (serve(&depot, &[]), depot.invite(name, Role::Depot).unwrap());
+        depot = Replica::clone_from(&served.address, dir.path().join(name), &invitation, Default::default())
+            .unwrap();
+        for (days, date) in (1..).zip(MARCH) {
+            assert_eq!(last_at(&depot, &format!("{date}T12:00Z")).unwrap(), date);
+            let part = depot.snapshot_of(&format!("main@{date}"), larchdb::KeyRange::prefix(b"day/"));
+            assert_eq!(states(&part.unwrap()).keys().filter(|key| key.starts_with(b"day/")).count(), days);
+        }
+        assert_eq!(last_at(&depot, "2025-02-28"), Err(ErrorKind::NotFound));
+        home(&depot).put("last", name).unwrap();
+        depot.integrate().unwrap();
+        drop_old_mainlines(&depot);
+        assert_eq!(last_at(&depot, "2125-01-01").unwrap(), name);
+        assert!(depot.verify().unwrap().damaged.is_empty());
+    }
+}
+
+#[test]
+fn a_plain_copy_refuses_the_dates_that_it_lost_and_so_does_its_clone() {
+    let dir = tempfile::tempdir().unwrap();
+    let (place, copy) = (dir.path().join("depot"), dir.path().join("copy"));
+    drop(depot_written_on(&place, &MARCH[..2]));
+    copy_dir(&place, &copy);
+    let knows_just_its_dates = |depot: &Replica| {
+        assert_eq!(last_at(depot, "2025-03-02").unwrap(), MARCH[0]);
+        assert_eq!(last_at(depot, MARCH[2]), Err(ErrorKind::NotFound));
+    };
+    let depot = Replica::open(copy).unwrap();
+    knows_just_its_dates(&depot);
+    depot.confirm_members().unwrap();
     let fleet = Fleet { served: serve(&depot, &[]), depot, dir };
-    last_at(&fleet.join("depot-2", Role::Depot), MARCH[2])
-        .expect("retiring the first depot would end such reads");
+    knows_just_its_dates(&fleet.join("depot-2", Role::Depot));
+}
+
+#[test]
+fn a_disk_image_finds_the_time_that_it_lost_among_its_steps() {
+    let dir = tempfile::tempdir().unwrap();
+    let [place, image, van] = ["depot", "image", "van"].map(|name| dir.path().join(name));
+    drop(depot_written_on(&place, &MARCH[..2]));
+    let depot = Replica::open_in(at(MARCH[1]), &place).unwrap();
+    let fleet = Fleet { served: serve(&depot, &[]), depot, dir };
+    drop((fleet.van_in("van", at(MARCH[1])), fleet.served, fleet.depot));
+    copy_dir(&place, &image);
+    let sync_on = |date: &str| {
+        let [depot, van] = [&place, &van].map(|dir| Replica::open_in(at(date), dir).unwrap());
+        home(&van).put("last", date.to_owned()).unwrap();
+        van.sync(&serve(&depot, &[]).address).unwrap();
+        depot
+    };
+    drop(sync_on(MARCH[2]));
+    roll_back(&place, &image);
+    [MARCH[3], "2025-03-09"].iter().for_each(|date| write_on(&place, date));
+    let depot = sync_on("2025-03-11");
+    assert_eq!(last_at(&depot, "2025-03-06"), Err(ErrorKind::NotFound));
+    assert_eq!(last_at(&depot, "2025-03-02").unwrap(), MARCH[0]);
+    assert_eq!(last_at(&depot, "2025-03-08").unwrap(), MARCH[3]);
 }
 
 #[test]

@@ -146,6 +146,8 @@ fn depots_rejoin_in_steps_of_their_own() {
                 })
                 .await;
             }
+            // Until the split ends, a link can open only within one side.
+            then(world, 22.5, |_| ()).await;
             until_a_link_opens(world).await;
             then(world, 0.5 * variation as f64, |_| ()).await;
             let fault = FAULTS[variation as usize % FAULTS.len()];

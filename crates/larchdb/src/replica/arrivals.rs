@@ -55,6 +55,20 @@ pub struct Place {
 
 const PLACE_BYTES: usize = 16;
 
+/// A commit with its place, as one depot tells it to another.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Placed {
+    pub arrival: u64,
+    sealed: u64,
+    pub id: CommitId,
+}
+
+impl Placed {
+    pub(super) fn place(&self) -> Vec<u8> {
+        [self.arrival, self.sealed].map(u64::to_be_bytes).concat()
+    }
+}
+
 impl Stored for Order {
     fn trees(&mut self) -> Vec<&mut Tree> {
         vec![&mut self.by_place, &mut self.places, &mut self.undated.0]
@@ -86,6 +100,28 @@ impl Order {
     /// This order with no places. The `ledger` has all of its commits.
     pub fn restarted_after(&self, ledger: Ledger) -> Order {
         Order { arrivals: self.arrivals, last_sealed: self.last_sealed, ..Order::starting_after(ledger) }
+    }
+
+    /// These places of so many `arrivals`, for the commits that an `old` order has.
+    pub(super) fn in_place_of(self, old: &Order, arrivals: u64, undated: Ledger) -> Order {
+        Order { arrivals, last_sealed: old.last_sealed, undated, ..self }
+    }
+
+    /// Oldest first.
+    pub(super) fn places_after<'a>(
+        &self,
+        session: &'a Session,
+        after: Option<Placed>,
+    ) -> impl Iterator<Item = Result<Placed>> + use<'a> {
+        let key_of = |it: Placed| Bound::Excluded([it.place(), it.id.to_bytes()].concat().into());
+        let later = KeyRange { start: after.map_or(Bound::Unbounded, key_of), end: Bound::Unbounded };
+        self.by_place.range(session, later).map(|entry| {
+            let key = entry?.0;
+            let (place, id) = key.split_at(PLACE_BYTES.min(key.len()));
+            let [arrival, sealed] =
+                [place.first_chunk(), place.last_chunk()].map(|it| it.copied().map_or(0, u64::from_be_bytes));
+            Ok(Placed { arrival, sealed, id: CommitId::from_bytes(id)? })
+        })
     }
 
     /// How many commits have places.
@@ -136,7 +172,7 @@ impl Order {
                 // 0.1 dated a commit by its author's clock alone, so only heights order those safely.
                 let sealed = if summary.is_format_1() { 0 } else { summary.sealed() };
                 self.last_sealed = self.last_sealed.max(sealed);
-                placed.insert(id, [self.arrivals, sealed].map(u64::to_be_bytes).concat());
+                placed.insert(id, Placed { arrival: self.arrivals, sealed, id }.place());
                 if placed.len() == COMMITS_PER_WRITE {
                     self.place(session, std::mem::take(&mut placed))?;
                 }
@@ -148,7 +184,7 @@ impl Order {
         Ok(())
     }
 
-    fn place(&mut self, session: &Session, placed: BTreeMap<CommitId, Vec<u8>>) -> Result<()> {
+    pub(super) fn place(&mut self, session: &Session, placed: BTreeMap<CommitId, Vec<u8>>) -> Result<()> {
         let ids = placed.keys().map(|id| Bytes::from(id.to_bytes())).collect_vec();
         let mut edits = Vec::new();
         for (id, place, earlier) in

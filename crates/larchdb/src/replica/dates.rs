@@ -14,7 +14,7 @@ use crate::dates::parse_moment;
 use crate::history::{
     BranchHead, Ledger, Mainline, MainlineId, Retained, Slice, Whole, earlier_version, held, is_on_a_depot,
 };
-use crate::tables::{ARRIVAL_LEDGERS, ARRIVAL_MICROS, ARRIVALS, IDENTITY, LEDGERS, RETAINED};
+use crate::tables::{ARRIVAL_LEDGERS, ARRIVAL_MICROS, ARRIVALS, IDENTITY, LEDGERS, PACKED_LEDGERS, RETAINED};
 use crate::{Error, Result};
 
 const COMMITS_PER_WRITE: usize = 1 << 14;
@@ -145,18 +145,19 @@ pub(super) fn ledger_made_from(session: &Session, earlier: u64, number: u64) -> 
     let (mut start, mut ledger) = (0, order.undated());
     for item in ARRIVAL_LEDGERS.from(session, &!earlier) {
         let (key, root) = item?;
-        if let Some(kept) = LEDGERS.get(session, &root)? {
+        if let Some(kept) = LEDGERS.get(session, &root)?.or(PACKED_LEDGERS.get(session, &root)?) {
             (start, ledger) = (!key, kept.ledger);
             break;
         }
     }
-    if start < number && order.taken_by(session, number..=number).next().is_none() {
+    let root = ARRIVAL_LEDGERS.get(session, &!number)?;
+    if start < number && root.is_none() && order.taken_by(session, number..=number).next().is_none() {
         return Ok(None);
     }
     for ids in &order.taken_by(session, start + 1..=number).chunks(COMMITS_PER_WRITE) {
         ledger = ledger.with(session, &ids.map(|id| held(session, id?)).collect::<Result<Vec<_>>>()?)?;
     }
-    let is_right = ARRIVAL_LEDGERS.get(session, &!number)?.is_none_or(|root| root == ledger.hash());
+    let is_right = root.is_none_or(|root| root == ledger.hash());
     Ok(is_right.then_some(ledger))
 }
 

@@ -287,7 +287,7 @@ impl<'a> Log<'a> {
         let (session, ledger, order) = (self.session, self.ledger, self.order.clone());
         // Commits that a restore lost were taken again later, so a range that ends in between would omit them.
         if times.end != u64::MAX {
-            Timeline::require_no_lapse(session, times.end.saturating_sub(1))?;
+            super::lapses::require_none_at(session, times.end.saturating_sub(1))?;
         }
         let cloned = Timeline::last_cloned(session)?;
 

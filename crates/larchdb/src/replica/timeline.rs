@@ -6,10 +6,10 @@ use larch_store::{Batch, Session};
 use serde::{Deserialize, Serialize};
 
 use super::arrivals::Order;
-use super::copies::is_backup;
+use super::lapses;
 use crate::history::plain_record;
-use crate::tables::{ARRIVALS, BACKED_UP_AT, JOINED_WITH, LAPSES, TIMELINE};
-use crate::{Error, Replica, Result, minute_in_utc};
+use crate::tables::{ARRIVALS, JOINED_WITH, TIMELINE};
+use crate::{Error, Result};
 
 /// Where the dates of arrivals are not simply a full record in ascending order.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -21,14 +21,8 @@ pub struct Timeline {
 }
 plain_record!(Timeline);
 
-fn date_of(session: &Session, number: u64) -> Result<u64> {
+pub(super) fn date_of(session: &Session, number: u64) -> Result<u64> {
     Ok(ARRIVALS.get(session, &number)?.map_or(0, |it| it.time))
-}
-
-/// The last time that a copy is sure to have seen.
-fn known_until(session: &Session) -> Result<u64> {
-    let last = date_of(session, Order::read(session)?.arrivals())?;
-    Ok(last.max(BACKED_UP_AT.get(session, &())?.unwrap_or(0)))
 }
 
 /// The first of a run that is dated `time` or later, or else the run's end.
@@ -82,34 +76,6 @@ impl Timeline {
         Ok(noted.unwrap_or(JOINED_WITH.has(session, &())?.into()))
     }
 
-    /// For a replica that finds `now` that it has gone back in time.
-    pub fn note_lapse(session: &Session, batch: &mut Batch, now: u64) -> Result<()> {
-        BACKED_UP_AT.remove(batch, &());
-        LAPSES.set(batch, &(known_until(session)? + 1), &now);
-        Ok(())
-    }
-
-    /// Refuses a `time` whose steps may have been lost.
-    pub fn require_no_lapse(session: &Session, time: u64) -> Result<()> {
-        // A restored backup notes its lapse only at its first write.
-        if is_backup(session)? && time > known_until(session)? {
-            let end = minute_in_utc(known_until(session)?);
-            return Err(Error::UnknownDate(format!(
-                "it is a backup, and has no record of the time after {end}"
-            )));
-        }
-        for lapse in LAPSES.all(session) {
-            let (start, end) = lapse?;
-            if (start..end).contains(&time) {
-                let [start, end] = [start, end].map(minute_in_utc);
-                return Err(Error::UnknownDate(format!(
-                    "it was restored, and has no record of the time from {start} to {end}"
-                )));
-            }
-        }
-        Ok(())
-    }
-
     fn runs(&self, arrivals: u64) -> Vec<Range<u64>> {
         let bounds = [&[1][..], &self.setbacks, &[arrivals + 1]].concat();
         bounds.windows(2).map(|pair| pair[0]..pair[1]).collect()
@@ -129,7 +95,7 @@ impl Timeline {
     /// A clock that went back has passed some times twice. One reading is then the arrival with the nearest date, and
     /// another is the one that leaves the fewest arrivals on the wrong side of `time`. They must agree.
     pub fn current_at(session: &Session, time: u64) -> Result<u64> {
-        Timeline::require_no_lapse(session, time)?;
+        lapses::require_none_at(session, time)?;
         let newest = Order::read(session)?.arrivals();
         let (mut nearest, mut reached) = ((0, 0), 0);
         let (mut votes, mut likeliest) = (0, (0, 0));
@@ -152,14 +118,5 @@ impl Timeline {
         // A date from before the first arrival says nothing, so such a step counts from the one after it.
         let is_undated = reached < newest && date_of(session, reached)? < date_of(session, 1)?;
         Ok(if is_undated { nearest.1 } else { reached })
-    }
-}
-
-impl Replica {
-    /// For a salvage, which takes a later mainline back before the replica finds that it is like a copy.
-    pub(super) fn note_lapse(&self) -> Result<()> {
-        let (session, mut batch) = (self.session()?, Batch::default());
-        Timeline::note_lapse(&session, &mut batch, self.now())?;
-        Ok(session.commit(batch)?)
     }
 }

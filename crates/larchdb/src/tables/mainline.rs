@@ -28,6 +28,8 @@ schema! {
     TIMELINE = "timeline", () => timeline::Timeline, Derived;
     /// The start and the end of each time for which a restore may have lost arrivals.
     LAPSES = "lapse/", u64 => u64, Standing;
+    /// On a disk image that has found what it is, but not yet which time it lost.
+    LAPSE_UNPLACED = "lapse-unplaced", () => (), Standing;
     /// The root of each arrival's ledger, under the complement of its number.
     ARRIVAL_LEDGERS = "arrival-ledger/", u64 => Hash, Derived;
     /// The order in which mainline took its commits here.

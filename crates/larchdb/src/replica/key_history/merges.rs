@@ -99,9 +99,9 @@ impl Merges {
             return Ok(After::Unknown);
         };
         let writers = self.writers[..=place].iter().copied().collect();
-        let ends_step =
-            |arrival: &u64| self.placed.get(place + 1).is_none_or(|(next, _)| next.arrival != Some(*arrival));
-        let Some(arrival) = self.placed[place].0.arrival.filter(ends_step) else {
+        // A clone may lack the ledgers of the steps that it inherited, so those count as one.
+        let step_of = |place: usize| Some(self.placed.get(place)?.0.arrival?.max(self.cloned));
+        let Some(arrival) = step_of(place).filter(|&it| step_of(place + 1) != Some(it)) else {
             return past::settled(sight, key, &writers).map(After::Perhaps);
         };
         // A commit that came later may doubt one of these, or may be one that was written off then.

@@ -17,6 +17,13 @@ impl Depot {
             self.offer_everything(source).await?;
             self.copy_from(source, &follower).await?;
         }
+        match Box::pin(self.inherit_dates(source)).await {
+            // Larch 0.3.0 does not know the request.
+            Err(error @ Error::Net(larch_net::Error::Refused(_))) => {
+                tracing::warn!(%error, "this depot got no dates from its source, so it can read only later ones")
+            }
+            inherited => inherited?,
+        }
         follower.take_word_of(source).await
     }
 

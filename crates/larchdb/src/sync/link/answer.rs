@@ -9,6 +9,7 @@ use crate::exchange::no_delta::NoDelta;
 use crate::exchange::route::{Holdings, MOST_HOLDINGS};
 use crate::history::packs::OldCommits;
 use crate::replica::coverage::Screen;
+use crate::replica::inherited_dates::{arrivals_from, places_after};
 use crate::sync::Node;
 use crate::sync::commits::receive::Form;
 use crate::sync::depot::plan::plan_from;
@@ -78,6 +79,14 @@ impl Node {
                 };
                 let _turn = self.coders.turn(0, || false).await;
                 encode(&self.work(gather).await?)
+            }
+            Request::Arrivals { first } => {
+                peer.certificate.require_depot()?;
+                encode(&self.work(move |node| arrivals_from(&node.replica.session()?, first)).await?)
+            }
+            Request::Places { after } => {
+                peer.certificate.require_depot()?;
+                encode(&self.work(move |node| places_after(&node.replica.session()?, after)).await?)
             }
             Request::Roots { is_for_ledger } => {
                 let name = peer.name().to_owned();
