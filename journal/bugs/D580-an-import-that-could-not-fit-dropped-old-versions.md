@@ -4,10 +4,10 @@
 
 **How it showed.** `main@evening` was gone from a van whose disk was 2% used.
 
-**Cause.** Old versions gave way however little that could free.
+**Cause.** Old versions gave way however little that could free. And the collection after a failed save judged the disk while that save's garbage still filled it, so it dropped the evening and the steps for `undo`.
 
-**Fix.** They stay if the job seems to lack over four times all that is stored.
+**Fix.** Old versions stay if the job seems to lack over four times all that is stored. A disk that may be tight only from garbage is collected before any history is judged.
 
-**Test.** The script's import now keeps them, but no test in the suite shows that.
+**Cost.** `gc` collects twice on such a disk.
 
-**Open.** After one library save that cannot fit, the evening is still missing. That is not traced; the collection after the failed save may drop it. `old_versions_stay_if_their_room_could_not_help` is expected to fail.
+**Test.** `old_versions_stay_if_their_room_could_not_help`, for a save and for an import.

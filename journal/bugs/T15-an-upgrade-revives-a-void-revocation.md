@@ -19,4 +19,7 @@ revocation of a stolen van by a depot that was then retired, which is T5.
 A replica that had heard only the answer when it was upgraded still passes it on, as a thief could himself. One that an earlier build of 0.2 upgraded, and that
 has learned a fact since, stays as that build left it.
 
+**Why no upgrade can put that founder out.** Under 0.1 the founder and a junior depot have revoked each other. In one history the founder was stolen, and in the other the junior. Every replica has the same bytes in both,
+since a thief signs what he likes and 0.1 had no recovery key. A rule that shuts out the first founder shuts out the second, which is this bug again.
+
 **Test.** `an_upgrade_keeps_the_members.rs`, on replicas that 0.1 made.

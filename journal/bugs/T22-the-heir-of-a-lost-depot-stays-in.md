@@ -22,6 +22,10 @@ Two mistakes showed in tests. A depot that the heir had admitted could revoke th
 Dates were rejected, since a depot that has not heard may admit the heir after the revocation. So was the old key's retirement, which a thief can leave out.
 
 **What it costs.** One more fact for each key under a revoked name. A depot of an earlier build signs no voucher, so in a mixed fleet a replacement must be
-invited at an upgraded depot. A revocation that an earlier build made keeps the old rule, and the hole with it, until the name is revoked again.
+invited at an upgraded depot.
 
-**Test.** `an_heir_stays_out_without_its_depot.rs`, and the model of thefts, whose depots are now also destroyed.
+**Revocations from 0.1.** A depot repeats its own revocations of vans when it is upgraded from 0.1. One that 0.2 or 0.3 had upgraded missed that, so each depot now looks for such revocations whenever it starts.
+That voids the name's unused invitations, once. A restored depot waits for its week of catching up, another depot or `members --confirm`, or it would shut out replacements that it has forgotten.
+No depot repeats another's, which may be a thief's.
+
+**Test.** `an_heir_stays_out_without_its_depot.rs`, and the model of thefts, whose depots are now also destroyed. `so_it_does_on_a_depot_that_missed_that_upgrade` covers those from 0.1.

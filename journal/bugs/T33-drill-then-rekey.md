@@ -11,7 +11,7 @@ and it kept neither that key nor the later vans. By reading, a trial's `recover`
 **Fix.** The record is there to keep others out. It gives back no retirement of the depot's own name, and a ruling only together with a revocation, or if it has out a key that is in.
 
 **Our first rule** gave a ruling back only with a revocation that it undid. An audit showed that a restore then dropped the ruling which had ended a stolen depot's shield, and let him in.
-`and_so_does_one_that_ended_a_stolen_depots_shield` covers that.
+`a_ruling_comes_back_that_ended_a_stolen_depots_shield` covers that.
 
 **Rejected:** marking each fact with the life that wrote it. A depot that is put back after a real restore must still take that restore's revocations.
 

@@ -1,6 +1,6 @@
 # T45. A depot that was restored with its old key was told only to run `recover`
 
-**The advice is fixed. `recover` alone still says "Settled" there.** Found by an audit of restores. e7d3cb9 has it too.
+**Fixed.** Found by an audit of restores. e7d3cb9 has it too.
 
 **How it showed.** A lone depot took a new key, and was restored from a backup with the old one. Its vans refused it, and `status` offered `recover`. That succeeded and changed nothing. No work was lost.
 
@@ -8,8 +8,9 @@
 
 **Fix.** On a restored depot, `status` names the step that works: `rekey`, and then `recover`. So does the manual.
 
-**Considered, and not built.** `recover` could refuse if it knew the case from a thief's revocation, but both come as the same refusal. Vans would have to send another, and programs match on the present one.
-The record beside the depot has the retirement only on the same disk.
+A peer that refuses a retired key now says so first, in a new notice that earlier releases skip. The refusal itself is unchanged, since programs match on it. From then on `recover` fails under that key, and names `rekey`.
+It does not take the new key itself, because the server must be stopped for that.
+
+**What no depot can know.** Before such a peer has called, the backup has the same bytes whether or not its original took a new key.
 
 **Test.** `a_depots_backup_with_its_old_key_says_how_to_take_the_fleet_back` in `keys_are_replaced_in_place.rs`.
-`checks/open_bugs/recover-says-settled-for-a-retired-key.sh` is expected to fail.

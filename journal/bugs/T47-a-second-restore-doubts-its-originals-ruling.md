@@ -1,6 +1,6 @@
 # T47. A second restore in one directory is held for its own original's ruling
 
-**Open.** It costs a `members --confirm`, and lets nobody in.
+**Fixed.** It cost a `members --confirm`, and let nobody in.
 
 **Found by** an audit of the fix for [T43](T43-a-trials-ruling-counts-at-the-real-depot.md), which caused it. That bug could let a thief in, so its fix stays.
 
@@ -8,6 +8,6 @@
 
 **Cause.** The trial copies the original's ruling into its own record, under its own writer. `Recalled::sort` takes the ruling from one file and doubts it from the other.
 
-**Left to try.** Doubting no ruling that is already among the recalled facts.
+**Fix.** No ruling is doubted that is also among the facts which are taken back.
 
-**Test.** `checks/open_bugs/second-restore-doubts-its-originals-ruling.sh` is expected to fail.
+**Test.** `it_is_not_doubted_for_having_been_copied_by_a_trial`.

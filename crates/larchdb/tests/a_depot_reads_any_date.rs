@@ -192,6 +192,7 @@ fn a_restored_depot_refuses_just_the_dates_that_it_lost() {
     write_on(&backup, MARCH[3]);
     let restored = Replica::open(&backup).unwrap();
     assert_eq!(last_at(&restored, "2025-03-02").unwrap(), MARCH[0]);
+    assert_eq!(last_at(&restored, MARCH[1]), Err(ErrorKind::NotFound), "the backup's own second");
     assert_eq!(last_at(&restored, MARCH[2]), Err(ErrorKind::NotFound));
     assert!(main_of(&restored).log_within(0..parse_time(MARCH[2]).unwrap(), None).is_err());
     assert_eq!(last_at(&restored, MARCH[3]).unwrap(), MARCH[3]);
@@ -328,7 +329,7 @@ fn a_disk_image_finds_the_time_that_it_lost_among_its_steps() {
     copy_dir(&place, &image);
     let sync_on = |date: &str| {
         let [depot, van] = [&place, &van].map(|dir| Replica::open_in(at(date), dir).unwrap());
-        home(&van).put("last", date.to_owned()).unwrap();
+        home(&van).put("last", date).unwrap();
         van.sync(&serve(&depot, &[]).address).unwrap();
         depot
     };

@@ -198,7 +198,7 @@ fn mentions(path: &std::path::Path, word: &[u8]) -> bool {
 /// Everything outside the member's range has "secret" in its key and its value.
 #[test]
 fn no_run_of_recipes_takes_a_member_beyond_its_range() {
-    for seed in 0..4 {
+    for seed in 0..std::env::var("SEEDS").map_or(4, |it| it.parse().unwrap()) {
         let (mut fleet, mut random) = (Fleet::with_keys(1), ChaCha8Rng::seed_from_u64(seed));
         let photo = attach(&fleet.depot, "b-secret-photo", 1);
         let mut member = acme(&fleet, &only(&["a"]));
@@ -249,6 +249,16 @@ fn a_photo_follows_its_accepted_commit_after_the_limits_have_narrowed() {
     fleet.depot.accept(&[commit]).unwrap();
     fleet.depot.integrate().unwrap();
     fleet.sync(&member);
+    read(&fleet.depot, &photo, None).unwrap();
+}
+
+#[test]
+fn so_does_one_whose_reference_was_moved_out_of_a_range_that_is_lost() {
+    let fleet = Fleet::with_keys(1);
+    let member = acme(&fleet, &only(&["a", "b"]));
+    let photo = attach(&member, "b-photo", 1);
+    home(&member).save([Edit::put("a-photo", photo.to_string()), Edit::delete("b-photo")]).unwrap();
+    fleet.sync(&change_limits(&fleet, &member, &only(&["a"])).unwrap());
     read(&fleet.depot, &photo, None).unwrap();
 }
 

@@ -368,7 +368,21 @@ fn a_ruling_comes_back_with_the_revocation_that_it_undid() {
 }
 
 #[test]
-fn and_so_does_one_that_ended_a_stolen_depots_shield() {
+fn it_is_not_doubted_for_having_been_copied_by_a_trial() {
+    let theft = theft(|_| ());
+    let depot = Replica::open(&theft.place).unwrap();
+    depot.recover(&recovery_key(&depot), &[]).unwrap();
+    drop(depot);
+    let elsewhere = theft.dir.path().join("elsewhere");
+    drop(theft.restore_to(&elsewhere));
+    fs::remove_dir_all(&elsewhere).unwrap();
+    let (depot, served) = theft.restore_to(&elsewhere);
+    theft.unaware.sync(&served.address).unwrap();
+    theft.assert_thief_is_out(&depot, &served);
+}
+
+#[test]
+fn a_ruling_comes_back_that_ended_a_stolen_depots_shield() {
     for is_revoked_before_the_backup in [false, true] {
         let fleet = Fleet::with_keys(1);
         let [honest, stolen] = ["honest", "stolen"].map(|name| fleet.join(name, Role::Depot));

@@ -37,6 +37,46 @@ fn a_restored_depot_stays_on_the_safe_side_until_its_operator_decides() {
 }
 
 #[test]
+fn neither_a_new_choice_nor_a_new_depot_frees_what_a_lost_policy_holds() {
+    for has_new_key in [false, true] {
+        let fleet = Fleet::with_keys(1);
+        let van = fleet.van("van");
+        let backup = fleet.depot.back_up(fleet.dir.path().join("backup")).unwrap().dir().to_owned();
+        let holding = |name: &str| PolicyChange { hold: vec![name.into()], ..Default::default() };
+        fleet.depot.review().set_policy(holding("van")).unwrap();
+        fleet.sync(&van);
+        home(&van).put("day", "unreviewed").unwrap();
+
+        let real = larchdb::Environment::default();
+        let clock = std::sync::Arc::new(move || (real.clock)() + 60);
+        let depot = Replica::open_in(larchdb::Environment { clock, ..Default::default() }, &backup).unwrap();
+        let depot = if has_new_key { depot.rekey().unwrap() } else { depot };
+        depot.confirm_members().unwrap();
+        depot.review().set_policy(holding("another")).unwrap();
+        let fleet = Fleet { served: serve(&depot, &[]), depot, dir: fleet.dir };
+        fleet.sync(&van);
+        let second = fleet.join("second", Role::Depot);
+        van.sync(&serve(&second, &[]).address).unwrap();
+        for depot in [&fleet.depot, &second] {
+            assert_eq!((doubts(depot), text(&main_of(depot), "day")), (1, None));
+        }
+    }
+}
+
+#[test]
+fn a_van_drops_a_dismissed_policy() {
+    let fleet = Fleet::with_keys(1);
+    let (van, stolen) = (fleet.van("van"), fleet.join("stolen", Role::Depot));
+    stolen.review().set_policy(ReviewPolicy::OFF).unwrap();
+    van.sync(&serve(&stolen, &[]).address).unwrap();
+    fleet.depot.revoke("stolen").unwrap();
+    fleet.sync(&van);
+    fleet.depot.dismiss_doubted_words().unwrap();
+    fleet.sync(&van);
+    assert_eq!(van.review().policy().unwrap(), ReviewPolicy::default());
+}
+
+#[test]
 fn a_van_merges_by_field_only_on_the_word_of_a_depot_that_is_in() {
     for is_honest in [false, true] {
         let fleet = Fleet::with_keys(1);

@@ -92,9 +92,7 @@ fn a_commit_with_its_own_key_still_shows_one() {
     assert_ne!(Token::load(&copy).unwrap().full(), token);
 }
 
-/// An open bug: the van sees the commit only in its ledger, which names no key.
 #[test]
-#[should_panic(expected = "it takes itself for a copy")]
 fn a_late_commit_of_the_van_that_it_replaced_shows_no_restore() {
     let dir = tempfile::tempdir().unwrap();
     copy_dir(&frozen::fixture("..").join("replaced-van-under-0.1"), &dir.path().join("fleet"));

@@ -126,9 +126,7 @@ fn a_depots_cache_gives_way_to_a_commit() {
     van.sync(&serve(&second, &[]).address).unwrap();
 }
 
-/// An open bug: what is left of D580.
 #[test]
-#[should_panic(expected = "the evening's mainline")]
 fn old_versions_stay_if_their_room_could_not_help() {
     let (fleet, disk) = (Fleet::with_keys(3).without_review(), MemoryDisk::new());
     let van = fleet.van_on("van", &disk);
@@ -137,7 +135,13 @@ fn old_versions_stay_if_their_room_could_not_help() {
         fleet.sync(&van);
     }
     leave_free(&disk, 40);
-    let too_much = (0..120).map(|n| Edit::put(key(n), noise(n, MIB)));
-    assert!(home(&van).save(too_much).is_err());
+    home(&van).put(key(1), "a slip").unwrap();
+    let too_much = || (0..120).map(|n| Edit::put(key(n), noise(n, MIB)));
+    assert!(home(&van).save(too_much()).is_err());
     van.snapshot("main@evening").unwrap();
+    // As an import does.
+    assert!(van.with_room(|| home(&van).import(too_much().map(Ok))).is_err());
+    van.snapshot("main@evening").unwrap();
+    home(&van).undo().unwrap();
+    assert_eq!(home(&van).snapshot().unwrap().root(), main_of(&van).root());
 }

@@ -112,6 +112,7 @@ fn a_depots_backup_with_its_old_key_says_how_to_take_the_fleet_back() {
     van.sync(&serve(&fleet.depot.rekey().unwrap(), &[]).address).unwrap();
     restored.sync(&serve(&van, &[]).address).unwrap_err();
     assert!(restored.membership().unwrap().shut_out.unwrap().contains("run `larch rekey` here first"));
+    assert!(restored.recover(&key, &[]).is_err_and(|it| it.to_string().contains("run `larch rekey`")));
 
     let restored = restored.rekey().unwrap();
     restored.recover(&key, &[]).unwrap();

@@ -81,7 +81,8 @@ impl Revocation {
         !self.is_retirement() && !self.keeps(&SPARES_NAMESAKES)
     }
 
-    pub(crate) fn asks_for_vouchers(&self) -> bool {
+    /// Whether a later key with that name needs a voucher. No revocation by Larch 0.1 does.
+    pub fn asks_for_vouchers(&self) -> bool {
         self.keeps(&ASKS_FOR_VOUCHERS)
     }
 

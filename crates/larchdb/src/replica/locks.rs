@@ -155,6 +155,7 @@ impl Drop for InTransaction {
 
 impl Replica {
     pub(crate) fn lock(&self, lock: Lock) -> Result<Locked> {
+        self.upgrade_if_due()?;
         lock.take(self.store())
     }
 

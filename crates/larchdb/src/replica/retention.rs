@@ -37,6 +37,13 @@ impl Replica {
     /// [`gc`](Replica::gc), telling how far it has come.
     pub fn gc_observed(&self, on_progress: OnProgress) -> Result<Collected> {
         self.attachments().sweep_if_able();
+        // No history may give way to what a failed job has left behind. The next collection reports any failure.
+        let first = self
+            .room()
+            .space()?
+            .may_be_tight_from_garbage()
+            .then(|| self.store().collect_observed(on_progress));
+        let freed_first = first.and_then(Result::ok).map_or(0, |it| it.freed_bytes);
         // A full disk may refuse the records that drop history, and collecting is how it gets room.
         let dropped = self.drop_old_history(false);
         let collected = self.store().collect_observed(on_progress)?;
@@ -51,7 +58,7 @@ impl Replica {
         };
         // Only now is it known whether the disk needs the room that copies take.
         let freed = self.room().give_up_copies(Need::NOTHING, on_progress)?;
-        Ok(Collected { freed_bytes: collected.freed_bytes + freed, ..collected })
+        Ok(Collected { freed_bytes: freed_first + collected.freed_bytes + freed, ..collected })
     }
 
     /// Drops every earlier mainline that nothing rests on, and says whether there was any.

@@ -92,6 +92,7 @@ impl Node {
 
     /// Merges mainline into the default branch. Without `may_seal`, it goes beneath any saves, or waits.
     pub(super) async fn update_branch(&self, may_seal: bool) -> Result<()> {
+        self.ask_about_namesakes().await;
         self.write_branch(move |node, turn| node.update_branch_under(turn, may_seal)).await
     }
 

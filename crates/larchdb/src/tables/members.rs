@@ -20,6 +20,8 @@ schema! {
     INVITED_SOURCE = "invited-source/", Hash => limits::Source, Grant;
     /// A revoked replica is refused before it is told any facts, so it has only a peer's word for it.
     TURNED_AWAY = "turned-away", () => membership::TurnedAway, Derived;
+    /// On a depot: its own keys that a peer has refused as retired.
+    SAID_RETIRED = "said-retired/", String => (), Derived;
     /// When a depot found that it had been restored.
     RESTORED = "roster-restored", () => u64, Derived;
     /// When any replica last found that. Meeting another depot does not remove it.
@@ -34,6 +36,10 @@ schema! {
     HOLD = "hold", () => (), Derived;
     /// On a depot: the purges and policies that reached it when their signers were out. Vans bring them again.
     DOUBTED_WORDS = "doubted-word/", String => doubted::Doubted, Derived;
+    /// On a depot that was cloned from a restored one, and so may lack honest words too.
+    SOURCE_WENT_BACK = "source-went-back", () => (), Standing;
+    /// On a van of Larch 0.1: merged commits that the van which it replaced has signed.
+    BY_NAMESAKE = "by-namesake/", crate::history::CommitId => (), Derived;
     /// The facts by which revoked depots struck back, and which this replica was ignoring under Larch 0.1.
     VOID_ANSWERS = "void-answers", () => BTreeSet<FactId>, Derived;
     /// The fleet's recovery key. Absent until a replica of format 1 first learns a fact.

@@ -36,4 +36,6 @@ schema! {
     VOIDED = "review/voided/", CommitId => crate::FieldCounts, Derived;
     /// By member: the last times that others took its work back. A device is told its own by whoever serves it.
     TAKEN_BACK = "review/taken-back/", String => Notices, Derived;
+    /// The last edition that a depot knew, and the one that it signed after a restore or a dismissal. It may lack some between.
+    OVERTAKEN_EDITIONS = "review/overtaken/", u64 => u64, Standing;
 }

@@ -133,6 +133,7 @@ pub fn samples(Thawed { depot, van, .. }: &Thawed, blocks: Vec<Bytes>) -> Vec<(&
         ),
         ("notice paused", encode(&Notice::Paused)),
         ("notice held off", encode(&Notice::HeldOff)),
+        ("notice key retired", encode(&Notice::KeyRetired)),
         (
             "request route with what has arrived",
             encode(&Request::Route {

@@ -116,3 +116,29 @@ fn reading_a_backup_leaves_it_as_its_release_made_it() {
         }
     }
 }
+
+#[test]
+fn a_program_upgrades_a_backup_only_by_writing_to_it() {
+    let dir = tempfile::tempdir().unwrap();
+    let backup = dir.path().join("backup");
+    copy_dir(&fixture("backup-of-format-2", "backup"), &backup);
+    let stored = || {
+        let store =
+            larch_store::Store::open_read_only(Arc::new(larch_store::OsDisk), &backup, Default::default());
+        let session = store.unwrap().session().unwrap();
+        (session.sequence(), session.get(b"migrated").unwrap())
+    };
+    let (made, replica) = (stored(), Replica::open(&backup).unwrap());
+    let read = crate::support::frozen::describe(&replica);
+    assert!(replica.verify().unwrap().damaged.is_empty(), "{read}");
+    drop((replica.status().unwrap(), replica.membership().unwrap()));
+    assert_eq!(stored(), made);
+
+    let branch = replica.branch("main").unwrap();
+    std::thread::scope(|threads| {
+        ["one", "two"].iter().for_each(|key| _ = threads.spawn(|| branch.put(*key, "new").unwrap()))
+    });
+    assert_ne!(stored().1, made.1);
+    replica.integrate().unwrap();
+    assert!(replica.verify().unwrap().damaged.is_empty());
+}

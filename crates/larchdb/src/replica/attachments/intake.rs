@@ -95,7 +95,8 @@ impl Attachments<'_> {
                 .snapshot("main")?
                 .attachments_ever(label.key())?
                 .iter()
-                .any(|it| it.1 == label.reference()))
+                .any(|it| it.1 == label.reference())
+                || author.key() != sender.key() && self.is_named_by_its_author(label)?)
         };
         if sender.role() == Role::Depot || sender.name() == author.name() {
             // The member's limits may have been wider when it attached this.

@@ -4,13 +4,17 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use itertools::{Either, Itertools};
-use larch_attachments::{Id, Reference};
+use larch_attachments::{Id, Label, Reference};
 
 use super::{Attachments, Place};
 use crate::history::tables::INBOX;
 use crate::history::{CommitId, Sight};
-use crate::tables::{BARRED, PURGES};
+use crate::replica::current;
+use crate::tables::{BARRED, COMMITS, PURGES};
 use crate::{Error, KeyRange, Result, Snapshot, State};
+
+/// A member sends its attachments soon after their commits, so the search need not grow with history.
+const MOST_COMMITS_SEARCHED: usize = 200_000;
 
 /// The values of all its sides.
 pub fn values_of(state: &State) -> impl Iterator<Item = &Bytes> {
@@ -45,6 +49,23 @@ impl Snapshot {
 }
 
 impl Attachments<'_> {
+    /// Whether a merged commit names it, under any key, and was signed with the very key that attached it.
+    pub(super) fn is_named_by_its_author(self, label: &Label) -> Result<bool> {
+        let (session, author) = (self.0.session()?, label.author());
+        let newest =
+            current(&session)?.mainline.ledger.commits(&session, &[]).rev().take(MOST_COMMITS_SEARCHED);
+        for commit in newest.filter_ok(|(_, summary)| summary.author == author.name()) {
+            let held = COMMITS.get(&session, &commit?.0)?;
+            let Some(held) = held.filter(|it| it.commit.certificate.key() == author.key()) else { continue };
+            for update in held.change.updates(&session) {
+                if values_of(&update?.new).flat_map(|it| Id::all_in(it)).contains(&label.id()) {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
     /// The files here that were attached to `key`, even damaged ones and those that no commit names. Also those that
     /// unmerged commits give it, whose bytes may be on their way. It reads every file's label.
     pub fn attached_to(self, key: impl AsRef<[u8]>) -> Result<Vec<Reference>> {

@@ -25,12 +25,12 @@ impl Mark {
         MARKS_OF_BACKUPS.has(replica, &self.0)
     }
 
-    /// Stores a mark for `moment`, and adds it and the time to the `changes` that make a backup of that.
-    pub fn leave(replica: &Replica, moment: &Session, changes: &mut Batch) -> Result<()> {
+    /// Stores a mark for `moment`, and adds it to the `changes` that make a backup of that, with the time when it `began`.
+    pub fn leave(replica: &Replica, moment: &Session, began: u64, changes: &mut Batch) -> Result<()> {
         // A copy that nothing has written to has seen no more than when it was made.
         let seen_until = match replica.is_fresh_copy(moment)? {
             true => BACKED_UP_AT.get(moment, &())?.unwrap_or(0),
-            false => replica.now(),
+            false => began,
         };
         BACKED_UP_AT.set(changes, &(), &seen_until);
         let mark =

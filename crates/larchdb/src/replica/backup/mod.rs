@@ -104,10 +104,10 @@ impl Replica {
         self.remove_old_probe(dir);
         self.prepare_for_backup()?;
         let store = self.despite_deleted_damage(|| {
-            let (session, mut changes) = (self.moment_for_backup()?, Batch::default());
+            let (began, session, mut changes) = (self.now(), self.moment_for_backup()?, Batch::default());
             tables::UNFINISHED_BACKUP.set(&mut changes, &(), &());
             tables::REREADING.set(&mut changes, &(), &Rereading::starting_at(self.now()));
-            Mark::leave(self, &session, &mut changes)?;
+            Mark::leave(self, &session, began, &mut changes)?;
             Ok(self.store().back_up_as_of(session, dir, changes)?)
         })?;
         let backup = self.copy_in(dir, store);
@@ -132,13 +132,13 @@ impl Replica {
         // This may take hours, so most of it is done before the moment's session keeps garbage from being collected.
         self.attachments().copy_ahead(backup.attachments(), |id| due.includes(id.0[0].into()))?;
         let lacking = self.despite_deleted_damage(|| {
-            let session = self.moment_for_backup()?;
+            let (began, session) = (self.now(), self.moment_for_backup()?);
             // Sealing may have shown that this replica is a copy.
             self.require_own_backup(&session, &backup)?;
             self.require_no_last_copy_in(&session, &backup)?;
             let mut changes = becoming_a_backup(&session)?;
             tables::REREADING.set(&mut changes, &(), &rereading);
-            Mark::leave(self, &session, &mut changes)?;
+            Mark::leave(self, &session, began, &mut changes)?;
             // Files go before the records that list them, so that an update that is cut leaves a whole backup.
             let lacking = self.attachments().copy_into(backup.attachments(), &session)?;
             self.store().update_backup(session, backup.store(), changes, &|file| due.includes(file))?;

@@ -11,12 +11,15 @@ use larch_trust::{Certificate, PublicKey, Roster, Signature};
 use serde::{Deserialize, Serialize};
 
 use crate::history::plain_record;
+use crate::replica::review::Edition;
 use crate::replica::{Lock, commit_if_any};
-use crate::tables::{DOUBTED_WORDS, PURGES, WENT_BACK};
+use crate::tables::{DOUBTED_WORDS, PURGES, SOURCE_WENT_BACK, WENT_BACK};
+use crate::tagged::tagged;
 use crate::{Replica, Result, ReviewPolicy};
 
 plain_record!(Doubted);
 const MOST_NAMED: usize = 100;
+const PER_PAGE: usize = 64;
 pub const REVIEW_POLICY: &str = "policy/";
 pub const MERGE_FIELDS: &str = "merge-fields/";
 
@@ -45,6 +48,38 @@ pub fn signing_depot<'a>(
 ) -> Option<&'a Certificate> {
     let signer = roster.member(&signer)?.certificate;
     signer.require_depot().and_then(|()| signer.verify(purpose, message, &signature)).ok().map(|()| signer)
+}
+
+fn has_lost_words(session: &Session) -> Result<bool> {
+    Ok(WENT_BACK.has(session, &())? || SOURCE_WENT_BACK.has(session, &())?)
+}
+
+tagged! {
+    /// Some of a depot's doubted words, for its clone. That must not merge or give out what its source would not.
+    pub struct DoubtsPage {
+        1 => words: Vec<(String, Doubted)>,
+        2 => has_lost_words: bool,
+    }
+}
+
+impl DoubtsPage {
+    pub fn after(session: &Session, last: &String) -> Result<DoubtsPage> {
+        let later = DOUBTED_WORDS.from(session, last).filter_ok(|(key, _)| key != last);
+        Ok(DoubtsPage {
+            words: later.take(PER_PAGE).try_collect()?,
+            has_lost_words: has_lost_words(session)?,
+        })
+    }
+
+    /// Returns the key after which to go on.
+    pub fn store(mut self, session: &Session) -> Result<Option<String>> {
+        let mut batch = Batch::default();
+        self.words.iter().for_each(|(key, word)| DOUBTED_WORDS.set(&mut batch, key, word));
+        if self.has_lost_words {
+            SOURCE_WENT_BACK.set(&mut batch, &(), &());
+        }
+        commit_if_any(session, batch).map(|()| self.words.pop().map(|(key, _)| key))
+    }
 }
 
 fn purge_key(id: Id) -> String {
@@ -83,9 +118,8 @@ impl Doubted {
 
     /// An operator has `chosen` a policy. That repeats each doubted one that would hold no more.
     pub fn settle_repeated(session: &Session, batch: &mut Batch, chosen: &ReviewPolicy) -> Result<()> {
-        let with = |other: &ReviewPolicy| stricter(chosen.clone(), other.clone());
         let is_repeated =
-            |it: &Doubted| matches!(&it.word, Word::ReviewPolicy(other) if with(other) == with(chosen));
+            |it: &Doubted| matches!(&it.word, Word::ReviewPolicy(other) if holds_as_much(chosen, other));
         Doubted::settle_if(session, batch, REVIEW_POLICY, is_repeated)
     }
 
@@ -120,12 +154,12 @@ impl Doubted {
 
     pub fn withholds(session: &Session, id: Id) -> Result<bool> {
         Ok(DOUBTED_WORDS.get(session, &purge_key(id))?.is_some_and(|it| !it.is_settled)
-            && WENT_BACK.has(session, &())?)
+            && has_lost_words(session)?)
     }
 
     /// `policy`, made to hold all that a doubted one would.
     pub fn tighten(session: &Session, mut policy: ReviewPolicy) -> Result<ReviewPolicy> {
-        if WENT_BACK.has(session, &())? {
+        if has_lost_words(session)? {
             for item in Doubted::open(session, REVIEW_POLICY) {
                 if let Word::ReviewPolicy(other) = item?.1.word {
                     policy = stricter(policy, other);
@@ -146,8 +180,8 @@ impl Doubted {
                 Word::MergeFields(is_on) => (format!("set --merge-fields to {is_on}"), "settings"),
             };
             Ok(Some(format!(
-                "A key of {by} that is now out {deed}. If an operator did that, repeat it here with `larch {command}`. \
-                 If a thief did, run `larch members --dismiss`"
+                "In a time that a restore lost, or with a key that is now out, {by} {deed}. If an operator did that, \
+                 repeat it here with `larch {command}`. If a thief did, run `larch members --dismiss`"
             )))
         };
         Doubted::open(session, "").map(|item| item.and_then(warning)).flatten_ok().take(MOST_NAMED).collect()
@@ -162,6 +196,10 @@ fn held_by(policy: &ReviewPolicy) -> String {
         (!members.is_empty()).then(|| format!("all work of {members:?}")),
     ];
     if policy.is_off() { "nothing".into() } else { parts.into_iter().flatten().join(", and ") }
+}
+
+pub fn holds_as_much(policy: &ReviewPolicy, other: &ReviewPolicy) -> bool {
+    stricter(policy.clone(), other.clone()) == stricter(policy.clone(), policy.clone())
 }
 
 fn stricter(left: ReviewPolicy, right: ReviewPolicy) -> ReviewPolicy {
@@ -182,8 +220,13 @@ impl Replica {
         let _turn = self.lock(Lock::Policy)?;
         let (session, mut batch) = (self.session()?, Batch::default());
         // Vans keep to the word of a key that was only replaced, until they hear a later one.
-        let editions = Doubted::open(&session, MERGE_FIELDS).map_ok(|(_, it)| it.edition);
-        if let Some(latest) = editions.process_results(|all| all.max())? {
+        let latest_of = |topic| {
+            Doubted::open(&session, topic).map_ok(|(_, it)| it.edition).process_results(|all| all.max())
+        };
+        if let Some(latest) = latest_of(REVIEW_POLICY)? {
+            Edition::outrank(self, &session, &mut batch, latest)?;
+        }
+        if let Some(latest) = latest_of(MERGE_FIELDS)? {
             let policy = crate::replica::Policy::read(&session)?.outranking(latest);
             crate::tables::POLICY.set(&mut batch, &(), &policy);
         }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use larch_trust::Role;
+use larch_trust::{Certificate, Role, Roster};
 
 use super::invitations::lapse_unused;
 use crate::replica::days;
@@ -31,6 +31,38 @@ impl Replica {
         })
         .map(drop)
     }
+
+    /// Repeats this depot's revocations of vans from 0.1, if another release upgraded it or it was then a copy. A restored
+    /// depot waits until it has caught up, or it would shut out the replacements that it has forgotten.
+    pub(super) fn repeat_old_revocations(&self) -> Result<()> {
+        let session = self.session()?;
+        let (own, roster) = (self.identity(&session)?, self.roster(&session)?);
+        if revoked_only_by_key(&roster, &own.certificate).is_empty()
+            || roster.vet(&own.certificate).is_err()
+            || self.doubts_roster(&session)?
+        {
+            return Ok(());
+        }
+        self.add_facts(|_, roster, _| {
+            let vans = revoked_only_by_key(roster, &own.certificate).into_iter();
+            vans.map(|van| Ok(own.revoke(van, roster, (self.environment().random)())?)).collect()
+        })
+        .map(drop)
+    }
+}
+
+/// The vans that `depot` or an earlier key of its own has revoked, and under whose names any new key is let in.
+fn revoked_only_by_key<'a>(roster: &'a Roster, depot: &Certificate) -> Vec<&'a Certificate> {
+    let covered =
+        BTreeSet::from_iter(roster.in_force().filter(|it| it.asks_for_vouchers()).map(|it| it.who().name()));
+    let is_own = |by: &Certificate| {
+        by.key() == depot.key() || by.name() == depot.name() && roster.is_merely_replaced(by.key())
+    };
+    let own = roster.in_force().filter(|it| it.covers_name() && is_own(it.by())).map(|it| it.who());
+    own.filter(|it| {
+        it.role() == Role::Van && !covered.contains(it.name()) && roster.is_firmly_revoked(it.key())
+    })
+    .collect()
 }
 
 #[test]
@@ -52,6 +84,29 @@ fn an_old_revocation_comes_to_cover_its_name() {
 
     depot.upgrade_members().unwrap();
     assert!(roster().vet(&newer).is_err() && depot.redeem(&invitation.secret, joiner, None).is_err());
+}
+
+#[test]
+fn so_it_does_on_a_depot_that_missed_that_upgrade() {
+    let (dir, now) = (tempfile::tempdir().unwrap(), 1_800_000_000);
+    let stored = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/replaced-van-under-0.1/d1");
+    assert!(
+        std::process::Command::new("cp").args(["-r", stored]).arg(dir.path()).status().unwrap().success()
+    );
+    let start_at = |time: u64| {
+        let environment =
+            crate::Environment { clock: std::sync::Arc::new(move || time), ..Default::default() };
+        let depot = Replica::open_in(environment, &dir.path().join("d1")).unwrap();
+        depot.recall_revocations().map(|()| depot).unwrap()
+    };
+    let own = start_at(now).0.identity.clone();
+    let newer =
+        own.issue("van", Role::Van, larch_trust::SecretKey::from_seed([1; 32]).public(), now).unwrap();
+    let [roster, again] =
+        [8, 9].map(|day| start_at(now + days(day))).map(|it| it.roster(&it.session().unwrap()).unwrap());
+    assert!(roster.vet(&newer).is_err());
+    assert!(roster.members().any(|it| it.certificate.name() == "van" && roster.vet(it.certificate).is_ok()));
+    assert_eq!(roster.fact_count(), again.fact_count());
 }
 
 #[test]

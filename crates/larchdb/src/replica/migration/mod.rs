@@ -8,6 +8,8 @@ mod doubts;
 mod progress;
 pub(crate) mod save_times;
 
+use std::sync::atomic::Ordering::{Acquire, Release};
+
 use larch_store::{Batch, Session, Store};
 
 use self::progress::Progress;
@@ -79,6 +81,12 @@ pub fn is_earlier_backup(store: &Store) -> Result<bool> {
     Ok(unless_damaged(look())? == Some(true))
 }
 
+/// Gives back the `store` of such a backup as it is. Reads work without the steps.
+pub fn put_off(store: Store) -> Result<Store> {
+    store.name_edition(EDITION)?;
+    Ok(store)
+}
+
 fn run_steps(store: &Store) -> Result<()> {
     if Progress::read(&store.session()?)?.is_complete() {
         return Ok(());
@@ -103,6 +111,21 @@ fn run_steps(store: &Store) -> Result<()> {
 }
 
 impl Replica {
+    pub(super) fn note_if_upgrade_is_due(&self) -> Result<()> {
+        self.0.is_upgrade_due.store(!Progress::read(&self.session()?)?.is_complete(), Release);
+        Ok(())
+    }
+
+    /// Runs the steps that were [`put_off`]. Every writer of the records that they read comes here first, since it waits
+    /// for a lock or looks whether this is a copy.
+    pub(super) fn upgrade_if_due(&self) -> Result<()> {
+        if self.0.is_upgrade_due.load(Acquire) {
+            migrated(self.store().clone())?;
+            self.0.is_upgrade_due.store(false, Release);
+        }
+        Ok(())
+    }
+
     /// Gives the dates that an upgrade could not read, unless mainline has moved since.
     pub(super) fn date_if_undated(&self) -> Result<()> {
         if ORDER.has(&self.session()?, &())? {

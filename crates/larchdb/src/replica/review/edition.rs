@@ -12,7 +12,9 @@ use crate::encoding::encode;
 use crate::history::plain_record;
 use crate::replica::members::doubted::{self, Doubted, Word, signing_depot};
 use crate::replica::{Lock, commit_if_any};
-use crate::tables::{FORMER_POLICIES, HELD_UNDER, HOLDS, INBOX, REVIEW_POLICY};
+use crate::tables::{
+    FORMER_POLICIES, HELD_UNDER, HOLDS, INBOX, OVERTAKEN_EDITIONS, REVIEW_POLICY, WENT_BACK,
+};
 use crate::{Error, Replica, Result, names};
 
 plain_record!(Edition);
@@ -114,25 +116,49 @@ impl Edition {
     }
 
     pub(super) fn choose(depot: &Replica, change: PolicyChange) -> Result<ReviewPolicy> {
+        depot.notice_copy_once()?;
         let _turn = depot.lock(Lock::Policy)?;
         let (session, mut batch) = (depot.session()?, Batch::default());
         // A doubted policy may be a thief's, so nothing of it is signed.
         let policy = change.clone().applied_to(Edition::stored_policy(&session)?)?;
         // A depot that is cut off or restored may not know the last edition, so the clock says which is later.
-        let number = Edition::read(&session)?
-            .map_or(0, |it| it.number)
-            .saturating_add(1)
-            .max(depot.now().saturating_mul(EDITIONS_IN_A_SECOND));
-        let own = depot.identity(&session)?;
-        let signed = Some((own.certificate.key(), own.sign(SIGNED_AS, &encode(&(number, &policy)))));
+        let known = Edition::read(&session)?.map_or(0, |it| it.number);
+        let number = known.saturating_add(1).max(depot.now().saturating_mul(EDITIONS_IN_A_SECOND));
+        if change.start.is_none() && WENT_BACK.get(&session, &())? >= Some(known / EDITIONS_IN_A_SECOND) {
+            OVERTAKEN_EDITIONS.set(&mut batch, &known, &number);
+        }
         match change.start {
             Some(_) => Doubted::settle(&session, &mut batch, doubted::REVIEW_POLICY, u64::MAX)?,
             None => Doubted::settle_repeated(&session, &mut batch, &policy)?,
         }
-        REVIEW_POLICY.set(&mut batch, &(), &Edition { number, policy, signed });
+        REVIEW_POLICY.set(&mut batch, &(), &Edition::sign(depot, &session, number, policy)?);
         change_kept_holds(&session, &mut batch, &change)?;
         session.commit(batch)?;
         Edition::policy_in(&depot.session()?)
+    }
+
+    fn sign(depot: &Replica, session: &Session, number: u64, policy: ReviewPolicy) -> Result<Edition> {
+        let own = depot.identity(session)?;
+        let signed = Some((own.certificate.key(), own.sign(SIGNED_AS, &encode(&(number, &policy)))));
+        Ok(Edition { number, policy, signed })
+    }
+
+    /// Signs the present policy again, just above a `dismissed` edition that vans may have. A thief must not use up the numbers.
+    pub fn outrank(depot: &Replica, session: &Session, batch: &mut Batch, dismissed: u64) -> Result<()> {
+        let known = Edition::read(session)?.map_or(0, |it| it.number);
+        if (known..u64::MAX / 2).contains(&dismissed) {
+            let again = Edition::sign(depot, session, dismissed + 1, Edition::stored_policy(session)?)?;
+            REVIEW_POLICY.set(batch, &(), &again);
+            OVERTAKEN_EDITIONS.set(batch, &known, &dismissed);
+        }
+        Ok(())
+    }
+
+    /// Whether this depot signed a later edition without knowing of this one, which holds more.
+    fn was_overtaken(&self, session: &Session) -> Result<bool> {
+        let is_between = |(known, chosen)| known < self.number && self.number < chosen;
+        Ok(OVERTAKEN_EDITIONS.all(session).process_results(|mut gaps| gaps.any(is_between))?
+            && !doubted::holds_as_much(&Edition::stored_policy(session)?, &self.policy))
     }
 
     /// Takes it, if no later one is known and a depot in good standing has sent or signed it.
@@ -147,12 +173,12 @@ impl Edition {
             keep_holds(&session, &mut batch)?;
             FORMER_POLICIES.keys(&session)?.iter().for_each(|time| FORMER_POLICIES.remove(&mut batch, time));
         }
-        if order.is_le() {
+        if order.is_le() && !self.was_overtaken(&session)? {
             return commit_if_any(&session, batch);
         }
         let signer =
             self.signed.and_then(|signed| signing_depot(&roster, signed, SIGNED_AS, &encode(&chosen)));
-        if sender == Role::Depot || signer.is_some_and(|it| roster.standing(it).is_ok()) {
+        if order.is_gt() && (sender == Role::Depot || signer.is_some_and(|it| roster.standing(it).is_ok())) {
             keep_holds(&session, &mut batch)?;
             let time = self.number / EDITIONS_IN_A_SECOND;
             if sender == Role::Van && replica.duties().merges && !FORMER_POLICIES.has(&session, &time)? {

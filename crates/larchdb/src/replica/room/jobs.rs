@@ -142,6 +142,9 @@ impl DiskBudget<'_> {
     }
 
     fn give_up_old_versions_for(self, bytes: u64) -> Result<()> {
+        if self.unreserved()? < bytes && self.space()?.may_be_tight_from_garbage() {
+            self.collect()?;
+        }
         let short = bytes.saturating_sub(self.unreserved()?);
         let may_matter = short > 0 && self.space()?.stored >= short / MOST_OVERESTIMATE;
         if may_matter && self.0.despite_full_disk(|| self.0.drop_old_versions())? {

@@ -58,6 +58,15 @@ impl Space {
         self.written >= LEAST_GARBAGE
     }
 
+    /// Whether the disk lacks its usual room, and would have it without what was written since the last collection.
+    pub fn may_be_tight_from_garbage(self) -> bool {
+        let (free, stored) =
+            (self.free.saturating_add(self.written), self.stored.saturating_sub(self.written));
+        self.may_have_garbage()
+            && !self.has_usual_room()
+            && Space { free, stored, written: 0 }.has_usual_room()
+    }
+
     /// The most that one kind of thing may take if the replica can do without it: deltas, old versions or garbage.
     pub fn spare(self) -> u64 {
         self.free / 2

@@ -2,8 +2,12 @@
 
 use std::collections::BTreeSet;
 
+use futures::TryFutureExt;
+
 use crate::exchange::joining::{forget_mainline, lacking_changes};
+use crate::replica::members::doubted::DoubtsPage;
 use crate::sync::depot::Depot;
+use crate::sync::link::message::{Request, ask};
 use crate::sync::link::peer::Peer;
 use crate::sync::van::follow::{Follower, Following};
 use crate::{Error, Result};
@@ -17,14 +21,23 @@ impl Depot {
             self.offer_everything(source).await?;
             self.copy_from(source, &follower).await?;
         }
-        match Box::pin(self.inherit_dates(source)).await {
-            // Larch 0.3.0 does not know the request.
+        match Box::pin(self.inherit_doubts(source).and_then(|()| self.inherit_dates(source))).await {
+            // Larch 0.3.0 does not know those requests.
             Err(error @ Error::Net(larch_net::Error::Refused(_))) => {
                 tracing::warn!(%error, "this depot got no dates from its source, so it can read only later ones")
             }
             inherited => inherited?,
         }
         follower.take_word_of(source).await
+    }
+
+    async fn inherit_doubts(&self, source: &Peer) -> Result<()> {
+        let mut next = Some(String::new());
+        while let Some(after) = next {
+            let page: DoubtsPage = ask(&source.caller, &Request::Doubts { after }).await?;
+            next = self.write(move |depot| page.store(&depot.replica.session()?)).await?;
+        }
+        Ok(())
     }
 
     /// Mainline is not followed while history comes, or a busy source would bring more commits in each round trip.

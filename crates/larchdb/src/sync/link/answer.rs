@@ -10,6 +10,7 @@ use crate::exchange::route::{Holdings, MOST_HOLDINGS};
 use crate::history::packs::OldCommits;
 use crate::replica::coverage::Screen;
 use crate::replica::inherited_dates::{arrivals_from, places_after};
+use crate::replica::members::doubted::DoubtsPage;
 use crate::sync::Node;
 use crate::sync::commits::receive::Form;
 use crate::sync::depot::plan::plan_from;
@@ -87,6 +88,10 @@ impl Node {
             Request::Places { after } => {
                 peer.certificate.require_depot()?;
                 encode(&self.work(move |node| places_after(&node.replica.session()?, after)).await?)
+            }
+            Request::Doubts { after } => {
+                peer.certificate.require_depot()?;
+                encode(&self.work(move |node| DoubtsPage::after(&node.replica.session()?, &after)).await?)
             }
             Request::Roots { is_for_ledger } => {
                 let name = peer.name().to_owned();

@@ -89,7 +89,7 @@ impl Node {
         }
         if Ruled::of(ours).would_heed(theirs) {
             link.caller.ration(Some(RULING_BYTES));
-            let Notice::Ruling(ruling) = next_notice(link).await? else { return Err(out_of_turn()) };
+            let Notice::Ruling(ruling) = self.next_notice(link).await? else { return Err(out_of_turn()) };
             self.write(|node| node.replica.learn(vec![Fact::Ruled(ruling)])).await?;
         }
         Ok(())
@@ -108,7 +108,7 @@ impl Node {
             });
             let (page, has_more) = (page.collect(), untold.peek().is_some());
             tell(&link.caller, &Notice::Facts { page, has_more });
-            let (page, will_send_more) = match next_notice(link).await? {
+            let (page, will_send_more) = match self.next_notice(link).await? {
                 Notice::Facts { page, has_more } => (page, has_more),
                 Notice::Refused(refusal) => return Err(self.hear_refusal(&peer.certificate, refusal).await),
                 _ => return Err(out_of_turn()),
@@ -138,7 +138,7 @@ impl Node {
                 return Ok(ToldFacts { first, count, heard: BTreeSet::new() });
             }
             tell(&link.caller, &Notice::Outline(outline));
-            theirs = match next_notice(link).await? {
+            theirs = match self.next_notice(link).await? {
                 Notice::Outline(theirs) => theirs,
                 Notice::Refused(refusal) => return Err(self.hear_refusal(peer, refusal).await),
                 _ => return Err(out_of_turn()),
@@ -158,10 +158,21 @@ impl Node {
         }
         refusal.into()
     }
-}
 
-async fn next_notice(link: &mut Link) -> Result<Notice> {
-    decode(&next_known(link).await?.body)
+    pub(in crate::sync) async fn hear_of_retirement(&self) {
+        if let Err(error) = self.work(|node| node.replica.note_retirement()).await {
+            self.report_failure("noting a refusal", &error);
+        }
+    }
+
+    async fn next_notice(&self, link: &mut Link) -> Result<Notice> {
+        loop {
+            match decode(&next_known(link).await?.body)? {
+                Notice::KeyRetired => self.hear_of_retirement().await,
+                notice => return Ok(notice),
+            }
+        }
+    }
 }
 
 fn out_of_turn() -> Error {

@@ -5,6 +5,7 @@ mod ask_the_way;
 mod carriers;
 mod failover;
 pub(super) mod follow;
+mod namesakes;
 mod news;
 mod pace;
 mod pass_on;
