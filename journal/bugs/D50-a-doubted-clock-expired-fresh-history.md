@@ -15,6 +15,6 @@ So history's age is never measured between a date that the certificates make lik
 - Have vans doubt as depots do. Nobody is told to set a van's clock, so one that is wrong for good would keep everything until its disk filled.
 - Let invitations live under a doubted clock. A depot that was off for four years would then take a four-year-old invitation. The refusal is not stored, so it ends when the clock is set.
 
-**Cost.** History that a wrong clock dated stays until its room is needed. A jump of under three years is believed.
+**Cost.** History that a wrong clock dated stays until its room is needed. A jump of under three years is believed, since a replica that was switched off for that long has the same disk and reads the same clock.
 
 **Tests.** `a_wrong_clock_expires_nothing.rs`, and those in `replica/members/calendar.rs`.

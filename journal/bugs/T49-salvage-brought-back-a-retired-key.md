@@ -6,6 +6,6 @@
 
 **Fix.** `rekey` ends by starting a new log, whose first frame has a second copy.
 
-**The limit.** A key that an earlier release replaced is stored once until the next collection.
+**The limit.** A key that an earlier release replaced is stored once until the next collection or the upgrade.
 
 **Test.** `no_salvage_brings_back_a_retired_key` in `no_sector_takes_a_key.rs`.

@@ -38,6 +38,17 @@ fn a_new_depot_and_a_new_van_outlive_the_start_of_their_logs() {
     assert_eq!((depot.name(), van.name(), depot.fleet()), ("depot-1", "van-1", van.fleet()));
 }
 
+#[test]
+fn so_does_a_van_that_has_just_been_upgraded() {
+    let dir = tempfile::tempdir().unwrap();
+    copy_dir(&frozen::fixture("../replaced-van-under-0.1/van"), &dir.path().join("van"));
+    let van = Replica::open(dir.path().join("van")).unwrap();
+    let (key, log) = (van.key(), std::fs::read(log_of(van.dir())).unwrap());
+    let written = log.iter().rposition(|byte| *byte != 0).unwrap();
+    work_a_day(&van);
+    assert_eq!(salvage_without(van, 0, written).key(), key);
+}
+
 /// `init_in` stores the key once, as `init` did in 0.2.
 #[test]
 fn a_founder_whose_only_copy_of_its_key_is_lost_opens_with_its_data() {

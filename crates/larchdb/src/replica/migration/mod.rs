@@ -71,6 +71,12 @@ pub fn migrated(store: Store) -> Result<Store> {
         }
         done => done?,
     }
+    // Larch 0.2 and earlier stored a new key only once, and nothing could make it again.
+    if unless_damaged(IDENTITY.has(&store.session()?, &()))? == Some(true)
+        && let Err(error) = store.keep_records_twice()
+    {
+        tracing::debug!(%error, "the key may be stored only once, until the next collection");
+    }
     Ok(store)
 }
 

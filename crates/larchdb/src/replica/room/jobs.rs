@@ -10,7 +10,7 @@ use super::space::{AMPLE, OVERHEAD};
 use super::{DiskBudget, Need, Reservation};
 use crate::Result;
 use crate::replica::{Lock, commit_if_any};
-use crate::tables::ROOM_DUE;
+use crate::tables::{RETAINED, ROOM_DUE};
 
 /// The log has room in hand, so a smaller job may succeed on a full disk. Nothing gives way until it has failed.
 const SMALL_JOB: u64 = 256 << 10;
@@ -142,7 +142,9 @@ impl DiskBudget<'_> {
     }
 
     fn give_up_old_versions_for(self, bytes: u64) -> Result<()> {
-        if self.unreserved()? < bytes && self.space()?.may_be_tight_from_garbage() {
+        let has_any = RETAINED.keys(&self.0.session()?)?.len() > 1;
+        // What a failed job has left must not count among what they might free.
+        if has_any && self.unreserved()? < bytes && self.space()?.may_be_tight_from_garbage() {
             self.collect()?;
         }
         let short = bytes.saturating_sub(self.unreserved()?);

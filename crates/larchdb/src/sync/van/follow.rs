@@ -132,8 +132,10 @@ impl Follower {
         drop(emptied);
         let Some((error, tried, room, source)) = failed else { return Ok(()) };
         let Err(error) = self.learn_from(error, tried, room).await else { return Ok(()) };
-        // A sync that waits for this van to take its mainline would otherwise wait for ever.
-        let waits_on_it = |peer: &Arc<Peer>| peer.is_brief && peer.name() == source;
+        // A sync that waits for this van to take its mainline would otherwise wait for ever. But its own link
+        // will do in place of one that has closed.
+        let is_closed = matches!(error, Error::Net(larch_net::Error::Closed(_)));
+        let waits_on_it = |peer: &Arc<Peer>| !is_closed && peer.is_brief && peer.name() == source;
         for peer in self.peers().into_iter().filter(waits_on_it) {
             self.update_peer(&peer, |state| state.failure = Some(Error::Peer(error.to_string()).into()));
         }
