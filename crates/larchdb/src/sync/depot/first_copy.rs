@@ -24,7 +24,7 @@ impl Depot {
         match Box::pin(self.inherit_doubts(source).and_then(|()| self.inherit_dates(source))).await {
             // Larch 0.3.0 does not know those requests.
             Err(error @ Error::Net(larch_net::Error::Refused(_))) => {
-                tracing::warn!(%error, "this depot got no dates from its source, so it can read only later ones")
+                tracing::debug!(%error, "this depot got no dates from its source, so it can read only later ones")
             }
             inherited => inherited?,
         }
