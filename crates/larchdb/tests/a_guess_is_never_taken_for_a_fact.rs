@@ -90,6 +90,23 @@ fn or_if_it_has_been_changed_and_saved_again() {
 }
 
 #[test]
+fn many_resolutions_make_no_guess_of_other_keys() {
+    let fleet = support::Fleet::with_keys(1);
+    let (van, office) = (fleet.van("van"), home(&fleet.depot));
+    let trial = van.create_branch("trial", "main").unwrap();
+    trial.save(["c1", "c1-other", "other"].map(|key| Edit::put(key, "C"))).unwrap();
+    for (branch, value) in [(&office, "A"), (&home(&van), "B")] {
+        branch.save((0..65).map(|at| Edit::put(format!("c{at}"), value))).unwrap();
+    }
+    fleet.sync(&van);
+    fleet.depot.integrate().unwrap();
+    office.resolve(KeyRange::ALL, &larchdb::Choice::Provisional).unwrap();
+    fleet.sync(&van);
+    let guesses = trial.merge("main").unwrap().guesses().unwrap();
+    assert_eq!(guesses.keys(KeyRange::ALL).map(Result::unwrap).collect_vec(), ["c1"]);
+}
+
+#[test]
 fn the_pieces_of_rival_splits_are_guesses_while_the_choice_between_them_is() {
     let fleet = support::Fleet::with_keys(1);
     let office = home(&fleet.depot);

@@ -445,3 +445,10 @@ fn a_doubted_correction_of_a_merge_has_the_fields_that_nobody_disputes() {
     let merged = "fields; v3 set k ..q; v3/t set k ..p; d2 set k Byp; v3 sync d2; v3 merge t";
     ends("k=Axp|Axq", &format!("{merged}; v3 import k ..q; v3 image; v3 sync d2; v3 restore; v3 set k Axp"));
 }
+
+#[test]
+fn undo_passes_a_repeated_guess_that_went_with_the_save_after_it() {
+    let edited = "fields; v1 set j B..; v1 send d1; d2 set j .y.; v1 set j A..; v1 commit; d2 rekey d1";
+    let guessed = "v1 set j B..; v1 commit; d2 set j -; v1 hear d2; v1 undo; v1 send d1; v1 set j A..";
+    ends("k=Axp", &format!("{edited}; {guessed}; v1 set j B..; v1 commit; v1 undo; v1 undo"));
+}

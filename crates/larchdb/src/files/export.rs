@@ -96,7 +96,7 @@ impl Replica {
         }
         notes.extend(guess.map(|key| {
             format!(
-                "the key \"{}\", and perhaps others, is provisional until a depot has merged a withdrawal; for a file that is certain, sync and export again",
+                "the key \"{}\", and perhaps others, is provisional until a depot has merged this branch's work; for a file that is certain, sync and export again",
                 key.escape_ascii()
             )
         }));

@@ -10,9 +10,9 @@ use larch_tree::KeyRange;
 
 use super::past::each_commit_to_search;
 use crate::history::exports::{Shown, view_of};
+use crate::history::imports::HeardImports;
 use crate::history::imports::{Imports, Notice, Receipts};
 use crate::history::{BranchHead, tables};
-use crate::replica::coverage::HeardImports;
 use crate::{Branch, Replica, Result};
 
 pub type Origins = BTreeMap<ExportId, Origin>;

@@ -108,7 +108,8 @@ impl Guesses {
             resolutions.extend(resolves.then_some(held.change));
             older.extend(is_older.then_some(id));
         }
-        let edits = OvertakenEdits::among(sight, head, &older)?;
+        let mut edits = OvertakenEdits::among(sight, head, &older)?;
+        edits.iter_mut().for_each(|it| it.unless_as_written = Some(head.sealed));
         Ok(Guesses {
             session,
             ledger,
@@ -123,6 +124,7 @@ impl Guesses {
     /// With the keys where a pending commit dropped a side, and `mainline` has since changed the conflict but still has
     /// that value. Values cannot tell whether it is the same write, or another crew's choice.
     pub(crate) fn with_overtaken_resolutions(mut self, mainline: Version) -> Result<Guesses> {
+        self.edits.iter_mut().for_each(|it| it.unless_as_written = None);
         let session = &self.session;
         for Change { before, after } in &self.resolutions {
             for difference in before.conflicts.diff(session, after.conflicts, KeyRange::ALL) {

@@ -10,12 +10,10 @@ use itertools::Itertools;
 use larch_store::Session;
 use larch_tree::{Difference, KeyRange, Tree};
 
-use super::imports::{Named, Notice};
+use super::imports::{HeardImports, Named, Notice};
 use super::settle::may_be_object;
 use super::{BranchHead, Change, CommitId, Ledger, Mark, Purpose, Sight, Slice, Version, is_on_a_depot};
 use crate::Result;
-use crate::replica::coverage::HeardImports;
-use crate::replica::rescue::unless_damaged;
 
 /// Work that has missed more commits than this is taken to have missed such a one, for every key.
 const MOST_SEARCHED: u64 = 1 << 16;
@@ -27,7 +25,9 @@ pub(super) fn notice_of(session: &Session, change: Change, marks: Tree) -> Resul
     let put_back = marks.range(session, KeyRange::ALL);
     let put_back =
         put_back.filter_map_ok(|(key, mark)| matches!(Mark::read(&mark), Mark::PutBack(_)).then_some(key));
-    Ok(resolved.chain(put_back).process_results(|keys| Notice::of_old_values(keys))?)
+    Ok(resolved
+        .merge_by(put_back, |low, high| low.as_ref().ok() <= high.as_ref().ok())
+        .process_results(|keys| Notice::of_old_values(keys.fuse()))?)
 }
 
 /// What a mainline has gained since the oldest of some pending commits.
@@ -42,11 +42,10 @@ impl Missed {
         let ledgers = pending.map(|id| sight.commit(id).map(|held| held.ledger));
         let oldest = ledgers.process_results(|all| all.min_by_key(Ledger::len))?.unwrap_or(ledger);
         let is_near = ledger.len().saturating_sub(oldest.len()) <= MOST_SEARCHED;
-        let found = is_near.then(|| unless_damaged(Missed::between(sight.session, oldest, ledger)));
-        Ok(found.transpose()?.flatten().unwrap_or_else(|| Missed {
-            may_have_a_revert: true,
-            notices: vec![(None, Notice::of_any_old_value())],
-        }))
+        match is_near.then(|| Missed::between(sight.session, oldest, ledger)) {
+            Some(found) if !found.as_ref().is_err_and(|error| error.is_on_this_disk()) => found,
+            _ => Ok(Missed { may_have_a_revert: true, notices: vec![(None, Notice::of_any_old_value())] }),
+        }
     }
 
     fn between(session: &Session, old: Ledger, new: Ledger) -> Result<Missed> {
@@ -72,6 +71,8 @@ pub(super) struct OvertakenEdits {
     pub commit: CommitId,
     change: Change,
     named: Arc<Named>,
+    /// The branch's version, if keys that it shows just as the commit wrote them are left out. A save need not restate those.
+    pub unless_as_written: Option<Version>,
     /// Mainline's version and the branch's, if the commit merges by field and may have missed a revert.
     across_a_revert: Option<[Version; 2]>,
 }
@@ -89,8 +90,13 @@ impl OvertakenEdits {
             let held = sight.commit(commit)?;
             let across_a_revert = (held.commit.merges_fields && missed.may_have_a_revert)
                 .then_some([head.mainline.version, head.sealed]);
-            let mut edits =
-                OvertakenEdits { commit, change: held.change, named: named_by_any.clone(), across_a_revert };
+            let mut edits = OvertakenEdits {
+                commit,
+                change: held.change,
+                named: named_by_any.clone(),
+                across_a_revert,
+                unless_as_written: None,
+            };
             // Few commits have a named key, and only those are compared with each notice.
             if edits.exist(sight.session)? {
                 let unseen = missed.notices.iter().map(|(maker, notice)| {
@@ -115,7 +121,10 @@ impl OvertakenEdits {
         let Change { before, after } = self.change;
         let if_overtaken = move |edit: larch_tree::Result<Difference>| {
             let edit = edit?;
-            let is_named = self.named.covers(&edit.key);
+            let is_as_written =
+                |shown: Version| shown.contents.get(session, &edit.key).map(|it| it == edit.new);
+            let is_named =
+                self.named.covers(&edit.key) && !self.unless_as_written.map_or(Ok(false), is_as_written)?;
             Ok((is_named || self.is_on_another_record(session, &edit)?).then_some(edit.key))
         };
         before.contents.diff(session, after.contents, range).map(if_overtaken).flatten_ok()

@@ -9,9 +9,9 @@ use larch_store::{Batch, Session};
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::encode;
+use crate::history::imports::HeardImports;
 use crate::history::imports::{Imports, Notice, Receipts};
 use crate::history::{Ledger, held};
-use crate::replica::coverage::HeardImports;
 use crate::replica::watch::resume::origin_in;
 use crate::tables::{CHECKINS, plain_record};
 use crate::{Error, Result, Snapshot};

@@ -2,6 +2,7 @@
 //! undoing keep it true.
 
 mod cells;
+mod heard;
 mod notices;
 mod sketch;
 
@@ -10,6 +11,7 @@ use std::fmt::Display;
 
 use bytes::Bytes;
 pub use cells::ImportedCells;
+pub use heard::HeardImports;
 use itertools::Itertools;
 use larch_formats::ExportId;
 use larch_formats::fit::Receipt;

@@ -6,13 +6,13 @@
 use std::collections::HashSet;
 use std::fmt::Display;
 
-use itertools::Itertools;
+use itertools::{Either, Itertools};
 use larch_formats::{ExportId, short_hash};
 use larch_store::Session;
 use larch_tree::{KeyRange, Tree};
 use serde::{Deserialize, Serialize};
 
-use super::sketch::Sketch;
+use super::sketch::{MOST_FILTERED, Sketch};
 use crate::Result;
 use crate::encoding::{decode_start, encode};
 use crate::history::{Summary, plain_record};
@@ -40,32 +40,41 @@ pub struct Notice {
 pub struct Waiting(Vec<(Option<u64>, Notice)>);
 plain_record!(Waiting);
 
-/// The keys that some notices may cover. `None` is every key.
-pub struct Named(Option<HashSet<[u8; 3]>>);
+/// The keys that some notices may cover.
+pub struct Named {
+    listed: HashSet<[u8; 3]>,
+    others: Vec<Notice>,
+}
 
 impl Named {
     pub fn by<'a>(notices: impl Iterator<Item = &'a Notice>) -> Named {
-        let lists = notices.map(|it| it.keys.as_ref()).collect::<Option<Vec<_>>>();
-        Named(lists.map(|lists| lists.into_iter().flatten().copied().collect()))
+        let (lists, others): (Vec<_>, _) = notices
+            .partition_map(|it| it.keys.as_ref().map_or_else(|| Either::Right(it.clone()), Either::Left));
+        Named { listed: lists.into_iter().flatten().copied().collect(), others }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.as_ref().is_some_and(HashSet::is_empty)
+        self.listed.is_empty() && self.others.is_empty()
     }
 
     pub fn covers(&self, key: &[u8]) -> bool {
-        self.0.as_ref().is_none_or(|keys| keys.contains(&short_hash::<3>(key)))
+        self.listed.contains(&short_hash::<3>(key)) || self.others.iter().any(|it| it.covers(key))
     }
 }
 
 impl Notice {
-    /// `None` if there are no `keys`.
-    pub fn of_old_values(keys: impl Iterator<Item = bytes::Bytes>) -> Option<Notice> {
-        let keys = keys.take(MOST_KEYS as usize + 1).map(|key| short_hash(&key)).collect_vec();
-        (!keys.is_empty()).then(|| Notice {
-            keys: Some(keys).filter(|it| it.len() as u64 <= MOST_KEYS),
-            ..Notice::of_any_old_value()
-        })
+    /// `None` if there are no `sorted_keys`.
+    pub fn of_old_values(mut sorted_keys: impl Iterator<Item = bytes::Bytes>) -> Option<Notice> {
+        let mut keys = sorted_keys.by_ref().take(MOST_FILTERED).collect_vec();
+        keys.extend(sorted_keys.last());
+        let (ends, mut notice) = ([&keys.first()?[..], keys.last()?], Notice::of_any_old_value());
+        if keys.len() as u64 <= MOST_KEYS {
+            notice.keys = Some(keys.iter().map(|key| short_hash(key)).collect());
+        } else {
+            let sketch = notice.sketch.insert(Sketch::spanning(ends, keys.len()));
+            keys.iter().for_each(|key| sketch.add(key));
+        }
+        Some(notice)
     }
 
     pub fn of_any_old_value() -> Notice {

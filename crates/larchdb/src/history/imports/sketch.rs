@@ -11,7 +11,7 @@ const KEY_BYTES: usize = 32;
 const FILTER_BYTES_PER_KEY: usize = 3;
 const MOST_FILTER_BYTES: usize = 320;
 /// More would set nearly every bit.
-const MOST_FILTERED: usize = 4000;
+pub const MOST_FILTERED: usize = 4000;
 const MOST_PROBES: usize = 8;
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -31,18 +31,28 @@ impl Sketch {
     pub fn of(session: &Session, keys: Tree) -> Result<Sketch> {
         let (all, count) = (|| keys.range(session, KeyRange::ALL), keys.len() as usize);
         let ends = [all().next().transpose()?, all().next_back().transpose()?];
+        let [first, last] = ends.map(|end| end.unwrap_or_default().0);
+        let mut sketch = Sketch::spanning([&first, &last], count);
+        for entry in all().take_while(|_| count <= MOST_FILTERED) {
+            sketch.add(&entry?.0);
+        }
+        Ok(sketch)
+    }
+
+    /// For `count` keys between those `ends`. Each must be added, unless there are more than [`MOST_FILTERED`].
+    pub fn spanning(ends: [&[u8]; 2], count: usize) -> Sketch {
         let bytes =
             if count > MOST_FILTERED { 0 } else { (count * FILTER_BYTES_PER_KEY).min(MOST_FILTER_BYTES) };
-        let mut sketch = Sketch {
-            span: ends.map(|end| start_of(&end.unwrap_or_default().0).into()),
+        Sketch {
+            span: ends.map(|end| start_of(end).into()),
             filter: vec![0; bytes],
             // The best number is the bits for each key, times ln 2.
             probes: (bytes * 11 / 2).div_ceil(count.max(1)).min(MOST_PROBES),
-        };
-        for entry in all().take_while(|_| bytes > 0) {
-            sketch.bits(&entry?.0).for_each(|(byte, bit)| sketch.filter[byte] |= bit);
         }
-        Ok(sketch)
+    }
+
+    pub fn add(&mut self, key: &[u8]) {
+        self.bits(key).for_each(|(byte, bit)| self.filter[byte] |= bit);
     }
 
     pub fn may_include(&self, key: &[u8]) -> bool {

@@ -130,7 +130,7 @@ fn abridged([old, new]: [&str; 2]) -> [String; 2] {
 }
 
 pub const PROVISIONAL: &str =
-    "provisional: it rests on a withdrawal, and only a depot can tell what that leaves";
+    "provisional: only a depot can tell what this branch's unmerged work leaves there";
 
 pub fn update_marked(change: &Update, is_provisional: bool) -> String {
     let text = update(change);

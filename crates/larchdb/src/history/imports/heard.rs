@@ -20,7 +20,7 @@ pub struct HeardImports {
 
 impl HeardImports {
     /// For the slice that follows the device's `last` ledger.
-    pub(super) fn store(
+    pub fn store(
         session: &Session,
         batch: &mut Batch,
         last: Ledger,
