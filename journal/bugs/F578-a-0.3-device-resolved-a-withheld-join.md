@@ -11,4 +11,4 @@
 **Test.** `lineage_and_messages_tell_nothing_of_other_ranges`.
 
 **What stays.** Only a conflict on the lineage stops that release's `supersede`, and the placeholder is settled. Having a depot hold such a commit was not tried.
-`checks/open_bugs/a-limited-device-of-0.3-erases-a-lineage.sh` is expected to fail.
+`a-limited-0.3-device-erases-a-withheld-lineage.py`, in `checks/open_bugs`, is expected to fail.
