@@ -81,6 +81,8 @@ impl World {
             ("the device has been restored since", was_restored),
             ("is a reply to a device", device.as_ref().is_some_and(|it| it.widens)),
             ("was made for the mainline whose ledger", device.as_ref().is_some_and(|it| it.widens)),
+            // It wrote the bundle as a full van, and its backup is from before that.
+            ("a device takes only the reply", was_restored && device.as_ref().is_some_and(|it| it.widens)),
             ("so it serves nobody yet", is_unconfirmed),
         ];
         let has_a_cause = |words: String| causes.iter().any(|&(cause, holds)| holds && words.contains(cause));
