@@ -2,13 +2,14 @@
 """A limited 0.3 device splits a piece of a split that reaches other ranges. CONTROL=1 upgrades it."""
 
 import json
+from subprocess import CompletedProcess
 
-from lib import CONTROL, LARCH, Server, end, must, program, run
+from checks.open_bugs.lib import CONTROL, LARCH, Server, end, must, program, run
 
 device = LARCH if CONTROL else program("LARCH_03")
 
 
-def split(replica, children, larch):
+def split(replica: str, children: list[str], larch: str) -> CompletedProcess[str]:
     text = "".join(json.dumps({"key": key, "value": "{}"}) + "\n" for key in children)
     return run(replica, "supersede", "a-1", "--with", "-", "--format", "jsonl", stdin=text, larch=larch)
 
