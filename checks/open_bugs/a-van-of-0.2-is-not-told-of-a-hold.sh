@@ -1,10 +1,10 @@
 #!/bin/bash
 # R3. A van of Larch 0.2 syncs with a depot that holds its work. Right: it says that the work is held for review.
-# It needs that release's program in OLD_LARCH. Exits 0 if right, 1 if wrong, and 99 if it could not be set up.
+# It needs that release's program in LARCH_02. Exits 0 if right, 1 if wrong, and 99 if it could not be set up.
 set -u
 : "${LARCH:?set LARCH to the larch program}"
-[ -x "${OLD_LARCH:-}" ] || { echo "set OLD_LARCH to the program of Larch 0.2"; exit 99; }
-LARCH=$(realpath "$LARCH"); old=$(realpath "$OLD_LARCH"); work=$(mktemp -d); cd "$work" || exit 99
+[ -x "${LARCH_02:-}" ] || { echo "set LARCH_02 to the program of Larch 0.2"; exit 99; }
+LARCH=$(realpath "$LARCH"); old=$(realpath "$LARCH_02"); work=$(mktemp -d); cd "$work" || exit 99
 trap '[ -z "${server:-}" ] || { kill -9 "$server"; wait "$server"; } 2>/dev/null; cd /; rm -rf "$work"' EXIT
 trap "exit 99" TERM
 must() { "$@" >must.out 2>&1 || { cat must.out; echo "could not set up: $*"; exit 99; }; }
