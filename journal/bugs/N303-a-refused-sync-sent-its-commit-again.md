@@ -6,4 +6,4 @@
 
 **Fix.** Once refused, a one-off sync sends no commit a second time
 
-**Test.** That test, which shows it only now and then.
+**Test.** `a_refused_sync_that_is_slow_to_fetch_mainline_leaves_its_commit_free_to_undo`, in simulated time.

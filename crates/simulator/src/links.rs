@@ -235,6 +235,7 @@ impl World {
         let either = |is_so: fn(&Machine) -> bool| ends.iter().any(|&end| is_so(&self.machines[end]));
         let is_explained = match error {
             _ if either(|it| it.is_ailing) => true,
+            Error::Shared(error) => return self.check_cause(ends, was_paused, error),
             Error::Net(larch_net::Error::Closed(_)) => true,
             Error::Refused(refusal) => self.explains(refusal),
             Error::Paused | Error::PeerPaused => was_paused,

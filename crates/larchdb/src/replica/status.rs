@@ -111,6 +111,8 @@ impl Replica {
             .collect();
         inbox.sort_by_key(|entry| entry.id);
         let Underway { holders, mut senders, ahead } = Underway::read(&session)?;
+        let roster = self.roster(&session)?;
+        senders.retain(|_, name| roster.called(name).any(|member| !member.revoked));
         senders.extend(inbox.iter().map(|entry| (entry.id, self.name().into())));
         let failed: BTreeMap<_, _> = crate::tables::UNMERGEABLE.all(&session).collect::<Result<_>>()?;
         let waiting = waiting.into_iter().filter(|_| self.duties().merges).map(|(held, needs)| {

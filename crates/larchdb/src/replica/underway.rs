@@ -75,6 +75,19 @@ impl Underway {
         Ok(())
     }
 
+    /// The senders as they are stored. It reads no tree.
+    pub fn senders(session: &Session) -> Result<BTreeMap<CommitId, String>> {
+        Ok(UNDERWAY.get(session, &())?.unwrap_or_default().senders)
+    }
+
+    /// Each of these peers has turned out to lack its commit.
+    pub fn forget_senders(session: &Session, lacking: &BTreeMap<CommitId, String>) -> Result<()> {
+        let (mut kept, mut batch) = (Underway::read(session)?, Batch::default());
+        kept.senders.retain(|commit, sender| lacking.get(commit) != Some(sender));
+        UNDERWAY.set(&mut batch, &(), &kept);
+        Ok(session.commit(batch)?)
+    }
+
     fn pruned(self, session: &Session) -> Result<Underway> {
         let mainline = current(session)?.mainline;
         let (ledger, (_, commits)) = (mainline.ledger, Slice::fleets_name_for(session, mainline)?);

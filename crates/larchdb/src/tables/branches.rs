@@ -32,6 +32,8 @@ schema! {
     PASSED = "passed/", (String, u64) => crate::replica::watch::passed::Passed, Derived, Wait;
     /// Versions of other crews' branches that have been read since the last collection, by stamp.
     CREW_CURSORS = "crew-cursor/", Hash => crate::replica::watch::passed::CrewCursor, Derived;
+    /// Versions with provisional keys that have been scanned since then, by stamp.
+    SCAN_CURSORS = "scan-cursor/", Hash => crate::replica::watch::scans::ScanCursor, Derived;
     /// The commit that holds a move, and the moves below it down to the next entry.
     HELD_BY = "undo-held/", undo::Place => CommitId, Derived;
     /// The commit of joins that a save made as it was saved, which is as much a part of it as the move.

@@ -10,8 +10,9 @@ use tokio::time::sleep;
 use super::no_wait_lasts_for_ever::{link_to, running, simulate};
 use super::support::*;
 use crate::bundle::Scope;
+use crate::replica::Underway;
 use crate::sync::{Link, Node, Synced};
-use crate::tables::COMMITS;
+use crate::tables::{COMMITS, RESENT_TIP};
 use crate::{Edit, Goal, Replica, Result, ReviewPolicy, Role, Settings};
 
 fn stay_linked(from: &Node, to: &Node) {
@@ -230,4 +231,53 @@ fn a_van_with_little_room_takes_a_second_copy_that_fits() {
     let id = commit_edit(&home(&fleet.depot), Edit::put("scan", noise(1, 10_000_000)));
     fleet.sync(&van);
     assert!(COMMITS.has(&van.session().unwrap(), &id).unwrap());
+}
+
+#[test]
+fn a_commit_is_missing_once_its_sender_lacks_it_or_is_revoked() {
+    for news in ["sync", "link", "revocation"] {
+        let fleet = Fleet::with_keys(1);
+        let (depot, restored) = (fleet.join("depot-2", Role::Depot), fleet.join("depot-3", Role::Depot));
+        fleet.sync(&depot);
+        let lost = commit_edit(&home(&fleet.depot), Edit::put("lost", "1"));
+        let (van, mut bundle) = (fleet.van("van-1"), Vec::new());
+        fleet.sync(&van);
+        home(&van).put("later", "1").unwrap();
+        van.write_bundle(&Scope::Commits, &mut bundle).unwrap();
+        depot.apply_bundle(&bundle[..]).unwrap();
+        let sending = Underway { senders: [(lost, "depot-3".into())].into(), ..Underway::default() };
+        sending.store(&depot.session().unwrap()).unwrap();
+        let is_missing = || depot.status().unwrap().waiting[0].missing().eq([lost]);
+        assert!(!is_missing());
+        match news {
+            "sync" => drop(depot.sync(&serve(&restored, &[]).address).unwrap()),
+            "link" => simulate(async {
+                stay_linked(&running(&depot), &running(&restored));
+                holds_within(60, is_missing).await;
+            }),
+            _ => depot.revoke("depot-3").unwrap(),
+        }
+        assert!(is_missing(), "{news}");
+    }
+}
+
+#[test]
+fn a_refused_sync_that_is_slow_to_fetch_mainline_leaves_its_commit_free_to_undo() {
+    let disk = MemoryDisk::new();
+    let depot = in_memory(&disk);
+    let fleet = Fleet { served: serve(&depot, &[]), depot, dir: tempfile::tempdir().unwrap() };
+    let van = fleet.van("van-1");
+    drop(fleet.served);
+    home(&fleet.depot).put("map", noise(2, 2 << 20)).unwrap();
+    fleet.depot.write_bundle(&Scope::Commits, std::io::sink()).unwrap();
+    disk.set_capacity(Some(disk.used_bytes() + (1 << 20)));
+    let id = commit_edit(&home(&van), Edit::put("scan", noise(1, 2 << 20)));
+    let (watched, (tell, was_resent)) = (van.clone(), std::sync::mpsc::channel());
+    let look = move || _ = tell.send(RESENT_TIP.has(&watched.session().unwrap(), &()).unwrap());
+    let synced = sync_slowly(&van, &fleet.depot, look);
+    assert!(matches!(synced, Err(crate::Error::Net(larch_net::Error::Refused(_)))), "{synced:?}");
+    assert!(!was_resent.try_iter().any(|it| it));
+    assert!(main_of(&van).contains("map").unwrap());
+    home(&van).undo().unwrap();
+    assert!(van.status().unwrap().inbox.iter().all(|entry| entry.id != id));
 }

@@ -122,3 +122,24 @@ fn is_worth_streaming(commits: &[HeldCommit]) -> bool {
             .values()
             .all(|&own| own <= edits / LARGEST_SHARE)
 }
+
+#[cfg(test)]
+mod tests {
+    use larch_tree::Edit;
+
+    use super::*;
+    use crate::tests::support::{in_memory, key, noise};
+
+    #[test]
+    fn a_merge_that_fails_leaves_no_encoder_running() -> Result<()> {
+        let depot = in_memory(&larch_store::MemoryDisk::new());
+        let (exchange, session) = (Exchange::open_briefly(&depot)?, depot.session()?);
+        let (from, users) = (Mainline::default(), Arc::strong_count(&exchange.streams));
+        let streamer = Streamer(Some(Cutting::begin(&exchange, &session, from, &[])?));
+        let edits = (0..9000).map(|number| Ok(Edit::put(key(number), noise(number, 100))));
+        let mut edits = edits.chain([Err(larch_tree::Error::Unsorted)]);
+        assert!(exchange.apply_and_encode(&session, from.version.contents, &mut edits, streamer).is_err());
+        assert_eq!(Arc::strong_count(&exchange.streams), users);
+        Ok(())
+    }
+}

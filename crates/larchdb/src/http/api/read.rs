@@ -20,6 +20,7 @@ const LEAST_PARALLEL_KEYS: u64 = 20_000;
 
 pub fn scan(call: &Call, lines: &mut Lines) -> Outcome<()> {
     let version = call.snapshot()?;
+    call.replica().note_scan(&version);
     lines.come_from(&version);
     if version.may_lack_saves(&call.query.range()) {
         lines.mark_provisional();

@@ -2,6 +2,7 @@
 
 pub(crate) mod passed;
 pub(crate) mod resume;
+pub(crate) mod scans;
 
 use std::time::{Duration, Instant};
 

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::history::{BranchHead, Stored, Version, plain_record, tables};
 use crate::replica::rescue::unreadable;
 use crate::replica::{HeadEdit, commit_if_any, current, undo};
-use crate::tables::{CREW_CURSORS, MOVES, PASSED};
+use crate::tables::{CREW_CURSORS, MOVES, PASSED, SCAN_CURSORS};
 use crate::{Replica, Result, Snapshot};
 
 /// The log is copied whenever it has gained this many moves, which is half of what it holds. So few records are
@@ -139,5 +139,6 @@ pub fn forget(replica: &Replica) -> Result<()> {
     let (session, mut batch) = (replica.session()?, Batch::default());
     PASSED.keys(&session)?.iter().for_each(|key| PASSED.remove(&mut batch, key));
     CREW_CURSORS.keys(&session)?.iter().for_each(|stamp| CREW_CURSORS.remove(&mut batch, stamp));
+    SCAN_CURSORS.keys(&session)?.iter().for_each(|stamp| SCAN_CURSORS.remove(&mut batch, stamp));
     commit_if_any(&session, batch)
 }

@@ -8,7 +8,7 @@ use itertools::Itertools;
 use larch_store::Session;
 use larch_tree::Hash;
 
-use super::passed;
+use super::{passed, scans};
 use crate::history::{BranchHead, Change, CommitId, Mainline, MainlineId, Version, tables};
 use crate::proof::stamp_of;
 use crate::replica::revision::{find_commit, retained};
@@ -30,7 +30,7 @@ impl Snapshot {
         if self.has_guesses().unwrap_or(true) { cursor + HAS_GUESSES } else { cursor }
     }
 
-    fn has_guesses(&self) -> Result<bool> {
+    pub(super) fn has_guesses(&self) -> Result<bool> {
         Ok(!self.head.tips.is_empty() && !self.guesses()?.is_empty())
     }
 
@@ -93,7 +93,9 @@ impl Replica {
                 found => found,
             };
             if let Some(head) = head {
-                return Snapshot::new(now.session, head).marked_as_in(since, find);
+                let scanned = scans::cursor_of_scan(session, stamp)?.filter(|_| !since.contains(SEPARATOR));
+                return Snapshot::new(now.session, head)
+                    .marked_as_in(scanned.as_deref().unwrap_or(since), find);
             }
         }
         let name = since.to_owned();

@@ -52,6 +52,10 @@ impl Node {
     async fn pull(&self, peer: &Peer, id: CommitId, retries: &Retries) {
         let (mut pause, mut is_here, mut place) = (FIRST_RETRY, true, None);
         while let Err(error) = self.claim_and_fetch(peer, id).await {
+            match error {
+                Error::MissingChange(_) => peer.state().unpulled.remove(&id),
+                _ => peer.state().unpulled.insert(id),
+            };
             // The peer may have undone the merge that it offered.
             if matches!(error, Error::MissingChange(_)) && !peer.state().has_planned(id) {
                 tracing::debug!(?id, peer = peer.name(), "a commit is no longer on offer");
@@ -93,6 +97,9 @@ impl Node {
         }
         if place.is_some() {
             retries.commits.lock().remove(&id);
+        }
+        if is_here {
+            peer.state().unpulled.remove(&id);
         }
         if is_here && !peer.is_depot() {
             peer.state().taken.push(id);

@@ -14,6 +14,7 @@ use crate::replica::inbox;
 use crate::replica::{Underway, current};
 use crate::sync::commits::missing::Search;
 use crate::sync::depot::Depot;
+use crate::sync::link::peer::Peer;
 
 /// Commits arrive out of order, so one is missing only if it is awaited at two looks in a row.
 const LOOK_EVERY: Duration = Duration::from_secs(5);
@@ -32,6 +33,7 @@ impl Depot {
             before.extend(&self.search.lock().sought);
             self.seek(&before & &missing);
             before = missing;
+            self.forget_senders_that_lack().await;
         }
     }
 
@@ -78,6 +80,28 @@ impl Depot {
         let ledger = current(&session)?.mainline.ledger;
         let is_here = |id| Ok(ledger.lists(&session, id)? || tables::INBOX.has(&session, &id)?);
         sought.into_iter().map(is_here).process_results(|mut found| found.contains(&false))
+    }
+
+    /// A peer that was sending a commit may since have been restored without it. That shows once it has offered all it has.
+    pub(in crate::sync) async fn forget_senders_that_lack(&self) {
+        let view = self.view();
+        let lacks = |peer: &Peer, commit| {
+            let was_asked =
+                if peer.is_depot() { self.unplanned(peer, &view).is_none() } else { self.is_sought(commit) };
+            let state = peer.state();
+            was_asked && state.news_heard > 0 && !state.is_offering(commit)
+        };
+        let mut lacking = view.senders.clone();
+        lacking.retain(|commit, sender| {
+            let links = self.peers().into_iter().filter(|peer| peer.name() == sender);
+            links.map(|peer| lacks(&peer, *commit)).all_equal_value() == Ok(true)
+        });
+        if !lacking.is_empty()
+            && let Err(error) =
+                self.work(move |node| Underway::forget_senders(&node.replica.session()?, &lacking)).await
+        {
+            tracing::debug!(%error, "cannot note that a commit is no longer on its way");
+        }
     }
 
     /// Who is sending the commits that others wait for.

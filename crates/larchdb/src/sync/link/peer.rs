@@ -71,6 +71,8 @@ pub struct PeerState {
     /// Commits to pull that have not been started, and those that have.
     pub wanted: Wanted,
     pub pulling: BTreeSet<CommitId>,
+    /// Commits that it has, and whose last pull failed.
+    pub unpulled: BTreeSet<CommitId>,
     /// How much of the link's traffic had come when commits that travel as trees were last counted.
     pub counted_as_trees: u64,
     /// Commits that this van offered and that are now here, which it has yet to be told.
@@ -328,6 +330,10 @@ impl PeerState {
 
     pub fn has_nothing_to_pull(&self) -> bool {
         self.wanted.is_empty() && self.pulling.is_empty()
+    }
+
+    pub fn is_offering(&self, id: CommitId) -> bool {
+        self.wanted.contains(&id) || self.pulling.contains(&id) || self.unpulled.contains(&id)
     }
 
     pub fn offers_in_hand(&self) -> Offers {

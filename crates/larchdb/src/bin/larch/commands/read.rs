@@ -77,6 +77,10 @@ pub struct Scan {
 
 pub fn scan(context: &mut Context, scan: Scan) -> Result<()> {
     let (snapshot, range) = (context.snapshot_of(&scan.revision, scan.range.keys()?)?, scan.range.keys()?);
+    // Only then is the stamp given.
+    if context.out.json {
+        context.replica()?.note_scan(&snapshot);
+    }
     context.out.name_source(&snapshot);
     context.out.note_if_partial(&snapshot, &range);
     let may_lack_saves = note_lost_saves(context, &snapshot, &range);
