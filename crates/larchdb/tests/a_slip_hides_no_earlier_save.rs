@@ -195,3 +195,31 @@ fn the_operator_and_the_crew_are_told_of_a_slip_that_may_hide_saves() {
         assert_eq!([before, after, crew], [is_full; 3]);
     }
 }
+
+#[test]
+fn work_on_other_keys_stops_no_save_from_returning() {
+    for case in ["own deletion", "own undo", "another's deletion"] {
+        let (fleet, van) = fleet_with_a_van(&MemoryDisk::new());
+        edit(&van, 398..402, "meadow");
+        delete(&van, 350..402);
+        edit(&van, 900..901, "note");
+        fleet.sync(&van);
+        match case {
+            "own deletion" => delete(&van, 900..901),
+            "own undo" => drop(home(&van).undo().unwrap()),
+            _ => delete(&fleet.depot, 360..361),
+        }
+        assert_eq!(after_rejection(&fleet, &van).1, 4, "{case}");
+    }
+}
+
+#[test]
+fn a_pick_of_the_wipe_deletes_the_returned_saves_too() {
+    let (fleet, van) = fleet_with_a_van(&MemoryDisk::new());
+    edit(&van, 398..402, "meadow");
+    delete(&van, 350..402);
+    let wipe = commit(&van).short();
+    assert_eq!(after_rejection(&fleet, &van), (402, 4));
+    let picked = home(&fleet.depot).cherry_pick(&wipe).unwrap();
+    assert_eq!((picked.len(), picked.conflict_count()), (350, 0));
+}

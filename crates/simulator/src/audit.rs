@@ -228,7 +228,7 @@ fn read_made(replica: &Replica, id: CommitId) -> Checked<Made> {
     };
     let purpose = match commit.entry.summary.message.as_str() {
         RESTATING => Purpose::Restates(written()?),
-        "Saves that a rejected wipe had deleted" => Purpose::Returns,
+        message if message.starts_with("Saves that a rejected wipe had deleted") => Purpose::Returns,
         message if WRITING_OFF.contains(&message) => Purpose::WritesOff,
         message if TELLING.contains(&message) => Purpose::Tells,
         _ => Some(larch_model::oracle::cancellations(&commit)?)

@@ -108,9 +108,23 @@ impl CommitView {
         let session = edit.session.clone();
         let updates = self.updates_working_out(KeyRange::ALL, |mark| matches!(mark, Mark::Withdraw(_)))?;
         let (marks, repeated) = (self.held()?.marks, Repeated::of(edit, self.held()?)?);
+        let is_whole = matches!(repeated, Repeated::All);
+        let returned = if is_whole { Default::default() } else { edit.returned_after(self.held()?)? };
+        let updates = crate::streams::join(
+            returned.updates(&self.session),
+            updates.map_ok(|it| it.0),
+            |left, right| left.key.cmp(&right.key),
+        );
         Ok(updates
             .map(move |update| {
-                let (Update { key, old, new }, _) = update?;
+                let Update { key, old, new } = match update? {
+                    itertools::EitherOrBoth::Right(update) => update,
+                    // The wipe had deleted the saves that its rejection gave back.
+                    returned => {
+                        let Update { key, new: old, .. } = returned.into_left();
+                        return Ok(Some(Update { key, old, new: crate::State::Settled(None) }));
+                    }
+                };
                 if !repeated.includes(&session, &key)? {
                     return Ok(None);
                 }

@@ -100,12 +100,19 @@ impl HeadEdit<'_> {
             KEPT_SAVES.set(&mut self.batch, &held.id, &kept);
             self.kept_saves = Some((held.id, kept));
         }
-        // A crew that takes its commit back may mean to take the earlier saves too.
+        // A crew that takes its wipe back may mean to take the earlier saves too.
         for id in Mark::all_targets(&self.session, held.marks)? {
-            let fresh = self.kept_saves.take_if(|it| it.0 == id).map(|it| it.1);
-            if let Some(mut kept) = fresh.or(KEPT_SAVES.get(&self.session, &id)?) {
-                kept.saves.is_doubted = true;
-                KEPT_SAVES.set(&mut self.batch, &id, &kept);
+            let fresh = self.kept_saves.clone().filter(|it| it.0 == id).map(|it| it.1);
+            let Some(mut kept) = fresh.or(KEPT_SAVES.get(&self.session, &id)?) else { continue };
+            for entry in held.marks.range(&self.session, larch_tree::KeyRange::ALL) {
+                let (key, mark) = entry?;
+                if Mark::read(&mark).targets().contains(&id)
+                    && kept.change.after.state(&self.session, &key)?.value().is_none()
+                {
+                    kept.saves.is_doubted = true;
+                    KEPT_SAVES.set(&mut self.batch, &id, &kept);
+                    break;
+                }
             }
         }
         Ok(())

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{KeptSaves, LAYERS};
 use crate::history::superseded::{lineage_key, parent_of};
-use crate::history::{BranchHead, CommitId, State, Update, Version, plain_record};
+use crate::history::{BranchHead, Change, CommitId, HeldCommit, State, Update, Version, plain_record};
 use crate::replica::copies::life;
 use crate::replica::rescue::unless_damaged;
 use crate::replica::review::{Edition, Notices};
@@ -20,7 +20,6 @@ use crate::streams::batches;
 use crate::tables::{BRANCHES, COMMITS, INBOX, KEPT_SAVES, RETURNED_SAVES, TAGS};
 use crate::{Replica, Result};
 
-const SAVED_AGAIN: &str = "Saves that a rejected wipe had deleted";
 const TAG_ENDINGS: [&str; LAYERS] = ["", "-2", "-3", "-first"];
 /// One depot may yet reject what another has merged.
 const KEPT_DAYS: u32 = 7;
@@ -68,7 +67,7 @@ impl Returned {
 /// Which of a commit's writes mainline shows as withdrawn.
 #[derive(Default)]
 struct Withdrawn {
-    some_deletion: bool,
+    deletions: u64,
     some_other: bool,
     a_lineage: bool,
     /// Whether it leaves a deletion in force, other than that of a split's or join's parent.
@@ -85,22 +84,17 @@ impl HeadEdit<'_> {
         for item in KEPT_SAVES.all(&session) {
             let (id, mut kept) = item?;
             let rejections = new_rejections(self.replica, &session, &self.head, (id, &kept))?;
-            let Some(&rejection) = rejections.first() else { continue };
-            match unless_damaged(self.parts_of(&kept))?.flatten() {
+            let Some(&(rejection, keys)) = rejections.first() else { continue };
+            match unless_damaged(self.parts_of(&kept, keys))?.flatten() {
                 Some(parts) => due.push((id, rejection, parts)),
                 None => {
-                    kept.spared_by.extend(rejections);
+                    kept.spared_by.extend(rejections.iter().map(|it| it.0));
                     KEPT_SAVES.set(&mut self.batch, &id, &kept);
                 }
             }
         }
-        for (.., (values, _)) in &due {
-            let states =
-                values.range(&session, KeyRange::ALL).map_ok(|(key, it)| (key, State::Settled(Some(it))));
-            self.head.working = self.head.working.apply(&session, states.map(|it| Ok(it?)))?;
-        }
-        let commit = self.seal_returned()?;
         for (id, rejection, (values, others)) in due {
+            let commit = self.save_again(id, values)?;
             let mut tags = Vec::new();
             for (ending, contents) in others.into_iter().filter(|it| !it.1.is_empty()) {
                 let (tag, version) = (
@@ -126,30 +120,60 @@ impl HeadEdit<'_> {
     }
 
     /// These are plain writes, even where one equals what a pending write had found.
-    fn seal_returned(&mut self) -> Result<Option<CommitId>> {
-        self.head.has_saves().then(|| self.commit_marked(SAVED_AGAIN, Vec::new(), Tree::EMPTY)).transpose()
+    fn save_again(&mut self, wipe: CommitId, values: Tree) -> Result<Option<CommitId>> {
+        let states =
+            values.range(&self.session, KeyRange::ALL).map_ok(|(key, it)| (key, State::Settled(Some(it))));
+        self.head.working = self.head.working.apply(&self.session, states.map(|it| Ok(it?)))?;
+        self.head
+            .has_saves()
+            .then(|| self.commit_marked(&*saved_again(wipe), Vec::new(), Tree::EMPTY))
+            .transpose()
     }
 
-    /// `None` if the commit stands.
-    fn parts_of(&self, KeptSaves { saves, made_by, change, .. }: &KeptSaves) -> Result<Option<Parts>> {
+    /// What the commit did that gave back the saves of `wipe`, if this branch has that.
+    pub(in crate::replica) fn returned_after(&self, wipe: &HeldCommit) -> Result<Change> {
+        let (session, message) = (&self.session, saved_again(wipe.id));
+        let merged = self.head.mainline.ledger.gained_since(session, wipe.ledger);
+        let merged = merged.filter_map_ok(|(id, it)| (it.message == message).then_some(id));
+        for id in merged.chain(self.pending()?.into_iter().map(Ok)) {
+            let is_it =
+                |it: &HeldCommit| it.author() == wipe.author() && it.commit.summary.message == message;
+            if let Some(held) = COMMITS.get(session, &id?)?.filter(is_it) {
+                return Ok(held.change);
+            }
+        }
+        Ok(Change::default())
+    }
+
+    /// `None` if the commit stands, although so many keys were `rejected`.
+    fn parts_of(
+        &self,
+        KeptSaves { saves, made_by, change, .. }: &KeptSaves,
+        rejected: u64,
+    ) -> Result<Option<Parts>> {
         let (session, mainline, bounds) = (&self.session, self.head.mainline.version, self.bounds());
-        let mut withdrawn = Withdrawn::default();
+        let (mut withdrawn, mut deleted) = (Withdrawn::default(), 0);
         for update in change.updates(session).filter_ok(|it| bounds.require_key(&it.key).is_ok()) {
             let Update { key, old, new } = update?;
             let shown = mainline.state(session, &key)?;
             let is_back = shown.reads_like(&old);
+            deleted += u64::from(new.value().is_none());
             if parent_of(&key).is_some() && new.value().is_some() {
                 withdrawn.a_lineage |= is_back;
             } else if new.value().is_some() {
-                withdrawn.some_other |= is_back;
+                withdrawn.some_other |= is_back && old.value().is_some();
             } else if shown.value().is_some() {
-                withdrawn.some_deletion |= is_back;
+                withdrawn.deletions += u64::from(is_back);
             } else if !withdrawn.spares_a_deletion {
                 let lineage = Vec::from_iter(str::from_utf8(&key).map(lineage_key));
                 withdrawn.spares_a_deletion = change.touches(session, &lineage)? != [true];
             }
         }
-        if !withdrawn.some_deletion && !withdrawn.some_other {
+        // It names just the whole wipe, so the rest is later work.
+        if rejected == deleted && withdrawn.deletions > deleted / 2 {
+            (withdrawn.some_other, withdrawn.spares_a_deletion) = (false, false);
+        }
+        if withdrawn.deletions == 0 && !withdrawn.some_other {
             return Ok(None);
         }
         let is_sure = !withdrawn.some_other
@@ -211,16 +235,21 @@ impl HeadEdit<'_> {
     }
 }
 
-/// The rejections in the mainline of `home` that may be of that commit, and have yet to be looked at.
+fn saved_again(wipe: CommitId) -> String {
+    format!("Saves that a rejected wipe had deleted, in {}", wipe.short())
+}
+
+/// The rejections in the mainline of `home` that may be of that commit, and have yet to be looked at. Each has
+/// its number of keys.
 fn new_rejections(
     van: &Replica,
     session: &Session,
     home: &BranchHead,
     (id, kept): (CommitId, &KeptSaves),
-) -> Result<Vec<CommitId>> {
+) -> Result<Vec<(CommitId, u64)>> {
     let (ledger, mut found) = (home.mainline.ledger, Vec::new());
     let is_a_device = crate::tables::SCOPE.has(session, &())?;
-    for it in Notices::read(session, van.name(), van.now())? {
+    for it in Notices::all(session, van.name())? {
         if it.is_rejection
             && it.commit.height > id.height
             && !kept.spared_by.contains(&it.commit)
@@ -229,7 +258,7 @@ fn new_rejections(
                 purpose.rejected().is_some_and(|work| work.may_include(van.name(), id))
             })
         {
-            found.push(it.commit);
+            found.push((it.commit, it.keys));
         }
     }
     Ok(found)

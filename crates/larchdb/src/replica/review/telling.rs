@@ -77,6 +77,12 @@ pub struct TakenBack {
     pub heard: u64,
 }
 
+impl TakenBack {
+    pub(crate) fn is_recent(&self, now: u64) -> bool {
+        now.saturating_sub(self.heard) < days(NOTICE_DAYS)
+    }
+}
+
 impl std::fmt::Display for TakenBack {
     fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
         let TakenBack { commit, by, keys, message, .. } = self;
@@ -91,20 +97,26 @@ pub struct Notices(Vec<TakenBack>);
 impl Notices {
     /// Those of the last week about `member`, oldest first.
     pub fn read(session: &Session, member: &str, now: u64) -> Result<Vec<TakenBack>> {
-        let Notices(mut all) = TAKEN_BACK.get(session, &member.into())?.unwrap_or_default();
-        all.retain(|it| now.saturating_sub(it.heard) < days(NOTICE_DAYS));
-        Ok(all)
+        Ok(Notices::all(session, member)?.into_iter().filter(|it| it.is_recent(now)).collect())
+    }
+
+    /// The last few, however old. A device may be away for longer than a week.
+    pub fn all(session: &Session, member: &str) -> Result<Vec<TakenBack>> {
+        Ok(TAKEN_BACK.get(session, &member.into())?.unwrap_or_default().0)
     }
 
     /// A device's ledger lacks others' commits, so its server tells it.
     pub fn hear(device: &Replica, told: Vec<TakenBack>) -> Result<()> {
         let (session, mut batch) = (device.session()?, Batch::default());
-        Notices::add(&session, &mut batch, device.name(), told, device.now())?;
+        let now = device.now();
+        let told =
+            told.into_iter().map(|it| if it.is_recent(now) { it } else { TakenBack { heard: now, ..it } });
+        Notices::add(&session, &mut batch, device.name(), told.collect())?;
         commit_if_any(&session, batch)
     }
 
-    fn add(session: &Session, batch: &mut Batch, member: &str, told: Vec<TakenBack>, now: u64) -> Result<()> {
-        let known = Notices::read(session, member, now)?;
+    fn add(session: &Session, batch: &mut Batch, member: &str, told: Vec<TakenBack>) -> Result<()> {
+        let known = Notices::all(session, member)?;
         let all = known.iter().cloned().chain(told).unique_by(|it| it.commit).tail(MOST_TOLD).collect_vec();
         if all != known {
             TAKEN_BACK.set(batch, &member.into(), &Notices(all));
@@ -149,6 +161,6 @@ impl Notices {
                 });
             }
         }
-        fresh.into_iter().try_for_each(|(member, told)| Notices::add(session, batch, &member, told, now))
+        fresh.into_iter().try_for_each(|(member, told)| Notices::add(session, batch, &member, told))
     }
 }
