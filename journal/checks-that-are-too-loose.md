@@ -7,3 +7,4 @@ Independent readings of the changes to oracles found these. Each has yet to be t
 - The crew model takes three refusals at their word: that a merge can no longer be undone, that another crew's branch rests on work which is not here, and that a van with open saves has nothing left to revert.
 - Among devices, the simulator's values never recur, and it has no undo or revert. The model of devices has all three. Both take a device's word that a reply is stale if it was dropping a range.
 - The turmoils of features tolerate a refused fetch of an attachment, and commit before each wipe, so no uncommitted save lies under one.
+- The simulator lets a rejected wipe give back any value that a save had deleted at that key. None of 1,000 seeds of `--review` gave one back.

@@ -30,7 +30,7 @@ fn meadows(version: &Snapshot) -> usize {
 /// Rejects all that is held, and tells the van. Gives how many keys mainline then has, and how many are meadows.
 fn after_rejection(fleet: &Fleet, van: &Replica) -> (usize, usize) {
     fleet.sync(van);
-    while reject(&fleet.depot).still_held > 0 {}
+    assert_eq!(reject(&fleet.depot).still_held, 0);
     fleet.sync(van);
     let main = main_of(&fleet.depot);
     assert_eq!((home(van).snapshot().unwrap().root(), main.conflict_count()), (main.root(), 0));
@@ -189,6 +189,12 @@ fn the_operator_and_the_crew_are_told_of_a_slip_that_may_hide_saves() {
         disk.set_capacity(None);
         fleet.sync(&van);
         let before = fleet.depot.review().held().unwrap()[0].may_hide_saves;
+        if is_full {
+            // The crew is told to undo it, so no collection may stop that.
+            van.set_settings(&Settings { version_days: 0, change_days: 0 }).unwrap();
+            van.gc().unwrap();
+            (0..2).for_each(|_| drop(home(&van).undo().unwrap()));
+        }
         let after = reject(&fleet.depot).may_hide_saves;
         fleet.sync(&van);
         let crew = van.status().unwrap().taken_back[0].message.contains("are gone too");
@@ -222,4 +228,39 @@ fn a_pick_of_the_wipe_deletes_the_returned_saves_too() {
     assert_eq!(after_rejection(&fleet, &van), (402, 4));
     let picked = home(&fleet.depot).cherry_pick(&wipe).unwrap();
     assert_eq!((picked.len(), picked.conflict_count()), (350, 0));
+}
+
+#[test]
+fn a_slip_that_overwrote_key_by_key() {
+    // The second is longer than the log of moves.
+    for saves in [310, 1100] {
+        let (fleet, van) = fleet_with_a_van(&MemoryDisk::new());
+        (0..3).rev().for_each(|n| edit(&van, n..n + 1, "meadow"));
+        (0..saves).for_each(|n| edit(&van, n..n + 1, "blank"));
+        assert_eq!((after_rejection(&fleet, &van).1, tagged_meadows(&van)), (0, 3), "{saves}");
+    }
+}
+
+#[test]
+fn no_piece_of_a_wiped_split_returns_alone() {
+    for is_deleted_first in [false, true] {
+        let (fleet, van) = fleet_with_a_van(&MemoryDisk::new());
+        let (parent, other) = (key(399), key(400));
+        home(&van).supersede([parent.as_str()], [(parent.clone(), "meadow"), (other, "meadow")]).unwrap();
+        if is_deleted_first {
+            delete(&van, 399..401);
+        }
+        delete(&van, 350..401);
+        assert_eq!((after_rejection(&fleet, &van), tagged_meadows(&van)), ((KEYS, 0), 2));
+    }
+}
+
+#[test]
+fn a_crew_that_reverts_its_wipe_finds_the_earlier_saves_under_a_tag() {
+    let (fleet, van) = fleet_with_a_van(&MemoryDisk::new());
+    edit(&van, 0..3, "meadow");
+    delete(&van, 0..50);
+    let wipe = fleet.sync(&van).held[0].commit.short();
+    home(&van).revert(&wipe).unwrap();
+    assert_eq!(meadows(&van.snapshot(&format!("replaced-by-{wipe}")).unwrap()), 3);
 }

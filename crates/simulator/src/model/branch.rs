@@ -344,9 +344,16 @@ impl BranchModel {
         change: &Change,
     ) -> Checked<Vec<Deed>> {
         trace::note("work: saves return after a rejection", "");
-        let was_rejected = history.decisions.rejections.keys().any(|id| history.commits[id].author == author);
+        let rejected = history.decisions.rejections.keys().filter(|id| history.commits[id].author == author);
+        let absent = sides(&Contents::new(), &Bytes::new()).clone();
+        let wiped = rejected
+            .flat_map(|id| history.oracle.writes_of(*id))
+            .filter(|it| it.written == absent)
+            .collect_vec();
         let deed = |(key, (shown, written)): (Bytes, (Sides, Sides))| {
-            let is_right = was_rejected && self.deleted.contains(&(key.clone(), written.clone()));
+            // A key that was added and wiped is in no commit.
+            let is_back = wiped.iter().any(|it| it.key == key && it.shown == shown || shown == absent);
+            let is_right = is_back && self.deleted.contains(&(key.clone(), written.clone()));
             Check::SavesSurvive.require(is_right, || format!("it never saved {}", describe(change)))?;
             Ok(Deed { key, intent: Intent::Put, shown, written })
         };

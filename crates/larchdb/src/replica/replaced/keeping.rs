@@ -8,12 +8,12 @@ use serde::{Deserialize, Serialize};
 
 use super::unsealed::Unsealed;
 use super::{KeptSaves, ReplacedSaves};
-use crate::history::{Change, Counts, HeldCommit, Mark, OwnBases, Rules, plain_record};
+use crate::history::{Change, Counts, HeldCommit, Mark, OwnBases, Purpose, Rules, plain_record};
 use crate::replica::rescue::unless_damaged;
 use crate::replica::review::{Edition, Load};
 use crate::replica::{HeadEdit, days, undo};
 use crate::streams::batches;
-use crate::tables::{BRANCHES, KEPT_SAVES, OWN_DAY, REPLACED_SAVES};
+use crate::tables::{BRANCHES, INBOX, KEPT_SAVES, MOVES, OWN_DAY, REPLACED_SAVES};
 use crate::{Replica, Result, Role};
 
 /// A smaller commit is taken for a slip only if it passes a limit of review.
@@ -93,7 +93,7 @@ impl HeadEdit<'_> {
         if REPLACED_SAVES.has(&self.session, &self.name)? {
             REPLACED_SAVES.remove(&mut self.batch, &self.name);
         }
-        if let Some(saves) = saves.filter(|it| !it.is_empty()) {
+        if let Some(saves) = saves.filter(|it| it.is_partial || !it.is_empty()) {
             let (sealed, made_by) =
                 (self.replica.now(), (held.commit.certificate.key(), held.commit.summary.life));
             let kept = KeptSaves { saves, sealed, made_by, spared_by: Vec::new(), change: held.change };
@@ -111,6 +111,9 @@ impl HeadEdit<'_> {
                 {
                     kept.saves.is_doubted = true;
                     KEPT_SAVES.set(&mut self.batch, &id, &kept);
+                    if Purpose::of(&held.commit) != Purpose::Ordinary {
+                        self.tag_wiped_saves(id, &kept)?;
+                    }
                     break;
                 }
             }
@@ -201,6 +204,12 @@ pub fn needed_moves(replica: &Replica, session: &Session) -> Result<BTreeSet<und
             Ok(if is_needed { moves } else { BTreeSet::new() })
         };
         needed.extend(unless_damaged(moves())?.into_iter().flatten().map(|number| (branch.clone(), number)));
+    }
+    // If a slip's saves did not fit beside it, its crew is told to undo it.
+    for item in KEPT_SAVES.all(session).filter_ok(|(_, it)| it.saves.is_partial) {
+        if INBOX.has(session, &item?.0)? {
+            needed.extend(MOVES.keys(session)?.into_iter().filter(|it| it.0 == replica.default_branch()));
+        }
     }
     Ok(needed)
 }

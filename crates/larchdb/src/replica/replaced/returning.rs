@@ -97,16 +97,7 @@ impl HeadEdit<'_> {
             let commit = self.save_again(id, values)?;
             let mut tags = Vec::new();
             for (ending, contents) in others.into_iter().filter(|it| !it.1.is_empty()) {
-                let (tag, version) = (
-                    format!("replaced-by-{}{ending}", id.short()),
-                    Version { contents, ..Version::default() },
-                );
-                TAGS.set(
-                    &mut self.batch,
-                    &tag,
-                    &BranchHead { sealed: version, working: version, ..BranchHead::default() },
-                );
-                tags.push((tag, contents.len()));
+                tags.push((self.tag_saves(id, ending, contents), contents.len()));
             }
             let saved_again = commit.filter(|_| !values.is_empty()).map(|it| (it, values.len()));
             RETURNED_SAVES.set(
@@ -117,6 +108,34 @@ impl HeadEdit<'_> {
             KEPT_SAVES.remove(&mut self.batch, &id);
         }
         Ok(())
+    }
+
+    /// A revert takes a commit's earlier saves along with its wipe, and no rejection will come to give them back.
+    pub(super) fn tag_wiped_saves(
+        &mut self,
+        id: CommitId,
+        KeptSaves { saves, .. }: &KeptSaves,
+    ) -> Result<()> {
+        let values = self.chosen(saves.wiped, |key, _| Ok(saves.layers[0].get(&self.session, key)?));
+        if let Some(values) = unless_damaged(values)?.filter(|it| !it.is_empty()) {
+            let tag = self.tag_saves(id, "", values);
+            tracing::warn!(
+                tag,
+                "the reverted commit had deleted uncommitted saves, which are under this tag"
+            );
+        }
+        Ok(())
+    }
+
+    fn tag_saves(&mut self, id: CommitId, ending: &str, contents: Tree) -> String {
+        let (tag, version) =
+            (format!("replaced-by-{}{ending}", id.short()), Version { contents, ..Version::default() });
+        TAGS.set(
+            &mut self.batch,
+            &tag,
+            &BranchHead { sealed: version, working: version, ..BranchHead::default() },
+        );
+        tag
     }
 
     /// These are plain writes, even where one equals what a pending write had found.
@@ -184,10 +203,23 @@ impl HeadEdit<'_> {
             let [old, new] = [change.before.state(session, key)?, change.after.state(session, key)?];
             Ok([old, new, self.head.working.state(session, key)?])
         };
+        for entry in saves.layers[0].range(session, KeyRange::ALL) {
+            let (key, _) = entry?;
+            withdrawn.a_lineage |= parent_of(&key).is_some() && change.touches(session, &[key])? == [false];
+        }
+        // A piece that kept its parent's key must not take the place of the whole record.
+        let was_split = |key: &Bytes| -> Result<bool> {
+            let Ok(lineage) = str::from_utf8(key).map(lineage_key) else { return Ok(false) };
+            Ok(saves.layers[0].get(session, &lineage)?.is_some()
+                || change.touches(session, &[lineage])? == [true])
+        };
         let values = self.chosen(if is_sure { saves.wiped } else { Tree::EMPTY }, |key, _| {
             let [old, new, shown] = states(key)?;
             // A key that the crew had just added is not in the commit, so it shares the fate of the whole wipe.
-            let is_rejected = old.value().is_some() || !withdrawn.spares_a_deletion && !withdrawn.a_lineage;
+            let is_rejected = match old.value() {
+                None => !withdrawn.spares_a_deletion && !withdrawn.a_lineage,
+                Some(_) => !withdrawn.a_lineage || !was_split(key)?,
+            };
             let is_untouched = [shown, mainline.state(session, key)?].iter().all(|it| *it == old);
             let is_due = is_rejected && new.value().is_none() && is_untouched && !old.is_conflict();
             Ok(saves.layers[0].get(session, key)?.filter(|_| is_due && parent_of(key).is_none()))
