@@ -163,17 +163,16 @@ fn rot_in_the_only_copy_costs_a_range_which_is_named() {
 #[test]
 fn wherever_rot_strikes_every_key_that_it_costs_is_named() {
     let rounds = std::env::var("ROT_ROUNDS").map_or(120, |rounds| rounds.parse().unwrap());
-    let days = [(false, true), (true, true), (false, false)];
-    for ((commits_half, deletes_edits), wrong_bytes) in itertools::iproduct!(days, [1, 2]) {
+    for (commits_half, wrong_bytes) in itertools::iproduct!([false, true], [1, 2]) {
         let depot_disk = MemoryDisk::new();
         let depot = in_memory(&depot_disk);
         home(&depot).save((0..4000).map(|n| Edit::put(key(n), format!("value {n}")))).unwrap();
         let fleet = Fleet { served: serve(&depot, &[]), depot, dir: tempfile::tempdir().unwrap() };
         let (disk, own) = van_after_a_day(&fleet, "van-1", |van| {
             commits_half.then(|| commit(van));
-            let is_spared = |n: usize| !deletes_edits && n.is_multiple_of(7) && n < 7 * EDITS;
-            let deleted = (0..4000).filter(|&n| (n % 90 == 3 || n > 3900) && !is_spared(n));
-            home(van).save(deleted.map(key).map(Edit::delete)).unwrap();
+            home(van)
+                .save((0..4000).filter(|n| n % 90 == 3 || *n > 3900).map(key).map(Edit::delete))
+                .unwrap();
             save_a_thousand_times(van);
         });
         let saved = states(&home(&open(&disk.copy())).snapshot().unwrap());
@@ -214,9 +213,7 @@ fn wherever_rot_strikes_every_key_that_it_costs_is_named() {
             }
         }
         println!("{losses} rounds lost keys, {split_losses} of them in several ranges");
-        // A van commits a day whose edits it has deleted. That is a second copy, so rot seldom costs it anything.
-        let has_two_copies = deletes_edits && !commits_half;
-        assert!(has_two_copies || losses > rounds / 10 && split_losses > 0);
+        assert!(losses > rounds / 10 && split_losses > 0);
     }
 }
 
