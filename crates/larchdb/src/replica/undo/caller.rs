@@ -17,6 +17,8 @@ use crate::tables::MOVES;
 use crate::{Error, Replica, Result};
 
 const NAMED_KEYS: usize = 3;
+/// For so many seconds, somebody may try to undo a save without knowing that mainline has it.
+const RECENT: u64 = 3600;
 
 /// The way by which a save reaches a branch. See [`Branch::through`](crate::Branch::through).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -146,5 +148,37 @@ fn may_mean_another_save(edit: &HeadEdit, last: &Caller) -> Result<bool> {
         false => (it.interface, it.user) == (last.interface, last.user) && it.sitting != last.sitting,
     };
     let moves = MOVES.starting_with(&edit.session, &super::prefix(&edit.name));
+    let (merged, now) = (super::trim::newest_in_mainline(&edit.session, &edit.name)?, edit.replica.now());
+    let moves =
+        moves.filter_ok(|(place, it)| Some(place) > merged.as_ref() || now.saturating_sub(it.time) < RECENT);
     moves.process_results(|mut all| all.any(|(_, it)| it.callers.iter().any(may_be_own)))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+    use super::*;
+    use crate::Environment;
+
+    #[test]
+    fn a_save_that_merged_long_ago_puts_no_undo_in_doubt() -> Result<()> {
+        let dir = tempfile::tempdir().expect("there is a temporary directory");
+        let path = dir.path().join("depot");
+        let now = Arc::new(AtomicU64::new(Replica::init(&path, "depot")?.now()));
+        let clock = now.clone();
+        let environment =
+            Environment { clock: Arc::new(move || clock.load(Relaxed)), ..Environment::default() };
+        let depot = Replica::open_in(environment, &path)?;
+        let main = depot.branch("main")?;
+        let connection = |number: u8| main.called_by(Caller::new(Interface::Http, &"curl", &number));
+        connection(1).put("x", "merged")?;
+        depot.integrate()?;
+        connection(2).put("y", "slip")?;
+        assert!(connection(3).undo().is_err());
+        now.fetch_add(RECENT, Relaxed);
+        assert!(connection(4).undo()?.get("y")?.is_none());
+        Ok(())
+    }
 }
