@@ -30,8 +30,8 @@ Four of 22 runs on one build failed, for three causes. Larch did what its refere
 | What was seen | Why it is right | The check now |
 |---|---|---|
 | A purge by key was refused | The bytes had come before their commit, and the refusal named them | Purges that reference, which must work |
-| A device's write left a side that it had seen | The only depot with its mainline was restored, so the commit had a footing | Reads the footings from the log, and allows a side on the keys of just those commits |
-| A van's branch showed a side that it had replaced | It had merged another crew's revert of the other side, so the key was a guess | Records the provisional marks. The side needs both a mark and a withdrawal |
+| A device's write left a side that it had seen | The only depot with its mainline was restored, so the commit had a footing | Reads the footings from the log, and allows a side on the keys of just those commits, for that round's writes |
+| A van's branch showed a side that it had replaced | It had merged another crew's revert of the other side, so the key was a guess | Records the provisional marks. The side needs both a mark and a withdrawal since the last checkpoint |
 
 ## Narrower allowances
 

@@ -110,13 +110,36 @@ CASES = {
         LOST,
     ),
     "a device's commit needs a footing": Case(
-        [FIRST, EDIT, write(3, "tablet", "C", "B"), note("footing", 11, "tablet", registers=["k"])],
+        [
+            FIRST,
+            EDIT,
+            write(3, "tablet", "C", "B"),
+            note("footing", 11, "tablet", commit="3-c", registers=["k"]),
+        ],
         ["C", "BC"],
         "AC",
         BACK,
     ),
     "another of a device's commits needs a footing": Case(
-        [FIRST, EDIT, write(3, "tablet", "C", "B"), note("footing", 11, "tablet", registers=["j"])],
+        [
+            FIRST,
+            EDIT,
+            write(3, "tablet", "C", "B"),
+            note("footing", 11, "tablet", commit="3-c", registers=["j"]),
+        ],
+        ["C"],
+        "BC",
+        BACK,
+    ),
+    "a device's commit of an earlier round needed a footing": Case(
+        [
+            FIRST,
+            EDIT,
+            checkpoint(3, "B"),
+            note("footing", 4, "tablet", commit="2-c", registers=["k"]),
+            write(5, "tablet", "C", "B"),
+            note("footing", 11, "tablet", commit="2-c", registers=["k"]),
+        ],
         ["C"],
         "BC",
         BACK,
@@ -165,6 +188,7 @@ def test_a_replaced_side_needs_both_a_withdrawal_and_a_mark(is_marked: bool, is_
     guess.got["guesses"] = ["k"] * is_marked
     history = [*RIVALS, write(4, "van-3", "D", "BC"), *[withdrawal(5, "van-2", 3)] * is_withdrawn]
     assert ("no_stale_reads" not in judge([*history, guess])) == (is_marked and is_withdrawn)
+    assert "no_stale_reads" in judge([*history, checkpoint(6, "D"), guess])
 
 
 @pytest.mark.parametrize(
