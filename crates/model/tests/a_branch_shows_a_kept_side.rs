@@ -72,3 +72,12 @@ fn a_rival_creation_that_is_put_back_leaves_no_part_of_itself() {
         &format!("{made}; v1 set k .~~; v1 send d1; v1 set k -; v1 get d1; v2 sync d1; v1 hear d1"),
     );
 }
+
+#[test]
+#[should_panic(expected = "which lacks By_")]
+fn after_a_depot_has_cancelled_its_put_back() {
+    let merged = "records; v1 set k Byp; v1 set k .._; v1 sync d2; v2 sync d2; v1 set k .~~; v1 sync d1";
+    let put_back =
+        "v1 set k .x.; v2 send v1; v1 set k .y.; v1 commit; v1 set k .x.; v2 set k .~~; v1 sync d2";
+    ends("j=-", &format!("{merged}; {put_back}; d2 revert 0; v1 sync d2; v2 send v1; v1 adopt v2"));
+}
