@@ -11,3 +11,4 @@
 | 640000274 | A van showed a side that it had resolved | `kept_sides::spare` also spared another crew's pending write of that value. A test of that case passes since 5e229ff4 |
 
 **Open.** The first two rows. The check should take from each commit whether it merges by field. That has not been tried.
+A later search also reported seed 641002397, in which a copy of a paused van fails to sync. The check seems not to know that the copy is paused too.
