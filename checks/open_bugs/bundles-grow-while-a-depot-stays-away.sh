@@ -15,15 +15,18 @@ for depot in near away; do
     must clone "$address" $depot --invite invitation
 done
 kill $! && wait $!
-head -c 1M /dev/urandom >scan
-must -C first put scan --file scan
-for _ in 1 2; do
+round() {
     must -C first bundle create out.bundle --commits
     bytes=$(stat -c %s out.bundle)
-    must -C near bundle apply out.bundle
-    must -C near bundle create back.bundle --reply-to out.bundle
+    must -C "$1" bundle apply out.bundle
+    must -C "$1" bundle create back.bundle --reply-to out.bundle
     must -C first bundle apply back.bundle --except-local
     rm ./*.bundle
-done
+}
+round away
+head -c 1M /dev/urandom >scan
+must -C first put scan --file scan
+round near
+round near
 echo "a round with nothing new began with $bytes bytes"
 [ "$bytes" -lt 100000 ]

@@ -48,25 +48,8 @@ impl Replica {
         Ok(members.map(|heir| heir.address).collect())
     }
 
-    /// Once serving has stopped, syncs with those in turn until one has all. If none does, it gives the first failure.
-    #[doc(hidden)]
-    pub fn finish_handover(&self) -> Result<()> {
-        let mut outcome = Ok(());
-        for address in self.unfinished_handovers()? {
-            let handed_over = self.sync(&address).and_then(|synced| {
-                if !self.roster(&self.session()?)?.depots().any(|it| it.name() == synced.peer) {
-                    return Err(crate::Error::Peer(format!("{} is not a depot", synced.peer)));
-                }
-                synced.unconfirmed.require_none()
-            });
-            if handed_over.is_ok() {
-                // On a full disk the next stop repeats it, which does no harm.
-                _ = self.update_heirs(Vec::clear);
-                return Ok(());
-            }
-            outcome = outcome.and(handed_over);
-        }
-        outcome
+    pub(crate) fn end_handover(&self) -> Result<()> {
+        self.update_heirs(Vec::clear)
     }
 
     fn update_heirs(&self, update: impl Fn(&mut Vec<Heir>)) -> Result<()> {

@@ -1,6 +1,7 @@
 //! Nodes on real sockets.
 
 mod discovery;
+mod handover;
 mod report;
 mod route;
 mod turns;
