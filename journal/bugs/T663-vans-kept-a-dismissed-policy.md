@@ -6,6 +6,8 @@
 
 **Cause.** His edition was still the highest.
 
-**Fix.** The depot signs its own policy again, with the next number after his. So any later honest choice still wins.
+**Fix.** A lone depot signs its own policy again, with the next number after his.
+
+**Open** in a fleet with other depots, where that was tried and caused [T772](T772-a-dismissal-replaced-another-depots-policy.md).
 
 **Test.** `a_van_drops_a_dismissed_policy`.

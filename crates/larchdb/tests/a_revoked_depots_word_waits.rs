@@ -42,7 +42,6 @@ fn neither_a_new_choice_nor_a_new_depot_frees_what_a_lost_policy_holds() {
         let fleet = Fleet::with_keys(1);
         let van = fleet.van("van");
         let backup = fleet.depot.back_up(fleet.dir.path().join("backup")).unwrap().dir().to_owned();
-        let holding = |name: &str| PolicyChange { hold: vec![name.into()], ..Default::default() };
         fleet.depot.review().set_policy(holding("van")).unwrap();
         fleet.sync(&van);
         home(&van).put("day", "unreviewed").unwrap();
@@ -61,6 +60,44 @@ fn neither_a_new_choice_nor_a_new_depot_frees_what_a_lost_policy_holds() {
             assert_eq!((doubts(depot), text(&main_of(depot), "day")), (1, None));
         }
     }
+}
+
+fn holding(name: &str) -> PolicyChange {
+    PolicyChange { hold: vec![name.into()], ..Default::default() }
+}
+
+#[test]
+fn a_dismissal_replaces_no_other_depots_choice() {
+    let fleet = Fleet::with_keys(1);
+    let (van, [other, stolen]) =
+        (fleet.van("van"), ["other", "stolen"].map(|name| fleet.join(name, Role::Depot)));
+    other.review().set_policy(holding("van")).unwrap();
+    stolen.sync(&serve(&other, &[]).address).unwrap();
+    stolen.review().set_policy(ReviewPolicy::OFF).unwrap();
+    van.sync(&serve(&stolen, &[]).address).unwrap();
+    fleet.depot.revoke("stolen").unwrap();
+    fleet.sync(&van);
+    fleet.depot.dismiss_doubted_words().unwrap();
+    fleet.sync(&other);
+    assert!(other.review().policy().unwrap().members.contains("van"));
+}
+
+/// An open bug: T773.
+#[test]
+#[should_panic(expected = "the lost hold is dropped")]
+fn a_restored_depots_choice_frees_no_work_at_another() {
+    let fleet = Fleet::with_keys(1);
+    let other = fleet.join("other", Role::Depot);
+    let backup = fleet.depot.back_up(fleet.dir.path().join("backup")).unwrap().dir().to_owned();
+    fleet.depot.review().set_policy(holding("van")).unwrap();
+    fleet.sync(&other);
+    let real = larchdb::Environment::default();
+    let clock = std::sync::Arc::new(move || (real.clock)() + 60);
+    let depot = Replica::open_in(larchdb::Environment { clock, ..Default::default() }, &backup).unwrap();
+    depot.confirm_members().unwrap();
+    depot.review().set_policy(holding("another")).unwrap();
+    other.sync(&serve(&depot, &[]).address).unwrap();
+    assert!(other.review().policy().unwrap().members.contains("van"), "the lost hold is dropped");
 }
 
 #[test]

@@ -146,7 +146,9 @@ impl Edition {
     /// Signs the present policy again, just above a `dismissed` edition that vans may have. A thief must not use up the numbers.
     pub fn outrank(depot: &Replica, session: &Session, batch: &mut Batch, dismissed: u64) -> Result<()> {
         let known = Edition::read(session)?.map_or(0, |it| it.number);
-        if (known..u64::MAX / 2).contains(&dismissed) {
+        // Another depot may have made a later choice, which this would replace.
+        let is_alone = depot.roster(session)?.depots().all(|it| it.name() == depot.name());
+        if is_alone && (known..u64::MAX / 2).contains(&dismissed) {
             let again = Edition::sign(depot, session, dismissed + 1, Edition::stored_policy(session)?)?;
             REVIEW_POLICY.set(batch, &(), &again);
             OVERTAKEN_EDITIONS.set(batch, &known, &dismissed);
