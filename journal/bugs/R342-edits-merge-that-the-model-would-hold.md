@@ -15,8 +15,11 @@ The others were the model's, as were three from later searches:
 | 101225, 106742 | A withdrawal merged in one step with its only target, and so changed nothing. The model went by another depot's steps |
 | 101804 | It netted a crew's work together with an accepted wipe beneath it. The same commits passed if they merged a step apart |
 | 103140, 200177 | Two depots merged a commit in one sync, one rightly and the other on its word. The model required cause at both |
-| 105609 | It counted deletions that had merged in an earlier step and been rejected since. It did not if the rejection came in that step |
+| 105609 | It counted a wipe that had merged and been rejected since towards the limit of edits. It did not if the rejection came in the wipe's step. Such a wipe still counts towards the limit of deletions |
 | 203831 | It saw no cause for refusing a merge of work that rests on a mainline which the van lacks |
 | 200833 | It ignored a second depot's `accept` of a commit, which there covered more |
+
+After these fixes, 5 of 20,000 histories from seed 2000000 failed. Three look like [R344](R344-a-depot-that-catches-up-counts-less.md).
+In 2018751 and 2019925 the model counts an edit to a key that the waiting work itself had created, and Larch does not. The model still reports those.
 
 **Test.** `known_histories_end_right`, in `crates/model/tests/slips_are_reviewed_at_depots_apart.rs`.

@@ -1,6 +1,6 @@
 # R344. A depot that catches up can count less of a crew's day (open)
 
-**Found by** `larch-model --review`, seed 1000713. Seeds 200845 and 2008629 look the same, and were not traced as far.
+**Found by** `larch-model --review`, seed 1000713. Seeds 200845, 2008629, 2015463 and 2019568 look the same, and were not traced as far.
 
 **How it shows.** One depot holds a crew's third deletion of the day. A depot that had none of that day merges it when they meet.
 

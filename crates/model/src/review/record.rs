@@ -310,12 +310,16 @@ impl Record {
         let own = Commits::from_iter(own.copied());
         let (day, merged) = (&day & &own, Commits::from_iter(steps.iter().flatten().copied()));
         // For each value that the day did away with: the write, and whether it deleted the key for the rest of the step.
-        let mut replaced = BTreeMap::new();
+        let (mut replaced, mut edits) = (BTreeMap::new(), 0);
         for step in steps {
             let all = self.net(&own, step);
             for (key, (by, write, is_new)) in self.net(&day, step) {
                 let (_, last, was_absent) = all[key];
-                if !is_new && !was_absent && (step.contains(&id) || !self.is_rejected(by, key, &merged)) {
+                if !is_new && !was_absent {
+                    // A rejected wipe still counts towards the deletions, but holds up none of the day's other edits.
+                    edits += usize::from(
+                        !write.deletes || step.contains(&id) || !self.is_rejected(by, key, &merged),
+                    );
                     replaced.insert((by, key), write.deletes && last.deletes);
                 }
             }
@@ -327,7 +331,7 @@ impl Record {
             deed.author == NAMED
                 || is_on_rejected && write.targets.is_empty()
                 || deletes == Some(&true) && replaced.values().filter(|it| **it).count() > MOST_DELETES
-                || deletes.is_some() && replaced.len() > MOST_EDITS
+                || deletes.is_some() && edits > MOST_EDITS
         });
         self.released.extend(released);
         leaks.into_iter().map(|it| it.1).collect()
