@@ -234,6 +234,49 @@ def test_what_is_taken_back_after_a_lost_answer_is_a_conflict(
     assert len(fleet.larch("depot", "conflicts")) == 1
 
 
+def upload_and_lose_the_answer(fleet: Fleet) -> dict[str, int]:
+    sent = fleet.file.read_bytes()
+    counts = fleet.fetch("checkin", sent)
+    fleet.file.write_bytes(sent)
+    return counts
+
+
+def test_an_edit_that_is_made_again_after_it_was_taken_back_is_kept(fleet: Fleet) -> None:
+    key, first = next(it for it in fleet.values("depot").items() if it[0].startswith(DISTRICT))
+    fleet.fetch(f"checkout?prefix={DISTRICT}&name=work.gpkg")
+    for cell in ("MAP || '?'", "rtrim(MAP, '?')"):
+        sql(fleet.file, f"UPDATE work SET MAP = {cell} WHERE ML = '{key}'")
+        upload_and_lose_the_answer(fleet)
+    fleet.larch("depot", "put", key, first, "--resolve")
+    sql(fleet.file, f"UPDATE work SET MAP = MAP || '?' WHERE ML = '{key}'")
+    assert upload_and_lose_the_answer(fleet)["joined"] == 1
+    assert json.loads(first)["properties"]["MAP"] + "?" in str(fleet.larch("depot", "conflicts"))
+
+
+@pytest.mark.parametrize("edited", [0, 1])
+def test_a_reverted_split_that_is_sent_again_comes_back_whole(fleet: Fleet, edited: int) -> None:
+    parent, first = next(it for it in fleet.values("depot").items() if it[0].startswith(DISTRICT))
+    outline, pieces = shapely.from_geojson(first), [parent, NEW]
+    west, south, _, north = outline.bounds
+    half = shapely.box(west, south, outline.centroid.x, north)
+    kept, cut = (f"AsGPB(ST_GeomFromText('{it.wkt}', 4326))" for it in (outline & half, outline - half))
+    fleet.fetch(f"checkout?prefix={DISTRICT}&name=work.gpkg")
+    copy = f"SELECT {cut}, '{NEW}', larch_key, larch_row FROM work WHERE ML = '{parent}'"
+    sql(fleet.file, f"INSERT INTO work (geom, ML, larch_key, larch_row) {copy}")
+    sql(fleet.file, f"UPDATE work SET geom = {kept} WHERE ML = '{parent}'")
+    upload_and_lose_the_answer(fleet)
+    fleet.larch("depot", "integrate")
+    fleet.larch("depot", "revert", fleet.larch("depot", "history", NEW)[0]["commit"])
+    fleet.larch("depot", "integrate")
+    assert NEW not in fleet.values("depot")
+    sql(fleet.file, f"UPDATE work SET MAP = 'mine' WHERE ML = '{pieces[edited]}'")
+    upload_and_lose_the_answer(fleet)
+    sides = [side for it in fleet.larch("depot", "conflicts") if it["key"] in pieces for side in it["sides"]]
+    shares = [shapely.from_geojson(side["value"]).area / outline.area for side in sides if "value" in side]
+    assert sum(share for share in shares if share < 1) == pytest.approx(1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F732: the repeated row becomes a conflict")
 def test_an_upload_that_comes_again_leaves_later_work_alone(fleet: Fleet) -> None:
     fleet.fetch(f"checkout?prefix={DISTRICT}&name=work.gpkg")
     sql(fleet.file, "UPDATE work SET ML = 'new', MAP = 'mine' WHERE fid = 1")

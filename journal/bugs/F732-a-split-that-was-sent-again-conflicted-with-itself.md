@@ -4,10 +4,11 @@
 
 **How it showed.** The answer to a check-in over HTTP was lost, and the office edited a piece. Sending the same file again made a conflict, which showed the older value.
 
-**Cause.** A receipt did not say which value a new feature had, so a repeat looked like a change.
+**Cause.** A receipt does not say which value a new feature had, so a repeat looks like a change.
 
-**Fix.** A receipt has a digest of the row. An upload's row that comes again unchanged saves nothing.
+**Tried.** A receipt got a digest of the row, and an upload's row that came again unchanged saved nothing. That lost data in two ways,
+[F770](F770-a-split-that-was-sent-again-came-back-by-halves.md) and [F771](F771-an-edit-that-was-made-again-was-dropped.md), so it was undone.
 
-**Test.** `test_an_upload_that_comes_again_leaves_later_work_alone`, in `checks/tests/test_working_copies.py`.
+**Still open.** The conflict keeps both values. Passing over an upload only if all of it equals that file's latest one might be safe. That was not tried.
 
-**Cost.** 17 more bytes of receipt for each feature that is checked in.
+**Test.** `test_an_upload_that_comes_again_leaves_later_work_alone`, in `checks/tests/test_working_copies.py`, is expected to fail.

@@ -46,9 +46,6 @@ impl<'a> Plan<'a> {
         found.choices.iter().try_for_each(|choice| plan.choose(choice))?;
         let mut revived = Keys::default();
         for edit in &found.edits {
-            if copies.is_sent_again(edit)? {
-                continue;
-            }
             plan.merge(edit, copies.may_have_saved(edit)?)?;
             if plan.doubt_if_revived(edit)? {
                 revived.add(edit.key.as_bytes());

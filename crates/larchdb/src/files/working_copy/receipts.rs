@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use itertools::Itertools;
 use larch_formats::fit::Receipt;
-use larch_geopackage::{Edit, Edits, Stashed, Token, WorkingCopy};
+use larch_geopackage::{Edit, Edits, Token, WorkingCopy};
 use larch_store::{Batch, Session};
 use serde::{Deserialize, Serialize};
 
@@ -101,11 +101,6 @@ impl<'a> Copies<'a> {
         }
         let [base, edited] = edit.records()?;
         Ok(receipt.brought(edited.as_ref(), base.as_ref()))
-    }
-
-    /// Whether an upload of this file has saved the very same edit. Whatever has become of it since then stays.
-    pub fn is_sent_again(&self, edit: &Edit) -> Result<bool> {
-        Ok(self.was_uploaded && self.receipt(&edit.key)?.is_only_of(Stashed::read(&edit.edited)?.as_ref()))
     }
 
     /// What the copies that were checked in on this branch have saved of `key`.
