@@ -8,3 +8,6 @@ Independent readings of the changes to oracles found these. Each has yet to be t
 - Among devices, the simulator's values never recur, and it has no undo or revert. The model of devices has all three. Both take a device's word that a reply is stale if it was dropping a range.
 - The turmoils of features tolerate a refused fetch of an attachment, and commit before each wipe, so no uncommitted save lies under one.
 - The simulator lets a rejected wipe give back any value that a save had deleted at that key. None of 1,000 seeds of `--review` gave one back.
+- The crew model lets a write that was shown any `site` drop another crew's unseen removal of it, if a doubted write made it again. It should require the same author; seed 180059949 is the case.
+- Once a branch has a copy's merge, the crew model lets `undo` refuse even commits that were made afterwards.
+- In a turmoil, a footing excuses the device's own replaced values until the next checkpoint.

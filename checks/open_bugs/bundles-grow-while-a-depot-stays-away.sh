@@ -1,6 +1,6 @@
 #!/bin/bash
 # Three depots use bundles. One stays away, while the other two exchange a large value.
-# Right: their next bundle does not carry that value again. It does for ten days.
+# Right: their next bundle does not carry that value again.
 set -u
 LARCH=$(realpath "$LARCH"); work=$(mktemp -d); cd "$work" || exit 99
 trap 'kill $(jobs -p) 2>/dev/null; cd /; rm -rf "$work"' EXIT

@@ -6,4 +6,4 @@
 
 **Fix.** A commit that the reply's maker seeks counts as lacking.
 
-**Test.** `a_depot_that_stays_away_stops_adding_to_bundles`
+**Test.** `a_round_reports_what_a_new_depots_waiting_commit_needs`

@@ -8,6 +8,6 @@ Meanwhile another crew resolves the conflict. The exported value stays as a side
 **Cause.** Where pending work has changed a conflict, an imported row that repeats one of mainline's sides is committed as a join, by `replica/merging/restating.rs`.
 Exports of one version share their receipts, so `Judge::merge` in `files/outcome.rs` takes the second file's row for the first one's, edited back. Exports of different versions are not affected.
 
-**Fix.** None has been tried. Outside a conflict, Larch refuses such a row as doubtful. It could do so here too.
+**Fix.** Larch cannot tell the two apart, so the row is doubtful and the file is refused. `--keep-newer` leaves the row out, and `--keep-mine` saves it.
 
-**Test.** `checks/open_bugs/an-unedited-row-brings-back-a-replaced-side.py` is expected to fail.
+**Test.** `checks/tests/an-unedited-row-brings-back-a-replaced-side.py`

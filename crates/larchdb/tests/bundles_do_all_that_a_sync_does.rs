@@ -640,16 +640,12 @@ fn a_depot_that_was_never_met_adds_nothing_to_a_bundle() {
 }
 
 #[test]
-fn a_depot_that_stays_away_stops_adding_to_bundles() {
+fn a_round_reports_what_a_new_depots_waiting_commit_needs() {
     use crate::support::photos::round;
     let fleet = Fleet::with_keys(1);
-    let (away, dir) = (fleet.join("away", Role::Depot), fleet.dir.path().join("maker"));
-    round(&fleet.join("maker", Role::Depot), &away);
+    let [away, maker] = ["away", "maker"].map(|name| fleet.join(name, Role::Depot));
     commit_edit(&home(&fleet.depot), Edit::put("scan", noise(1, 500_000)));
     fleet.depot.integrate().unwrap();
-    let today = larchdb::Environment::default().clock;
-    let clock = std::sync::Arc::new(move || today() + 11 * 86_400);
-    let maker = Replica::open_in(larchdb::Environment { clock, ..Default::default() }, &dir).unwrap();
     fleet.sync(&maker);
     round(&maker, &fleet.depot);
     assert_eq!(maker.write_bundle(&Scope::Commits, Vec::new()).unwrap().commits, 0);

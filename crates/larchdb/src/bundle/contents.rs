@@ -17,12 +17,9 @@ use crate::exchange::Exchange;
 use crate::history::{CommitId, HeldCommit, Ledger, Mainline, MainlineId, tables};
 use crate::replica::commits::Gate;
 use crate::replica::custody::InCommon;
-use crate::replica::{current, days, held, retained};
-use crate::tables::{DEPOTS_AT, DEPOTS_MET};
+use crate::replica::{current, held, retained};
+use crate::tables::DEPOTS_AT;
 use crate::{Replica, Result};
-
-/// A bundle is not meant for a depot whose last meeting was so long before the latest with any other.
-const AWAY_AFTER_DAYS: u32 = 10;
 
 /// A bundle's contents, before they are encoded.
 #[derive(Default)]
@@ -119,16 +116,12 @@ pub fn for_anyone(maker: &Replica, session: &Session) -> Result<Contents> {
     let roster = maker.roster(session)?;
     let (mut bases, mut carries_since) = (Vec::new(), Vec::new());
     let others = roster.depots().filter(|it| maker.duties().keeps_history && it.name() != maker.name());
-    let last_meeting = |name: String| -> Result<_> {
-        let time = DEPOTS_MET.get(session, &name)?.unwrap_or(0);
-        Ok(DEPOTS_AT.get(session, &name)?.map(|common| (time, common)))
-    };
-    let mut known: Vec<_> = others.map(|it| last_meeting(it.name().into())).try_collect()?;
-    // One that was never met, or stays away, would need ever more. If the bundle is for it after all, its reply says so.
-    if let Some(latest) = known.iter().flatten().map(|(time, _)| *time).max() {
-        known.retain(|it| it.as_ref().is_some_and(|(time, _)| latest - time < days(AWAY_AFTER_DAYS)));
+    let mut known: Vec<_> = others.map(|it| DEPOTS_AT.get(session, &it.name().into())).try_collect()?;
+    // One that was never met would need everything. If the bundle is for that one after all, its reply says so.
+    if known.iter().any(Option::is_some) {
+        known.retain(Option::is_some);
     }
-    for (_, common) in known.into_iter().map(Option::unwrap_or_default) {
+    for common in known.into_iter().map(Option::unwrap_or_default) {
         ids.extend(merged_since(session, common.ledger)?);
         carries_since.push(common.ledger.hash());
         bases.push(common.mainline);

@@ -451,6 +451,13 @@ impl Judge<'_> {
         // A row that is edited back to what the export showed is meant too.
         if sifted.receipt != received && !sifted.is_doubtful {
             self.restate(key, state, outcome)?;
+            // It may be the unedited row of another export, and would keep a side that others have resolved away.
+            if outcome.restates && outcome.joins && edited == base && self.has_marks && !self.resolves {
+                outcome.doubt = Some(Doubt::ImportedBefore);
+                if leaves_doubts {
+                    (outcome.write, outcome.restates) = (None, false);
+                }
+            }
         }
         Ok(())
     }

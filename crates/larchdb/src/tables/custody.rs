@@ -13,8 +13,6 @@ schema! {
     MIRRORED_WORD = "two-depots", () => custody::Mirrored, Derived;
     /// On a depot: what it has in common with each other depot.
     DEPOTS_AT = "depot-at/", String => custody::InCommon, Derived, Drop;
-    /// When that was last heard, to the day.
-    DEPOTS_MET = "depot-met/", String => u64, Derived;
     /// On a van: the commits that each replica has last said that depots lack.
     SOUGHT = "sought/", String => custody::Sought, Derived;
     /// On a van: the commits of its mainline that it has yet to take a second copy of.

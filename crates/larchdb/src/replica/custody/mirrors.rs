@@ -10,8 +10,8 @@ use crate::Result;
 use crate::encoding::encode;
 use crate::history::{KeptLedger, Ledger, MainlineId, Stored, plain_record, tables};
 use crate::replica::steps::step::check_depots_word;
-use crate::replica::{Replica, commit_if_any, current, days};
-use crate::tables::{DEPOTS_AT, DEPOTS_MET, MIRRORED, MIRRORED_WORD};
+use crate::replica::{Replica, commit_if_any, current};
+use crate::tables::{DEPOTS_AT, MIRRORED, MIRRORED_WORD};
 
 const SIGNED_AS: &str = "larch mirrored mainline";
 
@@ -95,12 +95,6 @@ impl Replica {
         let (session, mut batch) = (self.session()?, Batch::default());
         if DEPOTS_AT.get(&session, &depot.name().into())?.as_ref() != Some(&common) {
             DEPOTS_AT.set(&mut batch, &depot.name().into(), &common);
-        }
-        if DEPOTS_MET
-            .get(&session, &depot.name().into())?
-            .is_none_or(|met| met.abs_diff(self.now()) >= days(1))
-        {
-            DEPOTS_MET.set(&mut batch, &depot.name().into(), &self.now());
         }
         let shared = common.mainline.map(|id| tables::RETAINED.get(&session, &id)).transpose()?.flatten();
         if let Some(shared) = shared.map(|it| it.mainline).filter(|_| depot.name() != self.name()) {

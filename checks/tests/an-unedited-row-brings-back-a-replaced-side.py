@@ -19,7 +19,7 @@ for name, old, new in (("first.jsonl", "wood", "pond"), ("second.jsonl", "barn",
 must("clerk", "import", "first.jsonl")
 must("clerk", "commit")
 if not CONTROL:
-    must("clerk", "import", "second.jsonl")
+    must("clerk", "import", "second.jsonl", "--keep-newer")
 must("crew", "put", "disputed", "orchard", "--resolve")
 for van in ("clerk", "crew"):
     must(van, "sync", depot.address)

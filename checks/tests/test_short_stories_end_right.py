@@ -1,0 +1,20 @@
+"""Each script says at its top what it plays, and how that must end."""
+
+from pathlib import Path
+
+import pytest
+
+from checks.harness.scripts import RIGHT, run_script
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        "a-deleted-photo-travels-with-a-large-commit.sh",
+        "a-one-way-bundle-leaves-a-depot-behind.sh",
+        "an-unedited-row-brings-back-a-replaced-side.py",
+    ],
+)
+def test_it_ends_right(program: Path, script: str) -> None:
+    verdict = run_script(Path(__file__).parent / script, program)
+    assert verdict.status == RIGHT, verdict.last_line
