@@ -62,6 +62,8 @@ async fn finish(
     let mut child =
         command.spawn().with_context(|| format!("cannot run `{shown}`: name the program with --larch"))?;
     let mut stdin = child.stdin.take().context("a child has no input")?;
+    // A wide pipe only makes a large import quicker, so a refusal does no harm.
+    let _ = rustix::pipe::fcntl_setpipe_size(&stdin, 1 << 20);
     let feed = async move {
         for chunk in input {
             // If the program stops reading, its own message says why.

@@ -20,15 +20,18 @@ mod night;
 mod notes;
 mod plan;
 mod prepare;
+mod program;
 mod report;
 mod rows;
 mod scenario;
 mod server;
 mod topology;
+pub mod whole_night;
 
 pub use devices::Devices;
 pub use host::Host;
 pub use plan::{HostPlan, Plan};
+pub use program::{step, until_interrupted};
 pub use report::{Report, Summary, table};
 pub use scenario::{Fault, Milliseconds, Path, Scenario};
 pub use topology::Member;

@@ -2,21 +2,14 @@
 
 mod arguments;
 
-use std::{
-    io::Write,
-    path::Path,
-    process::ExitCode,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{io::Write, path::Path, process::ExitCode, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use arguments::{Arguments, Local, OnHost, OnNight, Output, Phase};
 use clap::Parser;
 use itertools::Itertools;
-use larch_fleet::{Host, HostPlan, Plan, Report, Scenario, Summary, files, table};
+use larch_fleet::{Host, HostPlan, Plan, Report, Scenario, Summary, files, step, table, until_interrupted};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tokio::signal::unix::{SignalKind, signal};
 
 fn main() -> ExitCode {
     run(Arguments::parse()).unwrap_or_else(|error| {
@@ -47,25 +40,6 @@ fn run(Arguments { phase, local }: Arguments) -> Result<ExitCode> {
     outcome
 }
 
-/// However `work` ends, its tasks are dropped, which kills the processes that they started.
-fn until_interrupted(work: impl Future<Output = Result<ExitCode>>) -> Result<ExitCode> {
-    let runtime = tokio::runtime::Runtime::new()?;
-    let outcome = runtime.block_on(async {
-        let [interrupt, terminate, hangup] =
-            [SignalKind::interrupt(), SignalKind::terminate(), SignalKind::hangup()].map(signal);
-        let (mut interrupt, mut terminate, mut hangup) = (interrupt?, terminate?, hangup?);
-        tokio::select! {
-            biased;
-            _ = interrupt.recv() => Ok(ExitCode::from(130)),
-            _ = terminate.recv() => Ok(ExitCode::from(143)),
-            _ = hangup.recv() => Ok(ExitCode::from(129)),
-            outcome = work => outcome,
-        }
-    });
-    runtime.shutdown_timeout(Duration::from_secs(2));
-    outcome
-}
-
 async fn run_locally(local: &Local, dir: &Path) -> Result<ExitCode> {
     let larch = match &local.larch {
         Some(larch) => larch.clone(),
@@ -88,14 +62,6 @@ async fn run_locally(local: &Local, dir: &Path) -> Result<ExitCode> {
         }
     }
     print_figures(&plan.scenario, &nights, &local.output)
-}
-
-async fn step<T>(name: &str, work: impl Future<Output = Result<T>>) -> Result<T> {
-    eprint!("{name} ... ");
-    let start = Instant::now();
-    let outcome = work.await;
-    eprintln!("{:.1} s", start.elapsed().as_secs_f64());
-    outcome
 }
 
 async fn run_phase(phase: Phase) -> Result<ExitCode> {

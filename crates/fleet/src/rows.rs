@@ -32,12 +32,14 @@ fn write_field(out: &mut Vec<u8>, opening: &str, bytes: &[u8]) -> serde_json::Re
     }
 }
 
-/// A row of `export` or of `conflicts --json`, or one side of the latter.
+/// A row of `export`, `diff --json` or `conflicts --json`, or one side of a conflict.
 #[derive(Deserialize)]
 pub struct Row {
     key: Option<String>,
     key_base64: Option<String>,
+    #[serde(alias = "new")]
     value: Option<String>,
+    #[serde(alias = "new_base64")]
     value_base64: Option<String>,
     #[serde(default)]
     pub sides: Vec<Row>,

@@ -50,6 +50,7 @@ pub struct Mainline {
 pub struct Usage {
     pub cpu_seconds: f64,
     pub peak_bytes: u64,
+    pub read_bytes: u64,
     pub written_bytes: u64,
 }
 
@@ -145,8 +146,9 @@ impl Server {
         let ticks: u64 = times.map(|ticks| ticks.parse::<u64>().ok()).sum::<Option<_>>()?;
         let field =
             |text: &str, name| text.split_once(name)?.1.split_whitespace().next()?.parse::<u64>().ok();
-        let (peak_kib, written_bytes) = (field(&status, "VmHWM:")?, field(&read("io")?, "\nwrite_bytes:")?);
+        let (peak_kib, io) = (field(&status, "VmHWM:")?, read("io")?);
+        let (read_bytes, written_bytes) = (field(&io, "\nread_bytes:")?, field(&io, "\nwrite_bytes:")?);
         let cpu_seconds = ticks as f64 / rustix::param::clock_ticks_per_second() as f64;
-        Some(Usage { cpu_seconds, peak_bytes: peak_kib << 10, written_bytes })
+        Some(Usage { cpu_seconds, peak_bytes: peak_kib << 10, read_bytes, written_bytes })
     }
 }

@@ -34,10 +34,13 @@ pub enum Kind {
     Features,
     /// Land titles as XML. Held out.
     Titles,
+    /// `Scattered`, but every parcel of the base is the same, so that two billion fit a small disk. The tree has
+    /// as many nodes as with real parcels, and an edit brings as much new information.
+    Lean,
 }
 
 impl Kind {
-    /// Every kind.
+    /// Every kind but `Lean`, which only stands in for another.
     pub const ALL: [Kind; 11] = [
         Kind::Scattered,
         Kind::Clustered,
@@ -69,12 +72,15 @@ impl Kind {
             Kind::Large => "large",
             Kind::Features => "features",
             Kind::Titles => "titles",
+            Kind::Lean => "lean",
         }
     }
 
     pub(crate) fn write_value(self, random: &mut Random, out: &mut Vec<u8>) {
         match self {
-            Kind::Scattered | Kind::Clustered | Kind::RandomKeys => parcel::write_new(random, out),
+            Kind::Scattered | Kind::Clustered | Kind::RandomKeys | Kind::Lean => {
+                parcel::write_new(random, out)
+            }
             Kind::Opaque => {
                 let length = 160 + random.below(21) as usize;
                 out.extend(std::iter::repeat_with(|| random.bits().to_le_bytes()).flatten().take(length));
@@ -92,7 +98,9 @@ impl Kind {
     fn write_edited(self, random: &mut Random, old: &[u8], out: &mut Vec<u8>) {
         let text = || String::from_utf8_lossy(old);
         match self {
-            Kind::Scattered | Kind::Clustered | Kind::RandomKeys => parcel::write_edited(random, old, out),
+            Kind::Scattered | Kind::Clustered | Kind::RandomKeys | Kind::Lean => {
+                parcel::write_edited(random, old, out)
+            }
             Kind::Opaque | Kind::Short => self.write_value(random, out),
             Kind::Text => prose::write_edited(random, &text(), out),
             Kind::Wkb => wkb::write_edited(random, old, out),
@@ -132,7 +140,8 @@ impl FromStr for Kind {
     type Err = String;
 
     fn from_str(name: &str) -> Result<Kind, String> {
-        let known = Kind::ALL.into_iter().find(|kind| kind.name() == name);
-        known.ok_or_else(|| format!("choose one of {}", Kind::ALL.map(Kind::name).join(", ")))
+        let kinds = || Kind::ALL.into_iter().chain([Kind::Lean]);
+        let known = kinds().find(|kind| kind.name() == name);
+        known.ok_or_else(|| format!("choose one of {}", Vec::from_iter(kinds().map(Kind::name)).join(", ")))
     }
 }

@@ -74,7 +74,10 @@ impl Workload {
         key.clear();
         self.write_key(number, key);
         value.clear();
-        self.kind.write_value(&mut self.random(Stream::Base, &[number]), value);
+        match self.kind {
+            Kind::Lean => value.extend_from_slice(shapes::parcel::LEAN.as_bytes()),
+            kind => kind.write_value(&mut self.random(Stream::Base, &[number]), value),
+        }
     }
 
     /// The records with these indexes, in key order. The whole base is `0..self.keys`.

@@ -19,7 +19,7 @@ impl Namespace {
         let namespace = on_own_thread(|| {
             // SAFETY: only the network is unshared, and not the table of open files.
             unsafe { unshare_unsafe(UnshareFlags::NEWNET) }
-                .context("cannot make a network namespace: --kernel-links needs root")?;
+                .context("cannot make a network namespace: kernel links need root")?;
             anyhow::Ok(Namespace(File::open("/proc/thread-self/ns/net")?))
         })?;
         namespace.run("ip link set lo up")?;
@@ -44,7 +44,7 @@ impl Namespace {
         let (program, arguments) = line.split_once(' ').unwrap_or((line, ""));
         let output = self.within(|| {
             let output = Command::new(program).args(arguments.split_whitespace()).output();
-            output.with_context(|| format!("cannot run `{program}`: --kernel-links needs iproute2"))
+            output.with_context(|| format!("cannot run `{program}`: kernel links need iproute2"))
         })?;
         ensure!(
             output.status.success(),

@@ -22,6 +22,12 @@ const LAYOUT: [(&str, Field); 5] = [
     (r#","ring":"#, Ring),
 ];
 
+/// A parcel of the usual length that compresses well.
+pub(crate) const LEAN: &str = concat!(
+    r#"{"owner":"Nanana Nanana","use":"RES1","area":1111.1,"surveyed":"2011-11-11","ring":"#,
+    "[11111111,11111111,1111,-1111,1111,-1111,1111,-1111,1111,-1111,1111,-1111,1111,-1111]}"
+);
+
 pub(crate) fn write_new(random: &mut Random, out: &mut Vec<u8>) {
     write(random, [None; 5], out);
 }
