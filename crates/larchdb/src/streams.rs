@@ -10,12 +10,21 @@ pub const BATCH_WEIGHT: usize = 48 << 20;
 
 /// Cuts a stream into batches that each weigh about [`BATCH_WEIGHT`].
 pub fn batches<T, E>(
+    items: impl Iterator<Item = Result<T, E>>,
+    weigh: impl Fn(&T) -> usize,
+) -> impl Iterator<Item = Result<Vec<T>, E>> {
+    batches_of(BATCH_WEIGHT, items, weigh)
+}
+
+/// The same, for batches that end once they weigh `enough`.
+pub fn batches_of<T, E>(
+    enough: usize,
     mut items: impl Iterator<Item = Result<T, E>>,
     weigh: impl Fn(&T) -> usize,
 ) -> impl Iterator<Item = Result<Vec<T>, E>> {
     std::iter::from_fn(move || {
         let (mut batch, mut weight) = (Vec::new(), 0);
-        while weight < BATCH_WEIGHT {
+        while weight < enough {
             match items.next() {
                 Some(Ok(item)) => {
                     weight += weigh(&item);

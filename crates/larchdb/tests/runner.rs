@@ -3,6 +3,7 @@
 mod a_bad_night_costs_one_delta;
 mod a_branch_has_all_its_own_work;
 mod a_bulk_load_always_finds_a_base;
+mod a_commit_carries_its_saves;
 mod a_decision_takes_back_just_what_was_meant;
 mod a_depot_keeps_no_file_for_a_small_commit;
 mod a_depot_reads_any_date;

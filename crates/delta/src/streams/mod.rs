@@ -2,7 +2,7 @@
 
 mod container;
 pub mod copies;
-mod frames;
+pub mod frames;
 mod patch;
 
 use bytes::Bytes;

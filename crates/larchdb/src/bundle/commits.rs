@@ -12,7 +12,7 @@ use super::header::Header;
 use super::stream::{DEVICES_FORMAT, Reader};
 use crate::encoding::decode;
 use crate::exchange::{packing::unpack, sections};
-use crate::history::{Change, Commit, CommitId, HeldCommit, Ledger, Version, tables};
+use crate::history::{Change, Commit, CommitId, HeldCommit, Ledger, Saves, Version, tables};
 use crate::replica::{current, retained};
 use crate::{Error, Replica, Result};
 
@@ -57,7 +57,7 @@ impl Replica {
             if base.len() == 0 && ledger.len() > ours.ledger.len() / 2 {
                 ledger = sharing_nodes(session, ledger, ours.ledger)?;
             }
-            let (change, marks) = match (commit.bulk, bulk_base) {
+            let (change, marks, saves) = match (commit.bulk, bulk_base) {
                 (false, _) => {
                     unpack(sections::Reader::new(reader.blocks()), session, Version::default(), &commit)?
                 }
@@ -80,6 +80,7 @@ impl Replica {
                 change,
                 ledger,
                 marks,
+                saves,
             });
         }
         Ok(carried)
@@ -100,7 +101,7 @@ fn read_bulk(
     session: &Session,
     base: Version,
     commit: &Commit,
-) -> Result<(Change, Tree)> {
+) -> Result<(Change, Tree, Saves)> {
     let mut apply = |mut version: Version| {
         for tree in version.trees_mut() {
             *tree = sections.apply(session, *tree)?;
@@ -109,5 +110,6 @@ fn read_bulk(
     };
     let before = apply(base)?;
     let change = Change { before, after: apply(before)? };
-    commit.check_bulk_change(session, change, sections.apply(session, Tree::EMPTY)?)
+    let checked = commit.check_bulk_change(session, change, sections.apply(session, Tree::EMPTY)?)?;
+    crate::exchange::packing::saves::read(sections, session, commit, checked)
 }

@@ -157,14 +157,14 @@ impl Safekept {
                 skip_blocks(reader)?;
                 continue;
             }
-            let Some((change, marks)) =
+            let Some((change, marks, saves)) =
                 if_it_fits(reader, |it| resolve_references(it, session, ends, &commit))?
             else {
                 kept.has_left_garbage = true;
                 continue;
             };
             let (id, arrived) = (commit.id(), van.now());
-            kept.commits.push(HeldCommit { id, commit, signature, arrived, change, ledger, marks });
+            kept.commits.push(HeldCommit { id, commit, signature, arrived, change, ledger, marks, saves });
         }
         Ok(kept)
     }

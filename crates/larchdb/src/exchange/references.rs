@@ -5,10 +5,10 @@ use itertools::Itertools;
 use larch_store::Session;
 use larch_tree::{Difference, Edit, KeyRange, Tree};
 
-use super::packing::{read_selection, selection};
+use super::packing::{read_selection, saves, selection};
 use super::sections::{self, Reader, Section};
 use crate::Result;
-use crate::history::{Change, Commit, HeldCommit, Mainline};
+use crate::history::{Change, Commit, HeldCommit, Mainline, Saves};
 
 /// The versions that a commit's old and new states are picked from. When the commit is much of the step they hold
 /// only the step's keys, among which a rank costs next to nothing.
@@ -33,16 +33,16 @@ pub fn references<'a>(
         }
     }
     all.push(Section::between(session, Tree::EMPTY, held.marks));
-    Ok(sections::blocks(session, held.commit.summary.edits, all))
+    Ok(sections::blocks(session, held.commit.summary.edits, all).chain(saves::blocks(session, held)?))
 }
 
-/// The change and the marks that those blocks make, checked against `commit`.
+/// The change, the marks and the saves that those blocks make, checked against `commit`.
 pub fn resolve_references(
     mut reader: Reader,
     session: &Session,
     ends: (Mainline, Mainline),
     commit: &Commit,
-) -> Result<(Change, Tree)> {
+) -> Result<(Change, Tree, Saves)> {
     let mut change = Change::default();
     for ((base, other), tree) in pairs(bases(session, ends, commit)?).zip(change.trees_mut()) {
         *tree = if commit.bulk {
@@ -52,7 +52,8 @@ pub fn resolve_references(
             read_selection(&mut reader, session, base)?
         };
     }
-    commit.check_bulk_change(session, change, reader.apply(session, Tree::EMPTY)?)
+    let checked = commit.check_bulk_change(session, change, reader.apply(session, Tree::EMPTY)?)?;
+    saves::read(reader, session, commit, checked)
 }
 
 /// Each tree of `bases`, with the same tree at the other end.

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::Exchange;
 use super::references::resolve_references;
 use super::sections::Reader;
-use crate::history::{Change, Commit, CommitId, HeldCommit, Mainline, MainlineId, Retained, tables};
+use crate::history::{Change, Commit, CommitId, HeldCommit, Mainline, MainlineId, Retained, Saves, tables};
 use crate::limits::limits;
 use crate::replica::{commit_if_any, current, on_two_depots, retained};
 use crate::tables::UNKEPT;
@@ -43,8 +43,8 @@ impl Around {
         Ok(retained(session, self.0)?.zip(retained(session, self.1)?))
     }
 
-    /// The change and the marks that `reader` holds, checked against `commit`.
-    pub fn unpack(self, reader: Reader, session: &Session, commit: &Commit) -> Result<(Change, Tree)> {
+    /// The change, the marks and the saves that `reader` holds, checked against `commit`.
+    pub fn unpack(self, reader: Reader, session: &Session, commit: &Commit) -> Result<(Change, Tree, Saves)> {
         let ends = self.mainlines(session)?.ok_or(Error::MissingChange(commit.id()))?;
         resolve_references(reader, session, ends, commit)
     }

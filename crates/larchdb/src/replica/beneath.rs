@@ -113,6 +113,7 @@ impl HeadEdit<'_> {
     }
 
     fn move_saves(&mut self, onto: BranchHead, saves: impl Iterator<Item = Result<Update>>) -> Result<()> {
+        self.log_other_writes()?;
         let working = onto.sealed.apply(&self.session, saves.map_ok(|save| (save.key, save.new)))?;
         self.noted = Some(Noted { stint: self.stint()?, times: self.save_times()? });
         self.head = BranchHead { working, moves: self.head.moves, ..onto };

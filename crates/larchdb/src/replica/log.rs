@@ -17,6 +17,7 @@ use super::revision::require_commit;
 use super::timeline::Timeline;
 use super::{Replica, Snapshot, current};
 use crate::history::past::{self, Past};
+use crate::history::saves::SaveInfo;
 use crate::history::{
     Change, CommitId, HeldCommit, Ledger, MainlineId, Mark, Sight, Summary, Update, held, tables,
 };
@@ -190,6 +191,24 @@ impl CommitView {
     pub fn marks(&self, range: KeyRange) -> Result<impl Iterator<Item = Result<(Bytes, Mark)>> + Send> {
         let marks = self.held()?.marks.range(&self.session, range);
         Ok(marks.map(|entry| Ok(entry.map(|(key, mark)| (key, Mark::read(&mark)))?)))
+    }
+
+    /// The saves that it is made of, oldest first, each with how many keys it changed.
+    pub fn saves(&self) -> Result<Vec<(SaveInfo, u64)>> {
+        let log = self.held()?.save_log(&self.session)?;
+        log.saves().zip(log.counts()?).map(|(save, counts)| Ok((save?, counts.edits))).collect()
+    }
+
+    /// Whether it has each of its saves. If a depot or an earlier release made them, or their list was damaged before it was
+    /// sealed, then several may read as one.
+    pub fn has_every_save(&self) -> Result<bool> {
+        Ok(self.held()?.commit.carries_saves())
+    }
+
+    /// What its [`saves`](CommitView::saves) did to `key`, oldest first, each with its number. That includes the values
+    /// which later saves replaced.
+    pub fn saves_to(&self, key: impl AsRef<[u8]>) -> Result<Vec<(u32, Update)>> {
+        self.held()?.save_log(&self.session)?.writes(KeyRange::from(key.as_ref()..=key.as_ref())).collect()
     }
 
     fn held(&self) -> Result<&HeldCommit> {

@@ -226,3 +226,9 @@ pub fn entry_row(key: &[u8], value: Option<&[u8]>, in_conflict: bool) -> Row {
 pub fn mark_row(key: &[u8], mark: &crate::Mark) -> Row {
     Row::new().bytes("key", key).with("mark", mark.name()).texts("commits", mark.targets())
 }
+
+/// One of a commit's saves, which changed so many keys.
+pub fn save_row(save: &crate::SaveInfo, edits: u64) -> Row {
+    let row = Row::new().with("save", save.number).with("time", save.time).with("edits", edits);
+    row.with("person", &save.person).with("message", &save.message)
+}

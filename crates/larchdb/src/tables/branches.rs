@@ -4,13 +4,15 @@ use larch_tree::Hash;
 
 use super::{Table, schema};
 use crate::history::{BranchHead, CommitId, FormerStates, Stint, Withdrawals, Word};
-use crate::replica::{save_times, undo};
+use crate::replica::{open_saves, save_times, undo};
 
 schema! {
     BRANCHES = "branch/", String => BranchHead, Checked(HEADS_ASIDE), Rescue;
     TAGS = "tag/", String => BranchHead, Checked(TAGS_ASIDE), Fetch;
     /// For each branch that has saves which are not yet a commit.
     SAVE_TIMES = "saved/", String => save_times::SaveTimes, Derived;
+    /// For each branch that has saved since its last commit. Without it, the saves so far count as one.
+    OPEN_SAVES = "open-saves/", String => open_saves::OpenSaves, Derived, Drop;
     /// For each branch that has many pending commits. A record that is stale or missing costs only time.
     FORMER_STATES = "former/", String => FormerStates, Derived, Drop;
     /// For each branch that has pending commits. A record that is stale or missing costs only time.

@@ -9,12 +9,12 @@ use super::protocol_2_keeps_its_bytes::PINNED;
 use super::support::frozen::Thawed;
 use super::support::{key, main_of};
 use crate::encoding::{decode, encode};
+use crate::exchange::Exchange;
 use crate::exchange::packing::Base;
-use crate::exchange::packing::sections_of;
+use crate::exchange::packing::blocks_of;
 use crate::exchange::receipt::Finding;
 use crate::exchange::safekeeping::Around;
 use crate::exchange::stream::{Stream, Voucher};
-use crate::exchange::{Exchange, sections};
 use crate::history::{HeldCommit, tables};
 use crate::replica::{Policy, current, held};
 use crate::sync::NoDelta;
@@ -34,8 +34,7 @@ pub fn pending_commit(van: &Replica) -> HeldCommit {
 pub fn pending_blocks(van: &Replica) -> Vec<Bytes> {
     let session = van.session().unwrap();
     let base = current(&session).unwrap().mainline.version;
-    let sections = sections_of(&session, base, &pending_commit(van)).unwrap();
-    sections::blocks(&session, 0, sections).try_collect().unwrap()
+    blocks_of(&session, base, &pending_commit(van)).unwrap().try_collect().unwrap()
 }
 
 pub fn hello(replica: &Replica) -> Hello {
@@ -65,7 +64,7 @@ pub fn samples(Thawed { depot, van, .. }: &Thawed, blocks: Vec<Bytes>) -> Vec<(&
         .filter(|fact| fact.for_vans())
         .cloned()
         .collect_vec();
-    let HeldCommit { id, commit, signature, change, .. } = pending_commit(van);
+    let HeldCommit { id, commit, signature, change, saves, .. } = pending_commit(van);
     let (from, to, certificate) = (commit.mainline, mainline.id(), commit.certificate.clone());
     let news = News {
         taken: vec![id],
@@ -199,7 +198,10 @@ pub fn samples(Thawed { depot, van, .. }: &Thawed, blocks: Vec<Bytes>) -> Vec<(&
         ),
         ("answer commit in blocks", package(Cargo::Blocks { base: Some(Base::MadeOn), blocks })),
         ("answer commit in a parcel", package(Cargo::Parcel { base: Some(Base::Nothing), parcel })),
-        ("answer commit in trees", package(Cargo::Trees(change.roots()))),
+        (
+            "answer commit in trees",
+            package(Cargo::Trees { change: change.roots(), saves: saves.trees().map(|tree| tree.hash()) }),
+        ),
         (
             "answer commit against what it replaced",
             package(Cargo::Parcel { base: Some(Base::Replaced(change.before.roots())), parcel }),

@@ -50,7 +50,7 @@ fn a_commits_parcel_gives_its_own_change_or_an_error() {
     let base = current(&session).unwrap().mainline.version;
     let read = |blocks: Vec<Bytes>| {
         unpack(sections::Reader::new(blocks.into_iter().map(Ok)), &session, base, &held.commit)
-            .map(|(change, _)| change)
+            .map(|(change, ..)| change)
     };
     assert_eq!(read(blocks.clone()).unwrap(), held.change);
     for seed in 0..3000 {

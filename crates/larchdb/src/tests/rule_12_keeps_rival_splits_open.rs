@@ -34,7 +34,7 @@ fn a_resolution_by_0_2_counts_only_against_splits_from_before_the_rule() {
         let side = home(&old).snapshot().unwrap().get(lineage_key("7")).unwrap();
         let resolve = |edit: &mut crate::replica::HeadEdit| {
             let settled = [Ok((lineage_key("7"), State::Settled(side.clone())))];
-            edit.head.working.apply(&edit.session, settled.into_iter()).map(|version| edit.save(version))
+            edit.head.working.apply(&edit.session, settled.into_iter()).and_then(|version| edit.save(version))
         };
         home(&old).update(resolve).unwrap();
         send_without_rules(&fleet, &old);

@@ -8,10 +8,10 @@ use larch_store::Session;
 use larch_tree::Tree;
 
 use super::replaced::key_starts;
-use super::{Rebuilt, read_selection, selection};
+use super::{Rebuilt, read_selection, saves, selection};
 use crate::Result;
 use crate::exchange::sections::{Reader, Section};
-use crate::history::{Change, Commit, HeldCommit, Version};
+use crate::history::{Change, Commit, HeldCommit, Saves, Version};
 
 /// How the receiver comes by the nearer end.
 #[derive(Clone, Copy)]
@@ -55,13 +55,13 @@ fn most_keys(Change { before, after }: Change) -> Tree {
     std::cmp::max_by_key(before.contents, after.contents, Tree::len)
 }
 
-/// The change and the marks that `reader` holds, checked against `commit`.
+/// The change, the marks and the saves that `reader` holds, checked against `commit`.
 pub fn unpack(
     mut reader: Reader,
     session: &Session,
     start: Start,
     commit: &Commit,
-) -> Result<(Change, Tree)> {
+) -> Result<(Change, Tree, Saves)> {
     let (Start::Earlier(mut near)
     | Start::Later(mut near)
     | Start::Replaced(mut near)
@@ -86,10 +86,10 @@ pub fn unpack(
     let change = Change { before, after };
     let marks = read_selection(&mut reader, session, most_keys(change))?;
     if commit.bulk {
-        return commit.check_bulk_change(session, change, marks);
+        return saves::read(reader, session, commit, commit.check_bulk_change(session, change, marks)?);
     }
     // A false commit must be refused in every form, or one depot could merge what no other would take.
     let mut rebuilt = Rebuilt::default();
     rebuilt.add(session, commit, change.updates(session))?;
-    rebuilt.check(commit, marks)
+    saves::read(reader, session, commit, rebuilt.check(commit, marks)?)
 }

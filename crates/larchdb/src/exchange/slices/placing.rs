@@ -86,7 +86,8 @@ impl Placer {
         };
         commit.check_ledger(session, ledger, ledger)?;
         let (arrived, change, marks) = (cutter.server.now(), Change::default(), Tree::EMPTY);
-        let held = HeldCommit { id, commit, signature, arrived, change, ledger, marks };
+        let held =
+            HeldCommit { id, commit, signature, arrived, change, ledger, marks, saves: Default::default() };
         self.placed.insert(id, held.clone());
         Ok(Some(Placed { held, footing }))
     }

@@ -199,7 +199,7 @@ impl Homecoming {
     ) -> Result<()> {
         let (session, id) = (&standing.session, commit.id());
         commit.check(device.fleet(), &signature)?;
-        let (change, marks) = unpack(change, session, Default::default(), &commit)?;
+        let (change, marks, saves) = unpack(change, session, Default::default(), &commit)?;
         let Step { is_from_nothing, to, commits, new_trail, gained, lost } = step;
         let edit = |id: &CommitId| {
             let known = standing.mainline.ledger.0.get(session, &id.to_bytes())?;
@@ -229,6 +229,7 @@ impl Homecoming {
                 change,
                 ledger,
                 marks,
+                saves,
             });
         }
         Ok(())

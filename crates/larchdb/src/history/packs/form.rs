@@ -3,12 +3,12 @@
 use bytes::Bytes;
 use itertools::{EitherOrBoth, Itertools};
 use larch_store::{Record, Session, packed_data, packed_entries};
-use larch_tree::{Edit, Hash, Tree};
+use larch_tree::{Edit, Hash};
 use larch_trust::{Certificate, Signature};
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::{decode, digest, encode};
-use crate::history::{Change, Commit, CommitId, HeldCommit, Ledger, Version};
+use crate::history::{Change, Commit, CommitId, HeldCommit, Ledger, Saves, Version};
 use crate::{Error, Result};
 
 /// A short name for a certificate.
@@ -35,7 +35,8 @@ pub fn pack(session: &Session, held: &HeldCommit) -> Result<Option<Vec<u8>>> {
         Some(Header { around: [first, second, third], signer, signature })
     });
     let Some(header) = header.filter(|_| !commit.bulk && !held.lacks_its_ledger()) else { return Ok(None) };
-    let trees = [&change.before.trees()[..], &change.after.trees(), &[held.marks]].concat();
+    let mut trees = [&change.before.trees()[..], &change.after.trees(), &[held.marks]].concat();
+    trees.extend(held.saves.trees().into_iter().filter(|_| !held.saves.is_empty()));
     Ok(session.pack(&Record { trees, data: encode(&header) })?)
 }
 
@@ -52,16 +53,21 @@ pub fn unpack(
 ) -> Result<HeldCommit> {
     let wrong = || malformed(id);
     let Record { trees, data } = session.unpack(&id.to_bytes(), bytes).ok_or_else(wrong)?;
-    let [a, b, c, d, e, f, marks]: [Tree; 7] = trees.try_into().map_err(|_| wrong())?;
+    let (&[a, b, c, d, e, f, marks], saves) = trees.split_first_chunk().ok_or_else(wrong)?;
+    let saves = if let &[keys, log] = saves { Saves { keys, log } } else { Saves::default() };
     let change = Change { before: Version::from_trees([a, b, c]), after: Version::from_trees([d, e, f]) };
     let digest = Change::digest(&change.roots());
     let (commit, signature) =
         signed(id, &data, digest, |signer| Ok(certificate(signer)?.map(|it| encode(&it))))?;
-    if commit.id() != id || commit.change != digest || commit.marks != Commit::root_of_marks(marks) {
+    if commit.id() != id
+        || commit.change != digest
+        || commit.marks != Commit::root_of_marks(marks)
+        || commit.saves_rule().digest != saves.digest(session)?
+    {
         return Err(wrong());
     }
     let (arrived, ledger) = (commit.summary.sealed(), Ledger::default());
-    Ok(HeldCommit { id, commit, signature, arrived, change, ledger, marks })
+    Ok(HeldCommit { id, commit, signature, arrived, change, ledger, marks, saves })
 }
 
 /// The commit, with no digest of its change, and any encoded `certificate`. Nothing checks it.
@@ -76,7 +82,8 @@ pub fn signer_in(id: CommitId, bytes: &[u8]) -> Result<Signer> {
 
 /// The keys that it changes, unless it has conflicts or marks.
 pub fn plain_keys(bytes: &[u8]) -> Option<Vec<Bytes>> {
-    let [before, a, b, after, c, d, marks]: [Vec<Edit>; 7] = packed_entries(bytes)?.1.try_into().ok()?;
+    let [before, a, b, after, c, d, marks]: [Vec<Edit>; 7] =
+        packed_entries(bytes)?.1.into_iter().next_array()?;
     let pairs = before.into_iter().merge_join_by(after, |old, new| old.key.cmp(&new.key));
     let changed =
         pairs.filter(|pair| !matches!(pair, EitherOrBoth::Both(old, new) if old.value == new.value));

@@ -26,7 +26,6 @@ pub use self::custody::{Holding, Place, Source};
 pub use self::intake::{Arriving, Offered};
 pub use self::naming::{Uncommitted, release_named};
 pub use self::purges::PurgeSums;
-use self::references::values_of;
 pub use self::register::{Signals, Summary};
 pub use self::status::{AttachmentCount, AttachmentStatus};
 pub use self::upkeep::VerifiedAttachments;

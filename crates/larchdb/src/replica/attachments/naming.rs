@@ -1,5 +1,5 @@
 //! A file leaves a van only once its crew's branch names it. Otherwise the depots would keep, for good, a file that no
-//! revision has: one that was undone, replaced before a commit, or attached on a branch that was then deleted.
+//! revision has: one that was undone, or attached on a branch that was then deleted.
 
 use std::collections::BTreeSet;
 
@@ -10,9 +10,10 @@ use serde::{Deserialize, Serialize};
 
 use super::{Attachments, Source};
 use crate::Result;
-use crate::history::Change;
+use crate::history::HeldCommit;
 use crate::replica::days;
 use crate::replica::local_work::local_work;
+use crate::replica::open_saves::OpenSaves;
 use crate::tables::{OWED_ATTACHMENTS, UNCOMMITTED_ATTACHMENTS};
 
 /// For how long a file that nothing names is kept out of the cache.
@@ -29,20 +30,16 @@ pub struct Uncommitted {
 pub fn release_named(
     session: &Session,
     batch: &mut Batch,
-    change: impl FnOnce() -> Result<Change>,
+    commit: impl FnOnce() -> Result<HeldCommit>,
 ) -> Result<()> {
     let waiting = BTreeSet::from_iter(UNCOMMITTED_ATTACHMENTS.keys(session)?);
     if waiting.is_empty() {
         return Ok(());
     }
-    let named = change().and_then(|change| {
+    let named = commit().and_then(|held| {
         let mut named = BTreeSet::new();
-        for update in change.updates(session) {
-            named.extend(
-                super::values_of(&update?.new)
-                    .flat_map(|it| Id::all_in(it))
-                    .filter(|id| waiting.contains(id)),
-            );
+        for value in held.saved_values(session) {
+            named.extend(Id::all_in(&value?).filter(|id| waiting.contains(id)));
         }
         Ok(named)
     });
@@ -55,10 +52,12 @@ impl Attachments<'_> {
     pub(crate) fn unnamed(self) -> Result<BTreeSet<Id>> {
         let (session, mut unnamed) = (self.0.session()?, BTreeSet::new());
         let branch = std::cell::LazyCell::new(|| self.0.snapshot(self.0.default_branch()).ok());
+        let saves = OpenSaves::of(&session, &self.0.default_branch().into())?;
         for record in UNCOMMITTED_ATTACHMENTS.all(&session) {
             let (id, Uncommitted { key, .. }) = record?;
             let Some(Ok(value)) = branch.as_ref().map(|it| it.get(&key)) else { continue };
-            if value.and_then(|it| Reference::parse(&it)).is_none_or(|it| it.id != id)
+            let mut saved = value.map(Ok).into_iter().chain(saves.draft_values_of(&session, &key));
+            if saved.all(|it| it.is_ok_and(|it| Reference::parse(&it).is_none_or(|it| it.id != id)))
                 && OWED_ATTACHMENTS.get(&session, &id)?.is_some_and(|it| it.depots.is_empty())
             {
                 unnamed.insert(id);
@@ -73,6 +72,7 @@ impl Attachments<'_> {
         let home = self.0.default_branch();
         if unnamed.is_empty()
             || self.0.snapshot(home)?.origin().has_saves
+            || !OpenSaves::of(&session, &home.into())?.is_empty()
             || self.0.has_readable_edits_aside(&session)?
             || crate::replica::replaced::may_yet_return(&session)?
             || !local_work(&session, home)?.is_empty()

@@ -39,10 +39,17 @@ impl Snapshot {
     /// Every attachment that the commits of this version have given `key`, newest first, each with such a commit.
     pub fn attachments_ever(&self, key: impl AsRef<[u8]>) -> Result<Vec<(CommitId, Reference)>> {
         let mut found = Vec::new();
-        for write in self.writes(key, None)? {
+        for write in self.writes(&key, None)? {
             let write = write?;
             let references = values_of(&write.update.new).filter_map(|value| Reference::parse(value));
             found.extend(references.map(|it| (write.entry.id, it)));
+            let saves =
+                COMMITS.get(&self.session, &write.entry.id)?.map(|held| held.saves).unwrap_or_default();
+            let replaced =
+                saves.draft_values_of(&self.session, key.as_ref()).filter_map_ok(|it| Reference::parse(&it));
+            found.extend(
+                replaced.collect::<Result<Vec<_>>>()?.into_iter().rev().map(|it| (write.entry.id, it)),
+            );
         }
         Ok(found.into_iter().unique_by(|it| it.1.id).collect())
     }
@@ -57,8 +64,8 @@ impl Attachments<'_> {
         for commit in newest.filter_ok(|(_, summary)| summary.author == author.name()) {
             let held = COMMITS.get(&session, &commit?.0)?;
             let Some(held) = held.filter(|it| it.commit.certificate.key() == author.key()) else { continue };
-            for update in held.change.updates(&session) {
-                if values_of(&update?.new).flat_map(|it| Id::all_in(it)).contains(&label.id()) {
+            for value in held.saved_values(&session) {
+                if Id::all_in(&value?).contains(&label.id()) {
                     return Ok(true);
                 }
             }
@@ -92,6 +99,9 @@ impl Attachments<'_> {
             let Some(held) = Sight::new(&session, &[]).find(id)? else { continue };
             for update in held.change.updates_of(&session, &keys)?.flatten_ok() {
                 found.extend(values_of(&update?.new).filter_map(|value| Reference::parse(value)));
+            }
+            for value in held.saves.draft_values_of(&session, &keys[0]) {
+                found.extend(Reference::parse(&value?));
             }
         }
         Ok(found)

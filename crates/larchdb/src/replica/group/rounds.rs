@@ -87,7 +87,7 @@ impl Rewriters {
         edit.check_sides(before, after, false)?;
         let keys = |(_, save): &(usize, &Save)| save.sorted.iter().map(|edit| edit.key.clone()).collect();
         let callers = round.iter().map(|(_, save)| save.branch.terms.caller).collect();
-        undo::save_shared(edit, after, round.iter().map(keys).collect(), callers);
+        undo::save_shared(edit, after, round.iter().map(keys).collect(), callers)?;
         Snapshot::of_branch(edit.session.clone(), edit.head.clone(), &edit.name)
     }
 

@@ -40,6 +40,7 @@ impl Replica {
             let mut pairs =
                 trees(if held.commit.bulk { mainline.version } else { Version::default() }, held.change);
             pairs.extend([(Tree::EMPTY, held.marks), (mainline.ledger.0, held.ledger.0)]);
+            pairs.extend(held.saves.trees().map(|tree| (Tree::EMPTY, tree)));
             search(tables::COMMITS.name(&id).into(), pairs)?;
         }
         Ok(damaged)

@@ -229,6 +229,7 @@ impl HeadEdit<'_> {
 pub(super) fn is_readable(session: &Session, held: &HeldCommit) -> Result<bool> {
     let read = || {
         held.change.updates(session).try_for_each(|update| update.map(drop))?;
+        held.saves.digest(session)?;
         Ok(held.marks.range(session, KeyRange::ALL).try_for_each(|mark| mark.map(drop))?)
     };
     Ok(unless_damaged(read())?.is_some())

@@ -11,6 +11,7 @@ use super::ranges::unreadable;
 use super::unless_damaged;
 use crate::history::{Version, tables};
 use crate::replica::held;
+use crate::replica::open_saves::OpenSaves;
 use crate::{Replica, Result};
 
 /// Reads nodes, and notes those that it cannot.
@@ -60,10 +61,12 @@ impl Replica {
         let (nodes, mainline) = (Noting(&session, Mutex::default()), head.mainline.version);
         let alone = |contents| (Version::default(), Version { contents, ..Version::default() });
         let mut pairs = vec![(mainline, head.sealed), (mainline, head.working)];
+        pairs.extend(OpenSaves::of(&session, &self.default_branch().into())?.trees().map(alone));
         for id in tables::INBOX.keys(&session)? {
             let held = held(&session, id)?;
             let base = if held.commit.bulk { mainline } else { Version::default() };
             pairs.extend([(base, held.change.before), (base, held.change.after), alone(held.marks)]);
+            pairs.extend(held.saves.trees().map(alone));
             unless_damaged(head.mainline.ledger.lists(&nodes, id))?;
         }
         unless_damaged(head.mainline.ledger.next_height(&nodes, &[]))?;

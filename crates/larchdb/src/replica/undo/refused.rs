@@ -10,6 +10,7 @@ use itertools::Itertools;
 use larch_store::{Batch, Session};
 use larch_tree::{Edit, Tree};
 
+use crate::history::saves::CarriesSaves;
 use crate::history::{BranchHead, Change, CommitId, HeldCommit, Mark, Measured, Stint, Update, Word, held};
 use crate::replica::commits::Commits;
 use crate::replica::rescue::Replaced;
@@ -124,10 +125,14 @@ pub(super) fn leave_out(edit: &mut HeadEdit, id: CommitId, save: Change) -> Resu
     if stint.words.len() > crate::history::MOST_WORDS {
         return Ok(None);
     }
+    let shown = save.updates(&session).map_ok(|update| (update.key, update.old));
+    let shown = edit.head.working.apply(&session, shown)?;
+    let saves = old.saves.without_last(&session, change)?.fitted_to(&session, change, shown, |_| true)?;
+    let carried = CarriesSaves { digest: saves.digest(&session)?, ..commit.saves_rule() };
     (commit.change, commit.bulk, commit.rules) =
-        (Change::digest(&change.roots()), bulk, commit.rules.with(&stint));
+        (Change::digest(&change.roots()), bulk, commit.rules.with(&stint).with(&carried));
     (commit.summary.edits, commit.summary.tally) = (counts.edits.max(old.marks.len()), Some(counts.tally));
-    let new = HeldCommit { id: commit.id(), signature: commit.sign(&identity), commit, change, ..old };
+    let new = HeldCommit { id: commit.id(), signature: commit.sign(&identity), commit, change, saves, ..old };
 
     let BranchHead { mainline, moves, .. } = edit.head;
     let head = BranchHead::at(mainline).joined(&session, std::slice::from_ref(&new), mainline, &[new.id])?;

@@ -13,12 +13,14 @@ use crate::replica::HeadEdit;
 pub type Saves = Vec<Vec<Bytes>>;
 
 /// Makes `after` the branch's working version, as one move for all the `saves` that made it.
-pub fn save_shared(edit: &mut HeadEdit, after: Version, saves: Saves, callers: Vec<Caller>) {
+pub fn save_shared(edit: &mut HeadEdit, after: Version, saves: Saves, callers: Vec<Caller>) -> Result<()> {
     let change = Change { before: edit.head.working, after };
     if change.before != after {
+        edit.log_shared_saves(after, &saves)?;
         append_for(callers, edit, Form::Shared { is_whole: true, saves }, change);
         edit.head.working = after;
     }
+    Ok(())
 }
 
 /// The newest save of a move, and the move without it if that holds another.

@@ -67,7 +67,7 @@ impl Node {
             return Ok(Leave { bytes: u64::MAX, _turn: None, _room: None });
         };
         let delta = match cargo {
-            Cargo::Trees(_) => None,
+            Cargo::Trees { .. } => None,
             Cargo::Blocks { blocks, .. } => Some(blocks.iter().map(|block| block.len() as u64).sum()),
             Cargo::Parcel { parcel, .. } => Some(parcel.bytes),
         };

@@ -117,11 +117,14 @@ pub struct Show {
     /// In place of the change, list the keys whose writes it withdrew or whose conflicts it joined
     #[arg(long, conflicts_with = "summary")]
     marks: bool,
+    /// In place of the change, list the saves that it is made of: number, time and how many keys each changed
+    #[arg(long, conflicts_with_all = ["summary", "marks", "prefix", "from", "to"])]
+    saves: bool,
     #[command(flatten)]
     listing: Listing,
 }
 
-pub fn show(context: &mut Context, Show { commit, marks, listing }: Show) -> Result<()> {
+pub fn show(context: &mut Context, Show { commit, marks, saves, listing }: Show) -> Result<()> {
     let (replica, name) = (context.replica()?, context.revision_name(&Revision { revision: commit })?);
     let view = match replica.show(&name) {
         Err(larchdb::Error::NotFound { .. }) => {
@@ -134,6 +137,14 @@ pub fn show(context: &mut Context, Show { commit, marks, listing }: Show) -> Res
         found => found?,
     };
     context.out.emit(|| show::commit_row(&view.entry), || show::commit(&view.entry))?;
+    if saves {
+        if !view.has_every_save()? {
+            context.out.note("this commit does not list every save, so several may read as one");
+        }
+        return view.saves()?.iter().try_for_each(|(save, edits)| {
+            context.out.emit(|| show::save_row(save, *edits), || show::save(save, *edits))
+        });
+    }
     let mut marked = view.marks(listing.range.keys()?)?;
     if marks {
         return marked.try_for_each(|item| {

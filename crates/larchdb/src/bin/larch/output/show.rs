@@ -45,6 +45,15 @@ pub fn commit(entry: &LogEntry) -> String {
     line.trim_end().into()
 }
 
+pub fn save(save: &larchdb::SaveInfo, edits: u64) -> String {
+    let note: String = [&save.person, &save.message]
+        .into_iter()
+        .flatten()
+        .map(|it| ["  ", &OneLine(it).to_string()].concat())
+        .collect();
+    format!("{}  {}  {}{note}", save.number, time(save.time), count(edits, "edit"))
+}
+
 pub fn value(value: Option<&Bytes>) -> OneLine<&[u8]> {
     OneLine(value.map_or(b"(deleted)", |value| value))
 }

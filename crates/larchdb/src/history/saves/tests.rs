@@ -1,0 +1,133 @@
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use itertools::Itertools;
+use larch_store::{MemoryDisk, Session, Store};
+use larch_tree::{KeyRange, MAX_KEY};
+use larch_workload::Random;
+
+use super::*;
+use crate::history::{Change, Side, Slice, State, Version};
+
+fn session() -> Session {
+    Store::create(std::sync::Arc::new(MemoryDisk::new()), "/store".as_ref()).unwrap().session().unwrap()
+}
+
+fn any_version(session: &Session, random: &mut Random, base: Version) -> Version {
+    let state = |kind: u64| {
+        let side = |value: Option<&[u8]>| Side::by(value.map(Bytes::copy_from_slice), "van", Slice::ENTRY);
+        match kind {
+            0 | 1 => State::Settled(None),
+            2 => State::Settled(Some(Bytes::new())),
+            3 | 4 => State::Settled(Some(vec![kind as u8; 300].into())),
+            5 => {
+                State::from_sides(vec![side(None), side(Some(b"short"))]).with_base(Some(Some("base".into())))
+            }
+            _ => State::from_sides(vec![side(Some(&[7; 20_000])), side(Some(b"short"))]),
+        }
+    };
+    let key =
+        |number: u64| Bytes::from(vec![number as u8 % 2; [1, 2, 9, 200, 201, MAX_KEY][number as usize / 2]]);
+    let count = [1, 1, 2, 20][random.below(4) as usize];
+    let states = BTreeMap::from_iter((0..count).map(|_| (key(random.below(12)), state(random.below(7)))));
+    base.apply(session, states.into_iter().map(Ok)).unwrap()
+}
+
+fn heading(number: usize) -> Heading {
+    let note = Note { salt: [1; 16], person: Some("Ada".into()), message: Some(format!("save {number}")) };
+    Heading { time: 1000 - number as u64 % 3, note: (number % 4 == 3).then_some(note) }
+}
+
+/// The log after random saves and undos, with the versions that the remaining saves made.
+fn any_saves(session: &Session, seed: u64) -> (Saves, Change, Vec<Version>) {
+    let mut random = Random::new(seed);
+    let (mut saves, mut versions) =
+        (Saves::default(), vec![any_version(session, &mut random, Version::default())]);
+    let net = |versions: &[Version]| Change { before: versions[0], after: versions[versions.len() - 1] };
+    while versions.len() < 2 + seed as usize % 12 {
+        let so_far = net(&versions);
+        let after = any_version(session, &mut random, so_far.after);
+        if versions.len() > 2 && random.below(3) == 0 {
+            versions.pop();
+            saves = saves.without_last(session, net(&versions)).unwrap();
+        } else if after != so_far.after {
+            if versions.len() > 1 {
+                saves = if saves.is_empty() { Saves::first(session, heading(0)).unwrap() } else { saves };
+                saves = saves.with_save(session, so_far, after, heading(versions.len() - 1)).unwrap();
+            }
+            versions.push(after);
+        }
+    }
+    (saves, net(&versions).sparse(session).unwrap(), versions)
+}
+
+#[test]
+fn the_log_gives_back_every_save_that_was_not_undone() -> Result<()> {
+    let session = &session();
+    for seed in 0..300 {
+        let (saves, change, versions) = any_saves(session, seed);
+        assert!(saves.are_sound(session, change)?, "seed {seed}");
+        assert_eq!(saves.fitted_to(session, change, versions[versions.len() - 1], |_| true)?, saves);
+        let log = SaveLog::new(session, saves, change, 1000)?;
+        let made = (0..).zip(versions.iter().tuple_windows()).flat_map(|(save, (before, after))| {
+            before.diff(session, *after, KeyRange::ALL).map(move |update| (save, update.unwrap()))
+        });
+        let read: Vec<_> = log.writes(KeyRange::ALL).try_collect()?;
+        assert!(read == made.sorted_by_key(|(_, update)| update.key.clone()).collect_vec(), "seed {seed}");
+        let headings =
+            (0..versions.len() - 1).map(heading).map(|it| (it.time, it.note.and_then(|it| it.message)));
+        assert!(log.saves().map(Result::unwrap).map(|it| (it.time, it.message)).eq(headings), "seed {seed}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_receiver_builds_the_very_same_trees() -> Result<()> {
+    use crate::exchange::packing::saves::{blocks_of, from_blocks};
+    let session = &session();
+    for seed in 0..300 {
+        let (saves, change, _) = any_saves(session, seed);
+        let blocks = blocks_of(session, saves, change, 1000, [1, 700, 1 << 20][seed as usize % 3])?;
+        assert_eq!(from_blocks(session, blocks, change, 1000)?, saves, "seed {seed}");
+    }
+    Ok(())
+}
+
+#[test]
+fn saves_that_were_fitted_to_another_change_are_sound() -> Result<()> {
+    let session = &session();
+    for seed in 0..100 {
+        let (saves, _, versions) = any_saves(session, seed);
+        let after = any_version(session, &mut Random::new(seed + 1000), versions[1]);
+        let change = Change { before: versions[0], after };
+        assert!(saves.fitted_to(session, change, after, |key| key[0] == 0)?.are_sound(session, change)?);
+    }
+    Ok(())
+}
+
+#[test]
+fn saves_that_cannot_be_read_are_unsound() -> Result<()> {
+    let session = &session();
+    let after = Version::default().write(session, [Ok(larch_tree::Edit::put("a", "2"))].into_iter())?;
+    let part = |key: &'static str, save, index| Row::Part(key.into(), Part { save, index }, "1".into());
+    let is_sound = |extra: Vec<Row>| {
+        let rows =
+            [Row::Save(0, heading(0)), Row::Save(1, heading(1)), Row::Key("a".into(), 1), part("a", 0, 1)];
+        let saves = Saves::default().with_rows(session, rows.into_iter().chain(extra).map(Ok))?;
+        saves.are_sound(session, Change { before: Version::default(), after })
+    };
+    assert!(is_sound(Vec::new())?);
+    let long = Note { person: Some("x".repeat(257)), ..Note::default() };
+    for wrong in [
+        Row::Unlisted(2),
+        Row::Key("a".into(), 2),
+        Row::Key("unchanged, with no state".into(), 1),
+        Row::Save(1, Heading { time: 0, note: Some(long) }),
+        part("a", 1, 1),
+        part("a", 0, 0),
+        part("not listed, and so beyond any check of limits", 0, 1),
+    ] {
+        assert!(!is_sound(vec![wrong.clone()])?, "{wrong:?}");
+    }
+    Ok(())
+}

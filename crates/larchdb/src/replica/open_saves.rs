@@ -1,0 +1,208 @@
+//! The saves that a branch has made since its last commit, as the next commit will [carry](Saves) them.
+//!
+//! Each is logged in the batch that makes it durable. So a disk with no room for what a save replaces refuses that
+//! save, and sealing needs no room for the log.
+//!
+//! A depot folds its own saves. No review cuts those, and it could never deliver them to get the room back.
+
+use bytes::Bytes;
+use itertools::Itertools;
+use larch_store::{Batch, Session};
+use larch_tree::Tree;
+use serde::{Deserialize, Serialize};
+
+use super::HeadEdit;
+use super::rescue::unless_damaged;
+use crate::history::saves::{CarriesSaves, Extent, Heading, Saves};
+use crate::history::{BranchHead, Change, Stored, Version};
+use crate::tables::OPEN_SAVES;
+use crate::{Access, Result};
+
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub struct OpenSaves {
+    /// A lone save is in no tree, so its time is kept here.
+    first_time: u64,
+    /// How many of the newest are moves, which an undo takes out again.
+    undoable: u32,
+    extent: Extent,
+    #[serde(skip)]
+    saves: Saves,
+}
+
+impl Stored for OpenSaves {
+    fn trees(&mut self) -> Vec<&mut Tree> {
+        self.saves.trees_mut().into()
+    }
+}
+
+/// An edit's view of its branch's saves.
+#[derive(Clone, Copy)]
+pub(super) struct SaveRecorder {
+    stored: Option<OpenSaves>,
+    open: Option<OpenSaves>,
+    /// The branch's sealed and working versions, when `open` was last brought up to date.
+    logged: Change,
+}
+
+impl SaveRecorder {
+    pub fn read(session: &Session, branch: &String, head: &BranchHead) -> Result<SaveRecorder> {
+        let stored = OPEN_SAVES.get(session, branch)?;
+        let mut open = stored;
+        if open.is_none() && head.has_saves() {
+            let first_time = crate::tables::SAVE_TIMES.get(session, branch)?.map_or(0, |times| times.last);
+            open = Some(OpenSaves { first_time, extent: Extent::Partial, ..OpenSaves::default() });
+        }
+        Ok(SaveRecorder { stored, open, logged: unsealed(head) })
+    }
+}
+
+impl OpenSaves {
+    pub(super) fn of(session: &Session, branch: &String) -> Result<Saves> {
+        Ok(OPEN_SAVES.get(session, branch)?.unwrap_or_default().saves)
+    }
+
+    pub(super) fn forget(batch: &mut Batch, branch: &String) {
+        OPEN_SAVES.remove(batch, branch);
+    }
+
+    /// With what `add` makes of the log. Damage to an old save must not refuse a new one.
+    fn adding(self, edit: &HeadEdit, add: impl FnOnce(Saves) -> Result<Saves>) -> Result<OpenSaves> {
+        let (session, folded) = (&edit.session, OpenSaves { extent: Extent::Partial, undoable: 0, ..self });
+        if edit.replica.role() == crate::Role::Depot {
+            return Ok(folded);
+        }
+        let first = || Saves::first(session, Heading { time: self.first_time, note: None });
+        Ok(match unless_damaged(add(if self.saves.is_empty() { first()? } else { self.saves }))? {
+            Some(saves) => OpenSaves { saves, ..self },
+            None => folded,
+        })
+    }
+}
+
+fn unsealed(head: &BranchHead) -> Change {
+    Change { before: head.sealed, after: head.working }
+}
+
+impl HeadEdit<'_> {
+    /// Logs the move that is about to make `after` the working version.
+    pub(super) fn log_save(&mut self, after: Version) -> Result<()> {
+        self.log_other_writes()?;
+        self.log(unsealed(&self.head), after, |undoable| undoable + 1)
+    }
+
+    /// The same for several saves, each of which is given by its ascending keys.
+    pub(super) fn log_shared_saves(&mut self, after: Version, each: &[Vec<Bytes>]) -> Result<()> {
+        self.log_other_writes()?;
+        let (session, so_far, time) = (&self.session, unsealed(&self.head), self.replica.now());
+        let (mut writes, mut count) = (Vec::new(), 0);
+        for keys in each {
+            let touched =
+                crate::history::saves::touched(session, Change { before: so_far.after, after }, keys)?;
+            writes.extend(keys.iter().zip(&touched).filter(|it| *it.1).map(|it| (it.0.clone(), count)));
+            count += u32::from(touched.contains(&true));
+        }
+        // The first save of all is the unlisted one.
+        let skipped = u32::from(self.recorder.open.is_none());
+        let mut open = self.recorder.open.unwrap_or(OpenSaves { first_time: time, ..OpenSaves::default() });
+        open.undoable += count;
+        if count > skipped {
+            let headings = vec![Heading { time, note: None }; (count - skipped) as usize];
+            let listed = |(key, place): (Bytes, u32)| Some(Ok((key, place.checked_sub(skipped)?)));
+            let keys = writes.into_iter().sorted().filter_map(listed);
+            open = open.adding(self, |saves| saves.with_saves(session, so_far, after, headings, keys))?;
+        }
+        (self.recorder.open, self.recorder.logged) = (Some(open), Change { after, ..so_far });
+        Ok(())
+    }
+
+    /// Logs the undo that is about to make `restored` the working version. The save that it takes back leaves no trace.
+    pub(super) fn log_undo(&mut self, restored: Version) -> Result<()> {
+        self.log_other_writes()?;
+        let Some(open) = self.recorder.open.filter(|open| open.undoable > 0) else { return Ok(()) };
+        let rest = Change { before: self.head.sealed, after: restored };
+        let shorter = || {
+            let saves = open.saves.without_last(&self.session, rest)?;
+            Ok((open.saves.count(&self.session)? > 1).then_some(OpenSaves {
+                saves,
+                undoable: open.undoable - 1,
+                ..open
+            }))
+        };
+        if let Some(open) = unless_damaged(shorter())? {
+            (self.recorder.open, self.recorder.logged) = (open, rest);
+        }
+        Ok(())
+    }
+
+    /// Logs as one save whatever has changed the working version without being a move, as a revert does.
+    pub(super) fn log_other_writes(&mut self) -> Result<()> {
+        let Change { before, after } = unsealed(&self.head);
+        match self.recorder {
+            SaveRecorder { open: None, .. } => self.log(Change { before, after: before }, after, |_| 0),
+            SaveRecorder { logged, .. } if logged.before == before => self.log(logged, after, |_| 0),
+            // The same saves have been put on another version.
+            _ => self.log(Change { before, after }, after, |undoable| undoable),
+        }
+    }
+
+    fn log(&mut self, so_far: Change, after: Version, undoable: fn(u32) -> u32) -> Result<()> {
+        if so_far.after != after {
+            let (session, time) = (&self.session, self.replica.now());
+            self.recorder.open = Some(match self.recorder.open {
+                None => OpenSaves { first_time: time, undoable: undoable(0), ..OpenSaves::default() },
+                Some(open) => OpenSaves { undoable: undoable(open.undoable), ..open }
+                    .adding(self, |saves| {
+                        saves.with_save(session, so_far, after, Heading { time, note: None })
+                    })?,
+            });
+        }
+        self.recorder.logged = Change { after, ..so_far };
+        Ok(())
+    }
+
+    /// For a branch that is about to take a `head` which its saves may not have led to.
+    pub(super) fn log_going_back(&mut self, head: &BranchHead) {
+        let is_same = unsealed(head) == unsealed(&self.head);
+        let lone =
+            head.has_saves().then(|| OpenSaves { first_time: self.replica.now(), ..OpenSaves::default() });
+        let open = self.recorder.open.or(lone).filter(|_| is_same || head.has_saves());
+        let extent = |open: OpenSaves| if is_same { open.extent } else { Extent::Partial };
+        self.recorder.open = open.map(|open| OpenSaves { undoable: 0, extent: extent(open), ..open });
+        self.recorder.logged = unsealed(head);
+    }
+
+    /// The saves for a commit of `change`, and what it says of them. If they are damaged, the change goes without them.
+    pub(super) fn saves_to_carry(&mut self, change: Change) -> Result<(Saves, CarriesSaves)> {
+        self.log_other_writes()?;
+        let (session, open) = (&self.session, self.recorder.open.unwrap_or_default());
+        let only = Access::of(&self.replica.identity(session)?.certificate).only;
+        let may_write = |key: &[u8]| only.as_ref().is_none_or(|only| only.contains(key));
+        let carried = || {
+            let saves = open.saves.fitted_to(session, change, self.head.working, may_write)?;
+            let extent = if saves == open.saves { open.extent } else { Extent::Partial };
+            Ok((saves, CarriesSaves { extent, digest: saves.digest(session)? }))
+        };
+        Ok(unless_damaged(carried())?.unwrap_or_else(|| {
+            tracing::warn!(
+                branch = self.name,
+                "a commit has only its last values, since its list of saves is damaged"
+            );
+            (Saves::default(), CarriesSaves { extent: Extent::Partial, digest: None })
+        }))
+    }
+
+    /// A commit has taken the saves.
+    pub(super) fn close_saves(&mut self) {
+        self.recorder.open = None;
+    }
+
+    pub(super) fn store_open_saves(&mut self) -> Result<()> {
+        self.log_other_writes()?;
+        match self.recorder.open {
+            open if open == self.recorder.stored => {}
+            Some(open) => OPEN_SAVES.set(&mut self.batch, &self.name, &open),
+            None => OpenSaves::forget(&mut self.batch, &self.name),
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,30 @@
+# A commit carries its saves
+
+**The problem.** A commit had each key's last state. A van edited a parcel, wiped the district, delivered and was scrapped. Rejecting the wipe then lost the edit ([R201](bugs/R201-rejecting-a-wipe-erased-earlier-saves.md)).
+Two earlier fixes sealed hidden extra commits, and broke `revert` and `cherry-pick`. The third kept four replaced values for each key on the van, and only beside commits that looked like slips.
+
+## Options
+
+Only the last was built. The others were ruled out by reading the code.
+
+| Option | Why not |
+|---|---|
+| A mark for each replaced value | Marks already travel on every route. But merging, the index of writers and review take a marked key for a special write, and their fast paths ask for no marks |
+| The saves as a rule's data | A commit's rules are limited to 32 KiB |
+| A new commit format | A rule with a digest does the same, and leaves the bytes of formats 1 and 2 alone |
+| Building the list from the undo log at sealing | A save would cost nothing more. But that log ends at 1,000 moves and gives way on a full disk, and sealing would need room just when there is none |
+| An id that covers the roots of the trees | Sealing would read nothing. But no single value could be erased, and the layout of the trees would be frozen |
+| Two trees that each save extends, and a digest of their rows | Chosen. The save that does not fit is the one that fails, and sealing copies nothing |
+
+## Details that mattered
+
+- Listing every key would make a wipe need room in proportion to what it deletes. So one save is unlisted, and a save that is larger than all before it takes that place.
+- The trees must be equal on every replica, since repair fetches nodes by hash. A log in the order of arrival would not have been, so drafts are named by key and save.
+- A lone commit's parcel is reused as mainline's step. The blocks of saves have a number of their own, and are filtered out there.
+- The first version logged a depot's own saves too. A depot never delivers, so overwriting one key would have filled its disk for good, which `undo_gives_way_to_a_full_disk` forbids.
+
+## Cost
+
+A commit of one save grows by 4 bytes. A day of 2,000 scattered edits among 20,000 keys uploads in 33,371 bytes as one save.
+As 2,000 saves in random order, with a corrected typo before one in ten, it takes 38,657, which is 16% more (`a_day_of_single_saves_adds_under_a_quarter_to_its_upload`).
+The time of a save, which now also extends two small trees, has not been measured.
