@@ -41,6 +41,13 @@ def _accept(fleet: Fleet, depot: Replica) -> None:
         )
 
 
+def _accept_what_new_keys_brought_back(operator: Operator, depot: Replica) -> None:
+    """A revoked key's commit is held if it was written off. These crews had no thief."""
+    for row in depot.must("held") if operator.written_off else []:
+        if row["commit"] in operator.written_off:
+            depot.must("accept", row["commit"])
+
+
 def _write_off_what_is_lost(operator: Operator, depot: Replica, status: Json, lost: set[str]) -> None:
     for commit in {commit for waiting in status["waiting"] for commit in waiting["missing"]} - lost:
         lost.add(commit)
@@ -81,6 +88,7 @@ def _converge(operator: Operator, features: Sequence[Feature]) -> bool:
         for replica, status in statuses.items():
             if replica.is_depot and waited > SECONDS_BEFORE_ACCEPTING:
                 _accept(fleet, replica)
+                _accept_what_new_keys_brought_back(operator, replica)
             if replica.is_depot and waited > SECONDS_BEFORE_WRITING_OFF and fleet.has_lost_a_disk:
                 _write_off_what_is_lost(operator, replica, status, lost)
             # Its depot forgot it in a restore, and then changed keys.

@@ -6,8 +6,6 @@
 
 **Cause.** His edition was still the highest.
 
-**Fix.** A lone depot signs its own policy again, with the next number after his.
-
-**Open** in a fleet with other depots, where that was tried and caused [T772](T772-a-dismissal-replaced-another-depots-policy.md).
+**Fix.** Policies are [signed decisions](../decisions-are-signed-facts.md), and a dismissal names the ones that it ends. Signing the whole policy again with a higher number had caused [T772](T772-a-dismissal-replaced-another-depots-policy.md).
 
 **Test.** `a_van_drops_a_dismissed_policy`.

@@ -6,6 +6,6 @@
 
 **Cause.** The latest choice wins, and only the restored depot doubts the editions that it passed over.
 
-**Open.** No fix has been tried. An edition could name the one that its chooser knew, so that each depot can doubt those between.
+**Fix.** Policies are [signed decisions](../decisions-are-signed-facts.md), with a topic for each limit and each member.
 
-**Test.** `a_restored_depots_choice_frees_no_work_at_another` is expected to fail.
+**Test.** `a_restored_depots_choice_frees_no_work_at_another`.

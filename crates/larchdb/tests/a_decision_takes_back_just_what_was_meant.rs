@@ -334,7 +334,7 @@ fn a_rejected_renumbering_doubles_no_record() {
 }
 
 #[test]
-fn a_later_policy_beats_a_run_of_earlier_changes() {
+fn members_that_two_depots_hold_apart_are_all_held() {
     let (fleet, now) = (Fleet::with_keys(1), (Environment::default().clock)());
     let at = |name: &str, time: u64| {
         drop(fleet.join(name, Role::Depot));
@@ -343,7 +343,8 @@ fn a_later_policy_beats_a_run_of_earlier_changes() {
     };
     let (earlier, later) = (at("depot-2", now), at("depot-3", now + 3));
     (0..10).for_each(|n| drop(earlier.review().set_policy(holding(&format!("van-{n}"))).unwrap()));
-    let chosen = later.review().set_policy(holding("suspect")).unwrap();
+    let mut chosen = later.review().set_policy(holding("suspect")).unwrap();
+    chosen.members.extend((0..10).map(|n| format!("van-{n}")));
     round(&earlier, &later);
     assert_eq!([earlier, later].map(|it| it.review().policy().unwrap()), [chosen.clone(), chosen]);
 }
@@ -533,7 +534,7 @@ fn a_pick_repeats_what_was_reverted_beside_a_rejection() {
 }
 
 #[test]
-fn a_policy_from_a_van_counts_for_older_work_once_the_depots_have_met() {
+fn a_policy_from_a_van_counts_for_older_work_that_no_depot_has_held() {
     for have_met in [false, true] {
         let (fleet, van, _) = wary_fleet();
         let (other, carrier) = (fleet.join("depot-2", Role::Depot), fleet.van("carrier"));
@@ -547,7 +548,7 @@ fn a_policy_from_a_van_counts_for_older_work_once_the_depots_have_met() {
             false => drop(other.review().set_policy(holding("somebody")).unwrap()),
         }
         send(&van, &other);
-        assert_eq!(held(&other).is_empty(), have_met);
+        assert_eq!(held(&other), []);
     }
 }
 

@@ -159,12 +159,17 @@ fn a_reader_cannot_revert() {
 
 #[test]
 fn a_written_off_commit_that_a_new_key_brings_back_waits_for_the_operator() {
-    let cases = itertools::iproduct!([Access::default(), only(&["a"])], [false, true], [false, true]);
-    for (access, is_honest, has_review) in cases {
+    let cases =
+        itertools::iproduct!([Access::default(), only(&["a"])], [false, true], [false, true], [false, true]);
+    for (access, is_honest, has_review, is_awaited) in cases {
         let fleet = if has_review { Fleet::with_keys(1) } else { Fleet::with_keys(1).without_review() };
         let (member, carrier) = (acme(&fleet, &access), fleet.van("carrier"));
         let id = commit_edit(&home(&member), Edit::put("a1", "doubted"));
         member.sync(&serve(&carrier, &[]).address).unwrap();
+        if is_awaited {
+            home(&carrier).merge(&id.to_string()).unwrap();
+            home(&carrier).put("own", "built on it").unwrap();
+        }
         fleet.depot.revoke("acme").unwrap();
         fleet.sync(&carrier);
         assert!(home(&fleet.depot).merge(&id.to_string()).unwrap_err().to_string().contains("larch accept"));
@@ -269,4 +274,20 @@ fn a_restored_depot_remembers_that_limits_were_narrowed() {
     let backup = fleet.depot.back_up(fleet.dir.path().join("backup")).unwrap().dir().to_owned();
     change_limits(&fleet, &member, &only(&["a"])).unwrap();
     assert_eq!(Replica::open(backup).unwrap().limits_of("acme").unwrap(), Some(only(&["a"])));
+}
+
+#[test]
+fn a_copied_reference_reads_no_photo_from_a_range_that_is_lost() {
+    let fleet = Fleet::with_keys(1);
+    let [cached, unread] = [("b-cached", 1), ("b-unread", 2)].map(|(key, n)| attach(&fleet.depot, key, n));
+    let member = acme(&fleet, &only(&["a", "b"]));
+    let photos = [cached, unread, attach(&member, "b-own", 3)];
+    read(&member, &photos[0], Some(&fleet.served.address)).unwrap();
+    for (n, photo) in photos.iter().enumerate() {
+        home(&member).put(format!("a-{n}"), photo.to_string()).unwrap();
+    }
+    fleet.sync(&member);
+    let member = change_limits(&fleet, &member, &only(&["a"])).unwrap();
+    fleet.sync(&member);
+    assert_eq!(photos.map(|it| read(&member, &it, Some(&fleet.served.address)).is_ok()), [false; 3]);
 }

@@ -3,7 +3,7 @@
 
 use larch_store::MemoryDisk;
 use larchdb::bundle::Scope;
-use larchdb::{Replica, ReviewPolicy, Role};
+use larchdb::{PolicyChange, Replica, Role};
 
 use crate::cli_support::Scratch;
 use crate::support::members::bundle;
@@ -128,7 +128,7 @@ fn decisions_that_are_made_while_a_bundle_is_on_the_road_are_unconfirmed() {
     let decisions: [fn(&Replica); 3] = [
         |it| it.revoke("stolen").unwrap(),
         |it| it.set_merges_fields(true).unwrap(),
-        |it| _ = it.review().set_policy(ReviewPolicy { edits: Some(5), ..ReviewPolicy::OFF }).unwrap(),
+        |it| _ = it.review().set_policy(PolicyChange { edits: Some(5), ..PolicyChange::default() }).unwrap(),
     ];
     for decide in decisions {
         let mut out = Vec::new();

@@ -57,7 +57,8 @@ fn neither_a_new_choice_nor_a_new_depot_frees_what_a_lost_policy_holds() {
         let second = fleet.join("second", Role::Depot);
         van.sync(&serve(&second, &[]).address).unwrap();
         for depot in [&fleet.depot, &second] {
-            assert_eq!((doubts(depot), text(&main_of(depot), "day")), (1, None));
+            assert_eq!((doubts(depot), text(&main_of(depot), "day")), (usize::from(has_new_key), None));
+            assert_eq!(depot.review().policy().unwrap().members, ["another".into(), "van".into()].into());
         }
     }
 }
@@ -82,9 +83,7 @@ fn a_dismissal_replaces_no_other_depots_choice() {
     assert!(other.review().policy().unwrap().members.contains("van"));
 }
 
-/// An open bug: T773.
 #[test]
-#[should_panic(expected = "the lost hold is dropped")]
 fn a_restored_depots_choice_frees_no_work_at_another() {
     let fleet = Fleet::with_keys(1);
     let other = fleet.join("other", Role::Depot);
@@ -104,7 +103,8 @@ fn a_restored_depots_choice_frees_no_work_at_another() {
 fn a_van_drops_a_dismissed_policy() {
     let fleet = Fleet::with_keys(1);
     let (van, stolen) = (fleet.van("van"), fleet.join("stolen", Role::Depot));
-    stolen.review().set_policy(ReviewPolicy::OFF).unwrap();
+    fleet.join("third", Role::Depot);
+    stolen.review().set_policy(ReviewPolicy { edits: Some(0), ..ReviewPolicy::OFF }).unwrap();
     van.sync(&serve(&stolen, &[]).address).unwrap();
     fleet.depot.revoke("stolen").unwrap();
     fleet.sync(&van);
@@ -138,14 +138,10 @@ fn a_van_goes_on_merging_by_field_when_its_depot_changes_keys() {
     let fleet = Fleet::with_keys(1);
     let (van, other) = (fleet.van("van"), fleet.join("other", Role::Depot));
     let elder = fleet.join("elder", Role::Depot);
-    let messenger = Replica::open(elder.back_up(fleet.dir.path().join("elder-copy")).unwrap().dir()).unwrap();
     elder.set_merges_fields(true).unwrap();
     van.sync(&serve(&elder, &[]).address).unwrap();
-    // The van hears of the new key before any word that it has signed.
-    let messenger = messenger.rekey().unwrap();
-    messenger.confirm_members().unwrap();
     let served = serve(&other, &[]);
-    messenger.sync(&served.address).unwrap();
+    elder.rekey().unwrap().sync(&served.address).unwrap();
     van.sync(&served.address).unwrap();
     assert!(van.merges_fields().unwrap());
 }
@@ -172,7 +168,7 @@ fn a_thiefs_later_policy_frees_nothing_and_is_never_signed() {
 
         let repeat = PolicyChange { hold: vec!["contractor".into()], ..PolicyChange::default() };
         depot.review().set_policy(repeat).unwrap();
-        assert_eq!(doubts(&depot), usize::from(!thiefs.is_off()));
+        assert_eq!(doubts(&depot), 1);
         depot.dismiss_doubted_words().unwrap();
         assert_eq!(depot.review().policy().unwrap(), holding);
     }

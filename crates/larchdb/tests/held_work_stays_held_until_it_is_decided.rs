@@ -116,7 +116,10 @@ fn a_wipe_that_comes_after_an_eased_policy_still_waits_for_its_rejection() {
         fleet.depot.review().set_policy(ReviewPolicy::OFF).unwrap();
         fleet.sync(&carrier);
         [&carrier, &van].into_iter().for_each(|it| send(it, &second));
-        assert_eq!((second.review().policy().unwrap().is_off(), held(&second).len()), (true, 1));
+        assert_eq!(
+            (second.review().policy().unwrap().is_off(), held(&second).len()),
+            (true, usize::from(is_rejected))
+        );
         fleet.sync(&second);
         second.integrate().unwrap();
         assert_eq!((held(&second), fewest_keys(&second)), (vec![], if is_rejected { 100 } else { 0 }));
@@ -144,4 +147,53 @@ fn reverting_the_edits_beneath_a_wipe_does_not_free_it() {
     home(&van).revert(&survey.short()).unwrap();
     send(&van, &fleet.depot);
     assert_eq!((held(&fleet.depot), fewest_keys(&fleet.depot)), (vec![wipe], 100));
+}
+
+#[test]
+fn a_hold_binds_a_depot_that_eased_the_policy_without_knowing_of_it() {
+    let (fleet, van, _) = wary_fleet();
+    let second = fleet.join("depot-2", Role::Depot);
+    delete(&van, 0..100);
+    let wipe = commit(&van);
+    send(&van, &fleet.depot);
+    second.review().set_policy(ReviewPolicy::OFF).unwrap();
+    fleet.sync(&second);
+    for depot in [&fleet.depot, &second] {
+        depot.integrate().unwrap();
+        assert_eq!((held(depot), fewest_keys(depot)), (vec![wipe], 100));
+    }
+    second.review().set_policy(ReviewPolicy::OFF).unwrap();
+    fleet.sync(&second);
+    assert_eq!((held(&fleet.depot), fewest_keys(&fleet.depot), late_holds(&fleet.depot)), (vec![], 0, 0));
+}
+
+fn late_holds(depot: &Replica) -> usize {
+    depot.membership().unwrap().warnings.iter().filter(|it| it.contains("had already merged it")).count()
+}
+
+#[test]
+fn a_late_hold_lists_the_merged_commit_until_an_operator_accepts_it() {
+    let fleet = Fleet::with_keys(100);
+    let (van, unaware) = (fleet.van("van"), fleet.join("depot-2", Role::Depot));
+    fleet.depot.review().set_policy(PolicyChange { deletes: Some(40), ..PolicyChange::default() }).unwrap();
+    delete(&van, 0..100);
+    let wipe = commit(&van);
+    [&unaware, &fleet.depot].into_iter().for_each(|depot| send(&van, depot));
+    assert_eq!(held(&fleet.depot), [wipe]);
+    fleet.sync(&unaware);
+    fleet.sync(&unaware);
+    for depot in [&fleet.depot, &unaware] {
+        assert_eq!((held(depot), fewest_keys(depot), late_holds(depot)), (vec![], 0, 1));
+    }
+    unaware.accept(&[wipe]).unwrap();
+    fleet.sync(&unaware);
+    assert_eq!([&fleet.depot, &unaware].map(late_holds), [0, 0]);
+}
+
+#[test]
+fn an_acceptance_at_another_depot_is_no_late_hold() {
+    let (fleet, second, wipe) = held_at_two_depots();
+    second.accept(&[wipe]).unwrap();
+    fleet.sync(&second);
+    assert_eq!((held(&fleet.depot), late_holds(&fleet.depot)), (vec![], 0));
 }

@@ -68,14 +68,12 @@ fn known_histories_end_right() {
 }
 
 #[test]
-#[should_panic = "Unreviewed"]
 fn a_depot_that_catches_up_counts_a_day_by_the_steps_that_it_takes() {
     let history = "v1 wipe; v1 wipe; d1 night; v1 slip c; d2 night; v1 blank d; v1 wipe; v1 sync d1; v1 wipe; v1 wipe; v1 put d";
     play_review(history).unwrap();
 }
 
 #[test]
-#[should_panic = "Unreviewed"]
 fn a_depot_that_catches_up_counts_a_key_that_was_deleted_in_two_steps_twice() {
     play_review("v1 wipe; v1 get d2; d1 put a; v1 sync d1; v1 wipe; v1 wipe").unwrap();
 }

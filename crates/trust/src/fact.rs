@@ -1,13 +1,16 @@
-//! The signed statements about membership that replicas pass on.
+//! The signed statements about members and decisions that replicas pass on.
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Adoption, Certificate, Endorsement, FleetId, PublicKey, Refusal, Revocation, Role, Ruling};
+use crate::{
+    Adoption, Audience, Certificate, Decision, Endorsement, FleetId, PublicKey, Refusal, Revocation, Role,
+    Ruling,
+};
 
 /// The same on every replica.
 pub type FactId = [u8; 32];
 
-/// A signed statement about membership, which any replica may pass on. It is stored, so add variants only at the end.
+/// A signed statement, which any replica may pass on. It is stored, so add variants only at the end.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Fact {
     /// A member was admitted or renewed.
@@ -20,6 +23,8 @@ pub enum Fact {
     Ruled(Ruling),
     /// A member's new key took over the unsent commits of its old one.
     Adopted(Adoption),
+    /// A depot decided something for the fleet.
+    Decided(Box<Decision>),
 }
 
 impl Fact {
@@ -31,12 +36,17 @@ impl Fact {
             Fact::Endorsed(endorsement) => endorsement.id(),
             Fact::Ruled(ruling) => ruling.id(),
             Fact::Adopted(adoption) => adoption.id(),
+            Fact::Decided(decision) => decision.id(),
         }
     }
 
     /// Whether vans need it. They need not know each other: a van shows its certificate when it connects.
     pub fn for_vans(&self) -> bool {
-        !matches!(self, Fact::Admitted(certificate) if certificate.role() == Role::Van)
+        match self {
+            Fact::Admitted(certificate) => certificate.role() == Role::Depot,
+            Fact::Decided(decision) => decision.audience() == Audience::Everyone,
+            Fact::Revoked(_) | Fact::Endorsed(_) | Fact::Ruled(_) | Fact::Adopted(_) => true,
+        }
     }
 
     /// Whether it is a depot's [word](crate::Identity::vouch) for a key that replaces a revoked one. Nothing bounds
@@ -60,6 +70,7 @@ impl Fact {
             Fact::Revoked(revocation) => Some(revocation.by().key()),
             Fact::Endorsed(endorsement) => Some(endorsement.by.key()),
             Fact::Adopted(adoption) => Some(adoption.by.key()),
+            Fact::Decided(decision) => Some(decision.by().key()),
             Fact::Ruled(_) => None,
         }
     }
@@ -67,6 +78,7 @@ impl Fact {
     /// A van signs adoptions, so without a bound it could make a fact that no message carries.
     pub(crate) fn is_too_long(&self) -> bool {
         matches!(self, Fact::Adopted(adoption) if adoption.is_too_long())
+            || matches!(self, Fact::Decided(decision) if decision.is_too_long())
     }
 
     /// The member that was admitted or revoked.
@@ -74,7 +86,7 @@ impl Fact {
         match self {
             Fact::Admitted(certificate) => Some(certificate),
             Fact::Revoked(revocation) => Some(revocation.who()),
-            Fact::Endorsed(_) | Fact::Ruled(_) | Fact::Adopted(_) => None,
+            Fact::Endorsed(_) | Fact::Ruled(_) | Fact::Adopted(_) | Fact::Decided(_) => None,
         }
     }
 
@@ -85,6 +97,7 @@ impl Fact {
             Fact::Endorsed(endorsement) => endorsement.check(fleet),
             Fact::Ruled(ruling) => ruling.check(fleet),
             Fact::Adopted(adoption) => adoption.check(fleet),
+            Fact::Decided(decision) => decision.check(fleet),
         }
     }
 }

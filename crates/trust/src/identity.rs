@@ -8,8 +8,8 @@ use crate::keys::{digest, shorten};
 use crate::restriction::Terms;
 use crate::revocation::{ASKS_FOR_VOUCHERS, SPARES_NAMESAKES, following};
 use crate::{
-    Adoption, Certificate, Endorsement, Fact, Invitation, PublicKey, Refusal, Restriction, Revocation, Role,
-    Roster, Ruling, SecretKey, Signature, check_name,
+    Act, Adoption, Audience, Certificate, Decision, Endorsement, Fact, Invitation, PublicKey, Refusal,
+    Restriction, Revocation, Role, Roster, Ruling, SecretKey, Signature, Topic, check_name,
 };
 
 /// Who this replica is.
@@ -61,7 +61,7 @@ impl Identity {
     }
 
     /// Revokes a member, and any [heir](Roster::heirs) to its name that `roster` does not know. If it is a depot,
-    /// the admissions and revocations of its that `roster` knows stay good, and no others.
+    /// the admissions, revocations and decisions of its that `roster` knows stay good, and no others.
     ///
     /// `nonce` must be random. A restored depot could otherwise sign a forgotten fact again, for which an heir has a voucher.
     pub fn revoke(&self, who: &Certificate, roster: &Roster, nonce: [u8; 32]) -> Result<Fact, Refusal> {
@@ -122,6 +122,12 @@ impl Identity {
     pub fn endorse(&self, key: PublicKey) -> Result<Fact, Refusal> {
         self.certificate.require_depot()?;
         Ok(Fact::Endorsed(Endorsement::sign(self, key)))
+    }
+
+    /// Signs a decision for the fleet. Only a depot may.
+    pub fn decide(&self, topic: Topic, audience: Audience, act: Act) -> Result<Fact, Refusal> {
+        self.certificate.require_depot()?;
+        Ok(Fact::Decided(Box::new(Decision::sign(self, topic, audience, act))))
     }
 
     /// Makes an invitation. The caller remembers `secret`, and honours it once.

@@ -12,25 +12,25 @@ use crate::{Certificate, FleetId, PublicKey, RecoveryKey, Refusal, Role, Signatu
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ruling {
     pub(crate) key: PublicKey,
-    pub(crate) decision: Decision,
+    pub(crate) decision: Settlement,
     signature: Signature,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Decision {
+pub(crate) struct Settlement {
     pub fleet: FleetId,
     pub number: u64,
     /// The keys that are out, even where their revocations have yet to come. What they sign is void unless it is kept.
     pub revoked: BTreeSet<PublicKey>,
-    /// The grants that stay good, the revocations that are final, and the [shields](Decision::shields).
+    /// The grants that stay good, the revocations that are final, and the [shields](Settlement::shields).
     pub kept: BTreeSet<Mark>,
     /// The revocations that do not count, and the earlier rulings that its depot had heard of.
     pub quashed: BTreeSet<Mark>,
 }
 
-impl Decision {
-    pub fn new(fleet: FleetId) -> Decision {
-        Decision {
+impl Settlement {
+    pub fn new(fleet: FleetId) -> Settlement {
+        Settlement {
             fleet,
             number: 0,
             revoked: BTreeSet::new(),

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use crate::certificate::{Link, Mark};
 use crate::revocation::following;
-use crate::ruling::Decision;
+use crate::ruling::Settlement;
 use crate::{Certificate, PublicKey, Refusal, Revocation, Ruling};
 
 /// A revocation with its mark, which is costly to work out.
@@ -94,6 +94,11 @@ impl Verdicts {
         self.outlives(by.key(), || [revocation.0]) && self.check_chain(by).is_ok()
     }
 
+    /// Whether the signer of `decision` is in good standing, or those who shut the signer out have kept it.
+    pub fn upholds(&self, decision: &crate::Decision) -> bool {
+        self.outlives(decision.by().key(), || [decision.mark()]) && self.check_chain(decision.by()).is_ok()
+    }
+
     /// Remembers a certificate's grant if its chain is broken. Returns whether that was news.
     pub fn strand(&mut self, certificate: &Certificate) -> bool {
         let causes = Vec::from_iter(self.breaks_in(&certificate.links()));
@@ -161,7 +166,7 @@ impl Verdicts {
         grants
     }
 
-    pub fn decision(&self) -> Option<&Decision> {
+    pub fn decision(&self) -> Option<&Settlement> {
         self.ruling.as_ref().map(|ruling| &ruling.decision)
     }
 

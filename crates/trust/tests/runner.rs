@@ -2,6 +2,7 @@
 
 mod admission;
 mod common;
+mod decisions;
 mod disputes;
 mod invitation_text;
 mod revocation;

@@ -7,8 +7,7 @@ use larch_trust::{Fact, Roster};
 use super::header::Header;
 use crate::encoding::encode;
 use crate::history::CommitId;
-use crate::replica::Policy;
-use crate::replica::review::{Edition, FreshStarts};
+use crate::replica::review::FreshStarts;
 use crate::{Access, Replica, Result};
 
 /// For adoptions of commits that the bundle does not carry.
@@ -53,12 +52,8 @@ pub fn count_decisions_left(depot: &Replica, reply: &Header) -> Result<u64> {
         Fact::Ruled(ruling) => {
             theirs.ruling().is_none_or(|it| it.rank() < ruling.rank()) && roster.ruling() == Some(ruling)
         }
-        Fact::Revoked(_) | Fact::Endorsed(_) => true,
+        Fact::Revoked(_) | Fact::Endorsed(_) | Fact::Decided(_) => true,
     });
-    let policies = [
-        Policy::read(&session)? > reply.policy,
-        Edition::read(&session)?.is_some_and(|it| it.is_news_after(reply.outlook.review_policy.as_ref())),
-        !FreshStarts::read(&session)?.are_among(&reply.outlook.fresh_starts),
-    ];
-    Ok(facts.count() as u64 + policies.into_iter().map(u64::from).sum::<u64>())
+    let lacks_fresh_starts = !FreshStarts::read(&session)?.are_among(&reply.outlook.fresh_starts);
+    Ok(facts.count() as u64 + u64::from(lacks_fresh_starts))
 }

@@ -118,8 +118,7 @@ impl Replica {
         // The branch's own work may be what waits, so the write-off is made on mainline alone and then merged in.
         let mainline = current(&edit.session)?.mainline;
         let branch = std::mem::replace(&mut edit.head, BranchHead::at(mainline));
-        let message = super::review::write_off_message(&edit.session, &lost)?;
-        let write_off = edit.commit_marked(message, lost, Tree::EMPTY)?;
+        let write_off = edit.commit_marked("Write off lost commits", lost, Tree::EMPTY)?;
         edit.head = branch;
         edit.join(mainline, &[write_off])?;
         edit.finish()?;

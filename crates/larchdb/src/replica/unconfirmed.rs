@@ -49,7 +49,11 @@ impl Unconfirmed {
         Ok(Unconfirmed {
             attachments,
             local_work: local_work(&session, replica.default_branch())?,
-            doubted_words: if replica.is_depot() { Doubted::warnings(&session)?.len() as u64 } else { 0 },
+            doubted_words: if replica.is_depot() {
+                Doubted::warnings(&session, &*replica.roster(&session)?)?.len() as u64
+            } else {
+                0
+            },
             obstacle: damage.or(Summary::read(&session)?.obstacle),
             ..Unconfirmed::default()
         })

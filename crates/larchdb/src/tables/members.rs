@@ -34,7 +34,7 @@ schema! {
     RECORDED_RULINGS = "recorded-rulings", () => revocation_record::RecordedRulings, Derived;
     /// On a depot that cannot rely on that record, until an operator confirms its members.
     HOLD = "hold", () => (), Derived;
-    /// On a depot: the purges and policies that reached it when their signers were out. Vans bring them again.
+    /// On a depot: the purges that reached it when their signers were out. Vans bring them again.
     DOUBTED_WORDS = "doubted-word/", String => doubted::Doubted, Derived;
     /// On a depot that was cloned from a restored one, and so may lack honest words too.
     SOURCE_WENT_BACK = "source-went-back", () => (), Standing;

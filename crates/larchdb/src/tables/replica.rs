@@ -5,7 +5,7 @@ use larch_trust::Identity;
 
 use super::{Table, schema};
 use crate::exchange::{joining, step};
-use crate::replica::{Policy, PolicyWord, Settings, copies};
+use crate::replica::{Policy, Settings, copies};
 
 schema! {
     /// Written last by `init` and `clone`, so a replica without it answers no reads.
@@ -26,10 +26,8 @@ schema! {
     REREADING = "backup/rereading", () => crate::replica::backup::rereading::Rereading, Derived;
     /// How long this replica keeps old versions and changes.
     SETTINGS = "settings", () => Settings, Standing;
-    /// The settings that depots make for the whole fleet.
-    POLICY = "policy", () => Policy, Standing;
-    /// On a van: a depot's word for those.
-    POLICY_WORD = "word-for-policy", () => PolicyWord, Standing;
+    /// Whether records merge by field, by the decisions among the facts.
+    MERGING_POLICY = "merging-in-force", () => Policy, Standing;
     /// The key of a clone that is under way.
     JOINING = "joining", () => joining::Joining, Derived;
     /// A mainline of this fleet for a clone to start from.

@@ -5,15 +5,11 @@ use bytes::Bytes;
 use super::{Table, schema};
 use crate::history::CommitId;
 use crate::replica::replaced::{KeptSaves, OwnDay, ReplacedSaves, Returned};
-use crate::replica::review::{Days, Edition, FreshStarts, HeardHolds, Notices, ReviewPolicy, Vouched};
+use crate::replica::review::{Days, FreshStarts, HeardHolds, Notices, ReviewPolicy, Vouched};
 
 schema! {
-    /// What the fleet's depots hold for an operator. With none, they hold nothing.
-    REVIEW_POLICY = "review/policy", () => Edition, Standing;
-    /// On a depot: the policy under which a commit was held, when word of another came.
-    HELD_UNDER = "review/held-under/", CommitId => ReviewPolicy, Standing;
-    /// On a depot: each policy that a van's word of another ended, by the time at which that other was chosen.
-    FORMER_POLICIES = "review/former-policy/", u64 => ReviewPolicy, Standing;
+    /// What the fleet's depots hold for an operator, by the decisions among the facts.
+    REVIEW_POLICY = "review/in-force", () => ReviewPolicy, Standing;
     /// On a depot, by author: how much of its work on its last few dates has merged.
     DAYS = "review/days/", String => Days, Derived;
     /// Commits that passed a limit and were let through. Their authors' totals start afresh after them.
@@ -36,6 +32,4 @@ schema! {
     VOIDED = "review/voided/", CommitId => crate::FieldCounts, Derived;
     /// By member: the last times that others took its work back. A device is told its own by whoever serves it.
     TAKEN_BACK = "review/taken-back/", String => Notices, Derived;
-    /// The last edition that a depot knew, and the one that it signed after a restore or a dismissal. It may lack some between.
-    OVERTAKEN_EDITIONS = "review/overtaken/", u64 => u64, Standing;
 }

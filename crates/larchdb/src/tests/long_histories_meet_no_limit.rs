@@ -5,7 +5,6 @@ use larch_transfer::Parcel;
 
 use super::rogue::Rogue;
 use super::support::*;
-use crate::encoding::decode;
 use crate::exchange::parcels::{Packed, drop_old_parcels};
 use crate::sync::link::message::News;
 use crate::tables::PACKED;
@@ -36,10 +35,12 @@ fn the_records_of_a_served_clone_are_collected_in_several_batches() {
 #[test]
 fn a_link_to_a_depot_lasts_however_many_commits_are_wanted_from_it() {
     let fleet = Fleet::with_keys(1);
-    let ahead = Rogue::connect(&fleet.join("depot-2", Role::Depot), &fleet.served.address);
+    let second = fleet.join("depot-2", Role::Depot);
+    let ahead = Rogue::connect(&second, &fleet.served.address);
     ahead.say(News { offers: (1..1_100_000).map(made_up).collect(), ..News::default() });
-    let opting_in = decode(&[9, 1]).unwrap();
-    ahead.say(News { policy: Some(opting_in), ..News::default() });
+    second.set_merges_fields(true).unwrap();
+    let facts = second.roster(&second.session().unwrap()).unwrap().facts().cloned().collect();
+    ahead.say(News { facts, ..News::default() });
     eventually("later news was heard", || fleet.depot.merges_fields().unwrap());
 }
 

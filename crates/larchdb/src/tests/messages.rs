@@ -16,7 +16,7 @@ use crate::exchange::receipt::Finding;
 use crate::exchange::safekeeping::Around;
 use crate::exchange::stream::{Stream, Voucher};
 use crate::history::{HeldCommit, tables};
-use crate::replica::{Policy, current, held};
+use crate::replica::{current, held};
 use crate::sync::NoDelta;
 use crate::sync::Node;
 use crate::sync::link::directions::Directions;
@@ -76,12 +76,9 @@ pub fn samples(Thawed { depot, van, .. }: &Thawed, blocks: Vec<Bytes>) -> Vec<(&
         distance: Some(2),
         mirrored: Some(from),
         mirrored_word: None,
-        policy_word: None,
-        review_policy: crate::replica::review::Edition::read(&session).unwrap(),
         holds: None,
         fresh_starts: Default::default(),
         keepsake: None,
-        policy: Policy::read(&session).ok(),
         sought: Some([id].into()),
         is_behind: Some(true),
         is_disk_down: None,

@@ -2,22 +2,26 @@
 
 use super::rogue::Rogue;
 use super::support::*;
-use crate::encoding::decode;
 use crate::sync::Event;
 use crate::sync::link::message::News;
 use crate::tables::HEAD;
-use crate::{CommitId, Hash};
 
 #[test]
 fn a_van_cannot_set_the_fleets_policy() {
     let fleet = Fleet::with_keys(1);
     let (rogue, victim) = (fleet.van("van-1"), fleet.van("van-2"));
-    let served = serve(&victim, &[]);
-    let mut rogue = Rogue::connect(&rogue, &served.address);
-    let last_edition_opting_in = decode(&[0xff, 0xff, 0xff, 0xff, 0x0f, 1]).unwrap();
-    let offers = vec![CommitId { height: 1, hash: Hash::of(b"shows that the news was heard") }];
-    rogue.say(News { policy: Some(last_edition_opting_in), offers, ..News::default() });
-    rogue.next_request();
+    let [rogue, depot] = [&rogue, &fleet.depot].map(|it| it.identity(&it.session().unwrap()).unwrap());
+    let opt_in = |signer: larch_trust::Identity| {
+        let topic = larch_trust::Topic { kind: larch_trust::Kind::MergingPolicy, subject: Vec::new() };
+        signer.decide(
+            topic,
+            larch_trust::Audience::Everyone,
+            larch_trust::Act::Inherit { value: vec![1], edition: u64::MAX },
+        )
+    };
+    assert!(opt_in(rogue.clone()).is_err());
+    let forged = opt_in(larch_trust::Identity { key: rogue.key, ..depot }).unwrap();
+    assert!(victim.learn(vec![forged]).is_err());
     assert!(!victim.merges_fields().unwrap());
 }
 

@@ -1,5 +1,6 @@
 //! What one replica knows of its fleet's members.
 
+mod deciding;
 mod heirs;
 mod settling;
 
@@ -11,7 +12,9 @@ use crate::certificate::Mark;
 use crate::difference::Listing;
 use crate::keys::shorten;
 use crate::verdicts::{Marked, Verdicts};
-use crate::{Certificate, Fact, FactId, FleetId, PublicKey, Refusal, Revocation, Role, Ruling};
+use crate::{
+    Certificate, Fact, FactId, FleetId, Kind, PublicKey, Refusal, Revocation, Role, Ruling, Topic, Weight,
+};
 
 /// One key of the fleet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,6 +41,9 @@ pub struct Roster {
     /// The adoptions by each name.
     adopted: BTreeMap<String, Vec<usize>>,
     vouchers: Vec<usize>,
+    decided: BTreeMap<Topic, Vec<usize>>,
+    /// The inherited decisions, each after its kind and edition.
+    inherited: BTreeSet<(Kind, u64, usize)>,
     revocations: Vec<Marked>,
     rulings: Vec<Arc<Ruling>>,
     /// Facts that count for nothing here and are not passed on, and the places of those that are in the log.
@@ -59,6 +65,8 @@ impl Roster {
             listings: Default::default(),
             adopted: BTreeMap::new(),
             vouchers: Vec::new(),
+            decided: BTreeMap::new(),
+            inherited: BTreeSet::new(),
             revocations: Vec::new(),
             rulings: Vec::new(),
             void: Default::default(),
@@ -138,6 +146,11 @@ impl Roster {
             }
             Fact::Adopted(adoption) if adoption.is_voucher() => self.vouchers.push(place),
             Fact::Adopted(adoption) => self.adopted.entry(adoption.by.name().into()).or_default().push(place),
+            Fact::Decided(decision) => {
+                self.decided.entry(decision.topic().clone()).or_default().push(place);
+                self.inherited
+                    .extend(decision.edition().map(|edition| (decision.topic().kind, edition, place)));
+            }
             Fact::Admitted(_) | Fact::Endorsed(_) => {}
         }
         if has_fallen {
@@ -331,7 +344,7 @@ impl Roster {
         self.renewed(certificate).require_unexpired(now)
     }
 
-    /// What outlives the revocation of a depot: the grants and revocations that it is known to have signed,
+    /// What outlives the revocation of a depot: the grants, revocations and decisions that it is known to have signed,
     /// and every member's place, since it may have renewed any of them unseen.
     pub(crate) fn kept_from(&self, who: &Certificate) -> BTreeSet<Mark> {
         let key = who.key();
@@ -343,7 +356,9 @@ impl Roster {
         let members = self.members().filter(|member| !member.revoked).map(|member| member.certificate.mark());
         let revocations =
             self.revocations.iter().filter(|it| it.1.by().key() == key && self.verdicts.is_in_force(it));
-        grants.chain(members).chain(revocations.map(|it| it.0)).collect()
+        let decisions =
+            self.every_decision().filter(|it| it.by().key() == key && self.weight(it) == Weight::Sound);
+        grants.chain(members).chain(revocations.map(|it| it.0)).chain(decisions.map(|it| it.mark())).collect()
     }
 
     fn certificates(&self, key: &PublicKey) -> impl Iterator<Item = &Certificate> + use<'_> {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use super::Roster;
-use crate::ruling::Decision;
+use crate::ruling::Settlement;
 use crate::verdicts::{Marked, Verdicts};
 use crate::{Certificate, Fact, PublicKey, RecoveryKey, Refusal, Revocation, Role, Ruling};
 
@@ -79,7 +79,7 @@ impl Roster {
         if recovery.fleet != self.fleet || Some(recovery.public()) != self.recovery_key {
             return Err(Refusal::OtherRecoveryKey);
         }
-        let mut decision = self.verdicts.decision().cloned().unwrap_or_else(|| Decision::new(self.fleet));
+        let mut decision = self.verdicts.decision().cloned().unwrap_or_else(|| Settlement::new(self.fleet));
         let earlier = self.verdicts.ruling.clone().filter(|it| it.key == recovery.public());
         // An earlier key may have been replaced because it was stolen, so only whom it kept out is carried on.
         if earlier.is_none() {
@@ -116,8 +116,12 @@ impl Roster {
         decision.quashed.extend(quashed.iter().map(|it| it.0).chain(self.rulings.iter().map(|it| it.mark())));
         decision.kept = &decision.kept - &decision.quashed;
         let upheld = Vec::from_iter(upheld.into_iter().cloned());
-        let grants = |so_far: &Decision| {
-            Verdicts::under(Some(so_far.clone().sign(recovery).into()), &[], &upheld, &known).grants(&known)
+        let grants = |so_far: &Settlement| {
+            let verdicts = Verdicts::under(Some(so_far.clone().sign(recovery).into()), &[], &upheld, &known);
+            // Like a grant, a decision outlives a signer that is ruled out only if the ruling keeps it.
+            let orphans = self.every_decision().filter(|it| verdicts.standing(it.by()).is_err());
+            let decisions = orphans.map(|it| (it.mark(), verdicts.upholds(it)));
+            Vec::from_iter(verdicts.grants(&known).into_iter().chain(decisions))
         };
         // The earlier shield must not make sound what its member has granted since it was revoked.
         let is_shielded =

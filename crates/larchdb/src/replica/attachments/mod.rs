@@ -154,7 +154,11 @@ impl Attachments<'_> {
         }
         _ = self.take_back(reference.id);
         let pieces = match self.open_labelled(reference.id) {
-            Ok(Some((label, pieces))) => require_match(&label, reference).map(|()| pieces)?,
+            Ok(Some((label, pieces))) => {
+                // The file may be from before this member's limits were narrowed.
+                require_access(&self.0.identity(&self.0.session()?)?.certificate, label.key())?;
+                require_match(&label, reference).map(|()| pieces)?
+            }
             Ok(None) | Err(Error::Attachment(larch_attachments::Error::Damaged(_))) => return Ok(None),
             Err(error) => return Err(error),
         };

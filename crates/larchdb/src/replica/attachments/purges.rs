@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::Attachments;
 use super::register::Register;
 use crate::encoding::{decode_start, encode};
-use crate::replica::members::doubted::{Doubted, Word};
+use crate::replica::members::doubted::Doubted;
 use crate::replica::{Lock, commit_if_any};
 use crate::tables::{PURGE_SUMS, PURGES};
 use crate::{Error, Result};
@@ -76,9 +76,7 @@ impl Attachments<'_> {
         if self.0.duties().judges_members && !doubted.is_empty() {
             self.0.despite_full_disk(|| {
                 let (session, mut batch) = (self.0.session()?, Batch::default());
-                doubted
-                    .iter()
-                    .try_for_each(|it| Doubted::note(&session, &mut batch, &it.by, 0, Word::Purge(it.id)))?;
+                doubted.iter().try_for_each(|it| Doubted::note_purge(&session, &mut batch, &it.by, it.id))?;
                 commit_if_any(&session, batch)
             })?;
         }

@@ -8,7 +8,7 @@ use larch_trust::PublicKey;
 
 use super::{Author, CommitState, Commits, Gate};
 use crate::history::CommitId;
-use crate::replica::review::{Vouched, approve};
+use crate::replica::review::{SignedHold, Vouched, approve};
 use crate::replica::{Lock, commit_if_any};
 use crate::tables::{ACCEPTED, BARRED};
 use crate::{Error, Replica, Result};
@@ -97,7 +97,12 @@ impl Gate<'_> {
         let barred = commits.iter().map(is_kept_out).flatten_ok().collect::<Result<Vec<_>>>()?;
         // A barred rejection must be back in the inbox before the work that it names is free to merge.
         Gate::accept_on_word_of(depot, gate.own_key, &barred)?;
-        approve(depot, &session, commits)
+        approve(depot, &session, commits)?;
+        // An operator who lifts a bar has not reviewed the work.
+        SignedHold::sign_acceptance(
+            depot,
+            &commits.iter().copied().filter(|id| !barred.contains(id)).collect_vec(),
+        )
     }
 
     /// Lets `commits` through at `depot`, since the depot whose key is `source` has them in its mainline.

@@ -12,7 +12,7 @@ use crate::history::{Commit, CommitId, HeldCommit, Inbox, held};
 use crate::replica::commit_if_any;
 use crate::replica::coverage::with_its_ledger;
 use crate::replica::mainline::Move;
-use crate::replica::review::{Reviewer, Verdict};
+use crate::replica::review::{Reviewer, SignedHold, Verdict};
 use crate::tables::{ACCEPTED, APPROVED, BARRED, BRANCHES, COMMITS, INBOX, UNKEPT};
 use crate::{Access, Error, Replica, Result};
 
@@ -210,6 +210,7 @@ impl<'a> Gate<'a> {
     pub fn review(depot: &Replica) -> Result<(Session, Verdict)> {
         let (session, mut batch) = (depot.session()?, Batch::default());
         let verdict = Reviewer::new(depot, &session)?.verdict()?;
+        SignedHold::sign_new(depot, &session, &verdict)?;
         Commits::read(&session)?.hold(&mut batch, &verdict.holds)?;
         verdict.approved.iter().for_each(|id| APPROVED.set(&mut batch, id, &()));
         if batch.is_empty() {

@@ -2,17 +2,18 @@
 //!
 //! It may be a thief's word, or an operator's last. So it is neither carried out nor dropped: `status` names it until an
 //! operator repeats or dismisses it. A depot that has been restored has surely lost some honest words, so meanwhile it
-//! withholds what they purge, and holds the work that they would hold.
+//! withholds what they purge.
 
 use itertools::Itertools;
 use larch_attachments::Id;
 use larch_store::{Batch, Session};
-use larch_trust::{Certificate, PublicKey, Roster, Signature};
+use larch_trust::{Audience, Certificate, Kind, Roster};
 use serde::{Deserialize, Serialize};
 
 use crate::history::plain_record;
-use crate::replica::review::Edition;
-use crate::replica::{Lock, commit_if_any};
+use crate::replica::decisions::Decider;
+use crate::replica::review::Clause;
+use crate::replica::{Lock, Policy, commit_if_any};
 use crate::tables::{DOUBTED_WORDS, PURGES, SOURCE_WENT_BACK, WENT_BACK};
 use crate::tagged::tagged;
 use crate::{Replica, Result, ReviewPolicy};
@@ -20,11 +21,10 @@ use crate::{Replica, Result, ReviewPolicy};
 plain_record!(Doubted);
 const MOST_NAMED: usize = 100;
 const PER_PAGE: usize = 64;
-pub const REVIEW_POLICY: &str = "policy/";
-pub const MERGE_FIELDS: &str = "merge-fields/";
 
+/// Only earlier releases stored policies here. A doubted [decision](larch_trust::Decision) is in the roster.
 #[derive(Clone, Serialize, Deserialize)]
-pub enum Word {
+enum Word {
     Purge(Id),
     ReviewPolicy(ReviewPolicy),
     MergeFields(bool),
@@ -37,17 +37,6 @@ pub struct Doubted {
     edition: u64,
     /// It is kept even so, since vans go on bringing it.
     is_settled: bool,
-}
-
-/// The depot that signed `message`, whether or not it is in good standing.
-pub fn signing_depot<'a>(
-    roster: &'a Roster,
-    (signer, signature): (PublicKey, Signature),
-    purpose: &str,
-    message: &[u8],
-) -> Option<&'a Certificate> {
-    let signer = roster.member(&signer)?.certificate;
-    signer.require_depot().and_then(|()| signer.verify(purpose, message, &signature)).ok().map(|()| signer)
 }
 
 fn has_lost_words(session: &Session) -> Result<bool> {
@@ -87,52 +76,12 @@ fn purge_key(id: Id) -> String {
 }
 
 impl Doubted {
-    /// Keeps a `word` whose signer is out, unless it has that edition of it or a later one.
-    pub fn note(
-        session: &Session,
-        batch: &mut Batch,
-        by: &Certificate,
-        edition: u64,
-        word: Word,
-    ) -> Result<()> {
-        let key = match &word {
-            Word::Purge(id) => purge_key(*id),
-            // The operator and the thief sign with one key, so a later edition replaces none.
-            Word::ReviewPolicy(_) => format!("{REVIEW_POLICY}{}/{edition:020}", by.key()),
-            Word::MergeFields(_) => format!("{MERGE_FIELDS}{}", by.key()),
-        };
-        if DOUBTED_WORDS.get(session, &key)?.is_none_or(|known| known.edition < edition) {
-            DOUBTED_WORDS.set(
-                batch,
-                &key,
-                &Doubted { word, by: by.name().into(), edition, is_settled: false },
-            );
-        }
-        Ok(())
-    }
-
-    /// An operator has decided about this `topic`, up to that `edition`. The empty topic covers them all.
-    pub fn settle(session: &Session, batch: &mut Batch, topic: &str, edition: u64) -> Result<()> {
-        Doubted::settle_if(session, batch, topic, |it| it.edition <= edition)
-    }
-
-    /// An operator has `chosen` a policy. That repeats each doubted one that would hold no more.
-    pub fn settle_repeated(session: &Session, batch: &mut Batch, chosen: &ReviewPolicy) -> Result<()> {
-        let is_repeated =
-            |it: &Doubted| matches!(&it.word, Word::ReviewPolicy(other) if holds_as_much(chosen, other));
-        Doubted::settle_if(session, batch, REVIEW_POLICY, is_repeated)
-    }
-
-    fn settle_if(
-        session: &Session,
-        batch: &mut Batch,
-        topic: &str,
-        is_decided: impl Fn(&Doubted) -> bool,
-    ) -> Result<()> {
-        for item in Doubted::open(session, topic).filter_ok(|(_, it)| is_decided(it)) {
-            let (key, doubted) = item?;
-            DOUBTED_WORDS.set(batch, &key, &Doubted { is_settled: true, ..doubted });
-            batch.take_if_long().map_or(Ok(()), |part| session.commit(part))?;
+    /// Keeps the purge of `id`, whose signer is out.
+    pub fn note_purge(session: &Session, batch: &mut Batch, by: &Certificate, id: Id) -> Result<()> {
+        if !Doubted::has_purge(session, id)? {
+            let doubted =
+                Doubted { word: Word::Purge(id), by: by.name().into(), edition: 0, is_settled: false };
+            DOUBTED_WORDS.set(batch, &purge_key(id), &doubted);
         }
         Ok(())
     }
@@ -157,58 +106,40 @@ impl Doubted {
             && has_lost_words(session)?)
     }
 
-    /// `policy`, made to hold all that a doubted one would.
-    pub fn tighten(session: &Session, mut policy: ReviewPolicy) -> Result<ReviewPolicy> {
-        if has_lost_words(session)? {
-            for item in Doubted::open(session, REVIEW_POLICY) {
-                if let Word::ReviewPolicy(other) = item?.1.word {
-                    policy = stricter(policy, other);
-                }
-            }
-        }
-        Ok(policy)
-    }
-
-    pub fn warnings(session: &Session) -> Result<Vec<String>> {
-        let warning = |(_, Doubted { word, by, .. })| {
-            let (deed, command) = match word {
-                Word::Purge(id) if PURGES.has(session, &id)? => return Ok(None),
-                Word::Purge(id) => (format!("purged the attachment {id}"), "attachment KEY --purge"),
-                Word::ReviewPolicy(policy) => {
-                    (format!("chose a later policy, which holds {}", held_by(&policy)), "policy")
-                }
-                Word::MergeFields(is_on) => (format!("set --merge-fields to {is_on}"), "settings"),
-            };
-            Ok(Some(format!(
-                "In a time that a restore lost, or with a key that is now out, {by} {deed}. If an operator did that, \
-                 repeat it here with `larch {command}`. If a thief did, run `larch members --dismiss`"
-            )))
+    /// The doubted policies by which an earlier release was holding work here.
+    pub fn binding_editions(session: &Session) -> Result<Vec<ReviewPolicy>> {
+        let binds = has_lost_words(session)?;
+        let policy = |(_, doubted): (_, Doubted)| match doubted.word {
+            Word::ReviewPolicy(policy) if binds => Some(policy),
+            _ => None,
         };
-        Doubted::open(session, "").map(|item| item.and_then(warning)).flatten_ok().take(MOST_NAMED).collect()
+        Doubted::open(session, "policy/").filter_map_ok(policy).collect()
     }
-}
 
-fn held_by(policy: &ReviewPolicy) -> String {
-    let ReviewPolicy { deletes, deletes_percent, edits, members } = policy;
-    let parts = [
-        deletes.map(|most| format!("deletions of over {most} keys and {deletes_percent}% of all")),
-        edits.map(|most| format!("over {most} edits")),
-        (!members.is_empty()).then(|| format!("all work of {members:?}")),
-    ];
-    if policy.is_off() { "nothing".into() } else { parts.into_iter().flatten().join(", and ") }
-}
-
-pub fn holds_as_much(policy: &ReviewPolicy, other: &ReviewPolicy) -> bool {
-    stricter(policy.clone(), other.clone()) == stricter(policy.clone(), policy.clone())
-}
-
-fn stricter(left: ReviewPolicy, right: ReviewPolicy) -> ReviewPolicy {
-    let both = || [&left, &right].into_iter();
-    ReviewPolicy {
-        deletes: both().filter_map(|it| it.deletes).min(),
-        deletes_percent: both().filter_map(|it| it.deletes.map(|_| it.deletes_percent)).min().unwrap_or(0),
-        edits: both().filter_map(|it| it.edits).min(),
-        members: &left.members | &right.members,
+    pub fn warnings(session: &Session, roster: &Roster) -> Result<Vec<String>> {
+        let mut deeds = Vec::from_iter(ReviewPolicy::doubted(roster).map(|deed| (deed, "policy")));
+        deeds.extend(Policy::doubted(roster).map(|deed| (deed, "settings")));
+        let stored = |(_, Doubted { word, by, .. })| {
+            Ok(match word {
+                Word::Purge(id) => (!PURGES.has(session, &id)?)
+                    .then(|| (format!("{by} purged the attachment {id}"), "attachment KEY --purge")),
+                Word::ReviewPolicy(policy) => {
+                    let clauses = Clause::all_of(&policy).map(|it| it.describe(&policy)).join(", and ");
+                    Some((format!("{by} chose a policy before the upgrade, which {clauses}"), "policy"))
+                }
+                Word::MergeFields(is_on) => (Policy::read(session)?.merges_fields != is_on)
+                    .then(|| (format!("{by} set --merge-fields to {is_on}"), "settings")),
+            })
+        };
+        let stored = Doubted::open(session, "").map(|item| item.and_then(stored)).flatten_ok();
+        stored.take(MOST_NAMED).process_results(|stored| deeds.extend(stored))?;
+        let warning = |(deed, command)| {
+            format!(
+                "With a key that is now out, {deed}. If an operator did that, repeat it here with `larch {command}`. If a \
+                 thief did, run `larch members --dismiss`"
+            )
+        };
+        Ok(deeds.into_iter().map(warning).collect())
     }
 }
 
@@ -217,20 +148,18 @@ impl Replica {
     /// that is out has signed, are a thief's. Repeat any that were an operator's first.
     pub fn dismiss_doubted_words(&self) -> Result<()> {
         self.require_depot()?;
+        Decider::at(self, |_, decider| {
+            decider.dismiss_doubted(Kind::ReviewPolicy, Audience::Everyone)?;
+            decider.dismiss_doubted(Kind::MergingPolicy, Audience::Everyone)?;
+            decider.dismiss_doubted(Kind::Hold, Audience::Depots)
+        })?;
         let _turn = self.lock(Lock::Policy)?;
         let (session, mut batch) = (self.session()?, Batch::default());
-        // Vans keep to the word of a key that was only replaced, until they hear a later one.
-        let latest_of = |topic| {
-            Doubted::open(&session, topic).map_ok(|(_, it)| it.edition).process_results(|all| all.max())
-        };
-        if let Some(latest) = latest_of(REVIEW_POLICY)? {
-            Edition::outrank(self, &session, &mut batch, latest)?;
+        for item in Doubted::open(&session, "") {
+            let (key, doubted) = item?;
+            DOUBTED_WORDS.set(&mut batch, &key, &Doubted { is_settled: true, ..doubted });
+            batch.take_if_long().map_or(Ok(()), |part| session.commit(part))?;
         }
-        if let Some(latest) = latest_of(MERGE_FIELDS)? {
-            let policy = crate::replica::Policy::read(&session)?.outranking(latest);
-            crate::tables::POLICY.set(&mut batch, &(), &policy);
-        }
-        Doubted::settle(&session, &mut batch, "", u64::MAX)?;
         commit_if_any(&session, batch)
     }
 }

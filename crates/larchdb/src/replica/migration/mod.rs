@@ -5,6 +5,7 @@
 
 mod arrivals;
 mod doubts;
+pub(crate) mod editions;
 mod progress;
 pub(crate) mod save_times;
 
@@ -31,6 +32,7 @@ const STEPS: &[Step] = &[
     doubts::put_doubts_into_words,
     |session, batch| if_readable(Commits::list_waiting_footings(session, batch)),
     |session, batch| if_readable(super::coverage::twin::make_of_records(session, batch)),
+    |session, batch| if_readable(editions::sign_as_decisions(session, batch)),
 ];
 
 /// Grows with each step and each rule of merging, and a release refuses a store of a later edition. So none replays a
@@ -42,7 +44,7 @@ pub fn mark_as_device(session: &Session, batch: &mut Batch, is_device: bool) -> 
     Ok(())
 }
 
-/// For a step that only adds dates. No repair could run on a replica that did not open for want of them.
+/// For a step that reads can do without. No repair could run on a replica that did not open for want of it.
 fn if_readable(dated: Result<()>) -> Result<()> {
     unless_damaged(dated).map(drop)
 }

@@ -10,7 +10,7 @@ use super::unsealed::Unsealed;
 use super::{KeptSaves, ReplacedSaves};
 use crate::history::{Change, Counts, HeldCommit, Mark, OwnBases, Purpose, Rules, plain_record};
 use crate::replica::rescue::unless_damaged;
-use crate::replica::review::{Edition, Load};
+use crate::replica::review::{Load, ReviewPolicy};
 use crate::replica::{HeadEdit, days, undo};
 use crate::streams::batches;
 use crate::tables::{BRANCHES, INBOX, KEPT_SAVES, MOVES, OWN_DAY, REPLACED_SAVES};
@@ -171,7 +171,7 @@ fn may_be_a_slip(session: &Session, so_far: Load, Counts { edits, tally, .. }: C
     let (deleted, replaced) = (tally.deleted, edits - tally.added);
     let passes =
         |limit: Option<u64>, before: u64, more| more > 0 && limit.is_some_and(|most| before + more > most);
-    let policy = Edition::policy_in(session)?;
+    let policy = ReviewPolicy::in_force(session)?;
     Ok(deleted >= FEWEST_DELETIONS
         || replaced >= FEWEST_EDITS
         || passes(policy.deletes, so_far.deleted, deleted)

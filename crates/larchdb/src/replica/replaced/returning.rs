@@ -14,7 +14,7 @@ use crate::history::superseded::{lineage_key, parent_of};
 use crate::history::{BranchHead, Change, CommitId, HeldCommit, State, Update, Version, plain_record};
 use crate::replica::copies::life;
 use crate::replica::rescue::unless_damaged;
-use crate::replica::review::{Edition, Notices};
+use crate::replica::review::{Notices, ReviewPolicy};
 use crate::replica::{HeadEdit, commit_if_any, days};
 use crate::streams::batches;
 use crate::tables::{BRANCHES, COMMITS, INBOX, KEPT_SAVES, RETURNED_SAVES, TAGS};
@@ -198,7 +198,7 @@ impl HeadEdit<'_> {
         let is_sure = !withdrawn.some_other
             && !saves.is_doubted
             && *made_by == (self.replica.identity(session)?.certificate.key(), life(session)?)
-            && !Edition::policy_in(session)?.members.contains(self.replica.name());
+            && !ReviewPolicy::in_force(session)?.members.contains(self.replica.name());
         let states = |key: &Bytes| -> Result<_> {
             let [old, new] = [change.before.state(session, key)?, change.after.state(session, key)?];
             Ok([old, new, self.head.working.state(session, key)?])

@@ -11,12 +11,13 @@ use super::days::date_of;
 use super::evidence::Evidence;
 use super::prefix::{Limits, Waiting};
 use super::rejections::Rejection;
+use super::signed_holds::{Attention, Relief, relief_along};
 use super::totals::Counting;
-use super::{Edition, Hold, ReviewPolicy, Vouched};
+use super::{Hold, ReviewPolicy, Vouched};
 use crate::history::{CommitId, HeldCommit, Inbox, Sight};
 use crate::replica::commits::Commits;
 use crate::replica::current;
-use crate::tables::{ACCEPTED, APPROVED, FORMER_POLICIES, HELD_UNDER, INBOX};
+use crate::tables::{ACCEPTED, APPROVED, INBOX};
 use crate::{Replica, Result};
 
 #[derive(Default)]
@@ -29,6 +30,10 @@ pub struct Verdict {
     pub bound: BTreeMap<CommitId, BTreeSet<CommitId>>,
     /// The commits that may merge. Any that has arrived since is in neither this nor `holds`.
     pub cleared: BTreeSet<CommitId>,
+    /// For each commit that this depot's own count holds: what had been done about it.
+    pub(super) relief: BTreeMap<CommitId, Relief>,
+    /// Commits that one depot has held and another has merged, with no operator's decision.
+    pub(super) overtaken: BTreeSet<CommitId>,
 }
 
 impl Verdict {
@@ -62,13 +67,13 @@ impl<'a> Reviewer<'a> {
         let mainline = current(session)?.mainline;
         let sight = Sight::new(session, &[]).within(mainline.ledger);
         let evidence = Evidence { sight, mainline, findings: &replica.0.findings };
-        Ok(Reviewer { replica, evidence, policy: Edition::policy_in(session)? })
+        Ok(Reviewer { replica, evidence, policy: ReviewPolicy::in_force(session)? })
     }
 
     /// Judges the inbox. A withdrawal counts only if it can merge too, so each hold that is found may lead to more.
     pub fn verdict(&self) -> Result<Verdict> {
         let (session, ledger) = (self.evidence.sight.session, self.evidence.mainline.ledger);
-        let (inbox, mut holds) = (INBOX.keys(session)?, BTreeMap::new());
+        let (inbox, mut holds, mut relief) = (INBOX.keys(session)?, BTreeMap::new(), BTreeMap::new());
         loop {
             let held = holds.keys().copied().collect();
             let Inbox { ready, waiting, .. } = Inbox::sort_holding(session, ledger, inbox.clone(), &held)?;
@@ -78,9 +83,10 @@ impl<'a> Reviewer<'a> {
                     let behind = needs.iter().find_map(|id| holds.get(id)).cloned();
                     holds.extend(behind.map(|hold| (held.id, hold)));
                 }
-                return Ok(Verdict { holds, ..verdict });
+                return Ok(Verdict { holds, relief, ..verdict });
             }
             holds.append(&mut verdict.holds);
+            relief.append(&mut verdict.relief);
         }
     }
 
@@ -95,6 +101,7 @@ impl<'a> Reviewer<'a> {
         for (author, own) in by_author {
             let rejections = self.evidence.rejections_over(&own, &rejections, &all.ids)?;
             self.judge_author(author, &own, &rejections, &all, &mut verdict)?;
+            self.heed_signed_holds(&own, &rejections, &all, &mut verdict)?;
         }
         Ok(Verdict { cleared: all.ids, ..verdict })
     }
@@ -107,10 +114,10 @@ impl<'a> Reviewer<'a> {
         all: &Candidates,
         verdict: &mut Verdict,
     ) -> Result<()> {
-        let (evidence, policy) = (&self.evidence, &self.policy_for(own, all)?);
+        let (evidence, policy) = (&self.evidence, &self.policy);
         let (counting, is_named) = (Counting { evidence, policy, author }, policy.members.contains(author));
         let (heavy_dates, suspect) = (counting.heavy_dates(own)?, self.perhaps_a_thiefs(own, all)?);
-        if !suspect.is_empty() && (!policy.is_off() || evidence.was_any_kept_out(&suspect)?) {
+        if !suspect.is_empty() {
             let limits = Limits { policy, is_named: true, merged: BTreeMap::new() };
             self.judge_run(author, &suspect, rejections, &limits, verdict)?;
         }
@@ -162,27 +169,27 @@ impl<'a> Reviewer<'a> {
         Ok(found)
     }
 
-    /// Work that was held here when another depot eased the policy stays under the old one. That depot may have rejected
-    /// it first, and otherwise merges it and so vouches for it. A van brings a policy without the rejections, so then
-    /// this goes for all work that is older than the policy.
-    fn policy_for(&self, own: &[&HeldCommit], all: &Candidates) -> Result<ReviewPolicy> {
-        let (session, mut policy) = (self.evidence.sight.session, self.policy.clone());
-        let is_open = |id| Ok::<_, crate::Error>(!APPROVED.has(session, &id)? && !self.is_vouched(id, all)?);
-        for item in FORMER_POLICIES.all(session) {
-            let (ended, former) = item?;
-            let older = own.iter().filter(|it| it.commit.summary.sealed() <= ended);
-            if older.map(|it| is_open(it.id)).process_results(|mut all| all.contains(&true))? {
-                policy = policy.and(former);
+    /// Holds what any depot has signed a hold for, unless an operator here has accepted it or a depot has merged it.
+    fn heed_signed_holds(
+        &self,
+        own: &[&HeldCommit],
+        rejections: &[Rejection],
+        all: &Candidates,
+        verdict: &mut Verdict,
+    ) -> Result<()> {
+        let session = self.evidence.sight.session;
+        for (hold, attention) in
+            self.evidence.signed_holds(&*self.replica.roster(session)?, own, rejections)?
+        {
+            if APPROVED.has(session, &hold.commit)? {
+                continue;
+            } else if !self.is_vouched(hold.commit, all)? {
+                verdict.holds.entry(hold.commit).or_insert(hold);
+            } else if attention == Attention::Needed {
+                verdict.overtaken.insert(hold.commit);
             }
         }
-        for item in HELD_UNDER.all(session) {
-            let (id, former) = item?;
-            let is_waiting = own.binary_search_by_key(&id, |it| it.id).is_ok();
-            if is_waiting && is_open(id)? {
-                policy = policy.and(former);
-            }
-        }
-        Ok(policy)
+        Ok(())
     }
 
     fn judge_run(
@@ -211,7 +218,10 @@ impl<'a> Reviewer<'a> {
         for (start, end) in [0].into_iter().chain(split.passing).tuple_windows() {
             run[start..end].iter().for_each(|held| verdict.bind(held.id, run[end - 1].id));
         }
-        for (commit, reason) in split.reasons.into_iter().map(|(at, reason)| (run[at].id, reason)) {
+        let relief = relief_along(run, &entries, rejections);
+        for (at, reason) in split.reasons {
+            let commit = run[at].id;
+            verdict.relief.insert(commit, relief[at]);
             verdict.holds.insert(commit, Hold { commit, author: author.into(), reason });
         }
         Ok(())

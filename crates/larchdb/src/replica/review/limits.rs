@@ -179,14 +179,16 @@ impl ReviewPolicy {
     }
 
     /// A policy that holds whatever either does.
-    pub(super) fn and(self, other: ReviewPolicy) -> ReviewPolicy {
+    pub(crate) fn and(mut self, mut other: ReviewPolicy) -> ReviewPolicy {
+        let mut members = std::mem::take(&mut self.members);
+        members.extend(std::mem::take(&mut other.members));
         let both = [&self, &other].into_iter();
         let shares = both.clone().filter_map(|it| it.deletes.and(Some(it.deletes_percent)));
         ReviewPolicy {
             deletes: both.clone().filter_map(|it| it.deletes).min(),
             deletes_percent: shares.min().unwrap_or_default(),
             edits: both.filter_map(|it| it.edits).min(),
-            members: &self.members | &other.members,
+            members,
         }
     }
 

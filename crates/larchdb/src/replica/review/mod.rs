@@ -4,8 +4,9 @@
 //! [`Gate`](super::commits::Gate) asks the [`Reviewer`] before every merge. `docs/reference/review.md` gives the rules.
 
 mod accepting;
+mod choosing;
+mod clauses;
 mod days;
-mod edition;
 mod evidence;
 mod fields;
 mod fresh_starts;
@@ -17,7 +18,7 @@ mod prefix;
 mod rejecting;
 mod rejections;
 mod runs;
-mod suspects;
+mod signed_holds;
 mod telling;
 mod totals;
 mod voided;
@@ -33,9 +34,9 @@ use larch_tree::KeyRange;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::accepting::approve;
+pub use self::choosing::PolicyChange;
+pub(crate) use self::clauses::Clause;
 pub(crate) use self::days::Days;
-pub(crate) use self::edition::Edition;
-pub use self::edition::PolicyChange;
 pub(crate) use self::evidence::Findings;
 pub use self::fields::FieldCounts;
 pub(crate) use self::fresh_starts::FreshStarts;
@@ -46,7 +47,7 @@ pub(crate) use self::picking::Repeated;
 pub use self::rejecting::Rejected;
 use self::rejecting::rejections_over;
 use self::rejections::RejectedWrites;
-pub(crate) use self::suspects::write_off_message;
+pub(crate) use self::signed_holds::SignedHold;
 pub use self::telling::TakenBack;
 pub(crate) use self::telling::{HeardHolds, Notices};
 pub(crate) use self::voided::{StepDeletions, standing_counts};
@@ -118,14 +119,14 @@ pub struct Review<'a>(pub(super) &'a Replica);
 impl Review<'_> {
     /// The fleet's policy, as this replica last heard.
     pub fn policy(self) -> Result<ReviewPolicy> {
-        Edition::policy_in(&self.0.session()?)
+        ReviewPolicy::in_force(&self.0.session()?)
     }
 
     /// Changes the fleet's policy, and merges any held work that the new one lets through. Other depots learn of it as
     /// they sync.
     pub fn set_policy(self, change: impl Into<PolicyChange>) -> Result<ReviewPolicy> {
         self.0.require_depot()?;
-        let policy = Edition::choose(self.0, change.into())?;
+        let policy = change.into().sign(self.0)?;
         if HOLDS.all(&self.0.session()?).next().is_some() {
             self.0.integrate_the_rest(None)?;
         }

@@ -1,6 +1,6 @@
-//! Hearing of the fleet's policy on review, and of the work that it holds.
+//! Hearing which of a van's work is held, and where operators have started totals afresh.
 
-use crate::replica::review::{Edition, FreshStarts, HeardHolds};
+use crate::replica::review::{FreshStarts, HeardHolds};
 use crate::sync::Node;
 use crate::sync::link::peer::Peer;
 use crate::sync::role::Tie;
@@ -10,19 +10,10 @@ impl Node {
     pub(in crate::sync) async fn hear_review(
         &self,
         peer: &Peer,
-        edition: Option<Edition>,
         fresh_starts: FreshStarts,
         holds: Option<HeardHolds>,
     ) -> Result<()> {
-        let (view, sender) = (self.view(), peer.certificate.role());
-        // Between depots, a known policy is news too if it had come only from a van.
-        let is_between_depots = matches!(self.tie_to(peer), Tie::DepotToDepot(_));
-        if let Some(edition) =
-            edition.filter(|it| is_between_depots || view.review_policy.as_ref() != Some(it))
-        {
-            self.write(move |node| node.replica.despite_full_disk(|| edition.hear(&node.replica, sender)))
-                .await?;
-        }
+        let (view, is_between_depots) = (self.view(), matches!(self.tie_to(peer), Tie::DepotToDepot(_)));
         if is_between_depots && !fresh_starts.are_among(&view.fresh_starts) {
             // A full disk must not end the link.
             let stored = self.write(move |node| fresh_starts.store(&node.replica)).await;

@@ -32,12 +32,6 @@ pub fn integrate(context: &mut Context, Integrate { write_off }: Integrate) -> R
         context.out.note(format_args!(
             "vans that have the lost values will keep them under a tag before-write-off-…, and say so when they sync"
         ));
-        if replica.review().policy()?.is_off() {
-            context.out.note(
-                "review is off, so if that is a thief's work, run `larch policy --hold-member NAME` before you give its van a \
-                 new key",
-            );
-        }
     }
     let done = format!("Merged {}", show::count(commits as u64, "commit"));
     print_save(context, &done, Row::new().with("merged", commits), "main", &main)

@@ -1,0 +1,261 @@
+//! Holds as signed decisions.
+//!
+//! What a day's work comes to depends on the steps in which a depot has merged it. So a depot that finds a limit passed
+//! signs that, and every other depot holds the commit whatever its own count is.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use itertools::Itertools;
+use larch_store::Session;
+use larch_trust::{Audience, Kind, Roster, Topic, Weight};
+use serde::{Deserialize, Serialize};
+
+use super::evidence::Evidence;
+use super::limits::Load;
+use super::net::{ByDate, Entry};
+use super::rejections::Rejection;
+use super::{Hold, HoldReason, PolicyChange, ReviewPolicy, Verdict};
+use crate::encoding::{decode, encode};
+use crate::history::{CommitId, HeldCommit};
+use crate::replica::commits::Commits;
+use crate::replica::days;
+use crate::replica::decisions::{Decider, open_values};
+use crate::tables::INBOX;
+use crate::{Replica, Result};
+
+/// A change of policy tells every member of the rejections of so many days, up to so many. Depots meet more often.
+const REJECTION_DAYS: u32 = 14;
+const MOST_REJECTIONS_TOLD: usize = 32;
+
+/// What a depot has signed about one commit. It is stored, so add variants only at the end.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum SignedHold {
+    /// It is held in spite of that `relief`. With any more, it is judged afresh.
+    Held { reason: HoldReason, relief: Relief },
+    /// It has been rejected, and is held wherever that rejection has yet to arrive.
+    Rejected(HoldReason),
+    /// An operator has eased the limit that it passed.
+    Released,
+    /// An operator has accepted it. Other depots still wait for that depot's ledger, which may reject a part of it.
+    Accepted,
+    /// A depot that had not heard of the hold has merged it.
+    Overtaken,
+}
+
+impl SignedHold {
+    pub fn topic(commit: CommitId) -> Topic {
+        Topic { kind: Kind::Hold, subject: encode(&commit).into() }
+    }
+
+    /// A doubted decision can only hold.
+    fn about(roster: &Roster, commit: CommitId) -> Vec<SignedHold> {
+        let counts = |(hold, weight): &(SignedHold, Weight)| {
+            *weight == Weight::Sound || !matches!(hold, SignedHold::Released | SignedHold::Accepted)
+        };
+        open_values(roster, &SignedHold::topic(commit))
+            .into_iter()
+            .filter(counts)
+            .map(|(hold, _)| hold)
+            .collect()
+    }
+
+    /// Signs what the other depots cannot work out of a `verdict`. Of each crew only the first hold is signed, since
+    /// its later commits are judged afresh once that is decided.
+    pub fn sign_new(depot: &Replica, session: &Session, verdict: &Verdict) -> Result<()> {
+        let mut new = Vec::from_iter(verdict.overtaken.iter().map(|id| (*id, SignedHold::Overtaken)));
+        for &Hold { commit, reason, .. } in verdict.causes().unique_by(|hold| &hold.author) {
+            let (HoldReason::Deletes(1..) | HoldReason::Edits(1..), Some(&relief)) =
+                (reason, verdict.relief.get(&commit))
+            else {
+                continue;
+            };
+            let covers = |it: &SignedHold| matches!(it, SignedHold::Held { relief: known, .. } if known.covers(relief));
+            if !SignedHold::about(&*depot.roster(session)?, commit).iter().any(covers) {
+                new.push((commit, SignedHold::Held { reason, relief }));
+            }
+        }
+        SignedHold::add_all(depot, &new)
+    }
+
+    /// Records an operator's acceptance of those `commits` that any depot has held.
+    pub fn sign_acceptance(depot: &Replica, commits: &[CommitId]) -> Result<()> {
+        let roster = depot.roster(&depot.session()?)?;
+        let is_due = |id: &&CommitId| {
+            let signed = SignedHold::about(&roster, **id);
+            !signed.is_empty() && !signed.contains(&SignedHold::Accepted)
+        };
+        SignedHold::add_all(
+            depot,
+            &commits.iter().filter(is_due).map(|id| (*id, SignedHold::Accepted)).collect_vec(),
+        )
+    }
+
+    fn add_all(depot: &Replica, new: &[(CommitId, SignedHold)]) -> Result<()> {
+        if new.is_empty() {
+            return Ok(());
+        }
+        Decider::at(depot, |_, decider| {
+            new.iter().try_for_each(|(id, hold)| decider.add(SignedHold::topic(*id), Audience::Depots, hold))
+        })
+    }
+
+    /// Names each commit that merged though a depot held it, until an operator has looked.
+    pub fn warnings(roster: &Roster) -> impl Iterator<Item = String> {
+        let overtaken = encode(&SignedHold::Overtaken);
+        let was_overtaken =
+            move |topic: &&Topic| roster.decisions(topic).any(|it| it.value() == Some(&overtaken[..]));
+        let commits = roster
+            .topics(Kind::Hold)
+            .filter(was_overtaken)
+            .filter_map(|it| decode::<CommitId>(&it.subject).ok());
+        let is_open = |id: &CommitId| {
+            let signed = SignedHold::about(roster, *id);
+            signed.contains(&SignedHold::Overtaken) && !is_let_through(&signed)
+        };
+        commits.filter(is_open).map(|id| {
+            format!(
+                "One depot held commit {} for review, but another had already merged it. Look at it with `larch show`, \
+                 and `larch revert` it if it is a slip. Then `larch accept {id}` ends this warning",
+                id.short()
+            )
+        })
+    }
+}
+
+fn is_let_through(signed: &[SignedHold]) -> bool {
+    signed.contains(&SignedHold::Accepted) || signed.contains(&SignedHold::Released)
+}
+
+/// What has been done about a crew's waiting work, from one commit on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Relief {
+    rejections: usize,
+    /// The deletions and overwrites that the crew has taken back.
+    taken_back: u64,
+}
+
+impl Relief {
+    fn covers(self, other: Relief) -> bool {
+        self.rejections >= other.rejections && self.taken_back >= other.taken_back
+    }
+}
+
+/// The relief at each commit of the ascending `run`.
+pub(super) fn relief_along(
+    run: &[&HeldCommit],
+    entries: &BTreeMap<CommitId, Entry>,
+    rejections: &[Rejection],
+) -> Vec<Relief> {
+    let total = |loads: &ByDate| loads.0.values().copied().fold(Load::default(), Load::plus);
+    let (mut relief, mut taken_back) = (vec![Relief::default(); run.len()], 0u64);
+    for (at, held) in run.iter().enumerate().rev() {
+        let Entry { gained, lost, .. } = &entries[&held.id];
+        taken_back = taken_back.saturating_add(total(lost).minus(total(gained)).replaced());
+        let rejections =
+            rejections.iter().filter(|it| it.is_in_force && it.targets.last() >= Some(&held.id)).count();
+        relief[at] = Relief { rejections, taken_back };
+    }
+    relief
+}
+
+impl Evidence<'_> {
+    /// Those of one crew's ascending commits that a signed hold keeps out, each with whether that is news to operators.
+    pub(super) fn signed_holds(
+        &self,
+        roster: &Roster,
+        own: &[&HeldCommit],
+        rejections: &[Rejection],
+    ) -> Result<Vec<(Hold, Attention)>> {
+        let signed = own.iter().map(|held| SignedHold::about(roster, held.id)).enumerate();
+        let signed = signed.filter(|(_, signed)| !signed.is_empty()).collect_vec();
+        if signed.is_empty() {
+            return Ok(Vec::new());
+        }
+        let entries = self.waiting_entries(own[0].author(), own, rejections)?;
+        let relief = relief_along(own, &entries, rejections);
+        let binding = signed.into_iter().filter_map(|(at, signed)| {
+            let commit = own[at].id;
+            let has_rejection = rejections.iter().any(|it| it.is_in_force && it.targets.contains(&commit));
+            let reason = signed.iter().find_map(|it| match *it {
+                SignedHold::Held { reason, relief: known } if known.covers(relief[at]) => Some(reason),
+                SignedHold::Rejected(reason) if !has_rejection => Some(reason),
+                _ => None,
+            })?;
+            // An operator must have something left to reject.
+            let reason = Some(reason).filter(|it| it.covers_some(entries[&commit].open))?;
+            let is_known = is_let_through(&signed) || signed.contains(&SignedHold::Overtaken);
+            let attention = if is_known { Attention::Given } else { Attention::Needed };
+            Some((Hold { commit, author: own[at].author().into(), reason }, attention))
+        });
+        Ok(binding.collect())
+    }
+
+    /// Ends the holds that `change` mentions and the `new` policy would not make. Vans may bring that policy to a depot
+    /// ahead of a rejection, so they get word of the recent ones along with it.
+    pub(super) fn release_holds(
+        &self,
+        decider: &mut Decider,
+        change: &PolicyChange,
+        [old, new]: [&ReviewPolicy; 2],
+        now: u64,
+    ) -> Result<()> {
+        let (session, roster, mut released) = (self.sight.session, decider.roster, BTreeSet::new());
+        let reasons_for = |id| {
+            SignedHold::about(roster, id).into_iter().filter_map(|it| match it {
+                SignedHold::Held { reason, .. } => Some(reason),
+                _ => None,
+            })
+        };
+        for id in INBOX.keys(session)?.into_iter().filter(|id| reasons_for(*id).next().is_some()) {
+            let held = self.sight.commit(id)?;
+            if reasons_for(id).all(|reason| self.is_freed(&held, reason, change, new)) {
+                decider.replace(SignedHold::topic(id), Audience::Depots, &SignedHold::Released)?;
+                released.insert(id);
+            }
+        }
+        if new.clone().and(old.clone()) == *new {
+            return Ok(());
+        }
+        for id in Commits::rejections(session)?.into_iter().k_largest(MOST_REJECTIONS_TOLD) {
+            let Some(rejection) = self.sight.find(id)? else { continue };
+            if now.saturating_sub(rejection.commit.summary.time) < days(REJECTION_DAYS)
+                && let Some(&first) = self.targets_of(&rejection)?.first()
+                && let Some(slip) = self.sight.find(first)?
+                && let Some(reason) = reasons_for(first)
+                    .next()
+                    .or(old.members.contains(slip.author()).then_some(HoldReason::Member))
+                && (released.contains(&first)
+                    || !SignedHold::about(roster, first).contains(&SignedHold::Rejected(reason)))
+            {
+                decider.add(SignedHold::topic(first), Audience::Everyone, &SignedHold::Rejected(reason))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn is_freed(
+        &self,
+        held: &HeldCommit,
+        reason: HoldReason,
+        change: &PolicyChange,
+        new: &ReviewPolicy,
+    ) -> bool {
+        let day = match reason {
+            HoldReason::Deletes(deleted) => Load { deleted, ..Load::default() },
+            HoldReason::Edits(overwritten) => Load { overwritten, ..Load::default() },
+            _ => return change.start.is_some() || change.release.iter().any(|name| name == held.author()),
+        };
+        let deleted_earlier = day.minus(Load::of(&held.commit.summary)).deleted;
+        let mentions = |clause| change.clauses(new).contains(&clause);
+        let is_mentioned =
+            mentions(super::Clause::Edits) || day.deleted > 0 && mentions(super::Clause::Deletes);
+        is_mentioned && !new.may_hold(day, self.keys_before(held).saturating_add(deleted_earlier))
+    }
+}
+
+/// Whether operators must be told if a held commit turns out to have merged elsewhere.
+#[derive(PartialEq)]
+pub(super) enum Attention {
+    Needed,
+    Given,
+}

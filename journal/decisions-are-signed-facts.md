@@ -1,0 +1,34 @@
+# Decisions are signed facts
+
+## The problem
+
+The policies on review and merging each had their own fields in links and bundles. Each was one value with a number from the clock, and the highest won.
+So a change of one limit at a restored depot released every member that it had forgotten (T773), and a thief's policy could be outranked only by replacing other depots' choices too (T663, T772).
+Three tables patched this at the depot that noticed. Holds did not travel at all, and a depot that counted a day in other steps merged what another held (R344).
+
+## The rule
+
+Each topic is a multi-value register in the roster. A choice names the choices that it replaces, and the strictest open one is in force.
+A revocation or a ruling lists the decisions that outlive their signer, as it lists grants. `crates/trust/tests/decisions.rs` plays cut-off, restored, revoked and rekeyed depots
+against a record of what each operator had heard, and delivers the facts in shuffled orders.
+
+## Options
+
+Those with no test named were rejected by reasoning, and not built.
+
+| Option | Why not |
+|---|---|
+| One register for the whole policy | A release and an unrelated concurrent change would join to the stricter, and undo the release |
+| A choice names all its predecessors | The bytes grow with the square of a topic's changes. Following names transitively gives the same result |
+| Ignore a revoked depot's unlisted decisions | Retiring a lost depot, at one that had not heard of its last hold, would release that member everywhere. The price of heeding them is that a thief can hold work until `members --dismiss` |
+| No nonce | A restored depot that holds a member again would sign the bytes of a hold that had been released |
+| Sign every held commit | A held member or a wipe in small commits would add thousands of facts. Only a crew's first commit over a limit is signed |
+| Send holds to vans | 20,000 devices would store ten years of them. But an eased policy must not overtake a rejection, so easing tells everyone of at most 32 recent rejections |
+| A hold ends only by an operator | The crew's own `undo` would no longer free it. A hold records the relief that its depot had seen, and more relief has the work judged afresh |
+| Relief as one sum of rejected and taken-back edits | Built first. Four of the review model's tests ended with work stuck. Rejections and taken-back edits are now compared separately, and a hold binds only while something is left to reject |
+| An upgraded depot signs its old policy as a new choice | Each late depot, backup or bundle would bring back limits that had been eased. Inherited values keep their edition, and have a name that leaves out the signer |
+
+## What is left
+
+Purges and the fresh starts after an acceptance still have their own routes. A write-off is still a commit.
+No decision is ever dropped, and a bundle between depots carries them all, as it does admissions.
