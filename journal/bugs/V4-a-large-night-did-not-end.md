@@ -17,3 +17,5 @@ Three more runs had 120 crews and 120 million parcels, on a busy machine.
 
 So a full disk and that wait are the likeliest causes, and both would be the benchmark's. Neither is shown for the first two runs, whose free space is not known.
 If it comes again, run it with `--timeline`, and look at `df` and the depot's `status`. New since 0.3.0 on this path are the sweep, the pacing of steps, and the pass's chunked writes.
+
+`benches/night.py` is in the history, at 49bbd794. [`larch-night --nights 20`](../../docs/evidence/whole-night.md) now repeats a large night. It fails one that does not end, says how far each replica came, and keeps the logs.
