@@ -1,0 +1,30 @@
+# One benchmark of the night
+
+## The problem
+
+No run had the real day, a real-sized tree and thin links together. The 800-van night of 234 s had a tenth of the edits, on 6 million keys.
+`benches/night.py` had the real density, but timed a depot and then a van, over loopback. Neither could show whether a depot merges quickly enough to keep the links busy.
+
+One machine cannot hold 800 full vans. The benchmark must also compare builds that share no protocol or commit format, so it can neither speak the protocol nor keep recorded bytes.
+
+## How 800 crews get to the depot
+
+| Option | Verdict |
+|---|---|
+| 800 serving vans that share the base by hard links | Not built. Each day rewrites 10,000 paths of the tree, estimated at 100 MB a crew, and each van would start to apply the night |
+| Crews as devices | Not built. A device has at most 1,000 ranges, so its edits could not be scattered, and the depot would cut slices that no van asks for |
+| A bundle for each crew, applied at the depot on a schedule | Not built. Bundles carry whole values, so it would skip the link and the decoding of patches, which are to be measured |
+| **Each crew syncs with a carrier, and is deleted** | Chosen. Carrying another van's commits is an ordinary feature, and the depot pulls them as it would from their authors |
+
+There is one carrier for each depot and path. More would be closer to the real uploads, but a depot sizes its steps by its middle van (`sync/depot/lead.rs`), so carriers must not outnumber the measured vans.
+With several depots, raise `--vans` to three for each. The price is that a depot asks one peer for only 192 commits at once (`sync/commits/pull.rs`). At 600 ms that is
+at most 320 commits a second, so **with small commits the far carrier can be the limit, and not the depot.** Until that is mended, read such a night's processor time, and treat its seconds as an upper bound.
+
+## Smaller choices
+
+- **Three vans in a ring** are the fewest with three real links each. Every piece must still come down some van's link to the depot, so all nine inbound directions must be full to reach the floor, as in a ring of 800.
+- **Vans get their own copy of the base.** Hard links to the depot's files would share its page cache, which holds just the leaves that a van is about to read.
+- **`lean` repeats one parcel.** Ten million such records took 148 MiB, against about 770 MB of real parcels. Edits are those of real parcels, so the links carry a real day. The older `short` records are as small, but have fewer leaves, and 3.5 bytes an edit in place of 16.
+- **Closed links hold packets.** If they dropped them, a night would include whatever backoff the kernel had reached.
+- **The check reads the whole diff and a sample of the rest.** Exporting two billion records is over 400 GB of JSON for each replica.
+- **It is a program beside `larch-fleet`,** with the same links and servers. That runner's model gives every crew a process and follows several nights with absences, which carriers do not fit. So `larch-night` has no faults, yards or several hosts yet.
