@@ -8,6 +8,8 @@
 
 **Fix.** It reads the clock first, and vouches only for the seconds before.
 
-**Limit.** A plain copy has no date, and still answers for the second of its last step with that step.
+A plain copy has no date, and at first still answered for the second of its last step. It now refuses that second too.
 
-**Test.** `a_restored_depot_refuses_just_the_dates_that_it_lost`.
+**Open.** By reading, a disk image that takes more steps before it learns of its loss still answers for that second.
+
+**Test.** `a_restored_depot_refuses_just_the_dates_that_it_lost` and `a_plain_copy_refuses_the_second_of_its_last_step`.

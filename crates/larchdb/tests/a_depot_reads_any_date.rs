@@ -378,3 +378,16 @@ fn a_range_of_a_dropped_mainline_gives_its_conflicts_by_date() {
     let filter = larchdb::ConflictFilter { range, since: Some(1), ..Default::default() };
     assert_eq!(part.find_conflicts(&filter).map(|it| it.is_ok()).collect_vec(), [true]);
 }
+
+#[test]
+fn a_plain_copy_refuses_the_second_of_its_last_step() {
+    let dir = tempfile::tempdir().unwrap();
+    let (place, copy) = (dir.path().join("depot"), dir.path().join("copy"));
+    drop(depot_written_on(&place, &MARCH[..2]));
+    assert!(std::process::Command::new("cp").arg("-r").args([&place, &copy]).status().unwrap().success());
+    write_on(&copy, MARCH[3]);
+    let copy = Replica::open(&copy).unwrap();
+    assert_eq!(last_at(&copy, MARCH[0]).unwrap(), MARCH[0]);
+    assert_eq!(last_at(&copy, MARCH[1]), Err(ErrorKind::NotFound), "the original may have merged more in it");
+    assert_eq!(last_at(&copy, MARCH[3]).unwrap(), MARCH[3]);
+}

@@ -16,8 +16,8 @@ use crate::{Error, Replica, Result, minute_in_utc};
 /// The last time that a copy is sure to have seen.
 fn known_until(session: &Session) -> Result<u64> {
     let last = date_of(session, Order::read(session)?.arrivals())?;
-    // A time means the end of its second, and a backup has not seen the end of its own.
-    Ok(BACKED_UP_AT.get(session, &())?.filter(|&at| at >= last).map_or(last, |at| at.saturating_sub(1)))
+    // A time means the end of its second, and a copy may not have seen the end of its last.
+    Ok(BACKED_UP_AT.get(session, &())?.unwrap_or(0).max(last).saturating_sub(1))
 }
 
 fn add(session: &Session, batch: &mut Batch, start: u64, end: u64) -> Result<()> {
