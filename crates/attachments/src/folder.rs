@@ -81,6 +81,12 @@ impl Folder {
         Ok(self.disk.create_dir_all(&self.root.join(PARTIAL))?)
     }
 
+    /// Whether nothing was ever stored here, as in the mount point of a volume that is away. Removing files leaves their folders.
+    pub fn is_blank(&self) -> Result<bool> {
+        let names = unless_missing(self.disk.list(&self.root))?.unwrap_or_default();
+        Ok(!names.iter().any(|name| name == PARTIAL || name.len() == 2 && hex::decode(name).is_ok()))
+    }
+
     fn open_partial(&self, path: &Path) -> Result<Box<dyn DiskFile>> {
         self.create()?;
         let file = self.disk.open(path, Access::Create)?;

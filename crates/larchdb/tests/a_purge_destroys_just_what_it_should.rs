@@ -187,3 +187,26 @@ fn a_van_forgets_a_replaced_keys_purge_only_once_an_operator_dismisses_it() {
         read(&crew, &photo, Some(&served.address)).unwrap();
     }
 }
+
+#[test]
+fn a_purge_fails_while_its_volume_is_away() {
+    for has_mount_point in [true, false] {
+        let fleet = Fleet::with_keys(1);
+        let photo = attach(&fleet.depot, "photo", 1);
+        let purge = || fleet.depot.attachments().purge(&photo);
+        let (mounted, away) = (fleet.depot.dir().join("attachments"), fleet.dir.path().join("volume"));
+        std::fs::rename(&mounted, &away).unwrap();
+        if has_mount_point {
+            std::fs::create_dir(&mounted).unwrap();
+        }
+        for _ in 0..2 {
+            assert!(purge().unwrap_err().to_string().contains("is away"));
+        }
+        assert!(fleet.depot.attachments().is_purged(&photo).unwrap());
+
+        std::fs::rename(&away, &mounted).unwrap();
+        assert!(file_of(&fleet.depot, &photo).exists());
+        purge().unwrap();
+        assert!(!file_of(&fleet.depot, &photo).exists());
+    }
+}

@@ -59,7 +59,8 @@ impl Attachments<'_> {
                 that, and purge it again",
                 path.display()
             )))
-        })
+        })?;
+        self.require_purged_volume()
     }
 
     /// Carries out those that a depot in good standing has signed. One replaces a signature that is no longer good.

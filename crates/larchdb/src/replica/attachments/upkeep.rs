@@ -83,6 +83,19 @@ impl Attachments<'_> {
         }
     }
 
+    /// A file that is missing has been destroyed only if its volume is there.
+    pub(super) fn require_purged_volume(self) -> Result<()> {
+        let (folder, has_had_files) = (self.folder(), Summary::read(&self.0.session()?)?.uses > 0);
+        if has_had_files && folder.is_blank()? {
+            return Err(Error::Io(std::io::Error::other(format!(
+                "the purge is recorded, but the bytes may remain, since the volume of {0} is away; mount it, and purge \
+                again. If it is gone for good, first run `mkdir -p {0}/partial`",
+                folder.root().display()
+            ))));
+        }
+        Ok(())
+    }
+
     fn adopt(self, id: Id) -> Result<()> {
         self.edit(|register| match register.folder.open_labelled(id) {
             _ if PURGES.has(&register.session, &id)? => register.remove(id),
