@@ -138,7 +138,9 @@ class Devices:
         assert eventually(lambda: not self.new_van.must("scope")[0]["partial"]), "the new van never fills"
 
         def agree() -> bool:
-            outcomes = {replica.execute(["sync", self.addresses[first]])[0] for replica in others}
+            outcomes = {
+                replica.execute(replica.sync_arguments(self.addresses[first]))[0] for replica in others
+            }
             return outcomes == {"ok"} and self.stage.agreed([first, *others])
 
         assert eventually(agree), "the fleet never settles"

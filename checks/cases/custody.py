@@ -37,7 +37,7 @@ class History:
         if self.chance.random() < 0.5:
             if not other.is_depot:
                 other.serve()
-            is_done = outcome(first, "sync", address(other)) == "ok"
+            is_done = outcome(first, *first.sync_arguments(address(other))) == "ok"
             if not other.is_depot:
                 other.stop()
             return is_done

@@ -46,7 +46,7 @@ def address(replica: Replica) -> str:
 
 def sync(peer: Replica, *replicas: Replica) -> None:
     for replica in replicas:
-        replica.must("sync", address(peer))
+        replica.must(*replica.sync_arguments(address(peer)))
 
 
 class Scene:

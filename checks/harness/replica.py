@@ -158,6 +158,10 @@ class Replica:
                     self.note_token(json.loads(done.stdout)["token"])
             return self.token != refused_token
 
+    def sync_arguments(self, address: str) -> list[str]:
+        """For a replica that stays in the fleet. A depot that is served must say so."""
+        return ["sync", address, *(["--except-local"] if self.is_depot else [])]
+
     def serve(self) -> None:
         """Starts `serve` unless it is running, and waits until it listens or ends."""
         if self.server and self.server.poll() is None:

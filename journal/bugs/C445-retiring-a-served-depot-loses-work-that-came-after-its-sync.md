@@ -6,10 +6,11 @@
 
 **Cause.** A sync says what is left at one moment, and a served depot goes on taking work.
 
-**Fix.** The sync of a served depot records its peer. `larch serve` repeats that sync once it has stopped serving, and exits as the sync would. `--except-local` records nothing, since it says that the depot stays.
-Making the first sync fail would have broken every script that syncs two served depots.
+**First try.** The sync recorded its peer, and `larch serve` repeated it as it stopped, so that scripts which sync two served depots kept working.
+That needed a table and three more fixes (N601, C604, C611). A server that was killed, or ran inside a program, still repeated nothing, and the ordinary stop of a depot that stayed could fail.
 
-**Test.** `a_server_repeats_its_depots_last_sync_as_it_stops`
+**Fix.** A served depot's sync with another depot does its work and exits with 11, unless `--except-local` says that the depot stays. The table and the repeat are gone.
 
-**Cost.** That one stop takes as long as a sync, and exits with 7 if the peer is down. A second signal ends it. One new table.
-A server that is killed, or that runs inside another program, repeats nothing, and the handover stays owed until `larch serve` next stops. So the manual still stops the service first.
+**Test.** `a_depot_that_is_still_served_cannot_retire`
+
+**Cost.** Scripts that sync a served depot with another need that flag.

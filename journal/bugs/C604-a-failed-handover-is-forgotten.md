@@ -11,3 +11,5 @@
 **Test.** `a_handover_is_owed_until_it_succeeds`
 
 **Cost.** Each stop fails while no heir is in reach, until they are revoked or the depot says that it stays. One table replaces another.
+
+**Since replaced.** A server no longer repeats a sync as it stops. [C445](C445-retiring-a-served-depot-loses-work-that-came-after-its-sync.md) has the rule and its test.

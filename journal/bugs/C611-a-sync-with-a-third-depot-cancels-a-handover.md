@@ -9,3 +9,5 @@
 **Fix.** Each heir has its own entry, and `--except-local` removes only that of its peer. A stop tries them in turn until one has everything.
 
 **Test.** `a_handover_is_owed_until_it_succeeds`
+
+**Since replaced.** A server no longer repeats a sync as it stops. [C445](C445-retiring-a-served-depot-loses-work-that-came-after-its-sync.md) has the rule and its test.

@@ -83,42 +83,27 @@ fn a_replaced_depots_old_key_counts_as_no_copy() {
 }
 
 #[test]
-fn a_server_repeats_its_depots_last_sync_as_it_stops() {
+fn a_depot_that_is_still_served_cannot_retire() {
     let here = Scratch::with_depot();
     let (_heir, address) = here.serve("depot");
     here.write("invitation", here.ok("invite old --role depot"));
     here.ok(&format!("clone {address} old --invite invitation"));
-    let stop_after = |late_work: &[&str]| {
-        let (server, _) = here.serve("old");
-        here.ok(&format!("-C old sync {address}"));
-        late_work.iter().for_each(|line| _ = here.ok(&format!("-C old {line}")));
-        server.terminate().code()
-    };
-    here.write("gate", "a gate");
-    assert_eq!(stop_after(&["attach photo gate"]), Some(0));
-    assert_eq!(here.ok("attachment photo"), "a gate");
-    assert_eq!(stop_after(&["branch trial", "--branch trial put parcel orchard"]), Some(11));
-}
+    let ((server, _), retire) = (here.serve("old"), format!("-C old sync {address}"));
+    here.fails(11, &retire, "still served");
+    here.ok(&format!("{retire} --except-local"));
 
-#[test]
-fn a_handover_is_owed_until_it_succeeds() {
-    let here = Scratch::with_depot();
-    let (_heir, address) = here.serve("depot");
-    for name in ["old", "third"] {
-        here.write("invitation", here.ok(&format!("invite {name} --role depot")));
-        here.ok(&format!("clone {address} {name} --invite invitation"));
-    }
-    let ((server, _), (_third, thirds_address)) = (here.serve("old"), here.serve("third"));
-    here.ok(&format!("-C old sync {address}"));
-    here.ok(&format!("-C old sync {thirds_address} --except-local"));
+    here.write("gate", "a gate");
+    here.ok("-C old attach photo gate");
     here.ok("pause");
-    here.ok("-C old put parcel orchard");
-    assert_eq!(server.terminate().code(), Some(7));
+    assert_eq!(server.terminate().code(), Some(0), "stopping needs no peer");
+    here.exits(7, &retire);
     here.ok("resume");
-    assert_eq!(here.serve("old").0.terminate().code(), Some(0));
-    assert_eq!(here.ok("get parcel").trim(), "orchard");
-    here.ok("pause");
-    assert_eq!(here.serve("old").0.terminate().code(), Some(0));
+    here.ok(&retire);
+    assert_eq!(here.ok("attachment photo"), "a gate");
+
+    here.ok("-C old branch trial");
+    here.ok("-C old --branch trial put parcel orchard");
+    here.fails(11, &retire, "trial");
 }
 
 #[test]

@@ -2,7 +2,6 @@
 
 use super::{Table, schema};
 use crate::exchange::sightings;
-use crate::replica::handover::Heirs;
 use crate::replica::{KnownDepots, LinkSettings, Receipted, Tickets, Underway};
 
 schema! {
@@ -12,8 +11,6 @@ schema! {
     KNOWN_DEPOTS = "known-depots", () => KnownDepots, Standing;
     /// What the links last knew of work on its way.
     UNDERWAY = "underway", () => Underway, Derived;
-    /// On a depot: the syncs of which its server must repeat one as it stops.
-    HANDOVER = "handover-owed", () => Heirs, Derived;
     /// The waits that have begun and ended.
     TICKETS = "waits", () => Tickets, Derived;
     /// What the last receipt for a wait covered.

@@ -1,7 +1,6 @@
 //! Nodes on real sockets.
 
 mod discovery;
-mod handover;
 mod report;
 mod route;
 mod turns;
