@@ -160,7 +160,7 @@ class Replica:
 
     def sync_arguments(self, address: str) -> list[str]:
         """For a replica that stays in the fleet. A depot that is served must say so."""
-        return ["sync", address, *(["--except-local"] if self.is_depot else [])]
+        return ["sync", address, *(["--except-local"] if self.is_depot and self.server else [])]
 
     def serve(self) -> None:
         """Starts `serve` unless it is running, and waits until it listens or ends."""

@@ -121,7 +121,9 @@ class Stage:
         self, replica: Replica, peer: Replica, link: Link | None = None, may_wait: bool = False
     ) -> Event:
         address = link.address if link else f"127.0.0.1:{peer.port}"
-        return replica.run("sync", address, peer=peer.name, peer_life=peer.life, may_wait=may_wait)
+        return replica.run(
+            *replica.sync_arguments(address), peer=peer.name, peer_life=peer.life, may_wait=may_wait
+        )
 
     def keep_least(self, replica: Replica) -> None:
         replica.must("settings", "--version-days", "0", "--change-days", "0")
