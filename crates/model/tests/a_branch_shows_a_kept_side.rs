@@ -74,8 +74,15 @@ fn a_rival_creation_that_is_put_back_leaves_no_part_of_itself() {
 }
 
 #[test]
-#[should_panic(expected = "which lacks By_")]
-fn after_a_depot_has_cancelled_its_put_back() {
+fn or_marks_the_key_if_others_changed_it_and_changed_it_back() {
+    for at in ["v1", "d1"] {
+        let back = "v2 set k B; v2 sync d1; v3 sync d1; v3 set k A; v3 sync d1; v1 sync d1";
+        ends("k=A|C", &format!("{at}/t set k C; {back}; {at} merge t"));
+    }
+}
+
+#[test]
+fn or_marks_the_key_after_a_depot_has_cancelled_its_put_back() {
     let merged = "records; v1 set k Byp; v1 set k .._; v1 sync d2; v2 sync d2; v1 set k .~~; v1 sync d1";
     let put_back =
         "v1 set k .x.; v2 send v1; v1 set k .y.; v1 commit; v1 set k .x.; v2 set k .~~; v1 sync d2";

@@ -60,7 +60,7 @@ impl Replica {
             Ok(())
         };
         (source.has_conflicts, source.progress) = (has_conflicts, &progress);
-        source.has_guesses = guess.is_some();
+        source.has_guesses = guess.is_some() && !from.keys_to_restate()?.is_empty();
         source.omits_lineage = options.format != Format::JsonLines;
         let scan_note = source.keep_within(self, area)?;
         let (mut left_out, mut left_out_count) = (Vec::new(), 0);

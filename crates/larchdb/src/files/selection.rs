@@ -78,7 +78,7 @@ impl Source for Selection<'_> {
     fn sides(&self, key: &[u8]) -> larch_tree::Result<Option<SidesDigest>> {
         let (version, nodes) = (self.snapshot.version(), self.snapshot.nodes());
         let Some(entry) = version.conflicts.get(nodes, key)? else {
-            return Ok((self.has_guesses && self.snapshot.is_provisional(key)?).then_some(GUESSED));
+            return Ok((self.has_guesses && self.snapshot.must_restate(key)?).then_some(GUESSED));
         };
         Ok(Some(digest_of_sides(version.conflict(nodes, &entry)?.values())))
     }

@@ -1,7 +1,7 @@
-//! Pending edits that a van may show wrongly, since mainline has taken work that values do not reveal.
+//! Pending edits of fields that a van may have merged into the wrong record.
 //!
-//! A resolution can write again the very value that such an edit replaced. A withdrawal can take away a creation that
-//! the edit will keep. A van cannot read those commits, so they name their keys in the ledger, in a [`Notice`].
+//! A revert or a put-back can take away a creation that such an edit will keep. The ledger shows reverts. A van cannot
+//! read another crew's put-back, so that names its keys in the ledger, in a [`Notice`].
 
 use std::sync::Arc;
 
@@ -18,27 +18,23 @@ use crate::Result;
 /// Work that has missed more commits than this is taken to have missed such a one, for every key.
 const MOST_SEARCHED: u64 = 1 << 16;
 
-/// For the keys that a commit resolves, and those that its `marks` put back.
-pub(super) fn notice_of(session: &Session, change: Change, marks: Tree) -> Result<Option<Notice>> {
-    let resolved = change.before.conflicts.diff(session, change.after.conflicts, KeyRange::ALL);
-    let resolved = resolved.filter_map_ok(|it| it.new.is_none().then_some(it.key));
+/// For the keys that a commit's `marks` put back.
+pub(super) fn notice_of(session: &Session, marks: Tree) -> Result<Option<Notice>> {
     let put_back = marks.range(session, KeyRange::ALL);
     let put_back =
         put_back.filter_map_ok(|(key, mark)| matches!(Mark::read(&mark), Mark::PutBack(_)).then_some(key));
-    Ok(resolved
-        .merge_by(put_back, |low, high| low.as_ref().ok() <= high.as_ref().ok())
-        .process_results(|keys| Notice::of_old_values(keys.fuse()))?)
+    Ok(put_back.process_results(|keys| Notice::of_old_values(keys.fuse()))?)
 }
 
 /// What a mainline has gained since the oldest of some pending commits.
-pub(super) struct Missed {
-    pub may_have_a_revert: bool,
+struct Missed {
+    may_have_a_revert: bool,
     /// Each with its commit, if that is known.
     notices: Vec<(Option<CommitId>, Notice)>,
 }
 
 impl Missed {
-    pub fn by(sight: &Sight, ledger: Ledger, pending: impl Iterator<Item = CommitId>) -> Result<Missed> {
+    fn by(sight: &Sight, ledger: Ledger, pending: impl Iterator<Item = CommitId>) -> Result<Missed> {
         let ledgers = pending.map(|id| sight.commit(id).map(|held| held.ledger));
         let oldest = ledgers.process_results(|all| all.min_by_key(Ledger::len))?.unwrap_or(ledger);
         let is_near = ledger.len().saturating_sub(oldest.len()) <= MOST_SEARCHED;
@@ -71,8 +67,8 @@ pub(super) struct OvertakenEdits {
     pub commit: CommitId,
     change: Change,
     named: Arc<Named>,
-    /// The branch's version, if keys that it shows just as the commit wrote them are left out. A save need not restate those.
-    pub unless_as_written: Option<Version>,
+    /// The branch's version. A save need not restate a key that it shows just as the commit wrote it.
+    shown: Version,
     /// Mainline's version and the branch's, if the commit merges by field and may have missed a revert.
     across_a_revert: Option<[Version; 2]>,
 }
@@ -95,7 +91,7 @@ impl OvertakenEdits {
                 change: held.change,
                 named: named_by_any.clone(),
                 across_a_revert,
-                unless_as_written: None,
+                shown: head.sealed,
             };
             // Few commits have a named key, and only those are compared with each notice.
             if edits.exist(sight.session)? {
@@ -121,10 +117,7 @@ impl OvertakenEdits {
         let Change { before, after } = self.change;
         let if_overtaken = move |edit: larch_tree::Result<Difference>| {
             let edit = edit?;
-            let is_as_written =
-                |shown: Version| shown.contents.get(session, &edit.key).map(|it| it == edit.new);
-            let is_named =
-                self.named.covers(&edit.key) && !self.unless_as_written.map_or(Ok(false), is_as_written)?;
+            let is_named = self.named.covers(&edit.key) && self.shown.contents.get(session, &edit.key)? != edit.new;
             Ok((is_named || self.is_on_another_record(session, &edit)?).then_some(edit.key))
         };
         before.contents.diff(session, after.contents, range).map(if_overtaken).flatten_ok()

@@ -19,7 +19,7 @@ use super::sight::{Answers, Listing};
 use super::version::WriteContents;
 use super::{
     CommitId, HeldCommit, Ledger, Mainline, Mark, Purpose, Sight, Slice, State, Version, Writers, format_1,
-    is_on_a_depot, kept_sides,
+    is_on_a_depot,
 };
 use crate::Result;
 
@@ -164,9 +164,6 @@ pub fn state(
     acts.sort_by_key(|act| act.id);
     let first_write = acts.iter().find(|act| act.kind != Kind::Withdraw).filter(|_| !start.is_conflict());
     let base = first_write.map_or(start, |act| &act.old).base();
-    for act in acts.iter_mut().filter(|it| !merged_targets.contains(&it.id) && !stand_ins.contains(&it.id)) {
-        kept_sides::spare(reader, mainline.ledger, start, act)?;
-    }
     let unheard = delivered::unheard(reader, own, &acts)?;
     let credited = BTreeSet::from_iter(unheard.iter().map(|act| act.id));
     acts.extend(unheard);

@@ -13,7 +13,9 @@ use super::Cursor;
 use super::conflicts::Dating;
 use super::coverage::Bounds;
 use super::rescue::unsure::Unsure;
-use crate::history::{BranchHead, CommitId, Guesses, MainlineId, Sides, Sight, State, Update, Version};
+use super::watch::resume::Shown;
+use crate::history::provisional::MainlineNews;
+use crate::history::{BranchHead, Change, CommitId, Guesses, MainlineId, ProvisionalKeys, Withdrawals, Sides, Sight, State, Update, Version};
 use crate::{Branch, Result, tables};
 
 /// A version that never changes, whatever is saved or collected meanwhile. It keeps its data on
@@ -24,6 +26,8 @@ pub struct Snapshot {
     pub(super) head: BranchHead,
     unsure: Option<Arc<Unsure>>,
     pub(crate) bounds: Bounds,
+    /// At the start of a resumed watch, the marks that its watcher was shown.
+    pub(super) shown: Option<Arc<Shown>>,
 }
 
 /// A key whose latest writes disagree.
@@ -55,7 +59,7 @@ impl fmt::Display for Origin {
 
 impl Snapshot {
     pub(crate) fn new(session: Session, head: BranchHead) -> Snapshot {
-        Snapshot { bounds: Bounds::of(&session, &head), session, head, unsure: None }
+        Snapshot { bounds: Bounds::of(&session, &head), session, head, unsure: None, shown: None }
     }
 
     /// For a reader of the branch `name`, if that is one.
@@ -199,22 +203,55 @@ impl Snapshot {
         Ok(Snapshot::new(session.clone(), head))
     }
 
-    /// The keys whose states are only this van's guess, until a depot has merged the withdrawal of a write to them.
-    /// Saves to them are safe, even of the value that they show.
-    pub fn guesses(&self) -> Result<Guesses> {
+    /// The provisional keys: those with unmerged work whose result this replica cannot be sure of until it has merged.
+    /// The mark only informs. It does not change what a save does.
+    pub fn guesses(&self) -> Result<ProvisionalKeys> {
+        self.guesses_of(&self.head, self.overtaken_saves()?)
+    }
+
+    pub(super) fn guesses_of(&self, head: &BranchHead, saves: Option<Change>) -> Result<ProvisionalKeys> {
+        ProvisionalKeys::of(&Sight::new(&self.session, &[]), head, self.stored_withdrawals(head)?, saves)
+    }
+
+    /// Whether a save must write the key even if it gives the value that this version shows.
+    pub(crate) fn must_restate(&self, key: &[u8]) -> Result<bool> {
+        Ok(self.may_lack_save_of(key)? || !self.head.tips.is_empty() && self.keys_to_restate()?.contains(key)?)
+    }
+
+    pub(crate) fn keys_to_restate(&self) -> Result<Guesses> {
+        Guesses::of(&Sight::new(&self.session, &[]), &self.head, self.stored_withdrawals(&self.head)?)
+    }
+
+    fn stored_withdrawals(&self, head: &BranchHead) -> Result<Withdrawals> {
+        let stored = tables::WITHDRAWALS.all(&self.session).map_ok(|(_, known)| known);
+        Ok(stored.filter_ok(|known| known.are_of(head)).next().transpose()?.unwrap_or_default())
+    }
+
+    /// All that this version has beyond its mainline, if that has taken others' work beneath its unsealed saves.
+    pub(super) fn overtaken_saves(&self) -> Result<Option<Change>> {
         let (session, head) = (&self.session, &self.head);
-        let stored = tables::WITHDRAWALS.all(session).map_ok(|(_, known)| known);
-        let known = stored.filter_ok(|known| known.are_of(head)).next().transpose()?;
-        let sight = Sight::new(session, &[]);
-        Guesses::of(&sight, head, known.unwrap_or_default())?
-            .with_overtaken_resolutions(head.mainline.version)?
-            .with_doubtful_conflicts(&sight, head)
+        if !head.has_saves() {
+            return Ok(None);
+        }
+        for stint in tables::STINT_STARTS.all(session) {
+            let ((branch, start), sight) = (stint?, Sight::new(session, &[]));
+            if tables::BRANCHES.get(session, &branch)?.as_ref() == Some(head)
+                && MainlineNews::of(&sight, head.mainline.ledger).is_any_unseen(start.mainline.ledger, &start.tips)?
+            {
+                return Ok(Some(Change { before: head.mainline.version, after: head.working }));
+            }
+        }
+        Ok(None)
+    }
+
+    pub(super) fn has_unmerged_work(&self) -> bool {
+        !self.head.tips.is_empty() || self.head.has_saves()
     }
 
     /// Whether the key is among the [`guesses`](Snapshot::guesses), or [may lack a save](Snapshot::may_lack_save_of).
     pub fn is_provisional(&self, key: impl AsRef<[u8]>) -> Result<bool> {
         self.bounds.require_key(key.as_ref())?;
-        Ok(self.may_lack_save_of(&key)? || !self.head.tips.is_empty() && self.guesses()?.contains(key)?)
+        Ok(self.may_lack_save_of(&key)? || self.has_unmerged_work() && self.guesses()?.contains(key)?)
     }
 
     /// This version, for a thread that must not block, such as one that holds an interpreter's lock. A read of it
@@ -234,6 +271,7 @@ impl Snapshot {
             head: self.head.clone(),
             unsure: self.unsure.clone(),
             bounds: self.bounds.clone(),
+            shown: self.shown.clone(),
         }
     }
 

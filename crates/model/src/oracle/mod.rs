@@ -316,7 +316,8 @@ impl Oracle {
     }
 
     /// Judges what a branch shows. Only a depot knows who wrote mainline's values, so the view of a key with
-    /// pending writes may be provisional. Even then it hides none of those, and a single value must be right unless it is marked.
+    /// pending writes may be provisional. Even then it hides none of those. Unless it is marked, it hides nobody's
+    /// write, and a single value must be right.
     pub fn judge_branch(
         &self,
         sight: &Sight,
@@ -344,11 +345,12 @@ impl Oracle {
         delivered: &Commits,
         key: &[u8],
         found: &Sides,
+        is_provisional: bool,
     ) -> Result<(), Violation> {
         if !self.is_touched(key, &sight.pending) || !self.is_touched(key, delivered) {
             return Ok(());
         }
-        let judge = |entries: &[Entry]| verdict::of_delivered(entries, sight, delivered, found);
+        let judge = |entries: &[Entry]| verdict::of_delivered(entries, sight, delivered, found, is_provisional);
         let verdict = self.with_entries(key, &sight.merged, &sight.pending, judge);
         verdict
             .map_err(|wrong| Fault::WrongView.with(format_args!("{}, its crew's merged write", wrong.detail)))

@@ -52,6 +52,9 @@ pub fn of_branch(
 ) -> Checked {
     let mut case = Case::new(entries, |id| sight.holds(id));
     let claims = case.fields().map(|field| (field, case.claims(field))).collect_vec();
+    if !is_provisional {
+        claims.iter().try_for_each(|(field, claims)| require_all(found, *field, claims.must.iter()))?;
+    }
     case.require_end_of_line(found)?;
     let is_own = |(at, _): &&Claim| {
         entries[*at].commit.is_some_and(|id| sight.pending.contains(&id))
@@ -85,7 +88,7 @@ pub fn of_branch(
 }
 
 /// Requires the values that the `delivered` commits have on mainline, unless pending work has replaced them.
-pub fn of_delivered(entries: &[Entry], sight: &Sight, delivered: &Commits, found: &Sides) -> Checked {
+pub fn of_delivered(entries: &[Entry], sight: &Sight, delivered: &Commits, found: &Sides, is_provisional: bool) -> Checked {
     let [mainline, branch] =
         [Case::new(entries, |id| sight.merged.contains(id)), Case::new(entries, |id| sight.holds(id))];
     // What lay under or beside a withdrawn write is only guessed.
@@ -98,6 +101,8 @@ pub fn of_delivered(entries: &[Entry], sight: &Sight, delivered: &Commits, found
             && entry.takes_back.may.is_empty()
             && !entry.was_put_back
             && withdrawn.is_subset(&entry.knew)
+            // A van cannot read the depot's commit that cancelled its put-back, so it has to mark the key.
+            && !(is_provisional && entries.iter().any(|it| it.takes_back.may.contains(at)))
     };
     branch.fields().try_for_each(|field| {
         let [merged, needed] = [&mainline, &branch].map(|case| case.claims(field).must);

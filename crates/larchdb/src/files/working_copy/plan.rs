@@ -187,7 +187,7 @@ impl<'a> Plan<'a> {
         let Merged { value, clashes } =
             merge(base.as_ref(), edited.as_ref(), state.value(), !edit.takes_over_key);
         // A value that the branch shows may be only a guess, so it is saved even so.
-        if state.holds(&value) && !self.report.saved.is_provisional(&key)? {
+        if state.holds(&value) && !self.report.saved.must_restate(&key)? {
             return Ok(());
         }
         match (&base, &edited) {

@@ -21,7 +21,7 @@ use crate::history::{Summary, plain_record};
 const MOST_KEYS: u64 = 64;
 /// Past this many, only the latest notice of each export waits.
 const MOST_WAITING: usize = 1000;
-/// In place of an export's name, on a notice of keys that a commit has resolved or put back. No file has it.
+/// In place of an export's name, on a notice of keys that a commit has put back, or before 0.4 resolved. No file has it.
 const OLD_VALUES: &str = "=";
 
 #[derive(Clone, Serialize, Deserialize)]

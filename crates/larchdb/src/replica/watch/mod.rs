@@ -10,7 +10,9 @@ use bytes::Bytes;
 use itertools::{EitherOrBoth, Itertools};
 use larch_tree::{Coverage, KeyRange};
 
+use self::resume::Shown;
 use super::{Replica, Snapshot};
+use crate::history::provisional::union;
 use crate::{Result, Update};
 
 /// Other processes write too, and the store is all that they share, so a watch polls it.
@@ -57,20 +59,28 @@ impl Changed {
     /// Whether a watch has nothing to report between the two.
     pub fn is_empty(&self) -> Result<bool> {
         let (old, new) = (&self.old.head, &self.new.head);
-        let has_same_commits = old.tips == new.tips && (old.tips.is_empty() || old.mainline == new.mainline);
+        let has_same_marks = self.old.shown.is_none()
+            && (old == new || !self.old.has_unmerged_work() && !self.new.has_unmerged_work());
         Ok(old.working == new.working
-            && (has_same_commits || self.remarked(KeyRange::ALL)?.next().transpose()?.is_none()))
+            && (has_same_marks || self.remarked(KeyRange::ALL)?.next().transpose()?.is_none()))
     }
 
-    /// The keys that are provisional in only one of the two.
+    /// The keys whose marks may differ from those that the watcher was shown.
     fn remarked(&self, range: KeyRange) -> Result<impl Iterator<Item = Result<Bytes>> + Send> {
-        let old = self.old.guesses()?.keys_in(&self.old.session, range.clone());
-        let new = self.new.guesses()?.keys_in(&self.new.session, range);
-        let keys = old.merge_join_by(new, |old, new| old.as_ref().ok().cmp(&new.as_ref().ok()));
-        Ok(keys.filter_map(|either| match either {
-            EitherOrBoth::Both(Ok(_), _) => None,
-            EitherOrBoth::Both(key, _) | EitherOrBoth::Left(key) | EitherOrBoth::Right(key) => Some(key),
-        }))
+        let old = match &self.old.shown {
+            Some(shown) => shown.clone(),
+            None => Shown(vec![self.old.guesses()?]).into(),
+        };
+        let new = self.new.guesses()?;
+        Ok(union(old.0.iter().map(|old| {
+            let old = old.keys_in(&self.old.session, range.clone());
+            let new = new.keys_in(&self.new.session, range.clone());
+            let keys = old.merge_join_by(new, |old, new| old.as_ref().ok().cmp(&new.as_ref().ok()));
+            Box::new(keys.filter_map(|either| match either {
+                EitherOrBoth::Both(Ok(_), _) => None,
+                EitherOrBoth::Both(key, _) | EitherOrBoth::Left(key) | EitherOrBoth::Right(key) => Some(key),
+            })) as _
+        }).collect()))
     }
 }
 

@@ -4,12 +4,14 @@
 //! whatever is found must have the stamp. So a watch resumes exactly or not at all. A stamp does not say which keys were
 //! provisional, so the cursor of a version with any ends in a mark, and needs its own mainline and commits.
 
+use std::sync::Arc;
+
 use itertools::Itertools;
 use larch_store::Session;
 use larch_tree::Hash;
 
 use super::{passed, scans};
-use crate::history::{BranchHead, Change, CommitId, Mainline, MainlineId, Version, tables};
+use crate::history::{BranchHead, Change, CommitId, Mainline, MainlineId, ProvisionalKeys, Version, tables};
 use crate::proof::stamp_of;
 use crate::replica::revision::{find_commit, retained};
 use crate::replica::{Replica, Snapshot, dates, undo};
@@ -18,6 +20,11 @@ use crate::{Error, ErrorKind, Result};
 /// Needs no escaping in a URL or a shell.
 const SEPARATOR: &str = ".";
 const HAS_GUESSES: &str = ".guess";
+/// In place of that, if unsealed saves are among them.
+const HAS_GUESSED_SAVES: &str = ".guess-saves";
+
+/// The keys that were marked in the version that a watcher last read. A bare stamp may stand for several such versions.
+pub struct Shown(pub Vec<ProvisionalKeys>);
 
 type FindMainline = fn(&Session, MainlineId) -> Result<Option<Mainline>>;
 
@@ -27,26 +34,27 @@ impl Snapshot {
         let start = [self.stamp(), self.head.mainline.id().0].map(|hash| hash.to_string());
         let cursor = start.into_iter().chain(self.head.tips.iter().map(CommitId::to_string)).join(SEPARATOR);
         // With commits that cannot be read, it is left to the watch that resumes to find out.
-        if self.has_guesses().unwrap_or(true) { cursor + HAS_GUESSES } else { cursor }
+        match self.overtaken_saves() {
+            Ok(None) if !self.has_guesses().unwrap_or(true) => cursor,
+            Ok(None) => cursor + HAS_GUESSES,
+            _ => cursor + HAS_GUESSED_SAVES,
+        }
     }
 
     pub(super) fn has_guesses(&self) -> Result<bool> {
-        Ok(!self.head.tips.is_empty() && !self.guesses()?.is_empty())
+        Ok(self.has_unmerged_work() && !self.guesses()?.is_empty())
     }
 
-    /// This version with the provisional keys that it had for the maker of `cursor`. Others may have had its stamp too.
-    fn marked_as_in(mut self, cursor: &str, find: FindMainline) -> Result<Snapshot> {
-        let Some(cursor) = cursor.strip_suffix(HAS_GUESSES) else {
-            if cursor.contains(SEPARATOR) && self.has_guesses()? {
-                self.head.tips.clear();
-            }
-            return Ok(self);
-        };
-        (self.head.mainline, self.head.tips) =
-            origin_by(&self.session, cursor, find)?.ok_or(Error::Expired)?;
-        match self.guesses() {
+    /// The provisional keys that this version had for the maker of `cursor`. Others may have had its stamp too.
+    fn marked_in(&self, cursor: &str, find: FindMainline) -> Result<ProvisionalKeys> {
+        let mut head = BranchHead { tips: Vec::new(), ..self.head.clone() };
+        if cursor.contains(HAS_GUESSES) {
+            (head.mainline, head.tips) = origin_by(&self.session, cursor, find)?.ok_or(Error::Expired)?;
+        }
+        let unmerged = Change { before: head.mainline.version, after: head.working };
+        match self.guesses_of(&head, cursor.ends_with(HAS_GUESSED_SAVES).then_some(unmerged)) {
             Err(Error::MissingChange(_)) => Err(Error::Expired),
-            guesses => guesses.map(|_| self),
+            marked => marked,
         }
     }
 }
@@ -61,7 +69,7 @@ fn origin_by(
     cursor: &str,
     find: FindMainline,
 ) -> Result<Option<(Mainline, Vec<CommitId>)>> {
-    let mut hints = cursor.trim_end_matches(HAS_GUESSES).split(SEPARATOR).skip(1);
+    let mut hints = cursor.trim_end_matches(HAS_GUESSED_SAVES).trim_end_matches(HAS_GUESSES).split(SEPARATOR).skip(1);
     let Some(Ok(id)) = hints.next().map(str::parse) else { return Ok(None) };
     let Some(mainline) = find(session, MainlineId(id))? else { return Ok(None) };
     let tips = hints.map(|commit| find_commit(session, commit)).collect::<Result<Option<Vec<_>>>>()?;
@@ -71,7 +79,15 @@ fn origin_by(
 impl Replica {
     /// The version that `since` names, for a watch of `branch`. A depot makes its mainline again if need be.
     pub(super) fn resume_point_at_any_age(&self, branch: &str, since: &str) -> Result<Snapshot> {
-        self.resume_point_by(branch, since, dates::any_mainline)
+        let mut version = self.resume_point_by(branch, since, dates::any_mainline)?;
+        if let Some(rest) = since.strip_prefix(&version.stamp().to_string()) {
+            let scanned = rest.is_empty().then(|| scans::marked_cursors(&version.session, version.stamp()));
+            let scanned = scanned.transpose()?.unwrap_or_default();
+            let cursors = scanned.iter().map(String::as_str).chain([since]);
+            let marked = cursors.map(|cursor| version.marked_in(cursor, dates::any_mainline)).try_collect()?;
+            version.shown = Some(Arc::new(Shown(marked)));
+        }
+        Ok(version)
     }
 
     /// The same, if its mainline is still kept.
@@ -93,9 +109,7 @@ impl Replica {
                 found => found,
             };
             if let Some(head) = head {
-                let scanned = scans::cursor_of_scan(session, stamp)?.filter(|_| !since.contains(SEPARATOR));
-                return Snapshot::new(now.session, head)
-                    .marked_as_in(scanned.as_deref().unwrap_or(since), find);
+                return Ok(Snapshot::new(now.session, head));
             }
         }
         let name = since.to_owned();

@@ -8,6 +8,7 @@ use crate::history::plain_record;
 use crate::tables::SCAN_CURSORS;
 use crate::{Replica, Result, Snapshot};
 
+/// The cursors of the scans with one stamp that showed marks, with spaces between them.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ScanCursor(String);
 plain_record!(ScanCursor);
@@ -18,13 +19,14 @@ impl Replica {
     pub fn note_scan(&self, version: &Snapshot) {
         let note = || -> Result<()> {
             let (stamp, mut batch) = (version.stamp(), Batch::default());
-            let noted = cursor_of_scan(&version.session, stamp)?;
-            if noted.is_some() || version.has_guesses()? {
-                let cursor = version.watch_cursor();
-                // A backup that is only read must stay as it is.
-                if noted.as_ref() != Some(&cursor) && !self.is_fresh_copy(&version.session)? {
-                    SCAN_CURSORS.set(&mut batch, &stamp, &ScanCursor(cursor));
-                    self.session()?.commit(batch)?;
+            // A backup that is only read must stay as it is.
+            if version.has_guesses()? && !self.is_fresh_copy(&version.session)? {
+                let (session, cursor) = (self.session()?, version.watch_cursor());
+                let mut noted = marked_cursors(&session, stamp)?;
+                if !noted.contains(&cursor) {
+                    noted.push(cursor);
+                    SCAN_CURSORS.set(&mut batch, &stamp, &ScanCursor(noted.join(" ")));
+                    session.commit(batch)?;
                 }
             }
             Ok(())
@@ -33,8 +35,9 @@ impl Replica {
     }
 }
 
-pub fn cursor_of_scan(session: &Session, stamp: Hash) -> Result<Option<String>> {
-    Ok(SCAN_CURSORS.get(session, &stamp)?.map(|cursor| cursor.0))
+pub fn marked_cursors(session: &Session, stamp: Hash) -> Result<Vec<String>> {
+    let noted = SCAN_CURSORS.get(session, &stamp)?;
+    Ok(noted.iter().flat_map(|cursors| cursors.0.split(' ')).map(String::from).collect())
 }
 
 #[cfg(test)]
@@ -53,12 +56,14 @@ mod tests {
         assert!(scanned.is_provisional(key(0))?);
         van.note_scan(&scanned);
         fleet.sync(&van);
-        let first_move = || van.watch_since(van.default_branch(), &scanned.stamp().to_string())?.poll();
-        let changed = first_move()?.expect("the mark has gone");
+        let confirmed = van.snapshot(van.default_branch())?;
+        assert_eq!(confirmed.stamp(), scanned.stamp());
+        van.note_scan(&confirmed);
+        let first_move = |since: String| van.watch_since(van.default_branch(), &since)?.poll();
+        let changed = first_move(scanned.stamp().to_string())?.expect("the mark has gone");
         let marks: Result<Vec<_>> = changed.updates(KeyRange::ALL)?.map(|it| Ok(it?.1)).collect();
         assert_eq!(marks?, [false]);
-        van.note_scan(&changed.new);
-        assert!(first_move()?.is_none());
+        assert!(first_move(confirmed.watch_cursor())?.is_none());
         Ok(())
     }
 }
