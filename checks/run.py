@@ -9,7 +9,7 @@ from pathlib import Path
 
 from checks.harness.stage import Options, Stage
 from checks.record import load
-from checks.rules import EXPECTED_TO_FAIL, judge
+from checks.rules import judge
 from checks.rules.common import of_kind
 from checks.rules.lineage import Lineage
 from checks.scenarios import SCENARIOS
@@ -37,8 +37,7 @@ def report(name: str, path: Path) -> bool:
             )
     for event in of_kind(record, "figure", "skipped"):
         lines.append(f"  {event.kind}: {event.got['text']}")
-    known = {f"{rule} (a known issue)": found for rule, found in judge(record, EXPECTED_TO_FAIL).items()}
-    for rule, found in (breaches | known).items():
+    for rule, found in breaches.items():
         lines.append(f"  {rule}: {len(found)} breaches")
         for breach in found[:BREACHES_SHOWN]:
             lines.append(f"    {breach}")

@@ -52,16 +52,16 @@ groups:
         for: 15m
         annotations: { summary: "Commits are ready, and mainline has not moved" }
       - alert: LarchDepotCutOff
-        expr: larch_member_connected{role="depot"} == 0 and on (instance) larch_info{role="depot"}
+        expr: larch_out_of_touch_timestamp_seconds
         for: 30m
-        annotations: { summary: "There is no link to depot {{ $labels.member }}" }
+        annotations: { summary: "Depot {{ $labels.member }} is out of touch, so this one cannot tell which vans are away" }
       - alert: LarchVanAway
-        expr: time() - max by (member) (larch_member_seen_timestamp_seconds{role="van"}) > 3 * 86400
+        expr: time() - max by (member) (larch_member_seen_timestamp_seconds{role="van"}) > 3 * 86400 and on () (larch_info{role="depot"} unless on (instance) larch_out_of_touch_timestamp_seconds)
         annotations: { summary: "No depot has seen {{ $labels.member }} for three days" }
       - alert: LarchVanNeverSeen
-        expr: max by (member) (larch_member_connected{role="van"} and on (instance) larch_info{role="depot"}) unless on (member) larch_member_seen_timestamp_seconds
+        expr: max by (member) (larch_member_connected{role="van"} and on (instance) larch_info{role="depot"} unless on (instance) larch_out_of_touch_timestamp_seconds) unless on (member) larch_member_seen_timestamp_seconds
         for: 3d
-        annotations: { summary: "For three days, no depot that is running has ever seen {{ $labels.member }}" }
+        annotations: { summary: "For three days, no depot has ever seen {{ $labels.member }}" }
       - alert: LarchWorkUndelivered
         expr: larch_undelivered_commits > 0 and on (instance) larch_info{role="depot"}
         for: 12h

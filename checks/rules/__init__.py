@@ -60,13 +60,6 @@ RULES: list[Rule] = [
     health.claims_hold,
 ]
 
-EXPECTED_TO_FAIL: list[Rule] = [
-    turmoil.pending_work_hides_no_kept_side,
-    features.a_pending_choice_hides_no_rival,
-    land.a_pending_ruling_hides_no_rival,
-]
-"""Each is among the README's known issues. Its breaches are reported, and fail no run."""
-
 
 def judge(record: Record, rules: list[Rule] = RULES) -> dict[str, list[str]]:
     """The breaches of each rule that has any."""

@@ -58,8 +58,11 @@ def attachments_last_until_they_are_purged(record: Record) -> Iterator[str]:
                 yield f"{key} was never purged, and is missing in {fetch}"
 
 
-def _miscovered_lots(record: Record) -> Iterator[tuple[str, bool]]:
-    """Each with whether a van's branch showed it as a guess, with one of several choices pending."""
+def land_is_covered_once(record: Record) -> Iterator[str]:
+    """Unless a lot is in conflict, it is there whole, or as all the pieces of just one split.
+
+    While one of several choices is pending on a van, its branch may mark the lot provisional instead.
+    """
     choices = grouped(possible(record, "choice"), lambda event: event.sent["lot"])
     splits = {(it.sent["lot"], it.sent["mark"]): it.start for it in possible(record, "split")}
     lineage = Lineage(record)
@@ -71,17 +74,8 @@ def _miscovered_lots(record: Record) -> Iterator[tuple[str, bool]]:
             is_covered = list(lot["pieces"].values()) == ([] if lot["whole"] else [PIECES_OF_A_SPLIT])
             if not (is_made and (is_covered or lot["disputed"] or may_lack_a_choice)):
                 has_rivals = is_made and "is_a_guess" in lot and len(choices[name]) > 1
-                is_known = has_rivals and any(lineage.may_be_pending(it, survey) for it in choices[name])
-                yield f"{name} is {lot} on {survey.replica} at {survey.start:.2f}", is_known
-
-
-def land_is_covered_once(record: Record) -> Iterator[str]:
-    """Unless a lot is in conflict, it is there whole, or as all the pieces of just one split."""
-    return (text for text, is_known in _miscovered_lots(record) if not is_known)
-
-
-def a_pending_choice_hides_no_rival(record: Record) -> Iterator[str]:
-    return (text for text, is_known in _miscovered_lots(record) if is_known)
+                if not (has_rivals and any(lineage.may_be_pending(it, survey) for it in choices[name])):
+                    yield f"{name} is {lot} on {survey.replica} at {survey.start:.2f}"
 
 
 def splits_stand_until_a_crew_chooses(record: Record) -> Iterator[str]:

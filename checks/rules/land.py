@@ -18,25 +18,18 @@ def strips_of(field: str) -> range:
     return range(int(west), int(east))
 
 
-def _miscovered_farms(record: Record) -> Iterator[tuple[str, bool]]:
-    """Each with whether a van's branch showed it as a guess, with a ruling perhaps pending there."""
+def strips_are_covered_once(record: Record) -> Iterator[str]:
+    """Unless the farm is in conflict, or is marked provisional on a van with a pending ruling."""
     rulings, lineage = grouped(possible(record, "ruling"), lambda event: event.sent["farm"]), Lineage(record)
     for walk in [it for it in of_kind(record, "walk") if not lineage.may_lack_written_off_work(it)]:
         for name, farm in walk.got["farms"].items():
             covered = sorted(strip for field in farm["fields"] for strip in strips_of(field))
             if covered != [*range(STRIPS)] and not farm["disputed"]:
-                is_known = "is_a_guess" in farm and any(
+                is_marked = "is_a_guess" in farm and any(
                     lineage.may_be_pending(it, walk) for it in rulings[name]
                 )
-                yield f"{name} has {farm['fields']} on {walk.replica} at {walk.start:.2f}", is_known
-
-
-def strips_are_covered_once(record: Record) -> Iterator[str]:
-    return (text for text, is_known in _miscovered_farms(record) if not is_known)
-
-
-def a_pending_ruling_hides_no_rival(record: Record) -> Iterator[str]:
-    return (text for text, is_known in _miscovered_farms(record) if is_known)
+                if not is_marked:
+                    yield f"{name} has {farm['fields']} on {walk.replica} at {walk.start:.2f}"
 
 
 def fields_stand_until_they_are_replaced(record: Record) -> Iterator[str]:

@@ -22,27 +22,17 @@ def only_saved_values_show(record: Record) -> Iterator[str]:
                     yield f"{register} shows {token} on {_where(read)}, which nobody saved or was refused"
 
 
-def _hidden_writes(record: Record) -> Iterator[tuple[str, bool]]:
-    """Each with whether it kept a side, which pending work on a van's branch is known to hide."""
+def own_writes_show(record: Record) -> Iterator[str]:
+    """Pending work may hide a side that was kept, but only if the key is marked provisional."""
     lineage = Lineage(record)
     for read in lineage.reads:
         for register, shown in read.got["registers"].items():
             for write in lineage.own_writes(read, register)[-1:]:
                 is_due = lineage.must_show(write, register, read.end)
                 is_due = is_due and not lineage.is_set_aside(write, register, read)
-                if is_due and not lineage.accounts_for(write, register, shown, read.end, set()):
-                    yield (
-                        f"{register} shows {shown} on {_where(read)}, which hides {write}",
-                        lineage.may_mistake_a_kept_side(write, register, read),
-                    )
-
-
-def own_writes_show(record: Record) -> Iterator[str]:
-    return (text for text, is_known in _hidden_writes(record) if not is_known)
-
-
-def pending_work_hides_no_kept_side(record: Record) -> Iterator[str]:
-    return (text for text, is_known in _hidden_writes(record) if is_known)
+                is_hidden = is_due and not lineage.accounts_for(write, register, shown, read.end, set())
+                if is_hidden and not lineage.may_mistake_a_kept_side(write, register, read):
+                    yield f"{register} shows {shown} on {_where(read)}, which hides {write}"
 
 
 def no_stale_reads(record: Record) -> Iterator[str]:

@@ -37,7 +37,7 @@ TROUBLE = {
     "LarchAttachmentsOnOneDepot": {'larch_attachments{place="on_one_depot"}': "1+0"},
     "LarchAttachmentsDamaged": {"larch_damaged_attachments{}": "1+0"},
     "LarchNotMerging": {"larch_inbox_commits{}": "1+0"},
-    "LarchDepotCutOff": {f"larch_member_connected{{{DEPOT}}}": "0+0"},
+    "LarchDepotCutOff": {f"larch_out_of_touch_timestamp_seconds{{{DEPOT}}}": "0+0"},
     "LarchVanAway": {f"larch_member_seen_timestamp_seconds{{{VAN}}}": "0+0"},
     "LarchVanNeverSeen": {'larch_member_connected{member="van-2",role="van"}': "0+0"},
     "LarchWorkUndelivered": {"larch_undelivered_commits{}": "1+0"},
@@ -58,6 +58,9 @@ def after_four_days(series: dict[str, str], firing: list[str]) -> object:
 @pytest.mark.parametrize("alert", re.findall(r"alert: (\w+)", RULES.read_text()))
 def test_an_alert_fires_only_for_its_trouble(alert: str, tmp_path: Path) -> None:
     tests = [after_four_days(HEALTHY, []), after_four_days(HEALTHY | TROUBLE[alert], [alert])]
+    if alert.startswith("LarchVan"):
+        cut_off = HEALTHY | TROUBLE[alert] | TROUBLE["LarchDepotCutOff"]
+        tests.append(after_four_days(cut_off, ["LarchDepotCutOff"]))
     file = tmp_path / "test.json"
     file.write_text(json.dumps({"rule_files": [str(RULES)], "evaluation_interval": "5m", "tests": tests}))
     subprocess.run(["promtool", "test", "rules", file], check=True)

@@ -5,7 +5,7 @@ from collections.abc import Callable
 import pytest
 
 from checks.record import Event, Json
-from checks.rules import EXPECTED_TO_FAIL, judge
+from checks.rules import judge
 
 Events = dict[str, Event]
 Doctor = Callable[[Events], object]
@@ -104,4 +104,4 @@ def test_only_a_marked_branch_with_a_pending_choice_is_known_to_hide_a_rival(
     record = [*sound().values(), rival, survey]
     assert "land_is_covered_once" in judge(record)
     survey.got["lots"]["lot"]["is_a_guess"] = True
-    assert (not judge(record), bool(judge(record, EXPECTED_TO_FAIL))) == (is_known, is_known)
+    assert (not judge(record)) == is_known

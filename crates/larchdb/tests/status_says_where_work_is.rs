@@ -113,6 +113,29 @@ fn a_seeded_van_is_up_to_date_and_a_day_later_it_has_not_been_heard_from() {
     assert_eq!(["van-1", "van-2"].map(|name| standing(&node, name)), [Standing::Absent; 2]);
 }
 
+#[test]
+fn a_depot_knows_of_calls_to_the_others_and_calls_nobody_silent_while_it_is_cut_off() {
+    let fleet = Fleet::with_keys(3);
+    let (middle, far) = (fleet.join("depot-2", Role::Depot), fleet.join("depot-3", Role::Depot));
+    fleet.sync(&fleet.van("van-1"));
+    fleet.sync(&far);
+    let (_runtime, node, address) = watch(&far, Vec::new());
+    let gaps = || node.overview().unwrap().out_of_touch;
+    assert_eq!(standing(&node, "van-1"), Standing::Unknown);
+    assert_eq!(Vec::from_iter(gaps().iter().map(|it| it.known_until)), [None; 2]);
+
+    let relay = serve(&middle, &[&fleet.served.address, &address]);
+    eventually("word comes by way of depot-2", || {
+        gaps().is_empty() && standing(&node, "van-1") == Standing::Current
+    });
+    let van = node.overview().unwrap().members.into_iter().find(|it| it.name == "van-1").unwrap();
+    assert_eq!(van.seen_by.as_deref(), Some("depot-1"));
+    assert!(far.last_seen().unwrap().contains_key("van-1") && far.depots_out_of_touch().unwrap().is_empty());
+
+    drop(relay);
+    eventually("it knows that it is cut off", || gaps().iter().flat_map(|it| it.known_until).count() == 2);
+}
+
 /// Relays one connection to `address`, and passes on only the first `most` bytes that are sent there.
 fn choking_relay(address: &str, most: u64) -> String {
     let (listener, address) = (TcpListener::bind("127.0.0.1:0").unwrap(), address.to_owned());

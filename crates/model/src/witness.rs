@@ -225,7 +225,13 @@ impl Witness {
                     .oracle
                     .judge_branch(&notebook.sight, key.as_bytes(), found, is_provisional, held)
                     .and_then(|()| {
-                        self.oracle.judge_delivered(&notebook.sight, &delivered, key.as_bytes(), found, is_provisional)
+                        self.oracle.judge_delivered(
+                            &notebook.sight,
+                            &delivered,
+                            key.as_bytes(),
+                            found,
+                            is_provisional,
+                        )
                     });
                 verdict.map_err(|wrong| wrong.fault.with(format_args!("on {name}, {}", wrong.detail)))?;
             }

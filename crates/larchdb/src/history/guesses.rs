@@ -13,8 +13,7 @@ use super::branch::beyond;
 use super::overtaken::OvertakenEdits;
 use super::settle::{Sameness, guessed_fields, is_too_wide, may_be_object};
 use super::{
-    BranchHead, Change, CommitId, Ledger, Mark, Sight, State, Update, Version, is_on_a_depot,
-    plain_record,
+    BranchHead, Change, CommitId, Ledger, Mark, Sight, State, Update, Version, is_on_a_depot, plain_record,
 };
 use crate::Result;
 use crate::encoding::encode;
@@ -94,7 +93,8 @@ impl Guesses {
     pub fn of(sight: &Sight, head: &BranchHead, known: Withdrawals) -> Result<Guesses> {
         let (known, ledger) = (known.updated(sight, head)?, head.mainline.ledger);
         let commits = known.commits.iter().map(|&id| sight.commit(id));
-        let older: Vec<_> = commits.filter_map_ok(|it| (it.ledger != ledger).then_some(it.id)).try_collect()?;
+        let older: Vec<_> =
+            commits.filter_map_ok(|it| (it.ledger != ledger).then_some(it.id)).try_collect()?;
         let edits = OvertakenEdits::among(sight, head, &older)?;
         Ok(Guesses { edits, ..Guesses::of_withdrawals(sight, head, &known)? })
     }

@@ -117,7 +117,8 @@ impl OvertakenEdits {
         let Change { before, after } = self.change;
         let if_overtaken = move |edit: larch_tree::Result<Difference>| {
             let edit = edit?;
-            let is_named = self.named.covers(&edit.key) && self.shown.contents.get(session, &edit.key)? != edit.new;
+            let is_named =
+                self.named.covers(&edit.key) && self.shown.contents.get(session, &edit.key)? != edit.new;
             Ok((is_named || self.is_on_another_record(session, &edit)?).then_some(edit.key))
         };
         before.contents.diff(session, after.contents, range).map(if_overtaken).flatten_ok()

@@ -166,6 +166,15 @@ fn add_members(out: &mut Exposition, overview: &Overview) {
     });
     out.family("members", "Other members, by how they compare with this replica", counts);
     let members = overview.members.iter().filter(|it| it.standing != Standing::Revoked);
+    let gaps = overview
+        .out_of_touch
+        .iter()
+        .map(|it| (format!("member={:?}", it.depot), it.known_until.unwrap_or(0)));
+    out.family(
+        "out_of_touch_timestamp_seconds",
+        "For each depot that is out of touch, the time up to which its calls are known, or 0",
+        gaps,
+    );
     let versions = members.clone().flat_map(|it| &it.version).counts().into_iter().sorted();
     let versions = versions.map(|(version, count)| (format!("version={version:?}"), count as u64));
     out.family(
@@ -179,7 +188,7 @@ fn add_members(out: &mut Exposition, overview: &Overview) {
         out.family(name, help, labelled.iter().filter_map(|(labels, it)| Some((labels, value(it)?))));
     };
     each("member_connected", "1 if it is linked to this replica", |it| Some(it.is_connected.into()));
-    each("member_seen_timestamp_seconds", "When it last was", |it| it.seen);
+    each("member_seen_timestamp_seconds", "When it last called, here or at another depot", |it| it.seen);
     each("member_behind_commits", "Commits of this mainline that it lacked then", |it| {
         it.is_compared.then_some(it.commits_behind)
     });

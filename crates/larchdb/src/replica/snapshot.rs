@@ -15,7 +15,10 @@ use super::coverage::Bounds;
 use super::rescue::unsure::Unsure;
 use super::watch::resume::Shown;
 use crate::history::provisional::MainlineNews;
-use crate::history::{BranchHead, Change, CommitId, Guesses, MainlineId, ProvisionalKeys, Withdrawals, Sides, Sight, State, Update, Version};
+use crate::history::{
+    BranchHead, Change, CommitId, Guesses, MainlineId, ProvisionalKeys, Sides, Sight, State, Update, Version,
+    Withdrawals,
+};
 use crate::{Branch, Result, tables};
 
 /// A version that never changes, whatever is saved or collected meanwhile. It keeps its data on
@@ -215,7 +218,8 @@ impl Snapshot {
 
     /// Whether a save must write the key even if it gives the value that this version shows.
     pub(crate) fn must_restate(&self, key: &[u8]) -> Result<bool> {
-        Ok(self.may_lack_save_of(key)? || !self.head.tips.is_empty() && self.keys_to_restate()?.contains(key)?)
+        Ok(self.may_lack_save_of(key)?
+            || !self.head.tips.is_empty() && self.keys_to_restate()?.contains(key)?)
     }
 
     pub(crate) fn keys_to_restate(&self) -> Result<Guesses> {
@@ -236,7 +240,8 @@ impl Snapshot {
         for stint in tables::STINT_STARTS.all(session) {
             let ((branch, start), sight) = (stint?, Sight::new(session, &[]));
             if tables::BRANCHES.get(session, &branch)?.as_ref() == Some(head)
-                && MainlineNews::of(&sight, head.mainline.ledger).is_any_unseen(start.mainline.ledger, &start.tips)?
+                && MainlineNews::of(&sight, head.mainline.ledger)
+                    .is_any_unseen(start.mainline.ledger, &start.tips)?
             {
                 return Ok(Some(Change { before: head.mainline.version, after: head.working }));
             }

@@ -40,6 +40,7 @@ pub use self::report::event::{Event, Observer};
 pub use self::report::health::{Health, TaskFailures};
 pub use self::report::overview::{MemberStatus, Overview, Standing};
 pub use self::report::tonight::RECENT_HOURS;
+pub use crate::exchange::calls::OutOfTouch;
 pub use crate::exchange::no_delta::{NoDelta, TreeComparisons};
 pub use crate::replica::{Barred, Membership, Recovered};
 pub use crate::threads::{expect_little_work, start_runtime};

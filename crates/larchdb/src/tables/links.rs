@@ -27,6 +27,10 @@ schema! {
     BUNDLE_TIMES = "last-bundle-time/", String => sightings::BundleTime, Derived;
     /// The version of Larch that each member ran when it was last linked.
     VERSIONS = "last-version/", String => sightings::LarchVersion, Derived;
-    /// The members that were devices then.
+    /// On a depot: each member's last call to each depot, by the depot's name, a space and the member's.
+    CALL_REPORTS = "call-report/", String => crate::exchange::calls::CallReport, Derived;
+    /// How far each depot's reports are known.
+    REPORTERS = "call-reporter/", String => crate::exchange::calls::Reporter, Derived;
+    /// The members that were devices when they were last linked.
     SEEN_AS_DEVICES = "last-was-device/", String => (), Derived;
 }

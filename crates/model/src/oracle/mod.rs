@@ -350,7 +350,8 @@ impl Oracle {
         if !self.is_touched(key, &sight.pending) || !self.is_touched(key, delivered) {
             return Ok(());
         }
-        let judge = |entries: &[Entry]| verdict::of_delivered(entries, sight, delivered, found, is_provisional);
+        let judge =
+            |entries: &[Entry]| verdict::of_delivered(entries, sight, delivered, found, is_provisional);
         let verdict = self.with_entries(key, &sight.merged, &sight.pending, judge);
         verdict
             .map_err(|wrong| Fault::WrongView.with(format_args!("{}, its crew's merged write", wrong.detail)))

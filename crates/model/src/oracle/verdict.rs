@@ -88,7 +88,13 @@ pub fn of_branch(
 }
 
 /// Requires the values that the `delivered` commits have on mainline, unless pending work has replaced them.
-pub fn of_delivered(entries: &[Entry], sight: &Sight, delivered: &Commits, found: &Sides, is_provisional: bool) -> Checked {
+pub fn of_delivered(
+    entries: &[Entry],
+    sight: &Sight,
+    delivered: &Commits,
+    found: &Sides,
+    is_provisional: bool,
+) -> Checked {
     let [mainline, branch] =
         [Case::new(entries, |id| sight.merged.contains(id)), Case::new(entries, |id| sight.holds(id))];
     // What lay under or beside a withdrawn write is only guessed.

@@ -21,6 +21,7 @@ const LEAST_PARALLEL_KEYS: u64 = 20_000;
 pub fn scan(call: &Call, lines: &mut Lines) -> Outcome<()> {
     let version = call.snapshot()?;
     call.replica().note_scan(&version);
+    lines.set_header("larch-cursor", &version.watch_cursor());
     lines.come_from(&version);
     if version.may_lack_saves(&call.query.range()) {
         lines.mark_provisional();
@@ -111,7 +112,8 @@ pub fn members(call: &Call, lines: &mut Lines) -> Outcome<()> {
         members.iter().map(|it| {
             let row =
                 Row::new().with("name", &it.name).text("role", it.role).with("standing", it.standing.name());
-            let row = row.with("connected", it.is_connected).with("seen", it.seen);
+            let row =
+                row.with("connected", it.is_connected).with("seen", it.seen).with("seen_by", &it.seen_by);
             let row = row.with("commits_behind", it.commits_behind).with("bytes_behind", it.bytes_behind);
             let row = row
                 .with("commits_ahead", it.commits_ahead)

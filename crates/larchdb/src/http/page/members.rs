@@ -74,7 +74,7 @@ pub fn serve(call: &mut Call) -> Outcome {
             }
             @if start < vans.len() {
                 (table(&vans[start..vans.len().min(start + PER_PAGE)], "Van", overview.time))
-                p.hint { "Keys and bytes are tonight's. A version is known once the van has linked here." }
+                p.hint { "Keys and bytes are tonight's. A version is known once the van has linked to a depot. Bytes are those of its links here." }
             }
             (pages(start, PER_PAGE, vans.len(), page))
         }
@@ -89,7 +89,8 @@ pub fn label(standing: Standing) -> &'static str {
         Standing::Waiting => "Work not merged",
         Standing::Absent => "Not heard from tonight",
         Standing::Ahead => "Ahead",
-        Standing::Unseen => "Never seen here",
+        Standing::Unseen => "Never seen",
+        Standing::Unknown => "No word here",
         Standing::Elsewhere => "Syncing elsewhere",
         Standing::Bundled => "Syncing by bundle",
         Standing::Current => "Up to date",
@@ -108,6 +109,11 @@ fn amount(label: &str, value: u64, show: fn(u64) -> String) -> Markup {
 
 pub fn edits(FieldCounts { added, changed, deleted }: FieldCounts) -> Markup {
     html! { (amount("Added", added, number)) (amount("Changed", changed, number)) (amount("Deleted", deleted, number)) }
+}
+
+fn last_seen(member: &MemberStatus, now: u64) -> Option<String> {
+    let place = member.seen_by.as_ref().map(|depot| format!(" at {depot}"));
+    Some(ago(now, member.seen?) + &place.unwrap_or_default())
 }
 
 pub fn table(members: &[&MemberStatus], heading: &str, now: u64) -> Markup {
@@ -129,7 +135,7 @@ pub fn table(members: &[&MemberStatus], heading: &str, now: u64) -> Markup {
                                 @else { (label(member.standing)) }
                             }
                         }
-                        @if member.is_connected { td.linked { "connected" } } @else { (cell("Last seen", member.seen.map(|it| ago(now, it)), false)) }
+                        @if member.is_connected { td.linked { "connected" } } @else { (cell("Last seen", last_seen(member, now), false)) }
                         (cell("Last work", member.last_work.map(|time| ago(now, time)), false))
                         (edits(member.recent_counts()))
                         @match member.bytes_behind { Some(left) => (amount("To fetch", left, bytes)), None => (cell("To fetch", Some("unknown".into()), true)) }

@@ -86,7 +86,7 @@ impl Facts {
 
 fn frame(call: &Call, facts: &Facts, tab: &str, content: Markup) -> Outcome {
     let (replica, health, status) = (call.replica(), call.shared.node.health()?, &facts.status);
-    let warnings = &facts.membership.warnings;
+    let (warnings, out_of_touch) = (&facts.membership.warnings, &facts.overview.out_of_touch);
     let is_healthy = health.problems().is_empty() && warnings.is_empty() && status.attachments.damaged == 0;
     let AttachmentStatus { undelivered, carried, on_one_depot, .. } = status.attachments;
     let are_attachments_in = [undelivered, carried, on_one_depot].iter().all(|it| it.count == 0);
@@ -99,7 +99,8 @@ fn frame(call: &Call, facts: &Facts, tab: &str, content: Markup) -> Outcome {
             h1 { (replica.name()) }
             @if !is_healthy { span.pill.bad { "Needs attention" } }
             @else if !is_all_in { span.pill.behind { "Work outstanding" } }
-            @else if !status.links.is_paused { span.pill.current { "Healthy" } }
+            @else if !status.links.is_paused && out_of_touch.is_empty() { span.pill.current { "Healthy" } }
+            @if !out_of_touch.is_empty() { span.pill.bad { (count(out_of_touch.len() as u64, "depot")) " out of touch" } }
             @if status.links.is_paused { span.pill.bad { "Links paused" } }
             @if status.role == Role::Depot && !status.held.is_empty() {
                 a.pill.bad href="held" { (count(status.held.len() as u64, "commit")) " to review" }
@@ -109,6 +110,14 @@ fn frame(call: &Call, facts: &Facts, tab: &str, content: Markup) -> Outcome {
         main {
             @if let Some(notice) = forms::notice(call) { (notice) }
             @if !is_healthy { (troubles(&health, warnings, status.attachments.damaged)) }
+            @if !out_of_touch.is_empty() {
+                section { @for it in out_of_touch {
+                    p.text {
+                        b { (it.depot) " is out of touch." } " Calls to it "
+                        @match it.known_until { Some(time) => { "were last reported " (words::ago(facts.overview.time, time)) "." }, None => "have never been reported here." }
+                    }
+                } }
+            }
             (content)
         }
         footer {

@@ -47,6 +47,7 @@ pub fn serve(call: &mut Call) -> Outcome {
         @if !status.waiting.is_empty() { (waiting(status, &membership.barred)) }
         (first_few("Most deleted tonight", &deleters, "order=deleted"))
         (first_few("Not heard from tonight", &standing(Standing::Absent), "standing=absent"))
+        (first_few("No word here tonight", &standing(Standing::Unknown), "standing=unknown"))
         (first_few("Furthest behind", &standing(Standing::Behind), "standing=behind"))
         @if !depots.is_empty() {
             section { h2 { @if status.role == Role::Depot { "Other depots" } @else { "Depots" } } (members::table(&depots, "Depot", overview.time)) }

@@ -72,15 +72,22 @@ impl Changed {
             None => Shown(vec![self.old.guesses()?]).into(),
         };
         let new = self.new.guesses()?;
-        Ok(union(old.0.iter().map(|old| {
-            let old = old.keys_in(&self.old.session, range.clone());
-            let new = new.keys_in(&self.new.session, range.clone());
-            let keys = old.merge_join_by(new, |old, new| old.as_ref().ok().cmp(&new.as_ref().ok()));
-            Box::new(keys.filter_map(|either| match either {
-                EitherOrBoth::Both(Ok(_), _) => None,
-                EitherOrBoth::Both(key, _) | EitherOrBoth::Left(key) | EitherOrBoth::Right(key) => Some(key),
-            })) as _
-        }).collect()))
+        Ok(union(
+            old.0
+                .iter()
+                .map(|old| {
+                    let old = old.keys_in(&self.old.session, range.clone());
+                    let new = new.keys_in(&self.new.session, range.clone());
+                    let keys = old.merge_join_by(new, |old, new| old.as_ref().ok().cmp(&new.as_ref().ok()));
+                    Box::new(keys.filter_map(|either| match either {
+                        EitherOrBoth::Both(Ok(_), _) => None,
+                        EitherOrBoth::Both(key, _) | EitherOrBoth::Left(key) | EitherOrBoth::Right(key) => {
+                            Some(key)
+                        }
+                    })) as _
+                })
+                .collect(),
+        ))
     }
 }
 

@@ -69,7 +69,8 @@ fn origin_by(
     cursor: &str,
     find: FindMainline,
 ) -> Result<Option<(Mainline, Vec<CommitId>)>> {
-    let mut hints = cursor.trim_end_matches(HAS_GUESSED_SAVES).trim_end_matches(HAS_GUESSES).split(SEPARATOR).skip(1);
+    let mut hints =
+        cursor.trim_end_matches(HAS_GUESSED_SAVES).trim_end_matches(HAS_GUESSES).split(SEPARATOR).skip(1);
     let Some(Ok(id)) = hints.next().map(str::parse) else { return Ok(None) };
     let Some(mainline) = find(session, MainlineId(id))? else { return Ok(None) };
     let tips = hints.map(|commit| find_commit(session, commit)).collect::<Result<Option<Vec<_>>>>()?;
@@ -84,7 +85,8 @@ impl Replica {
             let scanned = rest.is_empty().then(|| scans::marked_cursors(&version.session, version.stamp()));
             let scanned = scanned.transpose()?.unwrap_or_default();
             let cursors = scanned.iter().map(String::as_str).chain([since]);
-            let marked = cursors.map(|cursor| version.marked_in(cursor, dates::any_mainline)).try_collect()?;
+            let marked =
+                cursors.map(|cursor| version.marked_in(cursor, dates::any_mainline)).try_collect()?;
             version.shown = Some(Arc::new(Shown(marked)));
         }
         Ok(version)

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use crate::encoding::encode;
+use crate::exchange::calls::CallBatch;
 use crate::exchange::no_delta::NoDelta;
 use crate::exchange::route::{Holdings, MOST_HOLDINGS};
 use crate::history::packs::OldCommits;
@@ -92,6 +93,10 @@ impl Node {
             Request::Doubts { after } => {
                 peer.certificate.require_depot()?;
                 encode(&self.work(move |node| DoubtsPage::after(&node.replica.session()?, &after)).await?)
+            }
+            Request::Calls { known } => {
+                peer.certificate.require_depot()?;
+                encode(&self.work(move |node| CallBatch::after(&node.replica, &known)).await?)
             }
             Request::Roots { is_for_ledger } => {
                 let name = peer.name().to_owned();

@@ -8,6 +8,7 @@ use larch_net::Traffic;
 use larch_store::Session;
 use larch_trust::Role;
 
+use crate::exchange::calls::{Contact, OutOfTouch, Reach, calls_elsewhere, out_of_touch};
 use crate::exchange::sightings::Sighting;
 use crate::history::{Ledger, MainlineId, held, tables};
 use crate::replica::current;
@@ -30,6 +31,8 @@ pub struct Overview {
     pub night_began: u64,
     /// Every other member that this replica knows, furthest behind first.
     pub members: Vec<MemberStatus>,
+    /// On a depot, the others whose recent calls it does not know.
+    pub out_of_touch: Vec<OutOfTouch>,
     /// Commits that this replica's mainline took recently.
     pub recent_commits: u64,
     /// The edits in them.
@@ -53,7 +56,9 @@ pub enum Standing {
     Waiting,
     /// There has been no recent link, bundle or work from it, so it may have a day's work to deliver.
     Absent,
-    /// It has never been linked to this replica, and has no recent work in mainline.
+    /// It would be absent or unseen, but it may have called a depot that is out of touch.
+    Unknown,
+    /// It is not known ever to have called, and has no recent work in mainline.
     Unseen,
     /// Its work shows that it has moved on through other replicas, so this one cannot tell.
     Elsewhere,
@@ -80,8 +85,10 @@ pub struct MemberStatus {
     pub is_silent: bool,
     /// Whether it is linked to this replica now.
     pub is_connected: bool,
-    /// When it last was, in Unix seconds.
+    /// When it was last linked to this replica, or called a depot that reports to this one, in Unix seconds.
     pub seen: Option<u64>,
+    /// That other depot, if it was one.
+    pub seen_by: Option<String>,
     /// The version of Larch that it ran then.
     pub version: Option<String>,
     /// Whether it is known to have the mainline that it had then, so that the next three can be relied on.
@@ -135,9 +142,9 @@ impl Overview {
 
 impl Standing {
     /// All of them, worst first.
-    pub const ALL: [Standing; 10] = {
+    pub const ALL: [Standing; 11] = {
         use Standing::*;
-        [Behind, Sending, Waiting, Absent, Unseen, Elsewhere, Bundled, Ahead, Current, Revoked]
+        [Behind, Sending, Waiting, Absent, Unknown, Unseen, Elsewhere, Bundled, Ahead, Current, Revoked]
     };
 
     /// The word for it.
@@ -147,6 +154,7 @@ impl Standing {
             "sending",
             "waiting",
             "absent",
+            "unknown",
             "unseen",
             "elsewhere",
             "bundled",
@@ -176,21 +184,41 @@ impl Node {
         let (id, commits) = (mainline.id(), mainline.ledger.len());
 
         let everyone = self.roll.lock().of(&self.replica.roster_once_recalled()?);
+        let depots = everyone.iter().filter(|it| it.role == Role::Depot && !it.is_revoked);
+        let reach = if self.linked_depots().is_empty() { Reach::NoDepot } else { Reach::PerhapsAll };
+        let out_of_touch = out_of_touch(&self.replica, depots.map(|it| &it.name[..]), reach)?;
+        let elsewhere = calls_elsewhere(&session, self.replica.name())?;
         let mut members = Vec::with_capacity(everyone.len());
         for &Named { ref name, is_revoked, role } in
             everyone.iter().filter(|it| it.name != self.replica.name())
         {
             let sighting = self.sightings.lock().by_name.get(name).cloned();
+            let recent_traffic =
+                sighting.as_ref().map(|seen| seen.traffic_since(night_began)).unwrap_or_default();
+            let reported = elsewhere.get(name).filter(|(_, call)| {
+                let theirs = (call.time, call.position.map_or(0, |it| it.1));
+                !linked.contains_key(&name[..])
+                    && sighting.as_ref().is_none_or(|own| (own.time, own.commits) < theirs)
+            });
+            let call = reported.map(|(_, call)| call);
+            let sighting = call.and_then(|call| call.as_sighting()).or(sighting);
             let (sighting, work, link) = (sighting.as_ref(), recent_work.of(name), linked.get(&name[..]));
             let (seen, bundled) = (sighting.map(|seen| seen.time), bundles.get(name).map(|it| it.0));
+            let bundled = bundled.max(call.filter(|it| it.contact == Contact::Bundle).map(|it| it.time));
+            let seen = seen.max(call.map(|it| it.time));
             let compared = match sighting {
                 None if bundled.is_some() => Standing::Bundled,
-                None if work.is_some() => Standing::Elsewhere,
+                None if work.is_some() || call.is_some() => Standing::Elsewhere,
                 None => Standing::Unseen,
                 Some(seen) if seen.commits > commits => Standing::Ahead,
                 Some(seen) if seen.mainline == id => Standing::Current,
                 Some(_) if link.is_some() => Standing::Behind,
                 Some(_) if bundled >= seen => Standing::Bundled,
+                Some(seen)
+                    if call.is_some() && work.is_none_or(|it| it.had_commits <= Some(seen.commits)) =>
+                {
+                    Standing::Behind
+                }
                 Some(seen) if work.is_some_and(|work| work.has_moved_past(seen)) => Standing::Elsewhere,
                 Some(_) => Standing::Behind,
             };
@@ -216,6 +244,12 @@ impl Node {
                 Standing::Bundled if !has_called => Standing::Elsewhere,
                 _ => compared,
             };
+            let may_have_called = role == Role::Van && !out_of_touch.is_empty();
+            let standing = match standing {
+                Standing::Absent | Standing::Unseen if may_have_called => Standing::Unknown,
+                known => known,
+            };
+            let is_silent = is_silent && !may_have_called;
             let behind = sighting.filter(|_| compared == Standing::Behind && !is_revoked);
             let recent = work.map(|work| work.recent).unwrap_or_default();
             members.push(MemberStatus {
@@ -224,6 +258,7 @@ impl Node {
                     || is_silent && matches!(standing, Standing::Sending | Standing::Waiting),
                 is_connected: link.is_some(),
                 seen,
+                seen_by: reported.map(|(depot, _)| depot.clone()),
                 version: sighting.and_then(|seen| Some(seen.version.clone()?.0)),
                 is_compared: matches!(compared, Standing::Behind | Standing::Ahead | Standing::Current),
                 // Another mainline of the same length lacks at least one.
@@ -242,7 +277,7 @@ impl Node {
                 recent_edits: recent.total(),
                 recent_added: recent.added,
                 recent_deleted: recent.deleted,
-                recent_traffic: sighting.map(|seen| seen.traffic_since(night_began)).unwrap_or_default(),
+                recent_traffic,
                 name: name.into(),
                 role,
             });
@@ -256,6 +291,7 @@ impl Node {
             time,
             night_began,
             members,
+            out_of_touch,
             recent_commits,
             recent_edits,
             recent_counts,

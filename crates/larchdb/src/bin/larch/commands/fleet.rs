@@ -153,12 +153,20 @@ pub fn members(context: &mut Context, Members { confirm, dismiss }: Members) -> 
     }
     let members = replica.members()?;
     let width = members.iter().map(|member| member.name.len()).max().unwrap_or(0);
+    let last_seen = replica.last_seen()?;
+    replica
+        .depots_out_of_touch()?
+        .iter()
+        .for_each(|it| context.out.note(super::status::out_of_touch_line(it)));
     for Member { name, role, key, expires, revoked } in members {
+        let seen = last_seen.get(&name).filter(|_| !revoked);
         let row = || {
             let row = Row::new().with("name", &name).text("role", role).with("key", &key);
-            row.with("expires", expires).with("revoked", revoked)
+            row.with("expires", expires).with("revoked", revoked).with("last_seen", seen)
         };
         let standing = if revoked { "revoked".into() } else { format!("until {}", show::time(expires)) };
+        let standing =
+            seen.iter().fold(standing, |text, &&time| format!("{text}  last seen {}", show::time(time)));
         context
             .out
             .emit(row, || format!("{:width$}  {role:5}  {key}  {standing}", OneLine(&name).to_string()))?;

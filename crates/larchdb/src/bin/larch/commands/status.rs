@@ -15,15 +15,31 @@ pub fn status(context: &mut Context) -> Result<()> {
     let replica = context.replica()?;
     let (status, branch) = (replica.status()?, replica.default_branch());
     let membership = replica.membership()?;
+    let out_of_touch = replica.depots_out_of_touch()?;
     let row = || show::status_row(&status, &membership, &replica);
     let warned = membership.warnings.iter().map(|warning| format!("Warning: {warning}"));
-    context.out.emit(row, || lines(&status, branch).into_iter().chain(warned).join("\n"))?;
+    context.out.emit(row, || {
+        lines(&status, branch)
+            .into_iter()
+            .chain(out_of_touch.iter().map(out_of_touch_line))
+            .chain(warned)
+            .join("\n")
+    })?;
     let current = context.branch_name()?;
     if current != branch {
         let version = show::version(&replica.snapshot(&current)?);
         context.out.note(format_args!("the branch being worked on is {current}: {version}"));
     }
     Ok(())
+}
+
+pub fn out_of_touch_line(
+    larchdb::sync::OutOfTouch { depot, known_until }: &larchdb::sync::OutOfTouch,
+) -> String {
+    match known_until {
+        Some(time) => format!("Calls to {depot} are known only up to {}", show::time(*time)),
+        None => format!("Calls to {depot} are not known here"),
+    }
 }
 
 fn lines(status: &Status, branch: &str) -> Vec<String> {

@@ -107,6 +107,7 @@ impl Node {
             never = self.run() => Ok(never),
             ended = self.watch_files() => ended,
             never = self.keep_sightings() => Ok(never),
+            never = Box::pin(self.keep_sharing_calls()) => Ok(never),
             never = self.keep_reporting(|| routes.delays()) => Ok(never),
             Some(Err(failed)) = tasks.join_next() => match failed.try_into_panic() {
                 Ok(panic) => std::panic::resume_unwind(panic),
