@@ -151,7 +151,7 @@ impl Written {
 
     fn contains(&self, session: &Session, key: &[u8]) -> Result<bool> {
         for [old, new] in self.differing_trees() {
-            if old.get_unloaded(session, key)? != new.get_unloaded(session, key)? {
+            if old.get(session, key)? != new.get(session, key)? {
                 return Ok(true);
             }
         }

@@ -81,7 +81,7 @@ pub fn scan(context: &mut Context, scan: Scan) -> Result<()> {
     if context.out.json {
         context.replica()?.note_scan(&snapshot);
     }
-    context.out.name_source(&snapshot);
+    context.out.name_position(&snapshot);
     context.out.note_if_partial(&snapshot, &range);
     let may_lack_saves = note_lost_saves(context, &snapshot, &range);
     let (json, out) = (context.out.json, context.out.raw());
