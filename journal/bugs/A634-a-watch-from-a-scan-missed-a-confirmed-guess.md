@@ -6,9 +6,9 @@
 
 **Cause.** The versions before and after the sync have one stamp, and the watch took the later one.
 
-**Fix.** A scan that shows provisional keys stores its cursor under its stamp, and a watch from that stamp uses it. Python and Rust scan a snapshot, which has its own cursor.
+**Fix.** Every scan gives a cursor, which covers its marks. For programs that resume from the stamp, each scan that shows marks also stores its cursor under that. The watch names every key that any of those scans marked otherwise than it is now.
 
-**What remains.** A stamp cannot tell two scans apart whose versions differ only in those marks, so the later scan counts. Nothing is stored for a scan with no marks, on a full disk, or past a collection.
+**Limit.** Nothing is stored on a full disk, or past a collection, so only the cursor is exact.
 Putting the marks in the stamp would change every stored stamp, and make guarded saves fail when nothing has changed.
 
 **Cost.** Such a scan makes one small write, in the new table `scan-cursor/`.

@@ -1,4 +1,4 @@
-# S385. A cancelled put-back hides a van's merged write (open)
+# S385. A cancelled put-back hides a van's merged write
 
 **Found by** the crew model, at seed 615002907.
 
@@ -6,6 +6,6 @@
 
 **Cause,** from reading the code. `delivered::unheard` leaves out a write that one of the van's commits withdraws, and does not look for a cancellation.
 
-**Not tried.** Counting such a write once the ledger has a rejection of that crew's work.
+**Fix.** A van cannot read the cancellation. [Every unmerged key that mainline has overtaken is marked](../a-van-marks-what-mainline-has-overtaken.md).
 
-**Test.** `after_a_depot_has_cancelled_its_put_back`, in `crates/model/tests/a_branch_shows_a_kept_side.rs`, is expected to fail.
+**Test.** `or_marks_the_key_after_a_depot_has_cancelled_its_put_back`, in `crates/model/tests/a_branch_shows_a_kept_side.rs`.

@@ -25,7 +25,7 @@ fn a_save_over_an_earlier_put_back_is_no_put_back() {
 }
 
 #[test]
-fn a_resolution_is_in_conflict_once_another_has_kept_a_side_that_it_dropped() {
+fn a_resolution_is_provisional_once_mainline_has_other_work() {
     let fleet = support::Fleet::with_keys(1);
     let van = fleet.van("van");
     home(&fleet.depot).put(KEY, "A").unwrap();
@@ -35,14 +35,14 @@ fn a_resolution_is_in_conflict_once_another_has_kept_a_side_that_it_dropped() {
     fleet.depot.integrate().unwrap();
     let trial = van.create_branch("trial", "main").unwrap();
     trial.resolving().put(KEY, "C").unwrap();
-    for (key, is_provisional) in [("another", false), (KEY, true)] {
+    assert!(!trial.snapshot().unwrap().is_provisional(KEY).unwrap());
+    for key in ["another", KEY] {
         home(&fleet.depot).resolving().put(key, "A").unwrap();
         fleet.depot.integrate().unwrap();
         fleet.sync(&van);
         let shown = trial.merge("main").unwrap();
-        assert_eq!(shown.is_provisional(KEY).unwrap(), is_provisional);
-        assert_eq!(shown.state(KEY).unwrap().is_conflict(), is_provisional);
-        assert_eq!(shown.guesses().unwrap().keys(KeyRange::ALL).count(), usize::from(is_provisional));
+        assert!(shown.is_provisional(KEY).unwrap());
+        assert_eq!(shown.guesses().unwrap().keys(KeyRange::ALL).count(), 1);
     }
     home(&van).merge("trial").unwrap();
     fleet.sync(&van);
@@ -66,7 +66,7 @@ fn an_edit_is_a_guess_if_the_value_that_it_replaced_has_been_disputed_and_kept()
     office.resolving().put(KEY, "A").unwrap();
     fleet.sync(&van);
     let guesses = trial.merge("main").unwrap().guesses().unwrap();
-    assert_eq!(guesses.keys(KeyRange::ALL).map(Result::unwrap).collect_vec(), [KEY]);
+    assert_eq!(guesses.keys(KeyRange::ALL).map(Result::unwrap).collect_vec(), ["another", KEY]);
     home(&van).merge("trial").unwrap();
     fleet.sync(&van);
     let shown = home(&van).snapshot().unwrap();
@@ -74,7 +74,6 @@ fn an_edit_is_a_guess_if_the_value_that_it_replaced_has_been_disputed_and_kept()
 }
 
 #[test]
-#[should_panic(expected = "the side is hidden")]
 fn or_if_it_has_been_changed_and_saved_again() {
     let fleet = support::Fleet::with_keys(1);
     let van = fleet.van("van");
@@ -90,20 +89,21 @@ fn or_if_it_has_been_changed_and_saved_again() {
 }
 
 #[test]
-fn many_resolutions_make_no_guess_of_other_keys() {
-    let fleet = support::Fleet::with_keys(1);
-    let (van, office) = (fleet.van("van"), home(&fleet.depot));
+fn only_unmerged_keys_are_marked_and_the_mark_changes_no_save() {
+    let fleet = support::Fleet::with_keys(20);
+    let van = fleet.van("van");
     let trial = van.create_branch("trial", "main").unwrap();
-    trial.save(["c1", "c1-other", "other"].map(|key| Edit::put(key, "C"))).unwrap();
-    for (branch, value) in [(&office, "A"), (&home(&van), "B")] {
-        branch.save((0..65).map(|at| Edit::put(format!("c{at}"), value))).unwrap();
-    }
+    trial.put(support::key(15), "C").unwrap();
+    home(&fleet.depot).put(support::key(16), "B").unwrap();
     fleet.sync(&van);
-    fleet.depot.integrate().unwrap();
-    office.resolve(KeyRange::ALL, &larchdb::Choice::Provisional).unwrap();
+    let shown = trial.merge("main").unwrap();
+    let guesses = shown.guesses().unwrap();
+    assert_eq!((0..20).filter(|&at| guesses.contains(support::key(at)).unwrap()).collect_vec(), [15]);
+    assert_eq!(trial.put(support::key(15), "C").unwrap().origin().commits, shown.origin().commits);
+    home(&van).merge("trial").unwrap();
     fleet.sync(&van);
-    let guesses = trial.merge("main").unwrap().guesses().unwrap();
-    assert_eq!(guesses.keys(KeyRange::ALL).map(Result::unwrap).collect_vec(), ["c1"]);
+    let merged = home(&van).snapshot().unwrap();
+    assert!(merged.guesses().unwrap().is_empty() && merged.conflict_count() == 0);
 }
 
 #[test]

@@ -99,6 +99,9 @@ pub fn of_delivered(
         [Case::new(entries, |id| sight.merged.contains(id)), Case::new(entries, |id| sight.holds(id))];
     // What lay under or beside a withdrawn write is only guessed.
     let withdrawn = &taken_back(entries, &(&branch.present - &mainline.present)).may & &mainline.present;
+    let is_cancelled = |entry: &Entry| {
+        entry.commit.is_some_and(|id| entries.iter().any(|it| it.deed.intent == Intent::Cancel(id)))
+    };
     let is_own = |(at, _): &&Claim| {
         let entry = &entries[*at];
         entry.commit.is_some_and(|id| delivered.contains(&id))
@@ -108,7 +111,7 @@ pub fn of_delivered(
             && !entry.was_put_back
             && withdrawn.is_subset(&entry.knew)
             // A van cannot read the depot's commit that cancelled its put-back, so it has to mark the key.
-            && !(is_provisional && entries.iter().any(|it| it.takes_back.may.contains(at)))
+            && !(is_provisional && entries.iter().any(|it| it.knew.contains(at) && is_cancelled(it)))
     };
     branch.fields().try_for_each(|field| {
         let [merged, needed] = [&mainline, &branch].map(|case| case.claims(field).must);
