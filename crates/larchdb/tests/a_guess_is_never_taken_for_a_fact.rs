@@ -463,7 +463,8 @@ fn a_side_that_a_revert_may_have_brought_back_is_provisional() {
         is_marked("d put B as slip; v1 sync; v1 put C; d revert slip; v1 get; v1 shows A|C"),
         (true, 1)
     );
-    assert_eq!(is_marked("v1 put C; d put B; v1 get; v1 shows B|C"), (false, 0));
+    assert_eq!(is_marked("v1 put C; d put B; v1 get; v1 shows B|C"), (true, 1));
+    assert_eq!(is_marked("d put B; v1 sync; v1 put C; v1 get; v1 shows C"), (false, 0));
 }
 
 #[test]

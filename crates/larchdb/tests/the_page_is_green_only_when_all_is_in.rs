@@ -132,7 +132,8 @@ fn a_member_that_is_ahead_has_work_that_this_mainline_lacks() {
     drop(served);
     behind.sync(&fleet.served.address).unwrap();
     behind.integrate().unwrap();
-    assert!(says(&behind, &["Healthy", "None is held up"]));
+    assert!(says(&behind, &["1 depot out of touch", "None is held up"]));
+    assert!(!says(&behind, &["Work outstanding"]) && !says(&behind, &["Healthy"]));
 }
 
 #[test]
