@@ -180,11 +180,6 @@ pub struct ShortId {
 }
 
 impl ShortId {
-    /// How the bytes of the whole id begin.
-    pub(super) fn prefix(&self) -> Vec<u8> {
-        [&self.height.to_be_bytes()[..], &self.hash].concat()
-    }
-
     pub(super) fn parse(text: &str) -> Option<ShortId> {
         let (height, hash) = text.split_once('-')?;
         Some(ShortId { height: height.parse().ok()?, hash: hex::FromHex::from_hex(hash).ok()? })
