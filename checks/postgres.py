@@ -98,7 +98,7 @@ class Following:
         noise = base64.b64encode(self.random.randbytes(12)).decode()
         edits: list[Json] = [{"delete": True}, {"value": "orchard"}, {"value_base64": noise}]
         rows = [{"key": f"lot/{key:06}"} | self.random.choice(edits) for key in set(keys)]
-        van.must("import", "-", "--resolve", data="\n".join(map(json.dumps, rows)).encode())
+        van.must("import", "-", "--overwrite", "--resolve", data="\n".join(map(json.dumps, rows)).encode())
         van.execute(["sync", self.links[van].address])
 
     def restart_follower(self) -> None:

@@ -37,7 +37,7 @@ def put(replica: Replica, **rows: str) -> None:
 
 def save(replica: Replica, rows: dict[str, str] | dict[str, None]) -> None:
     edits = {key.encode(): None if value is None else value.encode() for key, value in rows.items()}
-    replica.must("import", "-", "--format=jsonl", data=as_file(edits))
+    replica.must("import", "-", "--overwrite", "--format=jsonl", data=as_file(edits))
 
 
 def address(replica: Replica) -> str:

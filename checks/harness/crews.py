@@ -53,7 +53,11 @@ class Crews:
                 replica.restore(*self._spares.pop(replica))
             case ["row", key, value]:
                 replica.must(
-                    *on_branch, "import", "-", data=json.dumps({"key": key, "value": value}).encode()
+                    *on_branch,
+                    "import",
+                    "-",
+                    "--overwrite",
+                    data=json.dumps({"key": key, "value": value}).encode(),
                 )
             case ["refuses", *command]:
                 outcome, _ = replica.execute([*on_branch, *command])

@@ -37,7 +37,13 @@ def _edit(replica: Replica, chance: random.Random, keys: list[str]) -> None:
         {"key": key} | ({"delete": True} if chance.random() < 0.1 else {"value": _parcel(chance)})
         for key in keys
     )
-    replica.must("import", "-", "--resolve", data="".join(json.dumps(row) + "\n" for row in rows).encode())
+    replica.must(
+        "import",
+        "-",
+        "--overwrite",
+        "--resolve",
+        data="".join(json.dumps(row) + "\n" for row in rows).encode(),
+    )
 
 
 def _meets(value: str, box: Box | None, owner: str | None) -> bool:

@@ -13,7 +13,9 @@ def _save(replica: Replica, rows: dict[int, str | None]) -> None:
         {"key": f"lot/{n:05}"} | ({"delete": True} if value is None else {"value": value})
         for n, value in rows.items()
     )
-    replica.must("import", "-", data="".join(json.dumps(line) + "\n" for line in lines).encode())
+    replica.must(
+        "import", "-", "--overwrite", data="".join(json.dumps(line) + "\n" for line in lines).encode()
+    )
     replica.must("commit")
 
 

@@ -234,6 +234,18 @@ def test_what_is_taken_back_after_a_lost_answer_is_a_conflict(
     assert len(fleet.larch("depot", "conflicts")) == 1
 
 
+def test_only_the_replica_that_issued_a_file_takes_its_upload(fleet: Fleet) -> None:
+    fleet.larch("van-1", "checkout", fleet.file, "--prefix", DISTRICT)
+    sql(fleet.file, "UPDATE work SET note = 'seen' WHERE fid = 1")
+    before = fleet.values("depot")
+    with pytest.raises(urllib.error.HTTPError) as refusal:
+        fleet.fetch("checkin", fleet.file.read_bytes())
+    assert b"of van-1, and if it was sent there before" in refusal.value.read()
+    assert fleet.values("depot") == before
+    assert fleet.fetch("checkin?force=true", fleet.file.read_bytes())["changed"] == 1
+    assert fleet.fetch("checkin", fleet.file.read_bytes())["changed"] == 0
+
+
 def upload_and_lose_the_answer(fleet: Fleet) -> dict[str, int]:
     sent = fleet.file.read_bytes()
     counts = fleet.fetch("checkin", sent)

@@ -6,8 +6,7 @@
 
 **Cause.** Each feature names its system, but GDAL's reader of sequences ignores that.
 
-**Fix.** None is possible in the format, and Larch never reprojects. The export now says so, and advises `.geojson` or `.gpkg`.
+**Fix.** A note at export came first, but the file's reader never sees it. A sequence now holds only WGS 84, as a collection holds one system.
+Other features are left out and named, `--replace` spares them, and the export fails if none fits.
 
-**Test.** `a_sequence_of_projected_features_comes_with_a_note`, in `larchdb/tests/a_file_replaces_only_what_its_writer_saw.rs`.
-
-`checks/open_bugs/gdal-misplaces-a-projected-sequence.sh` is expected to fail.
+**Test.** `a_sequence_holds_no_projected_feature_and_deletes_none`

@@ -9,9 +9,11 @@
 
 **Fix.** Any plain rows drop it. Without `--replace` they have no range, so they drop every note of their branch.
 
-**What stays.** The audit's script also wants a key that the office deleted to stay deleted. The second import was a plain list of writes, which leaves no receipts,
-and such rows may add any absent key, as they do with no export in sight. So that key is added again, and the script still exits with 1.
-
 **Test.** `also_after_rows_that_replaced_no_range`, in `cli_files_with_no_stamp_undo_no_work.rs`.
 
-**Cost.** After a dump with none of its keys, a program that mixes both kinds of import on one branch needs `--overwrite` for those with `--replace`.
+**Deleted keys.** Plain rows still brought back a key that the office had deleted. They now need `--overwrite` for a key that the replica knows was deleted.
+The test is `rows_that_replace_no_range_need_proof_only_to_bring_back_a_key`.
+
+**Not chosen.** Giving plain rows the whole test of `--replace` would refuse every program that pipes changes to `import`, and every new key on a device.
+
+**Cost.** Plain rows that add a key now read the ledger, as tables do. `--overwrite` skips that.

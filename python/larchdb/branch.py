@@ -124,8 +124,8 @@ class Branch(Version, Writable):
         conflict joins the conflict, unless `resolve`. With `dry_run` nothing is saved. `list_respelt` lists
         every cell that is taken for another program's spelling of the stored value.
 
-        JSON Lines rows with no stamps and no `replace` are ordinary writes. Any other file with no stamps
-        needs `overwrite` to change, delete or bring back a record.
+        JSON Lines rows with no stamps and no `replace` may change or delete any key. Any other file with
+        no stamps needs `overwrite` for that, and both kinds need it to bring back a deleted key.
         """
         _check_bounds("replace every key", prefix, start, stop)
         choices = (overwrite, keep_newer, keep_mine)

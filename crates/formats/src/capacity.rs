@@ -25,8 +25,7 @@ impl Capacity {
             Format::JsonLines => self.clone(),
             Format::Csv if *self == Capacity::Text => Capacity::Text,
             Format::Csv => Capacity::Records,
-            Format::GeoJsonLines | Format::GeoJsonSeq => Capacity::Features,
-            Format::GeoJson | Format::GeoPackage => {
+            Format::GeoJsonLines | Format::GeoJsonSeq | Format::GeoJson | Format::GeoPackage => {
                 let example = example.and_then(|value| Object::parse(value).ok());
                 Capacity::FeaturesIn(crs::system(example.and_then(|feature| feature.get("crs"))))
             }

@@ -130,8 +130,8 @@ fn read(bytes: &[u8]) -> Option<Shape> {
     Some(Shape::WellKnown(match bytes {
         [b'{', ..] => return read_json(str::from_utf8(bytes).ok()?),
         [0 | 1, ..] | [b'G', b'P', 0, ..] => outline(&read_binary(bytes)?),
-        // PostgreSQL starts the hex of a `bytea` so.
-        [b'\\', b'x', digits @ ..] | digits @ [b'0', b'0' | b'1', ..] => {
+        // PostgreSQL starts the hex of a `bytea` so, and 4750 is a GeoPackage's "GP".
+        [b'\\', b'x', digits @ ..] | digits @ ([b'0', b'0' | b'1', ..] | [b'4', b'7', b'5', b'0', ..]) => {
             outline(&read_binary(&hex::decode(digits.trim_ascii()).ok()?)?)
         }
         text => read_text(str::from_utf8(text).ok()?.trim())?,
@@ -224,6 +224,8 @@ mod tests {
             format!(r#"{{"geom":{{"type":"Feature","geometry":{JSON}}}}}"#),
             format!(r#"{{"geometry":null,"properties":{{"wkt":"{TEXT}"}}}}"#),
             format!(r"\x{}", hex::encode(binary)),
+            hex::encode(&blob),
+            format!(r#"{{"geom":"{}"}}"#, hex::encode_upper(&blob)),
             format!(r#"{{"geom":null,"WKT":"{TEXT}"}}"#),
             format!(r#"{{"the_geom":"{}"}}"#, hex::encode_upper(&with_system)),
         ];

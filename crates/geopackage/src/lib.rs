@@ -3,6 +3,7 @@
 //! This crate knows files and records. It knows nothing of replicas, and decides nothing about merging.
 
 mod columns;
+mod dropped;
 mod error;
 pub mod guard;
 mod layer;

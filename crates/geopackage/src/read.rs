@@ -15,7 +15,7 @@ use crate::error::refusal;
 use crate::layer::{self, quote};
 use crate::legend::Legend;
 use crate::system::{self, UNDEFINED};
-use crate::{Result, working_copy};
+use crate::{Result, dropped, working_copy};
 
 /// How every GeoPackage starts.
 pub const MAGIC: &[u8] = b"SQLite format 3\0";
@@ -105,6 +105,8 @@ pub(crate) fn geometry_in(cell: ValueRef) -> Result<String, String> {
 pub struct Features {
     /// Whether the layer has a working copy's labels, which are left out.
     pub has_labels: bool,
+    /// What the file has besides, which is not read.
+    pub notes: Vec<String>,
     file: Connection,
     table: Table,
     /// Each column's field, and whether its nulls are written. A null otherwise stands for a field that the record
@@ -137,6 +139,10 @@ impl Features {
         let mut table = Table::read(&file, name)?;
         let has_labels = table.position(working_copy::LABEL).is_some();
         table.columns.retain(|(name, _)| ![working_copy::LABEL, working_copy::PARENTS].contains(&&name[..]));
+        let mut notes = Vec::from_iter(dropped::rules(&file, &table)?);
+        if layer.is_none() {
+            notes.extend(dropped::other_tables(&file, &table)?);
+        }
         let (legend, mut fields) = (Legend::read(&file)?, Vec::new());
         let is_export = table.position(STAMP).is_some();
         for (column, _) in &table.columns {
@@ -153,6 +159,7 @@ impl Features {
         let ready = start.into_bytes().into();
         Ok(Features {
             has_labels,
+            notes,
             file,
             table,
             fields,

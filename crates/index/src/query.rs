@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::fmt;
 
-use larch_formats::json::{Object, Record, text_of};
+use larch_formats::json::{Object, Record, quoted, text_of};
 use larch_geometry::{Bounds, Place};
 use serde::{Deserialize, Serialize};
 
@@ -74,9 +74,23 @@ pub struct Query {
 }
 
 impl Query {
-    /// One of its [`fields`](Query::fields), from text such as `owner=Ines`.
+    /// One of its [`fields`](Query::fields), from text such as `owner=Ines` or `{"owner":"Ines"}`. The first form
+    /// is refused if it looks like a comparison, such as `year>=2000`, which would find nothing.
     pub fn parse_field(text: &str) -> Result<(String, String), String> {
+        if text.starts_with('{') {
+            let [field] =
+                Query::parse_fields(text)?.try_into().map_err(|_| "give one field in each condition")?;
+            return Ok(field);
+        }
         let (name, text) = text.split_once('=').ok_or("give a field and its text, such as owner=Ines")?;
+        if name.contains(['<', '>']) || name.ends_with(['!', '~', '^', '*', ' ']) || text.starts_with('=') {
+            return Err(format!(
+                "only equal text can be found, as in owner=Ines, with no other operator and no space before the =. \
+                 If the field is {name:?} and its text is {text:?}, give {{{}:{}}}",
+                quoted(name),
+                quoted(text)
+            ));
+        }
         Ok((name.into(), text.into()))
     }
 
@@ -103,5 +117,26 @@ impl Query {
         let fields =
             self.fields.iter().map(|(name, text)| (Subject::Field(name.clone()), Rect::of_text(text)));
         self.area.map(|area| (Subject::Place, area.into())).into_iter().chain(fields)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_comparison_is_refused_and_any_field_can_still_be_named() {
+        for text in
+            ["year>=2000", "year<=2", "year!=0", "year==1", "year = 1", "a~=b", "year>2", "a>1,b=2", "{}"]
+        {
+            assert!(Query::parse_field(text).is_err(), "{text}");
+        }
+        for (text, name, cell) in [
+            ("land use=a=b", "land use", "a=b"),
+            ("depth=<5", "depth", "<5"),
+            (r#"{"year>":"=2"}"#, "year>", "=2"),
+        ] {
+            assert_eq!(Query::parse_field(text), Ok((name.into(), cell.into())));
+        }
     }
 }

@@ -246,7 +246,6 @@ fn an_edit_that_is_taken_back_after_a_lost_answer_is_a_side() {
 }
 
 #[test]
-#[should_panic(expected = "the typo stands alone")]
 fn an_edit_that_is_taken_back_after_a_lost_answer_is_a_side_elsewhere_too() {
     let fleet = fleet_with(["a", "b"]);
     let (van, work) = (fleet.van("van-1"), Work::of(&fleet.depot, &Extent::default()));
@@ -257,12 +256,22 @@ fn an_edit_that_is_taken_back_after_a_lost_answer_is_a_side_elsewhere_too() {
 }
 
 #[test]
-fn a_sequence_of_projected_features_comes_with_a_note() {
+fn a_sequence_holds_no_projected_feature_and_deletes_none() {
     let crs = r#"{"crs":{"properties":{"name":"EPSG:27700"},"type":"name"},"#;
     let (_dir, depot) = depot_with([("a".into(), lot("a", "Ines", "wood").replacen('{', crs, 1))]);
-    for (format, notes) in [(Format::GeoJsonLines, 1), (Format::GeoJsonSeq, 1), (Format::GeoJson, 0)] {
-        let options = ExportOptions { format, range: KeyRange::ALL, name: None };
-        assert_eq!(depot.export("main", &options, Vec::new(), |_| ()).unwrap().notes.len(), notes);
+    let main = depot.branch("main").unwrap();
+    for format in [Format::GeoJsonLines, Format::GeoJsonSeq] {
+        let mut options = ExportOptions { format, range: KeyRange::prefix(b"a"), name: None };
+        let refusal = depot.export("main", &options, Vec::new(), |_| ()).unwrap_err();
+        assert!(refusal.to_string().contains("not in WGS 84"), "{refusal}");
+
+        main.put("b", lot("b", "Ines", "wood")).unwrap();
+        options.range = KeyRange::ALL;
+        let mut text = Vec::new();
+        assert_eq!(depot.export("main", &options, &mut text, |_| ()).unwrap().left_out[0].key, "a");
+        let by_lot = ReadOptions { key: Some("lot".into()), ..ReadOptions::default() };
+        let file = files::read(&text[..], &by_lot, depot.dir()).unwrap();
+        assert!(main.import_file(file, true, || Ok(())).unwrap().counts.is_idle());
     }
 }
 
@@ -673,4 +682,39 @@ fn an_export_marks_a_guess() {
         export(&van, None).lines().map(|line| line.contains("provisional")).collect_vec(),
         [true, false]
     );
+}
+
+#[test]
+fn a_record_that_stops_being_a_feature_is_named_as_it_leaves_the_file() {
+    let (_dir, work) = six_lots();
+    work.branch.put("b", r#"{"owner":"Omar"}"#).unwrap();
+    let notes = work.checkin().notes;
+    assert!(notes.iter().exactly_one().unwrap().contains(r#""b", since that is not a GeoJSON"#), "{notes:?}");
+    let again = work.checkin();
+    assert!(again.notes.is_empty() && text(&again.saved, "b").is_some(), "{again:?}");
+}
+
+#[test]
+fn an_import_names_what_it_drops_of_a_geopackage() {
+    let (dir, work) = six_lots();
+    work.sql(
+        "CREATE TABLE trees (fid INTEGER PRIMARY KEY NOT NULL, tag TEXT NOT NULL UNIQUE, planted DATE, kind TEXT DEFAULT 'oak');
+         INSERT INTO trees VALUES (1, 't1', '2020-01-02', 'ash');
+         INSERT INTO gpkg_contents (table_name, data_type) VALUES ('trees', 'attributes');
+         CREATE TABLE IF NOT EXISTS gpkg_data_columns (table_name, column_name, constraint_name);
+         INSERT INTO gpkg_data_columns (table_name, column_name, constraint_name) VALUES ('trees', 'kind', 'kinds')",
+    );
+    let options =
+        ReadOptions { key: Some("tag".into()), layer: Some("trees".into()), ..ReadOptions::default() };
+    let notes =
+        files::read(std::fs::File::open(&work.path).unwrap(), &options, dir.path()).unwrap().notes.concat();
+    for dropped in [
+        r#"date or time type of "planted""#,
+        r#"NOT NULL of "tag";"#,
+        r#"UNIQUE of "tag""#,
+        r#"default of "kind""#,
+        r#"pick-list or range of "kind""#,
+    ] {
+        assert!(notes.contains(dropped), "{notes}");
+    }
 }

@@ -100,13 +100,16 @@ fn it_needs_overwrite_to_change_delete_or_bring_back_a_record_whatever_has_been_
 }
 
 #[test]
-fn rows_that_replace_no_range_are_ordinary_writes() {
+fn rows_that_replace_no_range_need_proof_only_to_bring_back_a_key() {
     let larch = parcels();
     for line in ["export", "delete a2", "integrate"] {
         larch.ok(line);
     }
     larch.write("w.jsonl", rows(&[("a1", "new"), ("a2", "back")]) + r#"{"key":"a3","delete":true}"#);
-    assert!(larch.ok("import w.jsonl").contains("1 added, 1 changed, 1 deleted"));
+    larch.fails(4, "import w.jsonl", "deletion of \"a2\"\n");
+    larch.fails(0, "import w.jsonl --keep-newer --dry-run", "the rows for \"a2\" are not saved");
+    assert!(larch.ok("import w.jsonl --keep-newer").contains("0 added, 1 changed, 1 deleted, 0 unchanged"));
+    assert!(larch.ok("import w.jsonl --overwrite").contains("1 added, 0 changed, 0 deleted"));
 }
 
 #[test]

@@ -47,7 +47,12 @@ pub(super) fn write_lines(
 ) -> Result<u64> {
     let adds_key = needs_key(writer.source)?;
     let feature = |part: &mut Part, key: &[u8], value: &[u8], stamp: Stamp| {
-        crs_of(value).ok_or(NO_FEATURE)?;
+        // GIS programs ignore the `crs` of a feature in a sequence, and would misplace it.
+        if crs::system(crs_of(value).ok_or(NO_FEATURE)?).is_some() {
+            return Err(
+                "is not in WGS 84, so a .geojson or .gpkg file can hold it, but a GeoJSON sequence cannot",
+            );
+        }
         // A string has its line ends escaped, so any others are only white space.
         let text = as_written(value, adds_key.then_some(key), stamp, false)?;
         part.text.extend_from_slice(before_each);

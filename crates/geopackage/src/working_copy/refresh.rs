@@ -38,6 +38,8 @@ pub enum Staleness {
     OtherColumns,
     /// It is a feature in another coordinate system than the layer.
     OtherSystem,
+    /// The file showed it, and it is no longer a feature.
+    NoFeature,
     /// The source does not hold the key.
     NotHeld,
 }
@@ -123,12 +125,12 @@ impl WorkingCopy {
         for key in keys {
             let (mut old, at) = (bases.current(&key)?, Bound::Included(Bytes::from(key.clone())));
             let entry = source.entries(KeyRange { start: at.clone(), end: at }).next().transpose()?;
-            if entry
-                .as_ref()
-                .is_some_and(|(key, value)| edits.schema.admit(key, value).err() == Some(OTHER_SYSTEM))
-            {
-                stale.insert(key.clone(), Staleness::OtherSystem);
-            }
+            let misfit = match entry.as_ref().and_then(|(key, value)| edits.schema.admit(key, value).err()) {
+                Some(OTHER_SYSTEM) => Some(Staleness::OtherSystem),
+                Some(_) if old.as_ref().is_some_and(|old| old.value.is_some()) => Some(Staleness::NoFeature),
+                _ => None,
+            };
+            stale.extend(misfit.map(|cause| (key.clone(), cause)));
             let value =
                 entry.filter(|(key, value)| self.shows(key, value, old.is_some())).map(|(_, value)| value);
             let lineage = source.lineage(&key)?;

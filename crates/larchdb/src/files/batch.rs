@@ -69,7 +69,7 @@ impl<'a, B: Iterator<Item = Result<Vec<Row>>>> Judging<'a, B> {
             .iter_mut()
             .filter(|it| it.outcome.as_ref().is_none_or(|outcome| outcome.needs_past))
             .collect_vec();
-        if !asking.is_empty() && !judge.is_plain {
+        if !asking.is_empty() && judge.needs_proof() {
             let past =
                 self.past.take().map_or_else(|| Past::of(judge.session, self.branch, judge.origins), Ok)?;
             let keys = asking.iter().map(|it| it.row.edit.key.clone()).collect_vec();

@@ -34,8 +34,8 @@ impl Branch {
 
     /// Saves the edits in a file that has been [read](crate::files::read), all or none. What another program only
     /// respelt is no edit, and nor is an old value in an export that other work has overtaken. JSON Lines rows with no
-    /// `larch_base` and no range to replace are ordinary writes. Any other file with no stamps changes, deletes or brings back a
-    /// record only if [`IfStale`] says so.
+    /// `larch_base` and no range to replace may change or delete any key. Any other file with no stamps does
+    /// that only if [`IfStale`] says so, and neither kind brings back a deleted key unasked.
     ///
     /// An edit of a key in conflict joins the conflict, unless the branch is [`resolving`](Branch::resolving).
     /// `each_row` can report progress, or fail to call the save off.
@@ -115,8 +115,8 @@ impl Branch {
             })?;
         }
         let is_plain = is_list && !file.was_read_from_larch && replaced.is_none();
-        let adds_only = !has_stamps && !is_plain && needs_proof;
-        let earlier_exports = if adds_only { Shown::all_of(session, self.name())? } else { Vec::new() };
+        let may_revive = !has_stamps && needs_proof;
+        let earlier_exports = if may_revive { Shown::all_of(session, self.name())? } else { Vec::new() };
 
         // A deletion that other work has made too is still one of the file's edits.
         let shown = origins.values().find_map(|origin| origin.shown.as_ref()).zip(replaced);
@@ -136,7 +136,7 @@ impl Branch {
         let has_past = head.moves > 0 || head.mainline.ledger.len() > 0 || !earlier_exports.is_empty();
         let is_first = version.is_empty()
             && head.tips.is_empty()
-            && !(adds_only && has_past)
+            && !(may_revive && has_past)
             && !origins.values().any(|origin| origin.is_of_this_fleet)
             && !overlay.is_some_and(Overlay::judges_new_rows);
         let mut shape = Shape::default();

@@ -99,7 +99,8 @@ pub struct Judge<'a> {
     pub origins: &'a Origins,
     /// The [`ExportId::fleet`] of this replica's exports.
     pub fleet: [u8; 2],
-    /// The file is of JSON Lines rows, has no stamps and replaces no range, so its rows are ordinary writes.
+    /// The file is of JSON Lines rows, has no stamps and replaces no range, so its rows need proof only to bring
+    /// back a deleted key.
     pub is_plain: bool,
     /// For any other file with no stamps. A key that one of them showed has been there.
     pub earlier_exports: &'a [Shown],
@@ -128,8 +129,10 @@ impl Judge<'_> {
                 self.overwrite(row, state, &mut outcome)?;
                 self.restate(key, state, &mut outcome)?;
                 outcome.receipt = self.receipt_of_unknown_edits(row).filter(|_| row.is_in_file);
-                outcome.needs_past =
-                    current.is_none() && self.origins.is_empty() && self.if_stale != IfStale::Overwrite;
+                outcome.needs_past = current.is_none()
+                    && row.edit.value.is_some()
+                    && self.origins.is_empty()
+                    && self.if_stale != IfStale::Overwrite;
             }
             Base::Unproven(doubt) => {
                 self.overwrite(row, state, &mut outcome)?;
@@ -163,6 +166,10 @@ impl Judge<'_> {
         Ok(outcome)
     }
 
+    pub fn needs_proof(&self) -> bool {
+        !self.is_plain || self.if_stale != IfStale::Overwrite
+    }
+
     fn stamp_of(&self, row: &Row) -> Option<Stamp> {
         row.marks.stamp.filter(|stamp| stamp.is_for(&row.edit.key))
     }
@@ -185,7 +192,11 @@ impl Judge<'_> {
     fn base(&self, row: &Row, current: Option<&Bytes>, history: History) -> Result<Base<'_>> {
         let key = &row.edit.key;
         if self.is_plain {
-            return Ok(Base::Stored);
+            let revives = self.needs_proof()
+                && current.is_none()
+                && row.edit.value.is_some()
+                && self.was_deleted(key, history)?;
+            return Ok(if revives { Base::Unproven(Doubt::WasDeleted) } else { Base::Stored });
         }
         if !row.is_in_file {
             return Ok(match self.base_of_lacking(key, current)? {

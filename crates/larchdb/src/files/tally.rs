@@ -35,6 +35,8 @@ pub struct Tally<'a> {
     /// The keys that go only because the file lacks them.
     lacking: Keys,
     stale: Keys,
+    /// The rows that are not saved, and whose keys stay absent.
+    left_out: Keys,
     restated: Keys,
     spared: Keys,
     last_added: Option<Bytes>,
@@ -62,6 +64,7 @@ impl<'a> Tally<'a> {
             last_key: Vec::new(),
             lacking: Keys::default(),
             stale: Keys::default(),
+            left_out: Keys::default(),
             restated: Keys::default(),
             spared: Keys::default(),
             last_added: None,
@@ -110,8 +113,14 @@ impl<'a> Tally<'a> {
         if let Some(source) = outcome.respelt_from {
             self.ids.suspect(&key, source)?;
         }
+        let is_left_out = is_in_file
+            && outcome.doubt.is_some()
+            && outcome.write.is_none()
+            && !outcome.was_present
+            && outcome.is_stale;
         let lists = [
-            (outcome.is_stale, &mut self.stale),
+            (outcome.is_stale && !is_left_out, &mut self.stale),
+            (is_left_out, &mut self.left_out),
             (outcome.restates && outcome.write.is_some(), &mut self.restated),
             (outcome.is_spared, &mut self.spared),
             (outcome.respelt.iter().any(|cell| cell.is_repair), &mut self.repaired),
@@ -131,7 +140,7 @@ impl<'a> Tally<'a> {
         }
         let effect = if outcome.joins { Effect::Joins(outcome.made_from) } else { Effect::Replaces };
         let Some(value) = outcome.write.clone().filter(|_| !outcome.restates) else {
-            self.counts.unchanged += u64::from(is_in_file || outcome.was_present);
+            self.counts.unchanged += u64::from((is_in_file || outcome.was_present) && !is_left_out);
             return Ok(outcome.write.map(|value| (Edit { key, value }, effect)));
         };
         *match (outcome.was_present, &value) {
@@ -152,7 +161,7 @@ impl<'a> Tally<'a> {
     pub fn conclude(&mut self, covered: Option<u64>, absent: &[&str], has_stamps: bool) -> Result<()> {
         self.ids.check()?;
         (self.counts.stale, self.counts.joined, self.counts.doubted) =
-            (self.stale.count, self.joined.count, self.doubted.count);
+            (self.stale.count + self.left_out.count, self.joined.count, self.doubted.count);
         self.counts.restated = self.restated.count;
         let absent = (!absent.is_empty())
             .then(|| absent.iter().take(2 * EXAMPLES).map(|name| format!("{name:?}")).join(", "));
@@ -180,6 +189,7 @@ impl<'a> Tally<'a> {
             if self.options.is_edition(has_stamps) { "dropped from its records" } else { "left as stored" };
         let notes = [
             self.stale.named().map(|keys| format!("the file has other values for {keys}, and the stored work is kept")),
+            self.left_out.named().map(|keys| format!("the rows for {keys} are not saved, since those keys were or may have been deleted; --keep-mine adds them")),
             self.joined.named().map(|keys| format!("the file's edit is one side of a conflict on {keys}")),
             self.restated.named().map(|keys| {
                 format!(

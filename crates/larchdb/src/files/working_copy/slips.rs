@@ -8,7 +8,7 @@ use larch_geopackage::{Doubt, Edit, Edits, Intended, Origin, Stashed};
 
 use super::families::rests_on_an_unknown_change;
 use super::receipts::Copies;
-use super::standing;
+use super::{Arrival, standing};
 use crate::files::rows::Keys;
 use crate::{Branch, Result, Snapshot};
 
@@ -26,6 +26,7 @@ impl fmt::Display for Slip {
 /// All of them, since one option lets them all through.
 pub fn find(
     (found, origin, elsewhere): (&Edits, &Origin, Option<&Intended>),
+    arrival: Arrival,
     copies: &Copies,
     branch: &Branch,
     version: &Snapshot,
@@ -50,7 +51,7 @@ pub fn find(
         }
     }
     let slips = [
-        other_branch(origin, branch, version)?,
+        other_branch(origin, branch, version)?.or_else(|| foreign_upload(origin, arrival, branch)),
         elsewhere.map_or(Ok(None), |intended| changed_since(intended, &found.edits))?,
         premature.named().map(|keys| Slip {
             problem: format!("the file shows work that {} may not have yet, so its corrections of {keys} cannot be saved here", branch.name()),
@@ -98,6 +99,17 @@ fn changed_since(intended: &Intended, edits: &[Edit]) -> Result<Option<Slip>> {
         ),
         advice: "Check the file in there. To let those edits stand",
     }))
+}
+
+/// A file does not show that it has been uploaded before. Only the branch that issued it has the receipts of that.
+fn foreign_upload(origin: &Origin, arrival: Arrival, branch: &Branch) -> Option<Slip> {
+    let issuer = standing::other_issuer(origin, branch).filter(|_| arrival == Arrival::Uploaded)?;
+    Some(Slip {
+        problem: format!(
+            "the file came from {issuer}, and if it was sent there before, edits that it has since taken back may stay saved"
+        ),
+        advice: "Send it there. If no answer was lost, or no edit was taken back",
+    })
 }
 
 fn other_branch(origin: &Origin, branch: &Branch, version: &Snapshot) -> Result<Option<Slip>> {

@@ -51,6 +51,15 @@ pub fn checked_in_as(origin: &Origin) -> Option<String> {
     Standing::deserialize(&origin.standing).ok()?.checked_in_as
 }
 
+/// The branch and replica that last wrote the file, unless that is known to be `branch`.
+pub fn other_issuer(origin: &Origin, branch: &Branch) -> Option<String> {
+    let Ok(shown) = Standing::deserialize(&origin.standing) else {
+        return Some("a replica that it does not name".into());
+    };
+    (shown.member != branch.replica.name() || shown.branch != branch.name())
+        .then(|| format!("{} of {}", shown.branch, shown.member))
+}
+
 /// The local branch of this replica that the file shows, if that is another than `branch`.
 pub fn other_local_branch(origin: &Origin, branch: &Branch, version: &Snapshot) -> Result<Option<String>> {
     let (replica, Ok(shown)) = (&branch.replica, Standing::deserialize(&origin.standing)) else {

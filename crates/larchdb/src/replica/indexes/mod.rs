@@ -108,7 +108,7 @@ impl Indexes<'_> {
             return Err(Error::NotFound { kind: "index", name });
         }
         INDEXES_WANTED.remove(&mut batch, &name);
-        INDEXES_BUILT.remove(&mut batch, &name);
+        outdated_names(subject).for_each(|name| INDEXES_BUILT.remove(&mut batch, &name));
         INDEXES_BUILT.remove(&mut batch, &built_name(subject));
         Ok(session.commit(batch)?)
     }
@@ -167,10 +167,12 @@ impl Indexes<'_> {
         }
         let mut batch = Batch::default();
         INDEXES_WANTED.expect_unchanged(&mut batch, &session, &name)?;
-        let (outdated, name) = (name, built_name(&wanted.subject));
-        if outdated != name && INDEXES_BUILT.has(&session, &outdated)? {
-            discard(&session, &outdated)?;
+        for outdated in outdated_names(&wanted.subject) {
+            if INDEXES_BUILT.has(&session, &outdated)? {
+                discard(&session, &outdated)?;
+            }
         }
+        let name = built_name(&wanted.subject);
         let mut built = INDEXES_BUILT.get(&session, &name)?.filter(|built| built.keys == wanted.keys);
         let is_kept = |built: &Built| effort == Effort::Following || !built.has_too_many_strays();
         let version = Snapshot::new(session.clone(), newest[1].clone()).skipping_gaps();
@@ -221,9 +223,13 @@ impl Wanted {
     }
 }
 
-/// An index of places from 0.3.0 lacks some forms of geometry, so it is not found under this name, and is made again.
+/// Earlier releases' indexes of places lack some forms of geometry, so they are made again under another name.
+fn outdated_names(subject: &Subject) -> impl Iterator<Item = String> {
+    ["place", "place 2"].into_iter().filter(|_| *subject == Subject::Place).map(String::from)
+}
+
 fn built_name(subject: &Subject) -> String {
-    if *subject == Subject::Place { "place 2".into() } else { subject.to_string() }
+    if *subject == Subject::Place { "place 3".into() } else { subject.to_string() }
 }
 
 /// The next update that may scan makes it again.
