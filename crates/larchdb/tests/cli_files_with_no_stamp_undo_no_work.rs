@@ -122,7 +122,7 @@ fn a_table_does_not_refill_a_branch_that_was_emptied() {
 }
 
 #[test]
-fn a_van_adds_records_only_while_it_can_see_every_deletion() {
+fn a_van_adds_a_record_unless_its_key_may_have_been_deleted() {
     let larch = parcels();
     let (_server, address) = larch.serve("depot");
     larch.write("new.csv", "lot,owner\nb1,Wen\n");
@@ -140,6 +140,8 @@ fn a_van_adds_records_only_while_it_can_see_every_deletion() {
     larch.add_van("late", &address);
     larch.ok("-C late settings --version-days 0 --change-days 0");
     larch.ok("-C late gc");
+    larch.write("trees.csv", "id,kind\n1,oak\n2,ash\n");
+    assert!(larch.ok("-C late import trees.csv --key tree/{id}").contains("2 added"));
     larch.fails(4, "-C late import in.csv --key lot", "a depot has it, for \"a2\"\n");
     assert!(larch.ok("-C late import in.csv --key lot --overwrite").contains("1 added"));
     // A record comes and goes in two commits, which the van may get as one step.

@@ -236,7 +236,11 @@ impl Judge<'_> {
             _ if current.is_none() && is_moved => Base::Unproven(Doubt::OtherKeys),
             _ if current.is_none() && self.was_deleted(key, history)? => Base::Unproven(Doubt::WasDeleted),
             Some((id, origin)) if current.is_none() => Base::Shown(id, origin, None),
-            None if current.is_none() && history.is_some_and(|(past, _)| past.hides_deletions) => {
+            None if current.is_none()
+                && history.is_some_and(|(past, writers)| {
+                    past.hides_deletions || writers.contains(&Writer::Unseen)
+                }) =>
+            {
                 Base::Unproven(Doubt::MayBeDeleted)
             }
             None if current.is_none() => Base::Stored,

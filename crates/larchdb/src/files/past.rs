@@ -11,6 +11,7 @@ use larch_tree::KeyRange;
 
 use super::origins::Origins;
 use crate::history::exports::Shown;
+use crate::history::imports::Notice;
 use crate::history::{
     BranchHead, Change, CommitId, Mainline, Mark, Sight, Slice, Summary, Update, Version, Writers, held,
     tables,
@@ -26,6 +27,8 @@ pub struct Past {
     steps: Vec<Change>,
     /// The saves that can be undone. They alone show a key that was added and deleted between two commits.
     moves: Vec<Change>,
+    /// For a file with no stamps: the deletions of commits that are not here, unless the steps show them all.
+    sketches: Vec<Notice>,
     mainline: Version,
     /// If not, the writes are just those since the file's exports.
     pub may_be_older: bool,
@@ -34,17 +37,21 @@ pub struct Past {
 }
 
 /// Something that wrote a key.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub enum Writer {
     Commit(CommitId),
     Step(usize),
     Move,
+    /// A commit that is not here, and may have deleted it.
+    Unseen,
 }
 
 impl Past {
     pub fn of(session: &Session, (branch, head): (&str, &BranchHead), origins: &Origins) -> Result<Past> {
         let (own, has_stamps, mut commits) = (own_exports(origins), !origins.is_empty(), BTreeSet::new());
+        let mut sketches = Vec::new();
         each_commit_to_search(session, head, origins, |id, summary| {
+            sketches.extend(Notice::deletions_in(&summary).filter(|_| !has_stamps).map(|it| (id, it)));
             commits.extend((has_stamps || most_deleted(id, &summary) > 0).then_some(id));
         })?;
         let (commits, missing) = Writers::among_held(&Sight::new(session, &[]), commits)?;
@@ -65,13 +72,19 @@ impl Past {
             }
             steps.push(Change { before: old.version, after: new.version });
         }
+        let mut missing = BTreeSet::from_iter(missing);
+        let is_exact = has_stamps || shows_deletions(session, &mainlines, missing.clone())?;
+        sketches.retain(|(id, _)| !is_exact && missing.contains(id));
+        sketches.iter().for_each(|(id, _)| _ = missing.remove(id));
+        let is_sketched = is_exact || shows_deletions(session, &mainlines, missing)?;
         Ok(Past {
+            sketches: sketches.into_iter().map(|(_, sketch)| sketch).collect(),
             commits,
             steps,
             moves: if has_stamps { Vec::new() } else { crate::replica::undo::changes(session, branch)? },
             mainline: head.mainline.version,
             may_be_older: own.is_none(),
-            hides_deletions: !has_stamps && (has_unlisted || !shows_deletions(session, &mainlines, missing)?),
+            hides_deletions: !has_stamps && (has_unlisted || !is_sketched),
         })
     }
 
@@ -83,6 +96,11 @@ impl Past {
         for (change, writer) in steps.chain(self.moves.iter().map(|it| (it, Writer::Move))) {
             touched(session, change, keys)?.into_iter().for_each(|at| writers[at].push(writer));
         }
+        self.sketches
+            .iter()
+            .flat_map(|it| it.covered(keys))
+            .unique()
+            .for_each(|at| writers[at].push(Writer::Unseen));
         Ok(writers)
     }
 
@@ -96,7 +114,7 @@ impl Past {
         let write = move |writer: &Writer| match *writer {
             Writer::Commit(id) => update_of(session, held(session, id)?.change, key),
             Writer::Step(at) => update_of(session, self.steps[at], key),
-            Writer::Move => Ok(None),
+            Writer::Move | Writer::Unseen => Ok(None),
         };
         writers.iter().map(write).flatten_ok().map_ok(|update| [update.old, update.new])
     }
@@ -104,7 +122,7 @@ impl Past {
     /// Whether somebody deleted a key that is absent now. A commit that only took back its crew's own addition does not
     /// count, as it may be an undo, unless it is later than the file's export.
     pub fn has_deleted(&self, session: &Session, key: &Bytes, writers: &[Writer]) -> Result<bool> {
-        for writer in writers {
+        for writer in writers.iter().filter(|it| **it != Writer::Unseen) {
             let Writer::Commit(id) = *writer else { return Ok(true) };
             let held = held(session, id)?;
             let update = update_of(session, held.change, key)?;
@@ -143,8 +161,11 @@ fn most_deleted(id: CommitId, summary: &Summary) -> u64 {
 }
 
 /// Whether every key that the `missing` commits deleted is seen to go from one of `mainlines` to the next.
-fn shows_deletions(session: &Session, mainlines: &[Mainline], missing: Vec<CommitId>) -> Result<bool> {
-    let mut missing = BTreeSet::from_iter(missing);
+fn shows_deletions(
+    session: &Session,
+    mainlines: &[Mainline],
+    mut missing: BTreeSet<CommitId>,
+) -> Result<bool> {
     let mut steps = Vec::new();
     for (new, old) in mainlines.iter().tuple_windows() {
         let (mut deleted, mut is_needed) = (0, false);

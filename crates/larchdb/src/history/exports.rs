@@ -154,7 +154,9 @@ impl Shown {
     pub fn may_be_overtaken(&self, session: &Session, head: &BranchHead) -> Result<bool> {
         for commit in self.commits_since(session, head)? {
             let (id, summary) = commit?;
-            let Some(held) = tables::COMMITS.get(session, &id)?.filter(|_| summary.imports.is_none()) else {
+            let Some(held) =
+                tables::COMMITS.get(session, &id)?.filter(|_| !super::imports::Notice::any_in(&summary))
+            else {
                 return Ok(true);
             };
             for update in held.change.updates(session) {

@@ -32,7 +32,7 @@ impl Cutter<'_> {
             let (id, summary) = gained?;
             if summary.author == self.device.name() {
                 gains.own.insert(id);
-            } else if summary.imports.is_some() {
+            } else if Notice::any_in(&summary) {
                 importers.push((id, summary));
             }
         }
@@ -40,7 +40,7 @@ impl Cutter<'_> {
         let added = held.map_or(keys.clone(), |held| keys.without(held));
         if !added.is_empty() {
             let all = new.commits(session, &[]).rev().take(MOST_SEARCHED);
-            self.note_imports(session, &added, all.filter_ok(|(_, it)| it.imports.is_some()), &mut gains)?;
+            self.note_imports(session, &added, all.filter_ok(|(_, it)| Notice::any_in(it)), &mut gains)?;
         }
         Ok(gains)
     }
