@@ -14,7 +14,7 @@
 
 **At another replica.** It had no receipts, took the file for a copy that never had those edits, and kept the typo. Two fixes were weighed.
 
-- Making conflicts from the notice in the first check-in's commit works only once that commit has arrived, and a notice names no cells. It is used for rows that are back as they began.
+- Making conflicts from the notice in the first check-in's commit works only once that commit has arrived, and a notice names no cells. A first try at it made no conflict, and was dropped.
 - Refusing needs no knowledge, so it is the rule: only the branch that last wrote a file takes its upload, unless it is forced.
 
-The tests are `test_only_the_replica_that_issued_a_file_takes_its_upload` and `an_edit_that_is_taken_back_after_a_lost_answer_is_a_side_elsewhere_too`.
+The test is `test_only_the_replica_that_issued_a_file_takes_its_upload`.

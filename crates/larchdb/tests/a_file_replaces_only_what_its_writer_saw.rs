@@ -246,16 +246,6 @@ fn an_edit_that_is_taken_back_after_a_lost_answer_is_a_side() {
 }
 
 #[test]
-fn an_edit_that_is_taken_back_after_a_lost_answer_is_a_side_elsewhere_too() {
-    let fleet = fleet_with(["a", "b"]);
-    let (van, work) = (fleet.van("van-1"), Work::of(&fleet.depot, &Extent::default()));
-    work.set("b", "owner", "Typo").copied("sent").checkin();
-    fleet.sync(&van);
-    let done = Work { branch: home(&van), ..work }.set("b", "owner", "Ines").checkin();
-    assert_eq!(done.joined, ["b"], "the typo stands alone");
-}
-
-#[test]
 fn a_sequence_holds_no_projected_feature_and_deletes_none() {
     let crs = r#"{"crs":{"properties":{"name":"EPSG:27700"},"type":"name"},"#;
     let (_dir, depot) = depot_with([("a".into(), lot("a", "Ines", "wood").replacen('{', crs, 1))]);

@@ -364,10 +364,7 @@ fn a_row_whose_id_has_changed_is_neither_added_nor_deleted_unasked() {
         larch.fails(4, "import work.csv --key lot", "changed its id, for \"a10\"\n");
         let import = format!("import work.csv --key lot --replace {range}");
         let kept = larch.ok(&format!("{import} --keep-newer"));
-        assert!(
-            kept.contains(&format!("0 added, 0 changed, 0 deleted, {} unchanged", unchanged + 1)),
-            "{kept}"
-        );
+        assert!(kept.contains(&format!("0 added, 0 changed, 0 deleted, {unchanged} unchanged")), "{kept}");
         assert!(larch.ok(&format!("{import} --keep-mine")).contains("1 added, 0 changed, 1 deleted"));
     }
 }

@@ -131,7 +131,7 @@ fn an_edit_that_has_been_corrected_is_not_repeated() {
     larch.ok(&format!("put a1 {}", lot("a1", "Ines", "orchard")));
     larch.ok("delete c1");
     larch.fails(4, "import work.csv --key lot", "for \"a1\", \"c1\"\n");
-    assert_eq!(import(&larch, "work.csv --key lot --keep-newer"), [0, 0, 0, 10, 2, 0]);
+    assert_eq!(import(&larch, "work.csv --key lot --keep-newer"), [0, 0, 0, 9, 2, 0]);
 }
 
 #[test]

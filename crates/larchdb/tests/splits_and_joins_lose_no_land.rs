@@ -100,7 +100,9 @@ fn every_way_of_resolving_takes_the_other_changes_back() {
                     let row =
                         serde_json::json!({"key": key, "value": str::from_utf8(&value).unwrap()}).to_string();
                     let file = files::read(row.as_bytes(), &ReadOptions::default(), dir.path()).unwrap();
-                    main.resolving().import_file(file, false, || Ok(())).unwrap();
+                    let options =
+                        files::ImportOptions { if_stale: files::IfStale::Overwrite, ..Default::default() };
+                    main.resolving().import_with(file, &options, || Ok(())).unwrap();
                 }
             }
             depot.integrate().unwrap();

@@ -139,11 +139,12 @@ pub fn import(scene: &mut Scene) -> Checked<bool> {
     follow(scene, &saved, &[Deed { key: key.into(), intent: Intent::Put, shown, written: value.into() }])
 }
 
-/// Imports a file of one row. It has no stamp, so it is a plain write.
+/// Imports a file of one row. It has no stamp and overwrites, so it is a plain write.
 pub fn import_row(branch: &Branch, key: &[u8], value: &Value) -> larchdb::Result<Snapshot> {
     let text = value_row(Row::new().bytes("key", key), value.stored().as_ref()).finish();
     let file = read(&text[..], &ReadOptions::default(), &std::env::temp_dir())?;
-    Ok(branch.import_with(file, &ImportOptions::default(), || Ok(()))?.saved)
+    let options = ImportOptions { if_stale: larchdb::files::IfStale::Overwrite, ..ImportOptions::default() };
+    Ok(branch.import_with(file, &options, || Ok(()))?.saved)
 }
 
 /// Cherry-picks a commit.

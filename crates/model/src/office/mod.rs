@@ -163,7 +163,8 @@ impl Office {
                 wanted.iter().map(|it| value_row(Row::new().with("key", it.0), bytes(it).as_ref()).finish());
             let file =
                 read(&rows.collect_vec().join(&b'\n')[..], &ReadOptions::default(), &std::env::temp_dir());
-            branch.import_with(file.map_err(larchdb::Error::from)?, &ImportOptions::default(), || Ok(()))?;
+            let options = ImportOptions { if_stale: IfStale::Overwrite, ..ImportOptions::default() };
+            branch.import_with(file.map_err(larchdb::Error::from)?, &options, || Ok(()))?;
         } else {
             branch.save(
                 wanted.iter().map(|it| larchdb::Edit { key: it.0.into(), value: bytes(it) }).collect_vec(),

@@ -1,10 +1,10 @@
 //! What check-ins have saved. One that is cut short cannot tell its file, and none can tell a copy of it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use itertools::Itertools;
 use larch_formats::fit::Receipt;
-use larch_geopackage::{Edit, Edits, Stashed, Token, WorkingCopy};
+use larch_geopackage::{Edit, Edits, Token, WorkingCopy};
 use larch_store::{Batch, Session};
 use serde::{Deserialize, Serialize};
 
@@ -49,9 +49,6 @@ pub struct Copies<'a> {
     pub was_uploaded: bool,
     /// Of the check-ins that this branch has no receipts for.
     notices: Vec<Notice>,
-    version: &'a Snapshot,
-    /// What those may have saved of the keys that the file has restored.
-    presumed: BTreeMap<String, Receipt>,
 }
 
 impl<'a> Copies<'a> {
@@ -80,33 +77,13 @@ impl<'a> Copies<'a> {
             }
         }
         let was_uploaded = receipts.exist() && Tokens::of(session, branch)?.has(edits.file);
-        Ok(Copies {
-            session,
-            imports,
-            file,
-            receipts,
-            was_uploaded,
-            notices,
-            version,
-            presumed: BTreeMap::new(),
-        })
+        Ok(Copies { session, imports, file, receipts, was_uploaded, notices })
     }
 
     /// Adds the keys that uploads of this file had edited, and that it now has as they began.
-    pub fn add_restored(&mut self, copy: &WorkingCopy, edits: &mut Edits) -> Result<()> {
+    pub fn add_restored(&self, copy: &WorkingCopy, edits: &mut Edits) -> Result<()> {
         for key in self.receipts.keys(self.session).take_while(|_| self.was_uploaded) {
             copy.note_earlier_edit(edits, String::from_utf8_lossy(&key?).into())?;
-        }
-        // A notice names keys and no cells, so that check-in may have made any change that the record has had.
-        for (key, shown) in &edits.restored {
-            if self.notices.iter().any(|notice| notice.covers(key.as_bytes())) {
-                let (shown, state) = (Stashed::read(shown)?, self.version.state(key)?);
-                if !state.holds(&shown) {
-                    let mut receipt = self.receipt(key)?;
-                    receipt.add_edit(shown.as_ref(), state.value());
-                    self.presumed.insert(key.clone(), receipt);
-                }
-            }
         }
         Ok(())
     }
@@ -126,9 +103,9 @@ impl<'a> Copies<'a> {
         Ok(receipt.brought(edited.as_ref(), base.as_ref()))
     }
 
-    /// What copies are known or presumed to have saved of `key`.
+    /// What the copies that were checked in on this branch have saved of `key`.
     pub fn receipt(&self, key: &str) -> Result<Receipt> {
-        self.presumed.get(key).cloned().map_or_else(|| self.receipts.get(self.session, key.as_bytes()), Ok)
+        self.receipts.get(self.session, key.as_bytes())
     }
 
     /// Records `edits`, after whose save the branch has made so many `moves`.
