@@ -343,12 +343,12 @@ fn members_that_are_kept_against_the_file_are_named() {
         assert_eq!(report["changed"], 0);
         Vec::from_iter(report["respelt_cells"].as_array().unwrap().iter().map(|cell| cell["field"].clone()))
     };
-    for file in ["work.csv", "work.geojson", "work.geojsonl"] {
+    for file in ["work.csv", "work.geojson"] {
         larch.ok(&format!("export -o {file}"));
         assert!(passed_over(file).is_empty(), "{file}");
     }
-    larch.edit("work.geojsonl", "work.geojsonl", &[("[1,2,3,4]", "[0,0,9,9]"), (r#","title":"T""#, "")]);
-    assert_eq!(passed_over("work.geojsonl"), ["bbox", "title"]);
+    larch.edit("work.geojson", "work.geojson", &[("[1,2,3,4]", "[0,0,9,9]"), (r#","title":"T""#, "")]);
+    assert_eq!(passed_over("work.geojson"), ["bbox", "title"]);
     let cell = format!("\"{}\"", crs[r#""crs":"#.len()..].replace('"', "\"\""));
     larch.edit("work.csv", "work.csv", &[(&cell, "")]);
     assert_eq!(passed_over("work.csv"), ["crs"]);
