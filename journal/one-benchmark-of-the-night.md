@@ -28,3 +28,24 @@ at most 320 commits a second, so **with small commits the far carrier can be the
 - **Closed links hold packets.** If they dropped them, a night would include whatever backoff the kernel had reached.
 - **The check reads the whole diff and a sample of the rest.** Exporting two billion records is over 400 GB of JSON for each replica.
 - **It is a program beside `larch-fleet`,** with the same links and servers. That runner's model gives every crew a process and follows several nights with absences, which carriers do not fit. So `larch-night` has no faults, yards or several hosts yet.
+
+## What the first runs show
+
+[The figures](../docs/evidence/whole-night.md#results) are of 49bbd794, and the full size ran once. Causes below are read from the timelines, and were not traced.
+
+| Share of the day, at full size | 1% | 4% | 13% | 63% | 100% |
+|---|--:|--:|--:|--:|--:|
+| The depot has it, s | 3 | 4 | 9 | 34 | 49 |
+| The last van has it, s | 11 | 25 | 50 | 138 | 213 |
+| That share of the links' floor, s | 2 | 7 | 24 | 117 | 186 |
+
+- **A van is 26 s behind its links by the 50th second, and 27 s at the end.** The guess was that a slow merge starves the links. Here the depot was always ahead, so look at how a van takes its first steps.
+  But this depot's store was in memory, and it had only 100 commits. One on a disk may still starve them.
+- **The loss hardly shrinks with the day:** 21 s at a tenth, and 12 s at a fiftieth. There the van at 600 ms got its first step, of 170 KB, at 10 s, although the depot had merged it at 1 s.
+- **The floor is 186 s, where the study of the codec gave 176.** A van downloaded 140 MB, with headers, resends and the acknowledgements of the 95 MB that it sent.
+- **GeoJSON takes about twice the processor of parcels,** on the depot and on vans, for 0.7 of the bytes.
+- **Twelve nights of age showed no clear cost** in one run.
+- **The carriers' three cores were 92% busy at full size,** probably from following mainline. They may have delayed uploads, so try `--carrier-cores 6`.
+- **20,000 small commits did not end in about 80 s,** after which the run was stopped. The far carrier's window explains only about 16 s of that. The logs were not kept, so run this first.
+
+Preparing the full size took 1,203 s for the import, on 12 cores, and 420 s for the replicas and 100 crews. Every crew's `clone --seed` checks the whole base, so 800 crews may take most of an hour.
