@@ -1,4 +1,4 @@
-# For a Prometheus, or an agent of one, on the depot. Paths are relative to this file.
+# For a Prometheus server on the depot, which also evaluates the alerts. Paths are relative to this file.
 rule_files: [alerts.yml]
 scrape_configs:
   - job_name: larch
