@@ -88,6 +88,14 @@ pub enum Error {
     Peer(String),
     #[error("the peer's links are paused until it is told to resume")]
     PeerPaused,
+    /// The peer is of another generation of Larch, and replicas link only with their own.
+    #[error("the peer speaks protocol {theirs} and this replica {ours}; upgrade the older one")]
+    OtherProtocol {
+        /// The peer's protocol.
+        theirs: u32,
+        /// This replica's.
+        ours: u32,
+    },
     #[error(transparent)]
     Refused(#[from] Refusal),
     #[error(transparent)]
@@ -192,7 +200,11 @@ impl Error {
             | Error::Unconfirmed(_)
             | Error::Paused
             | Error::OtherOwner { .. } => ErrorKind::Refused,
-            Error::Peer(_) | Error::PeerPaused | Error::Net(_) | Error::Transfer(_) => ErrorKind::Peer,
+            Error::Peer(_)
+            | Error::OtherProtocol { .. }
+            | Error::PeerPaused
+            | Error::Net(_)
+            | Error::Transfer(_) => ErrorKind::Peer,
             Error::EditsLost(_)
             | Error::BackupLacks { .. }
             | Error::Malformed(_)

@@ -24,8 +24,6 @@ impl Rule for Footing {
 }
 
 impl Footing {
-    pub const RULE: u32 = Footing::TAG;
-
     /// The commit that `commit` is a footing for.
     pub fn given_by(commit: &Commit) -> Option<CommitId> {
         // A commit whose rules do not decode is refused as it arrives.

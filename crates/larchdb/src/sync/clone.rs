@@ -9,7 +9,7 @@ use larch_trust::{Certificate, Invitation, Refusal, SecretKey};
 pub(super) use crate::exchange::joining::likeness;
 use crate::exchange::joining::{Begun, Cloning, finish_clone, widen_from_seed};
 use crate::replica::coverage::{Wanted, store_options};
-use crate::sync::link::message::{Request, Welcome, ask};
+use crate::sync::link::message::{Notice, PROTOCOL, Request, Welcome, ask};
 use crate::sync::waiting::answers::unless_unanswered;
 use crate::sync::{Event, Node, Observer};
 use crate::{Coverage, Environment, Error, Replica, Result};
@@ -98,18 +98,18 @@ pub(super) async fn clone_holding(
         Begun::Finished(replica) => {
             if let (Some(seed), true) = (&options.seed, replica.scope().is_widening()?) {
                 widen_from_seed(&replica, seed, |done, total| observer(Event::Copying { done, total }))?;
-                let link = connect(replica.identity(&replica.session()?)?.key).await?;
+                let mut link = connect(replica.identity(&replica.session()?)?.key).await?;
                 Node::brief(&replica, observer)?.exchange(link).await?;
             }
             return Ok(replica);
         }
         Begun::Unfinished(cloning) => cloning,
     };
-    let link = connect(cloning.key()).await?;
+    let mut link = connect(cloning.key()).await?;
     let (certificate, facts) = match cloning.certificate() {
         Some(certificate) => (certificate, Vec::new()),
         None => {
-            let Welcome { certificate, facts, recovery } = join(&link, invitation, None).await?;
+            let Welcome { certificate, facts, recovery } = join(&mut link, invitation, None).await?;
             cloning.admit(&certificate, &recovery, &facts)?;
             (certificate, facts)
         }
@@ -126,16 +126,33 @@ pub(super) async fn clone_holding(
     Ok(replica)
 }
 
-pub(super) async fn join(link: &Link, invitation: &Invitation, old: Option<Certificate>) -> Result<Welcome> {
+pub(super) async fn join(
+    link: &mut Link,
+    invitation: &Invitation,
+    old: Option<Certificate>,
+) -> Result<Welcome> {
     // The secret goes only to the depot that made it.
     if link.peer != invitation.issuer {
         return Err(Refusal::InvitationUnknown.into());
     }
-    let request = Request::Join { secret: invitation.secret, old: old.map(Box::new) };
+    let request = Request::Join { secret: invitation.secret, protocol: PROTOCOL, old: old.map(Box::new) };
     let welcome: Result<Welcome, Refusal> =
-        unless_unanswered(&link.caller, ask(&link.caller, &request)).await?;
+        match unless_unanswered(&link.caller, ask(&link.caller, &request)).await {
+            Ok(answer) => answer,
+            Err(error) => return Err(other_protocol(link).unwrap_or(error)),
+        };
     let welcome = welcome?;
     welcome.certificate.check(invitation.fleet)?;
     welcome.certificate.require_enforced()?;
     Ok(welcome)
+}
+
+/// A depot of an earlier protocol cannot read the request to join, and only its hello says why.
+fn other_protocol(link: &mut Link) -> Option<Error> {
+    match crate::encoding::decode(&futures::FutureExt::now_or_never(link.incoming.recv())??.body) {
+        Ok(Notice::Hello(theirs, _)) if theirs != PROTOCOL => {
+            Some(Error::OtherProtocol { theirs, ours: PROTOCOL })
+        }
+        _ => None,
+    }
 }

@@ -27,11 +27,11 @@ pub async fn rekey_over(
     }
     let _alone = replica.lock_for_rekey()?;
     let key = next_key(replica, invitation)?;
-    let link = connect(key.clone()).await?;
+    let mut link = connect(key.clone()).await?;
     let mut replica = replica.clone();
     let old = replica.identity(&replica.session()?)?.certificate;
     if old.key() != key.public() {
-        let welcome = join(&link, invitation, Some(old)).await?;
+        let welcome = join(&mut link, invitation, Some(old)).await?;
         // The new key is listed only after the old one has vouched for it, or a depot could revoke it as an heir.
         let is_of_others = |fact: &Fact| fact.subject().is_none_or(|it| it.key() != key.public());
         replica.learn(welcome.facts.into_iter().filter(is_of_others).collect())?;

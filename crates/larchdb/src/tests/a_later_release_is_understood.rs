@@ -9,7 +9,6 @@ use crate::encoding::{decode, encode};
 use crate::sync::link::message::{
     COMMITS, CONTROL, Hello, News, Notice, PROTOCOL, Request, Settled, ask, tell,
 };
-use crate::sync::{Link, Node};
 
 const UNUSED_CHANNEL: u8 = larch_net::CHANNELS - 1;
 
@@ -30,8 +29,8 @@ fn unknown_things_are_skipped_or_refused_and_the_link_lives() {
 
     let mut greeting = hello(&fleet.van);
     greeting.facts = Default::default();
-    greeting.abilities.insert("a later ability".into());
     tell(&caller, &Notice::Hello(PROTOCOL, encode(&with_a_later_field(&greeting))));
+    tell(&caller, &Notice::Facts { page: Vec::new(), has_more: false });
     caller.notify(CONTROL, later_notice.clone());
     caller.notify(UNUSED_CHANNEL, later_notice);
     tell(&caller, &Notice::News(Box::default()));
@@ -58,26 +57,4 @@ fn unknown_things_are_skipped_or_refused_and_the_link_lives() {
 fn a_field_that_an_earlier_release_lacks_reads_as_nothing() {
     assert!(decode::<News>(&[0]).unwrap() == News::default());
     assert_eq!(encode(&News { distance: Some(2), ..News::default() })[..], [1, 6, 2, 1, 2]);
-}
-
-#[test]
-fn a_full_van_does_not_take_an_earlier_depots_silence_for_delivery() {
-    let fleet = thaw();
-    let fate = tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let (near, far) = tokio::io::duplex(1 << 16);
-        let mut depot = Link::over(far, fleet.van.key());
-        let greeting = Hello { facts: Default::default(), ..hello(&fleet.depot) };
-        tell(&depot.caller, &Notice::Hello(PROTOCOL, encode(&greeting)));
-        tell(&depot.caller, &Notice::News(Box::default()));
-        tokio::spawn(async move {
-            let settled = Ok::<_, larch_trust::Refusal>(Settled { news_sent: 1, commits_stuck: 0 });
-            while let Some(incoming) = depot.incoming.recv().await {
-                incoming.reply.into_iter().for_each(|reply| reply.send(Ok(encode(&settled))));
-            }
-        });
-        let node = Node::brief(&fleet.van, std::sync::Arc::new(drop)).unwrap();
-        let crate::sync::role::Acting::Van(van) = node.acting() else { panic!("it is no van") };
-        van.deliver(Link::over(near, fleet.depot.key())).await.unwrap()
-    });
-    assert!(fate.contains("does not say whether it could merge"), "{fate}");
 }

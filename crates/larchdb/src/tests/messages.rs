@@ -5,7 +5,6 @@ use std::sync::Arc;
 use itertools::Itertools;
 use larch_trust::{Fact, Refusal, Ruling};
 
-use super::protocol_2_keeps_its_bytes::PINNED;
 use super::support::frozen::Thawed;
 use super::support::{key, main_of};
 use crate::encoding::{decode, encode};
@@ -47,7 +46,7 @@ pub fn hello(replica: &Replica) -> Hello {
         keepsake: None,
         clock: 4,
         is_brief: true,
-        abilities: [SAFEKEEPING.into()].into(),
+        profile: Default::default(),
     }
 }
 
@@ -74,7 +73,6 @@ pub fn samples(Thawed { depot, van, .. }: &Thawed, blocks: Vec<Bytes>) -> Vec<(&
         has_parcel: true,
         offers: vec![id],
         distance: Some(2),
-        mirrored: Some(from),
         mirrored_word: None,
         holds: None,
         fresh_starts: Default::default(),
@@ -168,7 +166,7 @@ pub fn samples(Thawed { depot, van, .. }: &Thawed, blocks: Vec<Bytes>) -> Vec<(&
         ("notice refused", encode(&Notice::Refused(Refusal::OtherFleet))),
         ("notice news", encode(&Notice::News(Box::new(news)))),
         ("notice renewed", encode(&Notice::Renewed(certificate.clone()))),
-        ("request join", encode(&Request::Join { secret: [4; 32], old: None })),
+        ("request join", encode(&Request::Join { secret: [4; 32], protocol: PROTOCOL, old: None })),
         (
             "request commit",
             encode(&Request::Commit { id, whole: true, again: false, as_trees: false, was_cut: false }),
@@ -221,9 +219,9 @@ pub fn samples(Thawed { depot, van, .. }: &Thawed, blocks: Vec<Bytes>) -> Vec<(&
     ]
 }
 
-/// The one that was pinned, since which marks a new ruling lists is not part of the protocol.
+/// A stored one, since the stored fleet has no recovery key to make one with.
 fn ruling() -> Ruling {
-    let line = PINNED.lines().find_map(|line| line.strip_prefix("notice ruling: ")).unwrap();
+    let line = include_str!("../../tests/fixtures/messages/ruling.hex").trim();
     let Notice::Ruling(ruling) = decode(&hex::decode(line).unwrap()).unwrap() else {
         panic!("it is no ruling")
     };

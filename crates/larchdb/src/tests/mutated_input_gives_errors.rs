@@ -75,6 +75,7 @@ async fn babble(mut link: Link, member: &Replica, samples: &[(&str, Bytes)], see
         if random.random() { mutate(&mut random, sample) } else { sample.clone() }
     };
     tell(&link.caller, &Notice::Hello(PROTOCOL, encode(&hello(member))));
+    tell(&link.caller, &Notice::Facts { page: Vec::new(), has_more: false });
     for round in 0..4 {
         link.caller.notify(CONTROL, pick(if round < 3 { "notice news" } else { "notice" }));
         let call = link.caller.call([CONTROL, COMMITS][round % 2], pick("request"));

@@ -34,6 +34,7 @@ fn link_to_hung(from: &Replica, to: &Replica, hangs: Hangs) -> Link {
     if hangs >= Hangs::AfterHello {
         let greeting = Hello { facts: Default::default(), clock: 0, is_brief: false, ..hello(to) };
         tell(&caller, &Notice::Hello(PROTOCOL, encode(&greeting)));
+        tell(&caller, &Notice::Facts { page: Vec::new(), has_more: false });
     }
     if hangs >= Hangs::AfterNews {
         let head = HEAD.get(&to.session().unwrap(), &()).unwrap();

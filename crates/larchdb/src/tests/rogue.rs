@@ -49,6 +49,7 @@ impl Rogue {
         let hello =
             Hello { facts: Default::default(), clock: 0, is_brief: false, ..super::messages::hello(van) };
         tell(&link.caller, &Notice::Hello(PROTOCOL, encode(&hello)));
+        tell(&link.caller, &Notice::Facts { page: Vec::new(), has_more: false });
         Rogue { link, runtime }
     }
 

@@ -9,7 +9,7 @@ use super::Porter;
 use super::message::{Call, MOST_HOPS, PAGE, Standing};
 use crate::Result;
 use crate::replica::attachments::{Attachments, PurgeSums};
-use crate::sync::link::message::GIVES_ATTACHMENTS;
+use crate::sync::link::message::AttachmentStock;
 use crate::sync::link::peer::Peer;
 use crate::sync::view::View;
 
@@ -79,7 +79,7 @@ impl Porter<'_> {
                     Standing::At(depots) => kept.extend((!depots.is_empty()).then_some(id)),
                 }
             }
-            let dismissed = match peer.is_depot() && peer.can(GIVES_ATTACHMENTS) {
+            let dismissed = match peer.is_depot() && peer.profile.attachments == AttachmentStock::Owes {
                 true => Call::Dismissed { ids: kept.iter().copied().collect() }.to(peer).await?,
                 false => BTreeSet::new(),
             };

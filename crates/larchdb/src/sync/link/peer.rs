@@ -16,6 +16,7 @@ use crate::sync::commits::bases::HeldByPeer;
 use crate::sync::commits::ledgers::LastLedger;
 use crate::sync::commits::wanted::Wanted;
 use crate::sync::depot::plan::TheirSteps;
+use crate::sync::link::message::Profile;
 use crate::sync::link::roster_news::ToldFacts;
 use crate::sync::step::Step;
 use crate::sync::van::source::{Source, Taker};
@@ -32,7 +33,7 @@ pub struct Peer {
     pub certificate: Certificate,
     pub caller: Caller,
     pub is_brief: bool,
-    abilities: BTreeSet<String>,
+    pub profile: Profile,
     pub since: Instant,
     pub told: Mutex<Told>,
     /// How much of the link's traffic is in the sightings already.
@@ -199,7 +200,7 @@ impl Peer {
         certificate: Certificate,
         caller: Caller,
         is_brief: bool,
-        abilities: BTreeSet<String>,
+        profile: Profile,
         told: Told,
     ) -> Peer {
         let (changed, state) = (Notify::new(), Mutex::default());
@@ -207,7 +208,7 @@ impl Peer {
             certificate,
             caller,
             is_brief,
-            abilities,
+            profile,
             mainlines: HeldByPeer::default(),
             last_ledger: LastLedger::default(),
             attachments: Default::default(),
@@ -224,14 +225,10 @@ impl Peer {
         self.certificate.name()
     }
 
-    pub fn can(&self, ability: &str) -> bool {
-        self.abilities.contains(ability)
-    }
-
-    /// The version of Larch that it says it runs, fit for a metric's label. Larch 0.2 does not say.
+    /// The version of Larch that it says it runs, fit for a metric's label.
     pub fn version(&self) -> String {
-        let said = self.abilities.iter().find_map(|it| it.strip_prefix(crate::sync::link::message::VERSION));
-        said.unwrap_or(crate::exchange::sightings::LarchVersion::UNTOLD)
+        self.profile
+            .version
             .chars()
             .filter(|it| it.is_ascii_alphanumeric() || ".+-".contains(*it))
             .take(32)
@@ -239,7 +236,7 @@ impl Peer {
     }
 
     pub fn is_device(&self) -> bool {
-        self.can(crate::sync::link::message::IS_DEVICE) || self.is_limited()
+        self.profile.is_device || self.is_limited()
     }
 
     /// Whether it may be given only some keys. Then it is a device, whatever it says.

@@ -11,7 +11,7 @@ use crate::Error;
 const AFTER_REFUSAL: Duration = Duration::from_secs(60);
 /// A paused peer keeps the connection, in silence, and closes it when it resumes. That news can be lost.
 pub const LONGEST_WAIT_FOR_RESUME: Duration = Duration::from_secs(300);
-/// For a paused peer that hangs up at once, as 0.2 does. It doubles up to [`AFTER_REFUSAL`].
+/// For a paused peer that hangs up at once. It doubles up to [`AFTER_REFUSAL`].
 const FIRST_AFTER_PAUSE: Duration = Duration::from_millis(500);
 
 /// By the numbers of alternatives.
@@ -36,7 +36,9 @@ impl Rests {
     pub fn note(&mut self, number: usize, now: Instant, jitter: f64, ended: &Error, link: Option<Link>) {
         let last = self.0.remove(&number).filter(|last| now - last.since < 2 * AFTER_REFUSAL);
         let (at_least, to_paused_peer) = match ended {
-            Error::Refused(_) | Error::Invalid(_) => (AFTER_REFUSAL.mul_f64(jitter), None),
+            Error::Refused(_) | Error::Invalid(_) | Error::OtherProtocol { .. } => {
+                (AFTER_REFUSAL.mul_f64(jitter), None)
+            }
             Error::PeerPaused => {
                 (last.map_or(FIRST_AFTER_PAUSE, |it| AFTER_REFUSAL.min(it.at_least * 2)), link)
             }
@@ -76,6 +78,7 @@ mod tests {
         assert_eq!(tries_in_an_hour(&Error::PeerPaused, held_open), 12);
         assert_eq!(tries_in_an_hour(&Error::PeerPaused, || None), 66);
         assert_eq!(tries_in_an_hour(&larch_trust::Refusal::InvitationUnknown.into(), || None), 60);
+        assert_eq!(tries_in_an_hour(&Error::OtherProtocol { theirs: 2, ours: 3 }, || None), 60);
         assert_eq!(tries_in_an_hour(&Error::Peer("cut".into()), || None), 3600);
     }
 

@@ -1,6 +1,6 @@
 //! Taking a [stream](crate::exchange::stream) while there is no published step left to ask for.
 //!
-//! Whatever goes wrong here, the van only waits for the step, as one of an earlier release does.
+//! Whatever goes wrong here, the van only waits for the step.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
