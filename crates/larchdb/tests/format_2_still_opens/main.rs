@@ -1,7 +1,8 @@
-//! What commit e7d3cb9 and releases 0.2 and 0.3 stored, every later release opens whole, syncs and applies, to the same roots and ids.
+//! What commits e7d3cb9 and 49bbd794 and releases 0.2 and 0.3 stored, every later release opens whole, syncs and applies, to the same roots and ids.
 //! Never change the fixtures, nor the texts beside them. The history in each folder shows what they hold.
 #![allow(clippy::unwrap_used)]
 
+mod commit_49bbd794;
 mod copies;
 mod release_0_3;
 #[path = "../support/mod.rs"]

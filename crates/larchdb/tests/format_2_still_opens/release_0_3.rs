@@ -41,7 +41,7 @@ fn assert_has(replica: &Replica, n: usize, owner: &str, used_as: &str) {
     assert_eq!(states(&main_of(replica))[key(n).as_bytes()], [Some(feature(n, owner, used_as).into())]);
 }
 
-fn attached(replica: &Replica, name: &str) -> larchdb::Result<Vec<u8>> {
+pub fn attached(replica: &Replica, name: &str) -> larchdb::Result<Vec<u8>> {
     let (reference, mut bytes) = (main_of(replica).attachment(name)?.unwrap(), Vec::new());
     replica.attachments().open_if_here(&reference)?.unwrap().read_to_end(&mut bytes).unwrap();
     Ok(bytes)
