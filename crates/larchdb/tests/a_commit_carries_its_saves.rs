@@ -90,6 +90,24 @@ fn a_full_van_refuses_a_save_and_delivers_all_that_it_confirmed() {
     fleet.depot.integrate().unwrap();
     let id = main_of(&fleet.depot).log().unwrap().next().unwrap().unwrap().id;
     assert!(saved(&fleet.depot, id, "photo").into_iter().eq((0..confirmed).map(|n| Some(noise(n, 300_000)))));
+    van.gc().unwrap();
+    fleet.sync(&van);
+    van.gc().unwrap();
+    home(&van).put("photo", noise(100, 300_000)).unwrap();
+}
+
+#[test]
+fn a_resolution_is_a_write_even_if_it_cancels_a_pick() {
+    let fleet = Fleet::with_keys(1);
+    let van = fleet.van("van");
+    let branch = home(&van);
+    let [first, second] = ["A", "B"].map(|it| commit_edit(&branch, Edit::put(key(0), it)).to_string());
+    branch.revert(&first).unwrap();
+    branch.cherry_pick(&first).unwrap();
+    home(&van).resolving().put(key(0), "B").unwrap();
+    branch.revert(&second).unwrap();
+    fleet.sync(&van);
+    assert_eq!(text(&main_of(&fleet.depot), &key(0)).unwrap(), "B");
 }
 
 #[test]

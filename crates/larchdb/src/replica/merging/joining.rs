@@ -102,7 +102,8 @@ impl HeadEdit<'_> {
         self.save_with_joins(after, restated)
     }
 
-    /// A join is a write of its own, so an earlier save to its key is sealed first.
+    /// A join is a write of its own, so an earlier save to its key is sealed first. So is a join whose resolution would
+    /// cancel it out, since neither would then be a write.
     pub(in crate::replica) fn save_with_joins(
         &mut self,
         mut after: Version,
@@ -113,8 +114,9 @@ impl HeadEdit<'_> {
         let mut follows_a_save = false;
         for difference in saves.after.conflicts.diff(&self.session, after.conflicts, KeyRange::ALL) {
             let Difference { key, new, .. } = difference?;
+            let is_in = |it: Change| it.touches(&self.session, std::slice::from_ref(&key)).map(|it| it[0]);
             follows_a_save =
-                follows_a_save || new.is_some() && saves.touches(&self.session, &[key])? == [true];
+                follows_a_save || is_in(saves)? && (new.is_some() || !is_in(Change { after, ..saves })?);
         }
         if follows_a_save {
             after = self.seal_before(after)?;
