@@ -129,7 +129,7 @@ fn a_file_leaves_just_when_the_crews_branch_names_it() {
     round(&crew, &fleet.depot);
     fleet.sync(&crew);
     let is_sent = [committed, replaced, moved, last, trial].map(|it| has(&fleet.depot, &it));
-    assert_eq!((is_sent, status(&crew).undelivered.count), ([true, false, true, true, false], 0));
+    assert_eq!((is_sent, status(&crew).undelivered.count), ([true, true, true, true, false], 0));
 
     let _serving = serve(&crew, &[&fleet.served.address]);
     home(&crew).merge("trial").unwrap();
@@ -169,14 +169,16 @@ fn a_depot_finds_the_references_whose_bytes_no_depot_has() {
 }
 
 #[test]
-fn a_file_that_is_deleted_at_once_stays_on_the_van_after_any_number_of_saves() {
+fn a_file_that_is_undone_stays_on_the_van_and_one_that_is_deleted_is_kept() {
     let fleet = Fleet::with_keys(1);
     let crew = fleet.van("van-1");
     (0..20).for_each(|number| _ = home(&crew).put(format!("parcel/{number}"), "seen").unwrap());
     let photo = attach(&crew, "photo", 1);
     home(&crew).delete("photo").unwrap();
+    let undone = attach(&crew, "photo", 2);
+    home(&crew).undo().unwrap();
     fleet.sync(&crew);
-    assert!(!has(&fleet.depot, &photo));
+    assert_eq!([photo, undone].map(|it| has(&fleet.depot, &it)), [true, false]);
 }
 
 #[test]
