@@ -143,3 +143,40 @@ impl BundledEditions<'_> {
         commit_if_any(&session, batch)
     }
 }
+
+#[test]
+fn an_old_policy_stays_in_force_and_an_old_bundle_brings_back_no_released_member() {
+    let dir = tempfile::tempdir().unwrap();
+    let depot = Replica::init(dir.path().join("depot"), "depot").unwrap();
+    let holding = |name: &str, number| ReviewEdition {
+        number,
+        policy: ReviewPolicy { members: [name.into()].into(), ..ReviewPolicy::OFF },
+        signed: None,
+    };
+    let held = || Vec::from_iter(depot.review().policy().unwrap().members);
+    let store = |change: &dyn Fn(&Session, &mut Batch)| {
+        let (session, mut batch) = (depot.session().unwrap(), Batch::default());
+        change(&session, &mut batch);
+        session.commit(batch).unwrap();
+    };
+    store(&|_, batch| REVIEW_EDITION.set(batch, &(), &holding("acme", 5)));
+    store(&|session, batch| sign_as_decisions(session, batch).unwrap());
+    assert_eq!(held(), ["acme"]);
+
+    depot
+        .review()
+        .set_policy(crate::PolicyChange { release: vec!["acme".into()], ..Default::default() })
+        .unwrap();
+    let maker = depot.identity(&depot.session().unwrap()).unwrap().certificate;
+    for (edition, expected) in
+        [(holding("acme", 5), vec![]), (holding("early", 4), vec![]), (holding("late", 6), vec!["late"])]
+    {
+        let bundled = BundledEditions {
+            merging: MergingEdition::default(),
+            signed_merging: None,
+            review: Some(&edition),
+        };
+        bundled.take(&depot, &maker).unwrap();
+        assert_eq!(held(), expected);
+    }
+}
