@@ -18,7 +18,8 @@ def wipes_wait_for_a_decision(record: Record) -> Iterator[str]:
     for wipe in wipes:
         witness = wipe.sent["witness"]
         # Once another wipe of the same values has been let in, this one deletes nothing.
-        twins = {it.sent["witness"] for it in wipes if it.sent["puts"] == wipe.sent["puts"]}
+        puts = wipe.sent["puts"].items()
+        twins = {it.sent["witness"] for it in wipes if any(put in puts for put in it.sent["puts"].items())}
         decided = min(
             (
                 it.start

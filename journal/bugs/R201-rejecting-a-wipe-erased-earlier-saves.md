@@ -6,8 +6,6 @@
 
 **Cause.** The edits and the wipe folded into one commit, which has only each key's last state.
 
-**Fix.** The van keeps the replaced saves, and gives them back when it hears of the rejection (`replica/replaced`). Two earlier fixes made commits of them, and [caused worse bugs](S621-drafts-became-a-commit.md).
-A van of 0.3 still folds, and the operator and its crew are now told. See [what remains](../taking-back-what-was-meant.md#what-remains).
+**Fix.** The commit carries its saves, and `reject` withdraws [a span of them](../rejecting-a-span-of-saves.md). Two earlier fixes made extra commits and [caused worse bugs](S621-drafts-became-a-commit.md). A third kept the saves only on the van.
 
-**Test.** `crates/larchdb/tests/a_slip_hides_no_earlier_save.rs`.
-`checks/open_bugs/a-van-of-0.3-folds-saves-into-a-slip.sh` shows the rest.
+**Test.** `crates/larchdb/tests/a_slip_hides_no_earlier_save.rs`, and `saves_under_a_slip_outlast_their_van`.

@@ -6,6 +6,6 @@
 
 **Cause.** Only replaced values were kept, and not deletions.
 
-**Fix.** The crew is told, and a tag lists the keys. They are not deleted again, since a crew that clears a district and imports it afresh makes the same saves.
+**Fix.** `reject` withdraws [a span of saves](../rejecting-a-span-of-saves.md), so earlier deletions stand.
 
 **Test.** `a_slip_that_overwrote_its_keys_any_number_of_times`.

@@ -258,6 +258,23 @@ class Counts(NamedTuple):
     changed: int
 
 
+class Division(NamedTuple):
+    """The span of a commit's saves that a rejection withdraws from, with the edits that go and stay.
+
+    Saves are numbered from 0. `rewritten` counts the span's keys that keep the value of a later save.
+    """
+
+    commit: str
+    first_save: int
+    last_save: int
+    save_count: int
+    first_time: int
+    last_time: int
+    goes: Counts
+    stays: Counts
+    rewritten: int
+
+
 class Held(NamedTuple):
     """A held commit, what it does to keys and to the fields of records, and how many wait behind it.
 
@@ -275,13 +292,14 @@ class Held(NamedTuple):
     waiting: int
     crew_is_told: bool
     may_hide_saves: bool
+    proposal: Division | None
 
 
 class Rejected(NamedTuple):
     """What a rejection withdrew. `rejection` is its commit, or None if the work was rejected already.
 
     `merged_since` is when the author's day began, if some of its work had merged before a limit was passed.
-    The commits in `may_have_copies` added keys that may double the records which return.
+    A dry run has no `rejection` either.
     """
 
     rejection: str | None
@@ -291,7 +309,7 @@ class Rejected(NamedTuple):
     still_held: int
     merged_since: int | None
     may_hide_saves: bool
-    may_have_copies: tuple[str, ...]
+    divisions: tuple[Division, ...]
 
 
 class Reverted(NamedTuple):

@@ -314,13 +314,17 @@ class Replica:
         prefix: Data | None = None,
         start: Data | None = None,
         stop: Data | None = None,
+        saves: tuple[int, int] | None = None,
+        dry_run: bool = False,
     ) -> Rejected:
-        """On a depot, withdraws the edits in a range for which a commit is held, and tells the crew `why`.
+        """On a depot, withdraws a span of a held commit's saves, and tells the crew `why`. The rest merges.
 
-        It also covers the author's commits that wait behind it. Their other edits merge.
+        `saves` gives the first and the last. Without it, this takes the span that `held` proposes, and also
+        covers the author's commits that wait behind this one.
         """
         _check_bounds("reject every edit", prefix, start, stop)
-        return self._writer().reject(commit, (prefix, start, stop), why)
+        span = None if saves is None else "{}-{}".format(*saves)
+        return self._writer().reject(commit, (prefix, start, stop), why, span, dry_run)
 
     def held(self) -> tuple[Held, ...]:
         """On a depot, the commits that are held for review, oldest first."""

@@ -1,6 +1,7 @@
 """A van and a device wipe their districts, which the default policy holds, and operators decide.
 
 Each wipe also saves one good edit, its *witness*. That tells its commit, and shows wherever it has merged.
+It also deletes a key that the crew has just saved and not committed, which a rejection must bring back.
 """
 
 import time
@@ -44,9 +45,8 @@ class Review(Feature):
         if crew.replica.is_depot:
             self._accept_the_rest(crew.replica)
         elif crew.replica in self._wipers:
-            # A rejection takes every deletion from the wipe's commit on, so the crew makes no other.
+            # A rejection also takes deletions from the crew's later commits, so the crew makes no other.
             with crew.writers.held(alone=True):
-                command(crew.replica, "commit")
                 self._wipe_or_fill(crew)
 
     def settle(self) -> None:
@@ -82,11 +82,16 @@ class Review(Feature):
         with self._new_witness() as witness:
             key = witness.encode()
             good_edit = {witness: {"value": token(key), "saw": [None]}}
+            beneath = f"beneath/{witness}".encode()
+            self.create(crew.replica, {beneath: beneath})
+            puts = {**puts, beneath.decode(): {"value": None, "saw": [token(beneath)]}}
             with (
                 fleet.recording("write", crew.replica, face.name, puts=good_edit),
                 fleet.recording("write", crew.replica, face.name, puts=puts, witness=witness) as wipe,
             ):
-                face.save({**self._district(crew.replica, None), key: key}, view, resolve=False)
+                face.save(
+                    {**self._district(crew.replica, None), beneath: None, key: key}, view, resolve=False
+                )
             command(crew.replica, "commit")
             self.create(crew.replica, {f"o/{crew.replica.name}/after/{witness}".encode(): key})
             verdicts = chance.choice([["reject"], ["reject"], ["accept"], ["reject", "accept"]])

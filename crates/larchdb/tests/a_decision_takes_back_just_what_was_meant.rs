@@ -141,12 +141,8 @@ fn a_rejected_wipe_leaves_no_hole_where_a_parcel_was_split() {
         fleet.sync(&van);
         assert_eq!(reject(&fleet.depot).still_held, 0);
         fleet.sync(&van);
-        // If no piece is left the parcel returns whole, and its pieces are under a tag.
-        let is_whole = wiped.len() == 2;
         let found = [&key(7), "east", "west"].map(|key| text(&main_of(&fleet.depot), key).is_some());
-        assert_eq!(found, [is_whole, !is_whole, !is_whole]);
-        let tagged = van.tags().unwrap().iter().map(|tag| van.snapshot(tag).unwrap().len()).sum::<u64>();
-        assert_eq!(tagged, if is_whole { 2 } else { 0 });
+        assert_eq!(found, [false, true, true]);
     }
 }
 
@@ -327,10 +323,10 @@ fn the_default_limits_release_no_member_and_one_key_can_be_reverted() {
 fn a_rejected_renumbering_doubles_no_record() {
     let (fleet, van, _) = wary_fleet();
     let moved = (0..50).flat_map(|n| [Edit::delete(key(n)), Edit::put(key(500 + n), format!("value {n}"))]);
-    home(&van).save(moved.chain([Edit::put("note", "good")])).unwrap();
+    home(&van).save(moved).unwrap();
+    home(&van).put("note", "good").unwrap();
     fleet.sync(&van);
-    let Rejected { keys, may_have_copies, .. } = reject(&fleet.depot);
-    assert_eq!((keys, may_have_copies.len(), counts(&fleet.depot, "good")), (100, 1, (KEYS + 1, 1)));
+    assert_eq!((reject(&fleet.depot).keys, counts(&fleet.depot, "good")), (100, (KEYS + 1, 1)));
 }
 
 #[test]
@@ -411,27 +407,21 @@ fn a_slip_and_the_saves_that_it_replaced_are_undone_one_by_one() {
 }
 
 #[test]
-fn a_renumbering_in_several_commits_has_its_copies_named() {
+fn a_renumbering_in_several_saves_is_rejected_whole() {
     for (moved, is_copied_first) in [(50, true), (50, false), (3, true)] {
         let fleet = with_policy(PolicyChange { deletes: Some(2), ..PolicyChange::default() });
         let (van, _) = van_with_a_calendar(&fleet);
+        home(&van).put("first note", "good").unwrap();
         for copies in [is_copied_first, !is_copied_first] {
             let copy = |n: usize| Edit::put(key(500 + n), format!("value {n}"));
             home(&van).save((0..moved).map(|n| if copies { copy(n) } else { Edit::delete(key(n)) })).unwrap();
-            home(&van).put(format!("note {copies}"), "good").unwrap();
-            commit(&van);
         }
+        home(&van).put("last note", "good").unwrap();
         send(&van, &fleet.depot);
-        let Rejected { keys, may_have_copies, .. } = reject(&fleet.depot);
-        assert_eq!(keys, moved as u64);
-        for id in may_have_copies {
-            let copies =
-                Reverting { commit: Some(id.short()), range: range(500..600), ..Reverting::default() };
-            _ = home(&fleet.depot).revert_some(&copies);
-        }
-        assert_eq!(counts(&fleet.depot, "good"), (KEYS + 2, 2));
-        fleet.sync(&van);
-        assert_eq!(home(&van).snapshot().unwrap().root(), main_of(&fleet.depot).root());
+        assert_eq!(
+            (reject(&fleet.depot).keys, counts(&fleet.depot, "good")),
+            (2 * moved as u64, (KEYS + 2, 2))
+        );
     }
 }
 
@@ -490,21 +480,6 @@ fn a_correction_to_many_saves_commits_nothing() {
 }
 
 #[test]
-fn copies_are_named_though_they_changed_or_had_merged() {
-    for has_merged in [false, true] {
-        let (fleet, van, _) = wary_fleet();
-        edit(&van, 500..550, "renumbered");
-        let copier = has_merged.then(|| commit(&van));
-        if has_merged {
-            fleet.sync(&van);
-        }
-        delete(&van, 0..50);
-        let slip = fleet.sync(&van).held[0].commit;
-        assert_eq!(reject(&fleet.depot).may_have_copies, [copier.unwrap_or(slip)]);
-    }
-}
-
-#[test]
 fn a_pick_of_a_rejected_renumbering_leaves_every_record() {
     let (fleet, van, _) = wary_fleet();
     home(&van).save((0..50).map(|n| Edit::put(key(500 + n), format!("value {n}")))).unwrap();
@@ -553,20 +528,45 @@ fn a_policy_from_a_van_counts_for_older_work_that_no_depot_has_held() {
 }
 
 #[test]
-fn a_rejected_or_undone_wipe_does_not_count_as_deleted() {
-    for is_rejected in [true, false] {
+fn every_replica_counts_what_mainline_did() {
+    for case in ["undone", "rejected", "rejected twice", "accepted and rejected", "overwritten", "reverted"] {
         let (fleet, van, _) = wary_fleet();
+        fleet.depot.review().set_policy(PolicyChange { edits: Some(50), ..PolicyChange::default() }).unwrap();
+        let (second, other) = (fleet.join("depot-2", Role::Depot), fleet.van("other"));
         delete(&van, 0..3);
         fleet.sync(&van);
-        delete(&van, 3..60);
-        fleet.sync(&van);
-        match is_rejected {
-            true => drop(reject(&fleet.depot)),
-            false => drop(home(&van).undo().unwrap()),
+        edit(&van, if case == "undone" { 60..62 } else { 3..5 }, "meadow");
+        if case == "overwritten" {
+            edit(&van, 3..60, "blank")
+        } else {
+            delete(&van, 3..60)
         }
-        fleet.sync(&van);
-        assert_eq!([&fleet.depot, &van].map(|it| it.status().unwrap().overnight.unwrap().deleted), [3, 3]);
-        let overview = larchdb::sync::Node::brief(&fleet.depot, Arc::new(drop)).unwrap().overview().unwrap();
-        assert_eq!((overview.members[0].recent_deleted, overview.recent_counts.changed), (3, 0));
+        let slip = fleet.sync(&van).held[0].commit;
+        fleet.sync(&second);
+        match case {
+            "rejected twice" => drop(reject(&second)),
+            "accepted and rejected" => drop(second.accept(&[slip]).unwrap()),
+            _ => {}
+        }
+        if case == "undone" {
+            drop(home(&van).undo().unwrap())
+        } else {
+            drop(reject(&fleet.depot))
+        }
+        if case == "reverted" {
+            home(&fleet.depot).revert(&slip.short()).unwrap();
+        }
+        [&van, &second, &van, &other].into_iter().for_each(|it| drop(fleet.sync(it)));
+        let changed = if case == "reverted" { 0 } else { 2 };
+        for replica in [&fleet.depot, &second, &van, &other] {
+            let night = replica.status().unwrap().overnight.unwrap();
+            let counts = larchdb::sync::Node::brief(replica, Arc::new(drop))
+                .unwrap()
+                .overview()
+                .unwrap()
+                .recent_counts;
+            let found = [night.deleted, night.edits, counts.added, counts.deleted, counts.changed];
+            assert_eq!(found, [3, 3 + changed, KEYS as u64, 3, changed], "{case}, on {}", replica.name());
+        }
     }
 }

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use larch_store::MemoryDisk;
-use larchdb::{Environment, PolicyChange, Replica, Settings, Snapshot};
+use larchdb::{Environment, FieldCounts, PolicyChange, Rejecting, Replica, Settings, Snapshot};
 
 use crate::a_decision_takes_back_just_what_was_meant::{commit, held, reject};
 use crate::a_slip_waits_for_an_operator::{delete, edit};
@@ -27,28 +27,19 @@ fn meadows(version: &Snapshot) -> usize {
     states(version).values().filter(|sides| **sides == [Some("meadow".into())]).count()
 }
 
-/// Rejects all that is held, and tells the van. Gives how many keys mainline then has, and how many are meadows.
+/// How many keys mainline has once all that is held is rejected, and how many are meadows. The van has no part in that.
 fn after_rejection(fleet: &Fleet, van: &Replica) -> (usize, usize) {
     fleet.sync(van);
     assert_eq!(reject(&fleet.depot).still_held, 0);
-    fleet.sync(van);
     let main = main_of(&fleet.depot);
+    fleet.sync(van);
     assert_eq!((home(van).snapshot().unwrap().root(), main.conflict_count()), (main.root(), 0));
     (main.len() as usize, meadows(&main))
 }
 
-/// The most meadows under any tag of which the crew is told.
-fn tagged_meadows(van: &Replica) -> usize {
-    let (told, tags) = (van.status().unwrap().taken_back.pop().unwrap().message, van.tags().unwrap());
-    assert!(tags.iter().all(|tag| told.contains(tag)), "{told}");
-    van.gc().unwrap();
-    tags.iter().map(|tag| meadows(&van.snapshot(tag).unwrap())).max().unwrap_or(0)
-}
-
 #[test]
 fn a_wipe_of_the_days_edits_and_new_keys() {
-    // Deleting a new key by itself may have been meant.
-    for (is_committed, is_one_save, tagged) in [(false, true, 0), (false, false, 10), (true, true, 0)] {
+    for (is_committed, is_one_save) in [(false, true), (false, false), (true, true), (true, false)] {
         let (fleet, van) = fleet_with_a_van(&MemoryDisk::new());
         edit(&van, 390..410, "typo");
         edit(&van, 390..410, "meadow");
@@ -59,12 +50,7 @@ fn a_wipe_of_the_days_edits_and_new_keys() {
             true => delete(&van, 300..410),
             false => (300..410).for_each(|n| delete(&van, n..n + 1)),
         }
-        assert_eq!(
-            after_rejection(&fleet, &van),
-            (410 - tagged, 20 - tagged),
-            "{is_committed}, {is_one_save}"
-        );
-        assert_eq!(tagged_meadows(&van), tagged);
+        assert_eq!(after_rejection(&fleet, &van), (410, 20), "{is_committed}, {is_one_save}");
     }
 }
 
@@ -82,9 +68,9 @@ fn a_small_wipe_beyond_the_days_limit() {
 fn a_wipe_whose_start_has_left_the_log_of_moves() {
     let (fleet, van) = fleet_with_a_van(&MemoryDisk::new());
     edit(&van, 0..3, "meadow");
-    delete(&van, 0..2);
+    delete(&van, 0..20);
     (0..1600).for_each(|n| drop(home(&van).put("counter", n.to_string()).unwrap()));
-    delete(&van, 2..50);
+    delete(&van, 20..50);
     assert!(van.status().unwrap().inbox.is_empty());
     assert_eq!((after_rejection(&fleet, &van), van.tags().unwrap()), ((KEYS + 1, 3), vec![]));
 }
@@ -96,9 +82,7 @@ fn a_slip_that_overwrote_its_keys_any_number_of_times() {
         edit(&van, 0..3, "meadow");
         delete(&van, 3..5);
         (0..passes).for_each(|pass| edit(&van, 0..KEYS, ["blank", "void"][pass % 2]));
-        assert_eq!((after_rejection(&fleet, &van), tagged_meadows(&van)), ((KEYS, 0), 3), "{passes}");
-        let deleted = van.tags().unwrap().into_iter().find(|tag| tag.ends_with("-deleted")).unwrap();
-        assert_eq!(van.snapshot(&deleted).unwrap().len(), 2);
+        assert_eq!(after_rejection(&fleet, &van), (KEYS - 2, 3), "{passes}");
     }
 }
 
@@ -116,7 +100,7 @@ fn saves_make_one_commit_and_no_draft_reaches_mainline() {
 
 #[test]
 fn nothing_returns_over_later_work_or_after_the_crew_took_it_back() {
-    for (case, returned) in [("undone", 0), ("reverted", 0), ("saved over", 2), ("edited elsewhere", 2)] {
+    for (case, returned) in [("undone", 0), ("reverted", 0), ("saved over", 2), ("deleted elsewhere", 2)] {
         let (fleet, van) = fleet_with_a_van(&MemoryDisk::new());
         edit(&van, 0..3, "meadow");
         delete(&van, 0..50);
@@ -126,14 +110,12 @@ fn nothing_returns_over_later_work_or_after_the_crew_took_it_back() {
             "undone" => (0..2).for_each(|_| drop(home(&van).undo().unwrap())),
             "reverted" => drop(home(&van).revert(&wipe.short()).unwrap()),
             "saved over" => edit(&van, 0..1, "later"),
-            _ => edit(&fleet.depot, 0..1, "later"),
+            _ => delete(&fleet.depot, 0..1),
         }
         fleet.sync(&van);
-        assert_eq!(
-            (meadows(&home(&van).snapshot().unwrap()), tagged_meadows(&van)),
-            (returned, 3 - returned),
-            "{case}"
-        );
+        fleet.depot.accept(&held(&fleet.depot)).unwrap();
+        let main = main_of(&fleet.depot);
+        assert_eq!((meadows(&main), main.conflict_count()), (returned, 0), "{case}");
     }
 }
 
@@ -153,7 +135,7 @@ fn a_collection_that_keeps_nothing_for_undo() {
     let (fleet, van) = fleet_with_a_van(&MemoryDisk::new());
     van.set_settings(&Settings { version_days: 0, change_days: 0 }).unwrap();
     edit(&van, 0..3, "meadow");
-    for keys in [0..2, 2..50] {
+    for keys in [0..20, 20..50] {
         delete(&van, keys);
         van.gc().unwrap();
     }
@@ -177,29 +159,57 @@ fn a_full_disk() {
 }
 
 #[test]
-fn the_operator_and_the_crew_are_told_of_a_slip_that_may_hide_saves() {
-    for is_full in [false, true] {
-        let disk = MemoryDisk::new();
-        let (fleet, van) = fleet_with_a_van(&disk);
-        home(&van).save((0..KEYS).map(|n| larchdb::Edit::put(key(n), noise(n, 1500)))).unwrap();
-        delete(&van, 0..KEYS);
-        edit(&van, 900..901, "later");
-        disk.set_capacity(is_full.then(|| disk.used_bytes()));
-        van.write_bundle(&larchdb::bundle::Scope::Commits, std::io::sink()).unwrap();
-        disk.set_capacity(None);
-        fleet.sync(&van);
-        let before = fleet.depot.review().held().unwrap()[0].may_hide_saves;
-        if is_full {
-            // The crew is told to undo it, so no collection may stop that.
-            van.set_settings(&Settings { version_days: 0, change_days: 0 }).unwrap();
-            van.gc().unwrap();
-            (0..2).for_each(|_| drop(home(&van).undo().unwrap()));
-        }
-        let after = reject(&fleet.depot).may_hide_saves;
-        fleet.sync(&van);
-        let crew = van.status().unwrap().taken_back[0].message.contains("are gone too");
-        assert_eq!([before, after, crew], [is_full; 3]);
+fn the_operator_sees_the_proposal_and_can_name_another_span() {
+    for (saves, still_held, left) in
+        [("2", 0, (KEYS, 3)), ("1-2", 0, (KEYS + 1, 3)), ("0-3", 0, (KEYS, 0)), ("3", 1, (KEYS, 0))]
+    {
+        let (fleet, van) = fleet_with_a_van(&MemoryDisk::new());
+        edit(&van, 0..3, "meadow");
+        delete(&van, 399..400);
+        delete(&van, 0..50);
+        edit(&van, 900..901, "note");
+        let (slip, review) = (fleet.sync(&van).held[0].commit, fleet.depot.review());
+        let proposal = review.held().unwrap().remove(0).proposal.unwrap();
+        assert_eq!((proposal.saves.to_string(), proposal.save_count), ("2".into(), 4));
+        assert_eq!(proposal.goes, FieldCounts { deleted: 50, ..FieldCounts::default() });
+        assert_eq!(proposal.stays, FieldCounts { added: 1, deleted: 1, changed: 3 });
+        let trial = review.reject_some(slip, &Rejecting { dry_run: true, ..Rejecting::default() }).unwrap();
+        assert_eq!(
+            (trial.rejection, trial.divisions, held(&fleet.depot)),
+            (None, vec![proposal], vec![slip])
+        );
+        let naming = |saves: &str| Rejecting { saves: Some(saves.parse().unwrap()), ..Rejecting::default() };
+        assert!(review.reject_some(slip, &naming("2-4")).unwrap_err().to_string().contains("no save 4"));
+        assert_eq!(review.reject_some(slip, &naming(saves)).unwrap().still_held, still_held, "{saves}");
+        let main = main_of(&fleet.depot);
+        assert_eq!((main.len() as usize, meadows(&main)), left, "{saves}");
     }
+}
+
+#[test]
+fn a_renumbering_of_an_edited_record() {
+    for ending in ["", ", renumbered"] {
+        let (fleet, van) = fleet_with_a_van(&MemoryDisk::new());
+        edit(&van, 0..1, "meadow");
+        for n in 0..50 {
+            let value = text(&home(&van).snapshot().unwrap(), &key(n)).unwrap();
+            home(&van).put(key(500 + n), format!("{value}{ending}")).unwrap();
+            delete(&van, n..n + 1);
+        }
+        assert_eq!(after_rejection(&fleet, &van), (KEYS, 1));
+    }
+}
+
+#[test]
+fn an_edit_of_what_the_slip_wrote_gets_a_decision_of_its_own() {
+    let (fleet, van) = fleet_with_a_van(&MemoryDisk::new());
+    edit(&van, 0..3, "meadow");
+    edit(&van, 0..KEYS, "blank");
+    edit(&van, 0..1, "blank, fenced");
+    fleet.sync(&van);
+    let rejected = reject(&fleet.depot);
+    assert_eq!((rejected.divisions[0].rewritten, rejected.still_held), (1, 1));
+    assert_eq!(after_rejection(&fleet, &van), (KEYS, 3));
 }
 
 #[test]
@@ -237,30 +247,28 @@ fn a_slip_that_overwrote_key_by_key() {
         let (fleet, van) = fleet_with_a_van(&MemoryDisk::new());
         (0..3).rev().for_each(|n| edit(&van, n..n + 1, "meadow"));
         (0..saves).for_each(|n| edit(&van, n..n + 1, "blank"));
-        assert_eq!((after_rejection(&fleet, &van).1, tagged_meadows(&van)), (0, 3), "{saves}");
+        assert_eq!(after_rejection(&fleet, &van).1, 3, "{saves}");
     }
 }
 
 #[test]
-fn no_piece_of_a_wiped_split_returns_alone() {
-    for is_deleted_first in [false, true] {
-        let (fleet, van) = fleet_with_a_van(&MemoryDisk::new());
-        let (parent, other) = (key(399), key(400));
-        home(&van).supersede([parent.as_str()], [(parent.clone(), "meadow"), (other, "meadow")]).unwrap();
-        if is_deleted_first {
-            delete(&van, 399..401);
-        }
-        delete(&van, 350..401);
-        assert_eq!((after_rejection(&fleet, &van), tagged_meadows(&van)), ((KEYS, 0), 2));
-    }
+fn a_wiped_split_returns_whole() {
+    let (fleet, van) = fleet_with_a_van(&MemoryDisk::new());
+    let (parent, other) = (key(399), key(400));
+    home(&van).supersede([parent.as_str()], [(parent.clone(), "meadow"), (other, "meadow")]).unwrap();
+    let split = home(&van).snapshot().unwrap().root();
+    delete(&van, 350..401);
+    assert_eq!((after_rejection(&fleet, &van).1, main_of(&fleet.depot).root()), (2, split));
 }
 
 #[test]
-fn a_crew_that_reverts_its_wipe_finds_the_earlier_saves_under_a_tag() {
+fn the_saves_under_a_reverted_wipe_can_be_read_at_a_depot() {
     let (fleet, van) = fleet_with_a_van(&MemoryDisk::new());
     edit(&van, 0..3, "meadow");
     delete(&van, 0..50);
     let wipe = fleet.sync(&van).held[0].commit.short();
     home(&van).revert(&wipe).unwrap();
-    assert_eq!(meadows(&van.snapshot(&format!("replaced-by-{wipe}")).unwrap()), 3);
+    fleet.sync(&van);
+    let saves = fleet.depot.show(&wipe).unwrap().saves_to(key(0)).unwrap();
+    assert_eq!(saves[0].1.new.value().unwrap(), "meadow");
 }

@@ -46,10 +46,12 @@ impl Form {
             let value = between(tag, " value=\"", "\"").concat();
             format!("{}={}", between(tag, " name=\"", "\"")[0], utf8_percent_encode(&value, NON_ALPHANUMERIC))
         };
-        let tags = [between(form, "<input", ">"), between(form, "<button", ">")].concat();
+        let pressed =
+            between(form, "<button", "</button>").into_iter().find(|it| it.contains(&format!(">{button}")));
+        let tags = between(form, "<input", ">").into_iter().chain(pressed);
         Form {
             action: between(form, "action=\"", "\"")[0].replace("&amp;", "&"),
-            body: tags.into_iter().map(field).join("&"),
+            body: tags.map(field).join("&"),
         }
     }
 
@@ -419,6 +421,39 @@ fn held_work_is_shown_and_decided_unless_more_has_come() {
         &["Accepted", "No work is held"],
     );
     assert_eq!(main_of(&fleet.depot).len(), 999);
+}
+
+#[test]
+fn enter_only_previews_and_accept_covers_no_later_wipe() {
+    let fleet = Fleet::with_keys(3000);
+    let van = fleet.van("van");
+    let wipes = [0..1100, 1100..2200].map(|keys| {
+        home(&van).save(keys.map(|it| Edit::delete(key(it)))).unwrap();
+        home(&van).commit("").unwrap().unwrap()
+    });
+    fleet.sync(&van);
+    let (served, path) = (page_of(&fleet.depot), format!("/held?commit={}", wipes[0]));
+    let operator = browser(&served, Token::full);
+    let page = operator.ok(&format!("GET {path}")).text();
+    let typed_in =
+        between(&page, "<form", "</form>").into_iter().find(|it| it.contains("name=\"message\"")).unwrap();
+    assert!(between(typed_in, "<button", "</button>")[0].ends_with(">Preview"));
+    for (field, typed, shown) in [
+        ("prefix=", key(7), "Edits that go – – 1 Edits that stay – – 1,099"),
+        ("saves=", "0".into(), "Edits that go – – 1,100"),
+        ("saves=", "x".into(), "not a span of saves"),
+    ] {
+        let mut form = Form::on(&operator, &path, "Preview");
+        form.body = form.body.replace(field, &format!("{field}{typed}"));
+        assert_has(&form.press(&operator), &["Nothing has been rejected", shown]);
+    }
+    assert_has(&Form::on(&operator, &path, "Accept").press(&operator), &["Accepted", "1 commit held"]);
+    assert_eq!(main_of(&fleet.depot).len(), 1900);
+
+    let mut form = Form::on(&operator, &format!("/held?commit={}", wipes[1]), "Reject");
+    form.body = form.body.replace("prefix=", &format!("prefix={}", key(1100)));
+    assert_has(&form.press(&operator), &["Rejected 1 edit", "– – 1,099 Review"]);
+    assert_has(&words_of(&operator.ok("GET /").text()), &["– – 1,099 Review"]);
 }
 
 #[test]

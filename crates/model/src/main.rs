@@ -116,6 +116,11 @@ fn search(arguments: &Arguments, themes: &[Theme]) -> bool {
                 continue;
             }
             if arguments.review.is_some() {
+                if let Err(violation) = larch_model::play_saves_under_a_slip(seed)
+                    && is_shown(violation.fault)
+                {
+                    println!("seed {seed}, saves under a slip  => {violation}");
+                }
                 match play_review(&invent_review(seed)) {
                     Ok(happened) => {
                         happened.into_iter().for_each(|it| counts.lock().entry(it).or_default()[0] += 1)

@@ -32,6 +32,13 @@ fn all_happened(happened: &BTreeSet<String>) {
 in_parts!(a_sample_passes, 0..200, play_seed, all_happened, a b c d e);
 
 #[test]
+fn saves_under_a_slip_outlast_their_van() {
+    for seed in 0..100 {
+        assert_eq!(larch_model::play_saves_under_a_slip(seed).err(), None, "seed {seed}");
+    }
+}
+
+#[test]
 fn known_histories_end_right() {
     for history in [
         // A wipe in small commits, which arrive at two depots.

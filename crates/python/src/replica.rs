@@ -338,9 +338,13 @@ impl Replica {
         commit: String,
         keys: Keys,
         why: String,
+        saves: Option<String>,
+        dry_run: bool,
     ) -> Result<Bound<'py, PyAny>> {
         self.report(py, move |replica| {
-            replica.review().reject(replica.review().commit(&commit)?, keys.0, &why)
+            let saves = saves.as_deref().map(str::parse).transpose()?;
+            let which = larchdb::Rejecting { saves, range: keys.0, why, dry_run };
+            replica.review().reject_some(replica.review().commit(&commit)?, &which)
         })
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use larchdb::{FieldCounts, HeldWork, Hold, Rejected, Reverted, ReviewPolicy, TakenBack};
+use larchdb::{Division, FieldCounts, HeldWork, Hold, Rejected, Reverted, ReviewPolicy, TakenBack};
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyTuple, PyType};
@@ -27,6 +27,17 @@ impl Record for FieldCounts {
     }
 }
 
+impl Record for Division {
+    fn to_python(self, py: Python<'_>) -> Made<'_> {
+        let Division { commit, saves, save_count, times: [began, ended], goes, stays, rewritten } = self;
+        let (commit, goes, stays) = (commit.to_string(), goes.to_python(py)?, stays.to_python(py)?);
+        record!(
+            py,
+            Division(commit, saves.first, saves.last, save_count, began, ended, goes, stays, rewritten)
+        )
+    }
+}
+
 impl Record for HeldWork {
     fn to_python(self, py: Python<'_>) -> Made<'_> {
         let HeldWork {
@@ -37,7 +48,9 @@ impl Record for HeldWork {
             waiting,
             is_crew_told,
             may_hide_saves,
+            proposal,
         } = self;
+        let proposal = proposal.map(|it| it.to_python(py)).transpose()?;
         let fields = fields.into_iter().map(|(name, counts)| Ok((name, counts.to_python(py)?)));
         let (fields, keys) = (fields.collect::<PyResult<BTreeMap<_, _>>>()?, keys.to_python(py)?);
         let (commit, why) = (commit.to_string(), reason.to_string());
@@ -54,7 +67,8 @@ impl Record for HeldWork {
                 fields,
                 waiting,
                 is_crew_told,
-                may_hide_saves
+                may_hide_saves,
+                proposal
             )
         )
     }
@@ -77,13 +91,14 @@ impl Record for Rejected {
             still_held,
             merged_since,
             may_hide_saves,
-            may_have_copies,
+            divisions,
         } = self;
         let rejection = rejection.map(|id| id.to_string());
-        let copiers = PyTuple::new(py, may_have_copies.iter().map(ToString::to_string))?;
+        let divisions = divisions.into_iter().map(|it| it.to_python(py));
+        let divisions = PyTuple::new(py, divisions.collect::<PyResult<Vec<_>>>()?)?;
         record!(
             py,
-            Rejected(rejection, author, commits, keys, still_held, merged_since, may_hide_saves, copiers)
+            Rejected(rejection, author, commits, keys, still_held, merged_since, may_hide_saves, divisions)
         )
     }
 }

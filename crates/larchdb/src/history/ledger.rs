@@ -156,13 +156,31 @@ impl Ledger {
         nodes: &dyn Nodes,
         old: Ledger,
     ) -> impl Iterator<Item = Result<(CommitId, Summary, Purpose)>> {
+        self.entries_since(nodes, old, Purpose::in_entry)
+    }
+
+    /// The same, with what each takes from the totals of edits.
+    pub fn undone_since(
+        self,
+        nodes: &dyn Nodes,
+        old: Ledger,
+    ) -> impl Iterator<Item = Result<(CommitId, Summary, super::Undone)>> {
+        self.entries_since(nodes, old, |_, end| Purpose::undone_in_entry(end))
+    }
+
+    fn entries_since<T>(
+        self,
+        nodes: &dyn Nodes,
+        old: Ledger,
+        read_end: fn(&Summary, &[u8]) -> Result<T>,
+    ) -> impl Iterator<Item = Result<(CommitId, Summary, T)>> {
         let merged =
             old.changes(nodes, self).filter_map_ok(|(id, it)| Some((id, it.filter(|it| !it.is_empty())?)));
-        merged.filter_ok(|(id, _)| *id != Slice::ENTRY).map(|item| {
+        merged.filter_ok(|(id, _)| *id != Slice::ENTRY).map(move |item| {
             let (id, entry) = item?;
             let (summary, end) = Summary::from_entry(&entry)?;
-            let purpose = Purpose::in_entry(&summary, end)?;
-            Ok((id, summary, purpose))
+            let more = read_end(&summary, end)?;
+            Ok((id, summary, more))
         })
     }
 

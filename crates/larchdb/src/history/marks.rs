@@ -22,6 +22,9 @@ pub enum Mark {
     /// An ordinary write, which also writes these fields though its branch seemed to show them already. Each is
     /// given by the names that lead to it, and includes all that is inside it.
     Restate(Vec<Vec<String>>),
+    /// A rejection's [`Withdraw`](Mark::Withdraw), except that the first commit loses only its saves from that number
+    /// on. The new state is the one that its earlier saves had left.
+    Cut(Vec<CommitId>, u32),
 }
 
 impl Mark {
@@ -66,7 +69,7 @@ impl Mark {
     pub fn name(&self) -> &'static str {
         match self {
             Mark::Join => "join",
-            Mark::Withdraw(_) => "withdraw",
+            Mark::Withdraw(_) | Mark::Cut(..) => "withdraw",
             Mark::PutBack(_) => "put_back",
             Mark::Restate(_) => "restate",
         }
@@ -81,7 +84,7 @@ impl Mark {
     pub fn targets(&self) -> &[CommitId] {
         match self {
             Mark::Join | Mark::Restate(_) => &[],
-            Mark::Withdraw(targets) | Mark::PutBack(targets) => targets,
+            Mark::Withdraw(targets) | Mark::PutBack(targets) | Mark::Cut(targets, _) => targets,
         }
     }
 }

@@ -10,9 +10,9 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use super::rules::Rule;
-use super::{Commit, CommitId, Rules, Stint, Summary};
+use super::{Commit, CommitId, Retraction, Rules, Stint, Summary, Undone};
 use crate::Result;
-use crate::encoding::{decode, encode};
+use crate::encoding::{decode, decode_start, encode};
 
 const REVERT: &str = "Revert ";
 const CANCEL: &str = "Cancel the withdrawals among ";
@@ -99,14 +99,22 @@ impl Purpose {
     /// What follows the summary in the commit's ledger entry. Every van stores that for good, so an ordinary commit
     /// has nothing there, unless an earlier release would have meant something by its message.
     pub(super) fn end_of_entry(commit: &Commit) -> Bytes {
-        let purpose = Purpose::of(commit);
+        let (purpose, undone) = (Purpose::of(commit), Retraction::of(commit).undone);
+        if undone != Undone::default() {
+            return encode(&(purpose, undone));
+        }
         let is_plain =
             purpose == Purpose::Ordinary && Purpose::of_earlier_release(&commit.summary) == purpose;
         if is_plain || !commit.rules.has::<Stint>() { Bytes::new() } else { encode(&purpose) }
     }
 
     pub(super) fn in_entry(summary: &Summary, end: &[u8]) -> Result<Purpose> {
-        if end.is_empty() { Ok(Purpose::of_earlier_release(summary)) } else { decode(end) }
+        if end.is_empty() { Ok(Purpose::of_earlier_release(summary)) } else { Ok(decode_start(end)?.0) }
+    }
+
+    pub(super) fn undone_in_entry(end: &[u8]) -> Result<Undone> {
+        let rest = if end.is_empty() { end } else { decode_start::<Purpose>(end)?.1 };
+        if rest.is_empty() { Ok(Undone::default()) } else { decode(rest) }
     }
 
     /// Empty unless it is a stand-in's.
@@ -157,7 +165,6 @@ impl From<&str> for Reason {
     }
 }
 
-/// Vans of Larch 0.2 go by these very words.
 impl From<Purpose> for Reason {
     fn from(purpose: Purpose) -> Reason {
         let message = match &purpose {
@@ -180,6 +187,11 @@ pub struct ShortId {
 }
 
 impl ShortId {
+    /// How the bytes of the whole id begin.
+    pub fn prefix(&self) -> Vec<u8> {
+        [&self.height.to_be_bytes()[..], &self.hash].concat()
+    }
+
     pub(super) fn parse(text: &str) -> Option<ShortId> {
         let (height, hash) = text.split_once('-')?;
         Some(ShortId { height: height.parse().ok()?, hash: hex::FromHex::from_hex(hash).ok()? })

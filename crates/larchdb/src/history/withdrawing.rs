@@ -39,6 +39,9 @@ impl Draft<'_> {
     ) -> Result<Withdrawal> {
         let (nodes, ledger) = (self.sight.session, self.head.mainline.ledger);
         let mut marks = naming(nodes, which, targets, range)?;
+        for target in targets.iter().filter(|_| which == Withdrawing::Writes) {
+            marks = self.with_kept_saves(marks, target, range)?;
+        }
         let mut standing = marks;
         let Some(lowest) = targets.first().filter(|_| !marks.is_empty()) else {
             return Ok(Withdrawal { marks, standing, taken_by: None });
@@ -61,7 +64,7 @@ impl Draft<'_> {
             rejected.extend(purpose.rejected().cloned());
             if let Some(later) = self.sight.peek(id)? {
                 let all = later.marks.range(nodes, range.clone());
-                let gone = all.map_ok(|(key, mark)| (key, Mark::read(&mark).targets().to_vec()));
+                let gone = all.map_ok(|(key, mark)| (key, wholly_withdrawn(&Mark::read(&mark)).to_vec()));
                 standing = without(nodes, standing, gone.filter_ok(|(_, ids)| ids.iter().any(is_target)))?;
                 if later.commit.certificate.role() == Role::Depot {
                     let all = later.marks.range(nodes, range.clone());
@@ -84,6 +87,49 @@ impl Draft<'_> {
         }
         Ok(Withdrawal { marks, standing, taken_by: None })
     }
+
+    /// `marks`, also naming `target` where its change has no plain write, but a rejection may have kept an earlier save.
+    fn with_kept_saves(&self, marks: Tree, target: &HeldCommit, range: &KeyRange) -> Result<Tree> {
+        let (nodes, ledger) = (self.sight.session, self.head.mainline.ledger);
+        let log = target.save_log(nodes)?;
+        if log.count() == 1
+            || target.commit.certificate.role() != Role::Van
+            || !ledger.has_merged(nodes, target.id)?
+        {
+            return Ok(marks);
+        }
+        let mut unnamed = Vec::new();
+        for saved in log.keys(range.clone()).filter_ok(|it| it.saves.len() > 1) {
+            let key = saved?.key;
+            let named = Mark::of(nodes, marks, &key)?.map_or(Vec::new(), |it| it.targets().to_vec());
+            unnamed.extend((!named.contains(&target.id)).then_some((key, named)));
+        }
+        // A van may have only the ledger's word for a rejection, and a device not even that.
+        let mut rejections = Vec::from_iter(super::Slice::under(nodes, ledger)?.map(|_| None));
+        for later in ledger.purposes_since(nodes, target.ledger).take_while(|_| !unnamed.is_empty()) {
+            let (id, _, purpose) = later?;
+            if purpose.rejected().is_some_and(|it| it.may_include(target.author(), target.id)) {
+                rejections.push(self.sight.peek(id)?.map(|it| it.marks));
+            }
+        }
+        let mut widened = Vec::new();
+        for (key, named) in unnamed {
+            let may_cut = |marks: &Option<Tree>| -> Result<bool> {
+                let Some(marks) = marks else { return Ok(true) };
+                Ok(
+                    matches!(Mark::of(nodes, *marks, &key)?, Some(Mark::Cut(ids, _)) if ids.first() == Some(&target.id)),
+                )
+            };
+            if rejections.iter().map(may_cut).process_results(|mut all| all.contains(&true))? {
+                widened.push((key, Mark::Withdraw(named.into_iter().merge([target.id]).collect())));
+            }
+        }
+        Mark::add(nodes, marks, widened)
+    }
+}
+
+fn wholly_withdrawn(mark: &Mark) -> &[CommitId] {
+    mark.targets().get(usize::from(matches!(mark, Mark::Cut(..)))..).unwrap_or_default()
 }
 
 fn naming(nodes: &Session, which: Withdrawing, targets: &[HeldCommit], range: &KeyRange) -> Result<Tree> {

@@ -189,8 +189,15 @@ const NOTICE: Parameter = parameter("notice", Number, "Say what came of the deci
 const COUNT: Parameter =
     parameter("count", Flag, "Count by author, field and date, even if that takes a while");
 const PAGE_RANGE: &[Parameter] = &[RANGE[0], RANGE[1]];
-const HELD_PAGE: &[Parameter] =
-    &[parameter("commit", Text, "Show this commit, with its edits"), RANGE[1], SKIP, NOTICE];
+const HELD_PAGE: &[Parameter] = &[
+    parameter("commit", Text, "Show this commit, with its edits"),
+    REJECTED_SAVES[0],
+    WHY,
+    RANGE[0],
+    RANGE[1],
+    SKIP,
+    NOTICE,
+];
 const CONFLICT_PAGE: &[Parameter] = &[
     KEY,
     SKIP,
@@ -216,6 +223,10 @@ const ORIGINS: Parameter = parameter(
 const AUTHOR: Parameter = parameter("author", Text, "Only the commits of this replica");
 const MESSAGE: Parameter = parameter("message", Text, "What the work was");
 const SOURCE: Parameter = parameter("revision", RequiredText, "The branch, tag, commit or mainline to merge");
+const REJECTED_SAVES: &[Parameter] = &[
+    parameter("saves", Text, "Withdraw these saves of the commit, such as 4-20, and not the proposed ones"),
+    parameter("dry_run", Flag, "Say what would go and what would stay, and reject nothing"),
+];
 const WHY: Parameter = parameter("message", Text, "What to tell the crew");
 const REVERT: &[Parameter] = &[
     parameter("commit", Text, "A commit, such as 17-9f3a. Either this or author is required"),
@@ -337,8 +348,8 @@ pub const ROUTES: &[Route] = &[
         .is("held", "Held", "On a depot: list the commits that are held for review, with what each does"),
     route("POST", "/v1/accept", Whole(review::accept), &[&[COMMIT]])
         .is("accept", "Integrated", "On a depot: let a held or barred commit merge"),
-    route("POST", "/v1/reject", Whole(review::reject), &[&[COMMIT, WHY], RANGE])
-        .is("reject", "Rejected", "On a depot: withdraw the edits for which a commit is held, and merge its others"),
+    route("POST", "/v1/reject", Whole(review::reject), &[&[COMMIT, WHY], REJECTED_SAVES, RANGE])
+        .is("reject", "Rejected", "On a depot: withdraw a span of a held commit's saves, and merge the rest"),
     route("GET", "/v1/log", Stream(history::log), &[VERSION, TAKEN_WITHIN, &[AUTHOR, AFTER_COMMIT, LIMIT]])
         .is("log", "Commit", "List commits, newest first"),
     route("GET", "/v1/show", Stream(changes::show), &[&[COMMIT, MARKS, LIMIT], RANGE])

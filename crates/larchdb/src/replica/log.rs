@@ -109,23 +109,11 @@ impl CommitView {
         let session = edit.session.clone();
         let updates = self.updates_working_out(KeyRange::ALL, |mark| matches!(mark, Mark::Withdraw(_)))?;
         let (marks, repeated) = (self.held()?.marks, Repeated::of(edit, self.held()?)?);
-        let is_whole = matches!(repeated, Repeated::All);
-        let returned = if is_whole { Default::default() } else { edit.returned_after(self.held()?)? };
-        let updates = crate::streams::join(
-            returned.updates(&self.session),
-            updates.map_ok(|it| it.0),
-            |left, right| left.key.cmp(&right.key),
-        );
+        let (log, shown) = (self.held()?.save_log(&self.session)?, edit.head.working);
+        let updates = repeated.after_kept_saves(&self.session, log, shown, updates.map_ok(|it| it.0));
         Ok(updates
             .map(move |update| {
-                let Update { key, old, new } = match update? {
-                    itertools::EitherOrBoth::Right(update) => update,
-                    // The wipe had deleted the saves that its rejection gave back.
-                    returned => {
-                        let Update { key, new: old, .. } = returned.into_left();
-                        return Ok(Some(Update { key, old, new: crate::State::Settled(None) }));
-                    }
-                };
+                let Update { key, old, new } = update?;
                 if !repeated.includes(&session, &key)? {
                     return Ok(None);
                 }

@@ -4,10 +4,11 @@ use larch_store::{Batch, Session};
 use larch_tree::Hash;
 use serde::{Deserialize, Serialize};
 
+use super::recounts::{self, StepRecounts};
 use super::retained;
 use crate::history::{Mainline, MainlineId, Retained};
-use crate::tables::{OVERNIGHT, plain_record};
-use crate::{Error, Result};
+use crate::tables::{LEDGERS, OVERNIGHT, plain_record};
+use crate::{Error, FieldCounts, Result};
 
 /// The revision that names the evening's mainline.
 pub const EVENING: &str = "main@evening";
@@ -29,9 +30,9 @@ pub struct Overnight {
     pub evening: MainlineId,
     /// How many commits have come.
     pub commits: u64,
-    /// Their edits.
+    /// Their edits, other than any that have been rejected, reverted or undone since.
     pub edits: u64,
-    /// How many of those are deletions, other than any that merged along with their rejection or `undo`.
+    /// How many of those are deletions.
     pub deleted: u64,
     /// The root of the evening's ledger, which is kept even if its version is not.
     pub(crate) ledger: Hash,
@@ -57,15 +58,21 @@ pub fn note_move(session: &Session, batch: &mut Batch, old: &Retained, new: &Ret
         ledger: old.mainline.ledger.hash(),
     };
     let mut night = OVERNIGHT.get(session, &())?.filter(goes_on).unwrap_or(begun);
-    let mut deletions = super::review::StepDeletions::default();
-    for gained in new.mainline.ledger.purposes_since(session, old.mainline.ledger) {
-        let (id, summary, purpose) = gained?;
+    if night.commits == 0 {
+        recounts::drop_old(session, batch, new.arrived)?;
+    }
+    let mut recounts = StepRecounts::new(session, [old.mainline.ledger, new.mainline.ledger], new.arrived);
+    for gained in new.mainline.ledger.undone_since(session, old.mainline.ledger) {
+        let (id, summary, undone) = gained?;
         night.commits += 1;
         night.edits = night.edits.saturating_add(summary.edits);
-        deletions.add(id, summary, &purpose);
+        night.deleted = night.deleted.saturating_add(summary.counts().deleted);
+        recounts.add(id, &summary, undone)?;
     }
-    night.deleted =
-        night.deleted.saturating_add(deletions.finish(session, batch, [old.mainline, new.mainline])?);
+    let evening = LEDGERS.get(session, &night.ledger)?.map(|it| it.ledger);
+    let adjustment = recounts.finish(batch, evening, night.since)?;
+    night.edits = adjustment.applied_to_part(night.edits, FieldCounts::total);
+    night.deleted = adjustment.applied_to_part(night.deleted, |it| it.deleted);
     OVERNIGHT.set(batch, &(), &night);
     Ok(())
 }

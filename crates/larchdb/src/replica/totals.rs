@@ -149,7 +149,7 @@ pub(super) fn count_some(depot: &Replica) -> Result<bool> {
     for taken in taken_between(&session, &order, ledger, [start, end])? {
         let (id, time, summary) = taken?;
         times = [times[0].min(time), times[1].max(time)];
-        amounts.push((summary.author.clone(), (1, super::review::standing_counts(&session, id, &summary)?)));
+        amounts.push((summary.author.clone(), (1, summary.counts())));
         newest.push((summary.author, (id, summary.time)));
     }
     let old = latest.unwrap_or(Totals { times, ..Totals::default() });

@@ -1,7 +1,7 @@
 //! Rows about review, and about taking work back.
 
 use super::{Row, version_row};
-use crate::{FieldCounts, HeldWork, Hold, Rejected, Reverted, ReviewPolicy, TakenBack};
+use crate::{Division, FieldCounts, HeldWork, Hold, Rejected, Reverted, ReviewPolicy, TakenBack};
 
 /// The fleet's policy.
 pub fn policy_row(policy: &ReviewPolicy) -> Row {
@@ -14,17 +14,27 @@ fn hold_row(hold: &Hold) -> Row {
     row.with("reason", hold.reason.name()).text("why", hold.reason)
 }
 
+fn counted(row: Row, it: &FieldCounts) -> Row {
+    row.with("added", it.added).with("deleted", it.deleted).with("changed", it.changed)
+}
+
+fn division(it: &Division) -> serde_json::Value {
+    serde_json::json!({
+        "commit": it.commit.to_string(), "first_save": it.saves.first, "last_save": it.saves.last,
+        "save_count": it.save_count, "first_time": it.times[0], "last_time": it.times[1],
+        "goes": it.goes, "stays": it.stays, "rewritten": it.rewritten,
+    })
+}
+
 /// A held commit, with what it does.
 pub fn held_row(work: &HeldWork) -> Row {
-    let counted = |row: Row, it: &FieldCounts| {
-        row.with("added", it.added).with("deleted", it.deleted).with("changed", it.changed)
-    };
     let row = hold_row(&work.hold).with("time", work.summary.time).with("message", &work.summary.message);
     let fields = work.fields.iter().map(|(name, counts)| counted(Row::new().with("field", name), counts));
     let row = counted(row, &work.keys).rows("fields", fields);
     row.with("waiting", work.waiting)
         .with("crew_is_told", work.is_crew_told)
         .with("may_hide_saves", work.may_hide_saves)
+        .with("proposal", work.proposal.as_ref().map(division))
 }
 
 /// Adds what has been held of a replica's work, and what has been taken back.
@@ -41,7 +51,7 @@ pub fn fate_row(row: Row, held: &[Hold], taken_back: &[TakenBack]) -> Row {
 pub fn rejected_row(it: &Rejected) -> Row {
     let row = Row::new().with("rejection", it.rejection.map(|id| id.to_string())).with("author", &it.author);
     let row = row.with("commits", it.commits).with("withdrawn", it.keys);
-    let row = row.texts("may_have_copies", &it.may_have_copies);
+    let row = row.with("divisions", Vec::from_iter(it.divisions.iter().map(division)));
     row.with("still_held", it.still_held)
         .with("merged_since", it.merged_since)
         .with("may_hide_saves", it.may_hide_saves)

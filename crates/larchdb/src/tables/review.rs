@@ -28,8 +28,8 @@ schema! {
     KEPT_SAVES = "review/kept-saves/", CommitId => KeptSaves, Derived, Wait;
     /// What became of those, by rejected commit.
     RETURNED_SAVES = "review/returned-saves/", CommitId => Returned, Derived;
-    /// The edits of each commit that came to nothing as it merged: deletions, and their withdrawals.
-    VOIDED = "review/voided/", CommitId => crate::FieldCounts, Derived;
+    /// What withdrawals have made of the edits of recent commits.
+    RECOUNTS = "review/recounts/", CommitId => crate::replica::recounts::Recount, Derived;
     /// By member: the last times that others took its work back. A device is told its own by whoever serves it.
     TAKEN_BACK = "review/taken-back/", String => Notices, Derived;
 }

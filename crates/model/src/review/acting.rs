@@ -17,7 +17,7 @@ pub struct Move {
     after: States,
 }
 
-fn carry(from: &Replica, scope: &Scope, to: &Replica) -> larchdb::Result<()> {
+pub(super) fn carry(from: &Replica, scope: &Scope, to: &Replica) -> larchdb::Result<()> {
     let mut bytes = Vec::new();
     from.write_bundle(scope, &mut bytes)?;
     to.apply_bundle(&bytes[..]).map(drop)

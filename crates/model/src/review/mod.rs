@@ -4,6 +4,7 @@
 
 mod acting;
 mod record;
+mod spans;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,6 +14,7 @@ use larchdb::{CommitId, Edit, ErrorKind, Replica, ReviewPolicy, Role};
 
 use self::acting::Move;
 use self::record::{Command, Record, Setting};
+pub use self::spans::play_saves_under_a_slip;
 use crate::machine::{Clock, Image, Machine};
 use crate::violation::Checked;
 use crate::{Fault, Violation};

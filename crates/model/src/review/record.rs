@@ -105,7 +105,7 @@ impl Record {
                 let write = writes.entry(key).or_default();
                 write.targets.extend(mark.targets());
                 write.adds &= write.targets.is_empty();
-                write.gives.retain(|_| !matches!(mark, Mark::Withdraw(_)));
+                write.gives.retain(|_| !matches!(mark, Mark::Withdraw(_) | Mark::Cut(..)));
             }
             let (date, is_rejection) = (summary.time / 86_400, matches!(command, Command::Reject { .. }));
             let overrules =

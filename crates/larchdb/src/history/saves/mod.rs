@@ -15,7 +15,7 @@ use larch_tree::{Hash, Nodes, Tree};
 use serde::{Deserialize, Serialize};
 
 pub use self::drafts::Part;
-pub use self::reading::{SaveInfo, SaveLog};
+pub use self::reading::{KeySaves, SaveInfo, SaveLog};
 pub use self::rows::{Row, touched};
 use super::rules::Rule;
 use super::{Commit, HeldCommit};

@@ -92,6 +92,10 @@ impl<'a> SaveLog<'a> {
         })
     }
 
+    pub fn of_key(&self, key: &[u8]) -> Result<Option<KeySaves>> {
+        self.keys(KeyRange::from(key..=key)).next().transpose()
+    }
+
     /// What the branch showed for the key just before that save. The save may be one that did not write it.
     pub fn state_before(&self, KeySaves { key, saves, ends }: &KeySaves, save: u32) -> Result<State> {
         let (newest, last) = (saves[..saves.partition_point(|it| *it < save)].last(), saves.last());

@@ -328,6 +328,12 @@ impl<'a> Case<'a> {
     }
 
     fn saw(&self, act: usize, other: usize) -> Result<bool> {
+        if act != other
+            && self.acts[act].id == self.acts[other].id
+            && !self.acts[act.min(other)].spared_by.is_empty()
+        {
+            return Ok(act > other);
+        }
         let (act, other) = (self.acts[act].id, self.acts[other].id);
         if act == Act::DRAFT { Ok(other != act) } else { self.sight.saw(act, other) }
     }

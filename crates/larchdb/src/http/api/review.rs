@@ -5,7 +5,7 @@ use crate::http::lines::Lines;
 use crate::http::problem::{Outcome, Problem};
 use crate::http::reply;
 use crate::rows::{Row, held_row, policy_row, rejected_row, reverted_row, version_row};
-use crate::{KeyRange, PolicyChange, Reverting, ReviewPolicy, parse_time};
+use crate::{KeyRange, PolicyChange, Rejecting, Reverting, ReviewPolicy, parse_time};
 
 pub fn policy(call: &mut Call) -> Outcome {
     Ok(reply::json(policy_row(&call.replica().review().policy()?)))
@@ -39,7 +39,13 @@ pub fn accept(call: &mut Call) -> Outcome {
 pub fn reject(call: &mut Call) -> Outcome {
     let (review, why) = (call.replica().review(), call.query.text("message").unwrap_or_default());
     let commit = review.commit(call.query.required("commit")?)?;
-    Ok(reply::json(rejected_row(&review.reject(commit, keys_to_take_back(call)?, why)?)))
+    let which = Rejecting {
+        saves: call.query.text("saves").map(str::parse).transpose()?,
+        range: keys_to_take_back(call)?,
+        why: why.into(),
+        dry_run: call.query.flag("dry_run"),
+    };
+    Ok(reply::json(rejected_row(&review.reject_some(commit, &which)?)))
 }
 
 pub fn revert(call: &mut Call) -> Outcome {

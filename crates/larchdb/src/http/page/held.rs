@@ -16,8 +16,8 @@ use crate::http::problem::{Outcome, Problem};
 use crate::http::query::Query;
 use crate::rows::Change;
 use crate::{
-    CommitId, ErrorKind, FieldCounts, Hash, HeldWork, Hold, HoldReason, KeyRange, Rejected, Role, Status,
-    Summary, Update, date_in_utc,
+    CommitId, Division, ErrorKind, FieldCounts, Hash, HeldWork, Hold, KeyRange, Rejected, Rejecting, Role,
+    Status, Summary, Update, date_in_utc,
 };
 
 const TAB: &str = "Held work";
@@ -44,7 +44,7 @@ fn list(call: &Call, status: &Status) -> Outcome<Markup> {
     Ok(html! {
         section {
             h2 { @if all.is_empty() { "No work is held" } @else { (count(all.len() as u64, "commit")) " held for review" small { "oldest first" } } }
-            @if start < all.len() { (table(status, &all[start..all.len().min(start + PER_PAGE)])) }
+            @if start < all.len() { (table(call, status, &all[start..all.len().min(start + PER_PAGE)])?) }
             (pages(start, PER_PAGE, all.len(), |skip| format!("held?skip={skip}")))
             @if !all.is_empty() { p.hint { "Held work is safe at the depot, and in no mainline. Other crews' work carries on." } }
         }
@@ -65,28 +65,29 @@ fn list(call: &Call, status: &Status) -> Outcome<Markup> {
     })
 }
 
-pub fn table(status: &Status, holds: &[Hold]) -> Markup {
+pub fn table(call: &Call, status: &Status, holds: &[Hold]) -> Outcome<Markup> {
+    let rejected = call.replica().review().rejected_counts(holds)?;
     let summary =
         |id| status.inbox.binary_search_by_key(&id, |it| it.id).ok().map(|at| &status.inbox[at].summary);
-    html! {
+    Ok(html! {
         table.rows {
             thead { tr { th { "Member" } th { "Why" } th { "Saved" } th.number { "Added" } th.number { "Changed" } th.number { "Deleted" } th {} } }
             tbody {
-                @for Hold { commit, author, reason } in holds {
+                @for (Hold { commit, author, reason }, rejected) in holds.iter().zip(rejected) {
                     tr {
                         th scope="row" { (author) }
                         td.long { (sentence(&reason.to_string())) }
                         td data-label="Saved" { (summary(*commit).map_or("–".into(), |it| minute(it.time))) }
-                        (members::edits(summary(*commit).map(Summary::counts).unwrap_or_default()))
+                        (members::edits(summary(*commit).map(Summary::counts).unwrap_or_default().minus(rejected)))
                         td.number { @if status.role == Role::Depot { a.button href={ "held?commit=" (commit) } { "Review" } } @else { code { (commit.short()) } } }
                     }
                 }
             }
         }
-    }
+    })
 }
 
-/// A decision also covers the author's commits that wait behind this one, so any change to those voids the form.
+/// A rejection also covers the author's commits that wait behind this one, so any change to those voids the form.
 fn seen(status: &Status, commit: CommitId) -> Option<Hash> {
     let hold = status.held.iter().find(|hold| hold.commit == commit)?;
     let own = status.inbox.iter().filter(|it| it.summary.author == hold.author).map(|it| it.id).collect_vec();
@@ -98,13 +99,18 @@ fn one(call: &Call, status: &Status, work: &HeldWork) -> Outcome<Markup> {
     let later = status.inbox.iter().filter(|it| it.summary.author == *author && it.id > *commit);
     let (behind, later) =
         (later.clone().count() as u64, later.map(|it| it.summary.counts()).sum::<FieldCounts>());
-    let withdrawn = match reason {
-        HoldReason::Deletes(_) => "its deletions",
-        HoldReason::Edits(_) => "all that it deletes, overwrites or withdraws",
-        HoldReason::Member => "all its writes",
-        HoldReason::FollowsRejected => "its writes to the rejected keys",
+    let text_of = |name| call.query.text(name).unwrap_or_default();
+    let preview = rejecting(&call.query)
+        .and_then(|it| call.replica().review().reject_some(*commit, &Rejecting { dry_run: true, ..it }));
+    let preview = match preview {
+        Ok(it) if it.commits == 0 => html! { p { "Those edits have been rejected already." } },
+        Ok(it) => html! { @for division in it.divisions.iter().take(PER_PAGE) { (divided(division)) }
+        @if it.divisions.len() > PER_PAGE { p { "In all, " (count(it.keys, "edit")) " of " (count(it.commits, "commit")) " go." } } },
+        Err(error) if error.kind() == ErrorKind::Invalid => {
+            html! { p.text { (sentence(&error.to_string())) } }
+        }
+        Err(error) => return Err(error.into()),
     };
-    let scope = html! { @if behind > 0 { " A decision also covers the crew's later commits that wait behind this one." } };
     let row = |name: Markup, counts| html! { tr { th.text scope="row" { (name) } (members::edits(counts)) } };
     let form = Seal::for_page(call)?.zip(seen(status, *commit)).map(|(seal, seen)| {
         html! { (seal.fields(seen, &[])) input type="hidden" name="commit" value=(commit); }
@@ -124,26 +130,54 @@ fn one(call: &Call, status: &Status, work: &HeldWork) -> Outcome<Markup> {
                 }
             }
         }
+        section { h2 { "What a rejection would withdraw" } (preview) }
         @if let Some(hidden) = form {
             .choices {
                 section { form method="post" action="held" {
                     h2 { "Reject" }
-                    p.hint { "This withdraws " (withdrawn) ". The rest merges under the crew's name." (scope) }
-                    @if work.may_hide_saves { p { b { "Have the crew undo it instead." } " Its van ran Larch 0.3 or earlier, or was full, so this also erases any uncommitted saves that it replaced." } }
+                    p.hint { "This withdraws the edits that go. The rest merges under the crew's name." }
+                    @if work.may_hide_saves { p { b { "Have the crew undo it instead." } " The commit does not list its saves, so this also erases any uncommitted saves that it replaced." } }
                     (hidden)
-                    label { "What to tell the crew" input name="message" maxlength="1000"; }
-                    label { "Only keys that start with (optional)" input name="prefix"; }
+                    label { "What to tell the crew" input name="message" maxlength="1000" value=(text_of("message")); }
+                    label { "Other saves than those proposed, such as 4-20 (optional)" input name="saves" value=(text_of("saves")); }
+                    label { "Only keys that start with (optional)" input name="prefix" value=(text_of("prefix")); }
+                    // Enter presses a form's first button.
+                    button name="choice" value="preview" { "Preview" } " "
                     button.bad name="choice" value="reject" { "Reject" }
                 } }
                 section { form method="post" action="held" {
                     h2 { "Accept" }
-                    p.hint { "This lets all of it into mainline, and so to every van." (scope) }
+                    p.hint { "This lets all of this commit into mainline, and so to every van." @if behind > 0 { " The crew's later commits are then judged by themselves." } }
                     (hidden)
                     button.current name="choice" value="accept" { "Accept" }
                 } }
             }
         } @else { section { (forms::read_only_hint()) } }
         (edits(call, *commit)?)
+    })
+}
+
+fn divided(Division { commit, saves, save_count, times, goes, stays, rewritten }: &Division) -> Markup {
+    html! {
+        p {
+            code { (commit.short()) } @if saves.first == saves.last { ": save " } @else { ": saves " } (saves) " of its " (number((*save_count).into()))
+            ", saved " (times.iter().map(|&it| minute(it)).dedup().join(" to ")) "."
+            @if *rewritten > 0 { " Later saves wrote " (count(*rewritten, "key")) " again, and those writes stay." }
+        }
+        table.counts {
+            thead { tr { th {} th.number { "Added" } th.number { "Changed" } th.number { "Deleted" } } }
+            tbody { @for (name, counts) in [("Edits that go", goes), ("Edits that stay", stays)] { tr { th scope="row" { (name) } (members::edits(*counts)) } } }
+        }
+    }
+}
+
+/// A browser sends a field that was left blank as empty text.
+fn rejecting(fields: &Query) -> crate::Result<Rejecting> {
+    Ok(Rejecting {
+        saves: fields.text("saves").filter(|it| !it.trim().is_empty()).map(str::parse).transpose()?,
+        range: KeyRange::prefix(fields.bytes("prefix").map_or(&[], |it| it)),
+        why: fields.text("message").unwrap_or_default().into(),
+        dry_run: false,
     })
 }
 
@@ -192,17 +226,22 @@ fn accept_or_reject(call: &Call, form: Query) -> Outcome<(String, Markup)> {
     let replica = call.replica();
     let commit = replica.review().commit(form.required("commit")?)?;
     let again = format!("held?commit={commit}");
+    if form.text("choice") == Some("preview") {
+        let typed =
+            ["commit", "message", "saves", "prefix"].map(|it| (it, form.bytes(it).map_or(&[][..], |it| it)));
+        return Ok((
+            link("held", &typed),
+            forms::done(html! { "This is a preview. Nothing has been rejected." }),
+        ));
+    }
     let status = replica.status()?;
     if seen(&status, commit).is_none_or(|now| form.parsed("seen") != Some(now)) {
         let why = html! { "After the page showed this work, the crew sent more, or somebody decided about it. This is how it stands now." };
         return Ok((again, forms::not_done(why)));
     }
-    let range = KeyRange::prefix(form.bytes("prefix").map_or(&[], |it| it));
-    let is_shown = |id: &CommitId| status.inbox.iter().any(|it| it.id == *id);
-    let shown = Vec::from_iter(replica.review().with_followers(commit)?.into_iter().filter(is_shown));
     let outcome = match form.required("choice")? {
-        "accept" => replica.accept(&shown).map(|it| html! { b { "Accepted " code { (commit.short()) } "." } @if it.commits > 0 { " " (count(it.commits as u64, "commit")) " merged." } }),
-        "reject" => replica.review().reject(commit, range, form.text("message").unwrap_or_default()).map(rejected),
+        "accept" => replica.accept(&[commit]).map(|it| html! { b { "Accepted " code { (commit.short()) } "." } @if it.commits > 0 { " " (count(it.commits as u64, "commit")) " merged." } }),
+        "reject" => rejecting(&form).and_then(|it| replica.review().reject_some(commit, &it)).map(rejected),
         _ => return Err(Problem::invalid("the form neither accepts nor rejects")),
     };
     match outcome {

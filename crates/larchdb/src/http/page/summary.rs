@@ -39,7 +39,7 @@ pub fn serve(call: &mut Call) -> Outcome {
         @if !status.held.is_empty() {
             section.urgent.bad {
                 h2 { "Held for review" a href="held" { "All " (number(status.held.len() as u64)) } }
-                (held::table(status, &status.held[..status.held.len().min(MOST_ROWS)]))
+                (held::table(call, status, &status.held[..status.held.len().min(MOST_ROWS)])?)
             }
         }
         @if status.role == Role::Depot { (tonight(overview, &vans)) }

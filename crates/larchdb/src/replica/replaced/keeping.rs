@@ -93,7 +93,9 @@ impl HeadEdit<'_> {
         if REPLACED_SAVES.has(&self.session, &self.name)? {
             REPLACED_SAVES.remove(&mut self.batch, &self.name);
         }
-        if let Some(saves) = saves.filter(|it| it.is_partial || !it.is_empty()) {
+        if let Some(saves) =
+            saves.filter(|it| !held.commit.carries_saves() && (it.is_partial || !it.is_empty()))
+        {
             let (sealed, made_by) =
                 (self.replica.now(), (held.commit.certificate.key(), held.commit.summary.life));
             let kept = KeptSaves { saves, sealed, made_by, spared_by: Vec::new(), change: held.change };
@@ -184,11 +186,6 @@ impl ReplacedSaves {
     pub(in crate::replica) fn told_in(saves: Option<ReplacedSaves>, rules: Rules) -> Rules {
         if saves.is_some_and(|it| !it.is_partial) { rules.with(&OwnBases) } else { rules }
     }
-}
-
-/// Whether a slip may have replaced saves that its van does not [keep](ReplacedSaves::told_in).
-pub fn may_hide_saves(slip: &HeldCommit) -> bool {
-    !slip.commit.rules.has::<OwnBases>() && slip.marks.len() < slip.commit.summary.edits
 }
 
 /// The moves that a collection must leave, since they have the only copy of saves that a slip may have replaced.

@@ -14,7 +14,7 @@ use larch_trust::PublicKey;
 use serde::{Deserialize, Serialize};
 
 pub use self::keeping::OwnDay;
-pub(super) use self::keeping::{may_hide_saves, needed_moves};
+pub(super) use self::keeping::needed_moves;
 pub use self::returning::Returned;
 pub(super) use self::returning::{drop_spent, may_yet_return};
 use crate::Result;

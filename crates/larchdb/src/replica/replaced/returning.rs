@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{KeptSaves, LAYERS};
 use crate::history::superseded::{lineage_key, parent_of};
-use crate::history::{BranchHead, Change, CommitId, HeldCommit, State, Update, Version, plain_record};
+use crate::history::{BranchHead, CommitId, State, Update, Version, plain_record};
 use crate::replica::copies::life;
 use crate::replica::rescue::unless_damaged;
 use crate::replica::review::{Notices, ReviewPolicy};
@@ -147,21 +147,6 @@ impl HeadEdit<'_> {
             .has_saves()
             .then(|| self.commit_marked(&*saved_again(wipe), Vec::new(), Tree::EMPTY))
             .transpose()
-    }
-
-    /// What the commit did that gave back the saves of `wipe`, if this branch has that.
-    pub(in crate::replica) fn returned_after(&self, wipe: &HeldCommit) -> Result<Change> {
-        let (session, message) = (&self.session, saved_again(wipe.id));
-        let merged = self.head.mainline.ledger.gained_since(session, wipe.ledger);
-        let merged = merged.filter_map_ok(|(id, it)| (it.message == message).then_some(id));
-        for id in merged.chain(self.pending()?.into_iter().map(Ok)) {
-            let is_it =
-                |it: &HeldCommit| it.author() == wipe.author() && it.commit.summary.message == message;
-            if let Some(held) = COMMITS.get(session, &id?)?.filter(is_it) {
-                return Ok(held.change);
-            }
-        }
-        Ok(Change::default())
     }
 
     /// `None` if the commit stands, although so many keys were `rejected`.

@@ -17,11 +17,6 @@ use crate::tables::APPROVED;
 use crate::{Error, Replica, Result};
 
 impl Review<'_> {
-    /// `commit`, and its author's commits that wait behind it.
-    pub(crate) fn with_followers(self, commit: CommitId) -> Result<Vec<CommitId>> {
-        Ok(with_followers(&self.0.session()?, &[commit])?.iter().map(|it| it.id).collect())
-    }
-
     /// [`commit`](Review::commit), or for `FIRST..LAST` those two commits of one crew and its unmerged ones between them.
     pub fn commits(self, name: &str) -> Result<Vec<CommitId>> {
         let Some((first, last)) = name.split_once("..") else { return Ok(vec![self.commit(name)?]) };

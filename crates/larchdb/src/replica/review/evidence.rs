@@ -72,6 +72,11 @@ impl Write {
         Write { key, old, new, mark, effect }
     }
 
+    /// Whether the commit does nothing to the key, though its saves may have.
+    pub fn is_idle(&self) -> bool {
+        self.mark.is_none() && self.old == self.new
+    }
+
     /// The commits whose writes it withdraws.
     pub fn targets(&self) -> &[CommitId] {
         self.mark.as_ref().map_or(&[], Mark::targets)

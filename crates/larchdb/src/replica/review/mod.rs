@@ -7,6 +7,7 @@ mod accepting;
 mod choosing;
 mod clauses;
 mod days;
+mod dividing;
 mod evidence;
 mod fields;
 mod fresh_starts;
@@ -15,15 +16,15 @@ mod limits;
 mod net;
 mod picking;
 mod prefix;
+mod proposing;
 mod rejecting;
 mod rejections;
 mod runs;
 mod signed_holds;
+mod splits;
 mod telling;
 mod totals;
-mod voided;
 mod vouching;
-mod wholes;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -37,6 +38,7 @@ pub(crate) use self::accepting::approve;
 pub use self::choosing::PolicyChange;
 pub(crate) use self::clauses::Clause;
 pub(crate) use self::days::Days;
+pub use self::dividing::Division;
 pub(crate) use self::evidence::Findings;
 pub use self::fields::FieldCounts;
 pub(crate) use self::fresh_starts::FreshStarts;
@@ -44,13 +46,12 @@ pub(crate) use self::holding::{Reviewer, Verdict};
 pub(crate) use self::limits::{Effect, Load};
 pub use self::limits::{HoldReason, ReviewPolicy};
 pub(crate) use self::picking::Repeated;
-pub use self::rejecting::Rejected;
 use self::rejecting::rejections_over;
+pub use self::rejecting::{Rejected, Rejecting};
 use self::rejections::RejectedWrites;
 pub(crate) use self::signed_holds::SignedHold;
 pub use self::telling::TakenBack;
 pub(crate) use self::telling::{HeardHolds, Notices};
-pub(crate) use self::voided::{StepDeletions, standing_counts};
 pub(crate) use self::vouching::Vouched;
 use super::arrivals::Order;
 use super::mainline::Move;
@@ -93,9 +94,11 @@ pub struct HeldWork {
     pub waiting: u64,
     /// False if its author runs Larch 0.2 or earlier, which tells its crew nothing of holds and rejections.
     pub is_crew_told: bool,
-    /// Whether rejecting it would also erase any uncommitted saves that it replaced, since Larch 0.3 or earlier made it,
-    /// or a van with a full disk. If the crew runs `undo` first, those come back.
+    /// Whether the commit does not list all its saves, as when an earlier release made it. Rejecting it then also
+    /// withdraws any saves that the slip replaced. If the crew runs `undo` first, those come back.
     pub may_hide_saves: bool,
+    /// What [`Review::reject`] would withdraw of this commit, and what would stay.
+    pub proposal: Option<Division>,
 }
 
 /// A replica's part in review. Any replica knows the policy, and only a depot does the rest.
@@ -188,7 +191,10 @@ impl Review<'_> {
             let keys = Summary { tally: Some(counts), ..held.commit.summary.clone() }.counts();
             let keys = keys.minus(RejectedWrites::of(&reviewer.evidence, &held, &rejections).counts()?);
             let has_upgraded = VERSIONS.get(&session, &hold.author)?.is_some_and(|it| it.was_told());
+            let unheard = reviewer.evidence.unheard_by(&held, &rejections)?;
+            let divider = dividing::Divider::new(&reviewer.evidence, &held, hold.reason, &unheard, None)?;
             Ok(HeldWork {
+                proposal: divider.divide(&KeyRange::ALL, |_| Ok(false), |_| Ok(()))?,
                 is_crew_told: has_upgraded || held.commit.rules.has::<Stint>(),
                 may_hide_saves: rejecting::may_erase_saves(&held, hold.reason),
                 hold: hold.clone(),
@@ -205,11 +211,17 @@ impl Review<'_> {
         verdict.causes().filter(|hold| is_wanted(hold.commit)).map(describe).collect()
     }
 
-    /// Withdraws the writes in `range` for which `commit` is held, and those of its author's commits that wait behind
-    /// it. Their other writes merge under the author's name, unless more of that kind are left outside `range`.
+    /// Withdraws the writes in `range` of the [proposed](HeldWork::proposal) saves of `commit`, and of its author's commits
+    /// that wait behind it. The rest merges under the author's name, unless part of the slip is left outside `range`.
     /// The crew is told `why`.
     pub fn reject(self, commit: CommitId, range: KeyRange, why: &str) -> Result<Rejected> {
-        self.0.integrate_the_rest(None)?;
+        self.reject_some(commit, &Rejecting { range, why: why.into(), ..Rejecting::default() })
+    }
+
+    /// The same for another span of saves, or as a dry run.
+    pub fn reject_some(self, commit: CommitId, which: &Rejecting) -> Result<Rejected> {
+        let merge = || (!which.dry_run).then(|| self.0.integrate_the_rest(None)).transpose();
+        merge()?;
         let session = self.0.session()?;
         let summary = crate::tables::COMMITS.get(&session, &commit)?.map(|held| held.commit.summary);
         let (author, date) = summary.map(|it| (it.author.clone(), days::date_of(&it))).unwrap_or_default();
@@ -219,8 +231,8 @@ impl Review<'_> {
             Some(HoldReason::Edits(_)) => earlier.replaced() > 0,
             _ => false,
         };
-        let rejected = rejecting::reject(self.0, commit, range, why)?;
-        self.0.integrate_the_rest(None)?;
+        let rejected = rejecting::reject(self.0, commit, which)?;
+        merge()?;
         let still_held = self.holds()?.iter().filter(|it| it.author == author).count() as u64;
         Ok(Rejected { still_held, merged_since: has_earlier.then(|| date * super::days(1)), ..rejected })
     }

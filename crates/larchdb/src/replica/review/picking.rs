@@ -3,10 +3,12 @@
 use bytes::Bytes;
 use itertools::Itertools;
 use larch_store::Session;
-use larch_tree::Tree;
+use larch_tree::{KeyRange, Tree};
 
-use crate::history::{Change, CommitId, HeldCommit, Ledger, Mark, Purpose, Reason};
+use crate::history::saves::SaveLog;
+use crate::history::{Change, CommitId, HeldCommit, Ledger, Mark, Purpose, Reason, Update, Version};
 use crate::replica::HeadEdit;
+use crate::streams::join;
 use crate::tables::COMMITS;
 use crate::{Error, Result};
 
@@ -36,8 +38,8 @@ impl Repeated {
         }
         // A van knows only how many keys were rejected.
         let (since, mut missing) = (Change { before: held.change.after, after: mainline.version }, 0);
-        for update in held.change.updates(session).take_while(|_| !unread.is_empty()) {
-            missing += u64::from(since.touches(session, &[update?.key])? == [true]);
+        for saved in held.save_log(session)?.keys(KeyRange::ALL).take_while(|_| !unread.is_empty()) {
+            missing += u64::from(since.touches(session, &[saved?.key])? == [true]);
         }
         if missing == 0 && marks.is_empty() {
             return Ok(Repeated::All);
@@ -57,6 +59,26 @@ impl Repeated {
             marks.extend(revert.map(naming).transpose()?.flatten());
         }
         Ok(Repeated::Withdrawn { id, marks, since: (missing > 0).then(|| since.into()) })
+    }
+
+    /// The commit's `updates`. Where the branch shows a save that a rejection kept, they lead on from that.
+    pub fn after_kept_saves<'a, I: Iterator<Item = Result<Update>>>(
+        &self,
+        session: &'a Session,
+        log: SaveLog<'a>,
+        shown: Version,
+        updates: I,
+    ) -> impl Iterator<Item = Result<Update>> + use<'a, I> {
+        let may_be_cut = !matches!(self, Repeated::All) && log.count() > 1;
+        let saved = may_be_cut.then(|| log.keys(KeyRange::ALL)).into_iter().flatten();
+        let kept = saved.filter_ok(|it| it.saves.len() > 1).map(move |saved| -> Result<_> {
+            let saved = saved?;
+            let (old, new) = (shown.state(session, &saved.key)?, log.state_before(&saved, log.count())?);
+            let drafts = saved.saves[1..].iter().map(|&save| log.state_before(&saved, save));
+            let is_kept = old != new && drafts.process_results(|mut all| all.contains(&old))?;
+            Ok(is_kept.then_some(Update { key: saved.key, old, new }))
+        });
+        join(kept.flatten_ok(), updates, |left, right| left.key.cmp(&right.key)).map_ok(|it| it.into_left())
     }
 
     pub fn includes(&self, session: &Session, key: &Bytes) -> Result<bool> {

@@ -2,33 +2,53 @@
 
 use std::collections::BTreeSet;
 
-use bytes::Bytes;
 use itertools::Itertools;
 use larch_store::{Batch, Session};
 use larch_tree::{KeyRange, Tree};
 
 use super::HoldReason;
+use super::dividing::{Divider, Division, Withdrawn};
 use super::evidence::{Evidence, Write};
 use super::holding::{Reviewer, Verdict};
 use super::limits::Effect;
 use super::rejections::{Rejection, Unheard};
-use super::wholes::{childless_lineage, is_superseded, moved_to, start_of_move, with_many_new_keys};
+use super::splits::is_superseded;
 use crate::history::{
-    BranchHead, CommitId, HeldCommit, Inbox, MOST_PARENTS, Mark, Purpose, Reason, Rules, Stint, Summary,
-    Work, held,
+    BranchHead, Change, CommitId, HeldCommit, Inbox, MOST_PARENTS, MOST_RETRACTED, Mark, Measured, Purpose,
+    Reason, Retraction, Rules, SaveSpan, Slip, Stint, Summary, Undone, Work, held,
 };
 use crate::replica::commits::Commits;
 use crate::replica::copies::life;
 use crate::replica::save_times::SaveTimes;
-use crate::replica::{Lock, Policy, replaced};
-use crate::streams::batches;
+use crate::replica::{Lock, Policy};
+use crate::streams::BATCH_WEIGHT;
 use crate::tables::INBOX;
 use crate::{Error, Replica, Result};
+
+/// What [`Review::reject_some`](super::Review::reject_some) is to withdraw.
+#[derive(Clone, Debug)]
+pub struct Rejecting {
+    /// Every write of these saves of the commit. With `None`, the span that Larch [proposes](super::HeldWork::proposal),
+    /// and the same in the crew's commits that are held behind it.
+    pub saves: Option<SaveSpan>,
+    /// Only the writes to these keys.
+    pub range: KeyRange,
+    /// What to tell the crew.
+    pub why: String,
+    /// Say what would go and what would stay, and reject nothing.
+    pub dry_run: bool,
+}
+
+impl Default for Rejecting {
+    fn default() -> Rejecting {
+        Rejecting { saves: None, range: KeyRange::ALL, why: String::new(), dry_run: false }
+    }
+}
 
 /// What [`Review::reject`](super::Review::reject) did.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Rejected {
-    /// The commit that withdraws the writes. `None` if they had been rejected already.
+    /// The commit that withdraws the writes. `None` if they had been rejected already, and in a dry run.
     pub rejection: Option<CommitId>,
     /// Whose work it was.
     pub author: String,
@@ -42,13 +62,15 @@ pub struct Rejected {
     pub merged_since: Option<u64>,
     /// Whether the work [may have hidden saves](super::HeldWork::may_hide_saves). The crew is asked to check its keys.
     pub may_hide_saves: bool,
-    /// The crew's commits whose new keys stand, and may be copies of the records that return, as in a renumbering.
-    pub may_have_copies: Vec<CommitId>,
+    /// What goes and what stays in each of those commits.
+    pub divisions: Vec<Division>,
 }
 
 /// Under any other `reason`, the operator would have rejected the replaced saves too.
 pub(super) fn may_erase_saves(held: &HeldCommit, reason: HoldReason) -> bool {
-    matches!(reason, HoldReason::Deletes(_) | HoldReason::Edits(_)) && replaced::may_hide_saves(held)
+    matches!(reason, HoldReason::Deletes(_) | HoldReason::Edits(_))
+        && !held.commit.carries_saves()
+        && held.marks.len() < held.commit.summary.edits
 }
 
 /// `firsts`, with the commits of the inbox that descend from one of them and have the same author. Lowest first.
@@ -76,8 +98,9 @@ pub(super) fn rejections_over(evidence: &Evidence, commits: &[HeldCommit]) -> Re
     evidence.rejections_over(&commits.iter().collect_vec(), &Commits::rejections(session)?, &ready)
 }
 
-pub fn reject(depot: &Replica, id: CommitId, range: KeyRange, why: &str) -> Result<Rejected> {
-    let _turn = depot.lock(Lock::Mainline)?;
+pub fn reject(depot: &Replica, id: CommitId, which: &Rejecting) -> Result<Rejected> {
+    let (range, why) = (which.range.clone(), &which.why);
+    let _turn = (!which.dry_run).then(|| depot.lock(Lock::Mainline)).transpose()?;
     let session = depot.session()?;
     let reviewer = Reviewer::new(depot, &session)?;
     let (evidence, verdict) = (&reviewer.evidence, reviewer.verdict()?);
@@ -100,10 +123,14 @@ pub fn reject(depot: &Replica, id: CommitId, range: KeyRange, why: &str) -> Resu
     if !evidence.mainline.ledger.covers(&session, first.ledger)? {
         return refuse("rests on mainline work that this depot has yet to merge; sync with the other depots");
     }
-    let (marks, targets, may_have_copies) = withdrawals(evidence, &verdict, id, range.clone())?;
+    let plan = plan(evidence, &verdict, id, which)?;
+    let targets = plan.divisions.iter().map(|it| it.commit).collect_vec();
     let Some(&lowest) = targets.first() else {
         return match is_rejected(evidence, &first, range)? {
             true => Ok(Rejected { author, ..Rejected::default() }),
+            false if which.saves.is_some() => {
+                refuse("has no write from those saves that is left to reject in that range")
+            }
             false => refuse("has no held write in that range"),
         };
     };
@@ -117,7 +144,6 @@ pub fn reject(depot: &Replica, id: CommitId, range: KeyRange, why: &str) -> Resu
     for hold in targets.iter().filter_map(|id| verdict.holds.get(id)) {
         may_hide_saves |= may_erase_saves(&held(&session, hold.commit)?, hold.reason);
     }
-    // A van of 0.3 prints the message, and has no other way to be told.
     let advised = format!(
         "{} (any uncommitted saves that those edits replaced are gone too, so check their keys)",
         reason.message
@@ -125,11 +151,11 @@ pub fn reject(depot: &Replica, id: CommitId, range: KeyRange, why: &str) -> Resu
     if may_hide_saves && Summary::check_message(&advised).is_ok() {
         reason.message = advised;
     }
-    let mut batch = Batch::default();
-    let rejection = Some(commit_beside_the_branch(depot, &mut batch, evidence, targets, reason, marks)?);
-    session.commit(batch)?;
-    let keys = marks.len();
-    Ok(Rejected { rejection, author, commits, keys, may_hide_saves, may_have_copies, ..Rejected::default() })
+    Summary::check_message(&reason.message)?;
+    let rejection =
+        (!which.dry_run).then(|| commit_beside_the_branch(depot, evidence, reason, &plan)).transpose()?;
+    let (keys, divisions) = (plan.marks.len(), plan.divisions);
+    Ok(Rejected { rejection, author, commits, keys, may_hide_saves, divisions, ..Rejected::default() })
 }
 
 /// Whether some of the commit's writes in `range` are rejected, and none of that kind is left there.
@@ -137,11 +163,13 @@ fn is_rejected(evidence: &Evidence, held: &HeldCommit, range: KeyRange) -> Resul
     let rejections = rejections_over(evidence, std::slice::from_ref(held))?;
     let (unheard, mut has_some) = (evidence.unheard_by(held, &rejections)?, false);
     for write in evidence.writes(held, range).take_while(|_| !unheard.is_empty()) {
-        let Write { key, effect, .. } = write?;
-        if evidence.is_rejected(held.id, &key, &unheard)? {
+        let write = write?;
+        let (key, effect) = (&write.key, write.effect);
+        if evidence.is_rejected(held.id, key, &unheard)? {
             has_some = true;
         } else if unheard.iter().filter_map(|it| it.rest).any(|it| it.covers(effect))
-            && !is_superseded(evidence.sight.session, held, &key)?
+            && !is_superseded(evidence.sight.session, held, key)?
+            && !evidence.beside_slips(held, &write, &unheard)?.is_apart
         {
             return Ok(false);
         }
@@ -149,20 +177,53 @@ fn is_rejected(evidence: &Evidence, held: &HeldCommit, range: KeyRange) -> Resul
     Ok(has_some)
 }
 
-/// The marks that withdraw the held writes of `first` and its followers, the commits that made those, and the
-/// commits that may still have copies of the records which return.
+/// The contents of a rejection.
+#[derive(Default)]
+struct Plan {
+    marks: Tree,
+    /// Leads back to the states that earlier saves had left, at the keys that are [cut](Mark::Cut).
+    change: Change,
+    slips: Vec<Slip>,
+    divisions: Vec<Division>,
+}
+
+impl Plan {
+    /// Also withdraws those writes of `commit`. No commit in the plan is higher.
+    fn withdraw(&mut self, session: &Session, commit: CommitId, mut writes: Vec<Withdrawn>) -> Result<()> {
+        writes.sort_by(|left, right| left.key.cmp(&right.key));
+        writes.dedup_by(|left, right| left.key == right.key);
+        let earlier = self.marks.get_many(session, &writes.iter().map(|it| it.key.clone()).collect_vec())?;
+        let (mut marks, mut updates) = (Vec::new(), Vec::new());
+        for (Withdrawn { key, cut }, earlier) in writes.into_iter().zip(earlier) {
+            let earlier = earlier.map(|mark| Mark::read(&mark));
+            let targets = earlier.iter().flat_map(Mark::targets).copied().chain([commit]).dedup().collect();
+            marks.push((
+                key,
+                match (earlier, cut) {
+                    (Some(Mark::Cut(_, save)), _) => Mark::Cut(targets, save),
+                    (None, Some((save, update))) => {
+                        updates.extend((update.old != update.new).then_some(update));
+                        Mark::Cut(targets, save)
+                    }
+                    _ => Mark::Withdraw(targets),
+                },
+            ));
+        }
+        (self.marks, self.change) =
+            (Mark::add(session, self.marks, marks)?, self.change.with(session, &updates)?);
+        Ok(())
+    }
+}
+
+/// What it takes to reject `first` and its followers.
 ///
 /// A follower that writes a rejected key again may be the crew's own repair, so it is left for another decision,
 /// with all that come after it. So is one that waits for something else as well.
-fn withdrawals(
-    evidence: &Evidence,
-    verdict: &Verdict,
-    first: CommitId,
-    range: KeyRange,
-) -> Result<(Tree, Vec<CommitId>, Vec<CommitId>)> {
-    let (session, ledger) = (evidence.sight.session, evidence.mainline.ledger);
-    let (mut marks, mut covered, mut targets) = (Tree::EMPTY, BTreeSet::new(), Vec::new());
-    let commits = with_followers(session, &[first])?;
+fn plan(evidence: &Evidence, verdict: &Verdict, first: CommitId, which: &Rejecting) -> Result<Plan> {
+    let (session, ledger, range) = (evidence.sight.session, evidence.mainline.ledger, &which.range);
+    let (mut plan, mut covered) = (Plan::default(), BTreeSet::new());
+    let mut commits = with_followers(session, &[first])?;
+    commits.retain(|it| it.id == first || which.saves.is_none());
     let rejections = rejections_over(evidence, &commits)?;
     'commits: for held in commits.iter().cloned() {
         let unheard = evidence.unheard_by(&held, &rejections)?;
@@ -176,7 +237,7 @@ fn withdrawals(
                 }
             }
             for write in unrejected(evidence, &held, range.clone(), &unheard).filter_ok(|it| !is_repair(it)) {
-                if marks.get(session, &write?.key)?.is_some() {
+                if plan.marks.get(session, &write?.key)?.is_some() {
                     continue 'commits;
                 }
             }
@@ -187,40 +248,34 @@ fn withdrawals(
         if let Some(reason) =
             verdict.holds.get(&held.id).filter(|it| it.commit == held.id).map(|it| it.reason)
         {
-            let before = marks;
-            let keys = unrejected(evidence, &held, range.clone(), &unheard).map(|write| {
-                let write = write?;
+            let (divider, earlier) =
+                (Divider::new(evidence, &held, reason, &unheard, which.saves)?, plan.marks);
+            let is_exempt = |write: &Write| {
                 // A wipe puts back the keys that the crew had just added.
                 let may_be_wiped =
                     matches!(write.mark, Some(Mark::PutBack(_))) && write.effect == Effect::Deletes;
-                let is_held = reason.covers(write.effect)
-                    && (may_be_wiped || !is_repair(&write))
-                    && (reason == HoldReason::Member || !is_superseded(session, &held, &write.key)?)
-                    || evidence.follows_rejected(&held, &write, unheard.iter().map(|it| it.rejection))?;
-                let lineage = if is_held { childless_lineage(session, &held, &write.key)? } else { None };
-                Ok(is_held.then_some(write.key).into_iter().chain(lineage))
-            });
-            marks = withdraw(session, marks, held.id, keys.flatten_ok())?;
-            targets.extend((marks != before).then_some(held.id));
+                Ok(is_repair(write) && !may_be_wiped
+                    || write.is_idle() && earlier.get(session, &write.key)?.is_some())
+            };
+            let (mut batch, mut weight) = (Vec::new(), 0);
+            let division = divider.divide(range, is_exempt, |write| {
+                weight +=
+                    write.key.len() + write.cut.as_ref().map_or(size_of::<Withdrawn>(), |it| it.1.weight());
+                batch.push(write);
+                if weight >= BATCH_WEIGHT {
+                    weight = 0;
+                    plan.withdraw(session, held.id, std::mem::take(&mut batch))?;
+                }
+                Ok(())
+            })?;
+            plan.withdraw(session, held.id, batch)?;
+            plan.slips
+                .extend(divider.slip().filter(|_| division.is_some() && plan.slips.len() < MOST_RETRACTED));
+            plan.divisions.extend(division);
         }
         covered.insert(held.id);
     }
-    let mut movers = commits;
-    movers.retain(|it| covered.contains(&it.id));
-    movers.extend(start_of_move(session, &held(session, first)?)?);
-    let (returning, mut copiers) = (marks.len(), BTreeSet::new());
-    for (id, keys) in moved_to(session, &movers, marks)? {
-        // Another commit is only named. Whoever picked the deletions again would otherwise be left with no record.
-        if targets.contains(&id) {
-            marks = withdraw(session, marks, id, keys.into_iter().map(Ok))?;
-        } else {
-            copiers.insert(id);
-        }
-    }
-    // Beside a move that is certain, even one new key may be a record that changed.
-    let returning = if marks.len() > returning { 1 } else { returning };
-    copiers.extend(with_many_new_keys(session, &movers, marks, returning)?);
-    Ok((marks, targets, Vec::from_iter(copiers)))
+    Ok(plan)
 }
 
 fn unrejected(
@@ -233,36 +288,17 @@ fn unrejected(
     evidence.writes(held, range).map(move |write| unless_rejected(write?)).flatten_ok()
 }
 
-/// `marks`, also withdrawing the writes of `commit` to `keys`. No commit in them is higher.
-fn withdraw(
-    session: &Session,
-    marks: Tree,
-    commit: CommitId,
-    keys: impl Iterator<Item = Result<Bytes>>,
-) -> Result<Tree> {
-    batches(keys, |key| key.len() + size_of::<Mark>()).try_fold(marks, |marks, keys| {
-        let keys = keys?.into_iter().sorted().dedup().collect_vec();
-        let earlier = marks.get_many(session, &keys)?.into_iter().map(|it| it.map(|mark| Mark::read(&mark)));
-        let widened = earlier.map(|it| {
-            Mark::Withdraw(it.iter().flat_map(Mark::targets).copied().chain([commit]).dedup().collect())
-        });
-        Mark::add(session, marks, keys.into_iter().zip(widened))
-    })
-}
-
 /// A rejection of part of a commit waits behind the rest. So it is not made on `main`, which would show the held work
 /// and wait with it.
 fn commit_beside_the_branch(
     depot: &Replica,
-    batch: &mut Batch,
     Evidence { sight, mainline, .. }: &Evidence,
-    targets: Vec<CommitId>,
     Reason { message, purpose }: Reason,
-    marks: Tree,
+    &Plan { marks, change, ref slips, ref divisions }: &Plan,
 ) -> Result<CommitId> {
-    Summary::check_message(&message)?;
-    let (session, now) = (sight.session, depot.now());
-    let mut head = BranchHead { tips: sight.latest(targets)?, ..BranchHead::at(*mainline) };
+    let (session, now, mut batch) = (sight.session, depot.now(), Batch::default());
+    let tips = sight.latest(divisions.iter().map(|it| it.commit))?;
+    let mut head = BranchHead { tips, ..BranchHead::at(*mainline) };
     if head.tips.len() > MOST_PARENTS {
         return Err(Error::Invalid(format!("reject work of at most {MOST_PARENTS} branches at a time")));
     }
@@ -276,10 +312,13 @@ fn commit_beside_the_branch(
     };
     let stint = Stint::new((depot.environment().random)(), depot.default_branch(), &head);
     let rules = purpose.added_to(Rules::usual(Policy::read(session)?.merges_fields).with(&stint));
-    let saves = (head.saves(session)?, marks);
+    let saves = (Measured { change, counts: change.counts(session)?, bulk: false }, marks);
+    let undone = Undone::by(sight, &purpose, &saves.0, marks)?;
+    let rules = rules.with(&Retraction { slips: slips.clone(), undone });
     let held = head.seal(session, &depot.identity(session)?, summary, Vec::new(), rules, saves)?;
     held.commit.check_form()?;
-    Commits::store(batch, &held);
-    Commits::share(batch, held.id);
+    Commits::store(&mut batch, &held);
+    Commits::share(&mut batch, held.id);
+    session.commit(batch)?;
     Ok(held.id)
 }

@@ -10,7 +10,7 @@ use super::evidence::{Evidence, Write};
 use super::limits::Effect;
 use super::{FieldCounts, HoldReason};
 use crate::Result;
-use crate::history::{CommitId, HeldCommit, Mark, Update};
+use crate::history::{CommitId, HeldCommit, Mark, Retraction, Slip, SlipKind, Update};
 
 #[derive(Clone)]
 pub struct Rejection {
@@ -25,6 +25,17 @@ pub struct Unheard<'a> {
     pub rejection: &'a Rejection,
     /// Holds the commit's edits of the kind that was rejected, if the rejected work was its author's.
     pub rest: Option<HoldReason>,
+    /// Where it found the slip, if that was in only some of the commit's saves.
+    slip: Option<Slip>,
+}
+
+/// How a write stands to the slips that operators have found in its commit.
+#[derive(Default)]
+pub struct BesideSlips {
+    /// Whether only other saves made it.
+    pub is_apart: bool,
+    /// Whether it is of a slip's kind too. The operator was then shown that it stays, so no limit holds it.
+    pub is_let_through: bool,
 }
 
 impl Evidence<'_> {
@@ -80,7 +91,11 @@ impl Evidence<'_> {
         for rejection in rejections {
             if self.is_beneath(held, rejection)? {
                 let rest = self.kind_of(rejection, held, rejections)?;
-                unheard.push(Unheard { rejection, rest });
+                let slip = Retraction::of(&rejection.held.commit)
+                    .slips
+                    .into_iter()
+                    .find(|it| it.commit == held.id.into());
+                unheard.push(Unheard { rejection, rest, slip });
             }
         }
         Ok(unheard)
@@ -111,6 +126,7 @@ impl Evidence<'_> {
                         let write = self.write(&held, &key)?;
                         let first = match write.effect {
                             _ if self.follows_rejected(&held, &write, others.iter().copied())? => continue,
+                            _ if write.is_idle() => continue,
                             Effect::Adds => continue,
                             Effect::Overwrites => &mut firsts[0],
                             Effect::Deletes => &mut firsts[1],
@@ -142,6 +158,17 @@ impl Evidence<'_> {
         Ok(false)
     }
 
+    pub fn beside_slips(&self, held: &HeldCommit, write: &Write, unheard: &[Unheard]) -> Result<BesideSlips> {
+        let naming = unheard.iter().filter(|it| it.rejection.targets.contains(&held.id));
+        let slips = naming.map(|it| it.slip.filter(|_| it.rejection.is_in_force)).collect::<Option<Vec<_>>>();
+        let Some(slips) = slips.filter(|it| !it.is_empty()) else { return Ok(BesideSlips::default()) };
+        let saves = held.save_log(self.sight.session)?.of_key(&write.key)?;
+        let is_apart = saves
+            .is_some_and(|it| it.saves.iter().all(|&save| slips.iter().all(|it| !it.saves.contains(save))));
+        let is_of_kind = write.effect == Effect::Deletes || slips.iter().any(|it| it.kind == SlipKind::Edits);
+        Ok(BesideSlips { is_apart, is_let_through: is_apart && is_of_kind })
+    }
+
     pub fn is_rejected(&self, id: CommitId, key: &[u8], unheard: &[Unheard]) -> Result<bool> {
         let naming =
             unheard.iter().map(|it| it.rejection).filter(|it| it.is_in_force && it.targets.contains(&id));
@@ -151,6 +178,19 @@ impl Evidence<'_> {
     fn rejected_at(&self, rejection: &Rejection, key: &[u8]) -> Result<Vec<CommitId>> {
         Ok(Mark::of(self.sight.session, rejection.held.marks, key)?
             .map_or(Vec::new(), |it| it.targets().into()))
+    }
+}
+
+impl super::Review<'_> {
+    /// How many of each held commit's edits have been rejected.
+    pub(crate) fn rejected_counts(self, holds: &[super::Hold]) -> Result<Vec<FieldCounts>> {
+        let session = self.0.session()?;
+        let evidence = &super::Reviewer::new(self.0, &session)?.evidence;
+        let found: Vec<_> =
+            holds.iter().map(|it| crate::tables::COMMITS.get(&session, &it.commit)).try_collect()?;
+        let all = super::rejections_over(evidence, &found.iter().flatten().cloned().collect_vec())?;
+        let counts = |held| RejectedWrites::of(evidence, held, &all).counts();
+        found.iter().map(|it| it.as_ref().map_or(Ok(FieldCounts::default()), counts)).collect()
     }
 }
 
@@ -173,6 +213,11 @@ impl<'a> RejectedWrites<'a> {
     }
 
     pub fn counts(&self) -> Result<FieldCounts> {
+        let question = ("rejected", self.held.id, self.marks.iter().map(|it| it.hash()).collect_vec());
+        self.evidence.findings.get_or(question, self.held.commit.summary.edits, || self.count())
+    }
+
+    fn count(&self) -> Result<FieldCounts> {
         let updates =
             self.held.change.updates(self.evidence.sight.session).take_while(|_| !self.marks.is_empty());
         let counted =

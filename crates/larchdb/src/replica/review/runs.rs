@@ -12,7 +12,7 @@ use super::evidence::{Evidence, Write};
 use super::limits::{Effect, Load};
 use super::net::{self, Entries, Link};
 use super::rejections::{Rejection, Unheard};
-use super::wholes::is_superseded;
+use super::splits::is_superseded;
 use crate::Result;
 use crate::encoding::digest;
 use crate::history::{CommitId, HeldCommit, Mark, State, Writers, batches_of_writes};
@@ -101,9 +101,10 @@ impl Evidence<'_> {
         // A rejection spares the parent of a split or join, so that must not keep the rest held.
         let is_spared =
             !unheard.is_empty() && !is_rejected && is_superseded(self.sight.session, held, &write.key)?;
-        let effect = if is_spared { Effect::Adds } else { write.effect };
+        let beside = self.beside_slips(held, &write, if is_rejected { &[] } else { unheard })?;
+        let effect = if is_spared || beside.is_let_through { Effect::Adds } else { write.effect };
         let follows = self.follows_rejected(held, &write, unheard.iter().map(|it| it.rejection))?;
-        let rest = unheard.iter().filter_map(|it| it.rest).find(|it| it.covers(effect));
+        let rest = unheard.iter().filter_map(|it| it.rest).find(|it| !beside.is_apart && it.covers(effect));
         let name = |state: &State| digest("larch review state", &state.values().collect_vec());
         Ok(Link {
             commit: held.id,

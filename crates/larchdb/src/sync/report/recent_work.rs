@@ -8,10 +8,10 @@ use larch_tree::Hash;
 use super::tonight::HOUR;
 use crate::history::{CommitId, Ledger, Summary};
 use crate::replica::arrivals::Order;
+use crate::replica::recounts::Adjustment;
 use crate::replica::rescue::unless_damaged;
-use crate::replica::review::standing_counts;
 use crate::replica::totals::{Amount, Newest, Stretch, taken_between};
-use crate::tables::{COMMITS, LEDGERS};
+use crate::tables::{COMMITS, LEDGERS, RECOUNTS};
 use crate::{FieldCounts, Result};
 
 /// How far the first look goes back for a member's last work, if it has no recent work.
@@ -84,6 +84,17 @@ impl RecentWork {
             work.recent_commits += commit.amount.0;
             work.recent = work.recent.plus(commit.amount.1);
         }
+        let mut adjustments = vec![Adjustment::default(); self.work.len()];
+        for item in RECOUNTS.all(session) {
+            let (_, recount) = item?;
+            let (member, adjustment) = recount.adjustment(since);
+            if let Some(&author) = self.authors.get(member) {
+                adjustments[author] = adjustments[author].plus(adjustment);
+            }
+        }
+        for (work, adjustment) in self.work.iter_mut().zip(adjustments) {
+            work.recent = adjustment.applied_to(work.recent);
+        }
         self.last = Some((ledger.hash(), since));
         Ok(())
     }
@@ -129,7 +140,7 @@ impl RecentWork {
         }
         let stretch = unless_damaged(Stretch::within(session, order, since, until))?.flatten();
         let [start, end] = stretch.as_ref().map_or([0; 2], |it| it.ends);
-        if work.add_older(session, taken_between(session, order, ledger, [end, order.placed()])?, since)?
+        if work.add_older(taken_between(session, order, ledger, [end, order.placed()])?, since)?
             && let Some(Stretch { times, authors, .. }) = stretch
         {
             for (name, amount, newest) in authors {
@@ -137,7 +148,7 @@ impl RecentWork {
                 work.taken.push_back(Taken { time: times[0], author, amount });
             }
             work.totalled = Some(times);
-            work.add_older(session, taken_between(session, order, ledger, [0, start])?, since)?;
+            work.add_older(taken_between(session, order, ledger, [0, start])?, since)?;
         }
         Ok(work)
     }
@@ -145,7 +156,6 @@ impl RecentWork {
     /// Says whether all of `commits` were taken from `since` on.
     fn add_older(
         &mut self,
-        session: &Session,
         commits: impl Iterator<Item = Result<(CommitId, u64, Summary)>>,
         since: u64,
     ) -> Result<bool> {
@@ -154,8 +164,7 @@ impl RecentWork {
             if time < since {
                 return Ok(false);
             }
-            let (amount, author) =
-                ((1, standing_counts(session, id, &summary)?), self.note(summary.author, (id, summary.time)));
+            let (amount, author) = ((1, summary.counts()), self.note(summary.author, (id, summary.time)));
             self.taken.push_back(Taken { time, author, amount });
         }
         Ok(true)
@@ -165,8 +174,7 @@ impl RecentWork {
         let mut new = BTreeMap::new();
         for commit in ledger.gained_since(session, last) {
             let (id, summary) = commit?;
-            let (amount, author) =
-                ((1, standing_counts(session, id, &summary)?), self.note(summary.author, (id, summary.time)));
+            let (amount, author) = ((1, summary.counts()), self.note(summary.author, (id, summary.time)));
             if let Some(arrival) = order.arrival_of(session, id)? {
                 new.insert((order.place_of(session, id)?, id), Taken { time: arrival.time, author, amount });
             }

@@ -190,7 +190,8 @@ impl Record {
             }
             HoldReason::Member => true,
             HoldReason::Deletes(_) => write.deletes,
-            HoldReason::Edits(_) => !write.adds,
+            // Each commit here is one save.
+            HoldReason::Edits(_) => deed.writes.values().any(|it| !it.adds),
             _ => false,
         }
     }

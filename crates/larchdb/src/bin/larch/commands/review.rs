@@ -4,7 +4,9 @@ use anyhow::Result;
 use clap::Args;
 use indicatif::HumanCount;
 use itertools::Itertools;
-use larchdb::{FieldCounts, HeldWork, PolicyChange, ReviewPolicy, Role, Status};
+use larchdb::{
+    Division, FieldCounts, HeldWork, PolicyChange, Rejecting, ReviewPolicy, Role, SaveSpan, Status,
+};
 
 use crate::context::Context;
 use crate::options::TakenBack;
@@ -109,15 +111,30 @@ pub fn held(context: &mut Context) -> Result<()> {
     Ok(())
 }
 
-fn held_text(
-    HeldWork { hold, summary, keys, fields, waiting, is_crew_told, may_hide_saves }: &HeldWork,
-) -> String {
-    let counts = |it: &FieldCounts| {
-        let all = [(it.added, "added"), (it.deleted, "deleted"), (it.changed, "changed")].into_iter();
-        all.filter(|(count, _)| *count > 0)
-            .map(|(count, what)| format!("{} {what}", HumanCount(count)))
-            .join(", ")
+fn counts(it: &FieldCounts) -> String {
+    let all = [(it.added, "added"), (it.deleted, "deleted"), (it.changed, "changed")].into_iter();
+    let some =
+        all.filter(|(count, _)| *count > 0).map(|(count, what)| format!("{} {what}", HumanCount(count)));
+    some.pad_using(1, |_| "none".into()).join(", ")
+}
+
+fn division_lines(Division { saves, save_count, times, goes, stays, rewritten, .. }: &Division) -> String {
+    let times = times.iter().map(|&it| show::time(it)).dedup().join(" to ");
+    let rewritten = match rewritten {
+        0 => String::new(),
+        keys => format!(", with {} that later saves wrote again", show::count(*keys, "key")),
     };
+    let noun = if saves.first == saves.last { "save" } else { "saves" };
+    format!(
+        "{noun} {saves} of its {save_count}, saved {times}\n    Edits that go: {}\n    Edits that stay: {}{rewritten}",
+        counts(goes),
+        counts(stays)
+    )
+}
+
+fn held_text(
+    HeldWork { hold, summary, keys, fields, waiting, is_crew_told, may_hide_saves, proposal }: &HeldWork,
+) -> String {
     let (id, time) = (hold.commit.short(), show::time(summary.time));
     let mut lines = vec![
         format!("{id}  {}  {time}  {}", hold.author, OneLine(summary.message.as_bytes()))
@@ -129,13 +146,14 @@ fn held_text(
     lines.extend(
         fields.iter().map(|(name, it)| format!("  Field {}: {}", OneLine(name.as_bytes()), counts(it))),
     );
+    lines.extend(proposal.iter().map(|it| format!("  `reject` would withdraw from {}", division_lines(it))));
     if *waiting > 0 {
         lines.push(format!("  Waiting behind it: {}", show::count(*waiting, "commit")));
     }
     if *may_hide_saves {
         lines.push(
-            "  Have the crew `undo` it: its van ran Larch 0.3 or earlier, or was full, so `reject` would also erase any \
-             uncommitted saves that it replaced"
+            "  Have the crew `undo` it: the commit does not list its saves, so `reject` would also erase any \
+             uncommitted saves that the slip replaced"
                 .into(),
         );
     }
@@ -175,32 +193,38 @@ pub struct Reject {
     /// What to tell the crew
     #[arg(short, long, value_name = "WHY", default_value = "", hide_default_value = true)]
     message: String,
+    /// Withdraw all that these saves wrote, and not the span that `larch held` proposes. `larch show --saves` numbers them
+    #[arg(long, value_name = "FIRST-LAST")]
+    saves: Option<SaveSpan>,
+    /// Say what would go and what would stay, and reject nothing
+    #[arg(long)]
+    dry_run: bool,
     #[command(flatten)]
     range: TakenBack,
 }
 
-pub fn reject(context: &mut Context, Reject { commit, message, range }: Reject) -> Result<()> {
-    let (replica, keys) = (context.replica()?, range.keys()?);
+pub fn reject(
+    context: &mut Context,
+    Reject { commit, message, saves, dry_run, range }: Reject,
+) -> Result<()> {
+    let (replica, which) =
+        (context.replica()?, Rejecting { saves, range: range.keys()?, why: message, dry_run });
     let review = replica.review();
-    let done = progress::busy("Rejecting", || review.reject(review.commit(&commit)?, keys, &message))?;
+    let done = progress::busy("Rejecting", || review.reject_some(review.commit(&commit)?, &which))?;
     let (edits, commits) = (show::count(done.keys, "edit"), show::count(done.commits, "commit"));
-    let text = || match done.rejection {
+    let heading = match done.rejection {
         Some(id) => format!("Rejected {edits} in {commits} by {}, with commit {}", done.author, id.short()),
+        None if done.commits > 0 => format!("Would reject {edits} in {commits} by {}", done.author),
         None => format!("{commit} has been rejected already"),
     };
-    context.out.emit(|| show::rejected_row(&done), text)?;
-    note_still_held(context, done.still_held);
-    if !done.may_have_copies.is_empty() {
-        context.out.note(format_args!(
-            "if the crew was moving those records to new keys, each is now there twice. Look with `larch show`, and \
-             `larch revert` the new keys of {}",
-            done.may_have_copies.iter().map(|it| it.short()).join(", ")
-        ));
-    }
+    let divisions =
+        done.divisions.iter().map(|it| format!("  {}: {}", it.commit.short(), division_lines(it)));
+    context.out.emit(|| show::rejected_row(&done), || [heading].into_iter().chain(divisions).join("\n"))?;
+    note_still_held(context, if dry_run { 0 } else { done.still_held });
     if done.may_hide_saves {
         context.out.note(
-            "that van ran Larch 0.3 or earlier, or was full, so any uncommitted saves that those edits replaced are in no \
-             commit. Until it next syncs, its crew can bring them back with `undo`",
+            "that work does not list its saves, so any uncommitted saves that those edits replaced are in no commit. \
+             Until the van next syncs, its crew can bring them back with `undo`",
         );
     }
     if let Some(time) = done.merged_since.map(show::time) {

@@ -1,0 +1,326 @@
+//! Dividing one held commit into the writes that a rejection withdraws and those that stay.
+
+use std::collections::HashSet;
+
+use bytes::Bytes;
+use itertools::{EitherOrBoth, Itertools};
+use larch_tree::{Hash, KeyRange};
+
+use super::evidence::{Evidence, Write};
+use super::limits::Effect;
+use super::proposing::{Fate, SaveProfile, propose, span_of};
+use super::rejections::Unheard;
+use super::splits::{childless_lineage, is_superseded};
+use super::{FieldCounts, HoldReason, ReviewPolicy};
+use crate::history::saves::{KeySaves, SaveLog};
+use crate::history::superseded::{lineage_key, parent_of};
+use crate::history::{CommitId, HeldCommit, SaveSpan, Slip, SlipKind, State, Update};
+use crate::streams::join;
+use crate::{Error, Result};
+
+/// How a rejection divides one commit.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Division {
+    /// The commit.
+    pub commit: CommitId,
+    /// The saves that lose writes.
+    pub saves: SaveSpan,
+    /// How many saves the commit has.
+    pub save_count: u32,
+    /// When the first and the last save of the span were made, in Unix seconds by the crew's clock.
+    pub times: [u64; 2],
+    /// What the withdrawn writes did to keys.
+    pub goes: FieldCounts,
+    /// What the commit does without them.
+    pub stays: FieldCounts,
+    /// How many keys of the span a later save wrote again. Those keep the later value.
+    pub rewritten: u64,
+}
+
+/// One key's part in a rejection.
+pub struct Withdrawn {
+    pub key: Bytes,
+    /// If earlier saves to the key stay: the first that goes, and the way back to the state before it.
+    pub cut: Option<(u32, Update)>,
+}
+
+/// What a commit's saves did to one key.
+struct SavedWrite {
+    net: Write,
+    /// `None` if the commit has one save, or only marks the key.
+    saves: Option<KeySaves>,
+    /// Each save to the key, with its own effect. Oldest first.
+    steps: Vec<(u32, Effect)>,
+}
+
+impl SavedWrite {
+    fn cancels_out(&self) -> bool {
+        self.net.is_idle()
+    }
+}
+
+pub struct Divider<'a> {
+    evidence: &'a Evidence<'a>,
+    held: &'a HeldCommit,
+    log: SaveLog<'a>,
+    reason: HoldReason,
+    unheard: &'a [Unheard<'a>],
+    fates: Vec<Fate>,
+    proposed: Option<SaveSpan>,
+    is_named: bool,
+}
+
+impl<'a> Divider<'a> {
+    /// Divides at the `named` saves, or else at those that Larch proposes.
+    pub fn new(
+        evidence: &'a Evidence<'a>,
+        held: &'a HeldCommit,
+        reason: HoldReason,
+        unheard: &'a [Unheard<'a>],
+        named: Option<SaveSpan>,
+    ) -> Result<Divider<'a>> {
+        let log = held.save_log(evidence.sight.session)?;
+        let (fates, is_named) = (Vec::new(), named.is_some());
+        let mut divider = Divider { evidence, held, log, reason, unheard, fates, proposed: None, is_named };
+        divider.fates = divider.proposal()?;
+        divider.proposed = span_of(&divider.fates);
+        match named {
+            Some(span) if span.last >= log.count() => {
+                let (id, all) = (held.id.short(), SaveSpan { first: 0, last: log.count() - 1 });
+                return Err(Error::Invalid(format!("commit {id} has no save {}, but only {all}", span.last)));
+            }
+            Some(span) => {
+                let fate = |save| if span.contains(save) { Fate::Goes } else { Fate::Stays };
+                divider.fates = (0..log.count()).map(fate).collect();
+            }
+            None if !unheard.is_empty() => divider.widen_if_spent()?,
+            None => {}
+        }
+        Ok(divider)
+    }
+
+    fn kind(&self) -> Option<SlipKind> {
+        match self.reason {
+            HoldReason::Deletes(_) => Some(SlipKind::Deletions),
+            HoldReason::Edits(_) => Some(SlipKind::Edits),
+            _ => None,
+        }
+    }
+
+    fn proposal(&self) -> Result<Vec<Fate>> {
+        let Some(kind) = self.kind() else {
+            let fate = if self.reason.covers(Effect::Adds) { Fate::Goes } else { Fate::Stays };
+            return Ok(vec![fate; self.log.count() as usize]);
+        };
+        let (policy, saves) = (ReviewPolicy::in_force(self.evidence.sight.session)?, self.profiles()?);
+        let limit = if kind == SlipKind::Deletions { policy.deletes } else { policy.edits };
+        let mut fates = propose(&saves, kind, limit.unwrap_or(u64::MAX));
+        // What seems one save may be a whole day's, so its other edits stay unless they are surely copies.
+        for (fate, save) in fates.iter_mut().zip(&saves).filter(|_| !self.held.commit.carries_saves()) {
+            if *fate != Fate::Stays && save.superseded < save.of_kind.max(1) {
+                let is_move = *fate == Fate::LosesHeldKindAndNewKeys && 2 * save.copies >= save.load.added;
+                *fate = if is_move { *fate } else { Fate::LosesHeldKind };
+            }
+        }
+        Ok(fates)
+    }
+
+    fn profiles(&self) -> Result<Vec<SaveProfile>> {
+        let profile = |time| SaveProfile { time, ..SaveProfile::default() };
+        let mut saves: Vec<_> = self.log.saves().map_ok(|it| profile(it.time)).try_collect()?;
+        let (mut deleted, counts) = (HashSet::new(), self.held.commit.summary.counts());
+        let may_move = counts.added > 1 && counts.added >= counts.deleted / 16;
+        for write in self.writes(KeyRange::ALL) {
+            let write = write?;
+            let is_held = !write.cancels_out() && self.reason.covers(write.net.effect);
+            for (at, &(number, effect)) in write.steps.iter().enumerate() {
+                let (save, is_of_kind) = (&mut saves[number as usize], self.reason.covers(effect));
+                let next = write.steps.get(at + 1).map(|it| it.0 as usize);
+                save.load = save.load.plus(effect.into());
+                save.of_kind += u64::from(is_of_kind);
+                save.held += u64::from(is_of_kind && is_held);
+                save.superseded +=
+                    u64::from(effect != Effect::Deletes && parent_of(&write.net.key).is_some());
+                save.rewritten_by = save.rewritten_by.into_iter().chain(next).min();
+                if may_move && effect == Effect::Deletes {
+                    deleted.extend(self.state_before(&write, number)?.value().map(|it| Hash::of(it)));
+                }
+            }
+        }
+        for write in self.writes(KeyRange::ALL).take_while(|_| !deleted.is_empty()) {
+            let write = write?;
+            if let (Effect::Adds, &(number, _)) = (write.net.effect, &write.steps[0]) {
+                let first = self.state_before(&write, number + 1)?;
+                saves[number as usize].copies +=
+                    u64::from(first.value().is_some_and(|it| deleted.contains(&Hash::of(it))));
+            }
+        }
+        Ok(saves)
+    }
+
+    /// Once all of the proposal has been rejected, the next is whatever the commit is still held for.
+    fn widen_if_spent(&mut self) -> Result<()> {
+        let mut widened = self.fates.clone();
+        for write in self.open_writes(KeyRange::ALL).filter_ok(|it| !it.cancels_out()) {
+            let write = write?;
+            if self.first_to_go(&write)?.is_some() {
+                return Ok(());
+            }
+            if self.reason.covers(write.net.effect)
+                && !self.evidence.beside_slips(self.held, &write.net, self.unheard)?.is_let_through
+            {
+                write.steps.last().into_iter().for_each(|it| widened[it.0 as usize] = Fate::Goes);
+            }
+        }
+        self.fates = widened;
+        Ok(())
+    }
+
+    fn writes(&self, range: KeyRange) -> impl Iterator<Item = Result<SavedWrite>> {
+        let listed = (self.log.count() > 1).then(|| self.log.keys(range.clone())).into_iter().flatten();
+        join(self.evidence.writes(self.held, range), listed, |net, saves| net.key.cmp(&saves.key)).map(
+            |found| {
+                let (net, saves) = match found? {
+                    EitherOrBoth::Left(net) => (net, None),
+                    EitherOrBoth::Both(net, saves) => (net, Some(saves)),
+                    EitherOrBoth::Right(saves) => {
+                        let (key, old) = (saves.key.clone(), self.log.state_before(&saves, 0)?);
+                        (Write::new(Update { key, new: old.clone(), old }, None), Some(saves))
+                    }
+                };
+                let steps = match &saves {
+                    None => vec![(self.log.count() - 1, net.effect)],
+                    Some(KeySaves { saves, .. }) if saves.len() == 1 => vec![(saves[0], net.effect)],
+                    Some(all) => {
+                        let step = |&save: &u32| -> Result<_> {
+                            let (old, new) =
+                                (self.log.state_before(all, save)?, self.log.state_before(all, save + 1)?);
+                            Ok((save, Write::new(Update { key: net.key.clone(), old, new }, None).effect))
+                        };
+                        all.saves.iter().map(step).try_collect()?
+                    }
+                };
+                let mut write = SavedWrite { net, saves, steps };
+                // A key that was deleted and then saved again has been overwritten.
+                if write.net.effect == Effect::Overwrites && !write.cancels_out() {
+                    write.steps.last_mut().into_iter().for_each(|it| it.1 = Effect::Overwrites);
+                }
+                Ok(write)
+            },
+        )
+    }
+
+    fn open_writes(&self, range: KeyRange) -> impl Iterator<Item = Result<SavedWrite>> {
+        let is_rejected =
+            |it: &SavedWrite| self.evidence.is_rejected(self.held.id, &it.net.key, self.unheard);
+        self.writes(range)
+            .map(move |it| it.and_then(|it| Ok((!is_rejected(&it)?).then_some(it))))
+            .flatten_ok()
+    }
+
+    fn state_before(&self, write: &SavedWrite, save: u32) -> Result<State> {
+        match &write.saves {
+            Some(saves) => self.log.state_before(saves, save),
+            None if save <= write.steps[0].0 => Ok(write.net.old.clone()),
+            None => Ok(write.net.new.clone()),
+        }
+    }
+
+    fn goes(&self, key: &[u8], (save, effect): (u32, Effect)) -> Result<bool> {
+        Ok(match self.fates[save as usize] {
+            Fate::Stays => false,
+            Fate::Goes => true,
+            Fate::LosesHeldKindAndNewKeys if effect == Effect::Adds => true,
+            _ => {
+                self.reason.covers(effect)
+                    && !(self.writes_lineage(key, save)?
+                        && is_superseded(self.evidence.sight.session, self.held, key)?)
+            }
+        })
+    }
+
+    fn writes_lineage(&self, key: &[u8], save: u32) -> Result<bool> {
+        let lineage = str::from_utf8(key).ok().map(|key| self.log.of_key(&lineage_key(key))).transpose()?;
+        Ok(lineage.flatten().is_some_and(|it| it.saves.contains(&save)))
+    }
+
+    /// The key loses this save and all after it.
+    fn first_to_go(&self, write: &SavedWrite) -> Result<Option<u32>> {
+        let mut first = None;
+        for &step in write.steps.iter().rev() {
+            if !self.goes(&write.net.key, step)? {
+                break;
+            }
+            first = Some(step.0);
+        }
+        Ok(first)
+    }
+
+    /// Gives `withdraw` each key in `range` that loses writes, unless the commit's write there `is_exempt`.
+    pub fn divide(
+        &self,
+        range: &KeyRange,
+        is_exempt: impl Fn(&Write) -> Result<bool>,
+        mut withdraw: impl FnMut(Withdrawn) -> Result<()>,
+    ) -> Result<Option<Division>> {
+        let (session, held) = (self.evidence.sight.session, self.held);
+        let (mut goes, mut stays, mut rewritten, mut span) =
+            <(FieldCounts, FieldCounts, u64, Option<SaveSpan>)>::default();
+        for write in self.open_writes(KeyRange::ALL) {
+            let write = write?;
+            let Write { key, old, new, .. } = &write.net;
+            let rejections = self.unheard.iter().map(|it| it.rejection);
+            let first = if !range.contains(key) || is_exempt(&write.net)? {
+                None
+            } else if !self.is_named
+                && !write.cancels_out()
+                && self.evidence.follows_rejected(held, &write.net, rejections)?
+            {
+                Some(write.steps[0].0)
+            } else {
+                let first = self.first_to_go(&write)?;
+                let earlier =
+                    write.steps.iter().filter(|_| first.is_none()).map(|&step| self.goes(key, step));
+                rewritten += u64::from(earlier.process_results(|mut all| all.contains(&true))?);
+                first
+            };
+            let kept = first.map_or_else(|| Ok(new.clone()), |save| self.state_before(&write, save))?;
+            let update =
+                |old: &State, new: &State| Update { key: key.clone(), old: old.clone(), new: new.clone() };
+            for (counts, old, new) in [(&mut stays, old, &kept), (&mut goes, &kept, new)] {
+                *counts = if old == new { *counts } else { counts.plus(FieldCounts::of(&update(old, new))) };
+            }
+            let Some(first) = first else { continue };
+            let own = SaveSpan { first, last: write.steps[write.steps.len() - 1].0 };
+            span = Some(span.map_or(own, |it| it.joined(own)));
+            withdraw(Withdrawn {
+                key: key.clone(),
+                cut: (kept != *old).then(|| (first, update(new, &kept))),
+            })?;
+            if self.writes_lineage(key, first)?
+                && let Some(key) = childless_lineage(session, held, key)?
+            {
+                withdraw(Withdrawn { key, cut: None })?;
+            }
+        }
+        let Some(saves) = span else { return Ok(None) };
+        let times = self.log.saves().filter_map_ok(|it| saves.contains(it.number).then_some(it.time));
+        let times = times.process_results(|all| all.minmax().into_option().unwrap_or_default())?.into();
+        Ok(Some(Division {
+            commit: held.id,
+            saves,
+            save_count: self.log.count(),
+            times,
+            goes,
+            stays,
+            rewritten,
+        }))
+    }
+
+    /// A named span lets through only what the proposal would have too. The rest of that needs a decision of its own.
+    pub fn slip(&self) -> Option<Slip> {
+        let saves = span_of(&self.fates).into_iter().chain(self.proposed).reduce(SaveSpan::joined)?;
+        let is_all = saves == SaveSpan { first: 0, last: self.log.count() - 1 };
+        self.kind().filter(|_| !is_all).map(|kind| Slip { commit: self.held.id.into(), saves, kind })
+    }
+}

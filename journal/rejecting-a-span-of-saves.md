@@ -1,0 +1,56 @@
+# Rejecting a span of saves
+
+## The problem
+
+A rejection withdrew a commit's last write to each key, and so took every earlier save to that key too (R201, R632, R754).
+The van kept those saves and guessed which to give back. A scrapped van lost them, and an overwritten save was only tagged.
+
+## The rule
+
+A commit now carries its saves. Under rule 15 a rejection marks a key with `Cut`, and its own change gives the state to keep.
+Merging splits the target's write at each cut, and a rejection withdraws only the parts after its own. Merging never reads the saves, so they can be erased one day.
+
+## Options
+
+All but the last were dropped on paper.
+
+| Option | What goes wrong |
+|---|---|
+| Withdraw the key, and have the depot save the earlier value again | The value gets the depot's name. A revert or an undo of the crew's commit leaves it, and two depots that cut differently make a conflict |
+| Shorten the target's write to the kept state | Whoever wrote over the slip after another depot accepted it was never shown the kept value, and so conflicts with it |
+| One cut for a commit, among the rule's data | With two different spans, the lower first save need not give the earlier state of a key |
+| Withdraw everything from one save on | Good work after the slip is lost, as the manual's note would be |
+| Split the write in parts, with the save's number in each mark | Chosen. The existing rules of replacing and withdrawing then apply unchanged |
+
+A key that was added and then wiped is in no change, so the index does not list its commit. The cut brings that commit into the key's window, and a later revert names the key.
+
+## The proposal
+
+The proposal is a heuristic, so it is a pure function whose result the operator sees first. Nothing in merging depends on it.
+
+| Option | What goes wrong |
+|---|---|
+| From the first deletion to the last | It brings back the morning's deliberate deletion (R632) |
+| Hold every other edit of that kind for a second decision | Each rejected import then needs an `accept` for the morning's work |
+| Take each save of a wipe whole | A check-in is one save, so an accidental deletion would cost the day's edits. Only its deletions go |
+| Runs of like saves, heaviest first, until the rest is within the limit | Chosen |
+
+A named span releases only what lies outside the proposal too. Otherwise a mistyped number would let a wipe in.
+
+## The model
+
+`crates/model/src/review/spans.rs` makes good saves and a slip, destroys the van, and has two depots accept, reject by range, or reject a proposed or random span. Its oracle reads no commit.
+
+Its first oracle expected the proposal to cover every save of the slip. Seed 52 refuted that: a slip of single saves ended by adding a key, which nothing tells from good work. The oracle now requires such saves to stay.
+
+Seed 58 found a loss in the proposal: after a file was imported several times, a good save was taken for its last batch. A last batch must now directly follow two equal batches of different keys.
+
+## Totals
+
+`voided.rs` read the commits of one step to find deletions that came to nothing. A van lacks those commits, and a depot that accepted first took them in two steps, so replicas disagreed (A901, A903).
+A withdrawing commit now says in its ledger entry what it takes from each target's counts, with a checksum of the keys so that equal rejections count once.
+Comparing the evening's version with mainline would be exact, but reads the whole night's change and cannot say whose work it was.
+
+## What remains
+
+The turmoil of features puts an uncommitted save under each wipe, but does not destroy the van. The simulator still commits before most wipes.
