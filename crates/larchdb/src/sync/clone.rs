@@ -98,7 +98,7 @@ pub(super) async fn clone_holding(
         Begun::Finished(replica) => {
             if let (Some(seed), true) = (&options.seed, replica.scope().is_widening()?) {
                 widen_from_seed(&replica, seed, |done, total| observer(Event::Copying { done, total }))?;
-                let mut link = connect(replica.identity(&replica.session()?)?.key).await?;
+                let link = connect(replica.identity(&replica.session()?)?.key).await?;
                 Node::brief(&replica, observer)?.exchange(link).await?;
             }
             return Ok(replica);

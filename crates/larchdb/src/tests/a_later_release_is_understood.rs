@@ -6,9 +6,7 @@ use super::support::frozen::thaw;
 use super::support::serve;
 use crate::Bytes;
 use crate::encoding::{decode, encode};
-use crate::sync::link::message::{
-    COMMITS, CONTROL, Hello, News, Notice, PROTOCOL, Request, Settled, ask, tell,
-};
+use crate::sync::link::message::{COMMITS, CONTROL, News, Notice, PROTOCOL, Request, Settled, ask, tell};
 
 const UNUSED_CHANNEL: u8 = larch_net::CHANNELS - 1;
 
