@@ -43,7 +43,7 @@ Roots wait until a round is full, so that thousands of small changes share one. 
 that damage is blamed on the same record as before.
 
 A depot with 4 million keys and ten nights of four steps (850 to 880 MB), from a cold page cache, on an idle virtual machine with 32 AMD EPYC cores. Seconds, as the median and range of three
-alternating runs of `crates/larchdb/examples/time_upkeep.sh`. The collection had just been run, so it only marks.
+alternating runs of `benches/scripts/time_upkeep.sh`. The collection had just been run, so it only marks.
 
 | | cd4d6d8 | 65e7b66 |
 |---|--:|--:|

@@ -26,7 +26,7 @@ invitation a day later. But the admitting depot knows what it had heard. So a de
 signs a revocation of the namesake. Earlier builds understand that too. A depot records a caller's certificate only after the caller's facts, or a
 replacement that brought the news itself would be taken for an heir. The revocation of an heir covers no further namesakes, or it would catch the replacement in turn.
 
-**The seeded histories** of `crates/larchdb/tests/no_stolen_key_gets_back_in.rs` found one hole in the first version of this. A grant that a ruling kept overrode
+**The seeded histories** of `crates/larchdb/tests/members/no_stolen_key_gets_back_in.rs` found one hole in the first version of this. A grant that a ruling kept overrode
 *every* revocation's list. So a depot that took a new key, ruled, and was then stolen stayed in when another revoked its old key. A ruling now overrides only the
 revocations that it knew, and those by keys that it has out, and the next ruling carries on only the grants that it knows to be sound: a later seed showed that a ruling can arrive without the admissions that it keeps. The other failures were the model's
 operator: he took a cancelled invitation for a revocation, which `revoke` now tells apart, and ruled without first revoking the stolen depot.

@@ -44,7 +44,7 @@ starts a new process, which reads footers that a serving van would remember. A p
 ```sh
 sudo apt install faketime
 cargo build --release --bin larch --example model_rows
-sudo crates/larchdb/examples/scale_model.py --age 35 --nights 3 target/release/examples/model_rows /var/tmp target/release/larch
+sudo benches/scripts/scale_model.py --age 35 --nights 3 target/release/examples/model_rows /var/tmp target/release/larch
 ```
 
 `--help` lists the other shapes of record, caps on the disk, and how to measure a depot.
@@ -72,7 +72,7 @@ did not, an edit took 1.0 reads of 3.3 to 4.0 KB. The crew's times are whole run
 With the disk capped at 20,000 reads a second, three nights on 10 million keys took 0.72 reads of 10.6 KB an edit, against 0.90 of 6.0 for 0.1. That projects to 343 s against 417.
 
 ```sh
-sudo crates/larchdb/examples/nights_under_serve.py --keys 30000000 target/release/examples/model_rows /var/tmp target/release/larch
+sudo benches/scripts/nights_under_serve.py --keys 30000000 target/release/examples/model_rows /var/tmp target/release/larch
 ```
 
 ### On an idle machine
@@ -110,7 +110,7 @@ on a busy AMD EPYC virtual machine. The depot has four cores and the vans four o
 [journal](syncing-on-a-lan.md) has the ranges, and what the fast codec would gain and cost.
 
 ```sh
-taskset -c 0-7 crates/larchdb/examples/time_sync.py target/release/examples/load_workload /var/tmp/lan \
+taskset -c 0-7 benches/scripts/time_sync.py target/release/examples/load_workload /var/tmp/lan \
     scattered 25000000 400000 target/release/larch
 ```
 

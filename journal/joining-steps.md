@@ -15,7 +15,7 @@ where one step takes 17, and spent its time on signatures and syncs of the disk.
 Only the first and last were built. Counting in commits makes every depot join the same runs, and a van that starts anywhere is on shared
 steps after at most three at each level.
 
-`crates/fleet/examples/sync_in_turn.sh`, one van at a time, one run each on a busy machine, so only the bytes are firm. Before is 2d33c1c with the changes to
+`benches/scripts/sync_in_turn.sh`, one van at a time, one run each on a busy machine, so only the bytes are firm. Before is 2d33c1c with the changes to
 reads that followed it, and after is a23024d. [The night](../docs/evidence/night.md) has the current figures.
 
 | Vans × edits | Bytes a van, down: before | After | Up: before | After | Both rounds, s: before | After |

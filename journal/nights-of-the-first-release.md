@@ -62,7 +62,7 @@ Downloads cost the same with three links; the wire ratio grows by what vans uplo
 ### One-off syncs
 
 ```sh
-crates/fleet/examples/sync_in_turn.sh /tmp/night 1 --vans 64 --edits 60 --keys 1000000
+benches/scripts/sync_in_turn.sh /tmp/night 1 --vans 64 --edits 60 --keys 1000000
 ```
 
 Vans run no server. Each runs `larch sync` over loopback, and when all have, runs it again. The figures are for both rounds, at 902b5fc.
@@ -79,7 +79,7 @@ These runs check that all roots agree, and do not use the model.
 
 ```sh
 cargo build --release --bins --examples
-crates/fleet/examples/fan_in.sh /tmp/fan-in 300 0.25 clustered 15000000 60000
+benches/scripts/fan_in.sh /tmp/fan-in 300 0.25 clustered 15000000 60000
 ```
 
 Every van runs `larch sync` at one instant, for the same day of 60,000 edits, which the depot has merged already. Each cell is one run of 37ecd70. No sync failed,
@@ -114,7 +114,7 @@ its wire ratio is mostly the fixed cost of links and commits.
 ### 150 nights
 
 ```sh
-crates/fleet/examples/month.sh /tmp/month 8 4000000 150
+benches/scripts/month.sh /tmp/month 8 4000000 150
 ```
 
 Scattered edits change 0.4% of the keys a day, with default retention, and the servers never restart. A fresh van takes 298 MiB, and the aim is 1.5 times that after

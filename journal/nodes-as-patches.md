@@ -40,7 +40,7 @@ are the kernel's counts, and processor times are good to perhaps a fifth. Second
 | All nodes as patches | 166 | 1.96 | 10.3 | 2.3 | 332 | 805 | 367 |
 
 ```sh
-sudo LARCH_PATCHES=300,1000 crates/larchdb/examples/scale_model.py --kind text --keys 2500000 --age 40 --nights 3 \
+sudo LARCH_PATCHES=300,1000 benches/scripts/scale_model.py --kind text --keys 2500000 --age 40 --nights 3 \
     target/release/examples/model_rows /var/tmp target/release/larch
 ```
 

@@ -39,7 +39,7 @@ A named span releases only what lies outside the proposal too. Otherwise a misty
 
 ## The model
 
-`crates/model/src/review/spans.rs` makes good saves and a slip, destroys the van, and has two depots accept, reject by range, or reject a proposed or random span. Its oracle reads no commit.
+`testing/model/src/review/spans.rs` makes good saves and a slip, destroys the van, and has two depots accept, reject by range, or reject a proposed or random span. Its oracle reads no commit.
 
 Its first oracle expected the proposal to cover every save of the slip. Seed 52 refuted that: a slip of single saves ended by adding a key, which nothing tells from good work. The oracle now requires such saves to stay.
 

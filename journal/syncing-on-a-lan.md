@@ -5,7 +5,7 @@ Sending 400,000 edits over loopback took six times as long as importing them.
 
 **Decision.** Keep the strong codec on every link, and stop encoding the same edits three times.
 
-Figures are from `crates/larchdb/examples/time_sync.py`, with the depot on four cores and the vans on four others of a
+Figures are from `benches/scripts/time_sync.py`, with the depot on four cores and the vans on four others of a
 busy 32-core AMD EPYC, and warm files. Builds took turns, three runs each. *Before* is 2256c30. The 400,000 edits fall among 25 million keys
 (scattered), 5 million (clustered) or 10 million (opaque), which is denser than a real day. Smaller days have 5 million keys.
 

@@ -9,7 +9,7 @@
 **Fix.** The library reads the user's limit and its control groups' once. It sizes the pool and the number of HTTP connections to fit.
 With room for under 8 threads, or 24 for links, it refuses with exit code 9.
 
-**Tests.** `crates/larchdb/tests/cli_limits_and_signals_end_cleanly.rs`.
+**Tests.** `crates/larchdb/tests/cli/limits_and_signals_end_cleanly.rs`.
 
 **Cost.** A few small reads in each process. With room for under 8 threads even `get` is refused.
 

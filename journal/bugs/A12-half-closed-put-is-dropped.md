@@ -8,6 +8,6 @@
 
 **Fix.** It is told otherwise. A watch or a wait looks for that end itself, since it would else keep its place for nobody.
 
-**Tests.** `crates/larchdb/tests/cli_limits_and_signals_end_cleanly.rs`.
+**Tests.** `crates/larchdb/tests/cli/limits_and_signals_end_cleanly.rs`.
 
 **Cost.** An abandoned watch keeps its place for up to 100 ms.

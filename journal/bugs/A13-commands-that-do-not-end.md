@@ -10,7 +10,7 @@ the network on the caller's thread.
 
 **Fix.** The program installs handlers when it is process 1. The watch polls its output. A thread of its own fetches the writes.
 
-**Tests.** `crates/larchdb/tests/cli_limits_and_signals_end_cleanly.rs`, `crates/larchdb/tests/watches_and_proofs_cover_conflicts.rs`
+**Tests.** `crates/larchdb/tests/cli/limits_and_signals_end_cleanly.rs`, `crates/larchdb/tests/merging/watches_and_proofs_cover_conflicts.rs`
 and `python/tests/test_nothing_hangs.py`.
 
 **Cost.** One thread for each open `writes_from`.

@@ -8,7 +8,7 @@
 
 **Fix.** With under 256 MiB free and no server, a save or an import first collects if the store has grown by a third of what is left.
 
-**Tests.** `crates/larchdb/tests/undo_gives_way_to_a_full_disk.rs`. Its older test now holds the server's lock, so that its disk still
+**Tests.** `crates/larchdb/tests/room/undo_gives_way_to_a_full_disk.rs`. Its older test now holds the server's lock, so that its disk still
 fills.
 
 **Cost.** One `statvfs` for each save. The save that collects waits for the whole collection, which on a tight disk gives up undo as

@@ -10,6 +10,6 @@ transaction.
 **Fix.** A panic is caught and resumed in its own caller. A replica is known by its folder's inode. A guard counts as a transaction, so
 it cannot wait for its own save.
 
-**Tests.** `replica/group/tests.rs` and `crates/larchdb/tests/a_transaction_cannot_wait_for_itself.rs`.
+**Tests.** `replica/group/tests.rs` and `crates/larchdb/tests/replicas/a_transaction_cannot_wait_for_itself.rs`.
 
 **Cost.** None.

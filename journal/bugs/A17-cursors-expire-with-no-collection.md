@@ -11,7 +11,7 @@ adds names no commit, but the rebuilt version's does, so the stamps differed.
 **Fix.** `undo` keeps the version that it leaves, until the next collection. If the rebuilt version has the wrong stamp, the branch's
 own commits are applied as they were saved.
 
-**Tests.** `crates/larchdb/tests/watches_and_proofs_cover_conflicts.rs`.
+**Tests.** `crates/larchdb/tests/merging/watches_and_proofs_cover_conflicts.rs`.
 
 **Cost.** One small record for each undo.
 

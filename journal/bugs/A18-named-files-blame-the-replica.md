@@ -10,6 +10,6 @@ of 0.1 was a `TypeError`.
 **Fix.** A named file notes its own failure, and the program reports that with exit code 1. The shared row has the warnings.
 `expecting` takes `root=` again.
 
-**Tests.** `crates/larchdb/tests/cli_limits_and_signals_end_cleanly.rs` and `python/tests/test_transactions_lose_no_update.py`.
+**Tests.** `crates/larchdb/tests/cli/limits_and_signals_end_cleanly.rs` and `python/tests/test_transactions_lose_no_update.py`.
 
 **Cost.** A missing bundle exits with 1, where it was 4.

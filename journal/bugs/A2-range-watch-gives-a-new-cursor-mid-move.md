@@ -9,6 +9,6 @@ reader acted on half a save.
 
 **Fix.** They carry the cursor that was last printed on standard output.
 
-**Tests.** `crates/larchdb/tests/watches_and_proofs_cover_conflicts.rs`.
+**Tests.** `crates/larchdb/tests/merging/watches_and_proofs_cover_conflicts.rs`.
 
 **Cost.** None.

@@ -9,7 +9,7 @@ changes.
 
 **Fix.** It names the cursor of the version that it found. Only an argument that is itself a cursor or a stamp is echoed.
 
-**Tests.** `crates/larchdb/tests/watches_and_proofs_cover_conflicts.rs`.
+**Tests.** `crates/larchdb/tests/merging/watches_and_proofs_cover_conflicts.rs`.
 
 **Cost.** Such a cursor can expire once the name has moved, with exit code 12.
 

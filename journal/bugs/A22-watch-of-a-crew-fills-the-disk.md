@@ -8,6 +8,6 @@
 
 **Fix.** A watch reads again only when the store has had a commit. That a reading stores nodes at all is D15.
 
-**Tests.** `crates/larchdb/tests/watches_and_proofs_cover_conflicts.rs`.
+**Tests.** `crates/larchdb/tests/merging/watches_and_proofs_cover_conflicts.rs`.
 
 **Cost.** None.

@@ -9,7 +9,7 @@ during its scan.
 
 **Fix.** After every 500 moves the log's versions are copied into one record. A collection drops those records first.
 
-**Tests.** `crates/larchdb/tests/watches_and_proofs_cover_conflicts.rs`.
+**Tests.** `crates/larchdb/tests/merging/watches_and_proofs_cover_conflicts.rs`.
 
 **Cost.** Every 500th save writes about 3,000 more roots. A backup holds the versions since the last collection, where it held 1,000.
 

@@ -8,6 +8,6 @@
 
 **Fix.** Both refuse any empty bound, as HTTP does.
 
-**Tests.** `crates/larchdb/tests/cli_limits_and_signals_end_cleanly.rs` and `python/tests/test_a_watch_resumes.py`.
+**Tests.** `crates/larchdb/tests/cli/limits_and_signals_end_cleanly.rs` and `python/tests/test_a_watch_resumes.py`.
 
 **Cost.** A Python program that means every conflict leaves the bound out.

@@ -8,6 +8,6 @@
 
 **Fix.** A bound that starts with two is wrong usage, unless it is joined to its option by `=`.
 
-**Tests.** `crates/larchdb/tests/cli_limits_and_signals_end_cleanly.rs`.
+**Tests.** `crates/larchdb/tests/cli/limits_and_signals_end_cleanly.rs`.
 
 **Cost.** Such a bound must be written `--prefix=--x`.

@@ -8,6 +8,6 @@
 
 **Fix.** Both must hold.
 
-**Tests.** `crates/larchdb/tests/a_transaction_cannot_wait_for_itself.rs`.
+**Tests.** `crates/larchdb/tests/replicas/a_transaction_cannot_wait_for_itself.rs`.
 
 **Cost.** None.

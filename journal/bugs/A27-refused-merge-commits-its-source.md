@@ -8,7 +8,7 @@
 
 **Fix.** The guard is checked first as well.
 
-**Tests.** `crates/larchdb/tests/a_guard_covers_all_that_a_call_does.rs`.
+**Tests.** `crates/larchdb/tests/replicas/a_guard_covers_all_that_a_call_does.rs`.
 
 **Cost.** A guarded merge runs its condition twice. If the branch moves between the two checks, the source is still committed, which
 loses nothing.

@@ -9,6 +9,6 @@ replace work that its caller never saw.
 
 **Fix.** A guarded call returns the version that it made.
 
-**Tests.** `crates/larchdb/tests/a_guard_covers_all_that_a_call_does.rs`.
+**Tests.** `crates/larchdb/tests/replicas/a_guard_covers_all_that_a_call_does.rs`.
 
 **Cost.** If other work merged, the next guard fails and the caller reads again.

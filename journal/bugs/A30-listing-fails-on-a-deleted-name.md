@@ -8,6 +8,6 @@
 
 **Fix.** It passes over a name that has gone.
 
-**Tests.** `crates/larchdb/tests/cli_limits_and_signals_end_cleanly.rs`.
+**Tests.** `crates/larchdb/tests/cli/limits_and_signals_end_cleanly.rs`.
 
 **Cost.** None.

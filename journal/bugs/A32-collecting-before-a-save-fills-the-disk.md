@@ -8,4 +8,4 @@ Found by an audit. The fix of A15 caused it.
 
 **Fix.** It collects at a third of what is free. **Cost.** A tight disk is collected more often.
 
-**Test.** `that_collection_does_not_fill_a_disk_whose_data_is_all_needed`, in `crates/larchdb/tests/undo_gives_way_to_a_full_disk.rs`.
+**Test.** `that_collection_does_not_fill_a_disk_whose_data_is_all_needed`, in `crates/larchdb/tests/room/undo_gives_way_to_a_full_disk.rs`.

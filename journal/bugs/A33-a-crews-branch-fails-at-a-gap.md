@@ -11,7 +11,7 @@ was made on a mainline which this replica lacks failed every read in the same wa
 **Fix.** A read leaves out a commit until its ancestors and its mainline are here. A merge is still refused, since it would otherwise
 miss work that has arrived.
 
-**Tests.** `crates/larchdb/tests/watches_and_proofs_cover_conflicts.rs`: those that start with `another_crews`.
+**Tests.** `crates/larchdb/tests/merging/watches_and_proofs_cover_conflicts.rs`: those that start with `another_crews`.
 
 **Cost.** One more walk over the crew's unmerged commits for each read. A read no longer says that some commits wait; a depot's
 `status` does.

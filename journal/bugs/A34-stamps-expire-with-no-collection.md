@@ -12,7 +12,7 @@ and a bare stamp has no hints from which to rebuild it.
 mainline has it. Whatever the log lets go of is kept too, in the one function that clears it. A rescue or a repair keeps those that it
 can read. Another crew's branch is never stored, so its past is rebuilt, from each retained mainline and the order in which commits came.
 
-**Tests.** In `crates/larchdb/tests/watches_and_proofs_cover_conflicts.rs`: `whatever_moves_a_branch_every_version_resumes_until_a_collection`
+**Tests.** In `crates/larchdb/tests/merging/watches_and_proofs_cover_conflicts.rs`: `whatever_moves_a_branch_every_version_resumes_until_a_collection`
 plays seeded histories, and the tests beside it cover tags, restores, damage and other crews.
 
 **Cost.** One small record for each move of a branch that is no save, until the next collection. A backup holds those versions.

@@ -8,6 +8,6 @@
 
 **Fix.** It takes both from `status`, and the tile of unmerged work counts the local edits.
 
-**Test.** `work_that_is_only_on_a_local_branch_is_outstanding`, in `crates/larchdb/tests/the_page_is_green_only_when_all_is_in.rs`.
+**Test.** `work_that_is_only_on_a_local_branch_is_outstanding`, in `crates/larchdb/tests/http/the_page_is_green_only_when_all_is_in.rs`.
 
 **Cost.** A branch or tag that is kept with unmerged edits keeps the heading at "Work outstanding". `/health` is as it was.

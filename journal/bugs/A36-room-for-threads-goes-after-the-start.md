@@ -11,7 +11,7 @@ a blocking job and has none at all. An import that could not start a stage blame
 queues a job for which it has no thread, and it is made to try again each second. A server therefore waits for room. A `sync` or a
 `clone` whose jobs have waited for three seconds exits with 9, and so does an import or an export.
 
-**Tests.** `crates/larchdb/tests/cli_limits_and_signals_end_cleanly.rs` lowers the limit of a running command, and of a server.
+**Tests.** `crates/larchdb/tests/cli/limits_and_signals_end_cleanly.rs` lowers the limit of a running command, and of a server.
 
 **Cost.** Every process that opens a replica starts a thread for each core. A runtime has one more thread, and runs one empty job a
 second. A Rust program must set up rayon's global pool before it opens a replica. If the room goes in the instant between measuring it

@@ -9,7 +9,7 @@
 **Fix.** The next day begins 18 hours after the fleet's night did, which is the night of `main@evening`. A call that delivers work over
 12 hours old also lapses when that work is a day old, for a fleet that had no night before.
 
-**Test.** `a_delivery_in_the_morning_does_not_stand_for_the_evenings`, in `crates/larchdb/tests/the_page_is_green_only_when_all_is_in.rs`.
+**Test.** `a_delivery_in_the_morning_does_not_stand_for_the_evenings`, in `crates/larchdb/tests/http/the_page_is_green_only_when_all_is_in.rs`.
 
 **Cost.** None. If fresh work is the first to reach a depot in 18 hours, that begins a night at any hour. The depot knows no time zone,
 and nothing else tells it from an evening. That case was left open.

@@ -8,6 +8,6 @@
 
 **Fix.** The library checks it in `open`, `salvage` and `clone`.
 
-**Tests.** `crates/larchdb/tests/only_its_owner_opens_a_replica.rs`.
+**Tests.** `crates/larchdb/tests/members/only_its_owner_opens_a_replica.rs`.
 
 **Cost.** A Python or Rust program that runs as another user, root included, is now refused even if it only reads.

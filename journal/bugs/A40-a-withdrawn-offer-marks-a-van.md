@@ -9,7 +9,7 @@
 **Fix.** A link's first news lists all that the peer has to deliver, so it replaces them even if it lists nothing. A commit is also
 struck off when the peer answers that it no longer has it.
 
-**Test.** `an_offer_that_was_taken_back_marks_a_van_only_until_its_next_call`, in `crates/larchdb/tests/the_page_is_green_only_when_all_is_in.rs`.
+**Test.** `an_offer_that_was_taken_back_marks_a_van_only_until_its_next_call`, in `crates/larchdb/tests/http/the_page_is_green_only_when_all_is_in.rs`.
 
 **Cost.** None.
 

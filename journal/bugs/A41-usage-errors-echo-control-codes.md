@@ -8,6 +8,6 @@
 
 **Fix.** Every usage error goes through the guard, and help shows no such value.
 
-**Test.** `so_is_an_argument_that_a_usage_error_quotes`, in `crates/larchdb/tests/cli_stored_text_cannot_drive_a_terminal.rs`.
+**Test.** `so_is_an_argument_that_a_usage_error_quotes`, in `crates/larchdb/tests/cli/stored_text_cannot_drive_a_terminal.rs`.
 
 **Cost.** Usage errors have no colour.

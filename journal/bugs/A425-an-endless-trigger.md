@@ -8,4 +8,4 @@
 
 **Fix.** SQLite may take a number of steps in proportion to the file and to what is written into it.
 
-**Test.** `an_endless_trigger_ends_its_check_in`, in `larchdb/tests/geopackages_keep_their_meaning.rs`.
+**Test.** `an_endless_trigger_ends_its_check_in`, in `larchdb/tests/files/geopackages_keep_their_meaning.rs`.

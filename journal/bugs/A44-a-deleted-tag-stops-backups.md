@@ -11,7 +11,7 @@ so that it can be merged by id. Both commands took them for needed data.
 that, and tries again. `verify` still reports what it met, and exits with 8 that once. The commit is set aside, and the next `verify`, `backup` or sync brings it back if it can be read. The version is dropped, and its sound neighbours stay.
 A depot's repair now sets such a commit aside too.
 
-**Test.** `damage_that_only_a_deleted_tag_reached_is_reported_once_and_fails_no_backup`, in `crates/larchdb/tests/watches_and_proofs_cover_conflicts.rs`. It fails without the fix.
+**Test.** `damage_that_only_a_deleted_tag_reached_is_reported_once_and_fails_no_backup`, in `crates/larchdb/tests/merging/watches_and_proofs_cover_conflicts.rs`. It fails without the fix.
 
 **Cost.** `verify` reads the replica twice in that case. A backup that meets damage runs a `verify` before it gives up. A cursor of the damaged version expires.
 

@@ -11,7 +11,7 @@ The case that A39 left open was the opposite: a first delivery at 08:00 was *Up 
 So tonight begins at noon in the depot's time zone, for standings and counts alike, and the page says when it began. Both guesses are deleted.
 A machine in UTC has not said where it is, and there tonight is the last 12 hours, as in e7d3cb9.
 
-**Tests.** `only_the_time_of_day_says_whether_a_call_was_tonights`, in `crates/larchdb/tests/the_page_is_green_only_when_all_is_in.rs`,
+**Tests.** `only_the_time_of_day_says_whether_a_call_was_tonights`, in `crates/larchdb/tests/http/the_page_is_green_only_when_all_is_in.rs`,
 fails without the fix. `crates/larchdb/src/sync/tonight.rs` tests the edges, and a change of the clocks.
 
 **Cost.** On a depot in UTC, a morning's call counts for 12 hours: no rule can do better there. A depot whose zone is far from its crews'

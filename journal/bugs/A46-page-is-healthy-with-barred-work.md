@@ -10,6 +10,6 @@
 One list of outstanding work serves the heading and the tile. It has barred commits, and members that are ahead.
 
 **Tests.** `every_warning_of_status_needs_attention` and `a_member_that_is_ahead_has_work_that_this_mainline_lacks`, in
-`crates/larchdb/tests/the_page_is_green_only_when_all_is_in.rs`. Both fail without the fix.
+`crates/larchdb/tests/http/the_page_is_green_only_when_all_is_in.rs`. Both fail without the fix.
 
 **Cost.** A new depot needs attention until its recovery key is taken away. `/health` is as it was, so a warning takes no server out of service.

@@ -8,7 +8,7 @@
 
 **Fix.** A visit that succeeded waits until its notices have left the queue, or the link has ended.
 
-**Test.** `a_van_under_a_link_rate_is_up_to_date_after_its_sync`, in `crates/larchdb/tests/the_page_is_green_only_when_all_is_in.rs`. It fails without the fix.
+**Test.** `a_van_under_a_link_rate_is_up_to_date_after_its_sync`, in `crates/larchdb/tests/http/the_page_is_green_only_when_all_is_in.rs`. It fails without the fix.
 
 **Cost.** Under a rate, a sync ends later by the time of about one record: two seconds at 64 kbit/s, by calculation.
 

@@ -10,7 +10,7 @@ waited was up to date, the alarm for it was empty, and a barred commit was calle
 **Fix.** A depot stores what each member last offered, in a new table. Whatever of that has not arrived, by any way, marks the member.
 So does a commit of its in the inbox. The heading is not green while any such work is known, and there is a metric for it.
 
-**Tests.** `crates/larchdb/tests/the_page_is_green_only_when_all_is_in.rs`.
+**Tests.** `crates/larchdb/tests/http/the_page_is_green_only_when_all_is_in.rs`.
 
 It was also looked at in headless Chromium, at 1,280 and 500 pixels, with a cut upload, a commit that waits for a barred one, two long
 sides that differ in their last word, and a van with local work. Each was shown, and no heading was green.

@@ -8,6 +8,6 @@
 
 **Fix.** It does so only for a closed pipe. The file notes its own failures, as in every other command.
 
-**Test.** `an_export_that_is_short_of_threads_does_not_blame_its_file`, in `crates/larchdb/tests/cli_limits_and_signals_end_cleanly.rs`. It fails without the fix.
+**Test.** `an_export_that_is_short_of_threads_does_not_blame_its_file`, in `crates/larchdb/tests/cli/limits_and_signals_end_cleanly.rs`. It fails without the fix.
 
 **Cost.** None.

@@ -9,6 +9,6 @@
 **Fix.** It goes by when this depot's mainline took the commit, over exactly 12 hours. A new depot's first copy goes by the commits'
 own dates. A revoked van counts among those that merged.
 
-**Tests.** `crates/larchdb/tests/the_page_is_green_only_when_all_is_in.rs`.
+**Tests.** `crates/larchdb/tests/http/the_page_is_green_only_when_all_is_in.rs`.
 
 **Cost.** Two more lookups for each of tonight's commits.

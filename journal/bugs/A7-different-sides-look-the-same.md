@@ -11,6 +11,6 @@ accents were invisible.
 is given with its code. Escapes use brackets that are themselves escaped. Fields are shown only if they tell every side from every
 other.
 
-**Tests.** `crates/larchdb/tests/the_page_is_green_only_when_all_is_in.rs`.
+**Tests.** `crates/larchdb/tests/http/the_page_is_green_only_when_all_is_in.rs`.
 
 **Cost.** The sides are compared up to their first difference.

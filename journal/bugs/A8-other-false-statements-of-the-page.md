@@ -10,7 +10,7 @@ stood for the evening's. A killed depot forgot vans, one that used bundles was b
 **Fix.** Every replica stores a sighting when a link ends, and the page reads those of other processes. A van is due again once its
 last merged work is 18 hours old. Work that came without being offered on the last link means that the van syncs elsewhere.
 
-**Tests.** `crates/larchdb/tests/the_page_is_green_only_when_all_is_in.rs`.
+**Tests.** `crates/larchdb/tests/http/the_page_is_green_only_when_all_is_in.rs`.
 
 **Cost.** A `sync` or a `clone` makes one more small durable write. A van that merged at noon and called that night reads as not heard
 from at 06:00.

@@ -14,7 +14,7 @@ its header, but keeps its barred commits. A barred commit is fetched once, and o
 through it.
 
 **Test.** `a_replaced_vans_day_is_carried_home_named_and_accepted` and `a_replaced_vans_last_bundle_can_be_accepted`, in
-`crates/larchdb/tests/the_last_copy_is_never_dropped.rs`.
+`crates/larchdb/tests/backups/the_last_copy_is_never_dropped.rs`.
 
 **Cost.** A thief's commits that vans took before they heard of the theft now cross to the depot, and take room until they are written
 off and `--change-days 0` or a short disk drops them. Each needs an operator's word.

@@ -9,6 +9,6 @@
 **Fix.** A depot does not check them. A van leaves such a mainline out, says so, and takes the commits, as it would on a link.
 
 **Test.** `a_day_is_taken_from_a_bundle_whose_mainline_a_replaced_key_signed`, in
-`crates/larchdb/tests/bundles_do_all_that_a_sync_does.rs`.
+`crates/larchdb/tests/bundles/bundles_do_all_that_a_sync_does.rs`.
 
 **Cost.** None.

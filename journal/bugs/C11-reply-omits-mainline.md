@@ -10,6 +10,6 @@
 it moves.
 
 **Test.** `a_reply_brings_the_mainline_in_which_a_written_off_commit_has_turned_up`, in
-`crates/larchdb/tests/bundles_do_all_that_a_sync_does.rs`.
+`crates/larchdb/tests/bundles/bundles_do_all_that_a_sync_does.rs`.
 
 **Cost.** A van on a fork of the same length is sent a delta that it keeps on the side.

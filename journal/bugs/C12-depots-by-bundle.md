@@ -13,7 +13,7 @@ bundle carries all that it has merged since, with all its facts. Every bundle na
 from the longest that it has.
 
 **Test.** `one_round_between_depots_goes_both_ways_and_carries_only_what_differs`, in
-`crates/larchdb/tests/bundles_do_all_that_a_sync_does.rs`.
+`crates/larchdb/tests/bundles/bundles_do_all_that_a_sync_does.rs`.
 
 **Cost.** A depot that has never met another, or not since the upgrade, puts all of its history in its first bundle. One that is dead
 and not revoked makes those bundles grow.

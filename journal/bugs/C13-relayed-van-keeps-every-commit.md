@@ -10,7 +10,7 @@
 key leaves the fleet. With one depot there is no such word, and `--change-days 0` gives up whatever is in mainline.
 
 **Test.** `word_of_what_two_depots_have_reaches_a_van_through_vans_and_lapses_with_either_depot`, in
-`crates/larchdb/tests/bundles_do_all_that_a_sync_does.rs`.
+`crates/larchdb/tests/bundles/bundles_do_all_that_a_sync_does.rs`.
 
 **Cost.** 160 bytes on each link to a van, at most once in five minutes. A depot writes a record when another's mainline moves. A van
 behind a depot of 0.2 hears no such word, and keeps its copies.

@@ -11,6 +11,6 @@ space.
 **Fix.** A lone depot is not two, and the budget applies only to what two depots have. Other copies go only when a collection leaves
 the disk short, and `status` counts them.
 
-**Test.** `a_large_van_with_room_keeps_all_that_only_one_depot_has`, in `crates/larchdb/tests/the_last_copy_is_never_dropped.rs`.
+**Test.** `a_large_van_with_room_keeps_all_that_only_one_depot_has`, in `crates/larchdb/tests/backups/the_last_copy_is_never_dropped.rs`.
 
 **Cost.** See [keeping the last copy](../keeping-the-last-copy.md).

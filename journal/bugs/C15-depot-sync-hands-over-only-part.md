@@ -10,6 +10,6 @@ first had dropped, or only the first 20,000 commits.
 **Fix.** In a one-off sync a plan counts only if it reaches the peer's mainline. Otherwise the ledgers are compared.
 
 **Test.** `one_sync_hands_a_depot_all_of_mainline_across_a_gap_in_what_is_retained`, in
-`crates/larchdb/tests/the_last_copy_is_never_dropped.rs`.
+`crates/larchdb/tests/backups/the_last_copy_is_never_dropped.rs`.
 
 **Cost.** The depot that is behind then merges in steps of its own.

@@ -9,6 +9,6 @@ was not barred.
 
 **Fix.** That test is gone. Whatever is in the inbox is kept, and so is whatever is barred.
 
-**Test.** `a_carrier_keeps_a_commit_that_its_authors_new_key_has_adopted`, in `crates/larchdb/tests/the_last_copy_is_never_dropped.rs`.
+**Test.** `a_carrier_keeps_a_commit_that_its_authors_new_key_has_adopted`, in `crates/larchdb/tests/backups/the_last_copy_is_never_dropped.rs`.
 
 **Cost.** None.

@@ -10,6 +10,6 @@
 the next round carries it.
 
 **Test.** `a_bulk_load_for_an_unknown_mainline_holds_back_no_other_commit`, in
-`crates/larchdb/tests/bundles_do_all_that_a_sync_does.rs`.
+`crates/larchdb/tests/bundles/bundles_do_all_that_a_sync_does.rs`.
 
 **Cost.** A second round. Sending it from nothing would put the whole database in the file.

@@ -12,7 +12,7 @@ shows it, but `take_outlook` reported a gap only on a van.
 What either depot merges during the round does not count, or a busy depot would never exit with 0.
 
 **Test.** `a_depot_reports_what_a_restored_depot_still_lacks_after_a_round` and `what_depots_merge_during_a_round_is_not_reported_as_lacking`,
-in `crates/larchdb/tests/bundles_do_all_that_a_sync_does.rs`.
+in `crates/larchdb/tests/bundles/bundles_do_all_that_a_sync_does.rs`.
 
 **Cost.** It still takes a second round, since the first bundle cannot know of the restore. It also caused C25.
 If the answered mainline is no longer kept, the current one is counted, which may ask for a round too many.

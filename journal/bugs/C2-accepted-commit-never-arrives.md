@@ -11,6 +11,6 @@ again, and then collected it.
 arrived, and is sought like a lost one.
 
 **Test.** `an_accepted_commit_that_the_depot_lacks_is_named_and_sought_until_it_comes`, in
-`crates/larchdb/tests/the_last_copy_is_never_dropped.rs`.
+`crates/larchdb/tests/backups/the_last_copy_is_never_dropped.rs`.
 
 **Cost.** A node reads the list of barred commits each time that its store changes.

@@ -16,7 +16,7 @@ where a depot's copies would, which that release skips.
 
 **Test.** `one_round_brings_a_small_step_of_mainline_to_the_van_that_did_not_begin_it`, `a_van_that_a_round_leaves_behind_is_reported_and_gets_mainline_in_the_next`,
 `all_of_mainline_goes_in_only_one_bundle_for_a_van_that_has_nothing_in_common` and `a_bulk_commit_reaches_a_van_that_is_behind`, in
-`crates/larchdb/tests/bundles_do_all_that_a_sync_does.rs`. All failed before the fix. The simulator fails a round between vans that leaves one behind in silence.
+`crates/larchdb/tests/bundles/bundles_do_all_that_a_sync_does.rs`. All failed before the fix. The simulator fails a round between vans that leaves one behind in silence.
 
 **Cost.** A van's bundle grows by up to 32 KiB of deltas and 16 signed steps. For a week after a round with another van, it also carries the way from that van's mainline, even to a depot.
 Two vans that have not met for a week, and are more than a tiny step apart, need a second round if the one that is ahead begins. One round could do it only if every bundle carried all of mainline.

@@ -11,4 +11,4 @@ barred for their retired key, and the write-off of a barred commit is final. The
 
 **Fix.** A van's new key adopts all the merged commits that it holds, as it did. The turmoil is random in its timing, so its passing proves little.
 
-**Test.** `work_that_two_depots_had_comes_back_after_a_new_key_if_both_lose_it`, in `crates/larchdb/tests/keys_are_replaced_in_place.rs`.
+**Test.** `work_that_two_depots_had_comes_back_after_a_new_key_if_both_lose_it`, in `crates/larchdb/tests/replicas/keys_are_replaced_in_place.rs`.

@@ -13,7 +13,7 @@ a reply with all of mainline was cut to a seed's 1,000 edits. What a van asked f
 ledgers that it names. The header says which two mainlines the copies refer to. With no earlier one, both are the new mainline.
 
 **Test.** `one_reply_brings_the_second_copy_of_a_depots_work_whatever_the_depot_has_dropped` and `a_van_asks_for_a_bulk_load_that_came_by_way_of_another_van`,
-in `crates/larchdb/tests/bundles_do_all_that_a_sync_does.rs`. Both failed before the fix. The simulator checks the same after every round.
+in `crates/larchdb/tests/bundles/bundles_do_all_that_a_sync_does.rs`. Both failed before the fix. The simulator checks the same after every round.
 
 **Cost.** With no earlier mainline, the reply also carries the values that the commits replaced, and the new values of those that are not bulk a second time.
 A bundle that is no reply is as it was, since it cannot know its recipient and earlier releases must read it. `status` counts what it left out, and the next reply brings that.

@@ -10,7 +10,7 @@ copy for good, with room to spare. A large replica drops that mainline at its ne
 **Fix.** The depot lends the commit's trees. The van compares the version after the load with its own mainline, and the version before it with
 the mainline from before, if it still has that, or else with its own too. So only what it really lacks travels.
 
-**Test.** `a_van_keeps_a_bulk_load_whichever_end_has_dropped_the_mainline_before_it`, in `crates/larchdb/tests/the_last_copy_is_never_dropped.rs`. It failed before the fix.
+**Test.** `a_van_keeps_a_bulk_load_whichever_end_has_dropped_the_mainline_before_it`, in `crates/larchdb/tests/backups/the_last_copy_is_never_dropped.rs`. It failed before the fix.
 
 **Cost.** A van that has dropped the earlier mainline downloads the values that the load replaced, since the commit's id covers them. For a load that
 rewrites every key, that is the data once more, and `sync` lasts until it has come. It happens only while no second depot has the load.

@@ -9,6 +9,6 @@
 **Fix.** A depot's bundle names the ledgers beyond which it carries everything, and the reply repeats them. Only what both the other depot and the first bundle lack is counted.
 
 **Test.** `a_reply_that_was_made_before_the_first_bundle_was_applied_reports_only_what_that_did_not_carry`, in
-`crates/larchdb/tests/bundles_do_all_that_a_sync_does.rs`. It failed before the fix.
+`crates/larchdb/tests/bundles/bundles_do_all_that_a_sync_does.rs`. It failed before the fix.
 
 **Cost.** 32 bytes for each other depot. An operator who never applies the first bundle is not told so by the reply.

@@ -9,6 +9,6 @@ that has heard of the new key", which cannot help, so the van never caught up.
 
 **Fix.** The refusal also says what to do if the key is lost: `rekey` with a new invitation.
 
-**Test.** `a_van_that_has_lost_its_new_key_is_told_the_remedy_by_bundle`, in `crates/larchdb/tests/bundles_do_all_that_a_sync_does.rs`. The simulator's operator does only what a refusal tells it to.
+**Test.** `a_van_that_has_lost_its_new_key_is_told_the_remedy_by_bundle`, in `crates/larchdb/tests/bundles/bundles_do_all_that_a_sync_does.rs`. The simulator's operator does only what a refusal tells it to.
 
 **Cost.** None.

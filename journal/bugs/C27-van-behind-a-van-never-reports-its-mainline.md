@@ -9,6 +9,6 @@ depot's new mainline on the side for ever, every command exited with 0, and no d
 
 **Fix.** A van also reports its mainline, and exits with 11, when another van's bundle shows that theirs have forked.
 
-**Test.** `a_lost_day_comes_back_from_a_van_that_only_swaps_bundles_with_another_van`, in `crates/larchdb/tests/bundles_do_all_that_a_sync_does.rs`.
+**Test.** `a_lost_day_comes_back_from_a_van_that_only_swaps_bundles_with_another_van`, in `crates/larchdb/tests/bundles/bundles_do_all_that_a_sync_does.rs`.
 
 **Cost.** A bundle does not say which van is nearer to a depot. So the van whose mainline is sound may make an empty commit too, one for each mainline, and exit with 11 until the fork has healed.

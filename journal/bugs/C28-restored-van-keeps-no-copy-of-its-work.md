@@ -9,7 +9,7 @@ mainline had the day's values, but nobody had the commit, so it could only be wr
 
 **Fix.** It also lists a commit in its own name that its mainline gains and that is not on its disk. Links and bundles already fetch what is listed.
 
-**Test.** `a_restored_van_takes_its_own_merged_commits_back_to_keep`, in `crates/larchdb/tests/bundles_do_all_that_a_sync_does.rs`. It failed without the fix.
+**Test.** `a_restored_van_takes_its_own_merged_commits_back_to_keep`, in `crates/larchdb/tests/bundles/bundles_do_all_that_a_sync_does.rs`. It failed without the fix.
 
 **Cost.** A few bytes for each edit, since the values came with mainline. By bundle it takes a second round: the depot cannot tell which of a
 van's commits that van has lost until it asks.

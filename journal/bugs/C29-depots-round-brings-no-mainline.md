@@ -8,7 +8,7 @@
 
 **Fix.** The conditions on the maker's role are gone, so a depot offers ways to its mainline as a van does, and hears in the reply if none fitted.
 
-**Test.** `a_round_that_a_depot_begins_brings_the_van_mainline_or_says_that_the_next_will`, in `crates/larchdb/tests/bundles_do_all_that_a_sync_does.rs`.
+**Test.** `a_round_that_a_depot_begins_brings_the_van_mainline_or_says_that_the_next_will`, in `crates/larchdb/tests/bundles/bundles_do_all_that_a_sync_does.rs`.
 It failed without the fix.
 
 **Cost.** A bundle between depots grows by up to 32 KiB, and by the ways for vans that such a round has left behind, for seven days after each last answered.

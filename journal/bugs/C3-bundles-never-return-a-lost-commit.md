@@ -13,7 +13,7 @@ out. If a depot's reply cannot bring the van forward, the van reports its mainli
 beyond their common ledger. `bundle apply` exits with 11 while work waits.
 
 **Test.** `the_first_round_reports_a_lost_commit_and_the_second_brings_it_back` and
-`a_lost_commit_comes_back_through_a_van_that_never_had_it`, in `crates/larchdb/tests/bundles_do_all_that_a_sync_does.rs`. In the
+`a_lost_commit_comes_back_through_a_van_that_never_had_it`, in `crates/larchdb/tests/bundles/bundles_do_all_that_a_sync_does.rs`. In the
 simulator, some vans now settle by bundles alone.
 
 **Cost.** It takes a second round. A script must go on after exit code 11.

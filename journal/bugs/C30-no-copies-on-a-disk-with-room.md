@@ -9,7 +9,7 @@ is 56 GB free. A restore of the depot then needed a write-off.
 
 **Fix.** A van that is short of room still asks for a commit of up to one edit for 64 keys, until less than a sixteenth of its store is free.
 
-**Test.** `a_van_that_is_short_of_room_still_takes_a_copy_of_a_small_commit`, in `crates/larchdb/tests/bundles_do_all_that_a_sync_does.rs`. It failed without the fix.
+**Test.** `a_van_that_is_short_of_room_still_takes_a_copy_of_a_small_commit`, in `crates/larchdb/tests/bundles/bundles_do_all_that_a_sync_does.rs`. It failed without the fix.
 It uses bundles. Links take their list from the same function, but would need a store of over 512 MiB to show it.
 
 **Cost.** Such a van's copies can reach a sixty-fourth of its store, after which the oldest give way.

@@ -10,7 +10,7 @@ never took them again. A server collects within seconds of its disk filling, so 
 **Fix.** The first collection that leaves the disk short notes the time, and one that leaves it room forgets that. Copies give way only once the note is an hour old.
 A step that does not fit on a disk with its usual room still takes their room at once.
 
-**Test.** `second_copies_give_way_only_to_a_disk_that_stays_short_of_room`, in `crates/larchdb/tests/the_last_copy_is_never_dropped.rs`. It failed without the fix.
+**Test.** `second_copies_give_way_only_to_a_disk_that_stays_short_of_room`, in `crates/larchdb/tests/backups/the_last_copy_is_never_dropped.rs`. It failed without the fix.
 The simulator's `--custody` excused any drop on a disk that had been full. In even seeds it now excuses none.
 
 **Cost.** A van that really needs that room waits an hour for it, or sets `--change-days 0` if the fleet has one depot. Two short spells that are over an hour apart,

@@ -15,7 +15,7 @@ A copy that would pass that is left, stays awaited, and mainline is kept. The va
 **Why not a budget in the request.** The depot can only guess what a copy will take on the van, where it is compressed and shares values with mainline. A bundle
 for any van has no request, and the room may change while a bundle travels.
 
-**Test.** `a_reply_brings_mainline_and_the_copies_that_fit_however_large_the_others_are`, in `crates/larchdb/tests/bundles_do_all_that_a_sync_does.rs`.
+**Test.** `a_reply_brings_mainline_and_the_copies_that_fit_however_large_the_others_are`, in `crates/larchdb/tests/bundles/bundles_do_all_that_a_sync_does.rs`.
 The script that showed the bug ended with 9 before the fix, and passed after it.
 
 **Cost.** Each reply carries the copies that do not fit again, and applying it then takes a collection.

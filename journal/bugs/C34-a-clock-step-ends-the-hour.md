@@ -8,4 +8,4 @@
 
 **Fix.** Such a note started the hour again. A step forwards still ended it, so since C37 the hour does not go by the clock at all.
 
-**Test.** `no_step_of_the_clock_shortens_that_hour_or_lengthens_it`, in `crates/larchdb/tests/the_last_copy_is_never_dropped.rs`.
+**Test.** `no_step_of_the_clock_shortens_that_hour_or_lengthens_it`, in `crates/larchdb/tests/backups/the_last_copy_is_never_dropped.rs`.

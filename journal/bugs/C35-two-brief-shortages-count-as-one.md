@@ -10,7 +10,7 @@ Work on C32's fix found it by reading, and an audit showed it on a serving van.
 so the time between two collections counts for at most 59 minutes, and two are never enough.
 
 **Test.** `brief_shortages_with_a_save_and_no_collection_between_cost_no_copy` and `two_brief_shortages_cost_no_copy_though_nothing_saw_the_room_between`, in
-`crates/larchdb/tests/the_last_copy_is_never_dropped.rs`. The first is the test that was expected to fail, with more shortages.
+`crates/larchdb/tests/backups/the_last_copy_is_never_dropped.rs`. The first is the test that was expected to fail, with more shortages.
 
 **Cost.** One more read of the catalog for a save. A van that really is short needs three collections in place of two. If all three meet a full disk, with no save
 or server to see room between them, they still count as one shortage.

@@ -9,7 +9,7 @@ The depot's disk was their only copy meanwhile.
 
 **Fix.** While any copy is awaited, it also looks every 30 seconds. That costs a read of its list, and no bytes on the link.
 
-**Test.** `a_van_with_little_room_collects_between_steps`, in `crates/simulator/src/lessons.rs`, fails without the fix.
+**Test.** `a_van_with_little_room_collects_between_steps`, in `testing/simulator/src/lessons.rs`, fails without the fix.
 
 **A wrong guess.** The check was first taken to be wrong, for asking copies of a van with no room, and was narrowed. The test still failed, since the simulator gives the room
 back when its faults end. The check is as it was.

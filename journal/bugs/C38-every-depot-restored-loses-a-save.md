@@ -10,7 +10,7 @@ No replica holds the commit, so it has to be written off. The value stays under 
 **Fix.** The budget is gone for commits of mainline, and so is the rule that a carrier drops another van's commit at once. They give way only to a disk that is
 short of room ([C41](C41-third-copies-stop-a-vans-saves.md)), or to `--change-days 0`.
 
-**Test.** `work_comes_back_from_its_author_or_its_carrier_when_every_depot_is_restored`, in `crates/larchdb/tests/the_last_copy_is_never_dropped.rs`. The script that showed the bug
+**Test.** `work_comes_back_from_its_author_or_its_carrier_when_every_depot_is_restored`, in `crates/larchdb/tests/backups/the_last_copy_is_never_dropped.rs`. The script that showed the bug
 read `k=old` before the fix and `k=good` after it. The simulator's `ChangesAreKept` no longer takes two depots as an excuse.
 
 **Cost.** A van in any fleet now keeps what it kept with a lone depot: see [the disk that a van needs](../../docs/evidence/capacity.md#the-disk-that-a-van-needs).

@@ -12,6 +12,6 @@ are counted as they come. Large copies come one at a time. One that does not fit
 
 **A guess that was dropped.** Remembering any copy that met a full disk would be simpler. But another program's passing file would then cost the copy for good, so only a copy that is stopped at its own bound is remembered.
 
-**Test.** `a_second_copy_that_cannot_fit_waits_for_room_and_fails_no_sync`, in `crates/larchdb/tests/transfers_fit_the_disk.rs`.
+**Test.** `a_second_copy_that_cannot_fit_waits_for_room_and_fails_no_sync`, in `crates/larchdb/tests/room/transfers_fit_the_disk.rs`.
 
 **Cost.** Copies whose deltas are over 512 KiB no longer come side by side. A copy that would just have fitted now waits.

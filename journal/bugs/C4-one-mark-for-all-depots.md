@@ -11,7 +11,7 @@ write, which was lost with b's disk.
 the van has it, two depots have it, or the depot declines. If the mainlines that it would refer to are gone, it travels as any other
 commit. `status` counts the list.
 
-**Test.** `a_van_keeps_a_depots_commit_whatever_depot_it_met_first`, in `crates/larchdb/tests/the_last_copy_is_never_dropped.rs`.
+**Test.** `a_van_keeps_a_depots_commit_whatever_depot_it_met_first`, in `crates/larchdb/tests/backups/the_last_copy_is_never_dropped.rs`.
 
 **Cost.** One small record for each such commit. A van of a lone depot that only ever reaches vans never empties the list.
 

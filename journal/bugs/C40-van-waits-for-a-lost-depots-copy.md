@@ -10,6 +10,6 @@ that a sync would bring it a second copy, and the remaining depot had the only o
 **Fix.** A van also asks a depot whose mainline has merged the commit. A one-off sync does so at once. A server first lets mainline be still for 30 s, since word that two depots have the commit usually makes that needless.
 A depot that lacks the commit is still not asked, since its refusal would take the commit off the van's list (C4).
 
-**Test.** `a_van_takes_its_copy_from_another_depot_if_the_author_is_lost_and_not_revoked`, in `crates/larchdb/tests/the_last_copy_is_never_dropped.rs`. The three seeds pass.
+**Test.** `a_van_takes_its_copy_from_another_depot_if_the_author_is_lost_and_not_revoked`, in `crates/larchdb/tests/backups/the_last_copy_is_never_dropped.rs`. The three seeds pass.
 
 **Cost.** One request and its refusal for each such commit in a sound fleet, if the word has not come by then.

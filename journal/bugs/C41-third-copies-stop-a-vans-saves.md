@@ -8,6 +8,6 @@
 
 **Fix.** Copies that two depots have give way as soon as a collection leaves the disk short. Second copies still wait for the hour.
 
-**Test.** `a_copy_that_two_depots_have_gives_way_as_soon_as_the_disk_is_short`, in `crates/larchdb/tests/the_last_copy_is_never_dropped.rs`.
+**Test.** `a_copy_that_two_depots_have_gives_way_as_soon_as_the_disk_is_short`, in `crates/larchdb/tests/backups/the_last_copy_is_never_dropped.rs`.
 
 **Cost.** A disk that another program fills for a moment can cost such copies. They matter only if every depot is then restored.

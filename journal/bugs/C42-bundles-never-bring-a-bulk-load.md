@@ -12,7 +12,7 @@ drops the common mainline between rounds, a silent third depot decides the base,
 
 **Fix.** Each reply that shows the guess to be wrong makes the next base shorter (`bundle/bulk_base.rs`). That ends, since every replica has the empty mainline.
 
-**Test.** `crates/larchdb/tests/a_bulk_load_always_finds_a_base.rs` scripts all five ways.
+**Test.** `crates/larchdb/tests/sync/a_bulk_load_always_finds_a_base.rs` scripts all five ways.
 
 **Cost.** A load that falls back to the empty mainline travels whole.
 

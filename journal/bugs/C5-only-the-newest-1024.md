@@ -9,6 +9,6 @@ for them.
 
 **Fix.** The list of C4 is worked off in rounds until it is empty, with no limit on commits or edits.
 
-**Test.** `any_number_of_a_lone_depots_commits_come_back`, in `crates/larchdb/tests/the_last_copy_is_never_dropped.rs`.
+**Test.** `any_number_of_a_lone_depots_commits_come_back`, in `crates/larchdb/tests/backups/the_last_copy_is_never_dropped.rs`.
 
 **Cost.** See [keeping the last copy](../keeping-the-last-copy.md).

@@ -11,7 +11,7 @@ covers every commit of the van's mainline: by its id, by an older one and the co
 whole ledger the van tries its highest 1,024 commits, which is enough to find a restored depot out.
 
 **Test.** `a_bulk_import_comes_back_and_costs_the_van_few_more_bytes` and
-`work_is_not_delivered_while_the_depot_lacks_what_it_rests_on`, in `crates/larchdb/tests/the_last_copy_is_never_dropped.rs`.
+`work_is_not_delivered_while_the_depot_lacks_what_it_rests_on`, in `crates/larchdb/tests/backups/the_last_copy_is_never_dropped.rs`.
 
 **Cost.** A kept bulk commit pins the versions before and after it, until a second depot has it or the disk is short. After a split,
 `wait --delivered` at the other depot lasts until the depots have met.

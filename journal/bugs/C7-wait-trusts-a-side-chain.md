@@ -10,6 +10,6 @@
 to ask. A peer whose mainline the van has reached and is not on also counts as lacking some of the van's, however long it is.
 
 **Test.** `a_van_is_not_current_with_a_mainline_that_it_keeps_on_the_side`, in
-`crates/larchdb/tests/the_last_copy_is_never_dropped.rs`.
+`crates/larchdb/tests/backups/the_last_copy_is_never_dropped.rs`.
 
 **Cost.** One comparison of ledgers for each receipt.

@@ -11,6 +11,6 @@ exited with 0 and `status` said `in_mainline`.
 reports its mainline at once. That commit waits, so `sync`, `status` and the depot's search all follow from rules that were there.
 
 **Test.** `a_sync_says_at_once_that_a_restored_depot_cannot_merge_the_day`, in
-`crates/larchdb/tests/the_last_copy_is_never_dropped.rs`.
+`crates/larchdb/tests/backups/the_last_copy_is_never_dropped.rs`.
 
 **Cost.** A comparison of ledgers, and an empty commit, when a van meets a depot that cannot yet merge its delivered work.

@@ -10,7 +10,7 @@
 that a depot does not keep a copy for each bundle.
 
 **Test.** `a_depot_that_never_had_a_vans_mainline_takes_its_day_at_any_age`, in
-`crates/larchdb/tests/bundles_do_all_that_a_sync_does.rs`.
+`crates/larchdb/tests/bundles/bundles_do_all_that_a_sync_does.rs`.
 
 **Cost.** Such a bundle grows by over 32 bytes for each commit in the fleet's history, and is read in proportion. Replies do not.
 

@@ -12,7 +12,7 @@ old file as `unread-…`, where reads look for what the new file lacks. Salvage 
 differently a second time. A rescue [sets the edits aside](../setting-work-aside.md), and takes them back once they read.
 
 **Tests.** `crates/store/tests/store/a_passing_read_error_destroys_nothing.rs`, and `reads_that_fail_for_a_while_cost_nothing` and
-`an_edit_that_a_bundle_had_to_leave_out…` in `crates/larchdb/tests/no_damage_destroys_sound_work.rs`.
+`an_edit_that_a_bundle_had_to_leave_out…` in `crates/larchdb/tests/damage/no_damage_destroys_sound_work.rs`.
 
 **Cost.** A bad sector is read three times. Kept files take room until their segment dies, and edits that are set aside keep two
 versions for up to 45 days. On a file system with no hard links, a mend or salvage that cannot read everything fails.

@@ -11,6 +11,6 @@ disk, and on any other each such read took room.
 so no caller needs to know.
 
 **Tests.** `a_bad_sector_in_the_log_is_not_called_damage…` and `a_tree_that_is_made_for_reading…` in the store's tests, and
-`a_commit_can_be_read_on_a_disk_that_takes_no_writes` in `crates/larchdb/tests/no_damage_destroys_sound_work.rs`.
+`a_commit_can_be_read_on_a_disk_that_takes_no_writes` in `crates/larchdb/tests/damage/no_damage_destroys_sound_work.rs`.
 
 **Cost.** Up to 64 MiB for each process. A larger rebuild still needs the disk.

@@ -10,6 +10,6 @@ command refused the folder.
 **Fix.** The reader syncs the log first if it ends in an unmarked commit. `init` finishes a store that holds no record.
 
 **Tests.** `what_it_is_shown_survives_a_power_cut` in the store's tests, and `an_init_that_is_cut_short_can_be_run_again` in
-`crates/larchdb/tests/no_damage_destroys_sound_work.rs`.
+`crates/larchdb/tests/damage/no_damage_destroys_sound_work.rs`.
 
 **Cost.** None.

@@ -12,7 +12,7 @@ the peer. Only after that is the commit replaced by saves, and it is remembered 
 replica withdraws it, so every correction holds, whether it came before the rescue or after. Where two changes are both
 unreadable, so that the keys are unknown, the range is named as lost.
 
-**Tests.** `a_correction_outlives_a_damaged_commit_that_had_been_sent` in `crates/larchdb/tests/no_damage_destroys_sound_work.rs`.
+**Tests.** `a_correction_outlives_a_damaged_commit_that_had_been_sent` in `crates/larchdb/tests/damage/no_damage_destroys_sound_work.rs`.
 
 **Cost.** In that last case mainline shows the old value until the van has seen the commit there and has sent again.
 

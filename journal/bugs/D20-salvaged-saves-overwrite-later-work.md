@@ -9,6 +9,6 @@ typo on mainline with no conflict.
 
 **Fix.** The new log ends with a commit that marks the replica as a copy, so the store never opens without it.
 
-**Tests.** `saves_that_outlive_a_salvage_replace_nothing` in `crates/larchdb/tests/no_damage_destroys_sound_work.rs`.
+**Tests.** `saves_that_outlive_a_salvage_replace_nothing` in `crates/larchdb/tests/damage/no_damage_destroys_sound_work.rs`.
 
 **Cost.** Uncommitted saves become conflicts after such a salvage.

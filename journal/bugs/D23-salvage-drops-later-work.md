@@ -16,7 +16,7 @@ If a merged commit is itself lost, the later mainline is tagged, and later commi
 lost its own has nobody to wait for. It writes that commit off, merges the rest, and saves the difference from the later mainline.
 
 **Tests.** `a_lone_depot_keeps_what_it_merged_after_a_lost_sector` and `corrections_after_a_lost_sector_outlive_a_salvage` in
-`crates/larchdb/tests/no_damage_destroys_sound_work.rs`, and `a_lost_commit_takes_no_later_one_with_it` in `tests/every_fault_in_turn`.
+`crates/larchdb/tests/damage/no_damage_destroys_sound_work.rs`, and `a_lost_commit_takes_no_later_one_with_it` in `tests/every_fault_in_turn`.
 
 **Cost.** A depot's salvage merges again all that its last log held. A branch that takes its later head cannot undo earlier saves. The
 write-off has its usual cost if a van brings the commit back. Later deletions of tags and branches are not repeated, and later

@@ -10,7 +10,7 @@ wipe was gone. The fix of D7 brought this in.
 **Fix.** An old mainline is set aside for 45 days, and readers still find it by its root. The keys on which a commit is to be
 withdrawn are set aside too, and come back once they can be read.
 
-**Tests.** `an_old_mainline_outlives_a_repair_that_could_not_read_it` in `crates/larchdb/tests/no_damage_destroys_sound_work.rs`.
+**Tests.** `an_old_mainline_outlives_a_repair_that_could_not_read_it` in `crates/larchdb/tests/damage/no_damage_destroys_sound_work.rs`.
 The keys to withdraw have no test of their own.
 
 **Cost.** Such a mainline takes room for up to 45 days. It is no longer a base for steps, and backups leave it out.

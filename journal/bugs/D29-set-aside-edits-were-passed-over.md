@@ -13,7 +13,7 @@ once reads of it have failed for 20 s. Opening the replica, `wait`, `merge` and 
 untold, opening warns, `status` says that work is only here, and those three commands name it. A deleted branch returns with its
 edits. What comes back is no move of the undo log.
 
-**Tests.** In `crates/larchdb/tests/no_damage_destroys_sound_work.rs`: `a_bundle_leaves_local_branches_alone`,
+**Tests.** In `crates/larchdb/tests/damage/no_damage_destroys_sound_work.rs`: `a_bundle_leaves_local_branches_alone`,
 `edits_that_can_be_read_again_are_in_all_that_speaks_for_the_branch`, `a_loss_that_nobody_was_told_of_ends_a_wait_unless_the_edits_are_back`
 and `edits_of_a_local_branch_come_back_for_its_merge_or_after_its_deletion`. The server's 20 s has no test of its own.
 

@@ -10,6 +10,6 @@
 in `bundle create`, the edit is set aside and comes back once the piece is mended.
 
 **Tests.** `one_wrong_byte_anywhere_in_a_van_costs_nothing` and `whatever_a_ruined_node_costs_a_van_is_named` in
-`crates/larchdb/tests/no_damage_destroys_sound_work.rs`, whose day retouches a large value.
+`crates/larchdb/tests/damage/no_damage_destroys_sound_work.rs`, whose day retouches a large value.
 
 **Cost.** A `sync` that would lose something reads the whole replica first.

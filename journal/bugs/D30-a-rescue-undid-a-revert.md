@@ -12,7 +12,7 @@ original. It also took that commit for the work of a copy of itself, since its b
 a stand-in and a revert of its original withdraws the repeated writes, whatever has become of the van. See [the rule](../saving-edits-again.md).
 
 **Tests.** `a_revert_holds_whatever_the_van_does_after_its_rescue` and `a_revert_of_the_second_of_two_lost_commits_leaves_the_first` in
-`crates/larchdb/tests/no_damage/saved_again.rs`, and `a_revert_holds_although_the_van_has_saved_that_commit_again` and
+`crates/larchdb/tests/damage/no_damage/saved_again.rs`, and `a_revert_holds_although_the_van_has_saved_that_commit_again` and
 `a_late_original_does_not_undo_the_revert_of_its_stand_in` in `no_damage_destroys_sound_work.rs`. The audit's script failed in its four forms before the fix, and passes with it.
 
 **Cost.** The reverted values show for one step of mainline. On a depot of an earlier release, or where two lost commits wrote one key, they show until the van

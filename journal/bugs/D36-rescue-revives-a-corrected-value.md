@@ -9,7 +9,7 @@
 
 **Fix.** The van chooses for each key, by [one rule](../saving-edits-again.md). It keeps the original's change, or fetches it, to tell which keys the stand-in only repeats.
 
-**Test.** `corrections_hold_although_the_van_has_saved_that_commit_again` in `crates/larchdb/tests/no_damage/saved_again.rs`, with errors that pass and
+**Test.** `corrections_hold_although_the_van_has_saved_that_commit_again` in `crates/larchdb/tests/damage/no_damage/saved_again.rs`, with errors that pass and
 with ruined nodes. It then reverts the correction, and expects the crew's values. The audit's script failed before the fix and passes with it.
 
 **Cost.** The conflict shows until the van has seen the original in mainline and has sent again. If the van can still not read the original by then, as

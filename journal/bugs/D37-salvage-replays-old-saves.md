@@ -15,7 +15,7 @@ Two more came out with it. The hidden edits waited for that very mainline, which
 them. Its nodes are now fetched. And salvage joined other crews' values from the lost mainline even where it knew the crew's own keys, so a later change to one became a conflict.
 
 **Tests.** `what_the_crew_corrects_after_a_salvage_stays_corrected` and `the_first_sync_after_a_salvage_delivers_all_that_the_lost_mainline_had_hidden` in
-`crates/larchdb/tests/no_damage/saved_again.rs`. The audit's script failed before the fix and passes with it.
+`crates/larchdb/tests/damage/no_damage/saved_again.rs`. The audit's script failed before the fix and passes with it.
 
 **Cost.** If the lost sector also hides which keys the crew saved, every value that differs from the older mainline is still joined.
 

@@ -8,7 +8,7 @@
 
 **Fix.** That of D37. A deleted branch returns only with edits that whoever deleted it could not see, and only once.
 
-**Test.** `a_branch_that_is_deleted_after_a_salvage_stays_deleted` in `crates/larchdb/tests/no_damage/saved_again.rs`. The audit's script failed before
+**Test.** `a_branch_that_is_deleted_after_a_salvage_stays_deleted` in `crates/larchdb/tests/damage/no_damage/saved_again.rs`. The audit's script failed before
 the fix and passes with it.
 
 **Cost.** None of its own.

@@ -10,7 +10,7 @@ A mend needs a peer, and no van had those nodes yet.
 **Fix.** Where nodes were lost, a lone depot's salvage verifies it. If a record that it cannot do without is damaged, the log is cut at the first lost node
 as at a lost commit, and what came after is merged again. Otherwise the damaged records are set aside. Any other replica is told to verify and mend.
 
-**Test.** `a_lone_depot_makes_again_the_nodes_that_a_sector_took` in `crates/larchdb/tests/no_damage_destroys_sound_work.rs`. The audit's sweep failed at such sectors before the fix.
+**Test.** `a_lone_depot_makes_again_the_nodes_that_a_sector_took` in `crates/larchdb/tests/damage/no_damage_destroys_sound_work.rs`. The audit's sweep failed at such sectors before the fix.
 
 **Cost.** That salvage reads the whole replica, and the depot is then like a restored copy.
 

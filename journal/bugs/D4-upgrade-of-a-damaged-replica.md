@@ -9,6 +9,6 @@
 **Fix.** Both steps only add dates, so one that meets unreadable data is left out.
 
 **Tests.** `a_replica_with_a_damaged_node_is_upgraded_all_the_same` and `a_van_of_format_1_with_any_wrong_byte_gets_its_work_home`
-in `crates/larchdb/tests/an_upgrade_loses_nothing.rs`.
+in `crates/larchdb/tests/upgrades/an_upgrade_loses_nothing.rs`.
 
 **Cost.** Such a replica lists its commits from before the upgrade by height, with no time of arrival.

@@ -8,6 +8,6 @@
 
 **Fix.** Where a dropped commit may withdraw a sound one's write, a value that the stand-in does not write is committed as a join. Keys that cannot be read at the time get theirs when they can.
 
-**Test.** `a_value_that_was_saved_after_a_revert_outlives_the_rescue_of_that_revert` in `crates/larchdb/tests/no_damage/saved_again.rs`. The audit's script failed before the fix.
+**Test.** `a_value_that_was_saved_after_a_revert_outlives_the_rescue_of_that_revert` in `crates/larchdb/tests/damage/no_damage/saved_again.rs`. The audit's script failed before the fix.
 
 **Cost.** If the revert turns up, such a key is a conflict between the two values.

@@ -8,6 +8,6 @@
 
 **Fix.** The copy has a record from its first moment that makes it refuse to open. The commit that marks it as a backup removes that.
 
-**Test.** `a_backup_that_is_killed_opens_only_if_it_was_finished` in `crates/larchdb/tests/no_damage_destroys_sound_work.rs` stops it at every operation.
+**Test.** `a_backup_that_is_killed_opens_only_if_it_was_finished` in `crates/larchdb/tests/damage/no_damage_destroys_sound_work.rs` stops it at every operation.
 
 **Cost.** One more look-up at each opening.

@@ -8,7 +8,7 @@
 
 **Fix.** A commit that a stand-in names is no such proof. A rescue makes its stand-in even if that is empty, so that the crew's next commit is covered too.
 
-**Tests.** Those of D30 and D36 in `crates/larchdb/tests/no_damage/saved_again.rs` failed without it.
+**Tests.** Those of D30 and D36 in `crates/larchdb/tests/damage/no_damage/saved_again.rs` failed without it.
 
 **Cost.** An empty commit, where a rescue can read nothing.
 

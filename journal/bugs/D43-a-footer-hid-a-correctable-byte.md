@@ -8,6 +8,6 @@
 
 **Fix.** Rounds go on until the same damage is left twice.
 
-**Test.** `wherever_rot_strikes_every_key_that_it_costs_is_named` in `crates/larchdb/tests/work_gets_home_from_a_bad_disk.rs` now lets single wrong bytes cost nothing. It failed without the fix.
+**Test.** `wherever_rot_strikes_every_key_that_it_costs_is_named` in `crates/larchdb/tests/damage/work_gets_home_from_a_bad_disk.rs` now lets single wrong bytes cost nothing. It failed without the fix.
 
 **Cost.** A node that cannot be corrected is tried again in each round that mends another.

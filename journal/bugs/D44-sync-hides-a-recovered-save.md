@@ -8,6 +8,6 @@
 
 **Fix.** A sync that has withdrawn such a commit goes round once more.
 
-**Test.** `one_sync_leaves_the_van_showing_the_values_that_it_saved_again` in `crates/larchdb/tests/no_damage/saved_again.rs`. The audit's script failed before the fix. The test was not run without it.
+**Test.** `one_sync_leaves_the_van_showing_the_values_that_it_saved_again` in `crates/larchdb/tests/damage/no_damage/saved_again.rs`. The audit's script failed before the fix. The test was not run without it.
 
 **Cost.** One more link in that sync. A van that has only bundles shows the provisional value until its next round.

@@ -10,7 +10,7 @@ The van showed the state from before them, marked provisional, until its next ro
 **Fix.** For such a withdrawal, the guess first gives mainline's value to the stand-in, which goes on claiming it, and only then takes the original out. A van that
 lacks either change leaves mainline's state as it is. Only the van's guess changes, and no rule of merging.
 
-**Test.** `a_bundle_leaves_the_van_showing_the_values_that_it_saved_again` in `crates/larchdb/tests/no_damage/saved_again.rs`, whole and by field, with one lost commit
+**Test.** `a_bundle_leaves_the_van_showing_the_values_that_it_saved_again` in `crates/larchdb/tests/damage/no_damage/saved_again.rs`, whole and by field, with one lost commit
 or two. The open bug's script failed before the fix and passes with it, by bundle and by way of a van.
 
 **Cost.** While that withdrawal is pending, moving the branch reads the newest part of the ledger. The keys are still marked provisional.

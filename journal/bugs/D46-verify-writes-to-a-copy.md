@@ -8,6 +8,6 @@
 
 **Fix.** On such a copy it does neither, and only reports.
 
-**Test.** `checking_a_copy_changes_nothing_in_it` in `crates/larchdb/tests/watches_and_proofs_cover_conflicts.rs`. The open bug's script failed before the fix and passes with it.
+**Test.** `checking_a_copy_changes_nothing_in_it` in `crates/larchdb/tests/merging/watches_and_proofs_cover_conflicts.rs`. The open bug's script failed before the fix and passes with it.
 
 **Cost.** An unused copy with damage to deleted work fails every `verify`, until something is saved to it.

@@ -13,7 +13,7 @@ keeps every readable node at its ordinal, and the commits up to the first that i
 to the replica, which saves their edits again.
 
 **Tests.** `crates/store/tests/store/a_lost_head_or_end_of_the_log_is_noticed.rs` and `the_catalog_has_a_twin.rs`, and the sweeps
-in `crates/larchdb/tests/no_damage_destroys_sound_work.rs`.
+in `crates/larchdb/tests/damage/no_damage_destroys_sound_work.rs`.
 
 **Cost.** A fold writes twice as much, and the catalog takes twice the room. The first fold after an upgrade copies all of it. A
 rotation makes one more write, unsynced. Saves that come back after a lost commit are joins, and so conflicts.

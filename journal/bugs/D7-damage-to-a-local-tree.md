@@ -10,7 +10,7 @@ all collection.
 **Fix.** The schema gives each table that holds trees a policy: fetch, rescue or drop. Once no peer has mended a node, every
 droppable record that reaches it goes, unless a record that must stay needs the node too. Marks count as part of a commit.
 
-**Tests.** The sweeps of a van and of a depot in `crates/larchdb/tests/no_damage_destroys_sound_work.rs`.
+**Tests.** The sweeps of a van and of a depot in `crates/larchdb/tests/damage/no_damage_destroys_sound_work.rs`.
 
 **Cost.** After a repair that leaves damage, one more walk of the inner nodes.
 

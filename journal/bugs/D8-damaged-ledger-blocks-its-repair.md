@@ -9,6 +9,6 @@
 **Fix.** Both go on without what they cannot read; whatever writes looks again. A repair greets the peer and then only asks for
 nodes.
 
-**Tests.** `a_serving_van_mends_whatever_its_depot_has` and the sweeps in `crates/larchdb/tests/no_damage_destroys_sound_work.rs`.
+**Tests.** `a_serving_van_mends_whatever_its_depot_has` and the sweeps in `crates/larchdb/tests/damage/no_damage_destroys_sound_work.rs`.
 
 **Cost.** A link for repair no longer passes on news or commits.

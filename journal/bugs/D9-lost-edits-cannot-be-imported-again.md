@@ -9,7 +9,7 @@
 **Fix.** An imported edit whose cell is back at its exported value is never passed over. It is refused, and `--keep-mine` saves
 just that cell. So no path that loses an edit has to tell the importer.
 
-**Tests.** In `crates/larchdb/tests/cli_stale_exports_undo_no_other_work.rs`:
+**Tests.** In `crates/larchdb/tests/cli/stale_exports_undo_no_other_work.rs`:
 `an_edit_that_was_put_back_by_a_revert_or_lost_can_be_imported_again`.
 
 **Cost.** A file whose edit was corrected back needs `--keep-newer` each time that it is imported.

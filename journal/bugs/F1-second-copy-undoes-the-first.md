@@ -10,7 +10,7 @@ had changed, with exit 0.
 **Fix.** Each import leaves a receipt of the cells that it changed. A later row of that export with another value there is
 refused, and `--keep-newer` or `--keep-mine` decides just those cells.
 
-**Tests.** In `crates/larchdb/tests/cli_stale_exports_undo_no_other_work.rs`: `two_copies_of_one_export_keep_each_others_edits`,
+**Tests.** In `crates/larchdb/tests/cli/stale_exports_undo_no_other_work.rs`: `two_copies_of_one_export_keep_each_others_edits`,
 `two_exports_of_one_version_are_not_copies`.
 
 **Cost.** One clerk who changes a cell again after importing it is refused too, since the bytes are the same.

@@ -9,7 +9,7 @@
 
 **Fix.** What an export showed never changes. No option deletes an entry that has no form in the file's format.
 
-**Tests.** In `crates/larchdb/tests/cli_stale_exports_undo_no_other_work.rs`:
+**Tests.** In `crates/larchdb/tests/cli/stale_exports_undo_no_other_work.rs`:
 `overwriting_once_does_not_let_the_file_delete_what_it_never_showed`.
 
 **Cost.** A CSV or GeoJSON edition no longer clears plain values from its range. A note names them.

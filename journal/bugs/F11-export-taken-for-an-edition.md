@@ -8,7 +8,7 @@
 
 **Fix.** An edition is a file with no stamps that is imported with `--replace --overwrite`.
 
-**Tests.** In `crates/larchdb/tests/cli_stale_exports_undo_no_other_work.rs`:
+**Tests.** In `crates/larchdb/tests/cli/stale_exports_undo_no_other_work.rs`:
 `an_export_with_most_rows_edited_keeps_the_columns_that_it_lacks`.
 
 **Cost.** A new edition needs `--overwrite`.

@@ -9,8 +9,8 @@
 **Fix.** A receipt shows that the edit has been imported, so it is passed over with a note. If the cell is back at its exported
 value, or only history shows the earlier import, the file is refused.
 
-**Tests.** In `crates/larchdb/tests/cli_stale_exports_undo_no_other_work.rs` and
-`crates/larchdb/tests/cli_exports_of_other_replicas_undo_no_work.rs`: `an_edit_that_has_been_corrected_is_not_repeated`,
+**Tests.** In `crates/larchdb/tests/cli/stale_exports_undo_no_other_work.rs` and
+`crates/larchdb/tests/cli/exports_of_other_replicas_undo_no_work.rs`: `an_edit_that_has_been_corrected_is_not_repeated`,
 `an_edit_that_was_imported_elsewhere_and_corrected_is_not_repeated`.
 
 **Cost.** Each edited row is looked up in the commits since its export. For a replica whose history does not show the edit, see F44.

@@ -10,8 +10,8 @@ likewise.
 **Fix.** Any replica finds the stamped record in its history, or refuses the row. It deletes only if it can find the very
 version that was exported.
 
-**Tests.** In `crates/larchdb/tests/cli_exports_of_other_replicas_undo_no_work.rs` and
-`crates/larchdb/tests/cli_stale_exports_undo_no_other_work.rs`:
+**Tests.** In `crates/larchdb/tests/cli/exports_of_other_replicas_undo_no_work.rs` and
+`crates/larchdb/tests/cli/stale_exports_undo_no_other_work.rs`:
 `only_the_files_own_edit_is_saved_whatever_the_importer_has_exported`,
 `an_edit_of_what_has_changed_since_is_a_conflict_there_too`,
 `a_van_that_has_let_its_history_go_refuses_just_the_rows_that_it_cannot_judge`,

@@ -10,7 +10,7 @@ settle it.
 **Fix.** The stamp of a key in conflict has a digest of its sides. A row settles just those, with its own. Other sides leave an
 unedited row idle, and refuse an edited one.
 
-**Tests.** In `crates/larchdb/tests/cli_respellings_hide_no_edit.rs` and `crates/larchdb/tests/cli_files_keep_their_meaning.rs`:
+**Tests.** In `crates/larchdb/tests/cli/respellings_hide_no_edit.rs` and `crates/larchdb/tests/cli/files_keep_their_meaning.rs`:
 `resolving_settles_only_the_sides_that_the_file_showed`, `a_changed_row_joins_its_conflict_unless_the_import_resolves`.
 
 **Cost.** Eight more letters in such a stamp.

@@ -10,7 +10,7 @@ row of units became a record.
 **Fix.** A stamp has a digest of its key, which also proves that spaces belong to an id. Every number in a pattern's key is
 checked. A first row with text in two or more columns of numbers is refused.
 
-**Tests.** In `crates/larchdb/tests/cli_respellings_hide_no_edit.rs`: `no_record_lands_under_another_key`,
+**Tests.** In `crates/larchdb/tests/cli/respellings_hide_no_edit.rs`: `no_record_lands_under_another_key`,
 `a_row_of_units_is_no_record`.
 
 **Cost.** A real first record that looks like units needs `--totals keep`.

@@ -8,6 +8,6 @@
 
 **Fix.** A `crs` cell is an object only if it parses as one. Every record that an import builds is parsed before it is stored.
 
-**Tests.** In `crates/larchdb/tests/cli_respellings_hide_no_edit.rs`: `a_coordinate_system_that_is_text_stays_json`.
+**Tests.** In `crates/larchdb/tests/cli/respellings_hide_no_edit.rs`: `a_coordinate_system_that_is_text_stays_json`.
 
 **Cost.** One more parse of each edited record.

@@ -9,7 +9,7 @@ undid all 30 of a crew's edits.
 
 **Fix.** The stamp names the export, whose id covers its range.
 
-**Tests.** In `crates/larchdb/tests/cli_stale_exports_undo_no_other_work.rs`:
+**Tests.** In `crates/larchdb/tests/cli/stale_exports_undo_no_other_work.rs`:
 `importing_one_district_does_not_spoil_anothers_file`.
 
 **Cost.** That of the stamps, which [the design](../stamps-in-exported-rows.md) lists.

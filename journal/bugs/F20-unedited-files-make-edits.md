@@ -11,7 +11,7 @@ became fields, ids were copied into properties, and bad bytes became U+FFFD.
 NumPy's rounding is a respelling. What it abridges, what a shapefile cuts, and renamed columns are refused. Only an edition
 makes a field of a blank. Bytes that the encoding lacks are refused with their line.
 
-**Tests.** In `crates/larchdb/tests/cli_respellings_hide_no_edit.rs` and
+**Tests.** In `crates/larchdb/tests/cli/respellings_hide_no_edit.rs` and
 `crates/formats/tests/spreadsheet_files_give_one_result.rs`: `what_numpy_or_a_shapefile_spoils_is_never_saved`,
 `an_unedited_table_adds_no_field`, `bytes_that_the_encoding_lacks_are_refused`,
 `keys_and_whole_values_are_guarded_against_any_respelling`,

@@ -8,6 +8,6 @@
 
 **Fix.** A row whose label is foreign or lost may not differ from what the file showed. With `--force` each difference joins a conflict. Each check-in numbers its bases after a random gap.
 
-**Test.** `rows_of_unknown_age_are_refused_or_make_conflicts`, in `larchdb/tests/a_file_replaces_only_what_its_writer_saw.rs`.
+**Test.** `rows_of_unknown_age_are_refused_or_make_conflicts`, in `larchdb/tests/files/a_file_replaces_only_what_its_writer_saw.rs`.
 
 **Cost.** A script that drops `larch_row` is now refused at its first check-in too.

@@ -8,4 +8,4 @@
 
 **Fix.** A rewritten layer deletes only what the earliest generation that its labels allow had. The rest is named.
 
-**Test.** `a_frame_deletes_no_feature_that_it_never_had`, in `larchdb/tests/a_file_replaces_only_what_its_writer_saw.rs`.
+**Test.** `a_frame_deletes_no_feature_that_it_never_had`, in `larchdb/tests/files/a_file_replaces_only_what_its_writer_saw.rs`.

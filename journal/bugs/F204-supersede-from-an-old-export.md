@@ -8,4 +8,4 @@
 
 **Fix.** It refuses a file in which any stamp is of another value of an old key. An import would merge, but nothing tells which piece the later work is about.
 
-**Test.** `pieces_of_an_old_export_supersede_no_correction`, in `larchdb/tests/a_file_replaces_only_what_its_writer_saw.rs`.
+**Test.** `pieces_of_an_old_export_supersede_no_correction`, in `larchdb/tests/files/a_file_replaces_only_what_its_writer_saw.rs`.

@@ -8,4 +8,4 @@
 
 **Fix.** The pattern of its keys does too.
 
-**Test.** `a_new_edition_deletes_only_keys_that_its_pattern_can_make`, in `larchdb/tests/a_file_replaces_only_what_its_writer_saw.rs`.
+**Test.** `a_new_edition_deletes_only_keys_that_its_pattern_can_make`, in `larchdb/tests/files/a_file_replaces_only_what_its_writer_saw.rs`.

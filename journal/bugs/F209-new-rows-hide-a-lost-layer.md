@@ -8,4 +8,4 @@
 
 **Fix.** Only a rename, a split or a join does.
 
-**Test.** `new_rows_excuse_only_the_deletions_that_they_succeed`, in `larchdb/tests/a_file_replaces_only_what_its_writer_saw.rs`.
+**Test.** `new_rows_excuse_only_the_deletions_that_they_succeed`, in `larchdb/tests/files/a_file_replaces_only_what_its_writer_saw.rs`.

@@ -8,7 +8,7 @@
 
 **Fix.** GeoJSON uses the same survey, and adds `larch_key` if it finds none.
 
-**Tests.** In `crates/larchdb/tests/cli_respellings_hide_no_edit.rs`:
+**Tests.** In `crates/larchdb/tests/cli/respellings_hide_no_edit.rs`:
 `features_whose_properties_lack_their_keys_are_exported_with_them`.
 
 **Cost.** A GeoJSON export reads its range twice.

@@ -8,4 +8,4 @@
 
 **Fix.** It does. While that local branch exists, a check-in on another needs `--force`.
 
-**Test.** `a_trial_branchs_file_goes_to_no_other_branch_unasked`, in `larchdb/tests/a_file_replaces_only_what_its_writer_saw.rs`.
+**Test.** `a_trial_branchs_file_goes_to_no_other_branch_unasked`, in `larchdb/tests/files/a_file_replaces_only_what_its_writer_saw.rs`.

@@ -8,6 +8,6 @@
 
 **Fix.** It has their span, and up to 4,000 keys a Bloom filter. Both follow the old fields, so 0.3.0 reads the word as before.
 
-**Test.** `word_of_a_large_check_in_covers_its_keys_and_spares_others`, in `larchdb/tests/a_file_replaces_only_what_its_writer_saw.rs`.
+**Test.** `word_of_a_large_check_in_covers_its_keys_and_spares_others`, in `larchdb/tests/files/a_file_replaces_only_what_its_writer_saw.rs`.
 
 **Cost.** Up to 800 bytes in that commit. Needless conflicts within the span remain, and grow with the number of keys.

@@ -8,4 +8,4 @@
 
 **Fix.** They are laid inside the transaction.
 
-**Test.** `a_split_fills_in_its_fields_from_the_version_that_it_is_saved_on`, in `larchdb/tests/a_file_replaces_only_what_its_writer_saw.rs`.
+**Test.** `a_split_fills_in_its_fields_from_the_version_that_it_is_saved_on`, in `larchdb/tests/files/a_file_replaces_only_what_its_writer_saw.rs`.

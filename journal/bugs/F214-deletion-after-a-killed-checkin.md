@@ -8,4 +8,4 @@
 
 **Fix.** Every key that a killed check-in saved is compared.
 
-**Test.** `a_feature_that_an_old_frame_added_can_be_renamed_after_a_kill`, in `larchdb/tests/a_file_replaces_only_what_its_writer_saw.rs`.
+**Test.** `a_feature_that_an_old_frame_added_can_be_renamed_after_a_kill`, in `larchdb/tests/files/a_file_replaces_only_what_its_writer_saw.rs`.

@@ -8,4 +8,4 @@
 
 **Fix.** The file keeps every name that it may have had since its last refresh, and word under any of them counts.
 
-**Test.** `a_copy_that_was_made_after_a_kill_undoes_no_correction`, in `larchdb/tests/a_file_replaces_only_what_its_writer_saw.rs`.
+**Test.** `a_copy_that_was_made_after_a_kill_undoes_no_correction`, in `larchdb/tests/files/a_file_replaces_only_what_its_writer_saw.rs`.

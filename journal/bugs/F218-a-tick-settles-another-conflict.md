@@ -8,4 +8,4 @@
 
 **Fix.** A side keeps its number, and no other ever gets it.
 
-**Test.** `a_sides_number_is_never_given_to_another`, in `larchdb/tests/a_working_copy_may_be_open_elsewhere.rs`.
+**Test.** `a_sides_number_is_never_given_to_another`, in `larchdb/tests/files/a_working_copy_may_be_open_elsewhere.rs`.

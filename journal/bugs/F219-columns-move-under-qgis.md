@@ -8,4 +8,4 @@
 
 **Fix.** Columns and new rows keep their places. A malformed label is refused.
 
-**Test.** `rows_and_columns_keep_their_places`, in `larchdb/tests/a_working_copy_may_be_open_elsewhere.rs`.
+**Test.** `rows_and_columns_keep_their_places`, in `larchdb/tests/files/a_working_copy_may_be_open_elsewhere.rs`.

@@ -9,7 +9,7 @@
 **Fix.** An outcome holds a value only if it is to be written. Each part of a batch stops at 1 MiB of those, and its other rows
 are judged when their turn comes.
 
-**Tests.** In `crates/larchdb/tests/cli_respellings_hide_no_edit.rs`: `a_small_file_over_large_records_needs_little_memory`.
+**Tests.** In `crates/larchdb/tests/cli/respellings_hide_no_edit.rs`: `a_small_file_over_large_records_needs_little_memory`.
 
 **Cost.** Edits of large records are judged on one core.
 

@@ -8,6 +8,6 @@
 
 **Fix.** Larch does not open a file whose journal this process has open.
 
-**Test.** `a_wal_file_is_never_overlooked`, in `larchdb/tests/a_working_copy_may_be_open_elsewhere.rs`.
+**Test.** `a_wal_file_is_never_overlooked`, in `larchdb/tests/files/a_working_copy_may_be_open_elsewhere.rs`.
 
 **Cost.** Such a program must close the file first, or run the command.

@@ -8,6 +8,6 @@
 
 **Fix.** An edit that may stand for other land than is due stays as one side of a conflict. Keeping a side that knew nothing of a split puts the split's lineage in conflict. A split of an edited child falls with its maker, and its pieces become conflicts. Merging is unchanged.
 
-**Test.** The first two tests and the random one in `larchdb/tests/wrong_land_is_always_a_conflict.rs`.
+**Test.** The first two tests and the random one in `larchdb/tests/land/wrong_land_is_always_a_conflict.rs`.
 
 **Cost.** An office may have one or two more conflicts to settle. For values with no geometry, Larch cannot tell that an edit left the land alone, so some of those are needless. Saves that resolve are no longer grouped with others.

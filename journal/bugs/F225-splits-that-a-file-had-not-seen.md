@@ -8,6 +8,6 @@
 
 **Fix.** The file notes the ids of each base's splits and joins. A split conflicts if they differ now, or its parent is gone.
 
-**Test.** The two tests of a checked-in split in `larchdb/tests/wrong_land_is_always_a_conflict.rs`.
+**Test.** The two tests of a checked-in split in `larchdb/tests/land/wrong_land_is_always_a_conflict.rs`.
 
 **Cost.** A checkout makes one more lookup for each feature. A file from 0.3 has no such notes, and is judged by its outlines.

@@ -8,4 +8,4 @@
 
 **Fix.** A checkout also finds a field that follows one prefix, and parents may be named by that field. With no pattern, a check-in refuses to leave a renumbered feature under its old key. A row that is its base's only heir keeps its `id`.
 
-**Test.** `patterned_keys_follow_their_field`, in `larchdb/tests/wrong_land_is_always_a_conflict.rs`.
+**Test.** `patterned_keys_follow_their_field`, in `larchdb/tests/land/wrong_land_is_always_a_conflict.rs`.

@@ -8,4 +8,4 @@
 
 **Fix.** A name is old if the lineage has it. Any other must match, or is refused. Copies of a row whose outlines lie within its old bounds are its children.
 
-**Test.** `parents_are_recorded_once_or_refused` and `pieces_that_name_no_parent_are_still_a_split`, in `larchdb/tests/wrong_land_is_always_a_conflict.rs`.
+**Test.** `parents_are_recorded_once_or_refused` and `pieces_that_name_no_parent_are_still_a_split`, in `larchdb/tests/land/wrong_land_is_always_a_conflict.rs`.

@@ -8,6 +8,6 @@
 
 **Fix.** Only text is read as a Python literal, and only at the top.
 
-**Tests.** In `crates/larchdb/tests/cli_respellings_hide_no_edit.rs`: `an_edit_deep_in_a_record_is_found`.
+**Tests.** In `crates/larchdb/tests/cli/respellings_hide_no_edit.rs`: `an_edit_deep_in_a_record_is_found`.
 
 **Cost.** None.

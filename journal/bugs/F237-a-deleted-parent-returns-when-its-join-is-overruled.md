@@ -8,4 +8,4 @@
 
 **Fix.** The parent comes back only as a side against that deletion. A depot sees this when it resolves. For a van, [rule 12](../splits-and-joins.md#rule-12) does it when the resolution merges.
 
-**Test.** `an_overruled_join_brings_a_deleted_parent_back_only_as_a_side`, in `larchdb/tests/splits_and_joins_lose_no_land.rs`.
+**Test.** `an_overruled_join_brings_a_deleted_parent_back_only_as_a_side`, in `larchdb/tests/land/splits_and_joins_lose_no_land.rs`.

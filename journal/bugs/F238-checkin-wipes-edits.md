@@ -8,4 +8,4 @@
 
 **Fix.** The zero is saved. The column is refused. The file records each side that it shows, and any other edit of that layer is refused.
 
-**Test.** `every_difference_is_saved_or_refused`, in `larchdb/tests/a_working_copy_may_be_open_elsewhere.rs`.
+**Test.** `every_difference_is_saved_or_refused`, in `larchdb/tests/files/a_working_copy_may_be_open_elsewhere.rs`.

@@ -8,4 +8,4 @@
 
 **Fix.** Only a sole INTEGER key is the row's number. Any other table is read by its `rowid`, or refused if it has none.
 
-**Test.** `generated_columns_and_those_of_a_primary_key_are_imported`, in `larchdb/tests/geopackages_keep_their_meaning.rs`.
+**Test.** `generated_columns_and_those_of_a_primary_key_are_imported`, in `larchdb/tests/files/geopackages_keep_their_meaning.rs`.

@@ -8,7 +8,7 @@
 
 **Fix.** Names count for nothing. The record of an export that no file has is never looked up.
 
-**Tests.** In `crates/larchdb/tests/cli_stale_exports_undo_no_other_work.rs`:
+**Tests.** In `crates/larchdb/tests/cli/stale_exports_undo_no_other_work.rs`:
 `files_with_the_same_cells_are_told_apart_by_their_stamps`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** A field comes before the row's number. An export notes which cells show JSON. `_fid` always stands for `fid`, so no table is needed to tell.
 
-**Test.** `an_export_keeps_names_types_and_keys`, in `larchdb/tests/geopackages_keep_their_meaning.rs`.
+**Test.** `an_export_keeps_names_types_and_keys`, in `larchdb/tests/files/geopackages_keep_their_meaning.rs`.
 
 **Cost.** A property `_fid` now shows as `__fid`. If a program saves an export as a new file, a new fleet still gets its lists as text.

@@ -8,4 +8,4 @@
 
 **Fix.** Exports write `type` first.
 
-**Test.** `a_sequence_of_features_starts_as_gdal_expects`, in `larchdb/tests/geopackages_keep_their_meaning.rs`.
+**Test.** `a_sequence_of_features_starts_as_gdal_expects`, in `larchdb/tests/files/geopackages_keep_their_meaning.rs`.

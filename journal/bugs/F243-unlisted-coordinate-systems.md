@@ -8,6 +8,6 @@
 
 **Fix.** A file gets the stored definition and name. Systems are compared by the ids inside their definitions, and failing that by their text.
 
-**Test.** `a_system_that_epsg_does_not_list_is_kept` and `a_system_is_known_by_its_definition`, in `larchdb/tests/geopackages_keep_their_meaning.rs`.
+**Test.** `a_system_that_epsg_does_not_list_is_kept` and `a_system_is_known_by_its_definition`, in `larchdb/tests/files/geopackages_keep_their_meaning.rs`.
 
 **Cost.** Larch has only EPSG's definitions. GDAL finds none for another system that came from GeoJSON as just a name.

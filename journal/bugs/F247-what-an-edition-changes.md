@@ -8,4 +8,4 @@
 
 **Fix.** An edition's texts are taken as they are. A `--replace` that would bring back a superseded record needs `--force`.
 
-**Test.** `an_edition_keeps_its_own_figures_and_undoes_no_split_unasked`, in `larchdb/tests/cli_files_keep_their_meaning.rs`.
+**Test.** `an_edition_keeps_its_own_figures_and_undoes_no_split_unasked`, in `larchdb/tests/cli/files_keep_their_meaning.rs`.

@@ -8,6 +8,6 @@
 
 **Fix.** An exported geometry that comes back as its own rounding is refused.
 
-**Test.** `a_rounded_export_moves_no_boundary`, in `larchdb/tests/cli_files_keep_their_meaning.rs`.
+**Test.** `a_rounded_export_moves_no_boundary`, in `larchdb/tests/cli/files_keep_their_meaning.rs`.
 
 **Cost.** Rounding on purpose needs `--exact`.

@@ -8,4 +8,4 @@
 
 **Fix.** A guess is marked too. A key that is guessed to be absent has no row, and is still only noted.
 
-**Test.** `an_export_marks_a_guess`, in `larchdb/tests/a_file_replaces_only_what_its_writer_saw.rs`.
+**Test.** `an_export_marks_a_guess`, in `larchdb/tests/files/a_file_replaces_only_what_its_writer_saw.rs`.

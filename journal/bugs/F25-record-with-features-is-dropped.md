@@ -10,6 +10,6 @@ deleted it.
 **Fix.** An object with another type is a record, as is one in a `.geojsonl` file that does not start as a collection. One with
 no type and with the key field is refused.
 
-**Tests.** In `crates/larchdb/tests/cli_respellings_hide_no_edit.rs`: `a_record_with_a_list_of_features_is_no_collection`.
+**Tests.** In `crates/larchdb/tests/cli/respellings_hide_no_edit.rs`: `a_record_with_a_list_of_features_is_no_collection`.
 
 **Cost.** A collection with no `type` whose own member has the key's name is refused.

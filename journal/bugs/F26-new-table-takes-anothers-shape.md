@@ -8,6 +8,6 @@
 
 **Fix.** A neighbour counts only if the key pattern could have made its key. A dropped `fid` is listed with the respellings.
 
-**Tests.** In `crates/larchdb/tests/cli_respellings_hide_no_edit.rs`: `a_new_table_does_not_take_the_shape_of_another`.
+**Tests.** In `crates/larchdb/tests/cli/respellings_hide_no_edit.rs`: `a_new_table_does_not_take_the_shape_of_another`.
 
 **Cost.** None.

@@ -8,7 +8,7 @@
 
 **Fix.** A new row takes the system of the records next to its key, and is refused if they differ.
 
-**Tests.** In `crates/larchdb/tests/cli_respellings_hide_no_edit.rs`:
+**Tests.** In `crates/larchdb/tests/cli/respellings_hide_no_edit.rs`:
 `a_new_row_takes_the_coordinate_system_of_those_next_to_it`.
 
 **Cost.** Two seeks for each new row of projected data.

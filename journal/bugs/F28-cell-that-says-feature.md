@@ -8,6 +8,6 @@
 
 **Fix.** A feature also has `properties` or a `geometry` that is not text, which no row of a table has.
 
-**Tests.** In `crates/larchdb/tests/cli_respellings_hide_no_edit.rs`: `a_cell_that_says_feature_makes_none`.
+**Tests.** In `crates/larchdb/tests/cli/respellings_hide_no_edit.rs`: `a_cell_that_says_feature_makes_none`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** It names the snapshot that the export read, after the rows.
 
-**Tests.** In `crates/larchdb/tests/cli_respellings_hide_no_edit.rs`: `an_export_names_the_version_that_it_wrote`.
+**Tests.** In `crates/larchdb/tests/cli/respellings_hide_no_edit.rs`: `an_export_names_the_version_that_it_wrote`.
 
 **Cost.** The line comes after the rows. The test does not force the race; a run of 600 exports beside a writer had no mismatch.

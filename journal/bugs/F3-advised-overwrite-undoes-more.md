@@ -10,7 +10,7 @@
 and the new `--keep-mine`, which decide only what is named. `--overwrite` is advised only for a file with no stamps, where the
 refusal counts every key that it would change and names the fields that an edition would drop.
 
-**Tests.** In `crates/larchdb/tests/cli_stale_exports_undo_no_other_work.rs`:
+**Tests.** In `crates/larchdb/tests/cli/stale_exports_undo_no_other_work.rs`:
 `one_file_can_be_edited_and_imported_again_and_again`, `files_with_the_same_cells_are_told_apart_by_their_stamps`.
 
 **Cost.** One more option on each face.

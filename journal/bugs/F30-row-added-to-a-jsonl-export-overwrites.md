@@ -11,7 +11,7 @@ is an export.
 **Fix.** In a file that has stamps, such a row replaces a stored value only if the export is known here, and does not show that
 the key has changed since. Otherwise it is judged as in a CSV export. The crew model no longer takes it for a plain write.
 
-**Tests.** In `crates/larchdb/tests/cli_stale_exports_undo_no_other_work.rs`:
+**Tests.** In `crates/larchdb/tests/cli/stale_exports_undo_no_other_work.rs`:
 `a_row_that_is_added_to_json_lines_replaces_no_later_work`.
 
 **Cost.** It is a refusal, where `e7d3cb9` made a conflict. A program that mixes its own rows into an export may need

@@ -10,7 +10,7 @@ that row whole.
 
 **Fix.** `sift` changes the base instead, and leaves the row as the file has it.
 
-**Tests.** In `crates/larchdb/tests/cli_stale_exports_undo_no_other_work.rs`:
+**Tests.** In `crates/larchdb/tests/cli/stale_exports_undo_no_other_work.rs`:
 `a_files_side_of_a_conflict_has_the_edits_that_were_imported_before`.
 
 **Cost.** None known.

@@ -13,7 +13,7 @@ case, `an_export_of_nothing_is_remembered`, was given an export with rows when s
 that have changed since that export are refused.
 
 **Tests.** `an_export_of_nothing_is_remembered` is back as `e7d3cb9` had it, and the crew model no longer excuses JSON Lines with no
-stamps. In `crates/larchdb/tests/cli_files_with_no_stamp_undo_no_work.rs`: `an_export_with_none_of_its_rows_left_deletes_no_newer_key`,
+stamps. In `crates/larchdb/tests/cli/files_with_no_stamp_undo_no_work.rs`: `an_export_with_none_of_its_rows_left_deletes_no_newer_key`,
 `a_programs_rows_replace_a_range_whatever_has_been_dumped`.
 
 **Cost.** A program that replaces a range with its own rows needs `--overwrite` to undo others' writes, if that range was once exported with none of its keys ([F53](F53-one-dump-stops-a-programs-replace.md)). Such an

@@ -11,7 +11,7 @@ import of it. A refusal leaves no receipt, so the next export is the same again.
 **Fix.** A dump has the stamps of the last one of the same data only if nothing has happened to that: no commit since has had other
 values, and none tells of its import. Otherwise it gets stamps of its own. The older file is still refused.
 
-**Tests.** In `crates/larchdb/tests/cli_stale_exports_undo_no_other_work.rs`:
+**Tests.** In `crates/larchdb/tests/cli/stale_exports_undo_no_other_work.rs`:
 `a_fresh_dump_is_not_taken_for_an_earlier_one_of_the_same_data`.
 
 **Cost.** Two dumps of equal data differ in their stamps if the data changed in between, or a van got commits that it does not hold.

@@ -8,4 +8,4 @@
 
 **Fix.** A rewritten layer needs `--force` to delete over 1,000 features, or any if it has no extent, which GDAL writes last.
 
-**Test.** `a_layer_that_was_only_partly_written_deletes_nothing`, in `larchdb/tests/a_file_replaces_only_what_its_writer_saw.rs`.
+**Test.** `a_layer_that_was_only_partly_written_deletes_nothing`, in `larchdb/tests/files/a_file_replaces_only_what_its_writer_saw.rs`.

@@ -8,4 +8,4 @@
 
 **Fix.** The file records where the check-in was. Any other place refuses it if those edits have changed.
 
-**Test.** `an_edit_that_is_taken_back_after_a_kill_is_not_dropped_elsewhere`, in `larchdb/tests/a_file_replaces_only_what_its_writer_saw.rs`.
+**Test.** `an_edit_that_is_taken_back_after_a_kill_is_not_dropped_elsewhere`, in `larchdb/tests/files/a_file_replaces_only_what_its_writer_saw.rs`.

@@ -8,4 +8,4 @@
 
 **Fix.** A repeat joins a conflict, as any other does.
 
-**Test.** `a_file_that_is_sent_again_is_not_told_to_double_its_new_feature`, in `larchdb/tests/a_file_replaces_only_what_its_writer_saw.rs`.
+**Test.** `a_file_that_is_sent_again_is_not_told_to_double_its_new_feature`, in `larchdb/tests/files/a_file_replaces_only_what_its_writer_saw.rs`.

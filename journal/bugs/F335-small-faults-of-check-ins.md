@@ -8,4 +8,4 @@
 
 **Fix.** That cut is no edit. Conflicts are read for every key that the file shows. The plan checks keys.
 
-**Test.** The last three tests in `larchdb/tests/a_working_copy_saves_just_its_edits.rs`.
+**Test.** The last three tests in `larchdb/tests/files/a_working_copy_saves_just_its_edits.rs`.

@@ -1,6 +1,6 @@
 # F336: An equal split hid a further one
 
-**Found by.** The random test of land in `larchdb/tests/wrong_land_is_always_a_conflict.rs`, at seeds 20669, 30833 and 40167.
+**Found by.** The random test of land in `larchdb/tests/land/wrong_land_is_always_a_conflict.rs`, at seeds 20669, 30833 and 40167.
 
 **How it showed.** Two crews made the very same split, and one split a piece again. That piece stayed under its own pieces, with no conflict.
 

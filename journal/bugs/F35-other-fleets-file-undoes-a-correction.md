@@ -9,7 +9,7 @@ with no note. `e7d3cb9` has it too.
 
 **Fix.** Another fleet's rows get receipts and a search of history like any others. They may still add any key.
 
-**Tests.** In `crates/larchdb/tests/cli_stale_exports_undo_no_other_work.rs`:
+**Tests.** In `crates/larchdb/tests/cli/stale_exports_undo_no_other_work.rs`:
 `another_fleets_export_does_not_repeat_an_edit_that_was_changed_back`.
 
 **Cost.** Each edited row is looked up in the whole log. A deleted key still comes back from such a file, as the manual says.

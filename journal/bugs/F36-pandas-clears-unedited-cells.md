@@ -15,7 +15,7 @@ the same figures is refused. So is a truth in another case, or an emptied `None`
 About 90 awkward texts were sent through ten routes of GDAL, geopandas, pandas and LibreOffice, each in a column of its own. Up to 23 a
 route were saved as edits before, and none is now.
 
-**Tests.** In `crates/larchdb/tests/cli_stale_exports_undo_no_other_work.rs`:
-`text_that_pandas_would_clear_is_exported_with_a_guard`. The rest are in `crates/larchdb/tests/cli_programs_make_no_false_edits.rs`.
+**Tests.** In `crates/larchdb/tests/cli/stale_exports_undo_no_other_work.rs`:
+`text_that_pandas_would_clear_is_exported_with_a_guard`. The rest are in `crates/larchdb/tests/cli/programs_make_no_false_edits.rs`.
 
 **Cost.** A script that reads the cells sees `'N/A`, as it sees `'02138`. Writing `1-2-3` out as a date on purpose needs `--exact`.

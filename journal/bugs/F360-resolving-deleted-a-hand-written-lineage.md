@@ -8,4 +8,4 @@
 
 **Fix.** The chosen value stays.
 
-**Test.** `a_chosen_value_stays_though_its_key_looks_like_a_lineage`, in `larchdb/tests/splits_and_joins_lose_no_land.rs`.
+**Test.** `a_chosen_value_stays_though_its_key_looks_like_a_lineage`, in `larchdb/tests/land/splits_and_joins_lose_no_land.rs`.

@@ -8,4 +8,4 @@
 
 **Fix.** A key with more slashes than the pattern is of the table only if its record's fields make it. So the lot `12/3` can still be deleted.
 
-**Test.** `a_new_edition_spares_the_records_under_its_own`, in `larchdb/tests/a_file_replaces_only_what_its_writer_saw.rs`.
+**Test.** `a_new_edition_spares_the_records_under_its_own`, in `larchdb/tests/files/a_file_replaces_only_what_its_writer_saw.rs`.

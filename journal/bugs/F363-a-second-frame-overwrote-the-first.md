@@ -8,6 +8,6 @@
 
 **Fix.** Rows that were read before a checked-in edit never replace it. Both sides are kept.
 
-**Test.** `a_second_frame_that_changes_all_that_the_first_changed_keeps_both_sides` and `several_frames_of_any_age_lose_nothing`, in `larchdb/tests/a_file_replaces_only_what_its_writer_saw.rs`.
+**Test.** `a_second_frame_that_changes_all_that_the_first_changed_keeps_both_sides` and `several_frames_of_any_age_lose_nothing`, in `larchdb/tests/files/a_file_replaces_only_what_its_writer_saw.rs`.
 
 **Cost.** One frame that changes a cell again after its check-in makes a conflict too, unless the layer is read again first.

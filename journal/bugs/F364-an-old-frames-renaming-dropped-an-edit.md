@@ -8,4 +8,4 @@
 
 **Fix.** It must also have every cell that was checked in since.
 
-**Test.** `a_frame_renames_a_feature_only_with_its_edits`, in `larchdb/tests/a_file_replaces_only_what_its_writer_saw.rs`.
+**Test.** `a_frame_renames_a_feature_only_with_its_edits`, in `larchdb/tests/files/a_file_replaces_only_what_its_writer_saw.rs`.

@@ -8,4 +8,4 @@
 
 **Fix.** A row that was edited in place is compared with the branch's receipt for that file. If it has gone back on a saved cell, both sides are kept.
 
-**Test.** `an_edit_that_is_taken_back_after_a_lost_answer_is_a_side`, in `larchdb/tests/a_file_replaces_only_what_its_writer_saw.rs`.
+**Test.** `an_edit_that_is_taken_back_after_a_lost_answer_is_a_side`, in `larchdb/tests/files/a_file_replaces_only_what_its_writer_saw.rs`.

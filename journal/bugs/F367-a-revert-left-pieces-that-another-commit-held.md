@@ -8,4 +8,4 @@
 
 **Fix.** Its second commit removes unedited pieces, and gives the parents back. Anything else that is wrong in the family becomes a conflict, also after the revert of a resolution.
 
-**Test.** `histories_that_once_lost_or_doubled_land`, in `larchdb/tests/any_history_of_splits_keeps_the_land.rs`.
+**Test.** `histories_that_once_lost_or_doubled_land`, in `larchdb/tests/land/any_history_of_splits_keeps_the_land.rs`.

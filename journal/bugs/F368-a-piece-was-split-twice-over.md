@@ -8,4 +8,4 @@
 
 **Fix.** `supersede` refuses such a piece until the conflict is resolved. A check-in records it as a rival.
 
-**Test.** `histories_that_once_lost_or_doubled_land`, in `larchdb/tests/any_history_of_splits_keeps_the_land.rs`. `a_checked_in_split_of_a_piece_that_a_rival_has_joined_conflicts`, in `larchdb/tests/wrong_land_is_always_a_conflict.rs`.
+**Test.** `histories_that_once_lost_or_doubled_land`, in `larchdb/tests/land/any_history_of_splits_keeps_the_land.rs`. `a_checked_in_split_of_a_piece_that_a_rival_has_joined_conflicts`, in `larchdb/tests/land/wrong_land_is_always_a_conflict.rs`.

@@ -8,6 +8,6 @@
 
 **Fix.** Such a lineage counts up its member `retold`.
 
-**Test.** `histories_that_once_lost_or_doubled_land`, in `larchdb/tests/any_history_of_splits_keeps_the_land.rs`.
+**Test.** `histories_that_once_lost_or_doubled_land`, in `larchdb/tests/land/any_history_of_splits_keeps_the_land.rs`.
 
 **Cost.** Larch 0.3 ignores that member, and drops it when it resolves.

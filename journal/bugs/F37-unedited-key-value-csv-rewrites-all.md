@@ -9,8 +9,8 @@
 **Fix.** The stamp says whether its row has a whole value or a record's fields, and the wrong reading is refused. That also covers a JSON Lines
 export with `--key key`, and records with just the fields `key` and `value` without `--key`, which an audit found later.
 
-**Tests.** In `crates/larchdb/tests/cli_stale_exports_undo_no_other_work.rs`: `an_export_of_whole_values_is_not_taken_for_records`. In
-`crates/larchdb/tests/cli_files_with_no_stamp_undo_no_work.rs`: `whole_values_and_records_are_not_taken_for_each_other`.
+**Tests.** In `crates/larchdb/tests/cli/stale_exports_undo_no_other_work.rs`: `an_export_of_whole_values_is_not_taken_for_records`. In
+`crates/larchdb/tests/cli/files_with_no_stamp_undo_no_work.rs`: `whole_values_and_records_are_not_taken_for_each_other`.
 
 **Cost.** None known.
 

@@ -11,8 +11,8 @@
 row has that stamp under its own key. The key that it left is refused too, or `--replace --keep-newer` would delete the record and not add it.
 For dates in other columns, see F36.
 
-**Tests.** In `crates/larchdb/tests/cli_stale_exports_undo_no_other_work.rs`: `an_export_is_added_under_other_keys_only_when_asked`. In
-`crates/larchdb/tests/cli_files_with_no_stamp_undo_no_work.rs`: `a_row_whose_id_has_changed_is_neither_added_nor_deleted_unasked`.
+**Tests.** In `crates/larchdb/tests/cli/stale_exports_undo_no_other_work.rs`: `an_export_is_added_under_other_keys_only_when_asked`. In
+`crates/larchdb/tests/cli/files_with_no_stamp_undo_no_work.rs`: `a_row_whose_id_has_changed_is_neither_added_nor_deleted_unasked`.
 
 **Cost.** Changing an id on purpose needs `--keep-mine`, and `guarded_text_is_taken_literally_and_loses_just_its_guard` now gives it. A file with
 a copied row is sorted twice. JSON Lines rows are exempt, since programs rename their keys.

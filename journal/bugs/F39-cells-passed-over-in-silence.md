@@ -9,6 +9,6 @@ give "0 changed" and no note. `e7d3cb9` has it too.
 
 **Fix.** Each stored member that stays against the row is counted and listed as a respelling.
 
-**Tests.** In `crates/larchdb/tests/cli_stale_exports_undo_no_other_work.rs`: `members_that_are_kept_against_the_file_are_named`.
+**Tests.** In `crates/larchdb/tests/cli/stale_exports_undo_no_other_work.rs`: `members_that_are_kept_against_the_file_are_named`.
 
 **Cost.** A program that drops every feature's `id` or `bbox` now gives a respelt cell for each.

@@ -8,4 +8,4 @@
 
 **Fix.** It refuses them.
 
-**Test.** `histories_that_once_lost_or_doubled_land`, in `larchdb/tests/any_history_of_splits_keeps_the_land.rs`.
+**Test.** `histories_that_once_lost_or_doubled_land`, in `larchdb/tests/land/any_history_of_splits_keeps_the_land.rs`.

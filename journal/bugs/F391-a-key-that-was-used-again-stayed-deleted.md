@@ -8,4 +8,4 @@
 
 **Fix.** Once a family has no dispute left, [each of its keys is checked](../splits-and-joins.md#one-history-stands).
 
-**Test.** `histories_that_once_lost_or_doubled_land`, in `larchdb/tests/any_history_of_splits_keeps_the_land.rs`.
+**Test.** `histories_that_once_lost_or_doubled_land`, in `larchdb/tests/land/any_history_of_splits_keeps_the_land.rs`.

@@ -8,7 +8,7 @@
 
 **Fix.** The export is looked up by the id in the stamp. One that has been let go leads to a refusal.
 
-**Tests.** In `crates/larchdb/tests/cli_stale_exports_undo_no_other_work.rs`:
+**Tests.** In `crates/larchdb/tests/cli/stale_exports_undo_no_other_work.rs`:
 `files_with_the_same_cells_are_told_apart_by_their_stamps`.
 
 **Cost.** That of the stamps, which [the design](../stamps-in-exported-rows.md) lists.

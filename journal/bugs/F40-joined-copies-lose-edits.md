@@ -7,6 +7,6 @@
 **Fix.** In a file with stamps, a row that is as it was exported gives way to an edited one. Different edits of one key are refused,
 with their lines.
 
-**Tests.** In `crates/larchdb/tests/cli_files_with_no_stamp_undo_no_work.rs`: `joined_copies_of_json_lines_keep_both_sets_of_edits`.
+**Tests.** In `crates/larchdb/tests/cli/files_with_no_stamp_undo_no_work.rs`: `joined_copies_of_json_lines_keep_both_sets_of_edits`.
 
 **Cost.** A program that appends several writes of one key to an export needs `--keep last`.

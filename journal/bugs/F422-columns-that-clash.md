@@ -8,4 +8,4 @@
 
 **Fix.** The outline then goes in the column `WKT`, and such a name gets quotes.
 
-**Test.** `a_table_has_a_column_for_every_field_and_the_outline`, in `larchdb/tests/cli_files_keep_their_meaning.rs`.
+**Test.** `a_table_has_a_column_for_every_field_and_the_outline`, in `larchdb/tests/cli/files_keep_their_meaning.rs`.

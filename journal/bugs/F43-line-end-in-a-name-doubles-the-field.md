@@ -7,6 +7,6 @@ lacked the field was not matched at all, so it got the trimmed name.
 
 **Fix.** One function, `column_name`, does both. A record that lacks the field takes the name from its table.
 
-**Tests.** In `crates/larchdb/tests/cli_programs_make_no_false_edits.rs`: `a_name_that_a_header_cannot_show_keeps_its_field`.
+**Tests.** In `crates/larchdb/tests/cli/programs_make_no_false_edits.rs`: `a_name_that_a_header_cannot_show_keeps_its_field`.
 
 **Cost.** None known.

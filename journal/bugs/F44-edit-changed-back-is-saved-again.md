@@ -9,7 +9,7 @@ the same file. So did a depot, if the import and the correction were folded into
 
 **Fix.** The branch's next commit carries a [notice](../stamps-in-exported-rows.md#notices) in its summary, which reaches every replica in the ledger.
 
-**Tests.** In `crates/larchdb/tests/cli_exports_of_other_replicas_undo_no_work.rs`: `nor_is_it_repeated_where_history_does_not_show_it`,
+**Tests.** In `crates/larchdb/tests/cli/exports_of_other_replicas_undo_no_work.rs`: `nor_is_it_repeated_where_history_does_not_show_it`,
 `word_of_a_large_import_stands_for_all_its_keys_but_not_on_its_own_branch`. The oracle of `larch-model --files` now requires it of every replica that has heard.
 
 **Cost.** Up to about 440 bytes of ledger for each export that a commit tells of, and `e7d3cb9` shows them at the end of the message. Once over 64 keys of an

@@ -12,7 +12,7 @@ and its correction between two commits leave no write at all. A correction by an
 seals first, and no put-back reaches over an imported write. Receipts say exactly which cells those are, and those of deleted branches are kept for this.
 It needs no rule of merging.
 
-**Tests.** `crates/larchdb/tests/cli_a_correction_outlasts_a_second_import.rs`.
+**Tests.** `crates/larchdb/tests/cli/a_correction_outlasts_a_second_import.rs`.
 
 **Cost.** Such a correction conflicts with any crew's write that it had not seen, where a typed mistake's would not. `undo` still leaves no write.
 A file with no stamps leaves no receipts, so its rows count as typed.

@@ -6,6 +6,6 @@
 
 **Fix.** It refuses stamped rows, and names `import`.
 
-**Tests.** `crates/larchdb/tests/http_imports_follow_the_same_rules.rs`.
+**Tests.** `crates/larchdb/tests/http/imports_follow_the_same_rules.rs`.
 
 **Cost.** A program that sent exports to `save` must send them to `import`.

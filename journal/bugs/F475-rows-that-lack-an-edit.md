@@ -8,6 +8,6 @@
 
 **Fix.** Such a row makes a conflict, whoever made the edit. A frame that lacks one checked-in edit is doubted on the others too. A copy under another key dates nothing, and an emptied layer needs labels as a replaced one does.
 
-**Test.** `a_frame_that_lacks_edits_made_in_place_keeps_both_sides` and the three after it, in `larchdb/tests/a_file_replaces_only_what_its_writer_saw.rs`.
+**Test.** `a_frame_that_lacks_edits_made_in_place_keeps_both_sides` and the three after it, in `larchdb/tests/files/a_file_replaces_only_what_its_writer_saw.rs`.
 
 **Cost.** An old frame that is written over a GIS program's checked-in edits makes a conflict on each.

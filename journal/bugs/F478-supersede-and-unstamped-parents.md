@@ -8,4 +8,4 @@
 
 **Fix.** The others are compared with what the export showed. If this replica does not know that, or the rows have a working copy's labels, the file is refused.
 
-**Test.** `a_join_supersedes_no_later_work_on_either_parent`, in `larchdb/tests/a_file_replaces_only_what_its_writer_saw.rs`.
+**Test.** `a_join_supersedes_no_later_work_on_either_parent`, in `larchdb/tests/files/a_file_replaces_only_what_its_writer_saw.rs`.

@@ -8,6 +8,6 @@
 
 **Fix.** Rows that were edited in place keep their numbers. Work that needs other columns waits until the file is closed. A copy proves nothing about the cells in which it shares the edit. The note on conflicts names only those that were made.
 
-**Test.** The last three tests in `larchdb/tests/a_working_copy_may_be_open_elsewhere.rs`.
+**Test.** The last three tests in `larchdb/tests/files/a_working_copy_may_be_open_elsewhere.rs`.
 
 **Cost.** A crew must close the file to get a feature that has a new field.

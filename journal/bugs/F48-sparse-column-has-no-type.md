@@ -8,6 +8,6 @@
 
 **Fix.** The shape is learnt from all the file's keys first. An empty `wkt` cell never makes a feature of a stored record.
 
-**Tests.** In `crates/larchdb/tests/cli_programs_make_no_false_edits.rs`: `a_column_that_only_the_last_rows_fill_has_its_type_in_the_first`.
+**Tests.** In `crates/larchdb/tests/cli/programs_make_no_false_edits.rs`: `a_column_that_only_the_last_rows_fill_has_its_type_in_the_first`.
 
 **Cost.** Records that are imported over stored data are sorted twice, and every stored one is parsed. It was not timed.

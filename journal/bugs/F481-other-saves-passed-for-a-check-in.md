@@ -8,4 +8,4 @@
 
 **Fix.** The file names its last check-in until that is in a commit. A branch needs its receipts or its notice.
 
-**Test.** `other_work_does_not_pass_for_the_check_in_that_a_branch_lacks`, in `larchdb/tests/a_file_replaces_only_what_its_writer_saw.rs`.
+**Test.** `other_work_does_not_pass_for_the_check_in_that_a_branch_lacks`, in `larchdb/tests/files/a_file_replaces_only_what_its_writer_saw.rs`.

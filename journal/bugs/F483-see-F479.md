@@ -8,6 +8,6 @@
 
 **Fix.** It is kept while any program has the file open. The pieces of a split that this check-in chose against still go, unless there is a `-wal`.
 
-**Test.** `a_deleted_feature_keeps_its_row_for_an_unsaved_edit`, in `larchdb/tests/a_working_copy_may_be_open_elsewhere.rs`.
+**Test.** `a_deleted_feature_keeps_its_row_for_an_unsaved_edit`, in `larchdb/tests/files/a_working_copy_may_be_open_elsewhere.rs`.
 
 **Cost.** Features that other crews have deleted or split stay on the map until the file is closed and checked in. Each check-in names them.

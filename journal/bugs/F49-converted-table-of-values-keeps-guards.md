@@ -6,6 +6,6 @@
 
 **Fix.** Those rows go by their stamp's format too.
 
-**Tests.** In `crates/larchdb/tests/cli_programs_make_no_false_edits.rs`: `whole_values_come_back_through_pandas_or_are_refused`.
+**Tests.** In `crates/larchdb/tests/cli/programs_make_no_false_edits.rs`: `whole_values_come_back_through_pandas_or_are_refused`.
 
 **Cost.** None known.

@@ -8,7 +8,7 @@
 
 **Fix.** The stamps are of the stored records, so the rows are laid over them.
 
-**Tests.** In `crates/larchdb/tests/cli_stale_exports_undo_no_other_work.rs`:
+**Tests.** In `crates/larchdb/tests/cli/stale_exports_undo_no_other_work.rs`:
 `files_with_the_same_cells_are_told_apart_by_their_stamps`.
 
 **Cost.** That of the stamps, which [the design](../stamps-in-exported-rows.md) lists.

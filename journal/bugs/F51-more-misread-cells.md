@@ -10,7 +10,7 @@
 | An edit of `09:00-17:00` to `10:00-16:00` was dropped | The end was read as a zone, and the instants were equal | Only a move to UTC is a respelling |
 | `'5` for the number `5` was dropped | The texts were compared before the guard was looked at | In a CSV export it is an edit |
 
-**Tests.** `crates/larchdb/tests/cli_programs_make_no_false_edits.rs`.
+**Tests.** `crates/larchdb/tests/cli/programs_make_no_false_edits.rs`.
 
 **Cost.** Trimming a text on purpose in a GeoJSON export needs `--exact`.
 

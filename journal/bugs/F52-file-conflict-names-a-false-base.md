@@ -10,7 +10,7 @@ looked as if the office had changed nothing. Nothing was lost.
 **Fix.** The import stores the exported value as the base of the conflict that it opens, and its commit names rule 3. A depot then takes that base, unless
 another side had parted before that value was written. A row that joins a conflict which is open already leaves its base alone: that is where the earlier sides parted.
 
-**Tests.** In `crates/larchdb/tests/imports_meet_other_work_truly.rs`: `the_base_is_what_the_export_showed`, `a_van_shows_that_base_before_a_depot_has_the_import`,
+**Tests.** In `crates/larchdb/tests/files/imports_meet_other_work_truly.rs`: `the_base_is_what_the_export_showed`, `a_van_shows_that_base_before_a_depot_has_the_import`,
 `a_long_base_is_kept_whole`. `a_side_that_parted_before_the_export_has_the_older_base` guards against taking the named base too readily.
 The first three fail without the fix.
 

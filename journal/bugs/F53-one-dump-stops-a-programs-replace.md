@@ -10,7 +10,7 @@ was refused, and that included the program's own last run.
 
 **Fix.** [One rule for files with no stamps](../files-with-no-stamps.md). Rows that replace a range need `--overwrite` to change it, whatever has been dumped.
 
-**Test.** In `crates/larchdb/tests/cli_files_with_no_stamp_undo_no_work.rs`: `it_needs_overwrite_to_change_delete_or_bring_back_a_record_whatever_has_been_dumped`.
+**Test.** In `crates/larchdb/tests/cli/files_with_no_stamp_undo_no_work.rs`: `it_needs_overwrite_to_change_delete_or_bring_back_a_record_whatever_has_been_dumped`.
 
 **The first fix** noted what plain rows had left in their range, and took a key that was still so for the program's own. It was mended four times, and a program on a van was
 still refused once other crews' work had arrived.

@@ -9,7 +9,7 @@ and the advised `--keep-mine` deleted that key with no conflict.
 
 **Fix.** Files that only look like an export keep their receipts under another id. A stamped file never reads those.
 
-**Tests.** In `crates/larchdb/tests/cli_files_with_no_stamp_undo_no_work.rs`: `a_programs_rows_are_not_booked_as_edits_of_an_export`.
+**Tests.** In `crates/larchdb/tests/cli/files_with_no_stamp_undo_no_work.rs`: `a_programs_rows_are_not_booked_as_edits_of_an_export`.
 It fails without the fix.
 
 **Cost.** One more look at the branch's receipts for each export that a file looks like.

@@ -9,7 +9,7 @@ the key came back at the next sync with no conflict.
 
 **Fix.** That condition is gone. Plain rows with `--replace` always say that the keys which they lack are absent.
 
-**Tests.** In `crates/larchdb/tests/a_guess_is_never_taken_for_a_fact.rs`: `a_file_that_replaces_all_deletes_a_key_that_is_guessed_to_be_absent` now also runs after two kinds of export.
+**Tests.** In `crates/larchdb/tests/merging/a_guess_is_never_taken_for_a_fact.rs`: `a_file_that_replaces_all_deletes_a_key_that_is_guessed_to_be_absent` now also runs after two kinds of export.
 It fails without the fix.
 
 **Cost.** A filled-in empty export makes a conflict of such a key if the guess was wrong, though its clerk never saw the key.

@@ -8,7 +8,7 @@
 
 **Fix.** A receipt for the key counts as the export's showing it does, so the removal is refused by name.
 
-**Tests.** In `crates/model/tests/a_file_is_known_again.rs`: `removing_an_added_row_is_not_passed_over_once_its_key_holds_a_text`.
+**Tests.** In `testing/model/tests/a_file_is_known_again.rs`: `removing_an_added_row_is_not_passed_over_once_its_key_holds_a_text`.
 It fails without the fix.
 
 **Cost.** Such a file needs `--keep-newer` or `--keep-mine`.

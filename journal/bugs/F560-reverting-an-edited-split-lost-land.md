@@ -8,7 +8,7 @@
 
 **Fix.** A child whose [outline](../splits-and-joins.md#outlines) outlives the revert is put in conflict with the right land. If the revert had not heard of the edit, `verify` names it.
 
-**Test.** `an_edited_child_of_a_reverted_change_is_a_conflict`, in `larchdb/tests/wrong_land_is_always_a_conflict.rs`.
+**Test.** `an_edited_child_of_a_reverted_change_is_a_conflict`, in `larchdb/tests/land/wrong_land_is_always_a_conflict.rs`.
 
 **What stays.** An edit that the revert had not heard of makes no conflict, since a withdrawal conflicts with nothing. `an_edit_that_a_revert_had_not_heard_of_is_a_conflict_too` is expected to fail.
 

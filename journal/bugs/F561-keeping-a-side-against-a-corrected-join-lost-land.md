@@ -8,4 +8,4 @@
 
 **Fix.** Any chosen value whose [outline](../splits-and-joins.md#outlines) is more like the parent's puts the lineage in conflict.
 
-**Test.** `an_outline_like_the_parents_puts_its_join_in_question`, in `larchdb/tests/wrong_land_is_always_a_conflict.rs`.
+**Test.** `an_outline_like_the_parents_puts_its_join_in_question`, in `larchdb/tests/land/wrong_land_is_always_a_conflict.rs`.

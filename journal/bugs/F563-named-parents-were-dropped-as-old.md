@@ -8,4 +8,4 @@
 
 **Fix.** It does not if this check-in deletes or reshapes it.
 
-**Test.** `pieces_that_are_joined_again_have_their_parents`, in `larchdb/tests/wrong_land_is_always_a_conflict.rs`.
+**Test.** `pieces_that_are_joined_again_have_their_parents`, in `larchdb/tests/land/wrong_land_is_always_a_conflict.rs`.

@@ -8,4 +8,4 @@
 
 **Fix.** Only its centre must.
 
-**Test.** `a_piece_whose_corner_was_moved_out_is_still_a_child`, in `larchdb/tests/wrong_land_is_always_a_conflict.rs`.
+**Test.** `a_piece_whose_corner_was_moved_out_is_still_a_child`, in `larchdb/tests/land/wrong_land_is_always_a_conflict.rs`.

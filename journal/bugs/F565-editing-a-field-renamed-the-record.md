@@ -8,4 +8,4 @@
 
 **Fix.** With fewer than four, the field must also end the keys of most features beside them.
 
-**Test.** `no_field_names_the_features_on_a_doubtful_guess`, in `larchdb/tests/wrong_land_is_always_a_conflict.rs`.
+**Test.** `no_field_names_the_features_on_a_doubtful_guess`, in `larchdb/tests/land/wrong_land_is_always_a_conflict.rs`.

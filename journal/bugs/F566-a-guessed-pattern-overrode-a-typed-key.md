@@ -8,4 +8,4 @@
 
 **Fix.** No pattern is guessed if part of its text is in a field of every feature. A typed key with the same id counts, if the pattern cannot make it.
 
-**Test.** `no_field_names_the_features_on_a_doubtful_guess`, in `larchdb/tests/wrong_land_is_always_a_conflict.rs`.
+**Test.** `no_field_names_the_features_on_a_doubtful_guess`, in `larchdb/tests/land/wrong_land_is_always_a_conflict.rs`.

@@ -8,4 +8,4 @@
 
 **Fix.** It also names a key whose [outline](../splits-and-joins.md#outlines) is more like an overruled child's than the one that is due.
 
-**Test.** `an_edited_child_of_a_reverted_change_is_a_conflict`, in `larchdb/tests/wrong_land_is_always_a_conflict.rs`.
+**Test.** `an_edited_child_of_a_reverted_change_is_a_conflict`, in `larchdb/tests/land/wrong_land_is_always_a_conflict.rs`.

@@ -8,4 +8,4 @@
 
 **Fix.** A check-in refuses to split a piece of a change that the branch has no trace of.
 
-**Test.** `a_piece_of_an_undone_split_is_not_cut_further`, in `larchdb/tests/wrong_land_is_always_a_conflict.rs`.
+**Test.** `a_piece_of_an_undone_split_is_not_cut_further`, in `larchdb/tests/land/wrong_land_is_always_a_conflict.rs`.

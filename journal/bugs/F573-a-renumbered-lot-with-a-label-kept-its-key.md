@@ -8,4 +8,4 @@
 
 **Fix.** It refuses a change to any field that held the id of every feature.
 
-**Test.** `no_field_names_the_features_on_a_doubtful_guess`, in `larchdb/tests/wrong_land_is_always_a_conflict.rs`.
+**Test.** `no_field_names_the_features_on_a_doubtful_guess`, in `larchdb/tests/land/wrong_land_is_always_a_conflict.rs`.

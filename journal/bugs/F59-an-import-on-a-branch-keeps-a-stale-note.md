@@ -11,7 +11,7 @@ The same file with `--replace` then undid that correction, and exited with 0. An
 If one of those commits is not on this replica, the note counts for nothing. The commit that holds the run itself need not be known, since it writes just what the note has.
 The two earlier rules stay for what leaves no commit: saves that cancel out, and an undo.
 
-**Tests.** In `crates/larchdb/tests/cli_files_with_no_stamp_undo_no_work.rs`: `also_after_an_import_on_another_branch` and
+**Tests.** In `crates/larchdb/tests/cli/files_with_no_stamp_undo_no_work.rs`: `also_after_an_import_on_another_branch` and
 `or_on_another_replica_whose_commits_are_not_here`. Both fail without the fix.
 
 **Cost.** Such an import reads the range's part of each commit since the last run. A van holds few of other crews' commits, so after a dump with none of its keys a program there

@@ -8,7 +8,7 @@
 
 **Fix.** If other work has deleted the old key, the new one is a conflict between the lot and its absence.
 
-**Test.** `renumbering_a_lot_that_other_work_has_removed_is_a_conflict`, in `larchdb/tests/wrong_land_is_always_a_conflict.rs`.
+**Test.** `renumbering_a_lot_that_other_work_has_removed_is_a_conflict`, in `larchdb/tests/land/wrong_land_is_always_a_conflict.rs`.
 
 **What stays.** If the van has not heard of that work, the two deletions meet at a depot and agree. Naming the old key in `larch_parents` makes a rival split conflict.
 Recording every renumbering so was weighed and not tried: it would store each lot of a renumbered district three times.

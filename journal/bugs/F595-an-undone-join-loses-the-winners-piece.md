@@ -8,4 +8,4 @@
 
 **Fix.** A ruling also follows every open conflict of lineage down to its pieces. See [the rule](../splits-and-joins.md#one-history-stands).
 
-**Test.** `checks/tests/an-undone-join-loses-the-winners-piece.sh`, and `larchdb/tests/any_history_of_splits_keeps_the_land.rs`.
+**Test.** `checks/tests/an-undone-join-loses-the-winners-piece.sh`, and `larchdb/tests/land/any_history_of_splits_keeps_the_land.rs`.

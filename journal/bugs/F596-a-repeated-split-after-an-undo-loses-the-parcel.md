@@ -8,4 +8,4 @@
 
 **Fix.** What stands must be [a history that one crew could have made](../splits-and-joins.md#one-history-stands). A key is left unsettled only while its own lineage is in conflict.
 
-**Test.** `checks/tests/a-repeated-split-after-an-undo-loses-the-parcel.sh`, and `larchdb/tests/any_history_of_splits_keeps_the_land.rs`.
+**Test.** `checks/tests/a-repeated-split-after-an-undo-loses-the-parcel.sh`, and `larchdb/tests/land/any_history_of_splits_keeps_the_land.rs`.

@@ -9,7 +9,7 @@
 **Fix.** JSON Lines rows with no stamp are plain writes. Other records with no stamp are refused where they differ from what is
 stored.
 
-**Tests.** In `crates/larchdb/tests/cli_exports_of_other_replicas_undo_no_work.rs`: `a_dump_sets_no_list_against_the_one_before`.
+**Tests.** In `crates/larchdb/tests/cli/exports_of_other_replicas_undo_no_work.rs`: `a_dump_sets_no_list_against_the_one_before`.
 The first test, `a_list_of_edits_is_saved_as_it_is`, passes on `e7d3cb9` too.
 
 **Cost.** A hand-written CSV of corrections needs `--overwrite`.

@@ -9,6 +9,6 @@ keys changed likewise. `e7d3cb9` is right, so the stamps brought it. The import 
 
 **Fix.** Only a record's own `larch_base`, or a table's column of that name, says what the file was exported as.
 
-**Tests.** In `crates/larchdb/tests/cli_programs_make_no_false_edits.rs`: `a_stamp_inside_a_value_takes_no_apostrophe_off_other_rows`.
+**Tests.** In `crates/larchdb/tests/cli/programs_make_no_false_edits.rs`: `a_stamp_inside_a_value_takes_no_apostrophe_off_other_rows`.
 
 **Cost.** The start of a stamped table is split into cells twice.

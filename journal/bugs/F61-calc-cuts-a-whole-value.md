@@ -10,7 +10,7 @@ tabs and CRs. The import exited with 0.
 **Fix.** They are now in `fit/change.rs`, which fields and whole values share. A value that was only cut, or has other line ends, stays and
 is listed. The rest is refused. `?` now counts for any letter outside ASCII.
 
-**Tests.** In `crates/larchdb/tests/cli_programs_make_no_false_edits.rs`: `a_whole_value_in_a_table_is_as_safe_as_a_field`.
+**Tests.** In `crates/larchdb/tests/cli/programs_make_no_false_edits.rs`: `a_whole_value_in_a_table_is_as_safe_as_a_field`.
 
 **Cost.** Changing only the line ends or the tabs of a whole value in a table needs `--exact`.
 

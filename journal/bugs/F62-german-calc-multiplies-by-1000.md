@@ -10,7 +10,7 @@ or `1,250.5`, and `WAHR` by `TRUE`. The import exited with 0.
 **Fix.** In an exported table, a cell is refused if it is the stored number with other separators, or without a point that has three figures
 after it.
 
-**Tests.** In `crates/larchdb/tests/cli_programs_make_no_false_edits.rs`:
+**Tests.** In `crates/larchdb/tests/cli/programs_make_no_false_edits.rs`:
 `a_number_or_a_time_that_a_spreadsheet_may_have_changed_is_refused`.
 
 **Cost.** A person who means `1234` there writes `1234.0`, or an apostrophe before a text.

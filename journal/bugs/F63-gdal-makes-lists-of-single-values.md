@@ -9,7 +9,7 @@
 **Fix.** In a row of a GeoJSON export that is refused, unless the JSON column still has a single value, which GDAL would not leave. It is
 not passed over, because a script that makes lists of the whole column on purpose writes the same bytes.
 
-**Tests.** In `crates/larchdb/tests/cli_programs_make_no_false_edits.rs`: `a_single_value_that_gdal_may_have_put_in_a_list_is_refused`.
+**Tests.** In `crates/larchdb/tests/cli/programs_make_no_false_edits.rs`: `a_single_value_that_gdal_may_have_put_in_a_list_is_refused`.
 
 **Cost.** Such a column must be dropped from a file that has been through GDAL.
 

@@ -11,7 +11,7 @@ with 0.
 **Fix.** In an exported row, a number is refused if it is the stored one rounded to a capital `E`, to about nine digits or more, or to ten
 decimals or more. So is a time that lacks just its seconds. An hour gets two figures.
 
-**Tests.** In `crates/larchdb/tests/cli_programs_make_no_false_edits.rs`:
+**Tests.** In `crates/larchdb/tests/cli/programs_make_no_false_edits.rs`:
 `a_number_or_a_time_that_a_spreadsheet_may_have_changed_is_refused` and `a_property_that_a_program_rounded_or_misread_is_never_saved`.
 
 **Cost.** A person who means such a rounding writes more zeros after it.

@@ -8,4 +8,4 @@
 
 **Fix.** That guess is gone. A pattern that the user gave always makes the key, and a note says so. See also [F652](F652-a-guessed-pattern-still-overrode-a-typed-key.md).
 
-**Test.** `a_typed_key_yields_to_a_given_pattern_and_is_refused_beside_a_guessed_one`, in `larchdb/tests/wrong_land_is_always_a_conflict.rs`.
+**Test.** `a_typed_key_yields_to_a_given_pattern_and_is_refused_beside_a_guessed_one`, in `larchdb/tests/land/wrong_land_is_always_a_conflict.rs`.

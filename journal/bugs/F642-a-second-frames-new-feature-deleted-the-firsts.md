@@ -8,6 +8,6 @@
 
 **Fix.** That guess is gone. A new feature is an edit of every cell that it filled in.
 
-**Test.** `a_second_frames_new_feature_replaces_none_of_the_firsts`, in `larchdb/tests/a_file_replaces_only_what_its_writer_saw.rs`.
+**Test.** `a_second_frames_new_feature_replaces_none_of_the_firsts`, in `larchdb/tests/files/a_file_replaces_only_what_its_writer_saw.rs`.
 
 **Cost.** One frame that adds a feature, and changes one of those cells after its check-in, makes a conflict too, unless the layer is read again first.

@@ -8,6 +8,6 @@
 
 **Fix.** A row that has taken another feature's key clashes with any change to that feature. A depot that merges by field cannot be told so, and such a fleet refuses the check-in without `--force`.
 
-**Test.** `an_edit_does_not_pass_to_the_lot_that_takes_its_key`, in `larchdb/tests/a_file_replaces_only_what_its_writer_saw.rs`.
+**Test.** `an_edit_does_not_pass_to_the_lot_that_takes_its_key`, in `larchdb/tests/files/a_file_replaces_only_what_its_writer_saw.rs`.
 
 **What stays.** By field, a key is its record. Two check-ins, or a `delete` and a `put`, still give a key to another feature unasked.

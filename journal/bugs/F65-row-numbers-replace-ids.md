@@ -8,6 +8,6 @@
 
 **Fix.** A text of digits in place of an exported feature's own id is refused.
 
-**Tests.** In `crates/larchdb/tests/cli_programs_make_no_false_edits.rs`: `a_made_up_id_replaces_no_features_own`.
+**Tests.** In `crates/larchdb/tests/cli/programs_make_no_false_edits.rs`: `a_made_up_id_replaces_no_features_own`.
 
 **Cost.** Such a file must be written with `drop_id=True`. An edit of an id to a text of digits needs `--exact`.

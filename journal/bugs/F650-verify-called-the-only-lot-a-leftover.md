@@ -8,4 +8,4 @@
 
 **Fix.** The same.
 
-**Test.** `a_small_plot_counts_for_more_than_a_far_corner`, in `larchdb/tests/wrong_land_is_always_a_conflict.rs`.
+**Test.** `a_small_plot_counts_for_more_than_a_far_corner`, in `larchdb/tests/land/wrong_land_is_always_a_conflict.rs`.

@@ -8,4 +8,4 @@
 
 **Fix.** A guess from fewer than four features needs a majority of three under their prefix, or of one if the field holds whole keys. Otherwise an edit of that field is refused until `larch_key` or `--force` says what is meant.
 
-**Test.** `a_lone_feature_proves_no_pattern`, in `larchdb/tests/wrong_land_is_always_a_conflict.rs`.
+**Test.** `a_lone_feature_proves_no_pattern`, in `larchdb/tests/land/wrong_land_is_always_a_conflict.rs`.

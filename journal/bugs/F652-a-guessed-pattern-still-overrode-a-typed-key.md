@@ -8,4 +8,4 @@
 
 **Fix.** A typed key that a guessed pattern cannot make is refused, since it may also have been pasted. `--force` saves the feature under it.
 
-**Test.** `a_typed_key_yields_to_a_given_pattern_and_is_refused_beside_a_guessed_one`, in `larchdb/tests/wrong_land_is_always_a_conflict.rs`.
+**Test.** `a_typed_key_yields_to_a_given_pattern_and_is_refused_beside_a_guessed_one`, in `larchdb/tests/land/wrong_land_is_always_a_conflict.rs`.

@@ -9,6 +9,6 @@
 **Fix.** An exported geometry is refused if it has lost its measures, even where a vertex has moved, or has lost just its heights. An empty
 one counts as malformed, so it stays and is named.
 
-**Tests.** In `crates/larchdb/tests/cli_programs_make_no_false_edits.rs`: `positions_keep_their_measures_and_an_empty_geometry_stays`.
+**Tests.** In `crates/larchdb/tests/cli/programs_make_no_false_edits.rs`: `positions_keep_their_measures_and_an_empty_geometry_stays`.
 
 **Cost.** Dropping a dimension on purpose needs `--exact`.

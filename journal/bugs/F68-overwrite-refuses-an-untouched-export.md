@@ -8,4 +8,4 @@
 
 **Fix.** A stamped row is judged against its exported record alone. `fit/restore.rs` then puts the result over the current record, for just the columns that the file has.
 
-**Tests.** In `crates/larchdb/tests/cli_programs_make_no_false_edits.rs`: `overwrite_puts_an_export_back_even_if_it_looks_like_a_respelling_of_later_work`.
+**Tests.** In `crates/larchdb/tests/cli/programs_make_no_false_edits.rs`: `overwrite_puts_an_export_back_even_if_it_looks_like_a_respelling_of_later_work`.

@@ -10,7 +10,7 @@ again took none of a file's edits.
 **Fix.** Receipts belong to the export, so the take-back is refused with its keys. A new branch starts with its source's
 receipts, and none of a namesake's.
 
-**Tests.** In `crates/larchdb/tests/cli_stale_exports_undo_no_other_work.rs`:
+**Tests.** In `crates/larchdb/tests/cli/stale_exports_undo_no_other_work.rs`:
 `one_file_can_be_edited_and_imported_again_and_again`, `a_remade_branch_takes_the_files_edits`,
 `a_new_branch_knows_what_its_source_had_imported`.
 

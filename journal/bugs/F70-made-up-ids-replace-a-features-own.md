@@ -8,6 +8,6 @@
 
 **Fix.** No spelling is trusted. Any other value for an exported feature's own id is refused, or passed over if it has another JSON type.
 
-**Tests.** In `crates/larchdb/tests/cli_programs_make_no_false_edits.rs`: `a_made_up_id_replaces_no_features_own`.
+**Tests.** In `crates/larchdb/tests/cli/programs_make_no_false_edits.rs`: `a_made_up_id_replaces_no_features_own`.
 
 **Cost.** A real change of such an id needs `--exact`, or an apostrophe in a table.

@@ -8,4 +8,4 @@
 
 **Fix.** It does not, if this file has saved an edit of that key and the row has the outline that was saved.
 
-**Test.** `so_it_does_if_the_number_had_been_anothers`, in `larchdb/tests/a_file_replaces_only_what_its_writer_saw.rs`.
+**Test.** `so_it_does_if_the_number_had_been_anothers`, in `larchdb/tests/files/a_file_replaces_only_what_its_writer_saw.rs`.

@@ -8,4 +8,4 @@
 
 **Fix.** A copy that runs close along the line also counts, if it meets another piece.
 
-**Test.** `a_moved_middle_piece_is_a_child_and_a_parallel_road_is_none`, in `larchdb/tests/wrong_land_is_always_a_conflict.rs`.
+**Test.** `a_moved_middle_piece_is_a_child_and_a_parallel_road_is_none`, in `larchdb/tests/land/wrong_land_is_always_a_conflict.rs`.

@@ -8,7 +8,7 @@
 
 **Fix.** A row with no stamp of its own may only add a key, wherever that lies.
 
-**Tests.** In `crates/larchdb/tests/cli_stale_exports_undo_no_other_work.rs`:
+**Tests.** In `crates/larchdb/tests/cli/stale_exports_undo_no_other_work.rs`:
 `a_row_with_no_stamp_of_its_own_may_only_add_a_key`.
 
 **Cost.** Two crews that add one key meet in a refusal, where inside the range there was a conflict.

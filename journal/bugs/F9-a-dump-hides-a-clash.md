@@ -8,6 +8,6 @@
 
 **Fix.** The stamp names the record that the row was made from.
 
-**Tests.** In `crates/larchdb/tests/cli_stale_exports_undo_no_other_work.rs`: `an_edit_of_what_has_changed_since_is_a_conflict`.
+**Tests.** In `crates/larchdb/tests/cli/stale_exports_undo_no_other_work.rs`: `an_edit_of_what_has_changed_since_is_a_conflict`.
 
 **Cost.** That of the stamps, which [the design](../stamps-in-exported-rows.md) lists.

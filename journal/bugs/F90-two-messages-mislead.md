@@ -6,4 +6,4 @@
 
 **Fix.** The first says that Larch cannot tell a correction from another copy. The second says that it is a key which stays out. `--reinstate` already refused a name that has had several keys, so no wrong key could get in.
 
-**Tests.** The refusal is in `crates/larchdb/tests/cli_stale_exports_undo_no_other_work.rs`. No test pins the new wording.
+**Tests.** The refusal is in `crates/larchdb/tests/cli/stale_exports_undo_no_other_work.rs`. No test pins the new wording.

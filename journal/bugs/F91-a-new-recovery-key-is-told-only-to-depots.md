@@ -9,4 +9,4 @@ so an operator who did only that would leave every van trusting the lost key.
 
 **Fix.** With `--replace`, the note names that option and every other replica, as the help already did.
 
-**Test.** `init_leaves_a_private_recovery_key_outside_the_replica_and_status_asks_to_move_it`, in `crates/larchdb/tests/cli_thefts_are_recovered_from.rs`.
+**Test.** `init_leaves_a_private_recovery_key_outside_the_replica_and_status_asks_to_move_it`, in `crates/larchdb/tests/cli/thefts_are_recovered_from.rs`.

@@ -26,7 +26,7 @@ the conflict's base, and I could not show that depots with different steps would
 **Cost.** `get` and `resolve` show only the first 1,024 bytes of a side in their messages. `conflicts` gives them whole, as before.
 A depot keeps about six sides' worth of bytes for each join to a conflict of 16 sides or more.
 
-**Tests.** `crates/larchdb/tests/conflicts_fit_in_memory.rs`, and `crates/larchdb/src/tests/joins_cost_no_square.rs`.
+**Tests.** `crates/larchdb/tests/room/conflicts_fit_in_memory.rs`, and `crates/larchdb/src/tests/joins_cost_no_square.rs`.
 
 **The first script** joins its conflict from a table with no stamps, which stamps at first refused. One more side replaces nothing, so such a row
-is now saved: `a_row_with_no_stamp_joins_a_conflict_but_does_not_settle_it`, in `crates/larchdb/tests/cli_files_with_no_stamp_undo_no_work.rs`.
+is now saved: `a_row_with_no_stamp_joins_a_conflict_but_does_not_settle_it`, in `crates/larchdb/tests/cli/files_with_no_stamp_undo_no_work.rs`.

@@ -14,4 +14,4 @@ with "cannot resolve". Once, replacing a depot failed with "Directory not empty"
   and has no test.
 
 **Tests.** `nights_pass_when_away_vans_put_keys_back` and `kernel_links_do_without_a_van_that_is_away` (needs root), in
-`crates/fleet/tests/small_nights.rs`, and `the_model_matches_explicit_knowledge_when_away_vans_put_keys_back`.
+`testing/fleet/tests/small_nights.rs`, and `the_model_matches_explicit_knowledge_when_away_vans_put_keys_back`.

@@ -9,6 +9,6 @@ save of that depot reached mainline.
 
 **Fix.** It is made on mainline alone, with no parents, and merged into the branch in the same batch.
 
-**Test.** `a_write_off_frees_the_depots_own_work`, in `crates/larchdb/tests/the_last_copy_is_never_dropped.rs`.
+**Test.** `a_write_off_frees_the_depots_own_work`, in `crates/larchdb/tests/backups/the_last_copy_is_never_dropped.rs`.
 
 **Cost.** None.

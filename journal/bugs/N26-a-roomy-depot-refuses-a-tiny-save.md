@@ -11,4 +11,4 @@ Found by an audit. The fix of N18 caused it.
 **The rest.** A commit that itself left under half still shut its author out. Now an author who is over its share may use a sixteenth of the free room more.
 That is counted as one sum, so ever smaller commits cannot fill the disk. It costs other crews that sixteenth.
 
-**Tests.** `a_large_commit_that_fitted_does_not_shut_its_author_out` and `a_commit_that_left_little_room_does_not_shut_its_author_out`, in `crates/larchdb/tests/transfers_fit_the_disk.rs`.
+**Tests.** `a_large_commit_that_fitted_does_not_shut_its_author_out` and `a_commit_that_left_little_room_does_not_shut_its_author_out`, in `crates/larchdb/tests/room/transfers_fit_the_disk.rs`.

@@ -10,6 +10,6 @@ mainline, and `wait --current` runs out.
 **Fix.** A serving replica that has no room for a commit fails only the exchange with that commit's author. A carrier's `sync` succeeds, and notes that mainline lacks
 a commit. If the carrier has merged that commit into its own branch, its work is stuck, and it exits with 11. The author takes mainline before it reports the refusal.
 
-**Test.** `a_commit_that_the_depot_refuses_keeps_mainline_from_neither_its_carrier_nor_its_author`, in `crates/larchdb/tests/transfers_fit_the_disk.rs`.
+**Test.** `a_commit_that_the_depot_refuses_keeps_mainline_from_neither_its_carrier_nor_its_author`, in `crates/larchdb/tests/room/transfers_fit_the_disk.rs`.
 
 **Cost.** A `sync` that a depot fails now downloads mainline first, so the error comes later.

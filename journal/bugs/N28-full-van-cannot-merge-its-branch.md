@@ -13,7 +13,7 @@ source's values into the target's tree. A commit with a put-back rebuilds its br
 resulting tree from another stored version, writing only what differs from that. A marked commit starts from the saves. A merge on a full disk starts from
 whichever side has changed more.
 
-**Tests.** In `crates/larchdb/tests/transfers_fit_the_disk.rs`: `a_local_branch_that_is_larger_than_the_free_room_is_merged_and_delivered`, `a_full_van_sends_a_put_back`,
+**Tests.** In `crates/larchdb/tests/room/transfers_fit_the_disk.rs`: `a_local_branch_that_is_larger_than_the_free_room_is_merged_and_delivered`, `a_full_van_sends_a_put_back`,
 `a_branch_that_fills_the_disk_can_be_deleted` and `a_merge_that_fits_from_neither_side_changes_nothing_and_leaves_a_way_out`.
 
 **Cost.** Depots keep such a commit's whole versions for good, as in N4. Sealing a marked commit reads its saves once more.

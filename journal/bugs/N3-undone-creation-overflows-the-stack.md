@@ -14,4 +14,4 @@ No result changes, so there is no new rule of merging.
 
 **What was not done.** Stopping the window of acts sooner would be cheaper still, but changes what existing commits merge to.
 
-**Test.** `thousands_of_edits_after_a_withdrawn_creation_merge`, in `crates/larchdb/tests/fields_merge_one_by_one.rs`.
+**Test.** `thousands_of_edits_after_a_withdrawn_creation_merge`, in `crates/larchdb/tests/merging/fields_merge_one_by_one.rs`.

@@ -10,7 +10,7 @@ Found by an audit. It is another case of N4.
 
 **What failed.** Whole versions alone. Each join is a conflict on the branch, and a conflict holds copies of its sides, so the saves were still written again.
 
-**Test.** `a_van_that_was_moved_to_a_small_disk_sends_its_saves`, in `crates/larchdb/tests/transfers_fit_the_disk.rs`.
+**Test.** `a_van_that_was_moved_to_a_small_disk_sends_its_saves`, in `crates/larchdb/tests/room/transfers_fit_the_disk.rs`.
 
 **Cost.** That van sees the conflicts only once it follows mainline. A write meanwhile replaces only the side that it showed, so the conflict stays open.
 Nothing is collected first, so garbage can make a van choose whole versions that it could have done without.

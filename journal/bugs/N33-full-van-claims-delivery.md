@@ -11,7 +11,7 @@ Monday was on the van alone. It said the same after handing its work to another 
 The message tells apart delivered, stuck, and with a van.
 
 **Tests.** `a_full_van_gives_a_restored_depot_its_earlier_days_too` and `a_full_van_says_when_its_work_is_stuck_or_only_with_a_neighbour`, in
-`crates/larchdb/tests/transfers_fit_the_disk.rs`.
+`crates/larchdb/tests/room/transfers_fit_the_disk.rs`.
 
 **Cost.** The ids of those commits cross the link. `Settled` has a new field.
 

@@ -12,7 +12,7 @@ mainline, which it made only once its branch had followed.
 
 **Why not follow.** The crew's confirmed work would be hidden until an operator acted, also in a split that ends by itself.
 
-**Test.** `a_van_is_not_stranded_by_a_lost_depot_that_wrote_off_its_commit`, in `crates/larchdb/tests/lost_depots_work_comes_back.rs`. The simulator's audit now
+**Test.** `a_van_is_not_stranded_by_a_lost_depot_that_wrote_off_its_commit`, in `crates/larchdb/tests/backups/lost_depots_work_comes_back.rs`. The simulator's audit now
 records such a commit, and requires it to be empty. The seed means something else by now, so it is no evidence. The same steps by hand name no commit to write off at 3bbfe3c.
 
 **Cost.** One more empty commit in that case.

@@ -13,7 +13,7 @@ The collection came at once, and could free nothing that their session had seen 
 **Why not wait for the fetch's own jobs.** Any reader that began before the try was given up has the same effect, such as the node's own look at the replica.
 The first fix waited only for its own process, and an audit showed that an idle `larch watch` then kept the room. The test's reader is now another process.
 
-**Test.** `its_room_comes_back_although_a_reader_outlives_the_try`, in `crates/larchdb/tests/transfers_fit_the_disk.rs`. It fails without the fix. The first test and its bound are unchanged.
+**Test.** `its_room_comes_back_although_a_reader_outlives_the_try`, in `crates/larchdb/tests/room/transfers_fit_the_disk.rs`. It fails without the fix. The first test and its bound are unchanged.
 
 **Cost.** A second collection after some failed downloads. A program that holds a snapshot gets the error ten seconds later, and the room at the first collection after it lets go.
 

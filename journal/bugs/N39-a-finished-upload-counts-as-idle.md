@@ -8,7 +8,7 @@
 
 **Fix.** Beside a server or a sync, a download is idle only a minute after a collection first saw it at its present size.
 
-**Test.** `beside_a_server_a_whole_download_outlasts_a_moment_with_little_room`, in `crates/larchdb/tests/a_slow_download_outlasts_collections.rs`. It failed without the fix.
+**Test.** `beside_a_server_a_whole_download_outlasts_a_moment_with_little_room`, in `crates/larchdb/tests/room/a_slow_download_outlasts_collections.rs`. It failed without the fix.
 
 **Cost.** An abandoned download keeps its room for a minute longer, unless the disk is full for ten seconds. Stored deltas still give way at the first collection that
 finds them taking over half of the free room, and a van that is far behind then compares trees.

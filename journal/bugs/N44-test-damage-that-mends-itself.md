@@ -10,6 +10,6 @@ With that run as the only damage, 2 of 160 clones verified as sound, and exporte
 
 **Fix.** At 12 of the 23 places, `damage_nodes` now flips a bit in each of two bytes. The earlier damage and every assertion are unchanged, so the tests that use it ask no less.
 
-**Test.** The same one, in `crates/larchdb/tests/cli_night_runs_end_to_end.rs`.
+**Test.** The same one, in `crates/larchdb/tests/cli/night_runs_end_to_end.rs`.
 
 **A wrong guess.** That the empty peer had learned the depot's address from the van and caught up. A repair tells its peer nothing.

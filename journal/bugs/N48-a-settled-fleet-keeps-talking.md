@@ -8,4 +8,4 @@
 
 **Fix.** At each new mainline a van asks the gate whether it still has a use for each commit that it is fetching, and gives up those that have merged. It goes on if a depot seeks the commit, or if it is to keep a second copy.
 
-**Test.** `crates/larchdb/tests/a_van_stops_carrying_what_has_merged.rs`.
+**Test.** `crates/larchdb/tests/backups/a_van_stops_carrying_what_has_merged.rs`.

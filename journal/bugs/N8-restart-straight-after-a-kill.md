@@ -9,6 +9,6 @@
 **Fix.** `serve`, `rekey` and `clone` try for five seconds. `serve` takes the lock before it opens any port, and tries a port that is
 in use for one second more.
 
-**Tests.** `crates/larchdb/tests/a_dying_process_is_waited_for.rs`.
+**Tests.** `crates/larchdb/tests/replicas/a_dying_process_is_waited_for.rs`.
 
 **Cost.** A second server is refused after five seconds, where it was at once.

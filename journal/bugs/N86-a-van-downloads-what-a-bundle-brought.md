@@ -8,4 +8,4 @@
 
 **Fix.** Both end once mainline has moved, and has more commits than the one that they lead to.
 
-**Test.** `a_download_is_given_up_when_a_bundle_brings_a_later_mainline`, in `crates/larchdb/tests/a_van_stops_carrying_what_has_merged.rs`.
+**Test.** `a_download_is_given_up_when_a_bundle_brings_a_later_mainline`, in `crates/larchdb/tests/backups/a_van_stops_carrying_what_has_merged.rs`.

@@ -11,7 +11,7 @@ merging.
 at most 16 others. So the lists together still name all that is missing.
 
 **Test.** `what_a_restored_depot_waits_for_is_listed_whole_and_not_over_and_over`, in
-`crates/larchdb/tests/the_last_copy_is_never_dropped.rs`. The scripts now measure 454 MiB for the first case and 189 MiB for the
+`crates/larchdb/tests/backups/the_last_copy_is_never_dropped.rs`. The scripts now measure 454 MiB for the first case and 189 MiB for the
 second, one run each on a loaded machine.
 
 **Cost.** `needs` in `status` is no longer whole for each commit. Take the union of them.

@@ -8,4 +8,4 @@
 
 **Fix.** The commit carries its saves, and `reject` withdraws [a span of them](../rejecting-a-span-of-saves.md). Two earlier fixes made extra commits and [caused worse bugs](S621-drafts-became-a-commit.md). A third kept the saves only on the van.
 
-**Test.** `crates/larchdb/tests/a_slip_hides_no_earlier_save.rs`, and `saves_under_a_slip_outlast_their_van`.
+**Test.** `crates/larchdb/tests/review/a_slip_hides_no_earlier_save.rs`, and `saves_under_a_slip_outlast_their_van`.

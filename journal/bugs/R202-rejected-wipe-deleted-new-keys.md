@@ -8,4 +8,4 @@
 
 **Fix.** `reject` goes by each write's old and new states, whatever its mark.
 
-**Test.** `a_wipe_of_the_days_edits_and_new_keys`, in `crates/larchdb/tests/a_slip_hides_no_earlier_save.rs`.
+**Test.** `a_wipe_of_the_days_edits_and_new_keys`, in `crates/larchdb/tests/review/a_slip_hides_no_earlier_save.rs`.

@@ -8,4 +8,4 @@
 
 **Fix.** Review counts the net effect of a crew's waiting commits on this depot's mainline (`review/net.rs`).
 
-**Test.** `a_held_member_cannot_put_back_work_that_was_accepted`, in `crates/larchdb/tests/a_decision_takes_back_just_what_was_meant.rs`.
+**Test.** `a_held_member_cannot_put_back_work_that_was_accepted`, in `crates/larchdb/tests/review/a_decision_takes_back_just_what_was_meant.rs`.

@@ -8,4 +8,4 @@
 
 **Fix.** A depot's revert also cancels a crew's merged put-backs and reverts (`merging/revert_plan.rs`).
 
-**Test.** `an_operators_revert_cancels_a_crews_put_backs_and_reverts`, in `crates/larchdb/tests/a_decision_takes_back_just_what_was_meant.rs`.
+**Test.** `an_operators_revert_cancels_a_crews_put_backs_and_reverts`, in `crates/larchdb/tests/review/a_decision_takes_back_just_what_was_meant.rs`.

@@ -8,4 +8,4 @@
 
 **Fix.** It spares that only if a child stands. Otherwise it withdraws the lineage too (`review/wholes.rs`).
 
-**Test.** `a_rejected_wipe_leaves_no_hole_where_a_parcel_was_split`, in `crates/larchdb/tests/a_decision_takes_back_just_what_was_meant.rs`.
+**Test.** `a_rejected_wipe_leaves_no_hole_where_a_parcel_was_split`, in `crates/larchdb/tests/review/a_decision_takes_back_just_what_was_meant.rs`.

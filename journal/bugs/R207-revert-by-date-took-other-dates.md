@@ -8,4 +8,4 @@
 
 **Fix.** Every branch commits its earlier saves before its first save of a date. `revert` refuses a commit that spans one of its times.
 
-**Test.** `a_revert_by_date_takes_only_that_dates_saves`, in `crates/larchdb/tests/a_decision_takes_back_just_what_was_meant.rs`.
+**Test.** `a_revert_by_date_takes_only_that_dates_saves`, in `crates/larchdb/tests/review/a_decision_takes_back_just_what_was_meant.rs`.

@@ -8,4 +8,4 @@
 
 **Fix.** A revert marks every write of its target (`history/withdrawing.rs`).
 
-**Test.** `a_reverted_value_stays_out_when_an_earlier_revert_of_it_is_rejected`, in `crates/larchdb/tests/a_decision_takes_back_just_what_was_meant.rs`.
+**Test.** `a_reverted_value_stays_out_when_an_earlier_revert_of_it_is_rejected`, in `crates/larchdb/tests/review/a_decision_takes_back_just_what_was_meant.rs`.

@@ -8,4 +8,4 @@
 
 **Fix.** A withdrawal never counts as a new key.
 
-**Test.** `a_revert_of_deletions_counts_and_is_rejected_whole`, in `crates/larchdb/tests/a_decision_takes_back_just_what_was_meant.rs`.
+**Test.** `a_revert_of_deletions_counts_and_is_rejected_whole`, in `crates/larchdb/tests/review/a_decision_takes_back_just_what_was_meant.rs`.

@@ -8,4 +8,4 @@
 
 **Fix.** Review counts the net effect of a crew's waiting commits on this depot's mainline (`review/net.rs`).
 
-**Test.** `a_crew_frees_its_own_slip_and_it_counts_no_more`, in `crates/larchdb/tests/a_decision_takes_back_just_what_was_meant.rs`.
+**Test.** `a_crew_frees_its_own_slip_and_it_counts_no_more`, in `crates/larchdb/tests/review/a_decision_takes_back_just_what_was_meant.rs`.

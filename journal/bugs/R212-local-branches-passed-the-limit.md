@@ -8,4 +8,4 @@
 
 **Fix.** All of a crew's commits of one date count together.
 
-**Test.** `local_branches_count_towards_the_dates_of_their_saves`, in `crates/larchdb/tests/a_decision_takes_back_just_what_was_meant.rs`.
+**Test.** `local_branches_count_towards_the_dates_of_their_saves`, in `crates/larchdb/tests/review/a_decision_takes_back_just_what_was_meant.rs`.

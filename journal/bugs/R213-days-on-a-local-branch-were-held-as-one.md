@@ -8,4 +8,4 @@
 
 **Fix.** Every branch commits its earlier saves before its first save of a date.
 
-**Test.** `local_branches_count_towards_the_dates_of_their_saves`, in `crates/larchdb/tests/a_decision_takes_back_just_what_was_meant.rs`.
+**Test.** `local_branches_count_towards_the_dates_of_their_saves`, in `crates/larchdb/tests/review/a_decision_takes_back_just_what_was_meant.rs`.

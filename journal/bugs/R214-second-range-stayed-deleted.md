@@ -8,4 +8,4 @@
 
 **Fix.** A rejection keeps the crew's other edits of that kind held for another decision. `reject` refuses a range that has merged.
 
-**Test.** `a_wipe_is_rejected_range_by_range_and_never_said_to_be_when_it_has_merged`, in `crates/larchdb/tests/a_decision_takes_back_just_what_was_meant.rs`.
+**Test.** `a_wipe_is_rejected_range_by_range_and_never_said_to_be_when_it_has_merged`, in `crates/larchdb/tests/review/a_decision_takes_back_just_what_was_meant.rs`.

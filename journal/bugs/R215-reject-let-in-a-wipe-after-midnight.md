@@ -8,4 +8,4 @@
 
 **Fix.** A rejection keeps the crew's other edits of that kind held for another decision.
 
-**Test.** `the_part_of_a_wipe_after_midnight_waits_for_a_decision_of_its_own`, in `crates/larchdb/tests/a_decision_takes_back_just_what_was_meant.rs`.
+**Test.** `the_part_of_a_wipe_after_midnight_waits_for_a_decision_of_its_own`, in `crates/larchdb/tests/review/a_decision_takes_back_just_what_was_meant.rs`.

@@ -8,4 +8,4 @@
 
 **Fix.** `accept` refuses until the barred rejection is accepted or written off, and names it.
 
-**Test.** `accepting_the_rest_of_a_wipe_waits_for_a_retired_depots_rejection`, in `crates/larchdb/tests/a_decision_takes_back_just_what_was_meant.rs`.
+**Test.** `accepting_the_rest_of_a_wipe_waits_for_a_retired_depots_rejection`, in `crates/larchdb/tests/review/a_decision_takes_back_just_what_was_meant.rs`.

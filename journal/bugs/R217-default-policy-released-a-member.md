@@ -8,4 +8,4 @@
 
 **Fix.** It resets only the limits.
 
-**Test.** `the_default_limits_release_no_member_and_one_key_can_be_reverted`, in `crates/larchdb/tests/a_decision_takes_back_just_what_was_meant.rs`.
+**Test.** `the_default_limits_release_no_member_and_one_key_can_be_reverted`, in `crates/larchdb/tests/review/a_decision_takes_back_just_what_was_meant.rs`.

@@ -8,4 +8,4 @@
 
 **Fix.** `revert` and `reject` take `--key`, and the runbook uses it.
 
-**Test.** `the_default_limits_release_no_member_and_one_key_can_be_reverted`, in `crates/larchdb/tests/a_decision_takes_back_just_what_was_meant.rs`.
+**Test.** `the_default_limits_release_no_member_and_one_key_can_be_reverted`, in `crates/larchdb/tests/review/a_decision_takes_back_just_what_was_meant.rs`.

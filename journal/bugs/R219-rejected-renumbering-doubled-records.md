@@ -8,4 +8,4 @@
 
 **Fix.** It also withdraws new keys that have the values of the returning records, if there are eight or more, or one for each of several. Copies that changed, or that another commit made, may be good work, and withdrawing them lost records (R620, R629). So `reject` names their commits, if they are exact copies or half as many as the records that return.
 
-**Test.** `a_rejected_renumbering_doubles_no_record` and `copies_are_named_though_they_changed_or_had_merged`, in `crates/larchdb/tests/a_decision_takes_back_just_what_was_meant.rs`.
+**Test.** `a_rejected_renumbering_doubles_no_record` and `copies_are_named_though_they_changed_or_had_merged`, in `crates/larchdb/tests/review/a_decision_takes_back_just_what_was_meant.rs`.

@@ -8,4 +8,4 @@
 
 **Fix.** They are numbered in about millionths of a second.
 
-**Test.** `a_later_policy_beats_a_run_of_earlier_changes`, in `crates/larchdb/tests/a_decision_takes_back_just_what_was_meant.rs`.
+**Test.** `a_later_policy_beats_a_run_of_earlier_changes`, in `crates/larchdb/tests/review/a_decision_takes_back_just_what_was_meant.rs`.

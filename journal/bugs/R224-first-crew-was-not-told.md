@@ -8,4 +8,4 @@
 
 **Fix.** A van with work of its own is no clone.
 
-**Test.** `the_first_crew_of_an_empty_fleet_hears_of_a_rejection`, in `crates/larchdb/tests/a_decision_takes_back_just_what_was_meant.rs`.
+**Test.** `the_first_crew_of_an_empty_fleet_hears_of_a_rejection`, in `crates/larchdb/tests/review/a_decision_takes_back_just_what_was_meant.rs`.

@@ -8,4 +8,4 @@
 
 **Fix.** It looks at the rejections of all work beneath the commit (`review/rejections.rs`).
 
-**Test.** `another_crews_edit_of_rejected_work_is_held`, in `crates/larchdb/tests/a_decision_takes_back_just_what_was_meant.rs`.
+**Test.** `another_crews_edit_of_rejected_work_is_held`, in `crates/larchdb/tests/review/a_decision_takes_back_just_what_was_meant.rs`.

@@ -22,4 +22,4 @@ The others were the model's, as were three from later searches:
 After these fixes, 5 of 20,000 histories from seed 2000000 failed. Three look like [R344](R344-a-depot-that-catches-up-counts-less.md).
 In 2018751 and 2019925 the model counts an edit to a key that the waiting work itself had created, and Larch does not. The model still reports those.
 
-**Test.** `known_histories_end_right`, in `crates/model/tests/slips_are_reviewed_at_depots_apart.rs`.
+**Test.** `known_histories_end_right`, in `testing/model/tests/slips_are_reviewed_at_depots_apart.rs`.

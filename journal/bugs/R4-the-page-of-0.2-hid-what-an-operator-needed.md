@@ -14,4 +14,4 @@
 | A trailing space did not show, two standings shared a colour, and warnings had backticks | Mended |
 | A narrow screen hid columns | Each row wraps, with labels |
 
-**Tests.** `crates/larchdb/tests/the_night_is_run_from_the_page.rs` and `the_page_is_green_only_when_all_is_in.rs`.
+**Tests.** `crates/larchdb/tests/http/the_night_is_run_from_the_page.rs` and `the_page_is_green_only_when_all_is_in.rs`.

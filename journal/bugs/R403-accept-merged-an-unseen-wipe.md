@@ -8,4 +8,4 @@
 
 **Fix.** It covers only those that are named, singly or as `FIRST..LAST`, and those that one rejection ties to them. A script that accepted only a held member's first commit must now name the rest.
 
-**Test.** `an_acceptance_covers_only_the_commits_that_it_names`, in `crates/larchdb/tests/held_work_stays_held_until_it_is_decided.rs`.
+**Test.** `an_acceptance_covers_only_the_commits_that_it_names`, in `crates/larchdb/tests/review/held_work_stays_held_until_it_is_decided.rs`.

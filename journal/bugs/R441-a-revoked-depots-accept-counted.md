@@ -8,4 +8,4 @@
 
 **Fix.** Once a depot's key is revoked, only depots vouch. In such a fleet an acceptance no longer travels by van, and must be repeated after a restore.
 
-**Test.** `a_van_does_not_vouch_for_what_a_revoked_depot_merged`, in `crates/larchdb/tests/held_work_stays_held_until_it_is_decided.rs`.
+**Test.** `a_van_does_not_vouch_for_what_a_revoked_depot_merged`, in `crates/larchdb/tests/review/held_work_stays_held_until_it_is_decided.rs`.

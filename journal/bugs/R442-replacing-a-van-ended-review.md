@@ -8,4 +8,4 @@
 
 **Fix.** It lifts only the bar. The wipe is then held again, which changes promise 303.
 
-**Test.** `lifting_a_bar_leaves_a_wipe_held`, in `crates/larchdb/tests/held_work_stays_held_until_it_is_decided.rs`.
+**Test.** `lifting_a_bar_leaves_a_wipe_held`, in `crates/larchdb/tests/review/held_work_stays_held_until_it_is_decided.rs`.

@@ -8,4 +8,4 @@
 
 **Fix.** Devices carry it too, over links and in bundles.
 
-**Test.** `a_device_brings_the_policy_to_a_depot_that_lacks_it`, in `crates/larchdb/tests/held_work_stays_held_until_it_is_decided.rs`.
+**Test.** `a_device_brings_the_policy_to_a_depot_that_lacks_it`, in `crates/larchdb/tests/review/held_work_stays_held_until_it_is_decided.rs`.

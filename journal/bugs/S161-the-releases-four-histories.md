@@ -3,7 +3,7 @@
 The model has these corrections, with three exceptions. Seeds 150803303 and 151102636 were faults of Larch, S207 and S208. The save that changed nothing is [S356](S356-a-doubted-put-back-ignores-a-revert.md).
 
 All four of [S160](S160-what-the-releases-searches-found.md)'s histories were traced through the depot's replay. In each, Larch did what the promises say and the model asked for something else.
-So no rule of merging changed. Each is in `crates/model/tests/dense_histories_end_right.rs`, with its end pinned.
+So no rule of merging changed. Each is in `testing/model/tests/dense_histories_end_right.rs`, with its end pinned.
 
 | Seed | What happened | Why Larch is right | The check now |
 |---|---|---|---|

@@ -12,4 +12,4 @@ When the revert turns up, the first record is a side against the deletion.
 **Fix.** Under rule 11, which every commit by field names, a field of a withdrawn creation that no standing write was shown does not dispute a deletion.
 A first version let it dispute nothing at all. Seed 611000908 then had a written-off field stand with no conflict.
 
-**Test.** `a_record_whose_revert_was_written_off_is_no_side`, in `crates/model/tests/dense_histories_end_right.rs`.
+**Test.** `a_record_whose_revert_was_written_off_is_no_side`, in `testing/model/tests/dense_histories_end_right.rs`.

@@ -10,4 +10,4 @@
 
 **No fix was built.** Going by values after a write-off would mend this, and would hide the crew's write wherever nobody had replaced it. A needless side is the lesser harm, and the key is now marked provisional.
 
-**Test.** The last in `crates/model/tests/a_branch_shows_a_kept_side.rs` is expected to fail.
+**Test.** The last in `testing/model/tests/a_branch_shows_a_kept_side.rs` is expected to fail.

@@ -10,4 +10,4 @@ Release 0.3 does the same. A join replaces nothing, so nothing is lost.
 
 **Fix.** It compares them by value.
 
-**Test.** `a_pick_of_an_undo_joins_only_what_that_wrote`, in `crates/model/tests/spellings_make_no_conflict.rs`.
+**Test.** `a_pick_of_an_undo_joins_only_what_that_wrote`, in `testing/model/tests/spellings_make_no_conflict.rs`.

@@ -12,4 +12,4 @@ A join of a value that was a side already recorded nothing, and the depot then d
 **Fix.** Where a branch's conflict differs from mainline's state, a join of one of mainline's values is committed, as one of any record already was when merging by field.
 No rule of merging changes. The price is that the join is a write of its own, so it stays as a side if another crew replaces that value meanwhile.
 
-**Test.** `crates/model/tests/a_side_that_is_joined_again_stays.rs`.
+**Test.** `testing/model/tests/a_side_that_is_joined_again_stays.rs`.

@@ -11,4 +11,4 @@ If the pick is merged first, the key stays settled.
 
 **Fix.** It then searches the newest commits.
 
-**Test.** `a_lost_field_does_not_come_back_if_a_pending_pick_opened_the_conflict`, in `crates/model/tests/a_late_commit_stays_settled.rs`.
+**Test.** `a_lost_field_does_not_come_back_if_a_pending_pick_opened_the_conflict`, in `testing/model/tests/a_late_commit_stays_settled.rs`.

@@ -11,4 +11,4 @@ Mainline has four sides. Once a later write arrives, the row's line gives three,
 
 **Fix.** A depot works out the line of the first write by field, if that leaves a conflict.
 
-**Test.** `a_join_by_field_has_a_line_with_every_side`, in `crates/model/tests/a_keys_history_is_true.rs`.
+**Test.** `a_join_by_field_has_a_line_with_every_side`, in `testing/model/tests/a_keys_history_is_true.rs`.

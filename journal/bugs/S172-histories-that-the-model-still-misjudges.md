@@ -1,6 +1,6 @@
 # S172. Histories that the crew model misjudged
 
-Each was shrunk and played again, and the model is corrected. The histories are in `crates/model/tests/dense_histories_end_right.rs`.
+Each was shrunk and played again, and the model is corrected. The histories are in `testing/model/tests/dense_histories_end_right.rs`.
 
 | Seed | Called | What happened | Why Larch is taken to be right |
 |---|---|---|---|

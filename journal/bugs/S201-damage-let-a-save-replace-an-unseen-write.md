@@ -8,4 +8,4 @@
 
 **Fix.** The commit names the older mainline without reading its contents, since the newer one has the same states beneath the saves. If the older ledger or a pending commit is damaged too, the saves become joins, which can cost needless conflicts.
 
-**Test.** `crates/larchdb/tests/a_working_crew_sees_its_colleagues.rs`.
+**Test.** `crates/larchdb/tests/sync/a_working_crew_sees_its_colleagues.rs`.

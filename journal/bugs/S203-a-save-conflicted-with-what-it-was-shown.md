@@ -8,4 +8,4 @@
 
 **Fix.** The branch does not follow a step that changes a key back until it has sealed, which takes seconds. The same goes for a second large step.
 
-**Test.** `crates/larchdb/tests/a_working_crew_sees_its_colleagues.rs`.
+**Test.** `crates/larchdb/tests/sync/a_working_crew_sees_its_colleagues.rs`.

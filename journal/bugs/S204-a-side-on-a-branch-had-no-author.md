@@ -8,4 +8,4 @@
 
 **Fix.** A depot looks up the writers of each such key. A van lacks them, and names that side only once its work has merged. A depot can no longer make a damaged older commit again from its mainline if that commit resolved such a conflict, and must fetch it.
 
-**Test.** `crates/larchdb/tests/a_guess_is_never_taken_for_a_fact.rs`.
+**Test.** `crates/larchdb/tests/merging/a_guess_is_never_taken_for_a_fact.rs`.

@@ -8,4 +8,4 @@
 
 **Fix.** Under rule 11 it comes from the latest writes but for the deletion. The same goes for a removed inner object. A field that was in dispute stays as the editor had it. Such a conflict reads all the key's writes. In the first version, seeds 590000774 and 590000897 found a field that was borrowed from a joined side, and one that was left out. Every commit that merges by field names the rule, so a 0.3 depot holds those back.
 
-**Test.** `crates/larchdb/tests/fields_merge_one_by_one.rs`.
+**Test.** `crates/larchdb/tests/merging/fields_merge_one_by_one.rs`.

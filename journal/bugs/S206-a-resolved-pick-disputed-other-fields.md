@@ -9,4 +9,4 @@
 **Fix.** Under rule 11, one side has all those edits, so choosing it loses nothing. The conflict itself remains. Letting the join give way was tried, and the crew model found lost values in its first sample, such as a copy's save.
 A join does not record which fields it meant, so any such rule lets an edit replace a write that it never saw. The conflict is the safer answer.
 
-**Test.** `crates/larchdb/tests/fields_merge_one_by_one.rs`.
+**Test.** `crates/larchdb/tests/merging/fields_merge_one_by_one.rs`.

@@ -11,4 +11,4 @@ Naming it in every revert would also do, but operators revert on depots, and tha
 
 **Cost.** Two bytes in such a commit, which a depot of 0.3 holds back. Put-backs that 0.3 made merge as they did.
 
-**Test.** `a_write_keeps_an_images_side_that_it_never_saw`, in `crates/model/tests/doubts_end_right.rs`.
+**Test.** `a_write_keeps_an_images_side_that_it_never_saw`, in `testing/model/tests/doubts_end_right.rs`.

@@ -8,4 +8,4 @@
 
 **Fix.** As for [R208](R208-reverted-value-stood.md), a revert marks every write that no depot has taken back.
 
-**Test.** `a_reverted_value_stays_gone_when_its_put_back_is_doubted`, in `crates/model/tests/doubts_end_right.rs`.
+**Test.** `a_reverted_value_stays_gone_when_its_put_back_is_doubted`, in `testing/model/tests/doubts_end_right.rs`.

@@ -15,4 +15,4 @@ so no rule can serve both. A new sitting now passes only if the log has one sitt
 
 Requiring the same sitting everywhere would refuse a crew after every restart, for a job that the manual gives it. So on a van the command line's account counts as one crew, as it does in every commit.
 
-**Test.** `crates/larchdb/tests/undo_takes_back_only_your_own.rs`.
+**Test.** `crates/larchdb/tests/history/undo_takes_back_only_your_own.rs`.

@@ -8,4 +8,4 @@
 
 **Fix.** The choice covers only that field. Each other field takes the one edit that differs from the conflict's base. The conflict stays open if there are two, if a side is no record, or if the base cannot be trusted: none is recorded, a side equals it, or the fleet merges by field. A geometry is one field. Among three sides with different bases, an edit back to the oldest base's value still looks like no edit.
 
-**Test.** `crates/larchdb/tests/resolve_drops_only_what_was_chosen.rs`.
+**Test.** `crates/larchdb/tests/merging/resolve_drops_only_what_was_chosen.rs`.

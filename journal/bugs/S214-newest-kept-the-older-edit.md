@@ -8,4 +8,4 @@
 
 **Fix.** A side is the newest only if its commit began after the others had ended. So conflicts between overlapping commits stay open.
 
-**Test.** `crates/larchdb/tests/resolve_drops_only_what_was_chosen.rs`.
+**Test.** `crates/larchdb/tests/merging/resolve_drops_only_what_was_chosen.rs`.

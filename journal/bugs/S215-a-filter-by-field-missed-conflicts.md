@@ -8,4 +8,4 @@
 
 **Fix.** Conflicts have their own comparison, by value and up to 16 levels deep.
 
-**Test.** `crates/larchdb/tests/resolve_drops_only_what_was_chosen.rs`.
+**Test.** `crates/larchdb/tests/merging/resolve_drops_only_what_was_chosen.rs`.

@@ -8,4 +8,4 @@
 
 **Fix.** `undo` puts the records back, and notes the change in the lineage as `revert` does. So it needs no proof that the commit stayed at home. The price is a conflict with a rival split of that parcel, as after a revert.
 
-**Test.** `undone_splits_and_joins_lose_no_land_though_others_have_built_on_them`, in `crates/larchdb/tests/splits_and_joins_lose_no_land.rs`.
+**Test.** `undone_splits_and_joins_lose_no_land_though_others_have_built_on_them`, in `crates/larchdb/tests/land/splits_and_joins_lose_no_land.rs`.

@@ -8,4 +8,4 @@
 
 **Fix.** It compares as the fleet merges, and so by value.
 
-**Test.** `a_put_back_in_another_spelling_can_be_undone`, in `crates/model/tests/spellings_make_no_conflict.rs`.
+**Test.** `a_put_back_in_another_spelling_can_be_undone`, in `testing/model/tests/spellings_make_no_conflict.rs`.

@@ -8,4 +8,4 @@
 
 **Fix.** Under rule 13 it writes only the fields that it changed, as any other save does.
 
-**Tests.** `a_doubted_correction_of_a_merge_has_the_fields_that_nobody_disputes` and the one before it, in `crates/model/tests/rare_meetings_end_right.rs`.
+**Tests.** `a_doubted_correction_of_a_merge_has_the_fields_that_nobody_disputes` and the one before it, in `testing/model/tests/rare_meetings_end_right.rs`.

@@ -8,4 +8,4 @@
 
 **Fix.** It looks as far above the sides as below them.
 
-**Tests.** `nor_does_a_lost_write_that_is_newer_than_every_side`, in `crates/model/tests/a_late_commit_stays_settled.rs`, and three there that had been expected to fail.
+**Tests.** `nor_does_a_lost_write_that_is_newer_than_every_side`, in `testing/model/tests/a_late_commit_stays_settled.rs`, and three there that had been expected to fail.

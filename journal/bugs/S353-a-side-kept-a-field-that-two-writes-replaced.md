@@ -8,4 +8,4 @@
 
 **Fix.** It does so only if that value was a party, or is part of a disputed geometry. Otherwise it takes the newest.
 
-**Test.** `nor_has_it_one_that_both_parties_had_replaced`, in `crates/model/tests/doubts_end_right.rs`.
+**Test.** `nor_has_it_one_that_both_parties_had_replaced`, in `testing/model/tests/doubts_end_right.rs`.

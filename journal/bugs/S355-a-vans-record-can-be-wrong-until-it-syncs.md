@@ -10,4 +10,4 @@ In the second seed the van credited its merged field only to a side that named i
 
 **Fix.** Such a record is [marked provisional](../../docs/design/history.md#provisional-keys), and a save of it is committed as a join. A van also credits its fields to a side that names it as an author.
 
-**Tests.** `a_van_marks_its_unsent_edit_of_a_reverted_creation_as_a_guess`, the test after it, and `by_field_beside_another_crews_unsent_text`, in `crates/model/tests`.
+**Tests.** `a_van_marks_its_unsent_edit_of_a_reverted_creation_as_a_guess`, the test after it, and `by_field_beside_another_crews_unsent_text`, in `testing/model/tests`.

@@ -8,4 +8,4 @@
 
 **No fix was built.** Committing every save that changes nothing over a pending put-back would make a crew that mends its own slip conflict with others.
 
-**Test.** `a_save_that_changed_nothing_is_a_side_once_the_put_back_under_it_is_doubted`, in `crates/model/tests/doubts_end_right.rs`, is expected to fail.
+**Test.** `a_save_that_changed_nothing_is_a_side_once_the_put_back_under_it_is_doubted`, in `testing/model/tests/doubts_end_right.rs`, is expected to fail.

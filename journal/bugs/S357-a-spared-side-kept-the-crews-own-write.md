@@ -8,4 +8,4 @@
 
 **Fix.** Only mainline's side is spared.
 
-**Test.** `a_resolution_still_replaces_its_crews_equal_value`, in `crates/model/tests/a_branch_shows_a_kept_side.rs`.
+**Test.** `a_resolution_still_replaces_its_crews_equal_value`, in `testing/model/tests/a_branch_shows_a_kept_side.rs`.

@@ -8,4 +8,4 @@
 
 **Fix.** Sides that parted from an absence share no fields, so the edit is taken out of its own side alone.
 
-**Test.** `a_rival_creation_that_is_put_back_leaves_no_part_of_itself`, in `crates/model/tests/a_branch_shows_a_kept_side.rs`.
+**Test.** `a_rival_creation_that_is_put_back_leaves_no_part_of_itself`, in `testing/model/tests/a_branch_shows_a_kept_side.rs`.

@@ -8,4 +8,4 @@
 
 **Fix.** A van cannot read the cancellation. [Every unmerged key that mainline has overtaken is marked](../a-van-marks-what-mainline-has-overtaken.md).
 
-**Test.** `or_marks_the_key_after_a_depot_has_cancelled_its_put_back`, in `crates/model/tests/a_branch_shows_a_kept_side.rs`.
+**Test.** `or_marks_the_key_after_a_depot_has_cancelled_its_put_back`, in `testing/model/tests/a_branch_shows_a_kept_side.rs`.

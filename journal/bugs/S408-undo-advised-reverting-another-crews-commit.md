@@ -8,4 +8,4 @@
 
 **Fix.** It keeps the replica's own unmerged commits, and the advice names only those.
 
-**Test.** `crates/larchdb/tests/undo_takes_back_only_your_own.rs`.
+**Test.** `crates/larchdb/tests/history/undo_takes_back_only_your_own.rs`.

@@ -8,4 +8,4 @@
 
 **Fix.** The advice names them all, or none if there are over twenty.
 
-**Test.** `crates/larchdb/tests/undo_takes_back_only_your_own.rs`.
+**Test.** `crates/larchdb/tests/history/undo_takes_back_only_your_own.rs`.

@@ -9,7 +9,7 @@ That was dropped as no change. The depot then made that side otherwise, so the r
 
 **Fix.** By field, a record among the sides of a conflict that mainline does not have yet counts as a guess, so a save of it is recorded.
 
-**Tests.** `a_row_that_repeats_a_side_which_only_the_van_has_worked_out_arrives`, in `crates/larchdb/tests/a_guess_is_never_taken_for_a_fact.rs`, and a known history of the model.
+**Tests.** `a_row_that_repeats_a_side_which_only_the_van_has_worked_out_arrives`, in `crates/larchdb/tests/merging/a_guess_is_never_taken_for_a_fact.rs`, and a known history of the model.
 
 **Cost.** One small commit for such a save.
 

@@ -10,5 +10,5 @@ as a side of the later edit, so a crew can now have seen one of its values.
 
 **Fix.** [Rule 10](../rule-10.md).
 
-**Tests.** `crates/model/tests/a_late_commit_stays_settled.rs`. The model's oracle now requires the field to stay gone.
+**Tests.** `testing/model/tests/a_late_commit_stays_settled.rs`. The model's oracle now requires the field to stay gone.
 One rarer history there, with a cherry-pick, is still expected to fail. The turmoils' `nothing_comes_back` no longer excuses this bug.

@@ -8,4 +8,4 @@ Seed 72003169 loses no write. A record is made and reverted, and the revert is w
 
 **Fix.** [Rule 10](../rule-10.md).
 
-**Test.** `reverts_around_a_written_off_edit_leave_no_needless_side`, in `crates/model/tests/rare_meetings_end_right.rs`.
+**Test.** `reverts_around_a_written_off_edit_leave_no_needless_side`, in `testing/model/tests/rare_meetings_end_right.rs`.

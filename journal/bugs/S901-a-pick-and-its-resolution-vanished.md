@@ -6,4 +6,4 @@
 
 **Fix.** A save that would settle an uncommitted conflict back to the committed state seals the conflict first. The resolution is then a write of its own.
 
-**Test.** `a_resolution_is_a_write_even_if_it_cancels_a_pick`, in `crates/larchdb/tests/a_commit_carries_its_saves.rs`.
+**Test.** `a_resolution_is_a_write_even_if_it_cancels_a_pick`, in `crates/larchdb/tests/history/a_commit_carries_its_saves.rs`.

@@ -10,5 +10,5 @@ Found by an earlier review.
 
 **Cost.** After a lost key is replaced, the next ruling must name again any member that an earlier one had reinstated.
 
-**Tests.** `a_new_recovery_keys_ruling_outranks_whatever_the_stolen_one_ruled`, in `crates/larchdb/tests/revoked_keys_stay_out.rs`, and
+**Tests.** `a_new_recovery_keys_ruling_outranks_whatever_the_stolen_one_ruled`, in `crates/larchdb/tests/members/revoked_keys_stay_out.rs`, and
 `a_new_recovery_key_carries_on_nothing_that_a_thief_ruled_with_the_old_one`, in `crates/trust/tests/disputes.rs`.

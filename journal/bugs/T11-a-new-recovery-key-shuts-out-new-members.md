@@ -10,4 +10,4 @@ Found by an earlier review.
 
 **Rejected.** Signing the ruling again with the new key, which would sign a thief's.
 
-**Test.** `a_new_van_heeds_the_ruling_of_a_recovery_key_that_has_been_replaced`, in `crates/larchdb/tests/revoked_keys_stay_out.rs`.
+**Test.** `a_new_van_heeds_the_ruling_of_a_recovery_key_that_has_been_replaced`, in `crates/larchdb/tests/members/revoked_keys_stay_out.rs`.

@@ -13,5 +13,5 @@ gone back in time removes its token. Reading the token looks for that first, or 
 **Cost.** A van that was away for over four years needs its new key before even its carried work merges. A replica that is moved to another file system, or lives on
 one that renumbers its inodes, gets a new token each time.
 
-**Tests.** `an_expired_van_gets_no_reply_and_its_carried_work_waits_for_its_new_key`, in `crates/larchdb/tests/keys_are_replaced_in_place.rs`, and
+**Tests.** `an_expired_van_gets_no_reply_and_its_carried_work_waits_for_its_new_key`, in `crates/larchdb/tests/replicas/keys_are_replaced_in_place.rs`, and
 `a_copy_gets_one_new_token`, in `a_depot_that_went_back_notices.rs`.

@@ -7,4 +7,4 @@ and a depot that was struck in this way could not rule itself back in.
 
 **Fix.** An heir's revocation names its cause, and is disputed, shielded against and reported as the cause's signer's word.
 
-**Test.** `an_heir_that_is_out_on_a_thiefs_word_is_reported_and_its_own_ruling_lets_it_in`, in `crates/larchdb/tests/revoked_keys_stay_out.rs`.
+**Test.** `an_heir_that_is_out_on_a_thiefs_word_is_reported_and_its_own_ruling_lets_it_in`, in `crates/larchdb/tests/members/revoked_keys_stay_out.rs`.

@@ -6,4 +6,4 @@ Found by an audit. The fix of T10 caused it.
 
 **Fix.** It carries on whom the old ruling kept out, and drops only the revocations that it undid or made final.
 
-**Test.** `a_thiefs_hidden_van_outlasts_neither_his_new_key_nor_a_new_recovery_key`, in `crates/larchdb/tests/revoked_keys_stay_out.rs`.
+**Test.** `a_thiefs_hidden_van_outlasts_neither_his_new_key_nor_a_new_recovery_key`, in `crates/larchdb/tests/members/revoked_keys_stay_out.rs`.

@@ -8,4 +8,4 @@ Found by an audit.
 
 **Cost.** Retiring a depot also shuts out the vans of its earlier keys that the revoker has not heard of, as it does those of its last.
 
-**Test.** `a_thiefs_hidden_van_outlasts_neither_his_new_key_nor_a_new_recovery_key`, in `crates/larchdb/tests/revoked_keys_stay_out.rs`.
+**Test.** `a_thiefs_hidden_van_outlasts_neither_his_new_key_nor_a_new_recovery_key`, in `crates/larchdb/tests/members/revoked_keys_stay_out.rs`.

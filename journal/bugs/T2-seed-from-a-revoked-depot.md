@@ -11,4 +11,4 @@ serves only as contents to compare with, as a seed of another fleet does.
 
 **Cost.** A seed whose depot has since changed its key, or a depot's directory with work that it has not yet published, costs a comparison of trees.
 
-**Test.** `a_seed_from_a_revoked_depot_gives_no_mainline`, in `crates/larchdb/tests/revoked_keys_stay_out.rs`.
+**Test.** `a_seed_from_a_revoked_depot_gives_no_mainline`, in `crates/larchdb/tests/members/revoked_keys_stay_out.rs`.

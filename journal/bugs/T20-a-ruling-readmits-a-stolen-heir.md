@@ -6,4 +6,4 @@ Found by an audit.
 
 **Fix.** Heirs, and the keys that `revoke` signs for, include those that are out only by their chain.
 
-**Test.** `a_ruling_keeps_the_vans_of_its_depots_earlier_key_and_not_the_heir_of_a_revoked_van`, in `crates/larchdb/tests/revoked_keys_stay_out.rs`.
+**Test.** `a_ruling_keeps_the_vans_of_its_depots_earlier_key_and_not_the_heir_of_a_revoked_van`, in `crates/larchdb/tests/members/revoked_keys_stay_out.rs`.

@@ -8,4 +8,4 @@ Found by an audit.
 
 **Fix.** An heir's revocation voids no invitation, and a key that is out does not count as having joined.
 
-**Test.** `an_heirs_revocation_spares_the_invitation_for_its_replacement`, in `crates/larchdb/tests/revoked_keys_stay_out.rs`.
+**Test.** `an_heirs_revocation_spares_the_invitation_for_its_replacement`, in `crates/larchdb/tests/members/revoked_keys_stay_out.rs`.

@@ -11,4 +11,4 @@ arrived is [T4](T4-revoking-a-name-misses-its-newer-key.md).
 
 **Not covered.** An invitation and a revocation that were both stored before the upgrade: nothing says which came first. The changelog says what to do.
 
-**Test.** `an_invitation_dies_with_a_revocation_of_its_name_made_anywhere_and_by_any_means`, in `crates/larchdb/tests/revoked_keys_stay_out.rs`.
+**Test.** `an_invitation_dies_with_a_revocation_of_its_name_made_anywhere_and_by_any_means`, in `crates/larchdb/tests/members/revoked_keys_stay_out.rs`.

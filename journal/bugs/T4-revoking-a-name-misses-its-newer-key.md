@@ -13,5 +13,5 @@ Found by an earlier review.
 
 **Cost.** A van that is revoked separately at two depots, and replaced before they sync, has its replacement shut out, and needs a new invitation.
 
-**Tests.** `revoking_a_name_covers_a_key_that_it_took_elsewhere_and_not_the_van_that_replaces_it`, in `crates/larchdb/tests/revoked_keys_stay_out.rs`, and
+**Tests.** `revoking_a_name_covers_a_key_that_it_took_elsewhere_and_not_the_van_that_replaces_it`, in `crates/larchdb/tests/members/revoked_keys_stay_out.rs`, and
 `a_revocation_covers_the_namesakes_that_came_before_it_unknown_to_its_signer`, in `crates/trust/tests/disputes.rs`.

@@ -14,4 +14,4 @@ mainlines no larger than the present one, and anything else for a week. A second
 
 **What cannot be noticed.** A rollback after which nobody shows a sign. Cancelling an invitation leaves none.
 
-**Tests.** `crates/larchdb/tests/a_depot_that_went_back_notices.rs`.
+**Tests.** `crates/larchdb/tests/backups/a_depot_that_went_back_notices.rs`.

@@ -6,4 +6,4 @@
 
 **Fix.** A conflict has a time only if every side has one. A device refuses filters by date, since it would find too few.
 
-**Test.** `a_device_refuses_to_choose_conflicts_by_date`, in `crates/larchdb/tests/conflicts_can_be_counted_and_filtered.rs`.
+**Test.** `a_device_refuses_to_choose_conflicts_by_date`, in `crates/larchdb/tests/merging/conflicts_can_be_counted_and_filtered.rs`.

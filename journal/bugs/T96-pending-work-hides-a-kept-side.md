@@ -14,4 +14,4 @@ The first version left the test for a put-back going by values alone. So a save 
 
 A van cannot read other crews' commits. [Every unmerged key that mainline has overtaken is marked](../a-van-marks-what-mainline-has-overtaken.md).
 
-**Tests.** `crates/larchdb/tests/a_guess_is_never_taken_for_a_fact.rs` and `crates/model/tests/a_branch_shows_a_kept_side.rs`.
+**Tests.** `crates/larchdb/tests/merging/a_guess_is_never_taken_for_a_fact.rs` and `testing/model/tests/a_branch_shows_a_kept_side.rs`.

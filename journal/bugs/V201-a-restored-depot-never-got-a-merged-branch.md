@@ -8,4 +8,4 @@
 
 **Fix.** A depot that lacks the device's mainline is offered every commit, by link and by bundle.
 
-**Test.** `a_restored_depot_gets_a_low_commit_that_merged_late`, in `crates/larchdb/tests/a_devices_commit_keeps_one_id.rs`.
+**Test.** `a_restored_depot_gets_a_low_commit_that_merged_late`, in `crates/larchdb/tests/devices/a_devices_commit_keeps_one_id.rs`.

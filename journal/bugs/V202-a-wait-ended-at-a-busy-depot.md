@@ -8,4 +8,4 @@
 
 **Fix.** A depot puts off only a device whose mainline it covers, and says so. After any other answer the device offers all its commits.
 
-**Test.** `a_busy_depot_is_given_the_work_that_it_has_lost`, in `crates/larchdb/tests/a_devices_commit_keeps_one_id.rs`.
+**Test.** `a_busy_depot_is_given_the_work_that_it_has_lost`, in `crates/larchdb/tests/devices/a_devices_commit_keeps_one_id.rs`.

@@ -8,4 +8,4 @@
 
 **Fix.** A commit [keeps one id](../one-id-for-a-commit.md), and waits on the device until a depot can take it.
 
-**Test.** `changing_depots_during_a_split_repeats_no_commit`, in `crates/larchdb/tests/a_devices_commit_keeps_one_id.rs`.
+**Test.** `changing_depots_during_a_split_repeats_no_commit`, in `crates/larchdb/tests/devices/a_devices_commit_keeps_one_id.rs`.

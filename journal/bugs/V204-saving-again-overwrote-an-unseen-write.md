@@ -8,4 +8,4 @@
 
 **Fix.** A commit [keeps one id](../one-id-for-a-commit.md). Its footing has only commits that it had surely seen.
 
-**Test.** `a_footing_replaces_what_was_seen_and_no_value_that_recurred`, in `crates/larchdb/tests/a_devices_commit_keeps_one_id.rs`.
+**Test.** `a_footing_replaces_what_was_seen_and_no_value_that_recurred`, in `crates/larchdb/tests/devices/a_devices_commit_keeps_one_id.rs`.

@@ -8,4 +8,4 @@
 
 **Fix.** A commit [keeps one id](../one-id-for-a-commit.md), and so its height.
 
-**Test.** `work_that_a_restored_depot_holds_still_shows_and_is_not_called_merged`, in `crates/larchdb/tests/a_devices_commit_keeps_one_id.rs`.
+**Test.** `work_that_a_restored_depot_holds_still_shows_and_is_not_called_merged`, in `crates/larchdb/tests/devices/a_devices_commit_keeps_one_id.rs`.

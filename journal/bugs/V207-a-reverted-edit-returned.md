@@ -8,4 +8,4 @@
 
 **Fix.** A commit [keeps one id](../one-id-for-a-commit.md), so both depots have the same commit.
 
-**Test.** `a_revert_at_one_depot_holds_when_the_depots_meet`, in `crates/larchdb/tests/a_devices_commit_keeps_one_id.rs`.
+**Test.** `a_revert_at_one_depot_holds_when_the_depots_meet`, in `crates/larchdb/tests/devices/a_devices_commit_keeps_one_id.rs`.

@@ -8,4 +8,4 @@
 
 **Fix.** A commit [keeps one id](../one-id-for-a-commit.md). A device no longer withdraws repeats, even those of Larch 0.3.
 
-**Test.** `a_device_that_is_restored_after_a_split_keeps_its_side`, in `crates/larchdb/tests/a_devices_commit_keeps_one_id.rs`.
+**Test.** `a_device_that_is_restored_after_a_split_keeps_its_side`, in `crates/larchdb/tests/devices/a_devices_commit_keeps_one_id.rs`.

@@ -8,4 +8,4 @@
 
 **Fix.** A device leaves a lost mainline only once the depot has merged all its commits. Until then `sync`, `wait` and `status` say what it waits for.
 
-**Test.** `work_that_a_restored_depot_holds_still_shows_and_is_not_called_merged`, in `crates/larchdb/tests/a_devices_commit_keeps_one_id.rs`.
+**Test.** `work_that_a_restored_depot_holds_still_shows_and_is_not_called_merged`, in `crates/larchdb/tests/devices/a_devices_commit_keeps_one_id.rs`.

@@ -8,4 +8,4 @@
 
 **Fix.** A commit [keeps one id](../one-id-for-a-commit.md).
 
-**Test.** `edits_that_were_reverted_or_rejected_do_not_return_by_way_of_another_depot`, in `crates/larchdb/tests/a_device_holds_only_its_ranges.rs`.
+**Test.** `edits_that_were_reverted_or_rejected_do_not_return_by_way_of_another_depot`, in `crates/larchdb/tests/devices/a_device_holds_only_its_ranges.rs`.

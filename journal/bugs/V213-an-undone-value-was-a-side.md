@@ -8,4 +8,4 @@
 
 **Fix.** A commit [keeps one id](../one-id-for-a-commit.md).
 
-**Test.** `a_value_that_was_undone_is_no_side_at_another_depot`, in `crates/model/tests/devices_keep_their_promises.rs`.
+**Test.** `a_value_that_was_undone_is_no_side_at_another_depot`, in `testing/model/tests/devices_keep_their_promises.rs`.

@@ -8,4 +8,4 @@
 
 **Fix.** A commit [keeps one id](../one-id-for-a-commit.md).
 
-**Test.** `a_sample_passes`, in `crates/model/tests/devices_keep_their_promises.rs`. Its oracle no longer excuses a reverted value.
+**Test.** `a_sample_passes`, in `testing/model/tests/devices_keep_their_promises.rs`. Its oracle no longer excuses a reverted value.

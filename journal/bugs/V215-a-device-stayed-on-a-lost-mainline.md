@@ -8,4 +8,4 @@
 
 **Fix.** Depots ask each other, and a device leaves a mainline that all of them lack.
 
-**Test.** `a_device_leaves_the_mainline_of_a_revoked_depot`, in `crates/larchdb/tests/a_devices_commit_keeps_one_id.rs`.
+**Test.** `a_device_leaves_the_mainline_of_a_revoked_depot`, in `crates/larchdb/tests/devices/a_devices_commit_keeps_one_id.rs`.

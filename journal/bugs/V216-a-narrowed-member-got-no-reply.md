@@ -8,4 +8,4 @@
 
 **Fix.** Nothing is saved again, so it asks only for the ranges that it needs now.
 
-**Test.** `recovery_brings_back_no_range_that_was_dropped`, in `crates/larchdb/tests/a_devices_commit_keeps_one_id.rs`.
+**Test.** `recovery_brings_back_no_range_that_was_dropped`, in `crates/larchdb/tests/devices/a_devices_commit_keeps_one_id.rs`.

@@ -8,4 +8,4 @@
 
 **Fix.** A commit [keeps one id](../one-id-for-a-commit.md), and merges on a footing before the van can become full.
 
-**Test.** `a_commit_comes_back_for_the_van_that_built_on_it`, in `crates/larchdb/tests/a_device_holds_only_its_ranges.rs`. The simulator's operator no longer writes off such a commit.
+**Test.** `a_commit_comes_back_for_the_van_that_built_on_it`, in `crates/larchdb/tests/devices/a_device_holds_only_its_ranges.rs`. The simulator's operator no longer writes off such a commit.

@@ -8,4 +8,4 @@
 
 **Fix.** A slice brings the notices of the commits that write in the device's ranges, or that changed some key back. Sending every notice would cost a device more than its edits do. A new range has the server search 200,000 commits, and a slice tells of at most 1,000. A limited member is not told which keys a file had.
 
-**Test.** `an_import_that_was_made_elsewhere_undoes_no_correction`, in `crates/larchdb/tests/a_device_does_what_a_van_does.rs`.
+**Test.** `an_import_that_was_made_elsewhere_undoes_no_correction`, in `crates/larchdb/tests/devices/a_device_does_what_a_van_does.rs`.

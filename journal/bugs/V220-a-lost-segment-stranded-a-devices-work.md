@@ -8,4 +8,4 @@
 
 **Fix.** The copy is now one record for each entry, and the store keeps records twice. A step of the upgrade converts it.
 
-**Test.** `its_ledger_is_mended_though_a_whole_segment_is_lost`, in `crates/larchdb/tests/a_device_does_what_a_van_does.rs`.
+**Test.** `its_ledger_is_mended_though_a_whole_segment_is_lost`, in `crates/larchdb/tests/devices/a_device_does_what_a_van_does.rs`.

@@ -8,4 +8,4 @@
 
 **Fix.** Any merged write in its ranges is news. The depot finds each commit's first and last key once for all devices, and reads a commit only for those whose ranges meet that span.
 
-**Test.** `its_correction_replaces_a_second_write_of_the_value_that_it_showed`, in `crates/simulator/src/devices/lessons.rs`.
+**Test.** `its_correction_replaces_a_second_write_of_the_value_that_it_showed`, in `testing/simulator/src/devices/lessons.rs`.

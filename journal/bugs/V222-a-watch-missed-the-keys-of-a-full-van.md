@@ -8,4 +8,4 @@
 
 **Fix.** No ranges count as every key, so the watch expires.
 
-**Test.** `a_watch_is_never_silent_about_keys_that_it_has_not_seen`, in `crates/larchdb/tests/a_device_does_what_a_van_does.rs`.
+**Test.** `a_watch_is_never_silent_about_keys_that_it_has_not_seen`, in `crates/larchdb/tests/devices/a_device_does_what_a_van_does.rs`.

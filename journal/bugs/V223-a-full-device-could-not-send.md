@@ -12,5 +12,5 @@ A van with no room seals two whole versions. A device's are only slices, which a
 
 **What is left.** Scattered saves share no nodes, so they need a copy. The reserve was tried, and is too small for 5 MB of them. Not tried: a reserve that follows the open saves, or making the copy in memory at each sending.
 
-**Test.** `it_sends_its_work_from_a_full_disk` and `it_sends_many_uncommitted_saves_from_a_full_disk`, in `crates/larchdb/tests/a_device_does_what_a_van_does.rs`.
+**Test.** `it_sends_its_work_from_a_full_disk` and `it_sends_many_uncommitted_saves_from_a_full_disk`, in `crates/larchdb/tests/devices/a_device_does_what_a_van_does.rs`.
 `it_sends_many_scattered_saves_from_a_full_disk`, beside them, is expected to fail.

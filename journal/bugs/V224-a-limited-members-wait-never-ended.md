@@ -8,4 +8,4 @@
 
 **Fix.** Once a depot has confirmed its work through the van, the wait fails with exit code 7 and says why.
 
-**Test.** `a_limited_members_wait_says_that_no_van_can_end_it`, in `crates/larchdb/tests/a_device_does_what_a_van_does.rs`.
+**Test.** `a_limited_members_wait_says_that_no_van_can_end_it`, in `crates/larchdb/tests/devices/a_device_does_what_a_van_does.rs`.

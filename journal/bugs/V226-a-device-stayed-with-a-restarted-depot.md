@@ -8,4 +8,4 @@
 
 **Fix.** It stores that.
 
-**Test.** `it_leaves_a_cut_off_depot_that_has_restarted`, in `crates/simulator/src/devices/lessons.rs`.
+**Test.** `it_leaves_a_cut_off_depot_that_has_restarted`, in `testing/simulator/src/devices/lessons.rs`.

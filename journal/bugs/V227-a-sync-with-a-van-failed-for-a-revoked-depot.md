@@ -8,4 +8,4 @@
 
 **Fix.** A van offers no such slice, and a device passes over one, as it does an older mainline.
 
-**Test.** `a_van_offers_no_slice_on_the_word_of_a_revoked_depot`, in `crates/model/tests/devices_keep_their_promises.rs`.
+**Test.** `a_van_offers_no_slice_on_the_word_of_a_revoked_depot`, in `testing/model/tests/devices_keep_their_promises.rs`.

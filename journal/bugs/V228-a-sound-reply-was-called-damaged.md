@@ -8,4 +8,4 @@
 
 **Fix.** It says that it was restored, and asks for another round.
 
-**Test.** `a_reply_from_before_its_restore_is_not_called_damaged`, in `crates/larchdb/tests/a_device_does_what_a_van_does.rs`.
+**Test.** `a_reply_from_before_its_restore_is_not_called_damaged`, in `crates/larchdb/tests/devices/a_device_does_what_a_van_does.rs`.

@@ -10,4 +10,4 @@
 
 **Cost.** A second receipt.
 
-**Test.** `a_wait_to_be_current_ends_through_a_van_while_mainline_keeps_moving`, in `crates/larchdb/tests/a_device_is_safe_by_every_route.rs`.
+**Test.** `a_wait_to_be_current_ends_through_a_van_while_mainline_keeps_moving`, in `crates/larchdb/tests/devices/a_device_is_safe_by_every_route.rs`.

@@ -8,4 +8,4 @@
 
 **Fix.** It calls again as a van.
 
-**Test.** `a_sync_goes_on_though_its_server_makes_it_a_full_van`, in `crates/larchdb/tests/a_device_does_what_a_van_does.rs`.
+**Test.** `a_sync_goes_on_though_its_server_makes_it_a_full_van`, in `crates/larchdb/tests/devices/a_device_does_what_a_van_does.rs`.

@@ -8,4 +8,4 @@
 
 **Fix.** A mainline that only a revoked depot has is lost, so the device leaves it.
 
-**Test.** `a_device_leaves_the_mainline_of_a_revoked_depot`, in `crates/larchdb/tests/a_devices_commit_keeps_one_id.rs`.
+**Test.** `a_device_leaves_the_mainline_of_a_revoked_depot`, in `crates/larchdb/tests/devices/a_devices_commit_keeps_one_id.rs`.

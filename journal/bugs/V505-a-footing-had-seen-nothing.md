@@ -9,4 +9,4 @@
 **Fix.** A depot begins each trail with older ledgers of its own, and those and the oldest entry are never thinned. A commit that 0.3 made still has no trail, and no trail covers work that the backup had yet to merge.
 The test also showed that a line of footed commits took many steps, so that `sync` ended too soon. The inbox now puts a footing ahead of its commit.
 
-**Test.** `a_device_that_is_newer_than_the_backup_has_seen_what_came_before_that`, in `crates/larchdb/tests/a_devices_commit_keeps_one_id.rs`.
+**Test.** `a_device_that_is_newer_than_the_backup_has_seen_what_came_before_that`, in `crates/larchdb/tests/devices/a_devices_commit_keeps_one_id.rs`.

@@ -8,4 +8,4 @@
 
 **Fix.** It also does if a write that it had surely seen had replaced the value. The two are then in dispute. This is part of rule 8.
 
-**Test.** `a_lost_revert_puts_no_slip_back_into_a_later_record`, in `crates/larchdb/tests/a_devices_commit_keeps_one_id.rs`.
+**Test.** `a_lost_revert_puts_no_slip_back_into_a_later_record`, in `crates/larchdb/tests/devices/a_devices_commit_keeps_one_id.rs`.

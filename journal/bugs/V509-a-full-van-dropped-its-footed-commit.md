@@ -8,4 +8,4 @@
 
 **Fix.** It keeps the commit with no ledger, and gives it to the restored depot. A device is never given footings, so the van also takes a second copy of this one. Without that the depot waited until an operator wrote it off.
 
-**Test.** `a_van_that_becomes_full_keeps_its_footed_commit`, in `crates/larchdb/tests/a_devices_commit_keeps_one_id.rs`.
+**Test.** `a_van_that_becomes_full_keeps_its_footed_commit`, in `crates/larchdb/tests/devices/a_devices_commit_keeps_one_id.rs`.

@@ -10,4 +10,4 @@
 
 **Cost.** A link may wait 40 s for another that is dead. That one gives up its turn once it has made no progress for 20 s. At first both then fetched, and could still collide on a slow link.
 
-**Test.** `one_large_commit_may_be_delivered_on_several_links_at_once`, in `crates/larchdb/tests/a_device_is_safe_by_every_route.rs`, and the test in `crates/larchdb/src/sync/device/serving/turns.rs`.
+**Test.** `one_large_commit_may_be_delivered_on_several_links_at_once`, in `crates/larchdb/tests/devices/a_device_is_safe_by_every_route.rs`, and the test in `crates/larchdb/src/sync/device/serving/turns.rs`.

@@ -8,4 +8,4 @@
 
 **Fix.** A van tells each device which of the sought commits may be its own, by link or in its reply to a bundle. The device delivers those, and the van takes them although its mainline has merged them.
 
-**Test.** `a_devices_lost_commit_comes_back_through_a_van` and `a_lost_commit_that_a_depot_seeks_comes_back_through_a_van_by_bundles`, in `crates/larchdb/tests/a_device_is_safe_by_every_route.rs`.
+**Test.** `a_devices_lost_commit_comes_back_through_a_van` and `a_lost_commit_that_a_depot_seeks_comes_back_through_a_van_by_bundles`, in `crates/larchdb/tests/devices/a_device_is_safe_by_every_route.rs`.

@@ -10,4 +10,4 @@
 
 **Cost.** A new field in `Answer::Same` and `Answer::Newer`, which both ends must know. While the transaction lasts, a device with an open wait makes a round every few seconds.
 
-**Test.** `a_device_is_not_current_while_a_transaction_holds_back_the_depots_saves`, in `crates/larchdb/tests/a_device_is_safe_by_every_route.rs`.
+**Test.** `a_device_is_not_current_while_a_transaction_holds_back_the_depots_saves`, in `crates/larchdb/tests/devices/a_device_is_safe_by_every_route.rs`.

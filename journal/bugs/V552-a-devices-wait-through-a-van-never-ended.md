@@ -10,4 +10,4 @@
 
 **Cost.** That second question has an id for every commit that the device has sent.
 
-**Test.** `a_limited_devices_wait_ends_through_a_van_whose_depot_never_had_its_mainline`, in `crates/larchdb/tests/a_device_is_safe_by_every_route.rs`.
+**Test.** `a_limited_devices_wait_ends_through_a_van_whose_depot_never_had_its_mainline`, in `crates/larchdb/tests/devices/a_device_is_safe_by_every_route.rs`.

@@ -10,4 +10,4 @@
 
 **Cost.** A new table, `unreturned/`, field 12 of `Ask` and field 8 of a bundle's `Reply`. A commit that no depot may give, such as one outside the member's present limits, is asked for in every round with a depot.
 
-**Test.** `a_restored_device_gets_from_a_depot_the_commits_that_a_van_could_not_give`, in `crates/larchdb/tests/a_device_is_safe_by_every_route.rs`.
+**Test.** `a_restored_device_gets_from_a_depot_the_commits_that_a_van_could_not_give`, in `crates/larchdb/tests/devices/a_device_is_safe_by_every_route.rs`.

@@ -10,4 +10,4 @@
 
 **Cost.** Such a sync offers the ids of all the device's commits, as does each sync of a limited member with a van. The van may carry commits that the depots have. By bundle, it reads its whole ledger to list the device's.
 
-**Test.** `a_van_that_is_behind_carries_a_lost_commit_that_nobody_seeks`, in `crates/larchdb/tests/a_device_is_safe_by_every_route.rs`.
+**Test.** `a_van_that_is_behind_carries_a_lost_commit_that_nobody_seeks`, in `crates/larchdb/tests/devices/a_device_is_safe_by_every_route.rs`.

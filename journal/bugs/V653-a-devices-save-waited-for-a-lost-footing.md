@@ -10,4 +10,4 @@
 
 **Cost.** One more empty commit in the log.
 
-**Test.** `a_save_that_a_van_carries_waits_for_no_lost_footing`, in `crates/larchdb/tests/a_device_is_safe_by_every_route.rs`.
+**Test.** `a_save_that_a_van_carries_waits_for_no_lost_footing`, in `crates/larchdb/tests/devices/a_device_is_safe_by_every_route.rs`.

@@ -8,4 +8,4 @@
 
 **Fix.** The server always says what the commit had seen. It uses the footing's ledger if the commit's is lost, and starts from an empty one if the device's is. A van leaves footed commits to a depot.
 
-**Test.** `a_restored_device_knows_what_its_footed_commits_had_seen`, in `crates/larchdb/tests/a_device_is_safe_by_every_route.rs`. The model of devices now restores devices too, from seed 10,000,000 on.
+**Test.** `a_restored_device_knows_what_its_footed_commits_had_seen`, in `crates/larchdb/tests/devices/a_device_is_safe_by_every_route.rs`. The model of devices now restores devices too, from seed 10,000,000 on.

@@ -1,0 +1,27 @@
+//! The `larch` program, run as a user runs it.
+
+mod a_correction_outlasts_a_second_import;
+mod a_driver_knows_when_to_switch_off;
+mod bundles_replace_a_link;
+mod comparing_trees_is_never_silent;
+mod errors_blame_what_is_at_fault;
+mod exports_of_other_replicas_undo_no_work;
+mod failed_dials_are_explained_and_cheap;
+mod files_keep_their_meaning;
+mod files_with_no_stamp_undo_no_work;
+mod history_can_be_read_and_taken_back;
+mod imports_save_all_or_nothing;
+mod keys_are_read_and_written;
+mod large_values_fit_a_van;
+mod limits_and_signals_end_cleanly;
+mod lost_files_are_never_passed_over;
+mod night_runs_end_to_end;
+mod programs_make_no_false_edits;
+mod respellings_hide_no_edit;
+mod serve_outlives_its_log;
+mod spreadsheet_edits_change_only_their_records;
+mod stale_exports_undo_no_other_work;
+mod stored_text_cannot_drive_a_terminal;
+mod thefts_are_recovered_from;
+mod vans_in_a_yard_find_each_other;
+mod work_that_waits_is_not_called_done;

@@ -1,0 +1,568 @@
+//! Parcels are strips of one road. Whatever crews split, join and edit, each metre lies in one parcel, or a conflict is open.
+#![allow(clippy::unwrap_used)]
+
+use std::ops::Range;
+
+use itertools::Itertools;
+use larchdb::files::{self, Extent};
+use larchdb::{Branch, Bytes, Choice, Edit, LINEAGE_SUFFIX, Replica};
+use rand::prelude::*;
+use rand_chacha::ChaCha8Rng;
+use serde_json::{Value, json};
+
+use crate::files::a_working_copy_saves_just_its_edits::{Work, copy, depot_with};
+use crate::support::*;
+
+type Pieces<'a> = [(&'a str, Range<u64>)];
+
+fn parcel(lot: &str, metres: &Range<u64>) -> String {
+    let geometry = json!({"coordinates": [[metres.start, 0], [metres.end, 0]], "type": "LineString"});
+    json!({"geometry": geometry, "properties": {"lot": lot, "owner": "Ines", "use": "wood"}, "type": "Feature"}).to_string()
+}
+
+fn metres_of(value: &[u8]) -> Range<u64> {
+    let feature: Value = serde_json::from_slice(value).unwrap();
+    let end = |at: usize| feature["geometry"]["coordinates"][at][0].as_f64().unwrap() as u64;
+    end(0)..end(1)
+}
+
+fn outline(metres: &Range<u64>) -> String {
+    let numbers = [metres.start, 0, metres.end, 0].map(|number| hex::encode((number as f64).to_le_bytes()));
+    format!("x'47500001e6100000010200000002000000{}'", numbers.concat())
+}
+
+/// Each key that is not of lineage, with its sides.
+fn parcels(branch: &Branch) -> Vec<(String, Vec<Option<Bytes>>)> {
+    let all = states(&branch.snapshot().unwrap()).into_iter();
+    let all = all.map(|(key, sides)| (String::from_utf8(key.into()).unwrap(), sides));
+    all.filter(|(key, _)| !key.ends_with(LINEAGE_SUFFIX)).collect()
+}
+
+fn strips(branch: &Branch) -> Vec<(String, Range<u64>)> {
+    let shown = parcels(branch)
+        .into_iter()
+        .map(|(key, sides)| (key, metres_of(sides.last().unwrap().as_ref().unwrap())));
+    shown.sorted_by_key(|(_, metres)| metres.start).collect()
+}
+
+fn map(branch: &Branch) -> String {
+    assert_eq!(open(branch), [""; 0]);
+    strips(branch).iter().map(|(key, metres)| format!("{key}={metres:?}")).join(" ")
+}
+
+/// The keys in conflict. A star stands for the ending of lineage.
+fn open(branch: &Branch) -> Vec<String> {
+    let all = states(&branch.snapshot().unwrap()).into_iter().filter(|(_, sides)| sides.len() > 1);
+    all.map(|(key, _)| String::from_utf8_lossy(&key).replace(LINEAGE_SUFFIX, "*")).collect()
+}
+
+fn resolve(branch: &Branch, key: &str, side: usize) -> larchdb::Result<()> {
+    let key = key.replace('*', LINEAGE_SUFFIX);
+    branch.resolve((&key[..]..=&key[..]).into(), &Choice::Side(side)).map(drop)
+}
+
+/// Keeps the side that has `text`, or with an empty one the deletion.
+fn keep(branch: &Branch, key: &str, text: &str) {
+    let sides = &states(&branch.snapshot().unwrap())[key.replace('*', LINEAGE_SUFFIX).as_bytes()];
+    let has_it = |side: &Option<Bytes>| {
+        side.as_ref().map_or(text.is_empty(), |it| String::from_utf8_lossy(it).contains(text))
+    };
+    resolve(branch, key, sides.iter().position(has_it).unwrap()).unwrap();
+}
+
+fn supersede(branch: &Branch, old: &[&str], new: &Pieces) {
+    branch.supersede(old, new.iter().map(|(key, metres)| (key, parcel(key, metres)))).unwrap();
+}
+
+fn sell(branch: &Branch, key: &str, owner: &str) {
+    let mut feature: Value = text(&branch.snapshot().unwrap(), key).unwrap().parse().unwrap();
+    feature["properties"]["owner"] = owner.into();
+    branch.put(key, feature.to_string()).unwrap();
+}
+
+impl Work {
+    fn divide(&self, old: &[&str], new: &Pieces) -> &Work {
+        for (key, metres) in new {
+            (!old.contains(key)).then(|| self.draw(key));
+            let (outline, parents) = (outline(metres), old.join(","));
+            self.sql(&format!(
+                "UPDATE work SET geom = {outline}, larch_parents = '{parents}' WHERE lot = '{key}'"
+            ));
+        }
+        old.iter()
+            .filter(|old| new.iter().all(|(key, _)| key != *old))
+            .fold(self, |work, key| work.erase(key))
+    }
+}
+
+/// With a branch that has not seen what `main` does next.
+fn road() -> (tempfile::TempDir, Replica, Branch, Branch) {
+    let lots = [("7", 0..8), ("8", 8..16), ("9", 16..24)];
+    let (dir, depot) = depot_with(lots.map(|(key, metres)| (key.into(), parcel(key, &metres))));
+    depot.integrate().unwrap();
+    let (main, other) = (home(&depot), depot.create_branch("other", "main").unwrap());
+    (dir, depot, main, other)
+}
+
+#[test]
+fn keeping_an_edit_of_a_parent_puts_its_join_in_question() {
+    for (joined, stands) in ["8", "10"].into_iter().cartesian_product([false, true]) {
+        let (_dir, depot, main, other) = road();
+        depot.set_merges_fields(false).unwrap();
+        supersede(&other, &["8", "9"], &[(joined, 8..24)]);
+        sell(&main, "8", "Wen");
+        main.merge("other").unwrap();
+        keep(&main, "8", "Wen");
+        depot.integrate().unwrap();
+        assert_eq!(open(&main), ["8*"]);
+        if stands {
+            keep(&main, "8*", "into");
+            keep(&main, "8", if joined == "8" { "Ines" } else { "" });
+            assert_eq!(map(&main), format!("7=0..8 {joined}=8..24"));
+        } else {
+            keep(&main, "8*", "");
+            assert_eq!(map(&main), "7=0..8 8=8..16 9=16..24");
+            assert!(text(&main.snapshot().unwrap(), "8").unwrap().contains("Wen"));
+        }
+    }
+}
+
+#[test]
+fn an_edited_child_of_a_losing_join_is_a_conflict() {
+    for joined in ["7", "10"] {
+        let (_dir, depot, main, other) = road();
+        supersede(&other, &["7", "8"], &[(joined, 0..16)]);
+        sell(&other, joined, "Wen");
+        supersede(&main, &["8", "9"], &[("11", 8..24)]);
+        main.merge("other").unwrap();
+        keep(&main, "8*", "\"11\"");
+        depot.integrate().unwrap();
+        assert_eq!(open(&main), [joined]);
+        keep(&main, joined, if joined == "7" { "Ines" } else { "" });
+        assert_eq!(map(&main), "7=0..8 11=8..24");
+    }
+}
+
+#[test]
+fn a_write_that_keeps_a_parent_puts_its_split_in_question() {
+    let (_dir, _depot, main, other) = road();
+    for crew in [&main, &other] {
+        supersede(crew, &["7"], &[("7W", 0..4), ("7E", 4..8)]);
+    }
+    other.commit("").unwrap();
+    supersede(&other, &["7E"], &[("7X", 4..6), ("7Y", 6..8)]);
+    main.merge("other").unwrap();
+    assert_eq!(open(&main), ["7E"]);
+    main.resolving().put("7E", parcel("7E", &(4..8))).unwrap();
+    assert_eq!(open(&main), ["7E*"]);
+}
+
+#[test]
+fn an_equal_split_conflicts_with_one_that_was_taken_further_in_its_commit() {
+    for (is_checked_in, side) in [false, true].into_iter().cartesian_product(0..2) {
+        let (_dir, depot, main, other) = road();
+        for crew in [&main, &other] {
+            supersede(crew, &["7"], &[("7W", 0..4), ("7E", 4..8)]);
+        }
+        let pieces = [("7X", 4..6), ("7Y", 6..8)];
+        match is_checked_in {
+            true => _ = Work::of(&depot, &Extent::default()).divide(&["7E"], &pieces).checkin(),
+            false => supersede(&main, &["7E"], &pieces),
+        }
+        main.merge("other").unwrap();
+        assert_eq!(open(&main), ["7*"]);
+        resolve(&main, "7*", side).unwrap();
+        depot.integrate().unwrap();
+        assert_eq!(map(&main), "7W=0..4 7X=4..6 7Y=6..8 8=8..16 9=16..24");
+    }
+}
+
+#[test]
+fn a_checked_in_split_conflicts_with_all_that_its_file_did_not_show() {
+    let (_dir, depot, main, _) = road();
+    supersede(&main, &["7"], &[("7", 0..7), ("7A", 7..8)]);
+    let work = Work::of(&depot, &Extent::default());
+    sell(&main, "7", "Wen");
+    supersede(&main, &["7"], &[("7", 0..6), ("7B", 6..7)]);
+    supersede(&main, &["7"], &[("7", 0..5), ("7C", 5..6)]);
+    work.divide(&["7"], &[("7W", 0..3), ("7E", 3..7)]).checkin();
+    keep(&main, "7*", "7W");
+    assert_eq!(map(&main), "7W=0..3 7E=3..7 7A=7..8 8=8..16 9=16..24");
+}
+
+#[test]
+fn a_checked_in_split_of_a_disputed_or_withdrawn_parcel_conflicts() {
+    let (_dir, depot, main, other) = road();
+    supersede(&main, &["8"], &[("8A", 8..10), ("8B", 10..16)]);
+    let (split, work) = (main.commit("").unwrap().unwrap(), Work::of(&depot, &Extent::default()));
+    supersede(&other, &["7"], &[("7A", 0..1), ("7B", 1..8)]);
+    work.set("7", "use", "farm").checkin();
+    main.merge("other").unwrap();
+    main.revert(&split.short()).unwrap();
+    work.divide(&["7"], &[("7W", 0..3), ("7E", 3..8)])
+        .divide(&["8B"], &[("8X", 10..11), ("8Y", 11..16)])
+        .checkin();
+    assert_eq!(open(&main), ["7", "7*", "8B*"]);
+}
+
+#[test]
+fn parents_are_recorded_once_or_refused() {
+    let (_dir, depot, main, _) = road();
+    let work = Work::of(&depot, &Extent::default());
+    let lineage = |key| text(&main.snapshot().unwrap(), &format!("{key}{LINEAGE_SUFFIX}")).unwrap();
+    work.divide(&["8", "9"], &[("8", 8..24)]).set("8", "larch_parents", "8;9").is_refused("as a parent");
+    work.set("8", "larch_parents", "[8,9]").divide(&["7"], &[("7", 0..4), ("7B", 4..8)]).checkin();
+    let recorded = ["7", "8", "9"].map(lineage);
+    work.sql("UPDATE work SET owner = 'Wen', larch_parents = iif(lot = '8', '8,9', '7')").checkin();
+    assert_eq!(["7", "8", "9"].map(lineage), recorded);
+}
+
+#[test]
+fn pieces_that_name_no_parent_are_still_a_split() {
+    let (_dir, depot, main, _) = road();
+    let work = Work::of(&depot, &Extent::default());
+    work.sql(&(copy("7", "7E") + &copy("9", "10")));
+    for (lot, metres) in [("7", 0..3), ("7E", 3..8), ("9", 16..23), ("10", 30..38)] {
+        work.sql(&format!("UPDATE work SET geom = {} WHERE lot = '{lot}'", outline(&metres)));
+    }
+    work.checkin();
+    let is_split = |key| main.snapshot().unwrap().contains(format!("{key}{LINEAGE_SUFFIX}")).unwrap();
+    assert_eq!(["7", "9"].map(is_split), [true, false]);
+}
+
+#[test]
+fn an_edited_child_of_a_reverted_change_is_a_conflict() {
+    let changes: [(&[&str], &Pieces); 3] = [
+        (&["7"], &[("7", 0..4), ("7B", 4..8)]),
+        (&["7", "8"], &[("7", 0..16)]),
+        (&["7"], &[("7A", 0..4), ("7B", 4..8)]),
+    ];
+    for ((old, new), has_heard) in changes.into_iter().cartesian_product([true, false]) {
+        let ((_dir, depot, main, _), child) = (road(), new[0].0);
+        supersede(&main, old, new);
+        let change = main.commit("").unwrap().unwrap();
+        depot.integrate().unwrap();
+        let crew = depot.create_branch("crew", "main").unwrap();
+        sell(if has_heard { &main } else { &crew }, child, "Wen");
+        main.revert(&change.short()).unwrap();
+        main.merge("crew").unwrap();
+        depot.integrate().unwrap();
+        if !has_heard {
+            assert_eq!(main_of(&depot).leftovers().unwrap(), [child.into()].into());
+        } else {
+            assert_eq!(open(&main), [child]);
+            keep(&main, child, if child == "7" { "Ines" } else { "" });
+            assert_eq!(map(&main), "7=0..8 8=8..16 9=16..24");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "nothing is in conflict")]
+fn an_edit_that_a_revert_had_not_heard_of_is_a_conflict_too() {
+    let (_dir, depot, main, crew) = road();
+    supersede(&main, &["7"], &[("7", 0..4), ("7B", 4..8)]);
+    let split = main.commit("").unwrap().unwrap();
+    crew.merge("main").unwrap();
+    sell(&crew, "7", "Wen");
+    main.revert(&split.short()).unwrap();
+    main.merge("other").unwrap();
+    depot.integrate().unwrap();
+    assert!(!open(&main).is_empty(), "nothing is in conflict: {}", map(&main));
+}
+
+#[test]
+#[should_panic(expected = "nothing is in conflict")]
+fn a_renumbering_conflicts_with_a_split_that_it_had_not_heard_of() {
+    let (_dir, depot, main, other) = road();
+    supersede(&other, &["7"], &[("7W", 0..4), ("7E", 4..8)]);
+    Work::of(&depot, &Extent::default()).set("7", "lot", "70").checkin();
+    main.merge("other").unwrap();
+    assert!(!open(&main).is_empty(), "nothing is in conflict: {}", map(&main));
+}
+
+#[test]
+fn a_renumbering_that_names_its_parent_does() {
+    let (_dir, depot, main, other) = road();
+    supersede(&other, &["7"], &[("7W", 0..4), ("7E", 4..8)]);
+    Work::of(&depot, &Extent::default()).set("7", "larch_parents", "7").set("7", "lot", "70").checkin();
+    main.merge("other").unwrap();
+    assert_eq!(open(&main), ["7*"]);
+}
+
+#[test]
+fn an_edit_under_a_reverted_split_can_be_reverted_too() {
+    let (_dir, depot, main, _) = road();
+    sell(&main, "7", "Typo");
+    let edit = main.commit("").unwrap().unwrap();
+    supersede(&main, &["7"], &[("7", 0..4), ("7B", 4..8)]);
+    for commit in [main.commit("").unwrap().unwrap(), edit] {
+        depot.integrate().unwrap();
+        main.revert(&commit.short()).unwrap();
+    }
+    assert_eq!(text(&main.snapshot().unwrap(), "7"), Some(parcel("7", &(0..8))));
+}
+
+#[test]
+fn a_lot_that_was_drawn_and_split_in_a_reverted_commit_is_gone() {
+    for kept in ["10", "10A"] {
+        let (_dir, _depot, main, _) = road();
+        main.put("10", parcel("10", &(24..32))).unwrap();
+        supersede(&main, &["10"], &[(kept, 24..28), ("10B", 28..32)]);
+        main.revert(&main.commit("").unwrap().unwrap().short()).unwrap();
+        assert_eq!(map(&main), "7=0..8 8=8..16 9=16..24");
+    }
+}
+
+#[test]
+fn an_outline_like_the_parents_puts_its_join_in_question() {
+    for (kept, stands) in [(1..8, false), (2..9, false), (0..15, true)] {
+        let (_dir, _depot, main, other) = road();
+        supersede(&other, &["7", "8"], &[("7", 0..16)]);
+        other.put("7", parcel("7", &(0..15))).unwrap();
+        main.put("7", parcel("7", &(1..8))).unwrap();
+        main.merge("other").unwrap();
+        main.resolving().put("7", parcel("7", &kept)).unwrap();
+        assert_eq!(open(&main).is_empty(), stands, "{kept:?}");
+    }
+}
+
+#[test]
+fn pieces_that_are_joined_again_have_their_parents() {
+    let (_dir, depot, main, _) = road();
+    supersede(&main, &["7"], &[("7", 0..4), ("7B", 4..8)]);
+    depot.integrate().unwrap();
+    supersede(&depot.create_branch("rival", "main").unwrap(), &["7"], &[("7X", 0..2), ("7Y", 2..4)]);
+    Work::of(&depot, &Extent::default()).divide(&["7", "7B"], &[("7B", 0..8)]).checkin();
+    main.merge("rival").unwrap();
+    assert_eq!(open(&main), ["7*"]);
+}
+
+#[test]
+fn a_piece_of_an_undone_split_is_not_cut_further() {
+    let (_dir, depot, main, _) = road();
+    let work = Work::of(&depot, &Extent::default());
+    work.divide(&["7"], &[("7", 0..4), ("7B", 4..8)]).checkin();
+    work.branch.undo().unwrap();
+    work.divide(&["7"], &[("7", 0..2), ("7C", 2..4)]).is_refused("after an earlier split or join");
+    assert_eq!(map(&main), "7=0..8 8=8..16 9=16..24");
+}
+
+#[test]
+fn a_piece_whose_corner_was_moved_out_is_still_a_child() {
+    let (_dir, depot, _, _) = road();
+    let work = Work::of(&depot, &Extent::default());
+    for (lot, metres) in [("7W", 0..3), ("7E", 3..9)] {
+        work.sql(&copy("7", lot))
+            .sql(&format!("UPDATE work SET geom = {} WHERE lot = '{lot}'", outline(&metres)));
+    }
+    assert!(work.erase("7").checkin().saved.contains(format!("7{LINEAGE_SUFFIX}")).unwrap());
+}
+
+#[test]
+fn a_moved_middle_piece_is_a_child_and_a_parallel_road_is_none() {
+    let (_dir, depot) = depot_with([("7".into(), parcel("7", &(0..9)).replace("[9,0]", "[9,9]"))]);
+    let work = Work::of(&depot, &Extent::default());
+    let lines = [
+        ("7A", [0., 0., 3., 3.1]),
+        ("7B", [3., 3.1, 6., 6.1]),
+        ("7C", [6., 6.1, 9., 9.]),
+        ("8", [1., 1.5, 8., 8.5]),
+    ];
+    for (lot, ends) in lines {
+        let ends = ends.map(|number: f64| hex::encode(number.to_le_bytes())).concat();
+        let line = format!("x'47500001e6100000010200000002000000{ends}'");
+        work.sql(&copy("7", lot)).sql(&format!("UPDATE work SET geom = {line} WHERE lot = '{lot}'"));
+    }
+    let lineage = text(&work.erase("7").checkin().saved, &format!("7{LINEAGE_SUFFIX}")).unwrap();
+    assert_eq!(lines.map(|(lot, _)| lineage.contains(&format!("\"{lot}\":"))), [true, true, true, false]);
+}
+
+#[test]
+fn renumbering_a_lot_that_other_work_has_removed_is_a_conflict() {
+    for is_split in [false, true] {
+        let (_dir, depot, main, _) = road();
+        let work = Work::of(&depot, &Extent::default());
+        match is_split {
+            true => supersede(&main, &["7"], &[("7W", 0..4), ("7E", 4..8)]),
+            false => _ = main.delete("7").unwrap(),
+        }
+        work.set("7", "lot", "70").set("8", "lot", "80").checkin();
+        depot.integrate().unwrap();
+        assert_eq!(open(&main), ["70"]);
+        keep(&main, "70", "Ines");
+        assert!(map(&main).contains("70=0..8"));
+    }
+}
+
+#[test]
+fn a_checked_in_split_of_a_piece_that_a_rival_has_joined_conflicts() {
+    let (_dir, depot, main, other) = road();
+    supersede(&main, &["7"], &[("7W", 0..4), ("7E", 4..8)]);
+    supersede(&other, &["7"], &[("7V", 0..4), ("7E", 4..8)]);
+    supersede(&other, &["7E", "8"], &[("10", 4..16)]);
+    main.merge("other").unwrap();
+    Work::of(&depot, &Extent::default()).divide(&["7E"], &[("7X", 4..6), ("7Y", 6..8)]).checkin();
+    assert_eq!(open(&main), ["7*", "7E*"]);
+    keep(&main, "7*", "7W");
+    keep(&main, "7E*", "7X");
+    assert_eq!(map(&main), "7W=0..4 7X=4..6 7Y=6..8 8=8..16 9=16..24");
+}
+
+#[test]
+fn a_small_plot_counts_for_more_than_a_far_corner() {
+    let whole = |x: u32| format!("POLYGON ((0 0, {x} 0, 100 100, 0 100, 0 0))");
+    let rest = |x: u32| format!("POLYGON ((0 0, {x} 0, 100 90, 90 90, 90 100, 0 100, 0 0))");
+    for (x, is_moved_first) in [97, 103].into_iter().cartesian_product([false, true]) {
+        let (_dir, _depot, main, _) = road();
+        commit_edit(&main, Edit::put("farm", whole(100)));
+        let plot = "POLYGON ((90 90, 100 90, 100 100, 90 100, 90 90))".into();
+        main.supersede(["farm"], [("farm", rest(100)), ("plot", plot)]).unwrap();
+        let split = main.commit("").unwrap().unwrap();
+        is_moved_first.then(|| main.put("farm", rest(x)).unwrap());
+        main.revert(&split.short()).unwrap();
+        match is_moved_first {
+            true => assert_eq!(open(&main), ["farm"]),
+            false => assert_eq!(main.put("farm", whole(x)).unwrap().land().unwrap(), Default::default()),
+        }
+    }
+}
+
+#[test]
+fn no_field_names_the_features_on_a_doubtful_guess() {
+    let with = |lot: &str, usage: &str| parcel(lot, &(0..1)).replace("wood", usage);
+    let (_dir, depot) = depot_with(["1", "2", "3"].map(|n| (format!("house/{n}"), with("x", "2"))));
+    let work = Work::of(&depot, &Extent { range: ("house/2"..="house/2").into(), ..Extent::default() });
+    assert_eq!(text(&work.set("x", "use", "12").checkin().saved, "house/2"), Some(with("x", "12")));
+
+    let (_dir, depot) = depot_with(["1", "2"].map(|n| (format!("roads/Ash/{n}"), with(n, "Ash"))));
+    let work = Work::of(&depot, &Extent::default());
+    work.draw("9").set("9", "use", "Elm").is_refused("has no key");
+    assert!(work.set("9", "larch_key", "roads/Elm/9").checkin().saved.contains("roads/Elm/9").unwrap());
+
+    let (_dir, depot) = depot_with(["1", "2"].map(|n| (format!("roads/Ash/{n}"), with(n, "lane"))));
+    let work = Work::of(&depot, &Extent::default());
+    assert!(
+        work.draw("9").set("9", "larch_key", "roads/Elm/9").checkin().saved.contains("roads/Elm/9").unwrap()
+    );
+
+    let (_dir, depot) = depot_with(["1", "2"].map(|n| (format!("parcel/{n}"), with(n, n))));
+    Work::of(&depot, &Extent::default()).set("1", "lot", "9").is_refused("would stay under its old key");
+}
+
+#[test]
+fn a_lone_feature_proves_no_pattern() {
+    let (_dir, depot) = depot_with([("parcel/2/building/1".into(), parcel("1", &(0..1)))]);
+    let work = Work::of(&depot, &Extent::default());
+    work.set("1", "lot", "3").is_refused("would stay under its old key");
+    assert_eq!((work.force().changed, &map(&work.branch)[..]), (1, "parcel/2/building/1=0..1"));
+}
+
+#[test]
+fn a_typed_key_yields_to_a_given_pattern_and_is_refused_beside_a_guessed_one() {
+    for given in [None, Some("roads/Ash-{lot}".to_owned())] {
+        let (_dir, depot) =
+            depot_with(["1", "2", "3", "4"].map(|n| (format!("roads/Ash-{n}"), parcel(n, &(0..1)))));
+        let work = Work::of(&depot, &Extent { key: given.clone(), ..Extent::default() });
+        for (number, typed) in [("8", "proposed/Ash-8"), ("9", "roads/Elm-9")] {
+            work.draw(number).set(number, "larch_key", typed);
+            if given.is_some() {
+                let done = work.checkin();
+                assert!(
+                    done.saved.contains(format!("roads/Ash-{number}")).unwrap()
+                        && done.notes[0].contains(typed)
+                );
+            } else {
+                work.is_refused("but its fields make");
+                assert!(work.force().saved.contains(typed).unwrap());
+            }
+        }
+    }
+}
+
+#[test]
+fn patterned_keys_follow_their_field() {
+    let lots = [("7", 0..8), ("8", 8..16), ("9", 16..24)];
+    let with_id =
+        |lot, metres| parcel(lot, &metres).replace("\"properties", &format!("\"id\":{lot},\"properties"));
+    let (_dir, depot) = depot_with(lots.map(|(lot, metres)| (format!("parcel/{lot}"), with_id(lot, metres))));
+    let work = Work::of(&depot, &Extent::default());
+    let saved =
+        work.divide(&["8", "9"], &[("8", 8..24)]).set("8", "lot", "10").set("7", "lot", "6").checkin().saved;
+    assert_eq!(map(&work.branch), "parcel/6=0..8 parcel/10=8..24");
+    assert!(saved.contains(format!("parcel/9{LINEAGE_SUFFIX}")).unwrap());
+    assert!(text(&saved, "parcel/6").unwrap().contains("\"id\":7"));
+
+    work.branch.save([Edit::put("road/1", parcel("1", &(0..1)))]).unwrap();
+    std::fs::remove_file(&work.path).unwrap();
+    Work::of(&depot, &Extent::default()).set("6", "lot", "5").is_refused("would stay under its old key");
+}
+
+/// One crew's day, by `supersede` or in a working copy that has not been refreshed since the morning.
+fn work_a_day(view: &Branch, file: Option<&Work>, crew: usize, random: &mut ChaCha8Rng) -> String {
+    let mut story = format!("\ncrew {crew}, file {}:", file.is_some());
+    for step in 0..random.random_range(1..if file.is_some() { 2 } else { 5 }) {
+        let all = strips(view);
+        let (first, owner) = (random.random_range(0..all.len()), format!("o{crew}{step}"));
+        if random.random_ratio(1, 3) {
+            sell(view, &all[first].0, &owner);
+            file.inspect(|file| _ = file.set(&all[first].0, "owner", &owner));
+            story += &format!(" sell {};", all[first].0);
+            continue;
+        }
+        let old = &all[first..all.len().min(first + random.random_range(1..3))];
+        let (start, end) = (old[0].1.start, old.last().unwrap().1.end);
+        let cut = if random.random() { random.random_range(start..end) + 1 } else { end };
+        let name = |piece| format!("{}{piece}{}{step}", old[0].0, crew % 2);
+        let names = [if random.random_ratio(1, 3) { old[0].0.clone() } else { name('a') }, name('b')];
+        let new = [(&names[0][..], start..cut), (&names[1], cut..end)];
+        let (old, new) =
+            (old.iter().map(|(key, _)| &key[..]).collect_vec(), &new[..if cut < end { 2 } else { 1 }]);
+        supersede(view, &old, new);
+        file.inspect(|file| _ = file.divide(&old, new));
+        story += &format!(" {old:?} > {new:?};");
+    }
+    story
+}
+
+#[test]
+fn random_splits_and_edits_leave_no_land_wrong_without_a_conflict() {
+    let setting = |name, usual| std::env::var(name).map_or(usual, |number| number.parse().unwrap());
+    for seed in (setting("FIRST_SEED", 0)..setting("END_SEED", 40)).chain([5001, 5382, 20669, 30833, 40167]) {
+        let ((dir, depot, main, _), mut random) = (road(), ChaCha8Rng::seed_from_u64(seed));
+        depot.set_merges_fields(seed % 2 == 0).unwrap();
+        let file = Work { branch: main.clone(), path: dir.path().join("work.gpkg") };
+        files::checkout(&main, &file.path, &Extent::default(), |_| ()).unwrap();
+        let views = (0..random.random_range(2..4))
+            .map(|crew| depot.create_branch(&format!("c{crew}"), "main").unwrap());
+        let mut story = format!("seed {seed}");
+        for (crew, view) in views.collect_vec().iter().enumerate() {
+            let file = (crew == 1 && seed % 3 == 0).then_some(&file);
+            story += &work_a_day(view, file, crew, &mut random);
+            file.map_or_else(|| drop(main.merge(view.name()).unwrap()), |file| drop(file.checkin()));
+        }
+        // The office settles the crews' conflicts blindly. Those that its rulings open must have a right answer.
+        let mut unasked = open(&main);
+        while let Some(key) = open(&main).choose(&mut random) {
+            let sides = &states(&main.snapshot().unwrap())[key.replace('*', LINEAGE_SUFFIX).as_bytes()];
+            let mut side = random.random_range(0..sides.len());
+            if !key.ends_with('*') && !unasked.contains(key) {
+                if open(&main).iter().any(|key| key.ends_with('*')) {
+                    continue;
+                }
+                break;
+            }
+            while resolve(&main, key, side).is_err() {
+                side = (side + 1) % sides.len();
+            }
+            unasked.retain(|other| other != key && !key.ends_with('*'));
+            depot.integrate().unwrap();
+            story += &format!("\n{key} side {side}: {:?} {:?}", strips(&main), open(&main));
+        }
+        let mut choices = parcels(&main).into_iter().map(|(_, sides)| sides).multi_cartesian_product();
+        let is_whole = |choice: Vec<Option<Bytes>>| {
+            choice.iter().flatten().flat_map(|it| metres_of(it)).sorted().eq(0..24)
+        };
+        assert!(choices.any(is_whole), "{story}");
+    }
+}

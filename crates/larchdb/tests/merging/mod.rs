@@ -1,0 +1,12 @@
+//! Merges and conflicts.
+
+mod a_guess_is_never_taken_for_a_fact;
+mod a_write_replaces_only_what_it_saw;
+mod conflicts_can_be_counted_and_filtered;
+mod fields_merge_one_by_one;
+mod large_merges_match_a_model;
+mod no_merge_makes_a_record_that_nobody_meant;
+mod only_a_write_that_says_so_settles_a_conflict;
+mod resolve_drops_only_what_was_chosen;
+mod three_way_merges;
+mod watches_and_proofs_cover_conflicts;

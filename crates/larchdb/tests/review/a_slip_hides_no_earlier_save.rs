@@ -1,0 +1,274 @@
+//! The saves that a slip replaced outlast its rejection, however it was made and however full the van's disk is.
+#![allow(clippy::unwrap_used)]
+
+use std::sync::Arc;
+
+use larch_store::MemoryDisk;
+use larchdb::{Environment, FieldCounts, PolicyChange, Rejecting, Replica, Settings, Snapshot};
+
+use crate::review::a_decision_takes_back_just_what_was_meant::{commit, held, reject};
+use crate::review::a_slip_waits_for_an_operator::{delete, edit};
+use crate::support::*;
+
+const KEYS: usize = 400;
+
+/// It holds over 40 deletions or 300 edits. The van's clock stands still.
+fn fleet_with_a_van(disk: &MemoryDisk) -> (Fleet, Replica) {
+    let (fleet, now) = (Fleet::with_keys(KEYS), (Environment::default().clock)());
+    let limits = PolicyChange { deletes: Some(40), edits: Some(300), ..PolicyChange::default() };
+    fleet.depot.review().set_policy(limits).unwrap();
+    let environment =
+        Environment { disk: Arc::new(disk.clone()), clock: Arc::new(move || now), ..Environment::default() };
+    let van = fleet.van_at("van", environment, "/van".as_ref());
+    (fleet, van)
+}
+
+fn meadows(version: &Snapshot) -> usize {
+    states(version).values().filter(|sides| **sides == [Some("meadow".into())]).count()
+}
+
+/// How many keys mainline has once all that is held is rejected, and how many are meadows. The van has no part in that.
+fn after_rejection(fleet: &Fleet, van: &Replica) -> (usize, usize) {
+    fleet.sync(van);
+    assert_eq!(reject(&fleet.depot).still_held, 0);
+    let main = main_of(&fleet.depot);
+    fleet.sync(van);
+    assert_eq!((home(van).snapshot().unwrap().root(), main.conflict_count()), (main.root(), 0));
+    (main.len() as usize, meadows(&main))
+}
+
+#[test]
+fn a_wipe_of_the_days_edits_and_new_keys() {
+    for (is_committed, is_one_save) in [(false, true), (false, false), (true, true), (true, false)] {
+        let (fleet, van) = fleet_with_a_van(&MemoryDisk::new());
+        edit(&van, 390..410, "typo");
+        edit(&van, 390..410, "meadow");
+        if is_committed {
+            commit(&van);
+        }
+        match is_one_save {
+            true => delete(&van, 300..410),
+            false => (300..410).for_each(|n| delete(&van, n..n + 1)),
+        }
+        assert_eq!(after_rejection(&fleet, &van), (410, 20), "{is_committed}, {is_one_save}");
+    }
+}
+
+#[test]
+fn a_small_wipe_beyond_the_days_limit() {
+    let (fleet, van) = fleet_with_a_van(&MemoryDisk::new());
+    delete(&van, KEYS - 39..KEYS);
+    fleet.sync(&van);
+    edit(&van, 0..2, "meadow");
+    (0..3).for_each(|n| delete(&van, n..n + 1));
+    assert_eq!(after_rejection(&fleet, &van), (KEYS - 39, 2));
+}
+
+#[test]
+fn a_wipe_whose_start_has_left_the_log_of_moves() {
+    let (fleet, van) = fleet_with_a_van(&MemoryDisk::new());
+    edit(&van, 0..3, "meadow");
+    delete(&van, 0..20);
+    (0..1600).for_each(|n| drop(home(&van).put("counter", n.to_string()).unwrap()));
+    delete(&van, 20..50);
+    assert!(van.status().unwrap().inbox.is_empty());
+    assert_eq!((after_rejection(&fleet, &van), van.tags().unwrap()), ((KEYS + 1, 3), vec![]));
+}
+
+#[test]
+fn a_slip_that_overwrote_its_keys_any_number_of_times() {
+    for passes in [1, 2, 3, 9] {
+        let (fleet, van) = fleet_with_a_van(&MemoryDisk::new());
+        edit(&van, 0..3, "meadow");
+        delete(&van, 3..5);
+        (0..passes).for_each(|pass| edit(&van, 0..KEYS, ["blank", "void"][pass % 2]));
+        assert_eq!(after_rejection(&fleet, &van), (KEYS - 2, 3), "{passes}");
+    }
+}
+
+#[test]
+fn saves_make_one_commit_and_no_draft_reaches_mainline() {
+    let (fleet, van) = fleet_with_a_van(&MemoryDisk::new());
+    edit(&van, 399..401, "meadow");
+    edit(&van, 399..400, "value 399");
+    delete(&van, 400..401);
+    edit(&van, 0..350, "blank");
+    let id = commit(&van);
+    assert_eq!(Vec::from_iter(van.status().unwrap().inbox.iter().map(|it| it.id)), [id]);
+    assert_eq!(after_rejection(&fleet, &van), (KEYS, 0));
+}
+
+#[test]
+fn nothing_returns_over_later_work_or_after_the_crew_took_it_back() {
+    for (case, returned) in [("undone", 0), ("reverted", 0), ("saved over", 2), ("deleted elsewhere", 2)] {
+        let (fleet, van) = fleet_with_a_van(&MemoryDisk::new());
+        edit(&van, 0..3, "meadow");
+        delete(&van, 0..50);
+        let wipe = fleet.sync(&van).held[0].commit;
+        reject(&fleet.depot);
+        match case {
+            "undone" => (0..2).for_each(|_| drop(home(&van).undo().unwrap())),
+            "reverted" => drop(home(&van).revert(&wipe.short()).unwrap()),
+            "saved over" => edit(&van, 0..1, "later"),
+            _ => delete(&fleet.depot, 0..1),
+        }
+        fleet.sync(&van);
+        fleet.depot.accept(&held(&fleet.depot)).unwrap();
+        let main = main_of(&fleet.depot);
+        assert_eq!((meadows(&main), main.conflict_count()), (returned, 0), "{case}");
+    }
+}
+
+#[test]
+fn an_accepted_wipe_returns_nothing() {
+    let (fleet, van) = fleet_with_a_van(&MemoryDisk::new());
+    edit(&van, 0..3, "meadow");
+    delete(&van, 0..50);
+    fleet.sync(&van);
+    fleet.depot.accept(&held(&fleet.depot)).unwrap();
+    delete(&van, 50..100);
+    assert_eq!((after_rejection(&fleet, &van), van.tags().unwrap()), ((KEYS - 50, 0), vec![]));
+}
+
+#[test]
+fn a_collection_that_keeps_nothing_for_undo() {
+    let (fleet, van) = fleet_with_a_van(&MemoryDisk::new());
+    van.set_settings(&Settings { version_days: 0, change_days: 0 }).unwrap();
+    edit(&van, 0..3, "meadow");
+    for keys in [0..20, 20..50] {
+        delete(&van, keys);
+        van.gc().unwrap();
+    }
+    assert_eq!(after_rejection(&fleet, &van), (KEYS, 3));
+}
+
+#[test]
+fn a_full_disk() {
+    for (free, meadows) in [(0, 3), (40 << 10, 3), (8 << 20, 3), (0, 250)] {
+        let disk = MemoryDisk::new();
+        let (fleet, van) = fleet_with_a_van(&disk);
+        edit(&van, 0..meadows, "meadow");
+        delete(&van, 0..KEYS);
+        van.gc().unwrap();
+        disk.set_capacity(Some(disk.used_bytes() + free));
+        van.gc().unwrap();
+        van.write_bundle(&larchdb::bundle::Scope::Commits, std::io::sink()).unwrap();
+        disk.set_capacity(None);
+        assert_eq!(after_rejection(&fleet, &van), (KEYS, meadows), "{free}");
+    }
+}
+
+#[test]
+fn the_operator_sees_the_proposal_and_can_name_another_span() {
+    for (saves, still_held, left) in
+        [("2", 0, (KEYS, 3)), ("1-2", 0, (KEYS + 1, 3)), ("0-3", 0, (KEYS, 0)), ("3", 1, (KEYS, 0))]
+    {
+        let (fleet, van) = fleet_with_a_van(&MemoryDisk::new());
+        edit(&van, 0..3, "meadow");
+        delete(&van, 399..400);
+        delete(&van, 0..50);
+        edit(&van, 900..901, "note");
+        let (slip, review) = (fleet.sync(&van).held[0].commit, fleet.depot.review());
+        let proposal = review.held().unwrap().remove(0).proposal.unwrap();
+        assert_eq!((proposal.saves.to_string(), proposal.save_count), ("2".into(), 4));
+        assert_eq!(proposal.goes, FieldCounts { deleted: 50, ..FieldCounts::default() });
+        assert_eq!(proposal.stays, FieldCounts { added: 1, deleted: 1, changed: 3 });
+        let trial = review.reject_some(slip, &Rejecting { dry_run: true, ..Rejecting::default() }).unwrap();
+        assert_eq!(
+            (trial.rejection, trial.divisions, held(&fleet.depot)),
+            (None, vec![proposal], vec![slip])
+        );
+        let naming = |saves: &str| Rejecting { saves: Some(saves.parse().unwrap()), ..Rejecting::default() };
+        assert!(review.reject_some(slip, &naming("2-4")).unwrap_err().to_string().contains("no save 4"));
+        assert_eq!(review.reject_some(slip, &naming(saves)).unwrap().still_held, still_held, "{saves}");
+        let main = main_of(&fleet.depot);
+        assert_eq!((main.len() as usize, meadows(&main)), left, "{saves}");
+    }
+}
+
+#[test]
+fn a_renumbering_of_an_edited_record() {
+    for ending in ["", ", renumbered"] {
+        let (fleet, van) = fleet_with_a_van(&MemoryDisk::new());
+        edit(&van, 0..1, "meadow");
+        for n in 0..50 {
+            let value = text(&home(&van).snapshot().unwrap(), &key(n)).unwrap();
+            home(&van).put(key(500 + n), format!("{value}{ending}")).unwrap();
+            delete(&van, n..n + 1);
+        }
+        assert_eq!(after_rejection(&fleet, &van), (KEYS, 1));
+    }
+}
+
+#[test]
+fn an_edit_of_what_the_slip_wrote_gets_a_decision_of_its_own() {
+    let (fleet, van) = fleet_with_a_van(&MemoryDisk::new());
+    edit(&van, 0..3, "meadow");
+    edit(&van, 0..KEYS, "blank");
+    edit(&van, 0..1, "blank, fenced");
+    fleet.sync(&van);
+    let rejected = reject(&fleet.depot);
+    assert_eq!((rejected.divisions[0].rewritten, rejected.still_held), (1, 1));
+    assert_eq!(after_rejection(&fleet, &van), (KEYS, 3));
+}
+
+#[test]
+fn work_on_other_keys_stops_no_save_from_returning() {
+    for case in ["own deletion", "own undo", "another's deletion"] {
+        let (fleet, van) = fleet_with_a_van(&MemoryDisk::new());
+        edit(&van, 398..402, "meadow");
+        delete(&van, 350..402);
+        edit(&van, 900..901, "note");
+        fleet.sync(&van);
+        match case {
+            "own deletion" => delete(&van, 900..901),
+            "own undo" => drop(home(&van).undo().unwrap()),
+            _ => delete(&fleet.depot, 360..361),
+        }
+        assert_eq!(after_rejection(&fleet, &van).1, 4, "{case}");
+    }
+}
+
+#[test]
+fn a_pick_of_the_wipe_deletes_the_returned_saves_too() {
+    let (fleet, van) = fleet_with_a_van(&MemoryDisk::new());
+    edit(&van, 398..402, "meadow");
+    delete(&van, 350..402);
+    let wipe = commit(&van).short();
+    assert_eq!(after_rejection(&fleet, &van), (402, 4));
+    let picked = home(&fleet.depot).cherry_pick(&wipe).unwrap();
+    assert_eq!((picked.len(), picked.conflict_count()), (350, 0));
+}
+
+#[test]
+fn a_slip_that_overwrote_key_by_key() {
+    // The second is longer than the log of moves.
+    for saves in [310, 1100] {
+        let (fleet, van) = fleet_with_a_van(&MemoryDisk::new());
+        (0..3).rev().for_each(|n| edit(&van, n..n + 1, "meadow"));
+        (0..saves).for_each(|n| edit(&van, n..n + 1, "blank"));
+        assert_eq!(after_rejection(&fleet, &van).1, 3, "{saves}");
+    }
+}
+
+#[test]
+fn a_wiped_split_returns_whole() {
+    let (fleet, van) = fleet_with_a_van(&MemoryDisk::new());
+    let (parent, other) = (key(399), key(400));
+    home(&van).supersede([parent.as_str()], [(parent.clone(), "meadow"), (other, "meadow")]).unwrap();
+    let split = home(&van).snapshot().unwrap().root();
+    delete(&van, 350..401);
+    assert_eq!((after_rejection(&fleet, &van).1, main_of(&fleet.depot).root()), (2, split));
+}
+
+#[test]
+fn the_saves_under_a_reverted_wipe_can_be_read_at_a_depot() {
+    let (fleet, van) = fleet_with_a_van(&MemoryDisk::new());
+    edit(&van, 0..3, "meadow");
+    delete(&van, 0..50);
+    let wipe = fleet.sync(&van).held[0].commit.short();
+    home(&van).revert(&wipe).unwrap();
+    fleet.sync(&van);
+    let saves = fleet.depot.show(&wipe).unwrap().saves_to(key(0)).unwrap();
+    assert_eq!(saves[0].1.new.value().unwrap(), "meadow");
+}

@@ -1,0 +1,8 @@
+//! Holding, accepting and rejecting work.
+
+pub(crate) mod a_decision_takes_back_just_what_was_meant;
+mod a_slip_hides_no_earlier_save;
+pub(crate) mod a_slip_waits_for_an_operator;
+mod held_work_stays_held_until_it_is_decided;
+mod show_names_what_a_commit_withdrew;
+mod withdrawn_writes_leave_no_trace;

@@ -1,0 +1,5 @@
+//! Stores and fleets of earlier releases.
+
+mod an_upgrade_keeps_the_members;
+mod an_upgrade_loses_nothing;
+mod format_1_still_opens;
