@@ -10,8 +10,8 @@ from checks.harness.scripts import RIGHT, run_script
 @pytest.mark.parametrize(
     "script",
     [
-        "a-deleted-photo-travels-with-a-large-commit.sh",
         "a-one-way-bundle-leaves-a-depot-behind.sh",
+        "an-undone-photo-travels-with-a-large-commit.sh",
         "an-unedited-row-brings-back-a-replaced-side.py",
     ],
 )
