@@ -1,12 +1,14 @@
 """Upgrades a serving fleet of an earlier release by the guide, one replica at a time and in a random order.
 
-Crews work and sync on both sides of the gap throughout. A release of format 1 must refuse links across it,
-and any later one must take them. At the end every replica must have one mainline, with every acknowledged
-write in it. Exits with 1 if one does not.
+Crews work and sync on both sides of the gap throughout. Links across it must be refused, and bundles carry
+the old side's work forward. If the release has them, there are also attachments, held work and a device,
+which is upgraded last. One old depot is never upgraded: it is wiped after its last bundle. At the end every
+replica must have one mainline, with every acknowledged write in it. Exits with 1 if one does not.
 """
 
 import json
 import random
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -16,10 +18,12 @@ from pathlib import Path
 
 from checks.harness.replica import ENVIRONMENT, PATIENCE
 from checks.record import Json
-from checks.upgrade import DEPOTS, VANS, WAITING, Fleet, found, parse_arguments
+from checks.upgrade import DEPOTS, VANS, WAITING, WITNESS, Fleet, found, parse_arguments
 
 NAMES = [*DEPOTS, *VANS]
 ROUNDS_TO_SETTLE = 4
+DEVICE, HELD_VAN, LAST_OLD_DEPOT = "device", "held-van", WITNESS
+HELD_KEY = "held/key"
 
 
 class MixedFleet:
@@ -27,20 +31,21 @@ class MixedFleet:
 
     def __init__(self, old: Fleet, new: Fleet, rng: random.Random) -> None:
         self.old, self.new, self.rng = old, new, rng
-        self.release = dict.fromkeys(NAMES, old)
-        self.links_cross_the_gap = old.format_of(DEPOTS[0]) > 1
+        self.release = dict.fromkeys([*NAMES, DEVICE, HELD_VAN, LAST_OLD_DEPOT], old)
+        self.has_devices = b"attach" in subprocess.check_output([old.program, "--help"])
         self.uplinks = {name: rng.choice(DEPOTS[:at]) for at, name in enumerate(NAMES) if at}
         self.servers: dict[str, tuple[subprocess.Popen[bytes], str]] = {}
         self.values: dict[str, str] = {}
         self.sides: dict[str, set[str]] = {}
         self.drafts: dict[str, str] = {}
+        self.photos: dict[str, bytes] = {}
         self.tally = Counter[str]()
 
     def run(self, name: str, *words: object) -> list[Json]:
         return self.release[name].run(name, *words)
 
     def serve_all(self) -> None:
-        for name in (it for it in NAMES if it not in self.servers):
+        for name in (it for it in [*NAMES, LAST_OLD_DEPOT] if it not in self.servers):
             peer = ["--peer", self.servers[self.uplinks[name]][1]] if name in self.uplinks else []
             command = self.release[name].command(name, "serve", "--listen", "127.0.0.1:0", *peer)
             server = subprocess.Popen(
@@ -62,6 +67,33 @@ class MixedFleet:
             server.terminate()
             server.wait(PATIENCE)
 
+    def join(self, name: str, *limits: str) -> None:
+        invitation = self.old.home / "invitation"
+        invitation.write_text(self.run(LAST_OLD_DEPOT, "invite", name, *limits)[0]["invitation"])
+        self.old.run(
+            "", "clone", self.servers[LAST_OLD_DEPOT][1], self.old.home / name, "--invite", invitation
+        )
+
+    def hold_work(self) -> None:
+        """Only the depot that will be wiped has this work."""
+        self.join(HELD_VAN)
+        self.run(LAST_OLD_DEPOT, "policy", "--hold-member", HELD_VAN)
+        for depot in DEPOTS:
+            self.sync(depot, LAST_OLD_DEPOT)
+        self.run(HELD_VAN, "put", HELD_KEY, "held")
+        self.sync(HELD_VAN, LAST_OLD_DEPOT)
+        shutil.rmtree(self.old.home / HELD_VAN)
+
+    def put(self, name: str, key: str, value: str) -> None:
+        self.run(name, "put", key, value)
+        self.values[key] = value
+
+    def attach(self, name: str, key: str) -> None:
+        photo = self.old.home / "photo"
+        self.photos[key] = self.rng.randbytes(5000)
+        photo.write_bytes(self.photos[key])
+        self.run(name, "attach", key, photo)
+
     def upgrade(self, name: str) -> None:
         self.stop(name)
         if self.rng.random() < 0.5:
@@ -73,7 +105,10 @@ class MixedFleet:
                 self.sides.setdefault(key, set()).add(writer)
         self.run(name, "backup", self.old.home / f"backup-of-{name}")
         self.release[name] = self.new
+        is_from_format_1 = self.old.format_of(name) == 1
         self.run(name, "status")
+        if is_from_format_1 and name in DEPOTS:
+            self.run(name, "members", "--confirm")
         self.serve_all()
 
     def work(self) -> None:
@@ -87,46 +122,71 @@ class MixedFleet:
             self.run(name, "commit")
             self.run(name, "put", key, self.values[key])
         elif roll < 0.45:
-            key = self.rng.choice([*own, *[f"{name}/{self.tally['actions']}"] * 3])
-            self.run(name, "put", key, value)
-            self.values[key] = value
+            self.put(name, self.rng.choice([*own, *[f"{name}/{self.tally['actions']}"] * 3]), value)
         elif roll < 0.55 and own:
             key = self.rng.choice(own)
             self.run(name, "delete", key)
             del self.values[key]
+        elif roll < 0.58 and self.has_devices:
+            self.attach(name, f"photo/{self.tally['actions']}")
+        elif roll < 0.61 and self.has_devices:
+            self.put(DEVICE, f"{DEVICE}/{self.rng.randrange(3)}", value)
+            self.sync(DEVICE, LAST_OLD_DEPOT)
         elif roll < 0.65:
             self.run(name, "commit")
         elif roll < 0.7 and name not in self.drafts:
             self.run(name, "branch", "draft")
             self.run(name, "-b", "draft", "put", f"draft/{name}", value)
             self.drafts[name] = value
-        elif roll < 0.8 and name in VANS and (self.release[name] is self.old or self.links_cross_the_gap):
-            self.carry(name, self.rng.choice(DEPOTS))
+        elif roll < 0.8 and self.release[name] is self.old:
+            self.carry(name, self.rng.choice([it for it in DEPOTS if it != name]))
         else:
-            self.sync(name, self.rng.choice([it for it in (NAMES if name in VANS else DEPOTS) if it != name]))
+            peers = [*(NAMES if name in VANS else DEPOTS), LAST_OLD_DEPOT]
+            self.sync(name, self.rng.choice([it for it in peers if it != name]))
 
-    def carry(self, van: str, depot: str) -> None:
+    def carry(self, maker: str, depot: str) -> None:
         bundle = self.old.home / f"bundle-{self.tally['actions']}"
-        self.run(van, "bundle", "create", bundle)
+        self.run(maker, "bundle", "create", bundle, "--commits")
         self.run(depot, "bundle", "apply", bundle)
-        self.tally["bundles across the gap"] += self.release[depot] is not self.release[van]
+        self.tally["bundles across the gap"] += self.release[depot] is not self.release[maker]
 
     def sync(self, name: str, peer: str) -> None:
         command = self.release[name].command(name, "sync", self.servers[peer][1])
         done = subprocess.run(command, capture_output=True, env=ENVIRONMENT, timeout=PATIENCE)
-        crosses = self.release[name] is not self.release[peer]
-        if crosses and not self.links_cross_the_gap:
+        if self.release[name] is not self.release[peer]:
             assert done.returncode != 0 and b"upgrade the older one" in done.stderr, done
             self.tally["syncs refused"] += 1
         else:
             assert done.returncode in (0, WAITING), done
-            self.tally["syncs across the gap" if crosses else "syncs"] += 1
+            self.tally["syncs"] += 1
+
+    def wipe_the_last_old_depot(self) -> None:
+        self.stop(LAST_OLD_DEPOT)
+        self.tally["actions"] += 1
+        self.carry(LAST_OLD_DEPOT, DEPOTS[0])
+        shutil.rmtree(self.old.home / LAST_OLD_DEPOT)
+        self.run(DEPOTS[0], "revoke", LAST_OLD_DEPOT)
+
+    def upgrade_the_device(self) -> None:
+        self.put(DEVICE, f"{DEVICE}/0", "unsent")
+        self.release[DEVICE] = self.new
+        self.sync(DEVICE, DEPOTS[0])
+
+    def accept_held_work(self) -> None:
+        keys = {row["key"] for row in self.run(DEPOTS[0], "scan", "main")}
+        assert HELD_KEY not in keys, "held work merged with no review"
+        [held] = self.run(DEPOTS[0], "held")
+        self.run(DEPOTS[0], "accept", held["commit"])
+        self.values[HELD_KEY] = "held"
 
     def settle(self) -> None:
+        if self.has_devices:
+            self.upgrade_the_device()
+            self.accept_held_work()
         for name, value in self.drafts.items():
             self.run(name, "merge", "draft")
             self.values[f"draft/{name}"] = value
-        for name in NAMES[1:] * ROUNDS_TO_SETTLE:
+        for name in [*[DEVICE] * self.has_devices, *NAMES[1:]] * ROUNDS_TO_SETTLE:
             self.sync(name, DEPOTS[0])
         self.stop(DEPOTS[0])
 
@@ -136,24 +196,40 @@ class MixedFleet:
             found_faults.append("the replicas have different mainlines")
         for name in NAMES:
             self.run(name, "verify")
-            rows = {row["key"]: {row["value"]} for row in self.run(name, "scan", "main")}
+            scanned = self.run(name, "scan", "main")
+            rows = {row["key"]: {row["value"]} for row in scanned if row["key"] not in self.photos}
             for conflict in self.run(name, "conflicts", "main"):
                 rows[conflict["key"]] = {side.get("value") for side in conflict["sides"]}
             right = {key: {value} for key, value in self.values.items()} | self.sides
             wrong = sorted(key for key in rows.keys() | right.keys() if rows.get(key) != right.get(key))
             found_faults += [f"{name} has {key}={rows.get(key)}, and not {right.get(key)}" for key in wrong]
+        for key, photo in self.photos.items():
+            read = subprocess.run(self.new.command(DEPOTS[0], "attachment", key), capture_output=True)
+            found_faults += [f"the photo at {key} is lost: {read.stderr!r}"] * (read.stdout != photo)
+        if self.has_devices:
+            own = {key: value for key, value in self.values.items() if key.startswith(DEVICE)}
+            shown = {
+                row["key"]: row["value"] for row in self.run(DEVICE, "scan", "main", "--prefix", DEVICE + "/")
+            }
+            found_faults += [f"the device has {shown}, and not {own}"] * (shown != own)
+        self.tally.update(photos=len(self.photos))
         self.tally.update(keys=len(self.values), conflicts=sum(len(it) > 1 for it in self.sides.values()))
         return found_faults
 
     def play(self) -> list[str]:
         try:
             self.serve_all()
+            if self.has_devices:
+                self.join(DEVICE, "--only", f"{DEVICE}/")
+                self.hold_work()
             for name in self.rng.sample(NAMES, len(NAMES)):
                 for _ in range(self.rng.randrange(5, 25)):
                     self.work()
                 self.upgrade(name)
+            self.wipe_the_last_old_depot()
             self.settle()
         finally:
+            self.stop(LAST_OLD_DEPOT)
             self.stop(DEPOTS[0])
         return self.faults()
 

@@ -29,7 +29,6 @@ def run_script(script: Path, program: Path) -> Verdict:
     notes = dict(re.findall(r"^# (race|seconds): *(.*)$", script.read_text(), re.MULTILINE))
     imports = os.pathsep.join(filter(None, [str(Path(__file__).parents[2]), ENVIRONMENT.get("PYTHONPATH")]))
     environment = ENVIRONMENT | {"LARCH": str(program), "PYTHON": sys.executable, "PYTHONPATH": imports}
-    environment |= {name: os.environ[name] for name in ("LARCH_03", "LARCH_02") if name in os.environ}
     # A pipe would stay open for as long as any process that the script had left behind.
     with tempfile.TemporaryFile("w+", errors="replace") as output:
         process = subprocess.Popen(

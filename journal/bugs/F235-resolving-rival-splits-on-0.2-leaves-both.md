@@ -9,4 +9,4 @@
 **Fix.** Under [rule 12](../splits-and-joins.md#rule-12) that write does not count, and the conflict stays open.
 If 0.3 made every one of the splits, it still counts, since those commits must merge as they did.
 
-**Test.** `larchdb/src/tests/rule_12_keeps_rival_splits_open.rs`. What remains is in `checks/open_bugs/a-van-of-0.2-resolves-splits-and-leaves-both.sh`.
+**Test.** `larchdb/src/tests/rule_12_keeps_rival_splits_open.rs`. A 0.2 van no longer hears of new splits, since [links join one generation](../one-generation-on-a-link.md).

@@ -10,5 +10,4 @@
 
 **Test.** `lineage_and_messages_tell_nothing_of_other_ranges`.
 
-**What stays.** Only a conflict on the lineage stops that release's `supersede`, and the placeholder is settled. Having a depot hold such a commit was not tried.
-`a-limited-0.3-device-erases-a-withheld-lineage.py`, in `checks/open_bugs`, is expected to fail.
+**The rest** ended when a 0.3 device could no longer sync, since [links join one generation](../one-generation-on-a-link.md).

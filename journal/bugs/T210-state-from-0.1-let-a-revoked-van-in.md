@@ -8,4 +8,6 @@
 
 **Fix.** At its first opening, a depot of 0.1 voids the invitations for revoked names, and signs its revocations of vans again. If its files' dates suggest a copy, it waits for `members --confirm` instead. A copy passes for the original only if it drops dates and is made within a day of the depot's certificate. A replacement that the depot has not heard of needs a new key. Depots that an earlier release upgraded are not covered: repeat the `revoke` there.
 
+**Later.** File dates are only a guess, and a revocation whose depot was gone was never repeated. So every upgraded depot of 0.1 now waits for `members --confirm`.
+
 **Test.** `a_copy_from_0_1_serves_nobody_until_its_members_are_confirmed`, and the test in `from_format_1.rs`.

@@ -5,6 +5,7 @@ use std::fs::{read_dir, read_to_string};
 use std::path::{Path, PathBuf};
 
 const FOLDERS: &str = "larchdb/src/";
+const TESTING: &str = "../testing";
 /// It names the stored types of every layer, and calls nothing.
 const SCHEMA: &str = "tables";
 /// The types of `replica`, to which a higher layer may add methods for users.
@@ -49,8 +50,8 @@ fn sources_of(folder: &str) -> Vec<(PathBuf, String)> {
 #[test]
 fn the_table_names_every_crate_and_folder() {
     let layers = layers();
-    for prefix in ["", FOLDERS] {
-        for dir in entries(&crates().join(prefix)).into_iter().filter(|it| it.is_dir()) {
+    for (parent, prefix) in [("", ""), (TESTING, ""), (FOLDERS, FOLDERS)] {
+        for dir in entries(&crates().join(parent)).into_iter().filter(|it| it.is_dir()) {
             let name = dir.file_name().unwrap().to_str().unwrap();
             let is_listed =
                 ["larchdb", "tests"].contains(&name) || layers.contains(&format!("{prefix}{name}"));
@@ -63,9 +64,11 @@ fn the_table_names_every_crate_and_folder() {
 fn no_crate_depends_on_one_below_it() {
     let mut names = Vec::from_iter(layers().iter().map(|it| it.split('/').next().unwrap().to_owned()));
     names.dedup();
-    names.retain(|name| crates().join(name).is_dir());
+    let home =
+        |name: &str| ["", TESTING].map(|it| crates().join(it).join(name)).into_iter().find(|it| it.is_dir());
     for (place, name) in names.iter().enumerate() {
-        let manifest = read_to_string(crates().join(name).join("Cargo.toml")).unwrap();
+        let Some(home) = home(name) else { continue };
+        let manifest = read_to_string(home.join("Cargo.toml")).unwrap();
         let needs = manifest.split("\n[").find(|it| it.starts_with("dependencies]")).unwrap();
         for need in needs.lines().filter_map(|line| line.split([' ', '.']).next()) {
             let is_below = |it: &String| need == format!("larch-{it}") || need == it;

@@ -46,7 +46,6 @@ impl Record for HeldWork {
             keys,
             fields,
             waiting,
-            is_crew_told,
             may_hide_saves,
             proposal,
         } = self;
@@ -66,7 +65,6 @@ impl Record for HeldWork {
                 keys,
                 fields,
                 waiting,
-                is_crew_told,
                 may_hide_saves,
                 proposal
             )

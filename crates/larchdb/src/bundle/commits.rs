@@ -9,7 +9,7 @@ use larch_trust::Signature;
 
 use super::apply::wrong_base;
 use super::header::Header;
-use super::stream::{DEVICES_FORMAT, Reader};
+use super::stream::Reader;
 use crate::encoding::decode;
 use crate::exchange::{packing::unpack, sections};
 use crate::history::{Change, Commit, CommitId, HeldCommit, Ledger, Saves, Version, tables};
@@ -33,7 +33,7 @@ impl Replica {
         reader: &mut Reader<impl Read>,
         session: &Session,
     ) -> Result<Carried> {
-        if reader.format == DEVICES_FORMAT {
+        if reader.is_from_or_for_a_device() {
             return super::devices::read_commits(self, header, reader, session);
         }
         let ours = current(session)?.mainline;

@@ -7,7 +7,7 @@ use larch_store::Session;
 use larch_trust::{Fact, FleetId, Roster};
 
 use super::header::{Header, Leg};
-use super::stream::{DEVICES_FORMAT, Reader};
+use super::stream::Reader;
 use crate::exchange::sections;
 use crate::exchange::step::Step;
 use crate::history::Mainline;
@@ -32,7 +32,7 @@ impl Seed {
         header.check_legs(&header.check(&reader.maker, roster, None)?)?;
         let leg = header.legs.pop();
         if header.commits > 0
-            || reader.format == DEVICES_FORMAT
+            || reader.is_from_or_for_a_device()
             || leg.as_ref().is_some_and(|leg| leg.from != Mainline::default().id())
         {
             let advice = "make one with `larch bundle create FILE --whole`";

@@ -19,10 +19,11 @@ use crate::encoding::{decode, encode};
 use crate::{Error, Result};
 
 const MAGIC: &[u8; 13] = b"larch bundle\n";
-/// Format 2 can hold newer commits, conflicts and certificates, and ends with commits for safekeeping.
-pub const FORMAT: u8 = 2;
-/// From or for a device. It has a number apart, so that a build which knows no devices refuses it.
-pub const DEVICES_FORMAT: u8 = 128;
+/// Format 2 added commits for safekeeping. In format 3, commits carry their saves and policies are facts.
+pub const FORMAT: u8 = 3;
+/// From or for a device. These have numbers apart, from 128.
+pub const DEVICES_FORMAT: u8 = 129;
+const DEVICES_FORMATS: std::ops::RangeInclusive<u8> = 128..=DEVICES_FORMAT;
 const SIGNED_AS: &str = "larch bundle chunk";
 const CHUNK: usize = 1 << 20;
 const LAST: u32 = 1 << 31;
@@ -89,6 +90,10 @@ pub struct Reader<R> {
 }
 
 impl<R: Read> Reader<R> {
+    pub fn is_from_or_for_a_device(&self) -> bool {
+        DEVICES_FORMATS.contains(&self.format)
+    }
+
     pub fn begin(mut input: R) -> Result<Reader<R>> {
         let mut magic = Vec::new();
         input.by_ref().take(MAGIC.len() as u64).read_to_end(&mut magic)?;
@@ -96,7 +101,7 @@ impl<R: Read> Reader<R> {
             return Err(Error::Invalid("that is not a bundle; `larch bundle create` makes one".into()));
         }
         let [format, length @ ..] = read_array::<5>(&mut input)?;
-        if !(1..=FORMAT).contains(&format) && format != DEVICES_FORMAT {
+        if !(1..=FORMAT).contains(&format) && !DEVICES_FORMATS.contains(&format) {
             return Err(Error::Invalid(format!("the bundle has format {format}; upgrade Larch to read it")));
         }
         let certificate = read_bytes(&mut input, u32::from_le_bytes(length) as usize, LONGEST_CERTIFICATE)?;

@@ -36,15 +36,6 @@ pub struct Sighting {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct LarchVersion(pub String);
 
-impl LarchVersion {
-    /// Later releases tell their peers which they are.
-    pub const UNTOLD: &str = "0.2";
-
-    pub fn was_told(&self) -> bool {
-        self.0 != LarchVersion::UNTOLD
-    }
-}
-
 #[derive(Clone, Serialize, Deserialize)]
 pub struct BundleTime(pub u64);
 

@@ -39,7 +39,10 @@ pub struct Thawed {
 /// Opens a stored replica of Larch 0.1 for the first time, as if it had always been in `dir`.
 pub fn upgrade_in_place(environment: Environment, dir: &Path) {
     let disk = Arc::new(super::unmoved::Unmoved::TruePlace);
-    Replica::open_in(Environment { disk, ..environment }, dir).unwrap();
+    let replica = Replica::open_in(Environment { disk, ..environment }, dir).unwrap();
+    if replica.role() == larchdb::Role::Depot {
+        replica.confirm_members().unwrap();
+    }
 }
 
 pub fn thaw() -> Thawed {

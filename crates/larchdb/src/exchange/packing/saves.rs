@@ -249,3 +249,15 @@ fn keys_in(nodes: &dyn Nodes, outline: &Outline, change: Change) -> Result<Vec<(
 fn malformed() -> Error {
     Error::Malformed("block of saves".into())
 }
+
+#[test]
+fn a_receiver_builds_the_very_same_trees() -> Result<()> {
+    use crate::history::saves::tests::{any_saves, session};
+    let session = &session();
+    for seed in 0..300 {
+        let (saves, change, _) = any_saves(session, seed);
+        let blocks = blocks_of(session, saves, change, 1000, [1, 700, 1 << 20][seed as usize % 3])?;
+        assert_eq!(from_blocks(session, blocks, change, 1000)?, saves, "seed {seed}");
+    }
+    Ok(())
+}

@@ -7,7 +7,7 @@ pub mod reading;
 mod recording;
 mod rows;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 
 use bytes::Bytes;
 use itertools::Itertools;

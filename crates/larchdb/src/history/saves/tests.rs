@@ -9,7 +9,7 @@ use larch_workload::Random;
 use super::*;
 use crate::history::{Change, Side, Slice, State, Version};
 
-fn session() -> Session {
+pub(crate) fn session() -> Session {
     Store::create(std::sync::Arc::new(MemoryDisk::new()), "/store".as_ref()).unwrap().session().unwrap()
 }
 
@@ -39,7 +39,7 @@ fn heading(number: usize) -> Heading {
 }
 
 /// The log after random saves and undos, with the versions that the remaining saves made.
-fn any_saves(session: &Session, seed: u64) -> (Saves, Change, Vec<Version>) {
+pub(crate) fn any_saves(session: &Session, seed: u64) -> (Saves, Change, Vec<Version>) {
     let mut random = Random::new(seed);
     let (mut saves, mut versions) =
         (Saves::default(), vec![any_version(session, &mut random, Version::default())]);
@@ -77,18 +77,6 @@ fn the_log_gives_back_every_save_that_was_not_undone() -> Result<()> {
         let headings =
             (0..versions.len() - 1).map(heading).map(|it| (it.time, it.note.and_then(|it| it.message)));
         assert!(log.saves().map(Result::unwrap).map(|it| (it.time, it.message)).eq(headings), "seed {seed}");
-    }
-    Ok(())
-}
-
-#[test]
-fn a_receiver_builds_the_very_same_trees() -> Result<()> {
-    use crate::exchange::packing::saves::{blocks_of, from_blocks};
-    let session = &session();
-    for seed in 0..300 {
-        let (saves, change, _) = any_saves(session, seed);
-        let blocks = blocks_of(session, saves, change, 1000, [1, 700, 1 << 20][seed as usize % 3])?;
-        assert_eq!(from_blocks(session, blocks, change, 1000)?, saves, "seed {seed}");
     }
     Ok(())
 }

@@ -119,7 +119,6 @@ fn one(call: &Call, status: &Status, work: &HeldWork) -> Outcome<Markup> {
         section {
             h2 { (author) small { code { (commit.short()) } " · saved " (minute(summary.time)) } a href="held" { "All held work" } }
             p { "Held because " (reason) "." }
-            @if !work.is_crew_told { p { b { "Tell the crew yourself." } " Its Larch is too old to say that work is held or rejected." } }
             @if !summary.message.is_empty() { p.text.prose { "The crew's message: " (text::alone(&summary.message, Room::WHOLE)) } }
             table.counts {
                 thead { tr { th {} th.number { "Added" } th.number { "Changed" } th.number { "Deleted" } } }

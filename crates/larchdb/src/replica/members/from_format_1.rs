@@ -11,16 +11,16 @@ use crate::{Replica, Result};
 
 impl Replica {
     /// In 0.1 a revocation covered one key, and not the name's invitations or its later keys. And 0.1 did not note where
-    /// a depot was, so only its files' dates can tell a restored copy, which may lack revocations.
+    /// a depot was, so any may be a restored copy that lacks revocations: the operator must confirm its members.
     pub(in crate::replica) fn upgrade_members(&self) -> Result<()> {
         if !self.duties().judges_members {
             return Ok(());
         }
         self.add_facts(|session, roster, batch| {
+            HOLD.set(batch, &(), &());
             let own = self.identity(session)?;
             let (disk, made_by) = (&self.environment().disk, own.certificate.issued() + days(1));
             if [self.dir(), &self.dir().join("segments")].iter().any(|dir| disk.may_be_a_copy(dir, made_by)) {
-                HOLD.set(batch, &(), &());
                 return self.distrust_restored_state(session, batch).map(|()| Vec::new());
             }
             let names = BTreeSet::from_iter(roster.in_force().map(|it| it.who().name()));

@@ -55,8 +55,8 @@ pub(crate) use self::telling::{HeardHolds, Notices};
 pub(crate) use self::vouching::Vouched;
 use super::arrivals::Order;
 use super::mainline::Move;
-use crate::history::{CommitId, HeldCommit, Stint, Summary, held, plain_record};
-use crate::tables::{APPROVED, HOLDS, INBOX, VERSIONS};
+use crate::history::{CommitId, HeldCommit, Summary, held, plain_record};
+use crate::tables::{APPROVED, HOLDS, INBOX};
 use crate::{Error, Replica, Result};
 
 plain_record!(Hold, ReviewPolicy);
@@ -92,8 +92,6 @@ pub struct HeldWork {
     pub fields: BTreeMap<String, FieldCounts>,
     /// How many commits wait behind it, and are not held themselves.
     pub waiting: u64,
-    /// False if its author runs Larch 0.2 or earlier, which tells its crew nothing of holds and rejections.
-    pub is_crew_told: bool,
     /// Whether the commit does not list all its saves, as when an earlier release made it. Rejecting it then also
     /// withdraws any saves that the slip replaced. If the crew runs `undo` first, those come back.
     pub may_hide_saves: bool,
@@ -190,12 +188,10 @@ impl Review<'_> {
                 .map_or_else(|| held.change.counts(&session).map(|it| it.tally), Ok)?;
             let keys = Summary { tally: Some(counts), ..held.commit.summary.clone() }.counts();
             let keys = keys.minus(RejectedWrites::of(&reviewer.evidence, &held, &rejections).counts()?);
-            let has_upgraded = VERSIONS.get(&session, &hold.author)?.is_some_and(|it| it.was_told());
             let unheard = reviewer.evidence.unheard_by(&held, &rejections)?;
             let divider = dividing::Divider::new(&reviewer.evidence, &held, hold.reason, &unheard, None)?;
             Ok(HeldWork {
                 proposal: divider.divide(&KeyRange::ALL, |_| Ok(false), |_| Ok(()))?,
-                is_crew_told: has_upgraded || held.commit.rules.has::<Stint>(),
                 may_hide_saves: rejecting::may_erase_saves(&held, hold.reason),
                 hold: hold.clone(),
                 keys,

@@ -133,7 +133,7 @@ fn division_lines(Division { saves, save_count, times, goes, stays, rewritten, .
 }
 
 fn held_text(
-    HeldWork { hold, summary, keys, fields, waiting, is_crew_told, may_hide_saves, proposal }: &HeldWork,
+    HeldWork { hold, summary, keys, fields, waiting, may_hide_saves, proposal }: &HeldWork,
 ) -> String {
     let (id, time) = (hold.commit.short(), show::time(summary.time));
     let mut lines = vec![
@@ -155,11 +155,6 @@ fn held_text(
             "  Have the crew `undo` it: the commit does not list its saves, so `reject` would also erase any \
              uncommitted saves that the slip replaced"
                 .into(),
-        );
-    }
-    if !is_crew_told {
-        lines.push(
-            "  Tell the crew yourself: its Larch is too old to say that work is held or rejected".into(),
         );
     }
     lines.join("\n")
