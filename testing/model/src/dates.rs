@@ -6,36 +6,64 @@ use larchdb::{Error, Hash, KeyRange, Replica, Settings};
 use crate::Fault;
 use crate::violation::Checked;
 
-/// The stamp of each of a depot's mainlines, with when it came, a later time at which it was current, and its cursor.
+/// Each mainline that a depot has had on this disk.
 #[derive(Default)]
-pub struct Diary(Vec<([u64; 2], Hash, String)>);
+pub struct Diary {
+    entries: Vec<Entry>,
+    /// Whether the disk is a copy, or a copy of it is in use. No other depot may refuse a date.
+    pub is_copied: bool,
+}
+
+struct Entry {
+    arrived: u64,
+    /// A later time at which it was current.
+    seen: u64,
+    stamp: Hash,
+    cursor: String,
+    /// Whether the depot took itself for a copy while this was its last step. It cannot vouch for the end of that second.
+    was_last_of_a_copy: bool,
+}
+
+fn at(time: u64) -> String {
+    format!("main@{}", Timestamp::from_second(time as i64).expect("it is a date"))
+}
+
+fn is_lost(depot: &Replica, time: u64) -> bool {
+    matches!(depot.snapshot(&at(time)), Err(Error::UnknownDate(why)) if why.contains("restored"))
+}
 
 impl Diary {
     pub fn note(&mut self, depot: &Replica, now: u64) -> Checked {
         let status = depot.status()?;
-        let (mainline, arrived) = (status.mainline, status.mainline_arrived);
-        if self.0.last().is_none_or(|(_, last, _)| *last != mainline.stamp()) {
-            self.0.push(([arrived, now], mainline.stamp(), mainline.watch_cursor()));
+        let (stamp, arrived) = (status.mainline.stamp(), status.mainline_arrived);
+        let current_before = self.entries.len().saturating_sub(1);
+        if self.entries.last().is_none_or(|last| last.stamp != stamp) {
+            let cursor = status.mainline.watch_cursor();
+            self.entries.push(Entry { arrived, seen: now, stamp, cursor, was_last_of_a_copy: false });
+        }
+        for entry in &mut self.entries[current_before..] {
+            entry.was_last_of_a_copy = self.is_copied && is_lost(depot, entry.arrived);
         }
         Ok(())
     }
 
     pub fn check(&self, depot: &Replica) -> Checked {
-        if self.0.len() < 2 {
+        if self.entries.len() < 2 {
             return Ok(());
         }
         depot.set_settings(&Settings { version_days: 0, change_days: 0 })?;
         depot.gc()?;
-        for &([arrived, seen], stamp, ref cursor) in &self.0 {
+        for &Entry { arrived, seen, stamp, ref cursor, was_last_of_a_copy } in &self.entries {
             let watch = depot.watch_since("main", cursor).map_err(|error| Fault::FalseHistory.with(error));
             let resumed = watch?.poll()?.map_or_else(|| depot.snapshot("main"), |it| Ok(it.old))?;
             Fault::FalseHistory
                 .unless(resumed.stamp() == stamp, || format!("a watch resumes elsewhere than {cursor}"))?;
-            let at = |time| format!("main@{}", Timestamp::from_second(time as i64).expect("it is a date"));
-            // A copy cannot know how long its original stood still after its last step, but it knows that step.
-            let is_lost =
-                matches!(depot.snapshot(&at(seen)), Err(Error::UnknownDate(why)) if why.contains("restored"));
-            let revision = at(if is_lost { arrived } else { seen });
+            // A copy cannot know how long its original stood still after its last step.
+            let time = if self.is_copied && is_lost(depot, seen) { arrived } else { seen };
+            if was_last_of_a_copy && is_lost(depot, time) {
+                continue;
+            }
+            let revision = at(time);
             let found = depot.snapshot(&revision).map_err(|error| Fault::FalseHistory.with(error))?;
             Fault::FalseHistory
                 .unless(found.stamp() == stamp, || format!("{} misreads {revision}", depot.name()))?;
