@@ -175,7 +175,7 @@ impl HeadEdit<'_> {
     pub(super) fn saves_to_carry(&mut self, change: Change) -> Result<(Saves, CarriesSaves)> {
         self.log_other_writes()?;
         let (session, open) = (&self.session, self.recorder.open.unwrap_or_default());
-        let only = Access::of(&self.replica.identity(session)?.certificate).only;
+        let only = Access::of(&self.replica.identity(session)?.certificate).within(&self.next_limits).only;
         let may_write = |key: &[u8]| only.as_ref().is_none_or(|only| only.contains(key));
         let carried = || {
             let saves = open.saves.fitted_to(session, change, self.head.working, may_write)?;

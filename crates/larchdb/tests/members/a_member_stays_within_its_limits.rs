@@ -268,6 +268,29 @@ fn so_does_one_whose_reference_was_moved_out_of_a_range_that_is_lost() {
 }
 
 #[test]
+fn saves_that_cancelled_out_in_a_lost_range_strand_no_device() {
+    for is_committed in [false, true] {
+        let fleet = Fleet::with_keys(1);
+        let mut member = acme(&fleet, &only(&["a", "b"]));
+        home(&member).save([Edit::put("a1", "draft"), Edit::put("b1", "draft")]).unwrap();
+        home(&member).save([Edit::put("a1", "final"), Edit::delete("b1")]).unwrap();
+        if is_committed {
+            home(&member).commit("Signed with the draft of b1").unwrap();
+            let refusal = change_limits(&fleet, &member, &only(&["a"])).map(drop).unwrap_err();
+            assert!(refusal.to_string().contains("first take a key with the old limits"), "{refusal}");
+            member = change_limits(&fleet, &member, &only(&["a", "b"])).unwrap();
+            fleet.sync(&member);
+        }
+        fleet.sync(&change_limits(&fleet, &member, &only(&["a"])).unwrap());
+        let id = main_of(&fleet.depot).history("a1").unwrap().writes[0].entry.id;
+        let commit = fleet.depot.show(&id.to_string()).unwrap();
+        let count = |key: &str| commit.saves_to(key).unwrap().len();
+        assert_eq!([count("a1"), count("b1")], [2, if is_committed { 2 } else { 0 }]);
+        assert_eq!(commit.has_every_save().unwrap(), is_committed);
+    }
+}
+
+#[test]
 fn a_restored_depot_remembers_that_limits_were_narrowed() {
     let fleet = Fleet::with_keys(1);
     let member = acme(&fleet, &only(&["a", "b"]));

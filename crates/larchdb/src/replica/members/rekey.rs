@@ -56,6 +56,8 @@ impl Replica {
             // The new certificate may forbid saves that the old one allowed.
             for (branch, turn) in branches.iter().zip(&turns) {
                 let mut edit = HeadEdit::adopting_under(turn, self, branch)?;
+                // Saves that cancelled out in a lost range would keep the device asking for that range.
+                edit.next_limits = access.clone();
                 edit.seal("")?;
                 edit.finish()?;
             }
