@@ -194,6 +194,7 @@ fn a_van_of_format_1_with_any_wrong_byte_gets_its_work_home() {
         let on_disk = Environment { disk: Arc::new(van.clone()), ..environment("any") };
         let van = open(van).or_else(|_| Replica::salvage_in(on_disk, Path::new(DIR)).and_then(|_| open(van)));
         let (van, depot) = (van.unwrap(), open(&stored("depot-1")).unwrap());
+        depot.confirm_members().unwrap();
         let served = serve(&depot, &[]);
         assert_eq!(van.repair(&served.address).unwrap().damaged, []);
         van.sync(&served.address).unwrap();
