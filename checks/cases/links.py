@@ -176,7 +176,7 @@ def barring_leader(scene: Scene) -> None:
         leader.must("commit")
 
     def sync_beside_steps(peer: Replica, replica: Replica) -> None:
-        process = replica.spawn(replica.command("sync", address(peer)))
+        process = replica.spawn(replica.command(*replica.sync_arguments(address(peer))))
 
         def has_ended() -> bool:
             keep_leading()

@@ -62,6 +62,9 @@ class Crews:
             case ["refuses", *command]:
                 outcome, _ = replica.execute([*on_branch, *command])
                 self.stage.record.claim(f"{place} refuses {command}", outcome, among=["conflict", "invalid"])
+            case ["marks", key]:
+                marks = [row.get("provisional") for row in replica.must(*on_branch, "scan", "--prefix", key)]
+                self.stage.record.claim(f"{place} marks {key} provisional", marks, equals=[True])
             case ["commit", *options]:
                 made = replica.must(*on_branch, "commit", *options)
                 self.commit = next((row["commit"] for row in made if row.get("commit")), "")

@@ -18,9 +18,10 @@ HISTORIES = [
     ("B|C", f"{CONFLICT}; v3 refuses put K D; v3 refuses delete K"),
     ("B|C|D", f"{CONFLICT}; v3 row K D"),
     ("D", f"{CONFLICT}; v3 put K D --resolve"),
-    # In one order the van cannot tell that the other crew kept its side, and in the other it shows that side.
-    ("B|D", f"{CONFLICT}; {OPPOSED.format('C', 'B')}; v1 put K D --resolve"),
-    ("D", f"{CONFLICT}; {OPPOSED.format('B', 'C')}; v1 refuses put K D; v1 put K D --resolve"),
+    # Until its resolution merges, the van shows its own value, marked. A save replaces only what was shown.
+    ("B|D", f"{CONFLICT}; {OPPOSED.format('C', 'B')}; v1 marks K; v1 put K D --resolve"),
+    ("C|D", f"{CONFLICT}; {OPPOSED.format('B', 'C')}; v1 marks K; v1 put K D --resolve"),
+    ("D", f"{CONFLICT}; {OPPOSED.format('B', 'C')}; v1 sync; v1 refuses put K D; v1 put K D --resolve"),
     ("B", "v2 put K B; v2 send v1; v1 merge crew/van-2; v1 undo"),
     ("B", "v1 branch t; v1/t put K B; v1 merge t; v1 undo; v1 merge t; v1 branch -d t"),
     ("A", "v1 branch t; v1/t put K B; v1 merge t; v1 undo; v1 branch -d t"),
