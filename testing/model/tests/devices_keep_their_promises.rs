@@ -38,7 +38,7 @@ fn ends_with_no_needless_side(history: &str) -> BTreeSet<String> {
 fn a_sync_that_is_cut_after_a_change_of_depots_hides_no_save() {
     let twice = "v1 put c; v1 sync d2; t1 sync d2; t1 put b; t1 post d2; t1 sync d1; d1 sync d2";
     let cut = |bytes| ends_with_no_needless_side(&format!("{twice}; t1 cut d1 {bytes}")).contains("cut");
-    assert!((400..).step_by(120).take_while(|&bytes| cut(bytes)).count() > 2);
+    assert!((40..).step_by(40).take_while(|&bytes| cut(bytes)).count() > 8);
 }
 
 #[test]
