@@ -33,7 +33,9 @@ The proposal is a heuristic, so it is a pure function whose result the operator 
 | From the first deletion to the last | It brings back the morning's deliberate deletion (R632) |
 | Hold every other edit of that kind for a second decision | Each rejected import then needs an `accept` for the morning's work |
 | Take each save of a wipe whole | A check-in is one save, so an accidental deletion would cost the day's edits. Only its deletions go |
-| Runs of like saves, heaviest first, until the rest is within the limit | Chosen |
+| Runs of like saves, heaviest first, until the rest is within the limit | A wipe that began with a save of 2 keys and went on with 48 lost those 2. Two tests were first changed to 20 keys, which hid that |
+| Take every deletion within ten minutes of the wipe | It brings back a record that was deleted on purpose just before |
+| Runs, where a deletion also joins if it begins at the key after the one where the last stopped | Chosen. A deliberate deletion of a district's very first key, just before its wipe, comes back. That errs towards keeping a record |
 
 A named span releases only what lies outside the proposal too. Otherwise a mistyped number would let a wipe in.
 
@@ -51,6 +53,13 @@ Seed 58 found a loss in the proposal: after a file was imported several times, a
 A withdrawing commit now says in its ledger entry what it takes from each target's counts, with a checksum of the keys so that equal rejections count once.
 Comparing the evening's version with mainline would be exact, but reads the whole night's change and cannot say whose work it was.
 
-## What remains
+## Renumberings
 
-The turmoil of features puts an uncommitted save under each wipe, but does not destroy the van. The simulator still commits before most wipes.
+One that has lineage is a save that goes whole. One by `put` and `delete` has none, so Larch withdraws its copies only where they lie in or beside the run.
+We first thought that the span made `may_have_copies` needless, and removed it. Copies in another commit then doubled every record without a word, so it is back, in `doubles.rs`.
+Withdrawing those copies too was ruled out: they may have merged, and other crews may have edited them.
+
+## Destroying the van
+
+The model destroys the van when its own sync with one depot reports nothing unconfirmed. The other depot gets the saves from that depot alone.
+In `turmoil-of-features` a depot is restored in most rounds, and the rules then excuse a delivered save. So `turmoil-of-slips` restores none, and destroys each van before anyone decides on its wipe.

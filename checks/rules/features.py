@@ -3,11 +3,16 @@
 from collections.abc import Iterator
 from math import inf
 
+from checks.record import Event, Json
 from checks.rules.common import Record, grouped, of_kind
 from checks.rules.lineage import Lineage, possible
 from checks.rules.whereabouts import Whereabouts, is_on_same_disk
 
 PIECES_OF_A_SPLIT = 2
+
+
+def _districts(wipe: Event) -> Json:
+    return {name: put for name, put in wipe.sent["puts"].items() if "/beneath/" not in name}
 
 
 def wipes_wait_for_a_decision(record: Record) -> Iterator[str]:
@@ -18,8 +23,7 @@ def wipes_wait_for_a_decision(record: Record) -> Iterator[str]:
     for wipe in wipes:
         witness = wipe.sent["witness"]
         # Once another wipe of the same values has been let in, this one deletes nothing.
-        puts = wipe.sent["puts"].items()
-        twins = {it.sent["witness"] for it in wipes if any(put in puts for put in it.sent["puts"].items())}
+        twins = {it.sent["witness"] for it in wipes if _districts(it) == _districts(wipe)}
         decided = min(
             (
                 it.start

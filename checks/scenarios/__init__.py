@@ -73,6 +73,7 @@ TURMOILS: dict[str, Callable[[Stage], None]] = {
     "turmoil-of-depots": turmoil.run_restoring_all_depots,
     "turmoil-of-depots-and-devices": turmoil.run_restoring_all_depots_with_devices,
     "turmoil-of-machines": turmoil.run_on_bad_machines,
+    "turmoil-of-slips": turmoil.run_scrapping_vans,
     "turmoil-of-features": turmoil.run_every_feature,
     "turmoil-of-features-on-bad-disks": turmoil.run_every_feature_on_bad_disks,
 }
@@ -84,6 +85,7 @@ SCENARIOS |= TURMOILS
 ONLY_BY_NAME = (
     "custody-on-bad-disks",
     "turmoil-of-depots-and-devices",
+    "turmoil-of-slips",
     "turmoil-of-features",
     "turmoil-of-features-on-bad-disks",
 )

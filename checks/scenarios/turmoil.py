@@ -15,6 +15,7 @@ from checks.turmoil.crew import Crew
 from checks.turmoil.features import FEATURES, use_any
 from checks.turmoil.features.devices import Devices
 from checks.turmoil.features.feature import Feature
+from checks.turmoil.features.review import Review
 from checks.turmoil.fleet import Fleet, Plot
 from checks.turmoil.operator import Operator
 from checks.turmoil.registers import RECORDS, SHARED
@@ -27,6 +28,7 @@ WATCHED = ("depot-2", "van-1", "van-6")
 EVERYDAY = {"kill": 8, "freeze": 2, "spoil_links": 5, "pause": 1, "copy": 3, "restore": 4}
 OF_MEMBERS = {"lose_a_depots_work": 1.5, "rekey": 1.5, "revoke": 1, "write_off": 2}
 OF_MACHINES = {"cut_power": 9, "fill_the_disk": 5, "fail_a_read": 5, "hold_the_lock": 3, "set_the_clock": 3}
+OF_SLIPS = {"kill": 6, "freeze": 1, "spoil_links": 2, "pause": 1, "scrap": 20}
 OF_DISKS = {"cut_power": 6, "fill_the_disk": 5, "fail_a_read": 3, "rot": 6}
 
 
@@ -34,7 +36,7 @@ def _found(operator: Operator, features: Sequence[Feature]) -> None:
     fleet = operator.fleet
     founder = fleet.depots[0]
     founder.must("init", "--name", founder.name)
-    if not fleet.plot.has_every_feature:
+    if not fleet.plot.has_review:
         # Crews delete in bulk here, and no operator reviews that.
         founder.must("policy", "--off")
         founder.must("settings", "--merge-fields", str(fleet.plot.by_field).lower())
@@ -62,10 +64,8 @@ def _play(stage: Stage, plot: Plot, disks: Mapping[str, Path]) -> None:
     fleet = Fleet(stage, plot, disks)
     operators = [Operator(fleet, stage.random(f"operator {number}")) for number in range(OPERATORS)]
     chief = operators[0]
-    kinds: Sequence[type[Feature]] = (
-        list(FEATURES) if plot.has_every_feature else [Devices] * plot.has_devices
-    )
-    features = [kind(fleet) for kind in kinds]
+    asked_for: dict[type[Feature], bool] = {Devices: plot.has_devices, Review: plot.has_review}
+    features = [kind(fleet) for kind in FEATURES if asked_for.get(kind, plot.has_every_feature)]
     _found(chief, features)
     crews = [
         Crew(fleet, it, number, stage.random(f"{it.name}/{number}"))
@@ -76,7 +76,7 @@ def _play(stage: Stage, plot: Plot, disks: Mapping[str, Path]) -> None:
     for _ in range(max(1, round(stage.options.seconds / ROUND_SECONDS))):
         if not reach_checkpoint(chief, features):
             return
-        fleet.doomed = chief.chance.choice(fleet.depots)
+        fleet.doomed = None if plot.scraps_every_van else chief.chance.choice(fleet.depots)
         for depot in fleet.depots if plot.restores_all_depots else []:
             fleet.posts[depot].drop_copies()
             chief.copy(depot)
@@ -126,8 +126,16 @@ def run_on_bad_machines(stage: Stage) -> None:
     _play_on_own_disks(stage, Plot(EVERYDAY | OF_MACHINES, starts_empty=True))
 
 
+def run_scrapping_vans(stage: Stage) -> None:
+    _play(stage, Plot(OF_SLIPS, has_devices=True, scraps_every_van=True), {})
+
+
 def run_every_feature(stage: Stage) -> None:
-    _play(stage, Plot(EVERYDAY | OF_MEMBERS | {"replace": 1}, has_devices=True, has_every_feature=True), {})
+    _play(
+        stage,
+        Plot(EVERYDAY | OF_MEMBERS | {"replace": 1, "scrap": 4}, has_devices=True, has_every_feature=True),
+        {},
+    )
 
 
 def run_every_feature_on_bad_disks(stage: Stage) -> None:

@@ -145,7 +145,7 @@ class Crew:
 
     def write_bulk(self) -> None:
         # Under review, `features.review` makes the bulk edits, so that it can tell which must be held.
-        if self.replica.name in BULK_WRITERS and self.number == 0 and not self.fleet.plot.has_every_feature:
+        if self.replica.name in BULK_WRITERS and self.number == 0 and not self.fleet.plot.has_review:
             self.write_group("bulk")
 
     def read(self) -> None:

@@ -9,6 +9,7 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from pathlib import Path
+from random import Random
 from typing import Any
 
 from checks.harness.replica import Replica
@@ -61,6 +62,12 @@ class Plot:
     has_devices: bool = False
     has_every_feature: bool = False
     """Then review stays on, and crews use all of `checks.turmoil.features`."""
+    scraps_every_van: bool = False
+    """Then review stays on, and every crew wipes. No depot loses its disk, which would excuse a loss."""
+
+    @property
+    def has_review(self) -> bool:
+        return self.has_every_feature or self.scraps_every_van
 
     @property
     def dials(self) -> Mapping[str, Sequence[Sequence[str]]]:
@@ -130,6 +137,8 @@ class Fleet:
         self.numbers = itertools.count(1)
         self.revertible: list[tuple[int, str, Replica]] = []
         """Commits of one write each: that write, the commit and its author."""
+        self.wipers: dict[Replica, Callable[[Random], Callable[[], None] | None]] = {}
+        """Each wipes its district. If Larch then says that the van may go, it gives the decision to make."""
         self.bundles_on_the_way: list[bytes] = []
         self.large_values = itertools.count()
         self._disk_faults_end: dict[Replica, float] = {}

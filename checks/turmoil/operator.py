@@ -33,6 +33,8 @@ class Operator:
         replica = self.chance.choice(fleet.members + fleet.depots)
         if fault == "lose_a_depots_work" and fleet.doomed:
             replica = fleet.doomed
+        if fault == "scrap":
+            replica = self.chance.choice(list(fleet.wipers))
         if fleet.posts[replica].in_trouble.acquire(blocking=False):
             fleet.record.note("fault", replica.name, replica.life, fault=fault.replace("_", " "))
             with fleet.tolerating(replica):
@@ -290,12 +292,25 @@ class Operator:
 
     def replace(self, replica: Replica) -> None:
         """An empty disk joins under the old name, perhaps seeded by a bundle or by a busy replica."""
-        if not self._may_lose_its_disk(replica):
-            return
+        if self._may_lose_its_disk(replica):
+            self._start_afresh(replica, meanwhile=lambda: None)
+
+    def scrap(self, replica: Replica) -> None:
+        """A van is destroyed as soon as it has delivered a wipe, and operators only then decide."""
+        with replica.in_use():
+            decide = self.fleet.wipers[replica](self.chance)
+        if decide:
+            self.fleet.record.note(
+                "fault", replica.name, replica.life, fault="destroying a van with a held wipe"
+            )
+            self._start_afresh(replica, meanwhile=decide)
+
+    def _start_afresh(self, replica: Replica, meanwhile: Callable[[], None]) -> None:
         with self._switched_off(replica):
             self.fleet.has_lost_a_disk = True
             replica.restore(None)
             self.fleet.posts[replica].drop_copies()
+            meanwhile()
             depot, bundle = self._sound_depot(replica), self.fleet.scratch("seed")
             seed = self.chance.choice([None, bundle, self._sound_depot(replica).directory])
             if seed == bundle:

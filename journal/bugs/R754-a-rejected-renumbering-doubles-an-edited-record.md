@@ -6,6 +6,6 @@
 
 **Cause.** To the depot its copy is a new record.
 
-**Fix.** The [proposed span](../rejecting-a-span-of-saves.md) covers the saves that made the copies, and the edit before it stays.
+**Fix.** The [proposed span](../rejecting-a-span-of-saves.md) covers the saves that made the copies, and the edit before it stays. Copies that the span cannot cover have their commits named.
 
-**Test.** `a_renumbering_of_an_edited_record`.
+**Test.** `a_renumbering_of_an_edited_record`, `a_renumbering_in_several_commits_has_its_copies_named`.

@@ -298,6 +298,7 @@ class Rejected(NamedTuple):
     """What a rejection withdrew. `rejection` is its commit, or None if the work was rejected already.
 
     `merged_since` is when the author's day began, if some of its work had merged before a limit was passed.
+    The commits in `may_have_copies` added keys that may double the records which return.
     A dry run has no `rejection` either.
     """
 
@@ -308,6 +309,7 @@ class Rejected(NamedTuple):
     still_held: int
     merged_since: int | None
     may_hide_saves: bool
+    may_have_copies: tuple[str, ...]
     divisions: tuple[Division, ...]
 
 

@@ -1,16 +1,18 @@
-"""A van and a device wipe their districts, which the default policy holds, and operators decide.
+"""Crews wipe their districts, which the policy holds, and operators decide.
 
 Each wipe also saves one good edit, its *witness*. That tells its commit, and shows wherever it has merged.
-It also deletes a key that the crew has just saved and not committed, which a rejection must bring back.
+It also deletes a key that the crew has just saved and not committed. A rejection must bring that back,
+even if the van has been destroyed.
 """
 
 import time
-from collections.abc import Iterator
-from contextlib import contextmanager
+from collections.abc import Callable
+from functools import partial
+from random import Random
 
+from checks.harness.clients import CommandLine, Http
 from checks.harness.replica import Replica
 from checks.harness.sides import Edits, View, command
-from checks.record import Json
 from checks.turmoil.crew import Crew
 from checks.turmoil.features.feature import Feature
 from checks.turmoil.fleet import Fleet
@@ -18,6 +20,7 @@ from checks.turmoil.registers import GROUP_SIZES, new_mark, token
 
 WITNESSES = "slip/"
 LOOKS_FOR_A_WIPE = 8
+SECONDS_TO_DELIVER = 8
 
 
 class Review(Feature):
@@ -25,7 +28,10 @@ class Review(Feature):
         super().__init__(fleet)
         chance = fleet.stage.random("wipers")
         self._wipers = [chance.choice(fleet.vans), chance.choice(fleet.devices)]
-        """With two districts, each is always over a quarter of all keys."""
+        """With two districts, each is always over a quarter of all keys, as the default policy requires."""
+        if fleet.plot.scraps_every_van:
+            self._wipers = fleet.vans + fleet.devices
+        fleet.wipers = {it: partial(self._wipe_and_deliver, it) for it in self._wipers}
         self._spoken_for: set[str] = set()
         """The witnesses of wipes that the crew's own thread will decide on."""
 
@@ -37,6 +43,8 @@ class Review(Feature):
         }
 
     def found(self, founder: Replica) -> None:
+        if self.fleet.plot.scraps_every_van:
+            founder.must("policy", "--hold-deletes", "1000")
         for replica in self._wipers:
             self.create(founder, self._district(replica, new_mark(self.fleet.stage.random(replica.name))))
 
@@ -47,44 +55,61 @@ class Review(Feature):
         elif crew.replica in self._wipers:
             # A rejection also takes deletions from the crew's later commits, so the crew makes no other.
             with crew.writers.held(alone=True):
-                self._wipe_or_fill(crew)
+                if self._fill(crew) and not self.fleet.plot.scraps_every_van:
+                    self._wipe(crew)()
+
+    def _wipe_and_deliver(self, replica: Replica, chance: Random) -> Callable[[], None] | None:
+        crew = Crew(self.fleet, replica, 0, chance)
+        with crew.writers.held(alone=True):
+            if self._fill(crew):
+                decide, client = self._wipe(crew), chance.choice([CommandLine, Http])(replica)
+                if client.wait("delivered", SECONDS_TO_DELIVER, self.fleet.depots[0]).ok:
+                    replica.stop()
+                    return decide
+                decide()
+        return None
 
     def settle(self) -> None:
         for depot in self.fleet.depots:
             with self.fleet.tolerating(depot):
                 self._accept_the_rest(depot)
 
-    def _wipe_or_fill(self, crew: Crew) -> None:
+    def _look(self, crew: Crew) -> tuple[str, View, list[str | None]]:
+        """The name of the crew's district, a view of it, and its marks."""
         group = f"wipe/{crew.replica.name}"
-        merged, view = (self.fleet.scan(crew.http, f"{group}/", at) for at in ("main", None))
-        saw = self.fleet.registers.read(view.states)[0].get(group, [None])
-        if merged.states != view.states:
-            return
+        view = self.fleet.scan(crew.http, f"{group}/")
+        return group, view, list(self.fleet.registers.read(view.states)[0].get(group, [None]))
+
+    def _fill(self, crew: Crew) -> bool:
+        """Fills a district that is empty or in conflict. Gives whether it was full and merged already."""
+        group, view, saw = self._look(crew)
+        if self.fleet.scan(crew.http, f"{group}/", "main").states != view.states:
+            return False
         if len(saw) == 1 and saw != [None]:
-            return self._wipe(crew, view, {group: {"value": None, "saw": saw}})
+            return True
         mark, face = new_mark(crew.chance), crew.chance.choice(crew.faces)
         with self.fleet.recording(
             "write", crew.replica, face.name, puts={group: {"value": mark, "saw": saw}}
         ):
             face.save(self._district(crew.replica, mark), view, resolve=True)
+        return False
 
-    @contextmanager
-    def _new_witness(self) -> Iterator[str]:
-        witness = f"{WITNESSES}{next(self.fleet.numbers)}"
+    def _wipe(self, crew: Crew) -> Callable[[], None]:
+        """Gives the operators' decision, which is still to be made."""
+        fleet, face = self.fleet, crew.chance.choice(crew.faces)
+        witness = f"{WITNESSES}{next(fleet.numbers)}"
+        key, beneath = witness.encode(), f"o/{crew.replica.name}/beneath/{witness}".encode()
+        self.create(crew.replica, {beneath: beneath})
+        group, view, saw = self._look(crew)
+        if saw == [None]:
+            return lambda: None
+        good_edit = {witness: {"value": token(key), "saw": [None]}}
+        puts = {
+            group: {"value": None, "saw": saw},
+            beneath.decode(): {"value": None, "saw": [token(beneath)]},
+        }
         self._spoken_for.add(witness)
         try:
-            yield witness
-        finally:
-            self._spoken_for.remove(witness)
-
-    def _wipe(self, crew: Crew, view: View, puts: Json) -> None:
-        fleet, chance, face = self.fleet, crew.chance, crew.chance.choice(crew.faces)
-        with self._new_witness() as witness:
-            key = witness.encode()
-            good_edit = {witness: {"value": token(key), "saw": [None]}}
-            beneath = f"beneath/{witness}".encode()
-            self.create(crew.replica, {beneath: beneath})
-            puts = {**puts, beneath.decode(): {"value": None, "saw": [token(beneath)]}}
             with (
                 fleet.recording("write", crew.replica, face.name, puts=good_edit),
                 fleet.recording("write", crew.replica, face.name, puts=puts, witness=witness) as wipe,
@@ -94,16 +119,23 @@ class Review(Feature):
                 )
             command(crew.replica, "commit")
             self.create(crew.replica, {f"o/{crew.replica.name}/after/{witness}".encode(): key})
-            verdicts = chance.choice([["reject"], ["reject"], ["accept"], ["reject", "accept"]])
-            for _ in range(LOOKS_FOR_A_WIPE):
-                time.sleep(chance.uniform(0, 1.5))
-                depot = chance.choice(fleet.depots)
-                with depot.in_use(), fleet.tolerating(depot):
-                    for commit, witnesses in self._held(depot).items():
-                        if witness in witnesses and verdicts:
-                            self._decide(depot, verdicts.pop(0), commit, witnesses, wipe.sent["id"])
-                if not verdicts:
-                    break
+        except Exception:
+            self._spoken_for.remove(witness)
+            raise
+        return partial(self._look_and_decide, crew.chance, witness, wipe.sent["id"])
+
+    def _look_and_decide(self, chance: Random, witness: str, wipe: int) -> None:
+        verdicts = chance.choice([["reject"], ["reject"], ["accept"], ["reject", "accept"]])
+        for _ in range(LOOKS_FOR_A_WIPE):
+            time.sleep(chance.uniform(0, 1.5))
+            depot = chance.choice(self.fleet.depots)
+            with depot.in_use(), self.fleet.tolerating(depot):
+                for commit, witnesses in self._held(depot).items():
+                    if witness in witnesses and verdicts:
+                        self._decide(depot, verdicts.pop(0), commit, witnesses, wipe)
+            if not verdicts:
+                break
+        self._spoken_for.remove(witness)
 
     def _held(self, depot: Replica) -> dict[str, list[str]]:
         """The held commits, each with the witnesses in it."""

@@ -89,14 +89,26 @@ impl Record for Rejected {
             still_held,
             merged_since,
             may_hide_saves,
+            may_have_copies,
             divisions,
         } = self;
         let rejection = rejection.map(|id| id.to_string());
+        let copiers = PyTuple::new(py, may_have_copies.iter().map(ToString::to_string))?;
         let divisions = divisions.into_iter().map(|it| it.to_python(py));
         let divisions = PyTuple::new(py, divisions.collect::<PyResult<Vec<_>>>()?)?;
         record!(
             py,
-            Rejected(rejection, author, commits, keys, still_held, merged_since, may_hide_saves, divisions)
+            Rejected(
+                rejection,
+                author,
+                commits,
+                keys,
+                still_held,
+                merged_since,
+                may_hide_saves,
+                copiers,
+                divisions
+            )
         )
     }
 }

@@ -203,7 +203,14 @@ impl Machine {
         server.serve(async |dial| node.exchange(dial(self.key())).await.map(drop))
     }
 
-    /// The same, over the link that `connect` makes of this machine's end. The server first begins to seek what it lacks.
+    /// The same. Gives whether Larch then says that a depot has all this van's work.
+    pub fn deliver(&self, server: &Machine) -> Result<bool> {
+        let node = Node::brief(&self.replica, Arc::new(drop))?;
+        let synced = server.serve(async |dial| node.exchange(dial(self.key())).await)?;
+        Ok(server.is_depot() && synced.unconfirmed.is_empty())
+    }
+
+    /// A `sync` over the link that `connect` makes of this machine's end. The server first begins to seek what it lacks.
     pub fn sync_over(
         &self,
         server: &Machine,

@@ -50,12 +50,14 @@ impl Cuts {
             })
         };
         // A rejection's change leads from the target's last state to the one that it keeps.
-        let (made, first) = (reader.act(whole.id)?, reader.act(rejections[0])?);
-        let (mut state, last) =
-            if made.old == made.new { (first.old.clone(), first.old) } else { (made.old, made.new) };
+        let (made, backs): (_, Vec<_>) =
+            (reader.act(whole.id)?, rejections.iter().map(|&it| reader.act(it)).try_collect()?);
+        let (mut state, last) = match backs.iter().find(|it| it.old != it.new) {
+            Some(back) if made.old == made.new => (back.old.clone(), back.old.clone()),
+            _ => (made.old, made.new),
+        };
         let mut parts = Vec::new();
-        for (at, &rejection) in rejections.iter().enumerate() {
-            let back = reader.act(rejection)?;
+        for (at, back) in backs.into_iter().enumerate() {
             let kept = if back.old == back.new { last.clone() } else { back.new };
             let act = part(std::mem::replace(&mut state, kept.clone()), kept)?;
             parts.push(Act { spared_by: rejections[at..].into(), ..act });

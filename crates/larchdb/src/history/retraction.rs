@@ -146,6 +146,11 @@ impl Undone {
                 let beneath = their_mark.as_ref().map_or(&[][..], Mark::targets);
                 let kept = match (theirs, mirrored) {
                     _ if id != lowest || !matches!(mark, Mark::Cut(..)) => None,
+                    (Some(_), Some(_))
+                        if target.change.before.state(nodes, &key)? == change.after.state(nodes, &key)? =>
+                    {
+                        None
+                    }
                     (Some([old, _]), Some([_, kept])) => Some([old, kept]),
                     _ => theirs.or(mirrored),
                 };

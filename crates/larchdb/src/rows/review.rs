@@ -50,6 +50,7 @@ pub fn fate_row(row: Row, held: &[Hold], taken_back: &[TakenBack]) -> Row {
 pub fn rejected_row(it: &Rejected) -> Row {
     let row = Row::new().with("rejection", it.rejection.map(|id| id.to_string())).with("author", &it.author);
     let row = row.with("commits", it.commits).with("withdrawn", it.keys);
+    let row = row.texts("may_have_copies", &it.may_have_copies);
     let row = row.with("divisions", Vec::from_iter(it.divisions.iter().map(division)));
     row.with("still_held", it.still_held)
         .with("merged_since", it.merged_since)

@@ -94,3 +94,30 @@ fn a_save_that_only_the_van_kept_beneath_a_wipe_outlasts_the_rejection() {
     let mut values = versions.iter().map(|name| text(&van.snapshot(name).unwrap(), "40"));
     assert!(values.contains(&record("40", "Noor", "field")));
 }
+
+#[test]
+fn the_operator_and_the_crew_are_told_only_of_a_slip_that_may_hide_saves() {
+    let (_dir, [depot, slipped, van]) = thaw(["depot", "slipped", "van"]);
+    let served = serve(&depot, &[]);
+    van.sync(&served.address).unwrap();
+    home(&van).save((50..60).map(|lot| Edit::delete(lot.to_string()))).unwrap();
+    van.sync(&served.address).unwrap();
+    for (crew, is_old) in [(&slipped, true), (&van, false)] {
+        let work =
+            depot.review().held().unwrap().into_iter().find(|it| it.hold.author == crew.name()).unwrap();
+        let rejected = depot.review().reject(work.hold.commit, larchdb::KeyRange::ALL, "").unwrap();
+        crew.sync(&served.address).unwrap();
+        let is_told = crew.status().unwrap().taken_back.iter().any(|it| it.message.contains("are gone too"));
+        assert_eq!([work.may_hide_saves, rejected.may_hide_saves, is_told], [is_old; 3]);
+    }
+}
+
+#[test]
+fn its_crew_can_still_undo_such_a_slip() {
+    let (_dir, [depot, van]) = thaw(["depot", "slipped"]);
+    van.gc().unwrap();
+    (0..10).for_each(|_| drop(home(&van).expecting(home(&van).snapshot().unwrap().stamp()).undo().unwrap()));
+    van.sync(&serve(&depot, &[]).address).unwrap();
+    assert_eq!(held_authors(&depot), ["watched"]);
+    assert_eq!(text(&main_of(&depot), "40"), record("40", "Noor", "field"));
+}

@@ -325,10 +325,10 @@ fn the_default_limits_release_no_member_and_one_key_can_be_reverted() {
 fn a_rejected_renumbering_doubles_no_record() {
     let (fleet, van, _) = wary_fleet();
     let moved = (0..50).flat_map(|n| [Edit::delete(key(n)), Edit::put(key(500 + n), format!("value {n}"))]);
-    home(&van).save(moved).unwrap();
-    home(&van).put("note", "good").unwrap();
+    home(&van).save(moved.chain([Edit::put("note", "good")])).unwrap();
     fleet.sync(&van);
-    assert_eq!((reject(&fleet.depot).keys, counts(&fleet.depot, "good")), (100, (KEYS + 1, 1)));
+    let Rejected { keys, may_have_copies, .. } = reject(&fleet.depot);
+    assert_eq!((keys, may_have_copies.len(), counts(&fleet.depot, "good")), (100, 1, (KEYS + 1, 1)));
 }
 
 #[test]
@@ -479,6 +479,84 @@ fn a_correction_to_many_saves_commits_nothing() {
     edit(&van, 0..1, "new");
     (0..2).for_each(|_| drop(home(&van).undo().unwrap()));
     assert_eq!(home(&van).undo().unwrap().root(), main_of(&van).root());
+}
+
+#[test]
+fn a_renumbering_in_several_commits_has_its_copies_named() {
+    for (moved, is_copied_first) in [(50, true), (50, false), (3, true)] {
+        let fleet = with_policy(PolicyChange { deletes: Some(2), ..PolicyChange::default() });
+        let (van, _) = van_with_a_calendar(&fleet);
+        for copies in [is_copied_first, !is_copied_first] {
+            let copy = |n: usize| Edit::put(key(500 + n), format!("value {n}"));
+            home(&van).save((0..moved).map(|n| if copies { copy(n) } else { Edit::delete(key(n)) })).unwrap();
+            home(&van).put(format!("note {copies}"), "good").unwrap();
+            commit(&van);
+        }
+        send(&van, &fleet.depot);
+        let Rejected { keys, may_have_copies, .. } = reject(&fleet.depot);
+        assert_eq!(keys, moved as u64);
+        for id in may_have_copies {
+            let copies =
+                Reverting { commit: Some(id.short()), range: range(500..600), ..Reverting::default() };
+            _ = home(&fleet.depot).revert_some(&copies);
+        }
+        assert_eq!(counts(&fleet.depot, "good"), (KEYS + 2, 2));
+        fleet.sync(&van);
+        assert_eq!(home(&van).snapshot().unwrap().root(), main_of(&fleet.depot).root());
+    }
+}
+
+#[test]
+fn copies_are_named_though_they_changed_or_had_merged() {
+    for has_merged in [false, true] {
+        let (fleet, van, _) = wary_fleet();
+        edit(&van, 500..550, "renumbered");
+        let copier = has_merged.then(|| commit(&van));
+        if has_merged {
+            fleet.sync(&van);
+        }
+        delete(&van, 0..50);
+        let slip = fleet.sync(&van).held[0].commit;
+        assert_eq!(reject(&fleet.depot).may_have_copies, [copier.unwrap_or(slip)]);
+    }
+}
+
+#[test]
+fn copies_are_named_in_each_of_many_commits_and_a_few_notes_are_not() {
+    for (copied, is_named) in [(10, true), (3, false)] {
+        let (fleet, van, _) = wary_fleet();
+        let copy =
+            |n: usize| home(&van).put(key(500 + n), format!("value {n}")).map(|_| commit(&van)).unwrap();
+        let mut copiers = Vec::from_iter((0..copied).map(copy));
+        home(&van).put("note", "good").unwrap();
+        fleet.sync(&van);
+        delete(&van, 0..50);
+        fleet.sync(&van);
+        copiers.retain(|_| is_named);
+        assert_eq!(reject(&fleet.depot).may_have_copies, copiers);
+    }
+}
+
+#[test]
+fn a_renumbering_with_lineage_goes_whole_and_a_copy_that_was_edited_later_is_named() {
+    for is_edited in [false, true] {
+        let (fleet, van, _) = wary_fleet();
+        let before = main_of(&fleet.depot).root();
+        for n in 0..50 {
+            home(&van).supersede([key(n).as_str()], [(key(500 + n), "renumbered")]).unwrap();
+        }
+        if is_edited {
+            edit(&van, 500..501, "sold");
+        }
+        let slip = fleet.sync(&van).held[0].commit;
+        let named = reject(&fleet.depot).may_have_copies;
+        assert_eq!(named, Vec::from_iter(is_edited.then_some(slip)));
+        for id in named {
+            assert_eq!(counts(&fleet.depot, "sold"), (KEYS + 1, 1));
+            home(&fleet.depot).revert(&id.short()).unwrap();
+        }
+        assert_eq!(fleet.depot.integrate().unwrap().main.root(), before);
+    }
 }
 
 #[test]

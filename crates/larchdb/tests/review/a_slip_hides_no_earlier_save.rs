@@ -3,10 +3,12 @@
 
 use std::sync::Arc;
 
+use itertools::Itertools;
 use larch_store::MemoryDisk;
-use larchdb::{Environment, FieldCounts, PolicyChange, Rejecting, Replica, Settings, Snapshot};
+use larchdb::{Environment, FieldCounts, PolicyChange, Rejecting, Replica, Role, Settings, Snapshot};
 
-use crate::review::a_decision_takes_back_just_what_was_meant::{commit, held, reject};
+use crate::devices::a_device_holds_only_its_ranges::{device, keys};
+use crate::review::a_decision_takes_back_just_what_was_meant::{commit, held, holding, reject};
 use crate::review::a_slip_waits_for_an_operator::{delete, edit};
 use crate::support::*;
 
@@ -68,9 +70,9 @@ fn a_small_wipe_beyond_the_days_limit() {
 fn a_wipe_whose_start_has_left_the_log_of_moves() {
     let (fleet, van) = fleet_with_a_van(&MemoryDisk::new());
     edit(&van, 0..3, "meadow");
-    delete(&van, 0..20);
+    delete(&van, 0..2);
     (0..1600).for_each(|n| drop(home(&van).put("counter", n.to_string()).unwrap()));
-    delete(&van, 20..50);
+    delete(&van, 2..50);
     assert!(van.status().unwrap().inbox.is_empty());
     assert_eq!((after_rejection(&fleet, &van), van.tags().unwrap()), ((KEYS + 1, 3), vec![]));
 }
@@ -120,6 +122,64 @@ fn nothing_returns_over_later_work_or_after_the_crew_took_it_back() {
 }
 
 #[test]
+fn a_returned_save_conflicts_with_an_edit_that_had_not_seen_it() {
+    let (fleet, van) = fleet_with_a_van(&MemoryDisk::new());
+    edit(&van, 0..3, "meadow");
+    delete(&van, 0..50);
+    fleet.sync(&van);
+    edit(&fleet.depot, 0..1, "unheard");
+    reject(&fleet.depot);
+    edit(&fleet.depot, 1..2, "later");
+    fleet.sync(&van);
+    let found = states(&main_of(&van));
+    let sides = |n| found[key(n).as_bytes()].iter().flatten().cloned().collect::<Vec<_>>();
+    assert_eq!([0, 1, 2].map(sides), [&["meadow", "unheard"][..], &["later"], &["meadow"]]);
+}
+
+#[test]
+fn of_two_rejections_the_earlier_state_stands_whatever_values_recur() {
+    let values = ["value 0", "meadow", "blank"];
+    for saved in (0..4).map(|_| values).multi_cartesian_product().filter(|it| it[0] == "meadow") {
+        let saved = saved.into_iter().dedup().collect_vec();
+        for (early, late) in (1..saved.len()).tuple_combinations() {
+            let fleet = Fleet::with_keys(2);
+            fleet.depot.review().set_policy(holding("van")).unwrap();
+            let (second, van) = (fleet.join("depot-2", Role::Depot), fleet.van("van"));
+            saved.iter().for_each(|value| edit(&van, 0..1, value));
+            edit(&van, 1..2, "note");
+            let slip = fleet.sync(&van).held[0].commit;
+            fleet.sync(&second);
+            for (depot, first) in [(&fleet.depot, early), (&second, late)] {
+                let saves = Some(format!("{first}-{}", saved.len() - 1).parse().unwrap());
+                depot.review().reject_some(slip, &Rejecting { saves, ..Rejecting::default() }).unwrap();
+                depot.accept(&[slip]).unwrap();
+                assert_eq!(states(&main_of(depot))[key(0).as_bytes()], [Some(saved[first - 1].into())]);
+            }
+            fleet.sync(&second);
+            let found = &states(&main_of(&fleet.depot))[key(0).as_bytes()];
+            assert_eq!(*found, [Some(saved[early - 1].into())], "{saved:?} from {early} and {late}");
+        }
+    }
+}
+
+#[test]
+fn a_pick_of_a_rejected_overwrite_replaces_the_save_that_stayed() {
+    for (is_device, is_on_van) in [(false, false), (false, true), (true, true)] {
+        let fleet = Fleet::with_keys(2);
+        fleet.depot.review().set_policy(holding("van")).unwrap();
+        let van = if is_device { device(&fleet, "van", &keys(0..1)) } else { fleet.van("van") };
+        ["meadow", "blank"].iter().for_each(|value| edit(&van, 0..1, value));
+        let (slip, review) = (fleet.sync(&van).held[0].commit, fleet.depot.review());
+        review.reject_some(slip, &Rejecting { saves: "1".parse().ok(), ..Rejecting::default() }).unwrap();
+        review.set_policy(PolicyChange { release: vec!["van".into()], ..PolicyChange::default() }).unwrap();
+        fleet.sync(&van);
+        home(if is_on_van { &van } else { &fleet.depot }).cherry_pick(&slip.short()).unwrap();
+        fleet.sync(&van);
+        assert_eq!(states(&main_of(&fleet.depot))[key(0).as_bytes()], [Some("blank".into())]);
+    }
+}
+
+#[test]
 fn an_accepted_wipe_returns_nothing() {
     let (fleet, van) = fleet_with_a_van(&MemoryDisk::new());
     edit(&van, 0..3, "meadow");
@@ -135,7 +195,7 @@ fn a_collection_that_keeps_nothing_for_undo() {
     let (fleet, van) = fleet_with_a_van(&MemoryDisk::new());
     van.set_settings(&Settings { version_days: 0, change_days: 0 }).unwrap();
     edit(&van, 0..3, "meadow");
-    for keys in [0..20, 20..50] {
+    for keys in [0..2, 2..50] {
         delete(&van, keys);
         van.gc().unwrap();
     }
@@ -252,13 +312,21 @@ fn a_slip_that_overwrote_key_by_key() {
 }
 
 #[test]
-fn a_wiped_split_returns_whole() {
-    let (fleet, van) = fleet_with_a_van(&MemoryDisk::new());
-    let (parent, other) = (key(399), key(400));
-    home(&van).supersede([parent.as_str()], [(parent.clone(), "meadow"), (other, "meadow")]).unwrap();
-    let split = home(&van).snapshot().unwrap().root();
-    delete(&van, 350..401);
-    assert_eq!((after_rejection(&fleet, &van).1, main_of(&fleet.depot).root()), (2, split));
+fn no_piece_of_a_wiped_split_returns_alone() {
+    for (is_deleted_first, pieces) in [(false, 2), (true, 0)] {
+        let (fleet, van) = fleet_with_a_van(&MemoryDisk::new());
+        let (parent, other) = (key(399), key(400));
+        home(&van).supersede([parent.as_str()], [(parent.clone(), "meadow"), (other, "meadow")]).unwrap();
+        if is_deleted_first {
+            delete(&van, 399..401);
+        }
+        let before_the_wipe = home(&van).snapshot().unwrap().root();
+        delete(&van, 350..401);
+        assert_eq!(
+            (after_rejection(&fleet, &van).1, main_of(&fleet.depot).root()),
+            (pieces, before_the_wipe)
+        );
+    }
 }
 
 #[test]

@@ -1,5 +1,5 @@
-//! A day of uncommitted saves with a slip among them. The van is destroyed once it has sent them, and then two depots
-//! decide apart.
+//! A day of uncommitted saves with a slip among them. The van is destroyed as soon as Larch says that it may go, and then
+//! two depots decide apart.
 //!
 //! The oracle goes only by what the crew saved and what each operator asked for. It never reads a commit.
 
@@ -140,11 +140,17 @@ pub fn play_saves_under_a_slip(seed: u64) -> Checked {
     let depots = [&first, &second];
 
     let slip = day.work(&van.replica, &mut random, &clock)?;
-    for depot in depots {
-        carry(&van.replica, &Scope::Commits, &depot.replica)?;
-        depot.replica.integrate()?;
+    // Its work may go ahead of it, by a bundle or another van. Only its own sync with a depot lets it go.
+    let (carrier, depot) = (first.enlist("v3", Role::Van, &clock)?, depots[seed as usize % 2]);
+    match seed / 2 % 3 {
+        0 => carry(&van.replica, &Scope::Commits, &depot.replica)?,
+        1 => van.sync(&carrier).and_then(|()| carrier.sync(depot))?,
+        _ => {}
     }
-    drop(van);
+    Fault::Stuck.unless(van.deliver(depot)?, || "the van may not go".into())?;
+    drop((van, carrier));
+    second.sync(&first)?;
+    depots.iter().try_for_each(|it| it.replica.integrate().map(drop))?;
     let held =
         first.replica.review().held()?.pop().ok_or_else(|| Fault::Unreviewed.with("nothing is held"))?;
     let (commit, mut spans) = (held.hold.commit, Vec::new());

@@ -105,7 +105,8 @@ fn one(call: &Call, status: &Status, work: &HeldWork) -> Outcome<Markup> {
     let preview = match preview {
         Ok(it) if it.commits == 0 => html! { p { "Those edits have been rejected already." } },
         Ok(it) => html! { @for division in it.divisions.iter().take(PER_PAGE) { (divided(division)) }
-        @if it.divisions.len() > PER_PAGE { p { "In all, " (count(it.keys, "edit")) " of " (count(it.commits, "commit")) " go." } } },
+        @if it.divisions.len() > PER_PAGE { p { "In all, " (count(it.keys, "edit")) " of " (count(it.commits, "commit")) " go." } }
+        @if !it.may_have_copies.is_empty() { p { (copies(&it.may_have_copies)) } } },
         Err(error) if error.kind() == ErrorKind::Invalid => {
             html! { p.text { (sentence(&error.to_string())) } }
         }
@@ -252,10 +253,21 @@ fn accept_or_reject(call: &Call, form: Query) -> Outcome<(String, Markup)> {
     }
 }
 
-fn rejected(Rejected { author, commits, keys, still_held, merged_since, .. }: Rejected) -> Markup {
+fn copies(commits: &[CommitId]) -> Markup {
+    html! {
+        "If the crew was moving those records to new keys, the rejection leaves each there twice. Check and revert the new keys of "
+        @for (at, id) in commits.iter().take(PER_PAGE).enumerate() { @if at > 0 { ", " } code { (id.short()) } }
+        @if commits.len() > PER_PAGE { ", and " (number((commits.len() - PER_PAGE) as u64)) " more" } "."
+    }
+}
+
+fn rejected(
+    Rejected { author, commits, keys, still_held, merged_since, may_have_copies, .. }: Rejected,
+) -> Markup {
     html! {
         b { "Rejected " (count(keys, "edit")) " in " (count(commits, "commit")) " by " (author) "." }
         @if still_held > 0 { " Still held: " (number(still_held)) " of its commits." }
+        @if !may_have_copies.is_empty() { " " (copies(&may_have_copies)) }
         @if let Some(day) = merged_since {
             " That crew's earlier work of that day is in mainline. To take it back too, try "
             code { "larch revert --author " (author) " --since " (date_in_utc(day)) " --dry-run" } "."

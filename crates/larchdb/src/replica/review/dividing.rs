@@ -1,6 +1,7 @@
 //! Dividing one held commit into the writes that a rejection withdraws and those that stay.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
+use std::ops::Bound;
 
 use bytes::Bytes;
 use itertools::{EitherOrBoth, Itertools};
@@ -66,6 +67,8 @@ pub struct Divider<'a> {
     reason: HoldReason,
     unheard: &'a [Unheard<'a>],
     fates: Vec<Fate>,
+    /// The values that its saves deleted, if it may have moved them.
+    deleted: HashSet<Hash>,
     proposed: Option<SaveSpan>,
     is_named: bool,
 }
@@ -80,8 +83,9 @@ impl<'a> Divider<'a> {
         named: Option<SaveSpan>,
     ) -> Result<Divider<'a>> {
         let log = held.save_log(evidence.sight.session)?;
-        let (fates, is_named) = (Vec::new(), named.is_some());
-        let mut divider = Divider { evidence, held, log, reason, unheard, fates, proposed: None, is_named };
+        let (fates, deleted, is_named) = (Vec::new(), HashSet::new(), named.is_some());
+        let mut divider =
+            Divider { evidence, held, log, reason, unheard, fates, deleted, proposed: None, is_named };
         divider.fates = divider.proposal()?;
         divider.proposed = span_of(&divider.fates);
         match named {
@@ -107,7 +111,7 @@ impl<'a> Divider<'a> {
         }
     }
 
-    fn proposal(&self) -> Result<Vec<Fate>> {
+    fn proposal(&mut self) -> Result<Vec<Fate>> {
         let Some(kind) = self.kind() else {
             let fate = if self.reason.covers(Effect::Adds) { Fate::Goes } else { Fate::Stays };
             return Ok(vec![fate; self.log.count() as usize]);
@@ -118,18 +122,20 @@ impl<'a> Divider<'a> {
         // What seems one save may be a whole day's, so its other edits stay unless they are surely copies.
         for (fate, save) in fates.iter_mut().zip(&saves).filter(|_| !self.held.commit.carries_saves()) {
             if *fate != Fate::Stays && save.superseded < save.of_kind.max(1) {
-                let is_move = *fate == Fate::LosesHeldKindAndNewKeys && 2 * save.copies >= save.load.added;
-                *fate = if is_move { *fate } else { Fate::LosesHeldKind };
+                let is_move = *fate == Fate::LosesHeldKindAndCopies
+                    || *fate == Fate::LosesHeldKindAndNewKeys && 2 * save.copies >= save.load.added;
+                *fate = if is_move { Fate::LosesHeldKindAndCopies } else { Fate::LosesHeldKind };
             }
         }
         Ok(fates)
     }
 
-    fn profiles(&self) -> Result<Vec<SaveProfile>> {
+    fn profiles(&mut self) -> Result<Vec<SaveProfile>> {
         let profile = |time| SaveProfile { time, ..SaveProfile::default() };
         let mut saves: Vec<_> = self.log.saves().map_ok(|it| profile(it.time)).try_collect()?;
         let (mut deleted, counts) = (HashSet::new(), self.held.commit.summary.counts());
         let may_move = counts.added > 1 && counts.added >= counts.deleted / 16;
+        let mut swept = BTreeMap::<usize, [Bytes; 2]>::new();
         for write in self.writes(KeyRange::ALL) {
             let write = write?;
             let is_held = !write.cancels_out() && self.reason.covers(write.net.effect);
@@ -142,20 +148,38 @@ impl<'a> Divider<'a> {
                 save.superseded +=
                     u64::from(effect != Effect::Deletes && parent_of(&write.net.key).is_some());
                 save.rewritten_by = save.rewritten_by.into_iter().chain(next).min();
+                if is_of_kind && self.kind() == Some(SlipKind::Deletions) {
+                    let key = &write.net.key;
+                    swept.entry(number as usize).or_insert_with(|| [key.clone(), key.clone()])[1] =
+                        key.clone();
+                }
                 if may_move && effect == Effect::Deletes {
                     deleted.extend(self.state_before(&write, number)?.value().map(|it| Hash::of(it)));
                 }
             }
         }
-        for write in self.writes(KeyRange::ALL).take_while(|_| !deleted.is_empty()) {
+        for ((_, [_, stop]), (&save, [start, _])) in swept.iter().tuple_windows() {
+            saves[save].continues_a_sweep = stop < start && self.has_no_key_between(stop, start)?;
+        }
+        self.deleted = deleted;
+        for write in self.writes(KeyRange::ALL).take_while(|_| !self.deleted.is_empty()) {
             let write = write?;
             if let (Effect::Adds, &(number, _)) = (write.net.effect, &write.steps[0]) {
-                let first = self.state_before(&write, number + 1)?;
-                saves[number as usize].copies +=
-                    u64::from(first.value().is_some_and(|it| deleted.contains(&Hash::of(it))));
+                saves[number as usize].copies += u64::from(self.is_copy(&write, number)?);
             }
         }
         Ok(saves)
+    }
+
+    fn has_no_key_between(&self, low: &Bytes, high: &Bytes) -> Result<bool> {
+        let gap = KeyRange { start: Bound::Excluded(low.clone()), end: Bound::Excluded(high.clone()) };
+        let mut keys = self.evidence.mainline.version.contents.range(self.evidence.sight.session, gap);
+        Ok(keys.next().transpose()?.is_none())
+    }
+
+    /// Whether that save gave the key a value which the commit deletes.
+    fn is_copy(&self, write: &SavedWrite, save: u32) -> Result<bool> {
+        Ok(self.state_before(write, save + 1)?.value().is_some_and(|it| self.deleted.contains(&Hash::of(it))))
     }
 
     /// Once all of the proposal has been rejected, the next is whatever the commit is still held for.
@@ -226,10 +250,12 @@ impl<'a> Divider<'a> {
         }
     }
 
-    fn goes(&self, key: &[u8], (save, effect): (u32, Effect)) -> Result<bool> {
+    fn goes(&self, write: &SavedWrite, (save, effect): (u32, Effect)) -> Result<bool> {
+        let key = &write.net.key;
         Ok(match self.fates[save as usize] {
             Fate::Stays => false,
             Fate::Goes => true,
+            Fate::LosesHeldKindAndCopies if effect == Effect::Adds => self.is_copy(write, save)?,
             Fate::LosesHeldKindAndNewKeys if effect == Effect::Adds => true,
             _ => {
                 self.reason.covers(effect)
@@ -248,7 +274,7 @@ impl<'a> Divider<'a> {
     fn first_to_go(&self, write: &SavedWrite) -> Result<Option<u32>> {
         let mut first = None;
         for &step in write.steps.iter().rev() {
-            if !self.goes(&write.net.key, step)? {
+            if !self.goes(write, step)? {
                 break;
             }
             first = Some(step.0);
@@ -280,7 +306,7 @@ impl<'a> Divider<'a> {
             } else {
                 let first = self.first_to_go(&write)?;
                 let earlier =
-                    write.steps.iter().filter(|_| first.is_none()).map(|&step| self.goes(key, step));
+                    write.steps.iter().filter(|_| first.is_none()).map(|&step| self.goes(&write, step));
                 rewritten += u64::from(earlier.process_results(|mut all| all.contains(&true))?);
                 first
             };
@@ -295,7 +321,8 @@ impl<'a> Divider<'a> {
             span = Some(span.map_or(own, |it| it.joined(own)));
             withdraw(Withdrawn {
                 key: key.clone(),
-                cut: (kept != *old).then(|| (first, update(new, &kept))),
+                // Even if they cancel out, since another rejection may keep only some of them.
+                cut: (first > write.steps[0].0).then(|| (first, update(new, &kept))),
             })?;
             if self.writes_lineage(key, first)?
                 && let Some(key) = childless_lineage(session, held, key)?

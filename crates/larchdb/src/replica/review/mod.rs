@@ -8,6 +8,7 @@ mod choosing;
 mod clauses;
 mod days;
 mod dividing;
+mod doubles;
 mod evidence;
 mod fields;
 mod fresh_starts;

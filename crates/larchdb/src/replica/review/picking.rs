@@ -15,6 +15,8 @@ use crate::{Error, Result};
 /// Which of a commit's writes a cherry-pick repeats.
 pub enum Repeated {
     All,
+    /// All too. A device holds no rejections, so only what its branch shows can tell that one kept a save.
+    OnADevice,
     /// Those that any of `marks` withdraws, and those that differ between the commit's version and mainline `since`.
     Withdrawn {
         id: CommitId,
@@ -42,7 +44,7 @@ impl Repeated {
             missing += u64::from(since.touches(session, &[saved?.key])? == [true]);
         }
         if missing == 0 && marks.is_empty() {
-            return Ok(Repeated::All);
+            return Ok(if edit.replica.scope().is_partial()? { Repeated::OnADevice } else { Repeated::All });
         } else if missing > 0 && unread.into_iter().sum::<Option<u64>>() != Some(missing) {
             return Err(Error::Invalid(format!(
                 "this van cannot tell which edits of commit {} were rejected; cherry-pick it on a depot",

@@ -1,6 +1,7 @@
 //! Which of a held commit's saves look like the slip. Nothing here reads a disk or a clock.
 //!
-//! A slip is one action, so its saves form a *run*: they follow each other closely, and are alike.
+//! A slip is one action, so its saves form a *run*: they follow each other closely, and are alike or sweep
+//! through one range of keys.
 
 use std::cmp::Reverse;
 use std::ops::Range;
@@ -28,6 +29,8 @@ pub struct SaveProfile {
     pub copies: u64,
     /// The records that it splits, joins or renumbers with lineage.
     pub superseded: u64,
+    /// Whether its deletions begin at the key after the one where the last save that deleted stopped.
+    pub continues_a_sweep: bool,
     /// The next save that writes one of its keys.
     pub rewritten_by: Option<usize>,
 }
@@ -37,6 +40,8 @@ pub struct SaveProfile {
 pub enum Fate {
     Stays,
     LosesHeldKind,
+    /// The save is part of a move in which every record kept its value, so any other new key is good work.
+    LosesHeldKindAndCopies,
     /// The save is part of a move to new keys, which would double its records if they stood.
     LosesHeldKindAndNewKeys,
     Goes,
@@ -74,9 +79,9 @@ pub fn propose(saves: &[SaveProfile], kind: SlipKind, limit: u64) -> Vec<Fate> {
             fates[at] = Fate::Goes;
         }
     }
-    for at in chosen.into_iter().filter_map(|run| as_move(saves, run)).flatten() {
-        if saves[at].superseded == 0 && fates[at] != Fate::Goes {
-            fates[at] = Fate::LosesHeldKindAndNewKeys;
+    for (run, fate) in chosen.into_iter().filter_map(|run| as_move(saves, run)) {
+        for at in run.filter(|&at| saves[at].superseded == 0) {
+            fates[at] = if fates[at] == Fate::Goes { Fate::Goes } else { fate };
         }
     }
     fates
@@ -98,9 +103,10 @@ fn runs(saves: &[SaveProfile]) -> Vec<Range<usize>> {
             let is_full_batch = |it: &SaveProfile| it.of_kind == large && it.rewritten_by != Some(at);
             let is_last_batch =
                 at > 0 && between.is_empty() && next.held > 0 && saves[at - 1..=at].iter().all(is_full_batch);
-            (is_last_batch || large < small * if small <= MOST_KEYS_BY_HAND { 4 } else { 16 })
+            let is_alike = (is_last_batch || large < small * if small <= MOST_KEYS_BY_HAND { 4 } else { 16 })
                 && between.len() <= 1
-                && between.iter().all(|it| it.load.replaced() == 0)
+                && between.iter().all(|it| it.load.replaced() == 0);
+            (is_alike || next.continues_a_sweep)
                 && next.time.abs_diff(save.time) <= LONGEST_PAUSE
                 && (save.superseded > 0) == (next.superseded > 0)
                 && save.rewritten_by.is_none_or(|later| later >= run.end)
@@ -113,8 +119,8 @@ fn runs(saves: &[SaveProfile]) -> Vec<Range<usize>> {
     runs
 }
 
-/// `run` with the saves beside it that made its copies, if it adds about as many keys as it deletes.
-fn as_move(saves: &[SaveProfile], mut run: Range<usize>) -> Option<Range<usize>> {
+/// `run` with the saves beside it that made its copies, if it adds about as many keys as it deletes or copies them all.
+fn as_move(saves: &[SaveProfile], mut run: Range<usize>) -> Option<(Range<usize>, Fate)> {
     let Load { mut added, deleted, .. } =
         saves[run.clone()].iter().fold(Load::default(), |sum, it| sum.plus(it.load));
     let most = deleted + deleted / 10;
@@ -126,6 +132,10 @@ fn as_move(saves: &[SaveProfile], mut run: Range<usize>) -> Option<Range<usize>>
     };
     run.start -= saves[..run.start].iter().rev().take_while(&mut take).count();
     run.end += saves[run.end..].iter().take_while(&mut take).count();
+    let copies: u64 = saves[run.clone()].iter().map(|it| it.copies).sum();
+    if copies > 1 && copies == deleted {
+        return Some((run, Fate::LosesHeldKindAndCopies));
+    }
     // If records changed as they moved one by one, a single copy lies just outside the deletions.
     let adds_one =
         |at: usize| saves.get(at).is_some_and(|it| it.load == Load { added: 1, ..Load::default() });
@@ -136,12 +146,14 @@ fn as_move(saves: &[SaveProfile], mut run: Range<usize>) -> Option<Range<usize>>
             _ => {}
         }
     }
-    (added > 1 && (deleted - deleted / 10..=most).contains(&added)).then_some(run)
+    (added > 1 && (deleted - deleted / 10..=most).contains(&added))
+        .then_some((run, Fate::LosesHeldKindAndNewKeys))
 }
 
 #[test]
 fn the_proposal_is_the_run_that_passes_the_limit() {
-    // Each word is a save: `-5` deletes five keys, `~5` overwrites, `+5` adds and `=5` copies. `.` is an hour's pause.
+    // Each word is a save: `-5` deletes five keys, `~5` overwrites, `+5` adds and `=5` copies. `>5` deletes the
+    // next five keys. `.` is an hour's pause.
     for (kind, day, expected) in [
         (SlipKind::Deletions, "~1 -1 -50 +1", "..k."),
         (SlipKind::Deletions, "-1 ~1 -4 -4 -4 -1 ~1", "..kkkk."),
@@ -149,9 +161,11 @@ fn the_proposal_is_the_run_that_passes_the_limit() {
         (SlipKind::Deletions, "-4 ~1 -4 ~1 -4", "k.k.k"),
         (SlipKind::Deletions, "-50 ~1 -6 ~1 -6", "k.k.k"),
         (SlipKind::Deletions, "-2", "k"),
-        (SlipKind::Deletions, "+1 =20 -20 +1", ".mm."),
+        (SlipKind::Deletions, "+1 =20 -20 +1", ".cc."),
         (SlipKind::Deletions, "+20 -20", ".k"),
-        (SlipKind::Deletions, "+1 =1 -1 =1 -1 +1", ".mmmm."),
+        (SlipKind::Deletions, "+1 =1 -1 =1 -1 +1", ".cccc."),
+        (SlipKind::Deletions, "-1 ~1 -2 ~1 ~1 >48 >1", "..k..kk"),
+        (SlipKind::Deletions, "-2 . >48", ".k"),
         (SlipKind::Deletions, "~1 +1 -1 +1 -1 +1 -1", ".mmmmmm"),
         (SlipKind::Edits, "~1 -1 ~50 +1 ~50 ~1", "..g.g."),
     ] {
@@ -160,13 +174,22 @@ fn the_proposal_is_the_run_that_passes_the_limit() {
             time += if word == "." { 3600 } else { 1 };
             let keys: u64 = word[1..].parse().ok()?;
             let of = |signs: &str| if signs.contains(&word[..1]) { keys } else { 0 };
-            let load = Load { added: of("+="), deleted: of("-"), overwritten: of("~") };
+            let load = Load { added: of("+="), deleted: of("->"), overwritten: of("~") };
             let held = if kind == SlipKind::Edits { load.replaced() } else { load.deleted };
-            Some(SaveProfile { time, load, of_kind: held, held, copies: of("="), ..Default::default() })
+            let (copies, continues_a_sweep) = (of("="), of(">") > 0);
+            Some(SaveProfile {
+                time,
+                load,
+                of_kind: held,
+                held,
+                copies,
+                continues_a_sweep,
+                ..Default::default()
+            })
         });
         let fates = propose(&saves.collect_vec(), kind, 10);
         assert_eq!(
-            String::from_iter(fates.iter().map(|&it| ['.', 'k', 'm', 'g'][it as usize])),
+            String::from_iter(fates.iter().map(|&it| ['.', 'k', 'c', 'm', 'g'][it as usize])),
             expected,
             "{day}"
         );

@@ -8,6 +8,7 @@ use larch_tree::{KeyRange, Tree};
 
 use super::HoldReason;
 use super::dividing::{Divider, Division, Withdrawn};
+use super::doubles::may_have_copies;
 use super::evidence::{Evidence, Write};
 use super::holding::{Reviewer, Verdict};
 use super::limits::Effect;
@@ -62,7 +63,9 @@ pub struct Rejected {
     pub merged_since: Option<u64>,
     /// Whether the work [may have hidden saves](super::HeldWork::may_hide_saves). The crew is asked to check its keys.
     pub may_hide_saves: bool,
-    /// What goes and what stays in each of those commits.
+    /// The crew's commits whose new keys stand, and may be copies of the records that return, as in a renumbering.
+    pub may_have_copies: Vec<CommitId>,
+    /// What goes and what stays in each of the rejected commits.
     pub divisions: Vec<Division>,
 }
 
@@ -123,7 +126,8 @@ pub fn reject(depot: &Replica, id: CommitId, which: &Rejecting) -> Result<Reject
     if !evidence.mainline.ledger.covers(&session, first.ledger)? {
         return refuse("rests on mainline work that this depot has yet to merge; sync with the other depots");
     }
-    let plan = plan(evidence, &verdict, id, which)?;
+    let run = with_followers(&session, &[id])?;
+    let plan = plan(evidence, &verdict, id, &run, which)?;
     let targets = plan.divisions.iter().map(|it| it.commit).collect_vec();
     let Some(&lowest) = targets.first() else {
         return match is_rejected(evidence, &first, range)? {
@@ -152,10 +156,20 @@ pub fn reject(depot: &Replica, id: CommitId, which: &Rejecting) -> Result<Reject
         reason.message = advised;
     }
     Summary::check_message(&reason.message)?;
+    let may_have_copies = may_have_copies(&session, &run, plan.marks, &plan.divisions)?;
     let rejection =
         (!which.dry_run).then(|| commit_beside_the_branch(depot, evidence, reason, &plan)).transpose()?;
     let (keys, divisions) = (plan.marks.len(), plan.divisions);
-    Ok(Rejected { rejection, author, commits, keys, may_hide_saves, divisions, ..Rejected::default() })
+    Ok(Rejected {
+        rejection,
+        author,
+        commits,
+        keys,
+        may_hide_saves,
+        may_have_copies,
+        divisions,
+        ..Rejected::default()
+    })
 }
 
 /// Whether some of the commit's writes in `range` are rejected, and none of that kind is left there.
@@ -215,15 +229,20 @@ impl Plan {
     }
 }
 
-/// What it takes to reject `first` and its followers.
+/// What it takes to reject `first` and its followers, which make up the `run`.
 ///
 /// A follower that writes a rejected key again may be the crew's own repair, so it is left for another decision,
 /// with all that come after it. So is one that waits for something else as well.
-fn plan(evidence: &Evidence, verdict: &Verdict, first: CommitId, which: &Rejecting) -> Result<Plan> {
+fn plan(
+    evidence: &Evidence,
+    verdict: &Verdict,
+    first: CommitId,
+    run: &[HeldCommit],
+    which: &Rejecting,
+) -> Result<Plan> {
     let (session, ledger, range) = (evidence.sight.session, evidence.mainline.ledger, &which.range);
     let (mut plan, mut covered) = (Plan::default(), BTreeSet::new());
-    let mut commits = with_followers(session, &[first])?;
-    commits.retain(|it| it.id == first || which.saves.is_none());
+    let commits = run.iter().filter(|it| it.id == first || which.saves.is_none()).cloned().collect_vec();
     let rejections = rejections_over(evidence, &commits)?;
     'commits: for held in commits.iter().cloned() {
         let unheard = evidence.unheard_by(&held, &rejections)?;

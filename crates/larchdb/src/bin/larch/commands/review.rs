@@ -216,6 +216,13 @@ pub fn reject(
         done.divisions.iter().map(|it| format!("  {}: {}", it.commit.short(), division_lines(it)));
     context.out.emit(|| show::rejected_row(&done), || [heading].into_iter().chain(divisions).join("\n"))?;
     note_still_held(context, if dry_run { 0 } else { done.still_held });
+    if !done.may_have_copies.is_empty() {
+        context.out.note(format_args!(
+            "if the crew was moving those records to new keys, the rejection leaves each there twice. Look with `larch \
+             show`, and `larch revert` the new keys of {}",
+            done.may_have_copies.iter().map(|it| it.short()).join(", ")
+        ));
+    }
     if done.may_hide_saves {
         context.out.note(
             "that work does not list its saves, so any uncommitted saves that those edits replaced are in no commit. \
