@@ -23,12 +23,12 @@ impl Host {
                 days.remove(&van);
             }
         }
-        let resolve = self.larch(Member::FOUNDER).resolve_flag().await?;
+        let flags = self.larch(Member::FOUNDER).writing_flags().await?;
         let work = async |(van, rows): (Member, Vec<u8>)| {
             ensure!(self.has_joined(van), "{van} has no copy yet: run `prepare` first");
             let larch = self.larch(van);
             if !rows.is_empty() {
-                larch.save_day(rows, resolve).await?;
+                larch.save_day(rows, &flags).await?;
                 // One commit for each day lets a mainline's count of commits say whether it is whole.
                 if night < self.scenario().first_night(van) {
                     larch.run(["commit"]).await?;

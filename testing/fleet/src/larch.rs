@@ -41,14 +41,16 @@ impl Larch {
         finish(self.command(["import", "-"]), rows).await.map(drop)
     }
 
-    /// The flag that makes an import settle conflicts. Larch 0.1 has none, and always does.
-    pub async fn resolve_flag(&self) -> Result<Option<&'static str>> {
-        Ok(self.run(["import", "--help"]).await?.contains("--resolve").then_some("--resolve"))
+    /// The flags with which an import writes as `put` does: over conflicts and deletions too. Earlier releases do
+    /// some of that unasked, and may lack the flag.
+    pub async fn writing_flags(&self) -> Result<Vec<&'static str>> {
+        let help = self.run(["import", "--help"]).await?;
+        Ok(["--resolve", "--overwrite"].into_iter().filter(|flag| help.contains(flag)).collect())
     }
 
     /// Saves a crew's rows.
-    pub async fn save_day(&self, rows: Vec<u8>, resolve: Option<&str>) -> Result<()> {
-        finish(self.command(["import", "-"].into_iter().chain(resolve)), [Ok(rows)]).await.map(drop)
+    pub async fn save_day(&self, rows: Vec<u8>, flags: &[&str]) -> Result<()> {
+        finish(self.command(["import", "-"].iter().chain(flags)), [Ok(rows)]).await.map(drop)
     }
 }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use larch_trust::{Fact, Roster};
 
-use super::header::Header;
+use super::header::{Bundle, Header};
 use crate::encoding::encode;
 use crate::history::CommitId;
 use crate::replica::review::FreshStarts;
@@ -15,9 +15,12 @@ const SPARE_BYTES: usize = 256 << 10;
 
 /// All that the recipient needs. Adoptions grow with every change of key and matter only with their commits, so
 /// besides those of the `carried` ones only the newest go.
+/// A reply to a van leaves out the decisions that its `request` carried. A depot gets them all, and so can
+/// [count](count_decisions_left) those that the reply's maker lacks.
 pub fn facts_to_carry(
     roster: &Roster,
     is_for_depot: bool,
+    request: Option<&Bundle>,
     carried: impl Iterator<Item = CommitId>,
 ) -> Vec<Fact> {
     let (carried, mut bytes) = (BTreeSet::from_iter(carried.map(|id| id.hash.0)), 0);
@@ -25,6 +28,9 @@ pub fn facts_to_carry(
         Fact::Adopted(adoption) if !fact.is_voucher() && !adoption.lists_any(&carried) => {
             bytes += if bytes <= SPARE_BYTES { encode(fact).len() } else { 0 };
             bytes <= SPARE_BYTES
+        }
+        Fact::Decided(_) if !is_for_depot && request.is_some_and(|it| it.decisions.contains(&fact.id())) => {
+            false
         }
         fact => is_for_depot || fact.for_vans(),
     });
@@ -39,7 +45,7 @@ pub fn count_decisions_left(depot: &Replica, reply: &Header) -> Result<u64> {
     let roster = depot.roster(&session)?;
     let mut theirs = Roster::new(roster.fleet());
     reply.facts.iter().for_each(|fact| theirs.recall(fact.clone()));
-    let ours = facts_to_carry(&roster, true, std::iter::empty());
+    let ours = facts_to_carry(&roster, true, None, std::iter::empty());
     let all_fit = ours.len() == roster.facts().count();
     let facts = ours.iter().filter(|fact| !theirs.has(fact)).filter(|fact| match fact {
         // Any depot can renew a certificate again.
