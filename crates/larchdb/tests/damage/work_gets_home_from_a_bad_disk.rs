@@ -52,7 +52,9 @@ fn van_after_a_day(fleet: &Fleet, name: &str, prepare: impl Fn(&Replica)) -> (Me
     prepare(&van);
     van.gc().unwrap();
     let mut own = segments();
-    own.pop();
+    // Logs have even numbers. The newest needs a salvage if it is damaged, and a collection may have put a pack after it.
+    let is_log = |path: &PathBuf| path.to_str().unwrap().ends_with(['0', '2', '4', '6', '8']);
+    own.remove(own.iter().rposition(is_log).unwrap());
     own.retain(|path| *path >= first_log);
     drop(van);
     (disk, own)
@@ -85,13 +87,18 @@ fn for_each_spoilt_byte(
     prepare: impl Fn(&Replica),
     check: impl Fn(larchdb::Result<()>, Vec<String>),
 ) {
-    for round in 0..rounds {
+    // The oldest segment has the day's saves. After many more, the largest has their list and the catalog.
+    for (takes_oldest, round) in itertools::iproduct!([false, true], 0..rounds) {
         let fleet = Fleet::with_keys(4000);
         let (disk, own) = van_after_a_day(&fleet, "van-1", &prepare);
         let largest = own.iter().max_by_key(|path| disk.file_len(path).unwrap()).unwrap();
-        let offset = disk.file_len(largest).unwrap() * round * 24 / (25 * rounds);
-        if round % 3 == 0 { disk.spoil(largest, offset) } else { disk.flip(largest, offset) }.unwrap();
-        (1..wrong_bytes).for_each(|more| disk.flip(largest, offset + more).unwrap());
+        if takes_oldest && *largest == own[0] {
+            break;
+        }
+        let path = if takes_oldest { &own[0] } else { largest };
+        let offset = disk.file_len(path).unwrap() * round * 24 / (25 * rounds);
+        if round % 3 == 0 { disk.spoil(path, offset) } else { disk.flip(path, offset) }.unwrap();
+        (1..wrong_bytes).for_each(|more| disk.flip(path, offset + more).unwrap());
         let store = Store::open(Arc::new(disk.copy()), Path::new("/van")).unwrap();
         if store.session().unwrap().scan(b"").any(|record| record.is_err()) {
             continue;
@@ -153,7 +160,6 @@ fn rot_in_the_only_copy_costs_a_range_which_is_named() {
         assert!(missing.iter().all(|key| is_named(&named, key)), "{missing:?} {named}");
         losses.set(losses.get() + usize::from((1..EDITS / 4).contains(&missing.len())));
     };
-    // Most of these bytes are in the two copies of the catalog.
     for_each_spoilt_byte(48, 2, save_a_thousand_times, check);
     assert!(losses.get() > 5);
     for_each_spoilt_byte(24, 1, save_a_thousand_times, check);
