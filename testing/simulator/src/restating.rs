@@ -105,7 +105,15 @@ impl World {
         Ok(known)
     }
 
-    /// After the command has succeeded, each value is among the saves, or is written by a pending commit.
+    /// Whether the branch takes back no merged write to the key, and a depot would merge its commits to just that value.
+    /// Such a key is marked once mainline has overtaken its writes, but a save of that value has nothing to add.
+    fn is_no_guess(&self, branch: &Seen, key: &Bytes, value: &Value) -> bool {
+        let (oracle, sight) = (&self.history.oracle, &branch.sight);
+        oracle.withdrawn_by(&sight.pending, key).is_subset(&sight.pending)
+            && oracle.judge_mainline(&sight.all().copied().collect(), key, &value.clone().into()).is_ok()
+    }
+
+    /// After the command has succeeded, each guessed value is among the saves, or is written by a pending commit.
     pub fn check_restated(&mut self, index: usize, name: &str, restated: &Writes) {
         if restated.is_empty() || !self.audit(index) {
             return;
@@ -117,6 +125,7 @@ impl World {
                     && oracle.writes_of(id).any(|it| it.key == key && it.written.0.contains(value))
             };
             let is_held = sides(&model.working, key) != sides(&model.sealed.contents, key)
+                || self.is_no_guess(&model.sealed, key, value)
                 || model.sealed.sight.pending.iter().any(writes_it);
             let detail =
                 || format!("no commit has its save of {value} to the provisional {}", key.escape_ascii());
