@@ -59,8 +59,12 @@ impl Rogue {
 
     /// The next thing that it is asked. That stays unanswered for as long as it is kept.
     pub fn next_request(&mut self) -> Incoming {
+        self.await_request_or_end().unwrap()
+    }
+
+    /// `None` if the link ends first.
+    pub fn await_request_or_end(&mut self) -> Option<Incoming> {
         std::iter::from_fn(|| self.runtime.block_on(self.link.incoming.recv()))
             .find(|incoming| incoming.reply.is_some())
-            .unwrap()
     }
 }

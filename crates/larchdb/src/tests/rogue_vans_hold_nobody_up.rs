@@ -5,11 +5,14 @@ use super::support::*;
 use crate::sync::Event;
 use crate::sync::link::message::News;
 use crate::tables::HEAD;
+use crate::{CommitId, Hash};
 
 #[test]
 fn a_van_cannot_set_the_fleets_policy() {
     let fleet = Fleet::with_keys(1);
     let (rogue, victim) = (fleet.van("van-1"), fleet.van("van-2"));
+    let served = serve(&victim, &[]);
+    let mut link = Rogue::connect(&rogue, &served.address);
     let [rogue, depot] = [&rogue, &fleet.depot].map(|it| it.identity(&it.session().unwrap()).unwrap());
     let opt_in = |signer: larch_trust::Identity| {
         let topic = larch_trust::Topic { kind: larch_trust::Kind::MergingPolicy, subject: Vec::new() };
@@ -21,7 +24,10 @@ fn a_van_cannot_set_the_fleets_policy() {
     };
     assert!(opt_in(rogue.clone()).is_err());
     let forged = opt_in(larch_trust::Identity { key: rogue.key, ..depot }).unwrap();
-    assert!(victim.learn(vec![forged]).is_err());
+    assert!(victim.learn(vec![forged.clone()]).is_err());
+    let offers = vec![CommitId { height: 1, hash: Hash::of(b"shows that the news was heard") }];
+    link.say(News { facts: vec![forged], offers, ..News::default() });
+    link.await_request_or_end();
     assert!(!victim.merges_fields().unwrap());
 }
 
