@@ -11,7 +11,7 @@ use super::{
     current, inbox,
 };
 use crate::Result;
-use crate::history::{BranchHead, Change, CommitId, Inbox, Slice};
+use crate::history::{BranchHead, Change, CommitId, Inbox, MainlineId, Slice};
 use crate::replica::steps::no_delta::TreeComparisons;
 
 /// A summary of a replica.
@@ -74,6 +74,9 @@ pub struct Waiting {
     pub needs: Vec<CommitId>,
     /// Those of them that are not lost: each is here, or this is the peer that was last sending it.
     pub coming: BTreeMap<CommitId, String>,
+    /// The mainline that it was made on, if it came without that one's list of commits. The other depots are asked
+    /// for the list, and after ten minutes the commit merges without it.
+    pub needs_mainline: Option<MainlineId>,
     /// The rules that it names and only a later release of Larch can merge by.
     pub unknown_rules: Vec<u32>,
     /// Why merging it failed, if that is why it waits.
@@ -117,14 +120,16 @@ impl Replica {
         let failed: BTreeMap<_, _> = crate::tables::UNMERGEABLE.all(&session).collect::<Result<_>>()?;
         let waiting = waiting.into_iter().filter(|_| self.duties().merges).map(|(held, needs)| {
             let coming = needs.iter().filter_map(|id| Some((*id, senders.get(id)?.clone()))).collect();
-            Waiting {
+            Ok(Waiting {
                 id: held.id,
+                needs_mainline: super::coverage::stray(&session, held.id)?.map(|it| it.commit.mainline),
                 needs,
                 coming,
                 unknown_rules: held.commit.rules.unknown(),
                 failure: failed.get(&held.id).map(|it| it.reason.clone()),
-            }
+            })
         });
+        let waiting = waiting.collect::<Result<_>>()?;
         Ok(Status {
             name: self.name().into(),
             role: self.role(),
@@ -147,7 +152,7 @@ impl Replica {
             mainline: Snapshot::new(session, BranchHead::at(newest.mainline)),
             branch,
             inbox,
-            waiting: waiting.collect(),
+            waiting,
             attachments: self.attachments().status()?,
             usage: self.store().usage()?,
         })

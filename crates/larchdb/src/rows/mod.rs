@@ -179,6 +179,7 @@ pub fn status_row(status: &Status, membership: &crate::Membership, replica: &Rep
     let branch = version_row(Row::new().with("name", replica.default_branch()), &status.branch);
     let waiting = |it: &Waiting| {
         let row = Row::new().text("commit", it.id).texts("needs", &it.needs).texts("missing", it.missing());
+        let row = row.with("needs_mainline", it.needs_mainline.map(|id| id.to_string()));
         row.with("unknown_rules", &it.unknown_rules).with("failure", &it.failure)
     };
     let unmerged = |entry: &LogEntry| {

@@ -156,16 +156,25 @@ fn write_off_lost_footings(depot: &Replica) -> Result<()> {
     Gate::keep(depot, session, Batch::default(), &[write_off])
 }
 
-/// Lets the strays merge whose footings seem lost too. Their devices may be gone, so they count as having seen nothing.
+/// Gives each stray its ledger, which the other depots are asked for. If neither that nor a footing comes, its device
+/// may be gone, so it counts as having seen nothing.
 fn place_strays(depot: &Replica) -> Result<()> {
-    let (session, mut made) = (depot.session()?, Vec::new());
+    let (session, mut placed) = (&depot.session()?, Vec::new());
     let is_overdue = |held: &HeldCommit| held.arrived.abs_diff(depot.now()) >= FOOTING_FOLLOWS_WITHIN;
-    for id in INBOX.keys(&session)? {
-        let Some(held) = stray(&session, id)?.filter(is_overdue) else { continue };
-        match footing_for(depot, &session, &held.commit, Ledger::default()) {
-            Err(error @ Error::Malformed(_)) => tracing::debug!(%error, "a commit can be given no footing"),
-            footing => made.push(footing?),
+    for id in INBOX.keys(session)? {
+        let Some(held) = stray(session, id)? else { continue };
+        let next = match with_its_ledger(session, &held).transpose() {
+            Some(whole) => whole,
+            None if is_overdue(&held) => footing_for(depot, session, &held.commit, Ledger::default()),
+            None => {
+                LedgerSearch { depot, session }.seek(held.commit.ledger)?;
+                continue;
+            }
+        };
+        match next {
+            Err(error @ Error::Malformed(_)) => tracing::debug!(%error, "a commit cannot be placed"),
+            next => placed.push(next?),
         }
     }
-    if made.is_empty() { Ok(()) } else { Gate::keep(depot, &session, Batch::default(), &made) }
+    if placed.is_empty() { Ok(()) } else { Gate::keep(depot, session, Batch::default(), &placed) }
 }

@@ -101,6 +101,11 @@ impl LedgerSearch<'_> {
         Ok(matches!(fate, Fate::Lost { .. }))
     }
 
+    /// Has the other depots asked for the ledger, unless its fate is known.
+    pub fn seek(&self, root: Hash) -> Result<()> {
+        self.is_lost(root).map(drop)
+    }
+
     /// The ledgers to ask that `other` depot for, or any.
     pub fn questions_for(&self, other: Option<PublicKey>) -> Result<Vec<Hash>> {
         let mut open = Vec::new();

@@ -145,6 +145,12 @@ fn waiting_line(waiting: &Waiting, status: &Status) -> String {
             "Commit {id} failed to merge, and `serve` or `larch integrate` tries it again: {failure}"
         );
     }
+    if let Some(mainline) = waiting.needs_mainline.filter(|_| waiting.needs.is_empty()) {
+        let id = waiting.id.short();
+        return format!(
+            "Commit {id} waits up to ten minutes for another depot to list the commits of mainline {mainline}"
+        );
+    }
     let need = |id: &CommitId| match waiting.coming.get(id) {
         Some(name) if *name == status.name => format!("{}, which waits too", id.short()),
         Some(name) => format!("{}, which {name} has and was sending", id.short()),
