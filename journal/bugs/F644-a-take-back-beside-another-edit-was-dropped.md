@@ -12,9 +12,9 @@
 
 **Cost.** A second copy of an uploaded file conflicts with all of the first's edits.
 
-**At another replica.** It had no receipts, took the file for a copy that never had those edits, and kept the typo. Two fixes were weighed.
+**At another replica.** It had no receipts, took the file for a copy that never had those edits, and kept the typo. There are two fixes.
 
-- Making conflicts from the notice in the first check-in's commit works only once that commit has arrived, and a notice names no cells. A first try at it made no conflict, and was dropped.
-- Refusing needs no knowledge, so it is the rule: only the branch that last wrote a file takes its upload, unless it is forced.
+- An upload is refused unless it goes to the branch that last wrote the file, or is forced. That needs no knowledge, so it works before the first check-in's commit has arrived.
+- By its path a copy may be checked in anywhere. A row that was edited, and whose key a copy's notice covers, is one side of a conflict if it differs from what is stored. A notice names no cells, so the side is the whole row. Notices used to be read only if the file had some edit, and a row that was put back is none.
 
-The test is `test_only_the_replica_that_issued_a_file_takes_its_upload`.
+The tests are `test_only_the_replica_that_issued_a_file_takes_its_upload` and `an_edit_that_is_taken_back_after_a_lost_answer_is_a_side_elsewhere_too`.

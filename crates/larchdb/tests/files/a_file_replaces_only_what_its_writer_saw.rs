@@ -248,6 +248,20 @@ fn an_edit_that_is_taken_back_after_a_lost_answer_is_a_side() {
 }
 
 #[test]
+fn an_edit_that_is_taken_back_after_a_lost_answer_is_a_side_elsewhere_too() {
+    for usage in ["wood", "farm"] {
+        let fleet = fleet_with(["a", "b"]);
+        let (van, work) = (fleet.van("van-1"), Work::of(&fleet.depot, &Extent::default()));
+        work.set("b", "owner", "Typo").set("b", "use", usage).copied("sent").checkin();
+        fleet.sync(&van);
+        let done = Work { branch: home(&van), ..work }.set("b", "owner", "Ines").checkin();
+        assert_eq!(done.joined, ["b"], "the typo stands alone");
+        let sides = ["Ines", "Typo"].map(|owner| Some(lot("b", owner, usage).into()));
+        assert_eq!(states(&done.saved)[&b"b"[..]], sides);
+    }
+}
+
+#[test]
 fn a_sequence_holds_no_projected_feature_and_deletes_none() {
     let crs = r#"{"crs":{"properties":{"name":"EPSG:27700"},"type":"name"},"#;
     let (_dir, depot) = depot_with([("a".into(), lot("a", "Ines", "wood").replacen('{', crs, 1))]);

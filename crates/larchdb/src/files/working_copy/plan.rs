@@ -57,7 +57,7 @@ impl<'a> Plan<'a> {
             )
         }));
         for edit in &found.edits {
-            if copies.was_uploaded || copies.has_saved(edit)? {
+            if copies.was_uploaded || copies.may_have_saved(edit)? {
                 plan.take_back(&edit.key, [&edit.base, &edit.edited], copies)?;
             }
         }
@@ -142,7 +142,8 @@ impl<'a> Plan<'a> {
     /// edits back. Or it is a copy that never had the edit. So both sides are kept.
     fn take_back(&mut self, key: &str, [base, row]: [&Option<Stashed>; 2], copies: &Copies) -> Result<()> {
         let receipt = copies.receipt(key)?;
-        if receipt.is_empty() {
+        let is_elsewhere = copies.was_edited_elsewhere(key);
+        if receipt.is_empty() && !is_elsewhere {
             return Ok(());
         }
         let state = self.report.saved.state(key)?;
@@ -153,6 +154,7 @@ impl<'a> Plan<'a> {
         }
         let stored = planned.map_or(Ok(state.value().cloned()), |(value, _)| Stashed::read(value))?;
         let side = match (Stashed::read(base)?, Stashed::read(row)?) {
+            (_, row) if is_elsewhere => (row != stored).then_some(row),
             (Some(base), Some(row)) => receipt.taken_back(&base, &row, stored.as_ref()).map(Some),
             (None, None) => copies.was_uploaded.then_some(None),
             _ => None,

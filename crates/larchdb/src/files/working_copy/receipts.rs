@@ -57,7 +57,7 @@ impl<'a> Copies<'a> {
         let (session, head, file) = (version.nodes(), version.head(), hex::encode(edits.file));
         let imports = Imports::of(session, branch);
         let (receipts, mut notices) = (imports.receipts(&file)?, Vec::new());
-        if !edits.edits.is_empty() {
+        if !(edits.edits.is_empty() && edits.restored.is_empty()) {
             let others =
                 edits.other_names.iter().map(hex::encode).map(|name| Ok((imports.receipts(&name)?, name)));
             let others = others.collect::<Result<Vec<_>>>()?;
@@ -90,7 +90,12 @@ impl<'a> Copies<'a> {
 
     /// Whether a copy may have saved the edit already, in whole or in part.
     pub fn may_have_saved(&self, edit: &Edit) -> Result<bool> {
-        Ok(self.notices.iter().any(|notice| notice.covers(edit.key.as_bytes())) || self.has_saved(edit)?)
+        Ok(self.was_edited_elsewhere(&edit.key) || self.has_saved(edit)?)
+    }
+
+    /// Whether a copy on another branch may have saved an edit of `key`. Nothing here tells of which cells.
+    pub fn was_edited_elsewhere(&self, key: &str) -> bool {
+        self.notices.iter().any(|notice| notice.covers(key.as_bytes()))
     }
 
     /// The same, for the copies that were checked in on this branch.
