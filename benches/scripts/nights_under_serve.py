@@ -99,7 +99,7 @@ class ServingVan:
 def make_steps(fleet: Fleet, depot: str, steps: Iterator[Path], count: int) -> str:
     """Returns the root that they lead to."""
     for _ in range(count):
-        fleet.crew.run("import", next(steps))
+        fleet.crew.run("import", next(steps), "--overwrite")
         fleet.crew.run("sync", depot)
     return fleet.crew.run("root", "main").strip()
 

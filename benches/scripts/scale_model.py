@@ -297,7 +297,7 @@ def main() -> None:
                     if given.depot:
                         fleet.depot.start_measuring()
                 for step in range(given.steps):
-                    fleet.crew.run("import", next(steps))
+                    fleet.crew.run("import", next(steps), "--overwrite")
                     if night >= given.age or step + 1 == given.steps:
                         fleet.step()
                 fleet.collect()

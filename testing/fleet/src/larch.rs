@@ -36,6 +36,11 @@ impl Larch {
         finish(command, []).await.map(drop)
     }
 
+    /// Saves a workload's edits, which may add a key that an earlier day deleted.
+    pub async fn overwrite(&self, rows: Result<Vec<u8>>) -> Result<()> {
+        finish(self.command(["import", "-", "--overwrite"]), [rows]).await.map(drop)
+    }
+
     /// Saves JSON Lines rows, which are made only as fast as `larch` takes them.
     pub async fn import(&self, rows: impl IntoIterator<Item = Result<Vec<u8>>>) -> Result<()> {
         finish(self.command(["import", "-"]), rows).await.map(drop)

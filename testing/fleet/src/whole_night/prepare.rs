@@ -102,7 +102,7 @@ impl Benchmark {
             depot.run(["settings", "--version-days", "0"]).await?;
             let ageing = async {
                 for edits in &days.earlier {
-                    depot.import([rows_of(edits)]).await?;
+                    depot.overwrite(rows_of(edits)).await?;
                     settle().await?;
                 }
                 Ok(())
@@ -182,7 +182,7 @@ impl Benchmark {
 
     async fn work(&self, van: &Larch, edits: &[Edit]) -> Result<()> {
         for commit in edits.chunks(self.fleet.edits_per_commit()) {
-            van.import([rows_of(commit)]).await?;
+            van.overwrite(rows_of(commit)).await?;
             van.run(["commit"]).await?;
         }
         Ok(())
