@@ -37,6 +37,9 @@ The proposal is a heuristic, so it is a pure function whose result the operator 
 | Take every deletion within ten minutes of the wipe | It brings back a record that was deleted on purpose just before |
 | Runs, where a deletion also joins if it begins at the key after the one where the last stopped | Chosen. A deliberate deletion of a district's very first key, just before its wipe, comes back. That errs towards keeping a record |
 
+The first version weighed only each key's net change. A wrong import of 50 keys that was then wiped, or repaired just before another slip, came back with the rejection and merged unjudged (R1144).
+Holding the kept states for a second decision would be better, but review would have to judge part of a key's write. The proposal instead grows until what it leaves passes the policy.
+
 A named span releases only what lies outside the proposal too. Otherwise a mistyped number would let a wipe in.
 
 ## The model

@@ -180,6 +180,46 @@ fn a_pick_of_a_rejected_overwrite_replaces_the_save_that_stayed() {
 }
 
 #[test]
+fn no_second_slip_merges_with_a_rejection() {
+    for case in [
+        "overwritten and wiped",
+        "wiped beside an overwrite",
+        "repaired",
+        "a little repaired",
+        "repaired singly",
+    ] {
+        let (fleet, van) = fleet_with_a_van(&MemoryDisk::new());
+        edit(&fleet.depot, KEYS..1000, "old");
+        fleet.sync(&van);
+        edit(&van, 999..1000, "meadow");
+
+        match case {
+            "overwritten and wiped" => edit(&van, 0..310, "wrong"),
+            "wiped beside an overwrite" => {
+                delete(&van, 400..690);
+                (0..2).for_each(|n| edit(&van, 1000 + n..1001 + n, "note"));
+            }
+            "repaired" => ["wrong", "old"].iter().for_each(|it| edit(&van, 400..710, it)),
+            "a little repaired" => ["wrong", "old"].iter().for_each(|it| edit(&van, 400..450, it)),
+            _ => {
+                edit(&van, 400..710, "wrong");
+                (400..710).for_each(|n| edit(&van, n..n + 1, "old"));
+            }
+        }
+        match case {
+            "overwritten and wiped" => delete(&van, 0..310),
+            "wiped beside an overwrite" => edit(&van, 0..KEYS, "blank"),
+            "repaired singly" => (0..310).for_each(|n| edit(&van, n..n + 1, "blank")),
+            _ => edit(&van, 0..310, "blank"),
+        }
+        let notes = if case == "wiped beside an overwrite" { 2 } else { 0 };
+        assert_eq!(after_rejection(&fleet, &van), (1000 + notes, 1), "{case}");
+        let found = states(&main_of(&fleet.depot)).into_values().flatten().flatten().collect_vec();
+        assert!(!found.iter().any(|it| it == "wrong" || it == "blank"), "{case}");
+    }
+}
+
+#[test]
 fn an_accepted_wipe_returns_nothing() {
     let (fleet, van) = fleet_with_a_van(&MemoryDisk::new());
     edit(&van, 0..3, "meadow");

@@ -8,7 +8,7 @@ use itertools::{EitherOrBoth, Itertools};
 use larch_tree::{Hash, KeyRange};
 
 use super::evidence::{Evidence, Write};
-use super::limits::Effect;
+use super::limits::{Effect, Load, Totals};
 use super::proposing::{Fate, SaveProfile, propose, span_of};
 use super::rejections::Unheard;
 use super::splits::{childless_lineage, is_superseded};
@@ -87,6 +87,7 @@ impl<'a> Divider<'a> {
         let mut divider =
             Divider { evidence, held, log, reason, unheard, fates, deleted, proposed: None, is_named };
         divider.fates = divider.proposal()?;
+        while divider.widen_if_the_rest_is_a_slip()? {}
         divider.proposed = span_of(&divider.fates);
         match named {
             Some(span) if span.last >= log.count() => {
@@ -104,11 +105,7 @@ impl<'a> Divider<'a> {
     }
 
     fn kind(&self) -> Option<SlipKind> {
-        match self.reason {
-            HoldReason::Deletes(_) => Some(SlipKind::Deletions),
-            HoldReason::Edits(_) => Some(SlipKind::Edits),
-            _ => None,
-        }
+        self.reason.slip_kind()
     }
 
     fn proposal(&mut self) -> Result<Vec<Fate>> {
@@ -117,8 +114,7 @@ impl<'a> Divider<'a> {
             return Ok(vec![fate; self.log.count() as usize]);
         };
         let (policy, saves) = (ReviewPolicy::in_force(self.evidence.sight.session)?, self.profiles()?);
-        let limit = if kind == SlipKind::Deletions { policy.deletes } else { policy.edits };
-        let mut fates = propose(&saves, kind, limit.unwrap_or(u64::MAX));
+        let mut fates = propose(&saves, kind, policy.limit_of(kind));
         // What seems one save may be a whole day's, so its other edits stay unless they are surely copies.
         for (fate, save) in fates.iter_mut().zip(&saves).filter(|_| !self.held.commit.carries_saves()) {
             if *fate != Fate::Stays && save.superseded < save.of_kind.max(1) {
@@ -130,9 +126,45 @@ impl<'a> Divider<'a> {
         Ok(fates)
     }
 
+    /// Review does not judge the earlier saves that a rejection brings back, or the other edits of the slip's kind.
+    /// So the proposal covers those too if they pass a limit. Gives whether it grew.
+    fn widen_if_the_rest_is_a_slip(&mut self) -> Result<bool> {
+        if self.kind().is_none() || self.log.count() == 1 {
+            return Ok(false);
+        }
+        let mut saves = self.empty_profiles()?;
+        for write in self.open_writes(KeyRange::ALL) {
+            let write = write?;
+            let first = self.first_to_go(&write)?;
+            let is_unjudged = first.is_some() || self.reason.covers(write.net.effect);
+            let staying =
+                write.steps.iter().rfind(|it| is_unjudged && first.is_none_or(|first| it.0 < first));
+            let Some(&(last, _)) = staying else { continue };
+            let (key, old) = (write.net.key.clone(), write.net.old.clone());
+            let kept = Write::new(Update { key, old, new: self.state_before(&write, last + 1)? }, None);
+            if !kept.is_idle() {
+                saves[last as usize].load = saves[last as usize].load.plus(kept.effect.into());
+            }
+        }
+        let policy = ReviewPolicy::in_force(self.evidence.sight.session)?;
+        let rest = saves.iter().fold(Load::default(), |sum, it| sum.plus(it.load));
+        let passed = policy.passed_limit(Totals::default(), rest, self.evidence.keys_before(self.held));
+        let Some(kind) = passed.and_then(HoldReason::slip_kind) else { return Ok(false) };
+        for save in &mut saves {
+            save.of_kind = if kind == SlipKind::Edits { save.load.replaced() } else { save.load.deleted };
+            save.held = save.of_kind;
+        }
+        let more = propose(&saves, kind, policy.limit_of(kind));
+        let wider = self.fates.iter().zip(more).map(|(&fate, more)| fate.max(more)).collect_vec();
+        Ok(std::mem::replace(&mut self.fates, wider) != self.fates)
+    }
+
+    fn empty_profiles(&self) -> Result<Vec<SaveProfile>> {
+        self.log.saves().map_ok(|it| SaveProfile { time: it.time, ..SaveProfile::default() }).collect()
+    }
+
     fn profiles(&mut self) -> Result<Vec<SaveProfile>> {
-        let profile = |time| SaveProfile { time, ..SaveProfile::default() };
-        let mut saves: Vec<_> = self.log.saves().map_ok(|it| profile(it.time)).try_collect()?;
+        let mut saves = self.empty_profiles()?;
         let (mut deleted, counts) = (HashSet::new(), self.held.commit.summary.counts());
         let may_move = counts.added > 1 && counts.added >= counts.deleted / 16;
         let mut swept = BTreeMap::<usize, [Bytes; 2]>::new();

@@ -5,7 +5,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::history::Summary;
+use crate::history::{SlipKind, Summary};
 
 /// In a large store, a whole district is a small share of the keys. So no share excuses more deletions than this, or
 /// than ten times the policy's number if that is higher.
@@ -59,6 +59,14 @@ impl HoldReason {
             HoldReason::Deletes(_) => "deletes",
             HoldReason::Edits(_) => "edits",
             HoldReason::FollowsRejected => "follows_rejected",
+        }
+    }
+
+    pub(super) fn slip_kind(self) -> Option<SlipKind> {
+        match self {
+            HoldReason::Deletes(_) => Some(SlipKind::Deletions),
+            HoldReason::Edits(_) => Some(SlipKind::Edits),
+            HoldReason::Member | HoldReason::FollowsRejected => None,
         }
     }
 
@@ -196,6 +204,10 @@ impl ReviewPolicy {
     pub fn deletes_at_any_share(&self) -> Option<u64> {
         let excused = |most: u64| most.saturating_mul(10).max(MOST_DELETES_EXCUSED);
         self.deletes.map(|most| if self.deletes_percent == 0 { most } else { excused(most) })
+    }
+
+    pub(super) fn limit_of(&self, kind: SlipKind) -> u64 {
+        if kind == SlipKind::Deletions { self.deletes } else { self.edits }.unwrap_or(u64::MAX)
     }
 
     /// The limit that a commit with that `load` passes. Its author had `keys` just before it.

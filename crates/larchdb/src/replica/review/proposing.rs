@@ -35,8 +35,8 @@ pub struct SaveProfile {
     pub rewritten_by: Option<usize>,
 }
 
-/// Which writes of one save a rejection withdraws.
-#[derive(Clone, Copy, Debug, PartialEq)]
+/// Which writes of one save a rejection withdraws. Each takes all that the one before does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Fate {
     Stays,
     LosesHeldKind,
@@ -68,14 +68,17 @@ pub fn propose(saves: &[SaveProfile], kind: SlipKind, limit: u64) -> Vec<Fate> {
     let Some((start, end)) = chosen.iter().flat_map(|it| [it.start, it.end]).minmax().into_option() else {
         return fates;
     };
-    for (fate, save) in fates[start..end].iter_mut().zip(&saves[start..end]).filter(|it| it.1.of_kind > 0) {
+    // A batch that only puts old values back is the crew's repair of an earlier mistake.
+    let is_repair = |save: &SaveProfile| kind == SlipKind::Edits && save.held == 0 && save.of_kind > 1;
+    let span = fates[start..end].iter_mut().zip(&saves[start..end]);
+    for (fate, save) in span.filter(|it| it.1.of_kind > 0 && !is_repair(it.1)) {
         let is_whole = kind == SlipKind::Edits || 2 * save.superseded >= save.of_kind;
         *fate = if is_whole { Fate::Goes } else { Fate::LosesHeldKind };
     }
     // A slip that overwrites key after key also adds those that were missing.
     let size = |at: usize| saves[at].load.added + saves[at].load.replaced();
     for at in (start + 1..end).filter(|&at| kind == SlipKind::Edits && size(at) == size(at - 1)) {
-        if fates[at - 1] == Fate::Goes {
+        if fates[at - 1] == Fate::Goes && !is_repair(&saves[at]) {
             fates[at] = Fate::Goes;
         }
     }
