@@ -257,3 +257,14 @@ The rule now lets the replaced values stay if no checkpoint or wait had delivere
 
 `fleet --seed 90417` split a van from a depot, and a second later synced the two directly. The van had gone on following the other depots, and its sync exited with 11.
 A van has only its own commits to give, so that is the documented answer. The scenario now allows it, and claims that the depot lacks none of the van's own.
+
+## A put-back that no later write was shown
+
+About one `turmoil-of-machines` in ten broke `no_stale_reads`: a depot deleted a key, made it again, and later showed an absence among its sides. This time the disks were kept, and `history` gave the cause.
+The depot had created the key, committed, and deleted it, which is a put-back. Its branch then showed a rival's creation alone. It deleted that too and saved a new value, both in one commit, whose write was therefore shown the rival's value and no absence.
+Two vans had meanwhile edited the first value, so the put-back became a side, as documented. No write had been shown it, and nothing was lost. With any value but absence the rule would have agreed; it took two absences for one.
+It now lets that side show only if another replica built on the put-back's target, and the later write's absence came from a second deletion on its own disk.
+
+## A van's marked resolution
+
+One history of `crews` expected a van to show a conflict before its resolution had merged. The van now shows its own value, marked, so a save there replaces only that. Both orders now demand the mark, and the old history runs after a sync.
