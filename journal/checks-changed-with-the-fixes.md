@@ -268,3 +268,8 @@ It now lets that side show only if another replica built on the put-back's targe
 ## A van's marked resolution
 
 One history of `crews` expected a van to show a conflict before its resolution had merged. The van now shows its own value, marked, so a save there replaces only that. Both orders now demand the mark, and the old history runs after a sync.
+
+## A branch made between a merge and its undo
+
+One `turmoil` in eight broke `nothing_comes_back`. A crew merged a local branch and undid that 20 ms later. In between, the van's other client made a branch of its own, which it then merged, along with the first crew's commit.
+That is right: an undo acts on one branch. The record now has the time of each fork and merge, and the rule lets the value return only by a fork that overlaps that interval.

@@ -210,15 +210,18 @@ class Crew:
 
     def branch(self) -> None:
         name, face = f"side{next(self.fleet.numbers)}", self.chance.choice(self.faces)
+        asked = self.fleet.record.now()
         self._run("branch", name)
+        how = {"branch": name, "forked": [asked, self.fleet.record.now()]}
         view = self.fleet.get(face, self._keys(2), at=name)
         edits, puts = self.fleet.registers.plan(self.chance, view.states)
         undoes = self.chance.random() < 0.3
         with ExitStack() as held:
-            with self.fleet.recording("write", self.replica, face.name, puts=puts, branch=name) as write:
+            with self.fleet.recording("write", self.replica, face.name, puts=puts, **how) as write:
                 face.save(edits, view, resolve=True, branch=name)
                 time.sleep(self.chance.uniform(0, 2))
                 held.enter_context(self.writers.held(alone=undoes))
+                write.sent["merged_after"] = self.fleet.record.now()
                 self._run("merge", name)
             if undoes:
                 self._undo(write)
