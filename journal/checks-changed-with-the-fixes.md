@@ -273,3 +273,8 @@ One history of `crews` expected a van to show a conflict before its resolution h
 
 One `turmoil` in eight broke `nothing_comes_back`. A crew merged a local branch and undid that 20 ms later. In between, the van's other client made a branch of its own, which it then merged, along with the first crew's commit.
 That is right: an undo acts on one branch. The record now has the time of each fork and merge, and the rule lets the value return only by a fork that overlaps that interval.
+
+## A full van syncs first
+
+`full-disk` freed a van by `gc` alone, which dropped the values that its unsent saves had replaced. Those now travel with the commit, so the scenario follows the whole runbook: the full van must deliver, and must then save again.
+The depot now has its turn first, so that it has room for what the van sends.

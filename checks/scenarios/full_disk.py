@@ -55,7 +55,11 @@ def _fill_and_free(stage: Stage, replica: Replica, depot: Replica) -> None:
             "a full replica opens after a kill", CommandLine(replica).scan("once/").outcome, equals="ok"
         )
         record.claim("it verifies", replica.run("verify").outcome, equals="ok")
-        # The way out in docs/manual/runbook.md.
+        # The way out in docs/manual/runbook.md. A van keeps replaced values until it has sent them.
+        if replica is not depot:
+            sync = stage.sync(replica, depot)
+            has_delivered = sync.ok or (sync.outcome == "disk" and "work was delivered" in str(sync.got))
+            record.claim(f"a full van delivers: {sync.got}", has_delivered, equals=True)
         for command in (["gc"], ["settings", "--version-days", "0", "--change-days", "0"], ["gc"]):
             step = replica.run(*command)
             record.claim(
@@ -109,10 +113,11 @@ def run(stage: Stage) -> None:
         stage.load(depot, "once/base/", 2000)
         depot.serve()
         van = stage.join(depot, "van-1", van_disk)
-        for replica in (van, depot):
-            _fill_and_free(stage, replica, depot)
-
+        _fill_and_free(stage, depot, depot)
         enlarge(depot_disk, LARGE_MB)
+        stage.sync(van, depot)
+        _fill_and_free(stage, van, depot)
+
         # More than the van's whole disk, so that it does not fit whatever gives way.
         stage.load(depot, "once/large/", 1100, 24_000)
         depot.must("integrate")
