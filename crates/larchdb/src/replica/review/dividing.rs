@@ -127,7 +127,7 @@ impl<'a> Divider<'a> {
     }
 
     /// Review does not judge the earlier saves that a rejection brings back, or the other edits of the slip's kind.
-    /// So the proposal covers those too if they pass a limit. Gives whether it grew.
+    /// So the proposal grows if all that it leaves would pass a limit. Gives whether it grew.
     fn widen_if_the_rest_is_a_slip(&mut self) -> Result<bool> {
         if self.kind().is_none() || self.log.count() == 1 {
             return Ok(false);
@@ -136,9 +136,7 @@ impl<'a> Divider<'a> {
         for write in self.open_writes(KeyRange::ALL) {
             let write = write?;
             let first = self.first_to_go(&write)?;
-            let is_unjudged = first.is_some() || self.reason.covers(write.net.effect);
-            let staying =
-                write.steps.iter().rfind(|it| is_unjudged && first.is_none_or(|first| it.0 < first));
+            let staying = write.steps.iter().rfind(|it| first.is_none_or(|first| it.0 < first));
             let Some(&(last, _)) = staying else { continue };
             let (key, old) = (write.net.key.clone(), write.net.old.clone());
             let kept = Write::new(Update { key, old, new: self.state_before(&write, last + 1)? }, None);
