@@ -132,10 +132,20 @@ fn an_edit_of_a_doubted_record_conflicts_with_a_put_back_of_the_deletion_under_i
     );
 }
 
-/// Expected to fail.
 #[test]
-#[should_panic(expected = "k=-|C, which lacks the last save, A")]
 fn a_save_that_changed_nothing_is_a_side_once_the_put_back_under_it_is_doubted() {
     let copied = "v1 set k -; v1 send d1; v1 set k C; v1 commit; v1 set k A; v1 mirror; v1+ set k C";
     ends("k=-|A|C", &format!("{copied}; v1 set k -; v1 revert 1; v1 set k A"));
+}
+
+#[test]
+fn so_it_is_whoever_reverted_and_whenever_the_image_is_heard() {
+    let put_back =
+        "v1 set k -; v1 send d1; v1 set k C; v1 commit; v1 set k A; v1 mirror; v1+ set k C; v1 set k -";
+    for reverted in
+        ["v1 revert 1; v1 sync d1", "v1 sync d1; v1 revert 1", "v1 sync d1; d1 revert 2; v1 sync d1"]
+    {
+        ends("k=-|A|C", &format!("{put_back}; {reverted}; v1 set k A"));
+        ends("k=-|A|C", &format!("{put_back}; {reverted}"));
+    }
 }

@@ -4,6 +4,7 @@
 mod act;
 mod fields;
 mod guessing;
+mod hidden;
 mod replacing;
 mod sides;
 mod undisputed;
@@ -16,6 +17,7 @@ use bytes::Bytes;
 use fields::{Fields, Part, Parts};
 pub use fields::{Sameness, guessed_fields, is_too_wide, may_be_object, returns_a_field, with_edit};
 pub use guessing::restate_wrong_guesses;
+pub use hidden::join_hidden_withdrawals;
 use itertools::Itertools;
 use replacing::Judge;
 
