@@ -94,6 +94,14 @@ class Mark(NamedTuple):
     commits: tuple[str, ...]
 
 
+class Save(NamedTuple):
+    """One of a commit's saves, which count from 0. It changed `edits` keys."""
+
+    number: int
+    time: int
+    edits: int
+
+
 class Commit(NamedTuple):
     """A commit in a log. `edits` counts the keys that it changed, `added` and `deleted` among them.
 

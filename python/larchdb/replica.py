@@ -22,6 +22,7 @@ from .records import (
     History,
     Index,
     Mark,
+    Save,
     Member,
     Membership,
     Policy,
@@ -182,6 +183,16 @@ class Replica:
     ) -> Iterator[Mark]:
         """The keys whose writes a commit withdrew, or whose conflicts it joined, ascending."""
         return self._replica.marks(commit, (prefix, start, stop))
+
+    def saves(self, commit: str) -> Iterator[Save]:
+        """The saves that a commit is made of, oldest first."""
+        return self._replica.saves(commit)
+
+    def writes(
+        self, commit: str, prefix: Data | None = None, *, start: Data | None = None, stop: Data | None = None
+    ) -> Iterator[tuple[int, Change]]:
+        """What each of a commit's saves did, with its number, by key. That includes replaced values."""
+        return self._replica.writes(commit, (prefix, start, stop))
 
     def export(
         self,

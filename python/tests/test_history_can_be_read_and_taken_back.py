@@ -21,6 +21,8 @@ def test_commits_are_listed_reverted_and_picked(depot: Replica, main: Branch) ->
         ("depot-1", b"1"),
     ]
     assert list(depot.changes(second, "b")) == [(b"b", None, b"3")]
+    assert list(depot.writes(second, "b")) == [(0, (b"b", None, b"3"))]
+    assert [(it.number, it.edits) for it in depot.saves(second)] == [(0, 2)]
     assert side.cherry_pick(second) == main
     assert main.revert(second) == depot.snapshot("v1") == {b"a": b"1"}
     assert list(depot.marks(next(main.log()).id, "b")) == [(b"b", "withdraw", (second,))]

@@ -16,6 +16,7 @@ mod owners;
 mod records;
 mod replica;
 mod review;
+mod saves;
 mod scan;
 mod server;
 mod snapshot;

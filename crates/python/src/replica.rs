@@ -192,6 +192,16 @@ impl Replica {
         Stream::new(self.read(py, |replica| replica.show(commit))?, |view| Ok(Box::new(view.marks(keys.0)?)))
     }
 
+    fn saves(&self, py: Python, commit: &str) -> Result<Stream> {
+        Stream::new(self.read(py, |replica| replica.show(commit))?, |view| {
+            Ok(Box::new(view.saves()?.into_iter().map(Ok)))
+        })
+    }
+
+    fn writes(&self, py: Python, commit: &str, keys: Keys) -> Result<Stream> {
+        Stream::new(self.read(py, |replica| replica.show(commit))?, |view| Ok(Box::new(view.writes(keys.0)?)))
+    }
+
     fn check_may_be_replaced(&self, py: Python, path: PathBuf) -> Result<()> {
         self.run(py, move |_| larchdb::files::check_may_be_replaced(&path))
     }

@@ -215,6 +215,10 @@ const MARKS: Parameter = parameter(
     Flag,
     "In place of the change, list the keys whose writes it withdrew or whose conflicts it joined",
 );
+const SAVES_OF_COMMIT: &[Parameter] = &[
+    parameter("saves", Flag, "In place of the change, list all the saves that it is made of"),
+    parameter("writes", Flag, "In place of the change, list what each save did to each key"),
+];
 const ORIGINS: Parameter = parameter(
     "origins",
     Flag,
@@ -352,7 +356,7 @@ pub const ROUTES: &[Route] = &[
         .is("reject", "Rejected", "On a depot: withdraw a span of a held commit's saves, and merge the rest"),
     route("GET", "/v1/log", Stream(history::log), &[VERSION, TAKEN_WITHIN, &[AUTHOR, AFTER_COMMIT, LIMIT]])
         .is("log", "Commit", "List commits, newest first"),
-    route("GET", "/v1/show", Stream(changes::show), &[&[COMMIT, MARKS, LIMIT], RANGE])
+    route("GET", "/v1/show", Stream(changes::show), &[&[COMMIT, MARKS, LIMIT], SAVES_OF_COMMIT, RANGE])
         .is("show", "ShowLine", "Give a commit, and then what it changed"),
     route("GET", "/v1/history", Stream(history::of_key), &[&[KEY], VERSION, &[AFTER_COMMIT, LIMIT]])
         .is("history", "History", "List the commits that wrote a key, newest first"),

@@ -196,10 +196,15 @@ impl CommitView {
     /// What its [`saves`](CommitView::saves) did to `key`, oldest first, each with its number. That includes the values
     /// which later saves replaced.
     pub fn saves_to(&self, key: impl AsRef<[u8]>) -> Result<Vec<(u32, Update)>> {
-        self.held()?.save_log(&self.session)?.writes(KeyRange::from(key.as_ref()..=key.as_ref())).collect()
+        self.writes(KeyRange::from(key.as_ref()..=key.as_ref()))?.collect()
     }
 
-    fn held(&self) -> Result<&HeldCommit> {
+    /// The same for every key in `range`, ascending.
+    pub fn writes(&self, range: KeyRange) -> Result<impl Iterator<Item = Result<(u32, Update)>> + Send> {
+        Ok(self.held()?.save_log(&self.session)?.writes(range))
+    }
+
+    pub(super) fn held(&self) -> Result<&HeldCommit> {
         let missing = || Error::NotRetained(format!("the change of commit {}", self.entry.id.short()));
         self.held.as_ref().ok_or_else(missing)
     }

@@ -228,6 +228,11 @@ pub fn mark_row(key: &[u8], mark: &crate::Mark) -> Row {
     Row::new().bytes("key", key).with("mark", mark.name()).texts("commits", mark.targets())
 }
 
+/// What the save of that number did to one key.
+pub fn saved_write_row((save, update): &(u32, Update)) -> Row {
+    update_row(Row::new().with("save", save), update)
+}
+
 /// One of a commit's saves, which changed so many keys.
 pub fn save_row(save: &crate::SaveInfo, edits: u64) -> Row {
     let row = Row::new().with("save", save.number).with("time", save.time).with("edits", edits);

@@ -8,7 +8,7 @@ use crate::http::call::Call;
 use crate::http::lines::Lines;
 use crate::http::problem::Outcome;
 use crate::http::reply;
-use crate::rows::{Row, commit_row, mark_row, provisional, update_row};
+use crate::rows::{Row, commit_row, mark_row, provisional, save_row, saved_write_row, update_row};
 
 pub fn diff(call: &Call, lines: &mut Lines) -> Outcome<()> {
     let (replica, query) = (call.replica(), &call.query);
@@ -24,9 +24,20 @@ pub fn diff(call: &Call, lines: &mut Lines) -> Outcome<()> {
 }
 
 pub fn show(call: &Call, lines: &mut Lines) -> Outcome<()> {
+    if ["marks", "saves", "writes"].into_iter().filter(|it| call.query.flag(it)).count() > 1 {
+        return Err(crate::Error::Invalid("give only one of marks, saves and writes".into()).into());
+    }
     let commit = call.replica().show(call.query.required("commit")?)?;
     lines.whole(|out| {
         out.row(commit_row(&commit.entry))?;
+        if call.query.flag("saves") {
+            let saves = commit.saves()?.into_iter().take(call.query.limit());
+            return out.rows(saves.map(|(save, edits)| Ok(save_row(&save, edits))));
+        }
+        if call.query.flag("writes") {
+            let writes = commit.writes(call.query.range())?.take(call.query.limit());
+            return out.rows(writes.map_ok(|write| saved_write_row(&write)));
+        }
         if call.query.flag("marks") {
             let marks = commit.marks(call.query.range())?.take(call.query.limit());
             return out.rows(marks.map_ok(|(key, mark)| mark_row(&key, &mark)));

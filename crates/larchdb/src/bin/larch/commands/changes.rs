@@ -120,11 +120,14 @@ pub struct Show {
     /// In place of the change, list the saves that it is made of: number, time and how many keys each changed
     #[arg(long, conflicts_with_all = ["summary", "marks", "prefix", "from", "to"])]
     saves: bool,
+    /// In place of the change, list what each save did to each key, including values that later saves replaced
+    #[arg(long, conflicts_with_all = ["summary", "marks", "saves"])]
+    writes: bool,
     #[command(flatten)]
     listing: Listing,
 }
 
-pub fn show(context: &mut Context, Show { commit, marks, saves, listing }: Show) -> Result<()> {
+pub fn show(context: &mut Context, Show { commit, marks, saves, writes, listing }: Show) -> Result<()> {
     let (replica, name) = (context.replica()?, context.revision_name(&Revision { revision: commit })?);
     let view = match replica.show(&name) {
         Err(larchdb::Error::NotFound { .. }) => {
@@ -137,10 +140,18 @@ pub fn show(context: &mut Context, Show { commit, marks, saves, listing }: Show)
         found => found?,
     };
     context.out.emit(|| show::commit_row(&view.entry), || show::commit(&view.entry))?;
+    if (saves || writes) && !view.has_every_save()? {
+        context.out.note("this commit does not list every save, so several may read as one");
+    }
+    if writes {
+        return view.writes(listing.range.keys()?)?.try_for_each(|write| {
+            let write = write?;
+            context
+                .out
+                .emit(|| show::saved_write_row(&write), || format!("{}\t{}", write.0, show::update(&write.1)))
+        });
+    }
     if saves {
-        if !view.has_every_save()? {
-            context.out.note("this commit does not list every save, so several may read as one");
-        }
         return view.saves()?.iter().try_for_each(|(save, edits)| {
             context.out.emit(|| show::save_row(save, *edits), || show::save(save, *edits))
         });
