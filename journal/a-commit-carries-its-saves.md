@@ -23,6 +23,22 @@ Only the last was built. The others were ruled out by reading the code.
 - A lone commit's parcel is reused as mainline's step. The blocks of saves have a number of their own, and are filtered out there.
 - The first version logged a depot's own saves too. A depot never delivers, so overwriting one key would have filled its disk for good, which `undo_gives_way_to_a_full_disk` forbids.
 
+## Limits that narrow
+
+`rekey` sealed open saves with the old key. If some had cancelled out in a range that the new key loses, the device went on asking for that range, and could never sync.
+Leaving replaced values out of the limits would let a rejection write beyond them. So that seal drops such keys, and a commit that is already signed must be delivered under the old limits first.
+
+## Joining logs
+
+Three things make one commit of saves that were logged elsewhere: a repair, a pick of a local commit, and the upgrade. Replaying each save needs every version in between, and a commit's log is ordered by key.
+So `Saves::joined` renumbers the rows, and adds a draft wherever a later log wrote the same key. The largest change is only probed, so a wipe is not copied and a damaged node costs only the keys under it.
+
+## What the vans had kept
+
+The earlier fix kept replaced values beside each large commit, and saved them again after a rejection, in 740 lines that guessed at what mainline showed.
+Keeping that for commits sealed before the upgrade would have kept all of it, for at most a week's commits. The upgrade turns those records into tags, and the rejection's message points to them. The crew must now save them again itself.
+Only the layouts of the records stay, in `replica/migration/replaced_saves.rs`.
+
 ## Cost
 
 A commit of one save grows by 4 bytes. A day of 2,000 scattered edits among 20,000 keys uploads in 33,371 bytes as one save.

@@ -8,15 +8,15 @@
 use bytes::Bytes;
 use itertools::Itertools;
 use larch_store::{Batch, Session};
-use larch_tree::Tree;
+use larch_tree::{KeyRange, Tree};
 use serde::{Deserialize, Serialize};
 
-use super::HeadEdit;
 use super::rescue::unless_damaged;
-use crate::history::saves::{CarriesSaves, Extent, Heading, Saves};
-use crate::history::{BranchHead, Change, Stored, Version};
+use super::{HeadEdit, current};
+use crate::history::saves::{CarriesSaves, Extent, Heading, Saves, Stretch};
+use crate::history::{BranchHead, Change, HeldCommit, Stored, Version};
 use crate::tables::OPEN_SAVES;
-use crate::{Access, Result};
+use crate::{Access, Result, Role};
 
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub struct OpenSaves {
@@ -65,10 +65,21 @@ impl OpenSaves {
         OPEN_SAVES.remove(batch, branch);
     }
 
+    /// The saves of the `stretches`, which made the change `whole`.
+    pub(super) fn joining(session: &Session, stretches: &[Stretch], whole: Change) -> Result<OpenSaves> {
+        let (saves, extent) = Saves::joined(session, stretches, whole)?;
+        Ok(OpenSaves { first_time: stretches.first().map_or(0, |it| it.time), undoable: 0, extent, saves })
+    }
+
+    /// For a log whose newest saves, so many of them, are moves.
+    pub(super) fn with_undoable(self, undoable: u32) -> OpenSaves {
+        OpenSaves { undoable, ..self }
+    }
+
     /// With what `add` makes of the log. Damage to an old save must not refuse a new one.
     fn adding(self, edit: &HeadEdit, add: impl FnOnce(Saves) -> Result<Saves>) -> Result<OpenSaves> {
         let (session, folded) = (&edit.session, OpenSaves { extent: Extent::Partial, undoable: 0, ..self });
-        if edit.replica.role() == crate::Role::Depot {
+        if edit.replica.role() == Role::Depot {
             return Ok(folded);
         }
         let first = || Saves::first(session, Heading { time: self.first_time, note: None });
@@ -169,6 +180,72 @@ impl HeadEdit<'_> {
         let extent = |open: OpenSaves| if is_same { open.extent } else { Extent::Partial };
         self.recorder.open = open.map(|open| OpenSaves { undoable: 0, extent: extent(open), ..open });
         self.recorder.logged = unsealed(head);
+    }
+
+    fn open_stretch(&self) -> Option<Stretch> {
+        let OpenSaves { saves, first_time: time, extent, .. } = self.recorder.open?;
+        Some(Stretch { saves, change: unsealed(&self.head), time, extent })
+    }
+
+    /// Runs the `pick` of a commit. If no depot has the values that its saves replaced, they are logged too.
+    pub(super) fn repeating_saves_of(
+        &mut self,
+        source: &HeldCommit,
+        pick: impl FnOnce(&mut Self) -> Result<()>,
+    ) -> Result<()> {
+        self.log_other_writes()?;
+        let (earlier, before, commits) = (self.open_stretch(), self.head.working, self.fresh.len());
+        pick(self)?;
+        let session = &self.session;
+        let has_all = source.commit.carries_saves() && source.saves.draft_values(session).next().is_none();
+        if has_all || current(session)?.mainline.ledger.lists(session, source.id)? {
+            return Ok(());
+        }
+        // A rejection could bring a replaced value back over one that the source's author never saw.
+        let (log, mut is_exact) = (source.save_log(session)?, self.fresh.len() == commits);
+        for saved in log.keys(KeyRange::ALL) {
+            let saved = saved?;
+            is_exact = is_exact
+                && before.state(session, &saved.key)? == log.state_before(&saved, 0)?
+                && self.head.working.state(session, &saved.key)? == log.state_before(&saved, u32::MAX)?;
+        }
+        self.recorder.open = if is_exact && before != self.head.working && self.replica.role() != Role::Depot
+        {
+            let stretches = earlier.into_iter().chain([source.stretch()]).collect_vec();
+            Some(OpenSaves::joining(session, &stretches, unsealed(&self.head))?)
+        } else {
+            self.recorder.open.map(|open| OpenSaves { extent: Extent::Partial, ..open })
+        };
+        Ok(())
+    }
+
+    /// Goes back to a `head` on which the `dropped` commits are saves again. Those come before any that are open.
+    pub(super) fn reopen(&mut self, head: BranchHead, dropped: &[HeldCommit]) -> Result<()> {
+        let open = self.open_stretch();
+        let mut stretches = dropped.iter().map(HeldCommit::stretch).chain(open).collect_vec();
+        stretches.retain(|it| it.change.before != it.change.after || !it.saves.is_empty());
+        let is_whole = head.working == self.head.working;
+        self.go_back(head)?;
+        if dropped.is_empty() || stretches.is_empty() || self.replica.role() == Role::Depot {
+            return Ok(());
+        }
+        // The last values must get home, even if there is no room for the others.
+        let joined = match unless_damaged(OpenSaves::joining(&self.session, &stretches, unsealed(&self.head)))
+        {
+            Err(error) if error.is_full_disk() => None,
+            joined => joined?,
+        };
+        let joined =
+            joined.map(|it| OpenSaves { extent: if is_whole { it.extent } else { Extent::Partial }, ..it });
+        if joined.is_none_or(|it| it.extent == Extent::Partial) {
+            let commits = dropped.iter().map(|it| it.id.short()).join(", ");
+            tracing::warn!(
+                commits,
+                "damaged commits are saved again, perhaps without values that they replaced"
+            );
+        }
+        self.recorder.open = joined.or(self.recorder.open);
+        Ok(())
     }
 
     /// The saves for a commit of `change`, and what it says of them. If they are damaged, the change goes without them.

@@ -83,7 +83,6 @@ impl Replica {
         Pin::trim(&self.session()?, &past(PINNED_DAYS), space.stored, pinned)?;
         let is_tight = is_full || space.is_nearly_full();
         undo::trim(self, change_days > 0 && !is_tight, past(version_days.min(change_days)))?;
-        super::replaced::drop_spent(self, is_tight || change_days == 0)?;
         self.drop_old_set_aside(is_tight)?;
         self.indexes().release_old_versions(is_tight)?;
         trim_exports(&self.session()?, self.default_branch())?;

@@ -4,7 +4,6 @@ use bytes::Bytes;
 
 use super::{Table, schema};
 use crate::history::CommitId;
-use crate::replica::replaced::{KeptSaves, OwnDay, ReplacedSaves, Returned};
 use crate::replica::review::{Days, FreshStarts, HeardHolds, Notices, ReviewPolicy, Vouched};
 
 schema! {
@@ -20,14 +19,6 @@ schema! {
     VOUCHED = "review/vouched/", Bytes => Vouched, Derived, Drop;
     /// On a van: the holds that its work waits for, when a depot last said.
     HEARD_HOLDS = "review/heard", () => HeardHolds, Derived;
-    /// On a van: how much it has committed on its latest date.
-    OWN_DAY = "review/own-day", () => OwnDay, Derived;
-    /// On a van, by branch: the uncommitted saves that were replaced by moves which its log has lost, or soon will.
-    REPLACED_SAVES = "review/replaced-saves/", String => ReplacedSaves, Derived, Drop;
-    /// On a van: the saves that each of its large commits replaced, in case that is rejected.
-    KEPT_SAVES = "review/kept-saves/", CommitId => KeptSaves, Derived, Wait;
-    /// What became of those, by rejected commit.
-    RETURNED_SAVES = "review/returned-saves/", CommitId => Returned, Derived;
     /// What withdrawals have made of the edits of recent commits.
     RECOUNTS = "review/recounts/", CommitId => crate::replica::recounts::Recount, Derived;
     /// By member: the last times that others took its work back. A device is told its own by whoever serves it.

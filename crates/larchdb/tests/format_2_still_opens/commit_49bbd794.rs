@@ -93,6 +93,11 @@ fn a_save_that_only_the_van_kept_beneath_a_wipe_outlasts_the_rejection() {
     let versions = [van.branches().unwrap(), van.tags().unwrap()].concat();
     let mut values = versions.iter().map(|name| text(&van.snapshot(name).unwrap(), "40"));
     assert!(values.contains(&record("40", "Noor", "field")));
+    van.gc().unwrap();
+    let tag = format!("replaced-by-{}", wipe.hold.commit.short());
+    assert_eq!(text(&van.snapshot(&tag).unwrap(), "40"), record("40", "Noor", "field"));
+    assert!(wipe.may_hide_saves);
+    assert!(van.review().taken_back().unwrap()[0].message.contains("replaced-by-"));
 }
 
 #[test]

@@ -111,6 +111,29 @@ fn a_resolution_is_a_write_even_if_it_cancels_a_pick() {
 }
 
 #[test]
+fn a_pick_from_a_local_branch_carries_its_saves_or_says_that_it_does_not() {
+    for has_changed in [false, true] {
+        let fleet = Fleet::with_keys(400);
+        let van = fleet.van("van");
+        let local = van.create_branch("local", "main").unwrap();
+        local.put(key(1), "surveyed").unwrap();
+        local.save((0..300).map(|n| Edit::delete(key(n)))).unwrap();
+        let source = local.commit("").unwrap().unwrap();
+        home(&van).put(key(if has_changed { 1 } else { 399 }), "own").unwrap();
+        home(&van).cherry_pick(&source.to_string()).unwrap();
+        fleet.sync(&van);
+        let held = fleet.depot.review().held().unwrap().remove(0);
+        assert_eq!(held.may_hide_saves, has_changed);
+        if !has_changed {
+            fleet.depot.review().reject(held.hold.commit, larchdb::KeyRange::ALL, "").unwrap();
+            fleet.depot.integrate().unwrap();
+            let shown = [1, 399].map(|n| text(&main_of(&fleet.depot), &key(n)).unwrap());
+            assert_eq!(shown, ["surveyed", "own"]);
+        }
+    }
+}
+
+#[test]
 fn replaced_values_are_not_sent_to_other_vans() {
     let fleet = Fleet::with_keys(100);
     let (van, other) = (fleet.van("van"), fleet.van("other"));

@@ -3,6 +3,7 @@
 //! Merging reads only the commit's change. The saves hold just what that change does not say, and are always read with it.
 
 mod drafts;
+mod joining;
 pub mod reading;
 mod recording;
 mod rows;
@@ -15,6 +16,7 @@ use larch_tree::{Hash, Nodes, Tree};
 use serde::{Deserialize, Serialize};
 
 pub use self::drafts::Part;
+pub use self::joining::Stretch;
 pub use self::reading::{KeySaves, SaveInfo, SaveLog};
 pub use self::rows::{Row, touched};
 use super::rules::Rule;
@@ -104,6 +106,11 @@ impl HeldCommit {
     pub fn saved_values<'a>(&self, nodes: &'a dyn Nodes) -> impl Iterator<Item = Result<Bytes>> + use<'a> {
         let last = self.change.updates(nodes).map_ok(|it| it.new.values().flatten().cloned().collect_vec());
         last.flatten_ok().chain(self.saves.draft_values(nodes))
+    }
+
+    pub fn stretch(&self) -> Stretch {
+        let (time, extent) = (self.commit.summary.time, self.commit.saves_rule().extent);
+        Stretch { saves: self.saves, change: self.change, time, extent }
     }
 
     pub fn save_log<'a>(&self, nodes: &'a dyn Nodes) -> Result<SaveLog<'a>> {

@@ -82,6 +82,46 @@ fn the_log_gives_back_every_save_that_was_not_undone() -> Result<()> {
 }
 
 #[test]
+fn joined_logs_give_back_every_save_of_each() -> Result<()> {
+    let session = &session();
+    for seed in 0..200 {
+        let (random, mut stretches) = (&mut Random::new(seed), Vec::new());
+        let (mut versions, made) = (vec![any_version(session, random, Version::default())], 2 + seed % 4);
+        while (stretches.len() as u64) < made {
+            let (mut saves, before) = (Saves::default(), versions[versions.len() - 1]);
+            let (mut change, start) = (Change { before, after: before }, versions.len());
+            for _ in 0..=random.below(4) {
+                let after = any_version(session, random, change.after);
+                if after != change.after {
+                    if versions.len() > start {
+                        saves = if saves.is_empty() { Saves::first(session, heading(0))? } else { saves };
+                        saves = saves.with_save(session, change, after, heading(0))?;
+                    }
+                    change.after = after;
+                    versions.push(after);
+                }
+            }
+            let stretch = Stretch { saves, change: change.sparse(session)?, time: 1000, extent: Extent::All };
+            stretches.extend((versions.len() > start).then_some(stretch));
+        }
+        let net = |versions: &[Version]| Change { before: versions[0], after: versions[versions.len() - 1] };
+        let (mut saves, extent) = Saves::joined(session, &stretches, net(&versions))?;
+        assert_eq!(extent, Extent::All, "seed {seed}");
+        while versions.len() > 2 {
+            let made = (0..).zip(versions.iter().tuple_windows()).flat_map(|(save, (before, after))| {
+                before.diff(session, *after, KeyRange::ALL).map(move |update| (save, update.unwrap()))
+            });
+            let log = SaveLog::new(session, saves, net(&versions), 1000)?;
+            let read: Vec<_> = log.writes(KeyRange::ALL).try_collect()?;
+            assert!(read == made.sorted_by_key(|(_, it)| it.key.clone()).collect_vec(), "seed {seed}");
+            versions.pop();
+            saves = saves.without_last(session, net(&versions))?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
 fn saves_that_were_fitted_to_another_change_are_sound() -> Result<()> {
     let session = &session();
     for seed in 0..100 {

@@ -74,7 +74,7 @@ impl Attachments<'_> {
             || self.0.snapshot(home)?.origin().has_saves
             || !OpenSaves::of(&session, &home.into())?.is_empty()
             || self.0.has_readable_edits_aside(&session)?
-            || crate::replica::replaced::may_yet_return(&session)?
+            || crate::replica::migration::replaced_saves::has_tags(&session)?
             || !local_work(&session, home)?.is_empty()
         {
             return Ok(());

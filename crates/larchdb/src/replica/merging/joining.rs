@@ -25,7 +25,9 @@ impl Branch {
     /// saves only that part.
     pub fn cherry_pick(&self, commit: &str) -> Result<Snapshot> {
         let commit = self.replica.show(commit)?;
-        self.update_with_room(|edit| edit.pick(commit.updates_to_repeat(edit)?))
+        self.update_with_room(|edit| {
+            edit.repeating_saves_of(commit.held()?, |edit| edit.pick(commit.updates_to_repeat(edit)?))
+        })
     }
 }
 

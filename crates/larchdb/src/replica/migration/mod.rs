@@ -1,12 +1,13 @@
 //! Bringing the records of an earlier release up to date, when its store is opened.
 //!
 //! No earlier release may have it open meanwhile, and none opens it afterwards. Data and commits
-//! are never rewritten, so no step's time depends on the number of keys.
+//! are never rewritten, so no step's time depends on the number of committed keys.
 
 mod arrivals;
 mod doubts;
 pub(crate) mod editions;
 mod progress;
+pub(crate) mod replaced_saves;
 pub(crate) mod save_times;
 
 use std::sync::atomic::Ordering::{Acquire, Release};
@@ -33,6 +34,7 @@ const STEPS: &[Step] = &[
     |session, batch| if_readable(Commits::list_waiting_footings(session, batch)),
     |session, batch| if_readable(super::coverage::twin::make_of_records(session, batch)),
     |session, batch| if_readable(editions::sign_as_decisions(session, batch)),
+    |session, batch| if_readable(replaced_saves::carry_or_tag(session, batch)),
 ];
 
 /// Grows with each step and each rule of merging, and a release refuses a store of a later edition. So none replays a

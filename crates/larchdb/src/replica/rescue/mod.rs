@@ -167,7 +167,7 @@ impl Replica {
         for held in &spoilt {
             commits::drop_commit(&mut edit.batch, held, needed.contains(&held.id));
         }
-        edit.go_back(BranchHead { tips: base.tips, sealed: base.sealed, working, ..old })?;
+        edit.reopen(BranchHead { tips: base.tips, sealed: base.sealed, working, ..old }, &spoilt)?;
         edit.finish()?;
         if !originals.is_empty() {
             let mut edit = HeadEdit::begin(self, name)?;

@@ -236,12 +236,7 @@ impl Review<'_> {
 
     /// On a van, the times in the last week that another member rejected or reverted its work, oldest first.
     pub fn taken_back(self) -> Result<Vec<TakenBack>> {
-        let session = self.0.session()?;
-        let mut all = Notices::read(&session, self.0.name(), self.0.now())?;
-        for notice in &mut all {
-            notice.message += &super::replaced::Returned::words(&session, notice.commit)?;
-        }
-        Ok(all)
+        Notices::read(&self.0.session()?, self.0.name(), self.0.now())
     }
 
     /// On a van, the holds that its work waits for, when a depot last said. On a depot, all that it has found.

@@ -3,7 +3,7 @@
 use larch_store::Session;
 
 use super::shared::part_of;
-use super::{Form, MOST_MOVES, Move, prefix};
+use super::{Form, Move, prefix};
 use crate::Result;
 use crate::history::{Change, CommitId};
 use crate::replica::rescue::unless_damaged;
@@ -23,21 +23,16 @@ pub fn saves_in(session: &Session, branch: &str, commit: Option<CommitId>) -> Re
     Ok(saves)
 }
 
-/// The `wanted` saves that no commit holds yet, of a branch that has made so many `moves`, each with its move's number.
-pub fn unsealed_saves(
-    session: &Session,
-    branch: &str,
-    moves: u64,
-    wanted: impl std::ops::RangeBounds<u64>,
-) -> Result<Vec<(u64, Change)>> {
-    let (oldest, mut saves) = (MOVES.starting_with(session, &prefix(branch)).next().transpose()?, Vec::new());
-    let oldest = oldest.map_or(moves, |(place, _)| place.1.max(moves.saturating_sub(2 * MOST_MOVES)));
-    for place in (oldest..moves).rev().map(|number| (branch.to_owned(), number)) {
-        if HELD_BY.has(session, &place)? {
+/// The last saves that no commit holds yet, of a branch that has made so many `moves`. Oldest first, each with its time.
+pub fn unsealed_saves(session: &Session, branch: &str, moves: u64) -> Result<Vec<(u64, Change)>> {
+    let mut saves = Vec::new();
+    for place in (0..moves).rev().map(|number| (branch.to_owned(), number)) {
+        let Some(found) = MOVES.get(session, &place)? else { break };
+        if HELD_BY.has(session, &place)? || found.form.is_format_1() {
             break;
         }
-        let Some(found) = MOVES.get(session, &place)?.filter(|_| wanted.contains(&place.1)) else { continue };
-        saves.extend(saves_of(session, found)?.into_iter().rev().map(|save| (place.1, save)));
+        let time = found.time;
+        saves.extend(saves_of(session, found)?.into_iter().rev().map(|save| (time, save)));
     }
     saves.reverse();
     Ok(saves)

@@ -4,9 +4,9 @@ use larch_store::{Batch, Session};
 
 use super::{Move, Place, merges, prefix};
 use crate::history::Change;
+use crate::replica::current;
 use crate::replica::members::calendar::{ALL_EXPIRED, Expired};
 use crate::replica::rescue::unless_damaged;
-use crate::replica::{current, replaced};
 use crate::tables::{HELD_BY, MOVES};
 use crate::{Replica, Result};
 
@@ -28,7 +28,6 @@ pub(super) fn newest_in_mainline(session: &Session, branch: &str) -> Result<Opti
 
 /// Drops moves that are out of reach, or all unless it `keeps_any`, and makes the rest keep only the keys that
 /// they changed. A bulk save or a merge needs whole versions, so it goes once it has `expired`.
-/// Those that the next commit [needs](replaced::needed_moves) always stay.
 pub fn trim(replica: &Replica, keeps_any: bool, expired: Expired) -> Result<()> {
     merges::drop_spent(replica, if keeps_any { &expired } else { &ALL_EXPIRED })?;
     let session = replica.session()?;
@@ -47,10 +46,6 @@ pub fn trim(replica: &Replica, keeps_any: bool, expired: Expired) -> Result<()> 
             let kept = (!cut.bulk || !expired.contains(&found.time)).then_some(kept);
             trimmed.push((key, found, kept));
         }
-    }
-    if trimmed.iter().any(|(.., kept)| kept.is_none()) {
-        let needed = replaced::needed_moves(replica, &session)?;
-        trimmed.retain(|(key, _, kept)| kept.is_some() || !needed.contains(key));
     }
     // Saves go on meanwhile, so only the moves that still stand are swapped. That takes no branch's lock, which an
     // open transaction may hold for hours.

@@ -1,7 +1,6 @@
 //! A van's side of a one-off `sync`, as the caller and as the server.
 
 use crate::replica::OwnWork;
-use crate::replica::replaced::Returned;
 use crate::sync::link::message::Settled;
 use crate::sync::link::peer::Peer;
 use crate::sync::van::Van;
@@ -36,8 +35,7 @@ impl Van {
         }
         if is_cloned {
             self.update_branch(true).await?;
-            let returned = self.work(|node| Returned::unmerged(&node.replica.session()?)).await?;
-            if self.speak_up_now(peer).await? || returned.iter().any(|id| !offered.inbox.contains_key(id)) {
+            if self.speak_up_now(peer).await? {
                 offered = self.view();
                 self.round(peer).await?;
                 self.update_branch(true).await?;

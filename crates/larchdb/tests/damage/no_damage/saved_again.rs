@@ -47,6 +47,45 @@ fn bundle_without(disk: &MemoryDisk, van: &Replica, nodes: &[(PathBuf, u64)]) ->
     bundle
 }
 
+/// Each node of an unsent commit is lost in turn, along with the log for undo's copy.
+#[test]
+fn a_commit_that_is_saved_again_keeps_its_saves_or_says_that_it_does_not() {
+    let sound = Disks::new();
+    let van = open(&sound.van);
+    let (start, branch) = (frames(&sound.van).len(), home(&van));
+    branch.put(key(7), "draft").unwrap();
+    branch.save(KEYS.map(|n| Edit::put(key(n), "surveyed"))).unwrap();
+    branch.commit("").unwrap();
+    let nodes = nodes_since(&sound.van, start);
+    branch.put(key(150), "later").unwrap();
+    drop((van, branch));
+    let (mut whole, mut partial) = (0, 0);
+    for (path, offset) in &nodes {
+        let disks = sound.copy();
+        let (depot, van) = (open(&disks.depot), open(&disks.van));
+        home(&van).save([Edit::delete(key(7))]).unwrap();
+        van.set_settings(&larchdb::Settings { version_days: 0, change_days: 0 }).unwrap();
+        depot.apply_bundle(&bundle_without(&disks.van, &van, &[(path.clone(), *offset)])[..]).unwrap();
+        depot.integrate().unwrap();
+        let log = Vec::from_iter(main_of(&depot).log().unwrap().map(Result::unwrap));
+        let Some(entry) = log.iter().find(|it| it.summary.message.contains("saved again")) else { continue };
+        let stand_in = depot.show(&entry.id.to_string()).unwrap();
+        let saved =
+            |n| Vec::from_iter(stand_in.saves_to(key(n)).unwrap().iter().map(|it| it.1.new.value().cloned()));
+        if stand_in.has_every_save().unwrap() {
+            assert_eq!(saved(7), [Some("draft".into()), Some("surveyed".into()), None]);
+            assert_eq!(saved(150), [Some("surveyed".into()), Some("later".into())]);
+            whole += 1;
+        } else {
+            // One node is in the change or in the list, and the other of the two is still carried.
+            assert!(saved(7).contains(&Some("draft".into())) || saved(7).contains(&Some("surveyed".into())));
+            partial += 1;
+        }
+    }
+    println!("{whole} whole, {partial} partial");
+    assert!(whole + partial > 0);
+}
+
 #[test]
 fn corrections_hold_although_the_van_has_saved_that_commit_again() {
     let (sound, _, nodes) = after_a_wrong_commit();
