@@ -14,4 +14,6 @@
 | Do so only over a pending put-back | The same loss follows once the van has synced, or if a depot reverts |
 | Settle the key with and without the doubt, and keep both results | It adds sides to histories that were right |
 
+The model's oracle had both required `A` and called it a false side. It now allows the value that a reverted write had found, in just this case.
+
 **Test.** `a_save_that_changed_nothing_is_a_side_once_the_put_back_under_it_is_doubted` and the one after it, in `testing/model/tests/doubts_end_right.rs`.

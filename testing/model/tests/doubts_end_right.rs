@@ -143,7 +143,7 @@ fn so_it_is_whoever_reverted_and_whenever_the_image_is_heard() {
     let put_back =
         "v1 set k -; v1 send d1; v1 set k C; v1 commit; v1 set k A; v1 mirror; v1+ set k C; v1 set k -";
     for reverted in
-        ["v1 revert 1; v1 sync d1", "v1 sync d1; v1 revert 1", "v1 sync d1; d1 revert 2; v1 sync d1"]
+        ["v1 revert 1; v1 sync d1", "v1 sync d1; v1 revert 2", "v1 sync d1; d1 revert 2; v1 sync d1"]
     {
         ends("k=-|A|C", &format!("{put_back}; {reverted}; v1 set k A"));
         ends("k=-|A|C", &format!("{put_back}; {reverted}"));

@@ -447,6 +447,34 @@ impl<'a> Case<'a> {
                 }
             }
         }
+        claims.may.extend(self.uncovered_by_reverts(field, &standing.must));
+        claims
+    }
+
+    /// A crew that reverts the write under a put-back is shown what that write had found, and may rely on it. A doubt
+    /// of the put-back must not take that away, so it stays a side until one of the `standing` writes replaces it.
+    fn uncovered_by_reverts(&self, field: usize, standing: &Positions) -> Vec<Claim> {
+        let mut claims = Vec::new();
+        for &at in &self.present {
+            let Entry { deed, knew, takes_back, .. } = &self.entries[at];
+            let hides_it = |it: &Entry| it.was_put_back && it.is_doubted.may && it.deed.written == deed.shown;
+            if !matches!(deed.intent, Intent::Revert(_))
+                || !knew.iter().any(|&it| hides_it(&self.entries[it]))
+            {
+                continue;
+            }
+            let is_replaced = |value: &Value| {
+                standing.iter().map(|&it| &self.entries[it]).any(|it| {
+                    it.knew.contains(&at)
+                        && it.deed.intent == Intent::Put
+                        && it.fields[field].is_certain
+                        && !it.is_doubted.may
+                        && it.deed.shown.field(field).0.contains(value)
+                })
+            };
+            let found = takes_back.may.iter().flat_map(|&it| self.entries[it].deed.shown.field(field).0);
+            claims.extend(found.filter(|it| !is_replaced(it)).map(|value| (at, value)));
+        }
         claims
     }
 }
