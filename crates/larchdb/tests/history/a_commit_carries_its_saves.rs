@@ -114,6 +114,8 @@ fn a_resolution_is_a_write_even_if_it_cancels_a_pick() {
 fn a_pick_from_a_local_branch_carries_its_saves_or_says_that_it_does_not() {
     for has_changed in [false, true] {
         let fleet = Fleet::with_keys(400);
+        let limits = larchdb::PolicyChange { deletes: Some(40), ..Default::default() };
+        fleet.depot.review().set_policy(limits).unwrap();
         let van = fleet.van("van");
         let local = van.create_branch("local", "main").unwrap();
         local.put(key(1), "surveyed").unwrap();

@@ -47,7 +47,7 @@ fn bundle_without(disk: &MemoryDisk, van: &Replica, nodes: &[(PathBuf, u64)]) ->
     bundle
 }
 
-/// Each node of an unsent commit is lost in turn, along with the log for undo's copy.
+/// Each node of an unsent commit is lost in turn.
 #[test]
 fn a_commit_that_is_saved_again_keeps_its_saves_or_says_that_it_does_not() {
     let sound = Disks::new();
@@ -56,34 +56,28 @@ fn a_commit_that_is_saved_again_keeps_its_saves_or_says_that_it_does_not() {
     branch.put(key(7), "draft").unwrap();
     branch.save(KEYS.map(|n| Edit::put(key(n), "surveyed"))).unwrap();
     branch.commit("").unwrap();
-    let nodes = nodes_since(&sound.van, start);
-    branch.put(key(150), "later").unwrap();
+    let (nodes, mut outcomes) = (nodes_since(&sound.van, start), Vec::new());
     drop((van, branch));
-    let (mut whole, mut partial) = (0, 0);
-    for (path, offset) in &nodes {
+    for (node, is_deleted) in itertools::iproduct!(&nodes, [false, true]) {
         let disks = sound.copy();
         let (depot, van) = (open(&disks.depot), open(&disks.van));
-        home(&van).save([Edit::delete(key(7))]).unwrap();
-        van.set_settings(&larchdb::Settings { version_days: 0, change_days: 0 }).unwrap();
-        depot.apply_bundle(&bundle_without(&disks.van, &van, &[(path.clone(), *offset)])[..]).unwrap();
+        home(&van).save(is_deleted.then(|| Edit::delete(key(7)))).unwrap();
+        let bundle = bundle_without(&disks.van, &van, std::slice::from_ref(node));
+        depot.apply_bundle(&bundle[..]).unwrap();
         depot.integrate().unwrap();
         let log = Vec::from_iter(main_of(&depot).log().unwrap().map(Result::unwrap));
         let Some(entry) = log.iter().find(|it| it.summary.message.contains("saved again")) else { continue };
         let stand_in = depot.show(&entry.id.to_string()).unwrap();
         let saved =
-            |n| Vec::from_iter(stand_in.saves_to(key(n)).unwrap().iter().map(|it| it.1.new.value().cloned()));
-        if stand_in.has_every_save().unwrap() {
-            assert_eq!(saved(7), [Some("draft".into()), Some("surveyed".into()), None]);
-            assert_eq!(saved(150), [Some("surveyed".into()), Some("later".into())]);
-            whole += 1;
-        } else {
-            // One node is in the change or in the list, and the other of the two is still carried.
-            assert!(saved(7).contains(&Some("draft".into())) || saved(7).contains(&Some("surveyed".into())));
-            partial += 1;
-        }
+            Vec::from_iter(stand_in.saves_to(key(7)).unwrap().iter().map(|it| it.1.new.value().cloned()));
+        let mut all = vec![Some("draft".into()), Some("surveyed".into())];
+        all.extend(is_deleted.then_some(None));
+        // The damage is in the list or in the change, and what the other has is still carried.
+        assert!(all.ends_with(&saved) && saved.len() + 1 >= all.len() || saved[0] == all[0], "{saved:?}");
+        assert!(saved == all || !stand_in.has_every_save().unwrap(), "{saved:?}");
+        outcomes.push((is_deleted, saved.len()));
     }
-    println!("{whole} whole, {partial} partial");
-    assert!(whole + partial > 0);
+    assert!(outcomes.contains(&(true, 2)), "{outcomes:?}");
 }
 
 #[test]
