@@ -76,7 +76,7 @@ Two faults cannot be mended where the write is made. Larch 0.2 resolves a lineag
 | Option | Result |
 |---|---|
 | A depot mends mainline with a commit of its own | Vans can get the wrong mainline first, and a crash between the two loses the repair |
-| A deletion conflicts with a join at once | Neither side is an answer: keeping the parent doubles its land, and deleting it leaves the land in the join |
+| A deletion conflicts with a join at once | Neither side is an answer: keeping the parent doubles its land, and deleting it leaves the land in the join. [Rule 16](land-that-moves.md#deletions) later did this, with a second question about the join |
 | **Merging weighs those two writes against the key's earlier ones** | Chosen. Depots still read no lineage, and only ask which commits wrote one |
 
 A commit names the rule if it writes a lineage. So a 0.3 depot holds back an upgraded replica's split, and a 0.3 van cannot merge it before a depot has.

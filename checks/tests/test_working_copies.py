@@ -288,7 +288,6 @@ def test_a_reverted_split_that_is_sent_again_comes_back_whole(fleet: Fleet, edit
     assert sum(share for share in shares if share < 1) == pytest.approx(1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F732: the repeated row becomes a conflict")
 def test_an_upload_that_comes_again_leaves_later_work_alone(fleet: Fleet) -> None:
     fleet.fetch(f"checkout?prefix={DISTRICT}&name=work.gpkg")
     sql(fleet.file, "UPDATE work SET ML = 'new', MAP = 'mine' WHERE fid = 1")
@@ -330,7 +329,9 @@ def test_a_crew_carries_on_after_a_kill(fleet: Fleet, call: str, step: int) -> N
         # Whether or not they were saved, the crew takes its edits back.
         sql(fleet.file, "UPDATE work SET MAP = rtrim(MAP, '?'), ML = rtrim(ML, '?') WHERE fid IN (2, 3)")
         assert fleet.checkin() in ([0, 0, 0, 0, 0], [1, 1, 1, 0, 0])
-        assert fleet.values("van-1") == before
+        # The lineage of the renumbered lot tells that it went there and back.
+        assert {key: value for key, value in fleet.values("van-1").items() if "\x01" not in key} == before
+        assert fleet.larch("van-1", "conflicts") == []
         if status == 0:
             break
     assert number > 1

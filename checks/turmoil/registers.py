@@ -18,10 +18,11 @@ SHARED = [b"s/%02d" % number for number in range(40)]
 SHARED += [b"s/\xff\x00\xfe", b"s/\x00", b"s/" + b"k" * 1022, b"s/\xc3\xa9 +%", b"s/\xff"]
 RECORDS = [b"r/%02d" % number for number in range(12)]
 GROUP_SIZES = {"g": 3, "bulk": 2500, "wipe": 1500}
-FIELDS = ["properties.owner", "properties.site.use", "properties.site.zone", "geometry.coordinates"]
+FIELDS = ["properties.owner", "properties.site.use", "properties.site.zone", "plan.coordinates"]
+"""Each merges by itself. So none is the record's outline, a change of which disputes the others."""
 RECORD = (
     '{"type":"Feature","properties":{"owner":%s,"site":{"use":%s,"zone":%s}},'
-    '"geometry":{"type":"Polygon","coordinates":%s}}'
+    '"plan":{"type":"Polygon","coordinates":%s}}'
 )
 
 MARKS = {"photo": rb"^larch-attachment:\w+:\w+:(\d+)$", "plot": rb'"mark": ?"(\w+)"'}
@@ -119,7 +120,7 @@ class Registers:
         fields, chosen = dict(shown[-1]) if shown else {}, chance.choice(FIELDS)
         for field in FIELDS:
             if field == chosen or len({side[field] for side in shown}) != 1:
-                is_shape = field.startswith("geometry")
+                is_shape = field.startswith("plan")
                 fields[field] = (
                     _ring(chance, chance.choice([4, 200])) if is_shape else f'"{new_mark(chance)}"'
                 )

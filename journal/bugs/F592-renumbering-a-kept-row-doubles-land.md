@@ -6,11 +6,9 @@
 
 **Cause.** A renumbering was saved as a deletion, which agreed with the other work, and an unrelated addition.
 
-**Fix.** If other work has deleted the old key, the new one is a conflict between the lot and its absence.
+**Fix.** A check-in records each renumbering in the lineage, so it [conflicts as a split does](../land-that-moves.md), whether or not the van has heard of the rival.
+An earlier fix put only the new key in conflict. Keeping that side doubled the land, as when a lost upload was sent again.
 
-**Test.** `renumbering_a_lot_that_other_work_has_removed_is_a_conflict`, in `larchdb/tests/land/wrong_land_is_always_a_conflict.rs`.
+**Test.** `a_renumbering_conflicts_with_a_split_that_it_had_not_heard_of` and `renumbering_a_lot_that_other_work_has_removed_is_a_conflict`, in `larchdb/tests/land/wrong_land_is_always_a_conflict.rs`.
 
-**What stays.** If the van has not heard of that work, the two deletions meet at a depot and agree. Naming the old key in `larch_parents` makes a rival split conflict.
-Recording every renumbering so was weighed and not tried: it would store each lot of a renumbered district three times.
-
-`a_renumbering_conflicts_with_a_split_that_it_had_not_heard_of` is expected to fail.
+An unheard deletion conflicts too, in `a_deletion_conflicts_with_a_renumbering_that_it_had_not_heard_of`.

@@ -6,8 +6,8 @@
 
 **Cause.** The row in 7's place counted as an edit of 7, and was merged by field.
 
-**Fix.** A row that has taken another feature's key clashes with any change to that feature. A depot that merges by field cannot be told so, and such a fleet refuses the check-in without `--force`.
+**Fix.** A row that has taken another feature's key clashes with any change to that feature. Under [rule 16](../land-that-moves.md) a depot does the same, for any write that changes an outline or a lineage.
 
-**Test.** `an_edit_does_not_pass_to_the_lot_that_takes_its_key`, in `larchdb/tests/files/a_file_replaces_only_what_its_writer_saw.rs`.
+**Test.** `a_sale_conflicts_with_another_lot_taking_its_key`, in `larchdb/tests/land/wrong_land_is_always_a_conflict.rs`.
 
-**What stays.** By field, a key is its record. Two check-ins, or a `delete` and a `put`, still give a key to another feature unasked.
+**What stays.** Nothing shows that a `put` gives the key of a record with no outline to another.

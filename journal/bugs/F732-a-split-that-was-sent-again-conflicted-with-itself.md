@@ -9,6 +9,8 @@
 **Tried.** A receipt got a digest of the row, and an upload's row that came again unchanged saved nothing. That lost data in two ways,
 [F770](F770-a-split-that-was-sent-again-came-back-by-halves.md) and [F771](F771-an-edit-that-was-made-again-was-dropped.md), so it was undone.
 
-**Still open.** The conflict keeps both values. Passing over an upload only if all of it equals that file's latest one might be safe. That was not tried.
+**Fix.** An upload is a retry, and saves nothing, only if all its edits equal those of that file's latest upload. If a check-in of the file was undone since, or any of its keys is back as the file began, every row is merged as before.
 
-**Test.** `test_an_upload_that_comes_again_leaves_later_work_alone`, in `checks/tests/test_working_copies.py`, is expected to fail.
+**What stays.** A file that was edited further is merged row by row, so a piece that others have edited conflicts, with both values kept.
+
+**Test.** `test_an_upload_that_comes_again_leaves_later_work_alone`, in `checks/tests/test_working_copies.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** Each row that came again unchanged was passed over, so only the edited piece became a side.
 
-**Fix.** The fix of F732 is undone, so every row is merged. F732 is open again.
+**Fix.** The fix of F732 is undone, so every row is merged. Only a whole upload now counts as a retry.
 
 **Test.** `test_a_reverted_split_that_is_sent_again_comes_back_whole`, in `checks/tests/test_working_copies.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** The receipt still had the digest of the first edit, so the row was passed over as a repeat.
 
-**Fix.** The fix of F732 is undone, so the edit becomes a side of a conflict. F732 is open again.
+**Fix.** The fix of F732 is undone, so the edit becomes a side of a conflict. Only a whole upload now counts as a retry.
 
 **Test.** `test_an_edit_that_is_made_again_after_it_was_taken_back_is_kept`, in `checks/tests/test_working_copies.py`.

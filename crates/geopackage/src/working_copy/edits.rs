@@ -40,10 +40,8 @@ pub struct Edit {
     pub base: Option<Stashed>,
     /// What it made of that, or none for a deletion.
     pub edited: Option<Stashed>,
-    /// The keys that its row names as those that it was split or joined from.
+    /// The keys that it was split, joined or renumbered from.
     pub parents: Vec<String>,
-    /// The key that its row was read under, if the crew has deleted that.
-    pub old_key: Option<String>,
     /// Whether its row is of another feature than its base, and has been given that one's key.
     pub takes_over_key: bool,
     /// With one, the edit may join a conflict but must replace nothing.
@@ -413,7 +411,6 @@ impl Edits {
                 base: self.stash.keep(base, None)?,
                 edited: self.stash.keep(edited, None)?,
                 parents: Vec::new(),
-                old_key: None,
                 takes_over_key: false,
                 lineage: None,
                 doubt,

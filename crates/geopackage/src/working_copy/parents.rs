@@ -1,4 +1,4 @@
-//! Which features each row was split or joined from.
+//! Which features each row was split, joined or renumbered from.
 
 use std::collections::BTreeMap;
 
@@ -24,7 +24,8 @@ impl Edits {
         Some(&self.edits[self.position(key)?])
     }
 
-    /// `cells` has each row's [`PARENTS`], by its key. A piece that names none is a child of the feature that it was cut from.
+    /// `cells` has each row's [`PARENTS`], by its key. A row that names none is a child of the feature that it was cut
+    /// or renumbered from.
     pub(super) fn name_parents(
         &mut self,
         cells: BTreeMap<String, String>,
@@ -32,12 +33,8 @@ impl Edits {
         pattern: Option<&KeyPattern>,
     ) -> Result<()> {
         for (parent, copies) in offspring {
-            if self.of(parent).is_some_and(|edit| edit.edited.is_none()) {
-                for at in Vec::from_iter(copies.iter().filter_map(|key| self.position(key))) {
-                    self.edits[at].old_key = Some(parent.clone());
-                }
-            }
-            for at in self.pieces_of(parent, copies)? {
+            let pieces = self.pieces_of(parent, copies)?;
+            for at in if pieces.is_empty() { self.renumbered_from(parent, copies)? } else { pieces } {
                 self.edits[at].parents = vec![parent.clone()];
             }
         }
@@ -56,6 +53,20 @@ impl Edits {
         }
         self.notes.extend(unused.into_iter().take(10));
         Ok(())
+    }
+
+    /// The rows that stand for a feature which has left its key. If some have its outline, the others are new features.
+    fn renumbered_from(&self, parent: &str, copies: &[String]) -> Result<Vec<usize>> {
+        let Some(left) = self.of(parent).filter(|edit| edit.edited.is_none() || edit.takes_over_key) else {
+            return Ok(Vec::new());
+        };
+        let shape = |value| outline(value).map(|found| found.map(|(bytes, _)| bytes));
+        let (rows, mut alike) =
+            (Vec::from_iter(copies.iter().filter_map(|key| self.position(key))), Vec::new());
+        for &at in rows.iter().filter(|_| rows.len() > 1) {
+            alike.extend((shape(&self.edits[at].edited)? == shape(&left.base)?).then_some(at));
+        }
+        Ok(if alike.is_empty() { rows } else { alike })
     }
 
     /// A GIS program gives each piece a copy of the row, and a smaller outline.

@@ -44,10 +44,7 @@ impl Cuts {
         let part = |old, new| -> Result<Act> {
             let update = (old != new).then(|| Update { key: reader.key.clone(), old, new });
             let act = Act::new(&held, update, mark.clone().filter(|_| !takes_back));
-            judge(Act {
-                may_carry_lost_work: act.is_by_field && reader.sight.may_carry_lost_work(&held)?,
-                ..act
-            })
+            judge(reader.in_context(&held, act)?)
         };
         // A rejection's change leads from the target's last state to the one that it keeps.
         let (made, backs): (_, Vec<_>) =

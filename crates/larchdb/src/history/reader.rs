@@ -10,7 +10,8 @@ use larch_tree::{Hash, Value};
 
 use super::contest::Contest;
 use super::settle::{Act, may_be_object};
-use super::{CommitId, Mark, Sight, State, Update, Version};
+use super::superseded::land_move;
+use super::{CommitId, HeldCommit, Mark, Sight, State, Update, Version};
 use crate::{Error, Result};
 
 const LONGEST_KEPT: usize = 64 << 10;
@@ -60,7 +61,16 @@ impl<'a> KeyReader<'a> {
             }
         };
         let act = Act::new(&held, (old != new).then(|| Update { key: self.key.clone(), old, new }), mark);
-        Ok(Act { may_carry_lost_work: act.is_by_field && self.sight.may_carry_lost_work(&held)?, ..act })
+        self.in_context(&held, act)
+    }
+
+    /// `act`, with what the rest of its commit and the commits under that say of it.
+    pub fn in_context(&self, held: &HeldCommit, act: Act) -> Result<Act> {
+        Ok(Act {
+            may_carry_lost_work: act.is_by_field && self.sight.may_carry_lost_work(held)?,
+            land_move: land_move(self.sight, held, self.key, &act)?,
+            ..act
+        })
     }
 
     /// The same, given the states that [`act`](KeyReader::act) found for a write that adds sides, or some of their sides.

@@ -254,6 +254,8 @@ pub(super) struct Withdrawn {
     changes: Vec<Succession>,
     /// Each key whose lineage loses a write, which may be that of a resolution.
     parents: Vec<String>,
+    /// The children that are no longer as those changes' commits left them.
+    edited: BTreeSet<String>,
 }
 
 /// The splits and joins that `marks` withdraw. It refuses those that later work rests on, since land would be lost
@@ -295,8 +297,14 @@ pub(super) fn withdrawn_by(edit: &HeadEdit, changes: &[Change], marks: Tree) -> 
             }
         }
     }
+    let mut edited = BTreeSet::new();
     for made in withdrawn.values() {
         for child in made.into.0.keys() {
+            let now = edit.head.working.contents.get(session, child.as_bytes())?;
+            let left = changes.iter().map(|it| it.after.contents.get(session, child.as_bytes()));
+            let is_as_left =
+                now == made.after(child) || left.process_results(|mut all| all.contains(&now))?;
+            edited.extend((now.is_some() && !is_as_left).then(|| child.clone()));
             let mut later = sides_now(&lineage_key(child))?.into_iter().flat_map(|side| side.changes);
             if later.any(|it| it.replaces_child_of(made, child) && !withdrawn.contains_key(&it.id)) {
                 return Err(Error::Invalid(format!(
@@ -305,13 +313,13 @@ pub(super) fn withdrawn_by(edit: &HeadEdit, changes: &[Change], marks: Tree) -> 
             }
         }
     }
-    Ok(Withdrawn { changes: withdrawn.into_values().collect(), parents })
+    Ok(Withdrawn { changes: withdrawn.into_values().collect(), parents, edited })
 }
 
 /// A withdrawal conflicts with nothing. So an ordinary commit follows it, which writes the lineage of every parent and
 /// child, and conflicts with whatever another replica has built on those changes meanwhile.
 pub(super) fn record_revert(edit: &mut HeadEdit, withdrawn: &Withdrawn) -> Result<()> {
-    let Withdrawn { changes: reverted, parents } = withdrawn;
+    let Withdrawn { changes: reverted, parents, edited } = withdrawn;
     let (version, bounds, mut states) = (edit.head.working, edit.bounds(), BTreeMap::new());
     let mut upheld = BTreeSet::new();
     for (name, changes) in reverted.iter().flat_map(|it| it.keys().map(move |key| (key, it))).into_group_map()
@@ -340,7 +348,7 @@ pub(super) fn record_revert(edit: &mut HeadEdit, withdrawn: &Withdrawn) -> Resul
     // If a family reaches beyond this device, a depot's `verify` names what is left.
     let where_held = |judged| if matches!(judged, Err(Error::NotHeld(_))) { Ok(()) } else { judged };
     for change in reverted {
-        where_held(ruling.follow_revert(change, upheld.contains(&change.id)))?;
+        where_held(ruling.follow_revert(change, upheld.contains(&change.id), edited))?;
     }
     parents.iter().try_for_each(|parent| where_held(ruling.audit(parent)))?;
     edit.head.working = carry_out(edit, ruling, [version; 2], |_| false)?;
@@ -423,6 +431,7 @@ impl Snapshot {
         };
         let (mut made, mut orphans, mut suspects) = (BTreeSet::new(), BTreeMap::new(), BTreeSet::new());
         let (mut due, mut holes, mut fallen) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
+        let mut reused = Vec::new();
         for parent in parts.into_par_iter().map(in_part).collect::<Result<Vec<_>>>()?.into_iter().flatten() {
             let state = self.state(lineage_key(&parent))?;
             for Lineage { changes, overruled, .. } in state.values().map(|side| Lineage::read(side.as_ref()))
@@ -450,12 +459,19 @@ impl Snapshot {
                 orphans.extend(own.map(|child| (child, parent.clone())));
                 if let Some(last) = changes.last().filter(|_| !state.is_conflict())
                     && self.contains(&parent)?
-                    && let Some(heirs) = self.with_heirs(last.into.0.keys().cloned().collect())?
-                    && !heirs.contains(&parent)
                 {
-                    suspects.insert(parent.clone());
+                    reused.push((
+                        (parent.clone(), Some(last.id.clone())),
+                        last.into.0.keys().cloned().collect(),
+                    ));
                 }
             }
+        }
+        // Another change may have given the freed key to one of its children.
+        for ((parent, _), children) in reused.into_iter().filter(|(it, _)| !made.contains(it)) {
+            suspects.extend(
+                self.with_heirs(children)?.is_some_and(|heirs| !heirs.contains(&parent)).then_some(parent),
+            );
         }
         for (outcome, is_given_back) in due {
             let (key, last) = &outcome;

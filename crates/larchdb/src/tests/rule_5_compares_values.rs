@@ -60,7 +60,8 @@ fn a_respelt_geometry_gives_way_to_a_move_and_otherwise_stays_as_written() {
     put(&fleet, &app, respelt, true);
     assert_eq!(sides(&fleet.depot), [respelt]);
     put(&fleet, &surveyor, &moved, true);
-    assert_eq!(sides(&fleet.depot), [moved.replace("Ines", "Omar")]);
+    // Rule 16 disputes the owner, and each side has the new outline.
+    assert_eq!(sides(&fleet.depot), [moved.clone(), moved.replace("Ines", "Omar")]);
 }
 
 #[test]

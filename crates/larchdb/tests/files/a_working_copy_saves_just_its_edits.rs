@@ -8,7 +8,7 @@ use itertools::Itertools;
 use larchdb::files::{
     self, CheckedIn, CheckinOptions, ExportOptions, Extent, Format, ImportOptions, ReadOptions,
 };
-use larchdb::{Branch, Choice, Edit, ErrorKind, KeyRange, Replica};
+use larchdb::{Branch, Choice, Edit, ErrorKind, KeyRange, LINEAGE_SUFFIX, Replica};
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
 use rusqlite::Connection;
@@ -337,10 +337,11 @@ fn a_day_of_edits_and_syncs_matches_a_model() {
         let work = Work::of(&van, &Extent::default());
         let stored = |branch: &Branch| -> Lots {
             let all = states(&branch.snapshot().unwrap()).into_iter();
-            all.map(|(key, mut sides)| {
-                (String::from_utf8(key.into()).unwrap(), cells(&sides.pop().unwrap().unwrap()))
-            })
-            .collect()
+            all.filter(|(key, _)| !key.ends_with(LINEAGE_SUFFIX.as_bytes()))
+                .map(|(key, mut sides)| {
+                    (String::from_utf8(key.into()).unwrap(), cells(&sides.pop().unwrap().unwrap()))
+                })
+                .collect()
         };
         for round in 0..12 {
             let base = lots_in(&work);
@@ -372,28 +373,35 @@ fn a_day_of_edits_and_syncs_matches_a_model() {
             }
             fleet.sync(&van);
             let (mine, theirs) = (lots_in(&work), stored(&work.branch));
-            let old_keys =
-                ["lot", "larch_key"].map(|it| work.texts(&format!("SELECT {it} FROM work ORDER BY fid")));
-            // A renumbering is an edit, so it conflicts with their deletion.
-            let revived = std::iter::zip(&old_keys[0], &old_keys[1])
-                .filter_map(|(key, old)| {
-                    (!mine.contains_key(old) && !theirs.contains_key(old)).then_some(key)
-                })
-                .collect_vec();
+            let read_as = work.texts("SELECT larch_key FROM work");
+            let left = read_as.iter().filter(|old| !mine.contains_key(*old)).sorted().dedup().collect_vec();
             let saved =
                 states(&work.try_checkin(CheckinOptions { force: true, dry_run: false }).unwrap().saved);
             for key in base.keys().chain(mine.keys()).chain(theirs.keys()) {
                 let sides = saved.get(key.as_bytes()).cloned().unwrap_or(vec![None]);
                 let sides = sides.iter().map(|side| side.as_deref().map(cells)).sorted().collect_vec();
-                let due = match revived.contains(&key) {
-                    true => vec![None, mine.get(key).cloned()],
-                    false => three_ways([&base, &mine, &theirs].map(|it| it.get(key))),
-                };
-                assert_eq!(sides, due, "{seed} {round} {key}");
+                assert_eq!(
+                    sides,
+                    three_ways([&base, &mine, &theirs].map(|it| it.get(key))),
+                    "{seed} {round} {key}"
+                );
+            }
+            // A renumbering is an edit, so it conflicts with their deletion.
+            for old in &left {
+                let sides = saved[format!("{old}{LINEAGE_SUFFIX}").as_bytes()].len();
+                assert_eq!(sides > 1, !theirs.contains_key(*old), "{seed} {round} {old}");
             }
             assert_eq!(lots_in(&work), stored(&work.branch));
             assert_eq!(counts(&work.checkin()), [0; 4]);
+            // Each renumbering stands. The file can still show an old key, and an edit of that row conflicts too.
+            for old in left {
+                work.branch.resolve((&old[..]..=&old[..]).into(), &Choice::Author("van-1".into())).unwrap();
+            }
+            for old in saved.keys().filter_map(|key| key.strip_suffix(LINEAGE_SUFFIX.as_bytes())) {
+                work.branch.resolve((old..=old).into(), &Choice::Side(0)).unwrap();
+            }
             work.branch.resolve(KeyRange::ALL, &Choice::Provisional).unwrap();
+            assert_eq!(work.branch.snapshot().unwrap().conflict_count(), 0);
             fleet.sync(&van);
         }
     }

@@ -5,12 +5,14 @@ use std::ops::Range;
 
 use itertools::Itertools;
 use larchdb::files::{self, Extent};
-use larchdb::{Branch, Bytes, Choice, Edit, LINEAGE_SUFFIX, Replica};
+use larchdb::{Branch, Bytes, Choice, Edit, KeyRange, LINEAGE_SUFFIX, PolicyChange, Replica};
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
 
+use crate::devices::a_device_holds_only_its_ranges::device;
 use crate::files::a_working_copy_saves_just_its_edits::{Work, copy, depot_with};
+use crate::review::a_decision_takes_back_just_what_was_meant::reject;
 use crate::support::*;
 
 type Pieces<'a> = [(&'a str, Range<u64>)];
@@ -247,38 +249,294 @@ fn an_edited_child_of_a_reverted_change_is_a_conflict() {
         main.revert(&change.short()).unwrap();
         main.merge("crew").unwrap();
         depot.integrate().unwrap();
-        if !has_heard {
-            assert_eq!(main_of(&depot).leftovers().unwrap(), [child.into()].into());
-        } else {
-            assert_eq!(open(&main), [child]);
-            keep(&main, child, if child == "7" { "Ines" } else { "" });
-            assert_eq!(map(&main), "7=0..8 8=8..16 9=16..24");
+        assert_eq!(open(&main), [child]);
+        keep(&main, child, if child == "7" { "Ines" } else { "" });
+        depot.integrate().unwrap();
+        assert_eq!(map(&main), "7=0..8 8=8..16 9=16..24");
+    }
+}
+
+/// Plays `story` whole and by field, and settles its conflicts in many ways. Each must leave every metre in one parcel.
+/// It returns the maps that whole values end with.
+fn endings(story: impl Fn(&Replica, &Branch, &Branch)) -> Vec<String> {
+    let ending = |seed: u64| {
+        let ((_dir, depot, main, other), mut random) = (road(), ChaCha8Rng::seed_from_u64(seed));
+        depot.set_merges_fields(seed % 2 == 1).unwrap();
+        story(&depot, &main, &other);
+        main.merge("other").unwrap();
+        depot.integrate().unwrap();
+        assert!(!open(&main).is_empty(), "seed {seed}: nothing is in conflict: {}", map(&main));
+        let choices = settle_blindly(&depot, &mut random);
+        assert!(is_whole(&main), "seed {seed}:{choices} gives {}", map(&main));
+        (seed % 2 != 1).then(|| map(&main))
+    };
+    (0..24).filter_map(ending).sorted().dedup().collect()
+}
+
+fn settle_blindly(depot: &Replica, random: &mut ChaCha8Rng) -> String {
+    let (main, mut choices) = (home(depot), String::new());
+    for _ in 0..400 {
+        let Some(key) = open(&main).into_iter().choose(random) else { return choices };
+        let sides = states(&main.snapshot().unwrap())[key.replace('*', LINEAGE_SUFFIX).as_bytes()].len();
+        let side = random.random_range(0..sides);
+        if resolve(&main, &key, side).is_ok() {
+            depot.integrate().unwrap();
+            choices += &format!("\n{key} side {side}: {:?} {:?}", strips(&main), open(&main));
         }
+    }
+    panic!("the conflicts never end:{choices}");
+}
+
+fn is_whole(branch: &Branch) -> bool {
+    strips(branch).into_iter().flat_map(|(_, metres)| metres).eq(0..24)
+}
+
+#[test]
+fn an_edit_that_a_revert_had_not_heard_of_is_a_conflict_too() {
+    for piece in ["7", "7B"] {
+        let maps = endings(|_, main, crew| {
+            supersede(main, &["7"], &[("7", 0..4), ("7B", 4..8)]);
+            let split = main.commit("").unwrap().unwrap();
+            crew.merge("main").unwrap();
+            sell(crew, piece, "Wen");
+            main.revert(&split.short()).unwrap();
+        });
+        assert_eq!(maps, ["7=0..4 7B=4..8 8=8..16 9=16..24", "7=0..8 8=8..16 9=16..24"]);
     }
 }
 
 #[test]
-#[should_panic(expected = "nothing is in conflict")]
-fn an_edit_that_a_revert_had_not_heard_of_is_a_conflict_too() {
-    let (_dir, depot, main, crew) = road();
-    supersede(&main, &["7"], &[("7", 0..4), ("7B", 4..8)]);
-    let split = main.commit("").unwrap().unwrap();
-    crew.merge("main").unwrap();
-    sell(&crew, "7", "Wen");
-    main.revert(&split.short()).unwrap();
-    main.merge("other").unwrap();
-    depot.integrate().unwrap();
-    assert!(!open(&main).is_empty(), "nothing is in conflict: {}", map(&main));
+fn a_renumbering_conflicts_with_a_split_that_it_had_not_heard_of() {
+    let maps = endings(|depot, _, other| {
+        supersede(other, &["7"], &[("7W", 0..4), ("7E", 4..8)]);
+        Work::of(depot, &Extent::default()).set("7", "lot", "70").checkin();
+    });
+    assert_eq!(maps, ["70=0..8 8=8..16 9=16..24", "7W=0..4 7E=4..8 8=8..16 9=16..24"]);
 }
 
 #[test]
-#[should_panic(expected = "nothing is in conflict")]
-fn a_renumbering_conflicts_with_a_split_that_it_had_not_heard_of() {
-    let (_dir, depot, main, other) = road();
-    supersede(&other, &["7"], &[("7W", 0..4), ("7E", 4..8)]);
-    Work::of(&depot, &Extent::default()).set("7", "lot", "70").checkin();
-    main.merge("other").unwrap();
-    assert!(!open(&main).is_empty(), "nothing is in conflict: {}", map(&main));
+fn a_deletion_conflicts_with_a_renumbering_that_it_had_not_heard_of() {
+    let mut maps = Vec::new();
+    for seed in 0..24 {
+        let ((_dir, depot, main, other), mut random) = (road(), ChaCha8Rng::seed_from_u64(seed));
+        depot.set_merges_fields(seed % 2 == 1).unwrap();
+        other.delete("7").unwrap();
+        (seed % 3 == 0).then(|| sell(&main, "7", "Wen"));
+        Work::of(&depot, &Extent::default()).set("7", "lot", "70").checkin();
+        main.merge("other").unwrap();
+        depot.integrate().unwrap();
+        assert_eq!(open(&main), ["7"]);
+        settle_blindly(&depot, &mut random);
+        maps.push(map(&main).replace("8=8..16 9=16..24", ""));
+    }
+    assert_eq!(maps.iter().sorted().dedup().collect_vec(), ["", "70=0..8 ", "7=0..8 "]);
+}
+
+#[test]
+fn a_sale_conflicts_with_another_lot_taking_its_key() {
+    endings(|depot, _, other| {
+        sell(other, "8", "Wen");
+        Work::of(depot, &Extent::default()).set("8", "lot", "80").set("7", "lot", "8").checkin();
+    });
+    // Plain saves record no lineage, so only by field does every side keep the land.
+    endings(|depot, main, other| {
+        depot.set_merges_fields(true).unwrap();
+        sell(other, "8", "Wen");
+        main.save([
+            Edit::delete("7"),
+            Edit::put("8", parcel("8", &(0..8))),
+            Edit::put("80", parcel("80", &(8..16))),
+        ])
+        .unwrap();
+    });
+}
+
+#[test]
+fn so_it_does_if_the_buyer_owns_that_lot() {
+    endings(|depot, main, other| {
+        sell(main, "7", "Wen");
+        sell(other, "8", "Wen");
+        Work::of(depot, &Extent::default()).set("8", "lot", "80").set("7", "lot", "8").checkin();
+    });
+}
+
+#[test]
+fn a_revert_that_has_heard_of_a_sale_gives_the_buyer_no_other_land() {
+    endings(|_, main, _| {
+        supersede(main, &["7"], &[("7", 0..4), ("7B", 4..8)]);
+        let split = main.commit("").unwrap().unwrap();
+        sell(main, "7", "Wen");
+        main.revert(&split.short()).unwrap();
+    });
+}
+
+#[test]
+fn a_new_outline_does_not_hold_the_fields_that_it_left_alone() {
+    let (_dir, depot, main, _) = road();
+    depot.set_merges_fields(true).unwrap();
+    sell(&main, "7", "Typo");
+    let typo = main.commit("").unwrap().unwrap();
+    commit_edit(&main, Edit::put("7", parcel("7", &(1..8)).replace("Ines", "Typo")));
+    assert_eq!(text(&main.revert(&typo.short()).unwrap(), "7"), Some(parcel("7", &(1..8))));
+}
+
+#[test]
+fn a_lot_can_go_back_and_forth_while_check_ins_are_cut_short() {
+    let (_dir, depot, main, _) = road();
+    let work = Work::of(&depot, &Extent::default());
+    for _ in 0..3 {
+        work.set("7", "lot", "70").checkin_cut_short();
+        work.set("70", "lot", "7").checkin();
+        assert_eq!(map(&main), "7=0..8 8=8..16 9=16..24");
+    }
+}
+
+fn street(length: u64) -> impl Iterator<Item = (String, String)> {
+    (100..100 + length).map(|at| (at.to_string(), parcel(&at.to_string(), &(at..at + 1))))
+}
+
+#[test]
+fn a_street_whose_numbers_all_shift_has_one_small_change_for_each_lot() {
+    for first in ["", "DELETE FROM work WHERE lot = '399';"] {
+        let (_dir, depot) = depot_with(street(300));
+        let work = Work::of(&depot, &Extent::default());
+        let saved = work.sql(&format!("{first} UPDATE work SET lot = lot + 1")).checkin().saved;
+        assert!((100..400).all(|at| text(&saved, &format!("{at}{LINEAGE_SUFFIX}")).unwrap().len() < 800));
+        assert_eq!(saved.land().unwrap(), Default::default());
+    }
+}
+
+/// It merges by field, and holds over 20 deletions or edits.
+fn fleet_with_a_street() -> Fleet {
+    let fleet = Fleet::with_keys(0);
+    home(&fleet.depot).save(street(40).map(|(key, lot)| Edit::put(key, lot))).unwrap();
+    fleet.depot.integrate().unwrap();
+    fleet.depot.set_merges_fields(true).unwrap();
+    let limits = PolicyChange { deletes: Some(20), edits: Some(20), ..PolicyChange::default() };
+    fleet.depot.review().set_policy(limits).unwrap();
+    fleet
+}
+
+#[test]
+fn rejecting_a_checked_in_renumbering_leaves_each_lot_once() {
+    for shift in [1, 1000] {
+        let fleet = fleet_with_a_street();
+        let (van, before) = (fleet.van("van-1"), map(&home(&fleet.depot)));
+        let work = Work::of(&van, &Extent::default());
+        work.set("105", "owner", "Wen").checkin();
+        work.sql(&format!("UPDATE work SET lot = lot + {shift}, use = 'farm'")).checkin();
+        fleet.sync(&van);
+        assert_eq!(reject(&fleet.depot).still_held, 0);
+        fleet.sync(&van);
+        assert_eq!(map(&home(&van)), before);
+        assert!(text(&main_of(&van), "105").unwrap().contains("Wen"));
+        assert_eq!(main_of(&van).land().unwrap(), Default::default());
+    }
+}
+
+#[test]
+fn a_new_outline_that_a_rejection_spares_still_conflicts_with_a_sale() {
+    let fleet = fleet_with_a_street();
+    let [surveyor, seller] = ["van-1", "van-2"].map(|name| fleet.van(name));
+    sell(&home(&seller), "100", "Wen");
+    home(&surveyor).put("100", parcel("100", &(90..91))).unwrap();
+    let blank = |(key, lot): (String, String)| {
+        Edit::put(key, lot.replace("wood", "").replace("[100,0],[101", "[90,0],[91"))
+    };
+    home(&surveyor).save(street(40).map(blank)).unwrap();
+    fleet.sync(&surveyor);
+    reject(&fleet.depot);
+    fleet.sync(&seller);
+    assert_eq!(open(&home(&seller)), ["100"]);
+}
+
+#[test]
+fn a_devices_renumbering_conflicts_with_a_split_a_sale_and_a_deletion() {
+    let fleet = fleet_with_a_street();
+    let (van, device) = (fleet.van("van-1"), device(&fleet, "tablet", &KeyRange::prefix(b"10").into()));
+    let work = Work::of(&device, &Extent::default());
+    work.set("100", "lot", "10a").set("101", "lot", "10b").set("102", "lot", "10c").checkin();
+    supersede(&home(&van), &["100"], &[("10w", 100..101)]);
+    sell(&home(&van), "101", "Wen");
+    home(&van).delete("102").unwrap();
+    for member in [&van, &device, &van] {
+        fleet.sync(member);
+    }
+    assert_eq!([&van, &device].map(|it| open(&home(it))), [["100*", "101", "102"]; 2]);
+}
+
+/// Each sale is to a new owner, so the land that its seller saw is the only land that this owner may end up with.
+#[test]
+fn no_sale_passes_to_other_land_without_a_conflict() {
+    let setting = |name, usual| std::env::var(name).map_or(usual, |number| number.parse().unwrap());
+    let faults = (setting("FIRST_SEED", 0)..setting("END_SEED", 80))
+        .chain([1131, 1225, 2051, 3143])
+        .filter_map(|seed: u64| {
+            let ((_dir, depot, main, other), mut random) = (road(), ChaCha8Rng::seed_from_u64(seed));
+            depot.set_merges_fields(seed % 2 == 1).unwrap();
+            let (mut story, mut sales, mut last) = (format!("seed {seed}:"), Vec::new(), None);
+            for step in 0..random.random_range(1..5) {
+                if sales.is_empty() && random.random() {
+                    depot.integrate().unwrap();
+                    other.merge("main").unwrap();
+                    story += " fetch;";
+                }
+                if let Some((key, metres)) = strips(&other).choose(&mut random).filter(|_| random.random()) {
+                    sell(&other, key, &format!("buyer-{step}"));
+                    sales.retain(|(_, sold)| sold != metres);
+                    sales.push((format!("buyer-{step}"), metres.clone()));
+                    story += &format!(" sell {key};");
+                }
+                if let Some(commit) = last.take().filter(|_: &String| random.random()) {
+                    story += if main.revert(&commit).is_ok() { " revert;" } else { "" };
+                    continue;
+                }
+                story += &move_land(&depot, &format!("n{step}"), &mut random);
+                last = main.commit("").unwrap().map(|id| id.short());
+            }
+            main.merge("other").unwrap();
+            depot.integrate().unwrap();
+            let is_astray = |(buyer, sold): &(String, Range<u64>)| {
+                let is_theirs = |side: &Bytes| String::from_utf8_lossy(side).contains(buyer);
+                let mut theirs =
+                    parcels(&main).into_iter().filter(|(_, sides)| sides.iter().flatten().any(is_theirs));
+                theirs
+                    .next()
+                    .is_none_or(|(_, sides)| matches!(&sides[..], [Some(only)] if metres_of(only) != *sold))
+            };
+            if sales.iter().any(is_astray) {
+                return Some(format!("astray: {story}"));
+            }
+            story += &settle_blindly(&depot, &mut random);
+            (!is_whole(&main)).then(|| format!("wrong land: {story}"))
+        });
+    assert_eq!(faults.inspect(|fault| eprintln!("{fault}")).count(), 0);
+}
+
+/// Splits, renumbers, joins or reshapes some of `main`'s parcels, and says how.
+fn move_land(depot: &Replica, new: &str, random: &mut ChaCha8Rng) -> String {
+    let (main, work) =
+        (home(depot), Work::of(depot, &Extent { key: Some("lot".into()), ..Extent::default() }));
+    let all = strips(&main);
+    let at = random.random_range(0..all.len());
+    let ((key, own), way) = (&all[at], random.random_range(0..7));
+    let middle = own.start.midpoint(own.end);
+    match (way, all.get(at + 1)) {
+        (0 | 1, _) if middle > own.start => {
+            supersede(&main, &[key], &[(key, own.start..middle), (new, middle..own.end)])
+        }
+        (2, Some((next, its))) => supersede(&main, &[key, next], &[(key, own.start..its.end)]),
+        (3, Some((next, its))) if middle > own.start => {
+            supersede(&main, &[key, next], &[(key, own.start..middle), (next, middle..its.end)]);
+        }
+        (4, Some((next, _))) => _ = work.set(key, "lot", new).set(next, "lot", key).checkin(),
+        (5, Some((next, _))) => {
+            _ = work.set(key, "lot", new).set(next, "lot", key).set(new, "lot", next).checkin()
+        }
+        _ => _ = work.set(key, "lot", new).checkin(),
+    }
+    std::fs::remove_file(&work.path).unwrap();
+    format!(" {};", map(&main))
 }
 
 #[test]
@@ -389,9 +647,9 @@ fn renumbering_a_lot_that_other_work_has_removed_is_a_conflict() {
         }
         work.set("7", "lot", "70").set("8", "lot", "80").checkin();
         depot.integrate().unwrap();
-        assert_eq!(open(&main), ["70"]);
-        keep(&main, "70", "Ines");
-        assert!(map(&main).contains("70=0..8"));
+        assert_eq!(open(&main), ["7*"]);
+        keep(&main, "7*", "\"70\"");
+        assert_eq!(map(&main), "70=0..8 80=8..16 9=16..24");
     }
 }
 

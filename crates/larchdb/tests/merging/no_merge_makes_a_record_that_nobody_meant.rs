@@ -75,13 +75,19 @@ fn a_revert_after_a_write_off_does_not_mix_a_deleted_record_with_its_successor()
 
 #[test]
 fn a_geometry_is_never_cut() {
-    let feature = |kind, points, lot| {
-        format!(r#"{{"geometry":{{"coordinates":{points},"type":"{kind}"}},"lot":{lot}}}"#)
-    };
-    let (split, moved) =
-        (|lot| feature("MultiPoint", "[[0,0],[1,1]]", lot), |lot| feature("Point", "[0,2]", lot));
-    let edits = format!("v1 put {}; v2 put {}; v3 put {}", split(7), moved(7), feature("Point", "[0,0]", 8));
-    Story::tell(true, &feature("Point", "[0,0]", 7), &edits).ends_as(&format!("{}|{}", moved(8), split(8)));
+    for name in ["plan", "geometry"] {
+        let feature = |kind, points, lot| {
+            format!(r#"{{"{name}":{{"coordinates":{points},"type":"{kind}"}},"zone":{lot}}}"#)
+        };
+        let (split, moved) =
+            (|lot| feature("MultiPoint", "[[0,0],[1,1]]", lot), |lot| feature("Point", "[0,2]", lot));
+        let edits =
+            format!("v1 put {}; v2 put {}; v3 put {}", split(7), moved(7), feature("Point", "[0,0]", 8));
+        // A new outline of the record itself also disputes the other field.
+        let sides =
+            if name == "plan" { vec![moved(8), split(8)] } else { vec![moved(7), split(7), split(8)] };
+        Story::tell(true, &feature("Point", "[0,0]", 7), &edits).ends_as(&sides.join("|"));
+    }
 }
 
 #[test]

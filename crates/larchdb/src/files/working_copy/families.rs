@@ -1,4 +1,4 @@
-//! The splits and joins among a working copy's edits.
+//! The splits, joins and renumberings among a working copy's edits.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,8 +11,17 @@ use crate::history::superseded::{Entries, Lineage, Succession, is_same_land, lin
 use crate::replica::Effect;
 use crate::{Error, Result, Snapshot, State};
 
-/// The groups of edits that are linked by naming parents. `edits` are in order of key.
-pub fn families<'a>(edits: &'a [Edit], version: &Snapshot) -> Result<Vec<Vec<&'a Edit>>> {
+/// Each parent's lineage holds the whole change, so a longer chain of renumberings is recorded link by link.
+const LONGEST_WHOLE_CHAIN: usize = 8;
+
+/// One change: it replaces the bases of `parents` with the rows of `children`.
+pub struct Family<'a> {
+    parents: Vec<&'a Edit>,
+    children: Vec<&'a Edit>,
+}
+
+/// The changes among `edits`, which are in order of key. One that frees a key comes before the one that takes it.
+pub fn families<'a>(edits: &'a [Edit], version: &Snapshot) -> Result<Vec<Family<'a>>> {
     let mut links = BTreeMap::<usize, Vec<usize>>::new();
     for (child, edit) in edits.iter().enumerate() {
         for name in &edit.parents {
@@ -20,6 +29,7 @@ pub fn families<'a>(edits: &'a [Edit], version: &Snapshot) -> Result<Vec<Vec<&'a
                 edits.binary_search_by(|it| it.key.cmp(name)).ok().filter(|at| edits[*at].base.is_some());
             // A script may have written back a cell that an earlier check-in has dealt with.
             if edit.base.is_some()
+                && !edit.takes_over_key
                 && !parent.map_or(Ok(false), |at| changes_land(&edits[at]))?
                 && is_recorded(name, &edit.key, version)?
             {
@@ -46,9 +56,34 @@ pub fn families<'a>(edits: &'a [Edit], version: &Snapshot) -> Result<Vec<Vec<&'a
             family.insert(member);
             waiting.extend(links.remove(&member).unwrap_or_default());
         }
-        families.extend((family.len() > 1).then(|| family.into_iter().map(|at| &edits[at]).collect()));
+        let members = Vec::from_iter(family.into_iter().map(|at| &edits[at]));
+        match links_of_a_chain(&members).filter(|links| links.len() > LONGEST_WHOLE_CHAIN) {
+            Some(links) => families.extend(links),
+            None if members.len() > 1 => {
+                families.push(Family { parents: members.clone(), children: members })
+            }
+            None => {}
+        }
     }
     Ok(families)
+}
+
+/// `None` unless one feature has got the key of none or of a deleted one, and each of the others the key that the one
+/// before it left.
+fn links_of_a_chain<'a>(members: &[&'a Edit]) -> Option<Vec<Family<'a>>> {
+    let mut left = BTreeMap::from_iter(members.iter().map(|&edit| (&edit.key, edit)));
+    let named = BTreeSet::from_iter(members.iter().flat_map(|edit| &edit.parents));
+    let first =
+        members.iter().find(|it| !named.contains(&it.key) && (it.base.is_none() || it.takes_over_key))?;
+    let (mut child, mut links) = (left.remove(&first.key)?, Vec::new());
+    while let [name] = &child.parents[..] {
+        let parent = left.remove(name).filter(|it| it.takes_over_key || it.edited.is_none())?;
+        let mut parents = if links.is_empty() { vec![child, parent] } else { vec![parent] };
+        parents.sort_by_key(|it| &it.key);
+        links.push(Family { parents, children: vec![child] });
+        child = parent;
+    }
+    left.is_empty().then_some(links)
 }
 
 fn changes_land(edit: &Edit) -> Result<bool> {
@@ -80,21 +115,31 @@ fn is_recorded(parent: &str, child: &str, version: &Snapshot) -> Result<bool> {
 
 impl Plan<'_> {
     /// Adds the lineage of a family whose edits are in the plan already.
-    pub(super) fn record(&mut self, family: &[&Edit]) -> Result<()> {
-        if !family.iter().any(|edit| self.writes.contains_key(edit.key.as_bytes())) {
+    pub(super) fn record(&mut self, Family { parents, children }: &Family) -> Result<()> {
+        if !parents.iter().chain(children).any(|edit| self.writes.contains_key(edit.key.as_bytes())) {
             return Ok(());
         }
         let version = self.report.saved.clone();
         let (mut from, mut into) = (Entries::default(), Entries::default());
         let (mut lineages, mut effects) = (BTreeMap::new(), Vec::new());
-        for Edit { key, base, edited, lineage: seen, .. } in family {
-            let planned = self.writes.get(key.as_bytes());
-            let value = Stashed::read(planned.map_or(edited, |(value, _)| value))?;
+        for Edit { key, edited, .. } in children {
+            let value = Stashed::read(self.writes.get(key.as_bytes()).map_or(edited, |(value, _)| value))?;
             into.0.extend(value.map(|value| (key.clone(), value)));
+        }
+        for Edit { key, base, lineage: seen, .. } in parents {
+            let planned = self.writes.get(key.as_bytes());
             let Some(base) = &Stashed::read(base)? else { continue };
             let (parent, state) = (version.state(key)?, version.state(lineage_key(key))?);
             let replaces = matches!(planned, Some((_, Effect::Replaces)));
             let stored = Lineage::read_whole(state.value())?;
+            let mut seen = seen.clone();
+            // A record under a key that was freed came after every change of that key, whatever the file has noted.
+            if parent == State::Settled(Some(base.clone()))
+                && !state.is_conflict()
+                && stored.changes.last().is_some_and(|last| last.after(key).is_none())
+            {
+                seen.iter_mut().for_each(|seen| seen.extend(stored.changes.iter().map(|it| it.id.clone())));
+            }
             let mut lineage = as_seen(stored.clone(), (key, &Some(base.clone())), seen.as_deref(), &parent);
             if lineage == stored && version.dispute_that_shows(key)?.is_some() {
                 lineage.changes.pop();
@@ -111,7 +156,10 @@ impl Plan<'_> {
                 parent.value().filter(|_| replaces && is_current).unwrap_or(base).clone(),
             );
         }
-        let stored = |key: &str| Ok(Lineage::read(version.get(lineage_key(key))?.as_ref()));
+        let stored = |key: &str| match self.writes.get(&lineage_key(key)) {
+            Some((planned, _)) => Ok(Lineage::read(Stashed::read(planned)?.as_ref())),
+            None => Ok(Lineage::read(version.get(lineage_key(key))?.as_ref())),
+        };
         let change =
             Succession::new(from, into, |key| lineages.get(key).cloned().map_or_else(|| stored(key), Ok))?;
         for (key, lineage) in version.continued_by(&change)? {

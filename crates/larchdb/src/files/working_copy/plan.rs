@@ -44,18 +44,13 @@ impl<'a> Plan<'a> {
             taken_back: Keys::default(),
         };
         found.choices.iter().try_for_each(|choice| plan.choose(choice))?;
-        let mut revived = Keys::default();
+        if copies.is_retry(found, &plan.report.saved)? {
+            plan.report.notes.push("these edits were saved when the file was last sent".into());
+            return Ok(plan);
+        }
         for edit in &found.edits {
             plan.merge(edit, copies.may_have_saved(edit)?)?;
-            if plan.doubt_if_revived(edit)? {
-                revived.add(edit.key.as_bytes());
-            }
         }
-        plan.report.notes.extend(revived.named().map(|keys| {
-            format!(
-                "there is a conflict on {keys}, since other work has deleted or split what was renumbered"
-            )
-        }));
         for edit in &found.edits {
             if copies.was_uploaded || copies.may_have_saved(edit)? {
                 plan.take_back(&edit.key, [&edit.base, &edit.edited], copies)?;
@@ -65,23 +60,6 @@ impl<'a> Plan<'a> {
         families(&found.edits, &plan.report.saved)?.iter().try_for_each(|family| plan.record(family))?;
         plan.explain_doubts(found);
         Ok(plan)
-    }
-
-    /// A renumbering is an edit, so it conflicts with other work's deletion. On the old key the two would agree.
-    fn doubt_if_revived(&mut self, edit: &Edit) -> Result<bool> {
-        if let Some(old_key) = edit
-            .old_key
-            .as_ref()
-            .filter(|_| edit.parents.is_empty() && (edit.base.is_none() || edit.takes_over_key))
-            && let Some((value, Effect::Replaces)) = self.writes.get(edit.key.as_bytes())
-            && self.report.saved.state(old_key)?.holds(&None)
-            && let base = Stashed::read(&edit.base)?
-            && self.report.saved.state(&edit.key)? == State::Settled(base.clone())
-        {
-            self.write_stashed(edit.key.clone().into(), value.clone(), Effect::Joins(Some(base)));
-            return Ok(true);
-        }
-        Ok(false)
     }
 
     fn explain_doubts(&mut self, found: &Edits) {

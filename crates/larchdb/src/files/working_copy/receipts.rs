@@ -4,7 +4,8 @@ use std::collections::VecDeque;
 
 use itertools::Itertools;
 use larch_formats::fit::Receipt;
-use larch_geopackage::{Edit, Edits, Token, WorkingCopy};
+use larch_formats::short_hash;
+use larch_geopackage::{Edit, Edits, Stashed, Token, WorkingCopy};
 use larch_store::{Batch, Session};
 use serde::{Deserialize, Serialize};
 
@@ -14,11 +15,12 @@ use crate::history::imports::{Imports, Notice, Receipts};
 use crate::history::{Ledger, held};
 use crate::replica::watch::resume::origin_in;
 use crate::tables::{CHECKINS, plain_record};
-use crate::{Error, Result, Snapshot};
+use crate::{Error, Result, Snapshot, State};
 
-const MOST_KEPT: usize = 1000;
+const MOST_KEPT: usize = 1500;
 
-/// The tokens of a branch's check-ins, newest first. An upload has the [name of its file](Edits::file) too.
+/// The tokens of a branch's check-ins, newest first. An upload has three: a digest of its edits, the
+/// [name of its file](Edits::file), and its own.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Tokens(VecDeque<Token>);
 plain_record!(Tokens);
@@ -32,8 +34,13 @@ impl Tokens {
         self.0.contains(&token)
     }
 
-    pub fn add(mut self, batch: &mut Batch, branch: &str, tokens: impl Iterator<Item = Token>) {
-        tokens.for_each(|token| self.0.push_front(token));
+    /// The digest of the latest upload of `file`.
+    fn latest_upload(&self, file: Token) -> Option<Token> {
+        self.0.iter().tuple_windows().find(|(_, name)| **name == file).map(|(digest, _)| *digest)
+    }
+
+    pub fn add(mut self, batch: &mut Batch, branch: &str, tokens: Vec<Token>) {
+        tokens.into_iter().for_each(|token| self.0.push_front(token));
         self.0.truncate(MOST_KEPT);
         CHECKINS.set(batch, &branch.into(), &self);
     }
@@ -47,6 +54,8 @@ pub struct Copies<'a> {
     receipts: Receipts,
     /// Whether one of those was of an upload, which leaves the sender's own file as it was.
     pub was_uploaded: bool,
+    /// The [digest](Copies::digest) of the latest of those uploads.
+    latest_upload: Option<Token>,
     /// Of the check-ins that this branch has no receipts for.
     notices: Vec<Notice>,
 }
@@ -76,8 +85,10 @@ impl<'a> Copies<'a> {
                 notices.extend(Notice::all_in(&summary?).filter(is_news));
             }
         }
-        let was_uploaded = receipts.exist() && Tokens::of(session, branch)?.has(edits.file);
-        Ok(Copies { session, imports, file, receipts, was_uploaded, notices })
+        let tokens = Tokens::of(session, branch)?;
+        let (was_uploaded, latest_upload) =
+            (receipts.exist() && tokens.has(edits.file), tokens.latest_upload(edits.file));
+        Ok(Copies { session, imports, file, receipts, was_uploaded, latest_upload, notices })
     }
 
     /// Adds the keys that uploads of this file had edited, and that it now has as they began.
@@ -86,6 +97,29 @@ impl<'a> Copies<'a> {
             copy.note_earlier_edit(edits, String::from_utf8_lossy(&key?).into())?;
         }
         Ok(())
+    }
+
+    /// Equal for uploads with the very same edits, unless a check-in of the file was undone between them.
+    pub fn digest(&self, edits: &Edits) -> Result<Token> {
+        let mut digest = short_hash(&encode(&self.receipts.undone_count()));
+        for edit in &edits.edits {
+            digest = short_hash(&encode(&(digest, &edit.key, &edit.parents, edit.records()?)));
+        }
+        Ok(digest)
+    }
+
+    /// Whether `edits` are exactly those of the file's latest upload, and `version` has not lost any. Only the whole
+    /// upload can be a retry: passing over single rows would bring half of a reverted split back.
+    pub fn is_retry(&self, edits: &Edits, version: &Snapshot) -> Result<bool> {
+        if !self.was_uploaded || self.latest_upload != Some(self.digest(edits)?) {
+            return Ok(false);
+        }
+        for Edit { key, base, .. } in &edits.edits {
+            if version.state(key)? == State::Settled(Stashed::read(base)?) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// Whether a copy may have saved the edit already, in whole or in part.

@@ -35,11 +35,7 @@ pub fn find(
     let is_covered = found.edits.is_empty() || standing::is_covered(origin, branch, version)?;
     let (parents, mut baseless): (HashSet<_>, _) =
         (found.edits.iter().flat_map(|edit| &edit.parents).collect(), Keys::default());
-    let mut taken_over = Keys::default();
     for edit in &found.edits {
-        if edit.takes_over_key && edit.parents.is_empty() && branch.replica.merges_fields()? {
-            taken_over.add(edit.key.as_bytes());
-        }
         if parents.contains(&edit.key) && rests_on_an_unknown_change(edit, version)? {
             baseless.add(edit.key.as_bytes());
         }
@@ -72,10 +68,6 @@ pub fn find(
         found.ambiguous_key.clone().map(|problem| Slip {
             problem,
             advice: "Empty larch_key to give it the second. To give it the first",
-        }),
-        taken_over.named().map(|keys| Slip {
-            problem: format!("{keys} would pass to another feature, into which this fleet would merge other crews' edits of the old one by field"),
-            advice: "Use a key that no feature had. If no crew has unsent edits of it",
         }),
         found.suspect_deletions.clone().map(|problem| Slip { problem, advice: "If they are to be deleted" }),
     ];

@@ -65,6 +65,10 @@ impl Receipts {
         !self.digests.is_empty()
     }
 
+    pub fn undone_count(&self) -> usize {
+        self.undone.len()
+    }
+
     /// Whether the notice is of one of this branch's own imports.
     pub fn include(&self, notice: &Notice) -> bool {
         self.digests.contains(&notice.receipts)

@@ -147,14 +147,14 @@ pub fn with_edit(record: &Option<Bytes>, from: &Option<Bytes>, to: &Option<Bytes
 }
 
 /// The members of `text`, if it is an object.
-fn members(text: &Bytes) -> Option<Vec<(String, Bytes)>> {
+pub fn members(text: &Bytes) -> Option<Vec<(String, Bytes)>> {
     let Object(members) = may_be_object(text).then(|| Object::parse(text).ok())??;
     let in_order = members.into_iter().sorted_by_key(|(_, value)| value.get().as_ptr());
     Some(in_order.map(|(name, value)| (name.into_owned(), text.slice_ref(value.get().as_bytes()))).collect())
 }
 
 /// Bytes that only the spellings of this JSON value share. No JSON text starts with a NUL.
-fn name_of_value(text: Bytes) -> Bytes {
+pub fn name_of_value(text: Bytes) -> Bytes {
     let value = str::from_utf8(&text).ok().and_then(meaning);
     value.map_or(text, |value| [&[0][..], &Hash::of(&value).0].concat().into())
 }

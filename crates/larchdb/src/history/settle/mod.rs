@@ -5,6 +5,7 @@ mod act;
 mod fields;
 mod guessing;
 mod hidden;
+mod moved_land;
 mod replacing;
 mod sides;
 mod undisputed;
@@ -19,6 +20,7 @@ pub use fields::{Sameness, guessed_fields, is_too_wide, may_be_object, returns_a
 pub use guessing::restate_wrong_guesses;
 pub use hidden::join_hidden_withdrawals;
 use itertools::Itertools;
+pub use moved_land::{LandMove, is_a_disputed_deletion};
 use replacing::Judge;
 
 use super::{CommitId, Side, Sight, State};
@@ -94,7 +96,7 @@ impl<'a> Case<'a> {
                     fields.at_paths(&acts[act].restated).for_each(|it| covers[fields.within(it)].fill(true));
                     covers
                 }
-                None => vec![true; count],
+                None => vec![act.is_none_or(|act| acts[act].kind != Kind::Withdraw); count],
             };
             Claim { act, side, parts, covers }
         };
@@ -212,7 +214,9 @@ impl<'a> Case<'a> {
     /// Takes a withdrawn act out of the starting state, which already includes it. A branch must do this by
     /// values, since it does not know who else has written the key.
     pub fn rewind(&mut self, act: usize) {
-        let own = self.claims[self.claims_of(Some(act))].iter().map(|it| it.parts.clone()).collect_vec();
+        let own =
+            self.claims[self.claims_of(Some(act))].iter().filter(|_| self.acts[act].kind != Kind::Withdraw);
+        let own = own.map(|it| it.parts.clone()).collect_vec();
         let start = self.claims_of(None);
         let side = start.clone().find(|&claim| own.contains(&self.claims[claim].parts));
         // Rival creations share no fields.
@@ -299,7 +303,8 @@ impl<'a> Case<'a> {
         // A write that changes only spelling or order has no field to its name, and yet its text should be kept.
         let respellings = (0..self.claims.len()).filter(|claim| {
             let Claim { act, covers, .. } = &self.claims[*claim];
-            !covers.contains(&true) && is_left(claim) && act.is_some_and(|act| judge.stands(act))
+            let is_a_write = |act: usize| judge.stands(act) && self.acts[act].kind != Kind::Withdraw;
+            !covers.contains(&true) && is_left(claim) && act.is_some_and(is_a_write)
         });
         sides::verdict(self, &judge, cells.collect::<Result<_>>()?, respellings.collect())
     }

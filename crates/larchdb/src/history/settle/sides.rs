@@ -6,6 +6,7 @@ use itertools::Itertools;
 use larch_tree::MAX_VALUE;
 
 use super::fields::{Part, Parts, Sameness};
+use super::moved_land::{dispute_deletion, dispute_displaced_edits};
 use super::replacing::Judge;
 use super::undisputed::{Removed, beneath_removals};
 use super::{Case, Claim, Verdict};
@@ -27,6 +28,7 @@ pub fn verdict(
     let joined: BTreeSet<usize> = cells[0].iter().copied().filter(is_joined).collect();
     cells.iter_mut().for_each(|cell| cell.retain(|claim| !joined.contains(claim)));
     drop_hollow_objects(case, &mut cells);
+    let displaced = dispute_displaced_edits(case, judge, &mut cells)?;
     let removed = &beneath_removals(case, judge, &cells, &joined)?;
 
     let found = cells.iter().enumerate().map(|(field, cell)| {
@@ -75,7 +77,21 @@ pub fn verdict(
         let first = values.entry(parts.clone()).or_insert_with(|| side.value.clone());
         Side { value: if is_by_value { first.clone() } else { side.value.clone() }, ..side.clone() }
     });
-    let state = State::from_sides(sides.into_iter().chain(joined_sides));
+    let mut state = State::from_sides(sides.into_iter().chain(joined_sides));
+    // The new land may happen to have the very values that an edit gave the old, as when a neighbour buys a lot.
+    if !state.is_conflict() && !displaced.is_empty() {
+        let merged = deciding
+            .difference(&displaced)
+            .map(|&claim| Side { value: state.value().cloned(), ..case.claims[claim].side.clone() });
+        state =
+            State::from_sides(merged.chain(displaced.iter().map(|&claim| case.claims[claim].side.clone())));
+        deciding.extend(displaced);
+    }
+    if state == State::Settled(None)
+        && let Some(sides) = dispute_deletion(case, &deciding)?
+    {
+        state = State::from_sides(sides);
+    }
     let acts = deciding.union(&joined).filter(|_| state.is_conflict()).map(|&claim| case.claims[claim].act);
     Ok(Verdict {
         writers: acts.clone().flatten().map(|act| case.acts[act].id).collect(),

@@ -152,6 +152,23 @@ impl Family {
         met.contains(ancestor)
     }
 
+    /// `change`, after the fallen changes that it could not be made without.
+    pub fn with_fallen_forebears<'a>(&'a self, change: &'a Succession) -> Vec<&'a Succession> {
+        let (mut chain, mut met) = (Vec::new(), BTreeSet::from([&change.id]));
+        let mut path = vec![change];
+        while let Some(&change) = path.last() {
+            let followed = change.keys().filter_map(|key| self.changes.get(change.follows(key)?));
+            let makers = change.parents().filter_map(|key| {
+                self.likeliest_makers(change, key).into_iter().find_or_first(|it| self.stands(it))
+            });
+            match followed.chain(makers).find(|it| !self.stands(it) && met.insert(&it.id)) {
+                Some(forebear) => path.push(forebear),
+                None => chain.extend(path.pop()),
+            }
+        }
+        chain
+    }
+
     fn has_rival_at(&self, change: &Succession, key: &str) -> bool {
         let is_rival = |it: &Succession| {
             it.id != change.id && it.before(key).is_some() && it.follows(key) == change.follows(key)

@@ -1,4 +1,4 @@
-//! What [rule 12](Successions) makes of the writes to a parent and to its lineage.
+//! What rules [12](Successions) and [16](MovedLand) make of the writes to a parent and to its lineage.
 
 use bytes::Bytes;
 use itertools::Itertools;
@@ -6,8 +6,8 @@ use itertools::Itertools;
 use super::{lineage_key, parent_of};
 use crate::Result;
 use crate::history::reader::KeyReader;
-use crate::history::rules::Successions;
-use crate::history::settle::{Act, Kind};
+use crate::history::rules::{MovedLand, Successions};
+use crate::history::settle::{Act, Kind, LandMove};
 use crate::history::{CommitId, HeldCommit, Sight, State, Stint};
 
 /// A write that may lose or double land, depending on the key's other writes.
@@ -65,6 +65,23 @@ impl Risk {
             Risk::GivesBack => Ok(act),
         }
     }
+}
+
+/// What `act`, which `held` does to `key`, does with that key's land.
+pub fn land_move(sight: &Sight, held: &HeldCommit, key: &[u8], act: &Act) -> Result<Option<LandMove>> {
+    let rules = &held.commit.rules;
+    if !rules.has::<MovedLand>() {
+        return Ok(None);
+    }
+    let lineage = || if rules.has::<Successions>() { changed_lineage(sight, held, key) } else { Ok(None) };
+    if act.is_a_deletion() {
+        return Ok(lineage()?.map(|lineage| LandMove::HandsOn { lineage }));
+    }
+    // A child has no lineage of its own, so any key that is taken back with a split may be one.
+    let is_taken_back = rules.has::<Successions>() && !act.targets.is_empty();
+    let replaces =
+        act.may_hide_a_move() && (is_taken_back || lineage()?.is_some() || act.changes_an_outline());
+    Ok(replaces.then_some(LandMove::Replaces))
 }
 
 fn changed_lineage(sight: &Sight, held: &HeldCommit, key: &[u8]) -> Result<Option<Bytes>> {

@@ -15,7 +15,7 @@ pub use larch_formats::LINEAGE_SUFFIX;
 use larch_formats::feature::{Record, is_same_geometry};
 use larch_geometry::Place;
 use larch_tree::Coverage;
-pub use merging::{Risk, was_also_deleted};
+pub use merging::{Risk, land_move, was_also_deleted};
 pub use ruling::Ruling;
 use serde::{Deserialize, Serialize};
 

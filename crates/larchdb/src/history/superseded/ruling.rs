@@ -8,6 +8,7 @@ use itertools::Itertools;
 use super::family::Family;
 use super::{Lineage, Succession, is_rather, is_same_land, lineage_key};
 use crate::history::State;
+use crate::history::settle::is_a_disputed_deletion;
 use crate::{Error, Result};
 
 /// The writes that follow from resolving some lineages. It reads keys through `state`, and then through its own writes.
@@ -130,6 +131,11 @@ impl<F: Fn(&[u8]) -> Result<State>> Ruling<F> {
     /// of a split or join of the record, then whether that change stands is a conflict too.
     pub fn keep_side(&mut self, key: &str, was: &State, chosen: &Option<Bytes>) -> Result<()> {
         let Ok([mut lineage]) = <[Lineage; 1]>::try_from(self.lineages(key)?) else { return Ok(()) };
+        if !(lineage.overruled.is_empty() && lineage.related.is_empty())
+            && let Some(change) = self.fallen_maker(key, was, chosen)?
+        {
+            return self.offer_again(key, &change);
+        }
         let Some(last) = lineage.changes.last() else { return Ok(()) };
         let mut due = last.after(key);
         if due.is_none() && chosen.is_some() {
@@ -138,6 +144,10 @@ impl<F: Fn(&[u8]) -> Result<State>> Ruling<F> {
             due = lands.into_iter().find_or_first(|land| is_same_land(land, chosen)).flatten();
         }
         if is_same_land(chosen, &due) {
+            if due.is_none() && is_a_disputed_deletion(was) {
+                lineage.changes.pop();
+                self.doubts.insert(lineage_key(key), vec![lineage.value()]);
+            }
             return Ok(());
         }
         let replacing = |value: &Option<Bytes>| {
@@ -162,9 +172,59 @@ impl<F: Fn(&[u8]) -> Result<State>> Ruling<F> {
         Ok(())
     }
 
+    /// The fallen change that had put the `chosen` land under `key`, if that was chosen over the land that is due.
+    /// An overruled child that takes no other land's key is only a leftover.
+    fn fallen_maker(&self, key: &str, was: &State, chosen: &Option<Bytes>) -> Result<Option<Succession>> {
+        let (family, _) = self.family_of(key)?;
+        let due = family.lands(key, &was.values().cloned().collect_vec()).into_iter().next().flatten();
+        if chosen.is_none()
+            || is_same_land(chosen, &due)
+            || !was.values().any(|side| is_same_land(side, &due))
+        {
+            return Ok(None);
+        }
+        let likeness = |change: &&Succession| {
+            let made = change.after(key);
+            let is_its_edit = was.holds(chosen) && was.base().is_some_and(|base| is_same_land(&base, &made));
+            [is_same_land(chosen, &made), is_its_edit, is_rather(chosen, &made, &due)]
+        };
+        let counts =
+            |it: &Succession| family.reverted.contains(&it.id) || due.is_some() && !family.stands(it);
+        let makers = family.writers(key).filter(|it| counts(it) && it.after(key).is_some());
+        Ok(makers.filter(|it| likeness(it).contains(&true)).max_by_key(likeness).cloned())
+    }
+
+    /// Gives the lineage of each parent a side on which `change` is made again, with all that it had rested on.
+    fn offer_again(&mut self, key: &str, change: &Succession) -> Result<()> {
+        let (family, mut sides) = (self.family_of(key)?.0, BTreeMap::<String, Lineage>::new());
+        for change in family.with_fallen_forebears(change) {
+            let as_it_found = |key: &str| {
+                if let Some(remade) = sides.get(key) {
+                    return Ok(remade.clone());
+                }
+                let mut lineage = self.lineages(key)?.pop().unwrap_or_default();
+                let last = lineage.changes.iter().position(|it| Some(&it.id) == change.follows(key));
+                lineage.changes.truncate(last.map_or(0, |at| at + 1));
+                Ok(lineage)
+            };
+            let again = Succession::new(change.from.clone(), change.into.clone(), as_it_found)?;
+            let side = |key: &String| Ok((key.clone(), as_it_found(key)?.then(&again)));
+            let remade = again.parents().map(side).collect::<Result<Vec<_>>>()?;
+            sides.extend(remade);
+        }
+        self.doubts.extend(sides.into_iter().map(|(key, side)| (lineage_key(&key), vec![side.value()])));
+        Ok(())
+    }
+
     /// Follows up the revert of `change`. Other commits may still hold its pieces, as an `undo` or an equal change does.
     /// Its parents come back only if one of those `upheld` it, since a revert may have taken their creation too.
-    pub fn follow_revert(&mut self, change: &Succession, upheld: bool) -> Result<()> {
+    /// By field, the children that were `edited` since have left those edits on whatever land now has their keys.
+    pub fn follow_revert(
+        &mut self,
+        change: &Succession,
+        upheld: bool,
+        edited: &BTreeSet<String>,
+    ) -> Result<()> {
         let Some(parent) = change.parents().next() else { return Ok(()) };
         let (mut family, _) = self.family_of(parent)?;
         family.take_back(family.had_fallen.clone());
@@ -177,7 +237,10 @@ impl<F: Fn(&[u8]) -> Result<State>> Ruling<F> {
                 if upheld || sides != [None] {
                     self.settle_record(&family, key, &carriers)?;
                 }
-            } else if lands.len() < 2 && sides.iter().all(|side| is_rather(side, &change.after(key), &due)) {
+            } else if lands.len() < 2
+                && (edited.contains(key)
+                    || sides.iter().all(|side| is_rather(side, &change.after(key), &due)))
+            {
                 self.doubts.insert(key.clone().into(), vec![due]);
             }
         }
@@ -243,6 +306,10 @@ impl<F: Fn(&[u8]) -> Result<State>> Ruling<F> {
                 return Ok(());
             }
         };
+        if !self.writes.contains_key(&name) && is_a_disputed_deletion(&(self.state)(&name)?) {
+            self.doubts.insert(name, vec![due]);
+            return Ok(());
+        }
         let (explained, edits): (Vec<_>, Vec<_>) =
             sides.iter().partition(|side| family.explains(key, side, carriers));
         let is_like = |edit: &Option<Bytes>, land: &Option<Bytes>| {
