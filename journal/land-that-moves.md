@@ -17,7 +17,8 @@ A chain of over eight is recorded link by link, since each parent's lineage hold
 
 **Search.** The rule was tested after it was built, by `no_sale_passes_to_other_land_without_a_conflict`. One branch splits, joins, renumbers and reverts while another sells lots, and conflicts are settled blindly.
 A first search found four histories that lost land, each by keeping a spared child over the land that was due. Offering the fallen change again mended three.
-In the fourth, seed 2051, that change was made again without the two fallen ones that had made its parent. So the whole chain is now offered.
+In the fourth, seed 2051, that change was made again without the two fallen ones that had made its parent. So the whole chain is now offered, and 7,000 fresh histories ended right.
+That search has no deletions, and only one branch moves land.
 
 ## Deletions
 
