@@ -11,9 +11,7 @@
 
 **Test.** `also_after_rows_that_replaced_no_range`, in `cli_files_with_no_stamp_undo_no_work.rs`.
 
-**Deleted keys.** Plain rows still brought back a key that the office had deleted. They now need `--overwrite` for a key that the replica knows was deleted.
-The test is `rows_that_replace_no_range_need_proof_only_to_bring_back_a_key`.
+**Deleted keys.** Plain rows still brought back a key that the office had deleted. They now need `--overwrite` for that, on [every kind of replica](../knowing-which-keys-were-deleted.md).
+The tests are `rows_that_replace_no_range_need_proof_only_to_bring_back_a_key` and `every_replica_refuses_just_the_deleted_keys`.
 
-**Not chosen.** Giving plain rows the whole test of `--replace` would refuse every program that pipes changes to `import`, and every new key on a device.
-
-**Cost.** Plain rows that add a key now read the ledger, as tables do. `--overwrite` skips that.
+**Not chosen.** Giving plain rows the whole test of `--replace` would refuse every program that pipes changes to `import`.

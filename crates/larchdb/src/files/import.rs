@@ -71,6 +71,9 @@ impl Branch {
                 self.name()
             )));
         }
+        if file.exports.is_empty() && options.if_stale != IfStale::Overwrite && !options.dry_run {
+            crate::replica::deletions::fold_deletions(&self.replica);
+        }
         let (read, skipped) = (file.rows, file.skipped.count);
         let mut tally = Tally::new(self.replica.dir(), options, file.notes.clone());
         // Records compress well, so far less than their bytes may do.

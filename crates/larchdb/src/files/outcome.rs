@@ -116,6 +116,10 @@ pub struct Judge<'a> {
 /// A key's history, with what in it wrote the key.
 pub type History<'a> = Option<(&'a Past, &'a [Writer])>;
 
+fn may_be_deleted(history: History) -> bool {
+    history.is_some_and(|(_, writers)| writers.contains(&Writer::Unseen))
+}
+
 impl Judge<'_> {
     pub fn outcome(&self, row: &Row, state: &State, history: History) -> Result<Outcome> {
         let (key, current) = (&row.edit.key, state.value());
@@ -192,11 +196,12 @@ impl Judge<'_> {
     fn base(&self, row: &Row, current: Option<&Bytes>, history: History) -> Result<Base<'_>> {
         let key = &row.edit.key;
         if self.is_plain {
-            let revives = self.needs_proof()
-                && current.is_none()
-                && row.edit.value.is_some()
-                && self.was_deleted(key, history)?;
-            return Ok(if revives { Base::Unproven(Doubt::WasDeleted) } else { Base::Stored });
+            let may_revive = self.needs_proof() && current.is_none() && row.edit.value.is_some();
+            return Ok(match may_revive {
+                true if self.was_deleted(key, history)? => Base::Unproven(Doubt::WasDeleted),
+                true if may_be_deleted(history) => Base::Unproven(Doubt::MayBeDeleted),
+                _ => Base::Stored,
+            });
         }
         if !row.is_in_file {
             return Ok(match self.base_of_lacking(key, current)? {
@@ -236,13 +241,7 @@ impl Judge<'_> {
             _ if current.is_none() && is_moved => Base::Unproven(Doubt::OtherKeys),
             _ if current.is_none() && self.was_deleted(key, history)? => Base::Unproven(Doubt::WasDeleted),
             Some((id, origin)) if current.is_none() => Base::Shown(id, origin, None),
-            None if current.is_none()
-                && history.is_some_and(|(past, writers)| {
-                    past.hides_deletions || writers.contains(&Writer::Unseen)
-                }) =>
-            {
-                Base::Unproven(Doubt::MayBeDeleted)
-            }
+            None if current.is_none() && may_be_deleted(history) => Base::Unproven(Doubt::MayBeDeleted),
             None if current.is_none() => Base::Stored,
             _ if is_own_row && self.is_as_exported(key, current)? => Base::Stored,
             _ => Base::Unproven(Doubt::NoStamp),

@@ -1,4 +1,4 @@
-//! The writes that keys have had. All the history that the replica keeps is searched, however long it is.
+//! The writes that keys have had. For a stamped file all the history that the replica keeps is searched.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -7,11 +7,11 @@ use std::ops::Bound;
 use bytes::Bytes;
 use itertools::Itertools;
 use larch_store::Session;
-use larch_tree::KeyRange;
+use larch_tree::{Coverage, KeyRange};
 
 use super::origins::Origins;
+use crate::history::deletions::{KnownDeletions, most_deleted};
 use crate::history::exports::Shown;
-use crate::history::imports::Notice;
 use crate::history::{
     BranchHead, Change, CommitId, Mainline, Mark, Sight, Slice, Summary, Update, Version, Writers, held,
     tables,
@@ -27,13 +27,13 @@ pub struct Past {
     steps: Vec<Change>,
     /// The saves that can be undone. They alone show a key that was added and deleted between two commits.
     moves: Vec<Change>,
-    /// For a file with no stamps: the deletions of commits that are not here, unless the steps show them all.
-    sketches: Vec<Notice>,
+    /// For a file with no stamps.
+    deletions: KnownDeletions,
+    /// For such a file: where keys may have been deleted that nothing here shows.
+    unseen: Coverage,
     mainline: Version,
     /// If not, the writes are just those since the file's exports.
     pub may_be_older: bool,
-    /// For a file with no stamps: some commit deleted keys, and this replica cannot tell which.
-    pub hides_deletions: bool,
 }
 
 /// Something that wrote a key.
@@ -42,6 +42,8 @@ pub enum Writer {
     Commit(CommitId),
     Step(usize),
     Move,
+    /// A commit that is listed as deleting it.
+    Listed,
     /// A commit that is not here, and may have deleted it.
     Unseen,
 }
@@ -49,17 +51,23 @@ pub enum Writer {
 impl Past {
     pub fn of(session: &Session, (branch, head): (&str, &BranchHead), origins: &Origins) -> Result<Past> {
         let (own, has_stamps, mut commits) = (own_exports(origins), !origins.is_empty(), BTreeSet::new());
-        let mut sketches = Vec::new();
-        each_commit_to_search(session, head, origins, |id, summary| {
-            sketches.extend(Notice::deletions_in(&summary).filter(|_| !has_stamps).map(|it| (id, it)));
-            commits.extend((has_stamps || most_deleted(id, &summary) > 0).then_some(id));
-        })?;
+        let mut deletions = KnownDeletions::default();
+        if has_stamps {
+            each_commit_to_search(session, head, origins, |id, _| _ = commits.insert(id))?;
+        } else {
+            deletions = KnownDeletions::of(session, head.mainline.ledger)?;
+            commits.extend(deletions.unlisted.keys());
+            for id in head.pending(session, &[])? {
+                commits.extend((most_deleted(id, &held(session, id)?.commit.summary) > 0).then_some(id));
+            }
+        }
         let (commits, missing) = Writers::among_held(&Sight::new(session, &[]), commits)?;
         let saves = Change { before: head.sealed, after: head.working };
         let mut steps = Vec::from_iter((own.is_none() && head.has_saves()).then_some(saves));
         // A device's ledger does not list other members' commits. Only a first commit is sure to have deleted nothing.
-        let has_unlisted =
-            Slice::under(session, head.mainline.ledger)?.is_some_and(|it| it.of.next_height > 2);
+        let slice = Slice::under(session, head.mainline.ledger)?.filter(|it| it.of.next_height > 2);
+        let untold = slice.as_ref().map(|it| it.coverage.intersection(&deletions.untold)).unwrap_or_default();
+        let has_unlisted = if has_stamps { slice.is_some() } else { !untold.is_empty() };
         let mainlines = if missing.is_empty() && !has_unlisted {
             Vec::new()
         } else {
@@ -72,19 +80,18 @@ impl Past {
             }
             steps.push(Change { before: old.version, after: new.version });
         }
-        let mut missing = BTreeSet::from_iter(missing);
-        let is_exact = has_stamps || shows_deletions(session, &mainlines, missing.clone())?;
-        sketches.retain(|(id, _)| !is_exact && missing.contains(id));
-        sketches.iter().for_each(|(id, _)| _ = missing.remove(id));
-        let is_sketched = is_exact || shows_deletions(session, &mainlines, missing)?;
+        let missing = BTreeSet::from_iter(missing);
+        let spans = missing.iter().filter_map(|id| deletions.unlisted.get(id)).flat_map(Coverage::ranges);
+        let spans = Coverage::from_iter(spans);
+        let is_exact = spans.is_empty() || shows_deletions(session, &mainlines, missing)?;
         Ok(Past {
-            sketches: sketches.into_iter().map(|(_, sketch)| sketch).collect(),
+            unseen: if is_exact { untold } else { spans },
+            deletions,
             commits,
             steps,
             moves: if has_stamps { Vec::new() } else { crate::replica::undo::changes(session, branch)? },
             mainline: head.mainline.version,
             may_be_older: own.is_none(),
-            hides_deletions: !has_stamps && (has_unlisted || !is_sketched),
         })
     }
 
@@ -96,10 +103,9 @@ impl Past {
         for (change, writer) in steps.chain(self.moves.iter().map(|it| (it, Writer::Move))) {
             touched(session, change, keys)?.into_iter().for_each(|at| writers[at].push(writer));
         }
-        self.sketches
-            .iter()
-            .flat_map(|it| it.covered(keys))
-            .unique()
+        self.deletions.among(session, keys)?.into_iter().for_each(|at| writers[at].push(Writer::Listed));
+        keys.iter()
+            .positions(|key| self.unseen.contains(key))
             .for_each(|at| writers[at].push(Writer::Unseen));
         Ok(writers)
     }
@@ -114,13 +120,13 @@ impl Past {
         let write = move |writer: &Writer| match *writer {
             Writer::Commit(id) => update_of(session, held(session, id)?.change, key),
             Writer::Step(at) => update_of(session, self.steps[at], key),
-            Writer::Move | Writer::Unseen => Ok(None),
+            Writer::Move | Writer::Listed | Writer::Unseen => Ok(None),
         };
         writers.iter().map(write).flatten_ok().map_ok(|update| [update.old, update.new])
     }
 
     /// Whether somebody deleted a key that is absent now. A commit that only took back its crew's own addition does not
-    /// count, as it may be an undo, unless it is later than the file's export.
+    /// count, as it may be an undo, unless it is among mainline's deletions or later than the file's export.
     pub fn has_deleted(&self, session: &Session, key: &Bytes, writers: &[Writer]) -> Result<bool> {
         for writer in writers.iter().filter(|it| **it != Writer::Unseen) {
             let Writer::Commit(id) = *writer else { return Ok(true) };
@@ -128,6 +134,7 @@ impl Past {
             let update = update_of(session, held.change, key)?;
             if update.is_some_and(|it| it.old.value().is_some() && it.new.value().is_none())
                 && !(self.may_be_older
+                    && !self.deletions.unlisted.contains_key(&id)
                     && matches!(Mark::of(session, held.marks, key)?, Some(Mark::PutBack(_))))
             {
                 return Ok(true);
@@ -153,11 +160,6 @@ fn touched(session: &Session, change: &Change, keys: &[Bytes]) -> Result<Vec<usi
         }
     }
     Ok(change.touches(session, keys)?.into_iter().positions(|is_touched| is_touched).collect())
-}
-
-/// How many keys a commit may have deleted. Larch 0.1 did not count them, but a first commit had none to delete.
-fn most_deleted(id: CommitId, summary: &Summary) -> u64 {
-    summary.tally.map_or(if id.height > 1 { summary.edits } else { 0 }, |tally| tally.deleted)
 }
 
 /// Whether every key that the `missing` commits deleted is seen to go from one of `mainlines` to the next.
@@ -223,4 +225,34 @@ fn mainlines_up_to(session: &Session, mut last: Mainline) -> Result<Vec<Mainline
         }
     }
     Ok(mainlines)
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::files::{ReadOptions, read};
+    use crate::{Replica, work};
+
+    #[test]
+    fn an_import_lists_no_more_commits_as_the_fleet_ages() {
+        let dir = tempfile::tempdir().unwrap();
+        let depot = Replica::init(dir.path().join("depot"), "depot").unwrap();
+        let main = depot.branch("main").unwrap();
+        let import = |key: String| {
+            let row = serde_json::json!({"key": key, "value": "new"}).to_string();
+            let file = read(row.as_bytes(), &ReadOptions::default(), dir.path()).unwrap();
+            main.import_file(file, false, || Ok(()))
+        };
+        let listed = [0..5, 5..60].map(|days| {
+            for key in days.clone().map(|day| format!("gone/{day}")) {
+                main.put(key.clone(), "old").unwrap();
+                main.commit("").unwrap();
+                main.delete(key).unwrap();
+                main.commit("").unwrap();
+            }
+            depot.integrate().unwrap();
+            assert!(import("gone/0".into()).is_err());
+            work::with_commits_listed(|| drop(import(format!("new/{}", days.end)).unwrap()))
+        });
+        assert_eq!(listed[0], listed[1]);
+    }
 }

@@ -230,7 +230,7 @@ impl<'a> Tally<'a> {
                 }
                 Doubt::MayBeDeleted => {
                     "the file has no larch_base stamps, and this replica lacks the history to tell a new record from a \
-                     deleted one, though a depot has it, for"
+                     deleted one (sync with a depot, or import it there), for"
                 }
                 Doubt::UnknownRecord => {
                     "this replica cannot find the record that was exported, though the exporting one may, for"

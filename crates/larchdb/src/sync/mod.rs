@@ -12,6 +12,7 @@ mod branch_turn;
 mod budget;
 mod clone;
 pub(crate) mod commits;
+mod deletions;
 pub(crate) mod depot;
 mod device;
 mod housekeeping;

@@ -3,7 +3,7 @@
 use super::{Table, schema};
 use crate::files::layouts;
 use crate::files::working_copy::receipts::Tokens;
-use crate::history::{exports, imports};
+use crate::history::{deletions, exports, imports};
 
 schema! {
     /// What each export showed, by its id.
@@ -14,6 +14,10 @@ schema! {
     NOTICES = "import-notices/", String => imports::Waiting, Derived;
     /// What exports showed before their rows had stamps. Nothing reads these, and a collection removes them.
     BASELINES = "baseline/", () => (), Derived, Wait;
+    /// On a full replica: the keys that mainline has deleted.
+    DELETIONS = "deletions", () => deletions::Deletions, Derived, Drop;
+    /// On a device: those of its ranges.
+    SLICE_DELETIONS = "deleted-in-slice", () => deletions::SliceDeletions, DeviceDerived, Drop;
     /// The layouts of imported files.
     LAYOUTS = "layout/", u64 => layouts::Kept, Standing;
     /// The check-ins that each branch has saved lately.

@@ -142,7 +142,7 @@ fn a_van_adds_a_record_unless_its_key_may_have_been_deleted() {
     larch.ok("-C late gc");
     larch.write("trees.csv", "id,kind\n1,oak\n2,ash\n");
     assert!(larch.ok("-C late import trees.csv --key tree/{id}").contains("2 added"));
-    larch.fails(4, "-C late import in.csv --key lot", "a depot has it, for \"a2\"\n");
+    larch.fails(4, "-C late import in.csv --key lot", "deletion of \"a2\"\n");
     assert!(larch.ok("-C late import in.csv --key lot --overwrite").contains("1 added"));
     // A record comes and goes in two commits, which the van may get as one step.
     on_depot(&["import new.csv --key lot", "delete b1"]);

@@ -15,6 +15,7 @@ mod keys_are_read_and_written;
 mod large_values_fit_a_van;
 mod limits_and_signals_end_cleanly;
 mod lost_files_are_never_passed_over;
+mod new_rows_are_told_from_deleted_ones;
 mod night_runs_end_to_end;
 mod programs_make_no_false_edits;
 mod respellings_hide_no_edit;

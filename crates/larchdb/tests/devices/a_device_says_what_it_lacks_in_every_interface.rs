@@ -36,7 +36,7 @@ fn not_held_is_never_absent() {
     let count = &scratch.json("-C tablet count")[0];
     assert_eq!((&count["count"], &count["partial"]), (&json!(2), &json!(true)));
     scratch.write("stale.csv", "id,use\n106-9,orchard\n");
-    scratch.fails(4, "-C tablet import stale.csv --key id", "lacks the history");
+    scratch.fails(4, "-C tablet import stale.csv --key id", "newer than the deletion of");
     scratch.ok("-C tablet import stale.csv --key id --keep-mine --dry-run");
     scratch.fails(4, "-C tablet prove 106-1", "gives no proofs");
     scratch.fails(4, "scope drop 106-", "a full replica");

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::sketch::{MOST_FILTERED, Sketch};
 use crate::Result;
 use crate::encoding::{decode_start, encode};
-use crate::history::{Change, Summary, plain_record};
+use crate::history::{Summary, plain_record};
 
 /// Every van receives and keeps each notice, so one for more keys has only a sketch of them.
 const MOST_KEYS: u64 = 64;
@@ -23,9 +23,6 @@ const MOST_KEYS: u64 = 64;
 const MOST_WAITING: usize = 1000;
 /// In place of an export's name, on a notice of keys that a commit has put back, or before 0.4 resolved. No file has it.
 const OLD_VALUES: &str = "=";
-
-/// In place of an export's name, on a notice of the keys that a commit deletes.
-const DELETIONS: &str = "-";
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Notice {
@@ -88,32 +85,6 @@ impl Notice {
         self.is_of(OLD_VALUES)
     }
 
-    /// It lets a van that lacks the commit tell a new key from one of these. It is always a sketch: the short hashes of
-    /// years of deletions would match most keys, but a span matches none of another table.
-    pub fn of_deletions(session: &Session, change: Change) -> Result<Notice> {
-        let differences = change.before.contents.diff(session, change.after.contents, KeyRange::ALL);
-        let mut deleted = differences.filter_map_ok(|it| it.new.is_none().then_some(it.key)).fuse();
-        let mut keys: Vec<_> = deleted.by_ref().take(MOST_FILTERED).try_collect()?;
-        keys.extend(deleted.process_results(|rest| rest.last())?);
-        let sketch = keys.first().zip(keys.last()).map(|(first, last)| {
-            let mut sketch = Sketch::spanning([first, last], keys.len());
-            keys.iter().for_each(|key| sketch.add(key));
-            sketch
-        });
-        Ok(Notice { export: DELETIONS.into(), receipts: [0; 4], keys: None, sketch })
-    }
-
-    /// Those that a commit carries [of its deletions](Notice::of_deletions).
-    pub fn deletions_in(summary: &Summary) -> impl Iterator<Item = Notice> {
-        Notice::carried_by(summary).filter(|notice| notice.is_of(DELETIONS))
-    }
-
-    /// The indexes of the `sorted_keys` that it covers.
-    pub fn covered(&self, sorted_keys: &[bytes::Bytes]) -> impl Iterator<Item = usize> {
-        let spanned = self.sketch.as_ref().map_or(0..sorted_keys.len(), |it| it.spanned(sorted_keys));
-        spanned.filter(|&at| self.covers(&sorted_keys[at]))
-    }
-
     /// Adds it to those that a commit carries, unless the message leaves no room even for one without keys.
     pub fn add_to(&self, summary: &mut Summary) {
         let texts = [self, &self.for_every_key()]
@@ -134,17 +105,12 @@ impl Notice {
         short_hash(&receipts.hash().0)
     }
 
-    /// Those that a commit carries, but for its deletions.
-    pub fn all_in(summary: &Summary) -> impl Iterator<Item = Notice> {
-        Notice::carried_by(summary).filter(|notice| !notice.is_of(DELETIONS))
-    }
-
     pub fn any_in(summary: &Summary) -> bool {
         Notice::all_in(summary).next().is_some()
     }
 
-    /// What cannot be read is left for later releases.
-    fn carried_by(summary: &Summary) -> impl Iterator<Item = Notice> {
+    /// Those that a commit carries. Any other word is [of its deletions](crate::history::deletions), or of a later release.
+    pub fn all_in(summary: &Summary) -> impl Iterator<Item = Notice> {
         let words = summary.imports.iter().flat_map(|text| text.split(' '));
         words.filter_map(|word| Notice::from_bytes(&hex::decode(word).ok()?))
     }

@@ -55,13 +55,6 @@ impl Sketch {
         self.bits(key).for_each(|(byte, bit)| self.filter[byte] |= bit);
     }
 
-    /// The indexes of the `sorted_keys` that lie in its span.
-    pub fn spanned(&self, sorted_keys: &[bytes::Bytes]) -> std::ops::Range<usize> {
-        let [first, last] = &self.span;
-        sorted_keys.partition_point(|key| start_of(key) < &first[..])
-            ..sorted_keys.partition_point(|key| start_of(key) <= &last[..])
-    }
-
     pub fn may_include(&self, key: &[u8]) -> bool {
         let [first, last] = &self.span;
         (&first[..]..=&last[..]).contains(&start_of(key))

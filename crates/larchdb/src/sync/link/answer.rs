@@ -8,6 +8,7 @@ use crate::encoding::encode;
 use crate::exchange::calls::CallBatch;
 use crate::exchange::no_delta::NoDelta;
 use crate::exchange::route::{Holdings, MOST_HOLDINGS};
+use crate::history::deletions::Deletions;
 use crate::history::packs::OldCommits;
 use crate::replica::coverage::Screen;
 use crate::replica::inherited_dates::{arrivals_from, places_after};
@@ -19,7 +20,7 @@ use crate::sync::link::directions::Directions;
 use crate::sync::link::message::Request;
 use crate::sync::link::peer::Peer;
 use crate::sync::role::Acting;
-use crate::{Error, Result};
+use crate::{Access, Coverage, Error, Result};
 
 impl Node {
     pub(in crate::sync) async fn answer(&self, peer: &Peer, request: Request) -> Result<Bytes> {
@@ -81,6 +82,11 @@ impl Node {
                 };
                 let _turn = self.coders.turn(0, || false).await;
                 encode(&self.work(gather).await?)
+            }
+            Request::Deleted { commits } => {
+                Access::require_readable(&peer.certificate, &Coverage::all())?;
+                let _turn = self.coders.turn(0, || false).await;
+                encode(&self.work(move |node| Deletions::answer(&node.replica.session()?, &commits)).await?)
             }
             Request::Arrivals { first } => {
                 peer.certificate.require_depot()?;

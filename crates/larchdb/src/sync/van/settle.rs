@@ -42,6 +42,7 @@ impl Van {
             }
         }
         self.follower().take_word_of(peer).await?;
+        Box::pin(self.learn_deletions(is_at_depot.then_some(peer))).await;
         if !is_cloned || !is_at_depot {
             return Ok(0);
         }
