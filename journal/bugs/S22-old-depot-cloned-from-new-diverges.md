@@ -10,7 +10,9 @@ depots different mainlines from the same commits, and upgrading did not mend tha
 **Fix.** Replicas name the ability `rule 1`. A depot without it is refused a route, which only a depot that is being cloned asks for,
 if the fleet merges by field or any commit names the rule. A clone whose seed needs no route is refused when it asks to settle.
 
-**Test.** `a_depot_without_the_rule_cannot_clone_even_when_the_setting_is_off_again`, in `src/tests/rule_1_meets_older_releases.rs`.
+**Later.** That check went when [links came to join one generation](../one-generation-on-a-link.md), which refuses such a depot sooner.
+
+**Test.** `larchdb/src/tests/other_protocols_are_refused.rs`.
 
 **Cost.** Such a fleet can add depots only with the newer program. In other fleets, each such request from an older depot reads every
 commit's record. The check is made as the clone asks, so it misses a fleet that turns merging by field on during the clone's last step.

@@ -1,11 +1,10 @@
-//! Commits from before rule 1 keep their meaning beside newer ones, and a depot without the rule is given no mainline.
+//! Commits from before rule 1 keep their meaning beside newer ones.
 
-use super::rogue::{Rogue, forge};
+use super::rogue::forge;
 use super::support::*;
 use crate::bundle::Scope;
 use crate::history::Rules;
-use crate::sync::link::message::{Request, Settled, ask};
-use crate::{Bytes, Replica, Role, State};
+use crate::{Bytes, Replica, State};
 
 fn feature(kind: &str, at: u8, owner: &str) -> String {
     format!(r#"{{"geometry":{{"type":"{kind}","coordinates":[{at}]}},"owner":"{owner}"}}"#)
@@ -89,18 +88,4 @@ fn a_conflict_of_older_commits_keeps_its_sides() {
         sides(&fleet),
         [(1, "B"), (2, "B"), (3, "C")].map(|(at, owner)| feature("Polygon", at, owner))
     );
-}
-
-#[test]
-fn a_depot_without_the_rule_cannot_clone_even_when_the_setting_is_off_again() {
-    let (fleet, [van]) = fleet_with_vans();
-    put(&fleet, &van, feature("Polygon", 2, "A"));
-    fleet.depot.set_merges_fields(false).unwrap();
-    let older = fleet.join("depot-2", Role::Depot);
-    let Rogue { link, runtime } = Rogue::connect(&older, &fleet.served.address);
-    let route = Request::Route { from: vec![], arrived: vec![], own_work: None, room: None, failed: vec![] };
-    for request in [route, Request::Settle] {
-        let refusal = runtime.block_on(ask::<Settled>(&link.caller, &request)).err().unwrap();
-        assert!(refusal.to_string().contains("merge by rule 1"), "{refusal}");
-    }
 }
