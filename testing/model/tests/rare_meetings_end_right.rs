@@ -452,3 +452,9 @@ fn undo_passes_a_repeated_guess_that_went_with_the_save_after_it() {
     let guessed = "v1 set j B..; v1 commit; d2 set j -; v1 hear d2; v1 undo; v1 send d1; v1 set j A..";
     ends("k=Axp", &format!("{edited}; {guessed}; v1 set j B..; v1 commit; v1 undo; v1 undo"));
 }
+
+#[test]
+fn a_save_that_the_revert_of_a_put_back_sealed_is_reverted_only_once() {
+    let put_back = "v1 set k D; v1 commit; v1 set k A; v1 commit; v1 set k B; v1 sync d1";
+    ends("k=B|D", &format!("{put_back}; d1 set k C; d1 revert 1; v1 sync d1; v1 revert 0; v1 revert 0"));
+}

@@ -302,7 +302,8 @@ impl Oracle {
                 if !entry.takes_back.may.is_empty() || matches!(entry.deed.intent, Intent::Unknown(_)) {
                     return false;
                 }
-                stands |= !gone.contains(&at);
+                // A depot's revert of a put-back takes no write back, and is noted with the saves that it sealed.
+                stands |= !gone.contains(&at) && !entry.deed.written.0.is_empty();
             }
         }
         stands
