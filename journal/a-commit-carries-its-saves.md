@@ -36,7 +36,7 @@ So `Saves::joined` renumbers the rows, and adds a draft wherever a later log wro
 ## What the vans had kept
 
 The earlier fix kept replaced values beside each large commit, and saved them again after a rejection, in 740 lines that guessed at what mainline showed.
-Keeping that for commits sealed before the upgrade would have kept all of it, for at most a week's commits. The upgrade turns those records into tags, and the rejection's message points to them. The crew must now save them again itself.
+Keeping that for commits sealed before the upgrade would have kept all of it, for at most a week's commits. The upgrade turns those records into tags, and the van's notice of a rejection points to them. The crew must now save them again itself.
 Only the layouts of the records stay, in `replica/migration/replaced_saves.rs`.
 
 ## Cost

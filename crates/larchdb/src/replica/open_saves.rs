@@ -24,6 +24,8 @@ pub struct OpenSaves {
     first_time: u64,
     /// How many of the newest are moves, which an undo takes out again.
     undoable: u32,
+    /// The first and the last save of the newest move that logged several, as a pick may.
+    picked: Option<(u32, u32)>,
     extent: Extent,
     #[serde(skip)]
     saves: Saves,
@@ -68,7 +70,13 @@ impl OpenSaves {
     /// The saves of the `stretches`, which made the change `whole`.
     pub(super) fn joining(session: &Session, stretches: &[Stretch], whole: Change) -> Result<OpenSaves> {
         let (saves, extent) = Saves::joined(session, stretches, whole)?;
-        Ok(OpenSaves { first_time: stretches.first().map_or(0, |it| it.time), undoable: 0, extent, saves })
+        Ok(OpenSaves {
+            first_time: stretches.first().map_or(0, |it| it.time),
+            undoable: 0,
+            picked: None,
+            extent,
+            saves,
+        })
     }
 
     /// For a log whose newest saves, so many of them, are moves.
@@ -132,12 +140,11 @@ impl HeadEdit<'_> {
         let Some(open) = self.recorder.open.filter(|open| open.undoable > 0) else { return Ok(()) };
         let rest = Change { before: self.head.sealed, after: restored };
         let shorter = || {
-            let saves = open.saves.without_last(&self.session, rest)?;
-            Ok((open.saves.count(&self.session)? > 1).then_some(OpenSaves {
-                saves,
-                undoable: open.undoable - 1,
-                ..open
-            }))
+            let last = open.saves.count(&self.session)? - 1;
+            let kept = open.picked.filter(|it| it.1 == last).map_or(last, |(first, _)| first);
+            let (saves, picked) =
+                (open.saves.truncated(&self.session, kept, rest)?, open.picked.filter(|it| it.1 < last));
+            Ok((kept > 0).then_some(OpenSaves { saves, picked, undoable: open.undoable - 1, ..open }))
         };
         if let Some(open) = unless_damaged(shorter())? {
             (self.recorder.open, self.recorder.logged) = (open, rest);
@@ -195,6 +202,7 @@ impl HeadEdit<'_> {
     ) -> Result<()> {
         self.log_other_writes()?;
         let (earlier, before, commits) = (self.open_stretch(), self.head.working, self.fresh.len());
+        let undoable = self.recorder.open.filter(|it| it.picked.is_none()).map_or(0, |it| it.undoable);
         pick(self)?;
         let session = &self.session;
         let has_all = source.commit.carries_saves() && source.saves.draft_values(session).next().is_none();
@@ -212,7 +220,14 @@ impl HeadEdit<'_> {
         self.recorder.open = if is_exact && before != self.head.working && self.replica.role() != Role::Depot
         {
             let stretches = earlier.into_iter().chain([source.stretch()]).collect_vec();
-            Some(OpenSaves::joining(session, &stretches, unsealed(&self.head))?)
+            let joined = OpenSaves::joining(session, &stretches, unsealed(&self.head))?;
+            let count = joined.saves.count(session)?;
+            // Damage may have folded the saves, and an undo is then logged as one more.
+            Some(count.checked_sub(log.count()).map_or(joined, |first| OpenSaves {
+                picked: Some((first, count - 1)),
+                undoable: undoable + 1,
+                ..joined
+            }))
         } else {
             self.recorder.open.map(|open| OpenSaves { extent: Extent::Partial, ..open })
         };

@@ -136,6 +136,27 @@ fn a_pick_from_a_local_branch_carries_its_saves_or_says_that_it_does_not() {
 }
 
 #[test]
+fn a_pick_that_is_undone_sends_none_of_its_saves() {
+    for earlier in 0..3 {
+        let fleet = Fleet::with_keys(10);
+        let van = fleet.van("van");
+        let (local, branch) = (van.create_branch("local", "main").unwrap(), home(&van));
+        for value in ["draft", "undone"] {
+            local.put(key(1), value).unwrap();
+        }
+        let source = local.commit("").unwrap().unwrap();
+        (0..earlier).for_each(|n| drop(branch.put(key(2), n.to_string()).unwrap()));
+        branch.cherry_pick(&source.to_string()).unwrap();
+        branch.put(key(1), "also undone").unwrap();
+        branch.undo().and_then(|_| branch.undo()).unwrap();
+        branch.put(key(2), "kept").unwrap();
+        let id = branch.commit("").unwrap().unwrap();
+        fleet.sync(&van);
+        assert_eq!([1, 2].map(|n| saved(&fleet.depot, id, &key(n)).len()), [0, earlier + 1]);
+    }
+}
+
+#[test]
 fn replaced_values_are_not_sent_to_other_vans() {
     let fleet = Fleet::with_keys(100);
     let (van, other) = (fleet.van("van"), fleet.van("other"));

@@ -106,24 +106,23 @@ impl Saves {
         Ok(self)
     }
 
-    /// Takes out the last of several saves. `rest` is the change that the others make.
-    pub fn without_last(self, nodes: &dyn Nodes, rest: Change) -> Result<Saves> {
-        let last = self.count(nodes)? - 1;
-        let mut saves = self.without_heading(nodes, last)?;
-        if last <= 1 {
+    /// Only the first few. `rest` is the change that they make.
+    pub fn truncated(self, nodes: &dyn Nodes, kept: u32, rest: Change) -> Result<Saves> {
+        let mut saves = self.without_headings(nodes, kept..self.count(nodes)?)?;
+        if kept <= 1 {
             let first = saves.headings(nodes).next().transpose()?.filter(|(_, it)| it.note.is_some());
             return first.map_or(Ok(Saves::default()), |(_, heading)| Saves::first(nodes, heading));
         }
-        if self.unlisted(nodes)? == last {
+        if self.unlisted(nodes)? >= kept {
             saves = saves.with_rows(nodes, [Ok(Row::Unlisted(0))].into_iter())?;
         }
-        for batch in batches(self.listed(nodes, KeyRange::ALL).filter_ok(|it| it.1 == last), weight_of_key) {
+        for batch in batches(self.listed(nodes, KeyRange::ALL).filter_ok(|it| it.1 >= kept), weight_of_key) {
             let written = batch?.into_iter().map(|(key, _)| key).collect_vec();
             let (mut keys, mut log) = (BTreeMap::new(), BTreeMap::new());
             for (is_changed, key) in touched(nodes, rest, &written)?.into_iter().zip(written) {
                 let parts: Vec<Part> = self.parts(nodes, &key).map_ok(|(part, _)| part).try_collect()?;
-                let previous = parts.iter().map(|part| part.save).rfind(|save| *save < last);
-                let is_spent = |part: &&Part| part.save == last || is_changed && Some(part.save) == previous;
+                let previous = parts.iter().map(|part| part.save).rfind(|save| *save < kept);
+                let is_spent = |part: &&Part| part.save >= kept || is_changed && Some(part.save) == previous;
                 log.extend(parts.iter().filter(is_spent).map(|part| (part.name(&key), None)));
                 keys.insert(key, previous.as_ref().map(encode));
             }

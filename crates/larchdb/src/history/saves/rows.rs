@@ -122,9 +122,9 @@ impl Saves {
         Ok(self)
     }
 
-    pub(super) fn without_heading(self, nodes: &dyn Nodes, save: u32) -> Result<Saves> {
-        let names = [Kind::Note, Kind::Time].map(|kind| (kind.name(save), None));
-        Ok(Saves { log: edited(nodes, self.log, names.into())?, ..self })
+    pub(super) fn without_headings(self, nodes: &dyn Nodes, saves: std::ops::Range<u32>) -> Result<Saves> {
+        let names = saves.flat_map(|save| [Kind::Note, Kind::Time].map(|kind| (kind.name(save), None)));
+        Ok(Saves { log: edited(nodes, self.log, names.collect())?, ..self })
     }
 
     /// What a commit's id covers. Each note and each value counts only by its hash, so that it can be erased.

@@ -49,7 +49,7 @@ pub(crate) fn any_saves(session: &Session, seed: u64) -> (Saves, Change, Vec<Ver
         let after = any_version(session, &mut random, so_far.after);
         if versions.len() > 2 && random.below(3) == 0 {
             versions.pop();
-            saves = saves.without_last(session, net(&versions)).unwrap();
+            saves = saves.truncated(session, versions.len() as u32 - 1, net(&versions)).unwrap();
         } else if after != so_far.after {
             if versions.len() > 1 {
                 saves = if saves.is_empty() { Saves::first(session, heading(0)).unwrap() } else { saves };
@@ -114,8 +114,8 @@ fn joined_logs_give_back_every_save_of_each() -> Result<()> {
             let log = SaveLog::new(session, saves, net(&versions), 1000)?;
             let read: Vec<_> = log.writes(KeyRange::ALL).try_collect()?;
             assert!(read == made.sorted_by_key(|(_, it)| it.key.clone()).collect_vec(), "seed {seed}");
-            versions.pop();
-            saves = saves.without_last(session, net(&versions))?;
+            versions.truncate((versions.len() - 1 - random.below(3) as usize).max(2));
+            saves = saves.truncated(session, versions.len() as u32 - 1, net(&versions))?;
         }
     }
     Ok(())

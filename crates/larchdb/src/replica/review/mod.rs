@@ -236,7 +236,15 @@ impl Review<'_> {
 
     /// On a van, the times in the last week that another member rejected or reverted its work, oldest first.
     pub fn taken_back(self) -> Result<Vec<TakenBack>> {
-        Notices::read(&self.0.session()?, self.0.name(), self.0.now())
+        let session = self.0.session()?;
+        let mut all = Notices::read(&session, self.0.name(), self.0.now())?;
+        if super::migration::replaced_saves::has_tags(&session)? {
+            for notice in all.iter_mut().filter(|it| it.is_rejection) {
+                notice.message += ". Saves that were replaced before the upgrade are only on this van, under its \
+                                   tags named replaced-by-…. `larch scan TAG` lists them";
+            }
+        }
+        Ok(all)
     }
 
     /// On a van, the holds that its work waits for, when a depot last said. On a depot, all that it has found.

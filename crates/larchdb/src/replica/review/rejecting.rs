@@ -149,7 +149,7 @@ pub fn reject(depot: &Replica, id: CommitId, which: &Rejecting) -> Result<Reject
         may_hide_saves |= may_erase_saves(&held(&session, hold.commit)?, hold.reason);
     }
     let advised = format!(
-        "{} (any uncommitted saves that those edits replaced are gone too, so check their keys, and the van's tags named replaced-by-…)",
+        "{} (any uncommitted saves that those edits replaced are gone too, so check their keys)",
         reason.message
     );
     if may_hide_saves && Summary::check_message(&advised).is_ok() {

@@ -127,7 +127,8 @@ pub(super) fn leave_out(edit: &mut HeadEdit, id: CommitId, save: Change) -> Resu
     }
     let shown = save.updates(&session).map_ok(|update| (update.key, update.old));
     let shown = edit.head.working.apply(&session, shown)?;
-    let saves = old.saves.without_last(&session, change)?.fitted_to(&session, change, shown, |_| true)?;
+    let kept = old.saves.count(&session)? - 1;
+    let saves = old.saves.truncated(&session, kept, change)?.fitted_to(&session, change, shown, |_| true)?;
     let carried = CarriesSaves { digest: saves.digest(&session)?, ..commit.saves_rule() };
     (commit.change, commit.bulk, commit.rules) =
         (Change::digest(&change.roots()), bulk, commit.rules.with(&stint).with(&carried));
