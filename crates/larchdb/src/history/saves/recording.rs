@@ -23,6 +23,25 @@ impl Saves {
         Saves::default().with_rows(nodes, [Ok(Row::Save(0, heading))].into_iter())
     }
 
+    /// The log that two or more `saves` leave, which are oldest first and each with its time.
+    pub fn replayed(nodes: &dyn Nodes, saves: &[(u64, Change)]) -> Result<Saves> {
+        let [(time, first), later @ ..] = saves else { return Ok(Saves::default()) };
+        let made = |version: Version, save: &Change| {
+            version.apply(nodes, save.updates(nodes).map_ok(|it| (it.key, it.new)))
+        };
+        let before = saves.iter().try_rfold(Version::default(), |version, (_, save)| {
+            version.apply(nodes, save.updates(nodes).map_ok(|it| (it.key, it.old)))
+        })?;
+        let mut so_far = Change { before, after: made(before, first)? };
+        let mut log = Saves::first(nodes, Heading { time: *time, note: None })?;
+        for (time, save) in later {
+            let after = made(so_far.after, save)?;
+            log = log.with_save(nodes, so_far, after, Heading { time: *time, note: None })?;
+            so_far.after = after;
+        }
+        Ok(log)
+    }
+
     /// Adds the save that made `after`, to those that made the change `so_far`. If it is larger than that change it
     /// becomes the unlisted one, so that an import or a wipe costs only as much as the saves before it.
     pub fn with_save(

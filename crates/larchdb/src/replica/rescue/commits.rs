@@ -16,7 +16,8 @@ use super::stand_ins::{Arrived, union};
 use super::{Losses, unless_damaged, updates_in, with_updates};
 use crate::encoding::digest;
 use crate::history::{
-    BranchHead, Change, CommitId, HeldCommit, Mainline, Mark, Purpose, State, Stored, Update, Version, tables,
+    BranchHead, Change, CommitId, HeldCommit, Mainline, Mark, Purpose, Saves, State, Stored, Update, Version,
+    tables,
 };
 use crate::replica::commits::{Commits, Gate};
 use crate::replica::{HeadEdit, Lock, commit_if_any, held, retained, undo};
@@ -118,8 +119,8 @@ impl Replica {
             if held.commit.bulk || is_readable(&session, &held)? {
                 continue;
             }
-            if let Some(change) = rebuilt(&session, &held)? {
-                Commits::mend(&mut batch, &HeldCommit { change, ..held });
+            if let Some(sound) = rebuilt(&session, &held)? {
+                Commits::mend(&mut batch, &sound);
             } else if losses == Losses::Allowed && !pending.contains(&id) {
                 self.set_commit_aside(&session, &mut batch, held)?;
             }
@@ -235,17 +236,33 @@ pub(super) fn is_readable(session: &Session, held: &HeldCommit) -> Result<bool> 
     Ok(unless_damaged(read())?.is_some())
 }
 
-/// The commit's change, from the undo log or from its branch. Its hash shows whether either is right.
-fn rebuilt(session: &Session, held: &HeldCommit) -> Result<Option<Change>> {
+/// The commit, with a sound copy of each part that is damaged. Its hashes show whether a copy is right.
+fn rebuilt(session: &Session, held: &HeldCommit) -> Result<Option<HeldCommit>> {
+    let mut held = held.clone();
+    if unless_damaged(held.saves.digest(session))?.is_none() {
+        held.saves = unless_damaged(rebuilt_saves(session, &held))?.flatten().unwrap_or(held.saves);
+    }
+    if !is_readable(session, &held)? {
+        held.change = rebuilt_change(session, &held)?.unwrap_or(held.change);
+    }
+    Ok(is_readable(session, &held)?.then_some(held))
+}
+
+fn rebuilt_saves(session: &Session, held: &HeldCommit) -> Result<Option<Saves>> {
+    let mut moves = undo::timed_saves_in(session, &held.commit.summary.branch, Some(held.id))?;
+    moves.retain(|(_, save)| save.before != save.after);
+    Ok(Some(Saves::replayed(session, &moves)?).filter(|saves| *saves == held.saves))
+}
+
+/// From the undo log or from its branch.
+fn rebuilt_change(session: &Session, held: &HeldCommit) -> Result<Option<Change>> {
     let from_undo =
         || net_change(session, &undo::saves_in(session, &held.commit.summary.branch, Some(held.id))?);
     let is_right = |change: &Change| *change == held.change;
-    let change = match unless_damaged(from_undo())?.filter(is_right) {
+    Ok(match unless_damaged(from_undo())?.filter(is_right) {
         None => unless_damaged(from_branch(session, held))?.flatten().filter(is_right),
         found => found,
-    };
-    let is_sound = |change| is_readable(session, &HeldCommit { change, ..held.clone() });
-    Ok(change.map(is_sound).transpose()?.and_then(|is_sound| change.filter(|_| is_sound)))
+    })
 }
 
 /// The difference between the version that the commit was made on, and its branch without the later commits.

@@ -11,13 +11,23 @@ use crate::tables::{HELD_BY, MOVES};
 
 /// The saves that `commit` holds, or else those that none holds yet, oldest first. The oldest may be gone.
 pub fn saves_in(session: &Session, branch: &str, commit: Option<CommitId>) -> Result<Vec<Change>> {
+    Ok(timed_saves_in(session, branch, commit)?.into_iter().map(|(_, save)| save).collect())
+}
+
+/// The same, each with its time.
+pub fn timed_saves_in(
+    session: &Session,
+    branch: &str,
+    commit: Option<CommitId>,
+) -> Result<Vec<(u64, Change)>> {
     let holders = HELD_BY.starting_with(session, &prefix(branch)).collect::<Result<Vec<_>>>()?;
     let mut saves = Vec::new();
     for item in MOVES.starting_with(session, &prefix(branch)) {
         let (place, found) = item?;
         let holder = holders.iter().find(|(newest, _)| *newest >= place).map(|(_, holder)| *holder);
         if holder == commit {
-            saves.extend(saves_of(session, found)?);
+            let time = found.time;
+            saves.extend(saves_of(session, found)?.into_iter().map(|save| (time, save)));
         }
     }
     Ok(saves)
