@@ -20,6 +20,7 @@ The others were the model's, as were three from later searches:
 | 200833 | It ignored a second depot's `accept` of a commit, which there covered more |
 
 After these fixes, 5 of 20,000 histories from seed 2000000 failed. Three look like [R344](R344-a-depot-that-catches-up-counts-less.md).
-In 2018751 and 2019925 the model counts an edit to a key that the waiting work itself had created, and Larch does not. The model still reports those.
+The other two were the model's. In each, five keys were overwritten against a limit of four, but one had only a value that the crew's waiting work had added, so mainline lost four.
+In 2018751 the adding write had been reverted, and in 2019925 it was made the day before, after a deletion that counted on that day. The model now follows a replaced value back through the crew's writes of the same step.
 
 **Test.** `known_histories_end_right`, in `testing/model/tests/slips_are_reviewed_at_depots_apart.rs`.

@@ -69,6 +69,9 @@ fn known_histories_end_right() {
         "v1 slip a; v1 blank a; d1 night; v1 blank a; v1 send d1; d1 accept",
         "v1 slip a; v1 blank a; v1 send d2; d2 reject; v1 undo; d2 reject; d2 put a",
         "v1 slip a; v1 sync d2; v1 put b; v1 blank a; d2 reject",
+        // An edit of a key that waiting work had added replaces nothing in mainline.
+        "v1 wipe; v1 sync d2; v1 put a; d1 night; v1 blank a",
+        "v1 wipe; v1 sync d1; v2 get d1; v2 put a; v2 blank a; v2 revert 1 a",
     ] {
         assert_eq!(play_review(history).err(), None, "{history}");
     }

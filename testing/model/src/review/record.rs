@@ -282,6 +282,17 @@ impl Record {
         last
     }
 
+    /// Whether the write adds its key, or replaces only a value that such a write `among` those had given it.
+    fn builds_on_nothing(&self, id: CommitId, key: &[u8], among: &Commits) -> bool {
+        let (deed, write) = (&self.deeds[&id], &self.deeds[&id].writes[key]);
+        let mut beneath =
+            self.writes(among, key).filter(|(other, it)| deed.saw(other) && it.gives == write.shown);
+        write.adds
+            || write.targets.is_empty()
+                && write.shown.iter().all(Option::is_some)
+                && beneath.any(|(other, _)| self.builds_on_nothing(other, key, among))
+    }
+
     /// The keys that a commit newly brought into the mainline of those `steps`, beyond its author's limits and unaccepted.
     fn leaks_of(&mut self, id: CommitId, steps: &[Commits]) -> Vec<Bytes> {
         let Some(step) = steps.iter().find(|it| it.contains(&id)) else { return Vec::new() };
@@ -312,10 +323,15 @@ impl Record {
         // For each value that the day did away with: the write, and whether it deleted the key for the rest of the step.
         let (mut replaced, mut edits) = (BTreeMap::new(), 0);
         for step in steps {
-            let all = self.net(&own, step);
+            let (all, of_day) = (self.net(&own, step), &day & step);
+            // The value that the day replaced was the crew's own, and never in mainline.
+            let was_own = |key: &Bytes| {
+                let mut standing = self.writes(&of_day, key).filter(|it| !self.is_withdrawn(it.0, key, step));
+                standing.next().is_some_and(|(first, _)| self.builds_on_nothing(first, key, &(&own & step)))
+            };
             for (key, (by, write, is_new)) in self.net(&day, step) {
                 let (_, last, was_absent) = all[key];
-                if !is_new && !was_absent {
+                if !is_new && !was_absent && !was_own(key) {
                     // A rejected wipe still counts towards the deletions, but holds up none of the day's other edits.
                     edits += usize::from(
                         !write.deletes || step.contains(&id) || !self.is_rejected(by, key, &merged),
