@@ -28,7 +28,21 @@ Those with no test named were rejected by reasoning, and not built.
 | Relief as one sum of rejected and taken-back edits | Built first. Four of the review model's tests ended with work stuck. Rejections and taken-back edits are now compared separately, and a hold binds only while something is left to reject |
 | An upgraded depot signs its old policy as a new choice | Each late depot, backup or bundle would bring back limits that had been eased. Inherited values keep their edition, and have a name that leaves out the signer |
 
+## Why purges and write-offs stay outside the set
+
+Policies moved because a later value could outrank one that its signer had never heard of. We read the other two routes for such a loss, and found none, so neither was moved.
+
+| Case | A purge | A write-off |
+|---|---|---|
+| Decisions made apart | Purges only accumulate | So do write-offs, and a commit that turns up merges all the same |
+| A restore | A file beside the directory keeps it, and any peer tells it again (`a_restore_undoes_no_purge_under_any_name_or_in_its_backups`) | It is a commit, so vans and depots bring it back. If none has it, the work waits again and `status` names what it needs |
+| Bundles | All purges go whenever the two sums differ (`bundles_carry_attachments_receipts_and_purges`) | It travels as any commit does |
+| A revoked signer | A depot that knows the purge signs it again (`a_purge_goes_on_spreading_after_its_signer_has_left`). Otherwise the operator is asked | It is barred with its author's other commits, and the work waits |
+
+Moving them would also cost something. A revoked depot's unlisted decisions count where they are stricter, which for a purge would let a thief destroy files after the revocation.
+Every member holds the set in memory, and purges have no bound. A write-off changes what mainline merges, so it has to be in the ledger for equal commits to give equal mainlines.
+
 ## What is left
 
-Purges and the fresh starts after an acceptance still have their own routes. A write-off is still a commit.
+The fresh starts after an acceptance still have their own route.
 No decision is ever dropped, and a bundle between depots carries them all, as it does admissions.
