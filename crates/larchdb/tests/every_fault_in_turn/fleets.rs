@@ -27,6 +27,7 @@ pub struct Fleet {
     /// For the depot and the van: an edited export that has been imported, and whose edit was then changed back.
     pub files: Vec<Vec<u8>>,
     pub commits_before_the_long_log: usize,
+    is_of_format_1: bool,
 }
 
 /// The time is that of the stored fleet, which its certificates need.
@@ -137,10 +138,15 @@ impl Fleet {
                 load(&from.join(&name), disk, &to.join(&name));
             }
         }
-        let fleet = Fleet::default();
+        let fleet = Fleet { is_of_format_1: true, ..Fleet::default() };
         load(&frozen::fixture("depot-1"), &fleet.depot, Path::new(DIR));
         load(&frozen::fixture("van-1"), &fleet.van, Path::new(DIR));
         fleet
+    }
+
+    /// The manual's step after an upgrade from 0.1.
+    pub fn confirm_members(&self, depot: &Replica) -> larchdb::Result<()> {
+        if self.is_of_format_1 { depot.confirm_members().map(drop) } else { Ok(()) }
     }
 
     pub fn with_its_log_sealed(&self, victim: Victim) -> Fleet {
@@ -154,6 +160,7 @@ impl Fleet {
     pub fn with_a_long_log(&self, victim: Victim) -> Fleet {
         let mut fleet = self.copy();
         let (depot, van) = (open(&fleet.depot), open(&fleet.van));
+        self.confirm_members(&depot).unwrap();
         let replica = if victim == Victim::Depot { &depot } else { &van };
         replica.gc().unwrap();
         fleet.commits_before_the_long_log =

@@ -35,6 +35,7 @@ impl Manual<'_> {
                 open().unwrap()
             })
         });
+        fleet.confirm_members(&depot).unwrap();
         Manual { fleet, depot, van }
     }
 
@@ -72,7 +73,8 @@ pub fn every_step(fleet: &Fleet, victim: Victim) -> bool {
         return false;
     };
     let (replica, peer) = if victim == Victim::Depot { (&depot, &van) } else { (&van, &depot) };
-    let steps: [&dyn Fn() -> larchdb::Result<()>; 4] = [
+    let steps: [&dyn Fn() -> larchdb::Result<()>; 5] = [
+        &|| fleet.confirm_members(&depot),
         &|| replica.repair(&serve(peer, &[]).address).map(drop),
         &|| {
             let mut bundle = Vec::new();
