@@ -9,7 +9,7 @@ use itertools::Itertools;
 use larch_model::Sides;
 use larch_model::oracle::{Deed, Intent, Occasion, Sight};
 use larch_workload::Random;
-use larchdb::{CommitId, Edit, Error, KeyRange, PolicyChange, Replica, Role};
+use larchdb::{Bytes, CommitId, Edit, Error, KeyRange, PolicyChange, Replica, Role};
 use tokio::time::sleep;
 
 use crate::crew::Task;
@@ -39,6 +39,15 @@ pub struct Decisions {
     pub rejections: BTreeMap<CommitId, BTreeSet<CommitId>>,
     /// The date towards whose limit each commit counts.
     pub dates: BTreeMap<CommitId, u64>,
+    wipes: Vec<Wipe>,
+}
+
+/// Deletions that a crew did not mean, unlike those of its ordinary saves.
+struct Wipe {
+    author: String,
+    keys: BTreeSet<Bytes>,
+    /// All that had been made by then.
+    earlier: BTreeSet<CommitId>,
 }
 
 impl History {
@@ -79,6 +88,16 @@ impl History {
             })?;
         }
         Ok(())
+    }
+
+    /// Whether the commit is its crew's first to delete the key since a wipe did.
+    fn holds_a_wipe_of(&self, id: CommitId, key: &Bytes) -> bool {
+        self.decisions.wipes.iter().filter(|wipe| wipe.keys.contains(key)).any(|wipe| {
+            let since =
+                self.commits.iter().filter(|(id, it)| it.author == wipe.author && !wipe.earlier.contains(id));
+            since.map(|(id, _)| *id).filter(|id| self.deletions(*id).any(|it| it.key == key)).min()
+                == Some(id)
+        })
     }
 
     fn deletions(&self, id: CommitId) -> impl Iterator<Item = &Deed> {
@@ -155,6 +174,17 @@ impl World {
         self.work(van, Task::Commit);
     }
 
+    fn wipe(&mut self, van: usize, keys: impl Iterator<Item = String>, good: Option<Edit>) {
+        let (keys, machine) = (keys.map(Bytes::from).collect_vec(), &self.machines[van]);
+        let shown = machine.known.branches.get(&format!("crew/{}", machine.name)).map(|it| &it.working);
+        self.history.decisions.wipes.push(Wipe {
+            author: machine.name.clone(),
+            keys: keys.iter().filter(|key| shown.is_none_or(|it| it.contains_key(*key))).cloned().collect(),
+            earlier: self.history.commits.keys().copied().collect(),
+        });
+        self.commit_on_default_branch(van, keys.into_iter().map(Edit::delete).chain(good).collect());
+    }
+
     fn act_under_review(&mut self, careless: &[usize], may_decide: bool) -> Option<()> {
         let van =
             self.choose(careless.iter().copied().filter(|&it| self.machines[it].is_running()).collect_vec())?;
@@ -162,10 +192,8 @@ impl World {
         let key = |offset: u64| format!("key-{:03}", first + offset);
         let good = Edit::put(key(8), self.random.pick(&["good", "better"]));
         match self.random.below(10) {
-            0..2 => {
-                self.commit_on_default_branch(van, (0..8).map(key).map(Edit::delete).chain([good]).collect())
-            }
-            2 => self.commit_on_default_branch(van, (0..3).map(key).map(Edit::delete).collect()),
+            0..2 => self.wipe(van, (0..8).map(key), Some(good)),
+            2 => self.wipe(van, (0..3).map(key), None),
             3 => self.commit_on_default_branch(van, vec![good]),
             4 => {
                 let task = self.random.pick(&[Task::Save, Task::Save, Task::Resolve]);
@@ -257,7 +285,7 @@ impl World {
 }
 
 impl History {
-    /// It must withdraw every deletion of a slip, and no write but a deletion or one that follows a rejected write.
+    /// It must withdraw every deletion of a wipe, and no write but a deletion or one that follows a rejected write.
     fn add_rejection(&mut self, depot: &Replica, id: CommitId, held: CommitId) -> Checked {
         let commit = depot.show(&id.to_string())?;
         let (base, parents) = commit.base().expect("a depot keeps its own commit");
@@ -282,7 +310,9 @@ impl History {
             Check::SlipsAreHeld
                 .require(is_due, || format!("{id:?} withdraws the good edit of {key:?} in {target:?}"))?;
         }
-        let spared = self.deletions(held).find(|deed| !withdrawn.contains(&(held, deed.key.clone())));
+        let wiped = |deed: &&Deed| self.holds_a_wipe_of(held, &deed.key);
+        let spared =
+            self.deletions(held).filter(wiped).find(|deed| !withdrawn.contains(&(held, deed.key.clone())));
         let is_whole = spared.is_none() || is_rejected(&held) || self.deletions(held).count() <= MOST_DELETES;
         Check::SlipsAreHeld.require(is_whole, || format!("{id:?} spares {spared:?}"))?;
 
