@@ -253,6 +253,28 @@ def upload_and_lose_the_answer(fleet: Fleet) -> dict[str, int]:
     return counts
 
 
+@pytest.mark.parametrize("route", ["forced", "by its path"])
+def test_a_typo_does_not_stand_alone_at_another_replica(fleet: Fleet, route: str) -> None:
+    key, first = next(it for it in fleet.values("depot").items() if it[0].startswith(DISTRICT))
+    fleet.larch("van-1", "checkout", fleet.file, "--prefix", DISTRICT)
+    sql(fleet.file, f"UPDATE work SET MAP = MAP || '?' WHERE ML = '{key}'")
+    sent = fleet.folder / "sent.gpkg"
+    sent.write_bytes(fleet.file.read_bytes())
+    fleet.larch("van-1", "checkin", sent)
+    fleet.sync("van-1")
+    typo = fleet.values("depot")[key]
+    sql(fleet.file, f"UPDATE work SET MAP = rtrim(MAP, '?') WHERE ML = '{key}'")
+    with pytest.raises(urllib.error.HTTPError) as refusal:
+        fleet.fetch("checkin", fleet.file.read_bytes())
+    assert b"edits that it has since taken back" in refusal.value.read()
+    if route == "forced":
+        fleet.fetch("checkin?force=true", fleet.file.read_bytes())
+    else:
+        fleet.checkin("depot")
+    [conflict] = fleet.larch("depot", "conflicts")
+    assert (conflict["key"], {side["value"] for side in conflict["sides"]}) == (key, {first, typo})
+
+
 def test_an_edit_that_is_made_again_after_it_was_taken_back_is_kept(fleet: Fleet) -> None:
     key, first = next(it for it in fleet.values("depot").items() if it[0].startswith(DISTRICT))
     fleet.fetch(f"checkout?prefix={DISTRICT}&name=work.gpkg")

@@ -17,4 +17,4 @@
 - An upload is refused unless it goes to the branch that last wrote the file, or is forced. That needs no knowledge, so it works before the first check-in's commit has arrived.
 - By its path a copy may be checked in anywhere. A row that was edited, and whose key a copy's notice covers, is one side of a conflict if it differs from what is stored. A notice names no cells, so the side is the whole row. Notices used to be read only if the file had some edit, and a row that was put back is none.
 
-The tests are `test_only_the_replica_that_issued_a_file_takes_its_upload` and `an_edit_that_is_taken_back_after_a_lost_answer_is_a_side_elsewhere_too`.
+The tests are `test_only_the_replica_that_issued_a_file_takes_its_upload`, `test_a_typo_does_not_stand_alone_at_another_replica` and `an_edit_that_is_taken_back_after_a_lost_answer_is_a_side_elsewhere_too`.
