@@ -1,5 +1,6 @@
 //! Work that travels in files: to the right replica or the wrong one, at once or long after, whole or damaged.
 
+use std::collections::BTreeSet;
 use std::io::Write;
 use std::rc::Rc;
 
@@ -105,6 +106,7 @@ impl World {
     /// Gives how many commits were said to be stuck.
     fn apply(&mut self, index: usize, carried: &Carried, must_fit: bool) -> Option<u64> {
         let before = self.standing(index);
+        let accepted = BTreeSet::from_iter(self.history.merged_at.keys().chain(&self.accepted).copied());
         let base = carried.bundle.bulk_base.filter(|_| !carried.bulk.is_empty());
         let (lacks_base, applied) = self.command(index, "applying a bundle", |replica| {
             let lacks_base = base.is_some_and(|base| replica.snapshot(&base.to_string()).is_err());
@@ -125,8 +127,21 @@ impl World {
         };
         let error = applied.err()?;
         self.machines[carried.maker].is_told_to_rekey |= error.to_string().contains("larch rekey");
+        // A depot keeps the barred commits of a dead key's bundle, and merges those that the fleet had accepted.
+        let may_move = self.machines[index].role == Role::Depot
+            && carried.bundle.commits > 0
+            && matches!(
+                error,
+                Error::Refused(
+                    Refusal::Revoked { .. } | Refusal::IssuerRevoked { .. } | Refusal::KeyReplaced { .. }
+                )
+            );
         trace::note(kind, error);
-        self.check_unmoved(index, before, |before, after| before == after);
+        let merged = Vec::from_iter(self.history.merged_at.keys().copied());
+        self.check_unmoved(index, before, |before, after| {
+            let is_no_news = |id| accepted.contains(id) || before.1.contains(id);
+            before == after || may_move && merged.iter().chain(&after.1).all(is_no_news)
+        });
         None
     }
 
