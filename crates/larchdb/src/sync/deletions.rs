@@ -7,7 +7,7 @@ use tokio::time::sleep;
 
 use super::Node;
 use crate::Result;
-use crate::history::deletions::{Deleted, Deletions};
+use crate::history::deletions::{Lists, ListsWanted};
 use crate::replica::current;
 use crate::replica::deletions::fold_deletions;
 use crate::sync::link::message::{Request, ask};
@@ -46,20 +46,21 @@ impl Node {
         loop {
             let wanted = self.work(move |node| {
                 let session = node.replica.session()?;
-                Deletions::to_ask_for(&session, current(&session)?.mainline.ledger, after)
+                ListsWanted::after(&session, current(&session)?.mainline.ledger, after)
             });
-            let commits = wanted.await?;
-            if commits.is_empty() {
+            let wanted = wanted.await?;
+            if wanted.commits.is_empty() {
                 return Ok(());
             }
-            let lists: Vec<Option<Deleted>> =
-                ask(&depot.caller, &Request::Deleted { commits: commits.clone() }).await?;
-            let Some(&last) = commits.iter().take(lists.len()).next_back() else { return Ok(()) };
+            let lists: Lists = ask(&depot.caller, &Request::Deleted { wanted: wanted.clone() }).await?;
+            let Some(&last) = wanted.commits.iter().take(lists.by_commit.len()).next_back() else {
+                return Ok(());
+            };
             after = Some(last);
             let storing = self.work(move |node| -> Result<()> {
-                let (session, answers) = (node.replica.session()?, commits.into_iter().zip(lists));
-                let batch = Deletions::hear(&session, answers.filter_map(|(id, list)| Some((id, list?))))?;
-                Ok(session.commit(batch).map(drop)?)
+                let session = node.replica.session()?;
+                let batch = wanted.hear(&session, current(&session)?.mainline, lists)?;
+                Ok(batch.map(|batch| session.commit(batch)).transpose().map(drop)?)
             });
             storing.await?;
         }

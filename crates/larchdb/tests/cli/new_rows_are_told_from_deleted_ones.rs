@@ -83,10 +83,11 @@ fn every_replica_refuses_just_the_deleted_keys() {
         let office = Office::with_keys(6000);
         office.join("early-van", "");
         office.join("early-device", "--only p/");
+        office.join("vans-device", "--only p/");
         office.delete((0..count).map(|number| key(2 * number)));
         // It comes and goes between two syncs.
         office.save(put(&[key(3)]));
-        office.delete([key(3)]);
+        office.delete((0..count / 10).map(|number| key(11_000 + 2 * number)).chain([key(3)]));
         office.join("late-van", "");
         office.join("late-device", "--only p/");
         office.join("widened-device", "--only q/");
@@ -94,7 +95,11 @@ fn every_replica_refuses_just_the_deleted_keys() {
         for replica in ["early-van", "early-device", "widened-device"] {
             office.sync(replica, &office.address);
         }
+        let (server, at_van) = office.larch.serve("early-van");
+        office.sync("vans-device", &at_van);
+        drop(server);
         let keys = [0, 1, 2, 3, 5].map(key);
+        assert_eq!(office.refused("vans-device", &keys), [0, 2, 3].map(key));
         for replica in ["depot", "early-van", "early-device", "late-van", "late-device", "widened-device"] {
             assert_eq!(office.refused(replica, &keys), [0, 2, 3].map(key), "on {replica}");
             office.larch.fails(4, &format!("-C {replica} import rows.jsonl"), "newer than the deletion of");

@@ -13,8 +13,8 @@ use crate::{MAX_KEY, Result};
 /// A wipe costs a link almost nothing, and a list of all its keys could take the night.
 pub const MOST_LISTED: usize = 100_000;
 pub const MOST_LIST_BYTES: usize = 1 << 20;
-/// Every van keeps each summary for good.
-const LONGEST_WORD: usize = 2048;
+/// A summary goes to every van beside the step that has the same keys. A longer list costs more than asking.
+const LONGEST_LIST_IN_A_SUMMARY: usize = 64;
 /// Starts the word among a summary's notices, which are in hex.
 const WORD_MARK: char = '-';
 const BOUND_BYTES: usize = 32;
@@ -80,18 +80,20 @@ impl Deleted {
         (most_deleted(id, summary) > 0).then(told)
     }
 
-    /// Tells as much as the commit's message leaves room for.
+    /// Tells nothing if the commit's message leaves no room.
     pub fn add_to(self, summary: &mut Summary) {
-        let brief =
-            if let Deleted::These(list) = &self { Some(Deleted::Within(span(list.keys()))) } else { None };
-        let words =
-            [self].into_iter().chain(brief).map(|it| format!("{WORD_MARK}{}", hex::encode(encode(&it))));
+        let told = match &self {
+            Deleted::These(list) if encode(list).len() > LONGEST_LIST_IN_A_SUMMARY => {
+                Deleted::Within(span(list.keys()))
+            }
+            _ => self,
+        };
+        let word = format!("{WORD_MARK}{}", hex::encode(encode(&told)));
         let others =
             summary.imports.iter().flat_map(|it| it.split(' ')).filter(|it| !it.starts_with(WORD_MARK));
         let others = others.collect_vec();
-        let mut texts =
-            words.filter(|it| it.len() <= LONGEST_WORD).map(|it| [&others[..], &[&it]].concat().join(" "));
-        let fitting = texts.find(|it| it.len() <= Summary::room_for_imports(&summary.message));
+        let text = [&others[..], &[&word]].concat().join(" ");
+        let fitting = Some(text).filter(|it| it.len() <= Summary::room_for_imports(&summary.message));
         summary.imports = fitting.or((!others.is_empty()).then(|| others.join(" ")));
     }
 }

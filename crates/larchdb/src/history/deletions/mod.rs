@@ -1,8 +1,9 @@
 //! The keys that mainline has ever deleted, so that a file with no stamps brings none back unasked.
 //!
-//! A commit's summary lists its deletions if they are few, and a depot lists the others on request. Each full replica
+//! A commit's summary lists its deletions if they are few, and a van learns the others from its own steps and a depot. Each full replica
 //! folds those lists into one tree, so no import reads more of the ledger than is new. A device gets its part with its slice.
 
+mod asking;
 mod list;
 mod slices;
 
@@ -14,17 +15,17 @@ use larch_store::{Batch, Session};
 use larch_tree::{Coverage, Edit, KeyRange, Tree};
 use serde::{Deserialize, Serialize};
 
+pub use self::asking::{Lists, ListsWanted};
 pub use self::list::{Deleted, most_deleted};
 use self::list::{KeyList, MOST_LISTED};
 pub use self::slices::{DeletionNews, SliceDeletions};
-use super::{CommitId, Ledger, Stored, Summary};
+use super::{CommitId, Ledger, Stored};
 use crate::Result;
 use crate::encoding::{decode, encode};
 use crate::tables::{COMMITS, DELETIONS};
 
 /// So many commits that delete nothing are read again by each import, to spare a write for each step.
 const MOST_UNFOLDED: usize = 1000;
-const MOST_ASKED: usize = 1000;
 
 /// What a full replica knows of the deletions in one ledger.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -51,6 +52,8 @@ impl Stored for Deletions {
 #[derive(Default)]
 pub struct KnownDeletions {
     folded: Tree,
+    /// The part of that tree which counts.
+    folded_within: Coverage,
     recent: BTreeSet<Bytes>,
     /// The commits whose keys are in neither, with where those lie.
     pub unlisted: BTreeMap<CommitId, Coverage>,
@@ -64,7 +67,11 @@ impl KnownDeletions {
             return Ok(SliceDeletions::read(session)?.into());
         }
         let record = Deletions::read(session)?;
-        let mut known = KnownDeletions { folded: record.keys, ..KnownDeletions::default() };
+        let mut known = KnownDeletions {
+            folded: record.keys,
+            folded_within: Coverage::all(),
+            ..KnownDeletions::default()
+        };
         for item in record.unlisted_in(session, ledger, KeyRange::ALL) {
             known.add(item?);
         }
@@ -73,10 +80,19 @@ impl KnownDeletions {
     }
 
     fn add_gains(&mut self, session: &Session, record: &Deletions, old: Ledger, new: Ledger) -> Result<()> {
+        let mut spans = Vec::from_iter(self.folded_within.ranges());
         for gained in new.gained_since(session, old) {
             let (id, summary) = gained?;
-            record.recall(session, id, &summary)?.into_iter().for_each(|deleted| self.add((id, deleted)));
+            match Deleted::told_by(id, &summary) {
+                Some(Deleted::Within(span)) => match record.noted(session, id)? {
+                    // A van has its keys, but no list of which those are.
+                    None if record.through.has_merged(session, id)? => spans.extend(span.ranges()),
+                    noted => self.add((id, noted.unwrap_or(Deleted::Within(span)))),
+                },
+                told => told.into_iter().for_each(|told| self.add((id, told))),
+            }
         }
+        (self.folded, self.folded_within) = (record.keys, spans.into_iter().collect());
         Ok(())
     }
 
@@ -132,48 +148,6 @@ impl Deletions {
         record.take_in(session, learnt)?;
         DELETIONS.set(&mut batch, &(), &Deletions { through: ledger, ..record });
         Ok(Some(batch))
-    }
-
-    /// The next commits whose lists only a depot can give.
-    pub fn to_ask_for(session: &Session, ledger: Ledger, after: Option<CommitId>) -> Result<Vec<CommitId>> {
-        let later = after.map_or(KeyRange::ALL, |id| ([&id.to_bytes()[..], &[0]].concat()..).into());
-        let unlisted = Deletions::read(session)?.unlisted_in(session, ledger, later);
-        unlisted
-            .filter_map_ok(|(id, it)| matches!(it, Deleted::Within(_)).then_some(id))
-            .take(MOST_ASKED)
-            .collect()
-    }
-
-    /// For the first of `commits`: as many as make one message, and at least one.
-    pub fn answer(session: &Session, commits: &[CommitId]) -> Result<Vec<Option<Deleted>>> {
-        let (record, mut answer, mut bytes) = (Deletions::read(session)?, Vec::new(), 0);
-        for &id in commits.iter().take(MOST_ASKED) {
-            answer.push(record.list_of(session, id)?);
-            bytes += encode(&answer.last()).len();
-            if bytes >= list::MOST_LIST_BYTES / 4 {
-                break;
-            }
-        }
-        Ok(answer)
-    }
-
-    /// What stores a depot's answers.
-    pub fn hear(session: &Session, answers: impl Iterator<Item = (CommitId, Deleted)>) -> Result<Batch> {
-        let (mut batch, mut learnt) = (Batch::default(), Learnt::default());
-        DELETIONS.expect_unchanged(&mut batch, session, &())?;
-        let mut record = Deletions::read(session)?;
-        answers.for_each(|(id, deleted)| learnt.add(id, deleted));
-        record.take_in(session, learnt)?;
-        DELETIONS.set(&mut batch, &(), &record);
-        Ok(batch)
-    }
-
-    /// The most that is known of a commit without reading it.
-    fn recall(&self, session: &Session, id: CommitId, summary: &Summary) -> Result<Option<Deleted>> {
-        Ok(match Deleted::told_by(id, summary) {
-            Some(told @ Deleted::Within(_)) => self.noted(session, id)?.or(Some(told)),
-            told => told,
-        })
     }
 
     fn noted(&self, session: &Session, id: CommitId) -> Result<Option<Deleted>> {

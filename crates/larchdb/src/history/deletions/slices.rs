@@ -89,7 +89,11 @@ impl KnownDeletions {
             }
         }
         let unknown = Coverage::from_iter(unknown);
-        let folded = wanted.without(&unknown).ranges().flat_map(|range| self.folded.range(session, range));
+        let folded = wanted
+            .intersection(&self.folded_within)
+            .without(&unknown)
+            .ranges()
+            .flat_map(|range| self.folded.range(session, range));
         add(&mut folded.map(|entry| Ok(entry?.0)))?;
         add(&mut self.recent.iter().filter(|key| wanted.contains(key)).cloned().map(Ok))?;
         Ok(unknown)

@@ -8,7 +8,6 @@ use crate::encoding::encode;
 use crate::exchange::calls::CallBatch;
 use crate::exchange::no_delta::NoDelta;
 use crate::exchange::route::{Holdings, MOST_HOLDINGS};
-use crate::history::deletions::Deletions;
 use crate::history::packs::OldCommits;
 use crate::replica::coverage::Screen;
 use crate::replica::inherited_dates::{arrivals_from, places_after};
@@ -83,10 +82,10 @@ impl Node {
                 let _turn = self.coders.turn(0, || false).await;
                 encode(&self.work(gather).await?)
             }
-            Request::Deleted { commits } => {
+            Request::Deleted { wanted } => {
                 Access::require_readable(&peer.certificate, &Coverage::all())?;
                 let _turn = self.coders.turn(0, || false).await;
-                encode(&self.work(move |node| Deletions::answer(&node.replica.session()?, &commits)).await?)
+                encode(&self.work(move |node| wanted.answer(&node.replica.session()?)).await?)
             }
             Request::Arrivals { first } => {
                 peer.certificate.require_depot()?;
