@@ -174,7 +174,7 @@ impl World {
         self.work(van, Task::Commit);
     }
 
-    fn wipe(&mut self, van: usize, keys: impl Iterator<Item = String>, good: Option<Edit>) {
+    fn wipe(&mut self, van: usize, keys: impl Iterator<Item = String>, good: Edit) {
         let (keys, machine) = (keys.map(Bytes::from).collect_vec(), &self.machines[van]);
         let shown = machine.known.branches.get(&format!("crew/{}", machine.name)).map(|it| &it.working);
         self.history.decisions.wipes.push(Wipe {
@@ -182,7 +182,7 @@ impl World {
             keys: keys.iter().filter(|key| shown.is_none_or(|it| it.contains_key(*key))).cloned().collect(),
             earlier: self.history.commits.keys().copied().collect(),
         });
-        self.commit_on_default_branch(van, keys.into_iter().map(Edit::delete).chain(good).collect());
+        self.commit_on_default_branch(van, keys.into_iter().map(Edit::delete).chain([good]).collect());
     }
 
     fn act_under_review(&mut self, careless: &[usize], may_decide: bool) -> Option<()> {
@@ -192,8 +192,8 @@ impl World {
         let key = |offset: u64| format!("key-{:03}", first + offset);
         let good = Edit::put(key(8), self.random.pick(&["good", "better"]));
         match self.random.below(10) {
-            0..2 => self.wipe(van, (0..8).map(key), Some(good)),
-            2 => self.wipe(van, (0..3).map(key), None),
+            0..2 => self.wipe(van, (0..8).map(key), good),
+            2 => self.commit_on_default_branch(van, (0..3).map(key).map(Edit::delete).collect()),
             3 => self.commit_on_default_branch(van, vec![good]),
             4 => {
                 let task = self.random.pick(&[Task::Save, Task::Save, Task::Resolve]);
