@@ -12,6 +12,8 @@ use crate::history::{CommitId, Ledger, Stored};
 use crate::limits::limits;
 use crate::tables::{COMMITS, MAINLINE, PACKING};
 
+const CANDIDATE_GOALS: usize = 8;
+
 /// How far packing has got. If it is lost, every commit is looked at once more.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Packing {
@@ -59,11 +61,18 @@ fn with_goal(session: &Session) -> Result<Option<Packing>> {
     if old < least {
         return Ok(None);
     }
-    // A ledger that a commit names is kept in any case, so the goal takes no room.
-    let goal = match newest.at_rank(session, old.min(newest.len() - 1))? {
-        _ if old == newest.len() => Some(newest),
-        Some((id, _)) => COMMITS.get(session, &id)?.map(|held| held.ledger),
-        None => None,
-    };
+    let goal = if old == newest.len() { Some(newest) } else { fullest_ledger_near(session, newest, old)? };
     Ok(goal.filter(|goal| goal.len() >= least).map(|goal| Packing { goal, ..packing }))
+}
+
+/// A ledger that a commit names is kept in any case, so it takes no room as a goal. Any one commit may have been made
+/// far behind mainline, so this looks at a few.
+fn fullest_ledger_near(session: &Session, newest: Ledger, rank: u64) -> Result<Option<Ledger>> {
+    let mut ledgers = Vec::new();
+    for rank in (0..=rank).rev().take(CANDIDATE_GOALS) {
+        if let Some((id, _)) = newest.at_rank(session, rank)? {
+            ledgers.extend(COMMITS.get(session, &id)?.map(|held| held.ledger));
+        }
+    }
+    Ok(ledgers.into_iter().max_by_key(|it| it.len()))
 }
