@@ -48,6 +48,11 @@ class Version(Ordered):
         return self._now().stamp()
 
     @property
+    def cursor(self) -> str:
+        """Starts a watch from this version, as `watch(since=cursor)`. It also says which keys are provisional."""
+        return self._now().watch_cursor()
+
+    @property
     def origin(self) -> str:
         """Where in history this version stands: its mainline, and any commits and saves beyond that."""
         return self._now().origin()
@@ -231,6 +236,13 @@ class Snapshot(Version):
 
     def _now(self) -> _native.Snapshot:
         return self._snapshot
+
+    @property
+    def stamp(self) -> str:
+        """The hash of the contents and of every open conflict's sides, for `Branch.expecting`."""
+        # A watch may start from it, and must then know which keys were provisional.
+        self._replica.note_scan(self._snapshot)
+        return self._snapshot.stamp()
 
     def _get(self, key: Data) -> bytes | None:
         return self._snapshot.get(key)

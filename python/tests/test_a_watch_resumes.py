@@ -26,3 +26,13 @@ def test_an_empty_bound_resolves_nothing(depot: Replica, main: Branch) -> None:
         with pytest.raises(InvalidError, match="empty"):
             main.resolve(prefix, start=start, stop="z")
     assert main.resolve() == 1
+
+
+def test_from_a_snapshots_cursor_or_stamp(main: Branch) -> None:
+    main["k"] = "a"
+    read = main.snapshot()
+    main["k"] = "b"
+    for since in (read.cursor, read.stamp):
+        moved = main.watch(since=since).wait(timeout=0)
+        assert moved is not None
+        assert [(it.key, it.new) for it in moved.changes()] == [(b"k", b"b")]

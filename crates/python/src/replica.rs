@@ -147,6 +147,14 @@ impl Replica {
         Ok(self.read(py, |replica| replica.snapshot(revision))?.into())
     }
 
+    fn note_scan(&self, py: Python, snapshot: &Snapshot) -> Result<()> {
+        let snapshot = snapshot.0.get()?;
+        self.read(py, |replica| {
+            replica.note_scan(snapshot);
+            Ok(())
+        })
+    }
+
     fn snapshot_of(&self, py: Python, revision: &str, keys: Keys) -> Result<Snapshot> {
         Ok(self.read(py, |replica| replica.snapshot_of(revision, keys.0))?.into())
     }

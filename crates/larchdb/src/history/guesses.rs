@@ -99,6 +99,10 @@ impl Guesses {
         Ok(Guesses { edits, ..Guesses::of_withdrawals(sight, head, &known)? })
     }
 
+    pub(super) fn none(session: &Session) -> Guesses {
+        Guesses { session: session.clone(), ledger: Ledger::default(), marks: Vec::new(), edits: Vec::new() }
+    }
+
     /// Without the overtaken edits. `known` is the record of `head`.
     pub(super) fn of_withdrawals(sight: &Sight, head: &BranchHead, known: &Withdrawals) -> Result<Guesses> {
         let (session, ledger, mut marks) = (sight.session.clone(), head.mainline.ledger, Vec::new());

@@ -73,6 +73,18 @@ impl ProvisionalKeys {
         })
     }
 
+    /// Just the `keys` of that tree.
+    pub(crate) fn listed(session: &Session, keys: Tree) -> ProvisionalKeys {
+        ProvisionalKeys {
+            session: session.clone(),
+            withdrawn: Guesses::none(session),
+            overtaken: vec![Written { change: Change::default(), marks: keys }],
+            pieces: BTreeSet::new(),
+            lookups: AtomicUsize::new(0),
+            gathered: OnceLock::new(),
+        }
+    }
+
     /// Whether there are none.
     pub fn is_empty(&self) -> bool {
         self.withdrawn.is_empty() && self.overtaken.iter().all(Written::is_empty)

@@ -71,6 +71,7 @@ impl Replica {
 
     pub(crate) fn drop_old_history(&self, is_full: bool) -> Result<()> {
         passed::forget(self)?;
+        super::rescue::unless_damaged(self.collect_scans())?;
         let (settings, space) = (self.settings()?, self.room().space()?);
         let calendar = self.calendar(&self.session()?)?;
         let past = |count: u32| if count == 0 { ALL_EXPIRED } else { calendar.older_than(days(count)) };

@@ -36,6 +36,8 @@ schema! {
     CREW_CURSORS = "crew-cursor/", Hash => crate::replica::watch::passed::CrewCursor, Derived;
     /// Versions with provisional keys that have been scanned since then, by stamp.
     SCAN_CURSORS = "scan-cursor/", Hash => crate::replica::watch::scans::ScanCursor, Derived;
+    /// The keys that such scans marked, once a collection may have dropped what their cursors need.
+    SCANNED_MARKS = "scanned-marks/", Hash => crate::replica::watch::scans::ScannedMarks, Derived, Drop;
     /// The commit that holds a move, and the moves below it down to the next entry.
     HELD_BY = "undo-held/", undo::Place => CommitId, Derived;
     /// The commit of joins that a save made as it was saved, which is as much a part of it as the move.

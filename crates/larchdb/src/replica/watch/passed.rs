@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::history::{BranchHead, Stored, Version, plain_record, tables};
 use crate::replica::rescue::unreadable;
 use crate::replica::{HeadEdit, commit_if_any, current, undo};
-use crate::tables::{CREW_CURSORS, MOVES, PASSED, SCAN_CURSORS};
+use crate::tables::{CREW_CURSORS, MOVES, PASSED};
 use crate::{Replica, Result, Snapshot};
 
 /// The log is copied whenever it has gained this many moves, which is half of what it holds. So few records are
@@ -110,7 +110,7 @@ fn readable(session: &Session, mut versions: Vec<Version>) -> Result<Vec<Version
     Ok(versions)
 }
 
-pub fn find(session: &Session, is_it: impl Fn(&Version) -> bool) -> Result<Option<Version>> {
+pub fn find(session: &Session, is_it: impl FnMut(&Version) -> bool) -> Result<Option<Version>> {
     let all = PASSED.all(session).map_ok(|(_, passed)| passed.versions).flatten_ok();
     all.process_results(|mut versions| versions.find(is_it))
 }
@@ -139,6 +139,5 @@ pub fn forget(replica: &Replica) -> Result<()> {
     let (session, mut batch) = (replica.session()?, Batch::default());
     PASSED.keys(&session)?.iter().for_each(|key| PASSED.remove(&mut batch, key));
     CREW_CURSORS.keys(&session)?.iter().for_each(|stamp| CREW_CURSORS.remove(&mut batch, stamp));
-    SCAN_CURSORS.keys(&session)?.iter().for_each(|stamp| SCAN_CURSORS.remove(&mut batch, stamp));
     commit_if_any(&session, batch)
 }

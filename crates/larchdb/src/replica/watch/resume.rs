@@ -46,10 +46,11 @@ impl Snapshot {
     }
 
     /// The provisional keys that this version had for the maker of `cursor`. Others may have had its stamp too.
-    fn marked_in(&self, cursor: &str, find: FindMainline) -> Result<ProvisionalKeys> {
+    pub(super) fn marked_in(&self, cursor: &str) -> Result<ProvisionalKeys> {
         let mut head = BranchHead { tips: Vec::new(), ..self.head.clone() };
         if cursor.contains(HAS_GUESSES) {
-            (head.mainline, head.tips) = origin_by(&self.session, cursor, find)?.ok_or(Error::Expired)?;
+            (head.mainline, head.tips) =
+                origin_by(&self.session, cursor, dates::any_mainline)?.ok_or(Error::Expired)?;
         }
         let unmerged = Change { before: head.mainline.version, after: head.working };
         match self.guesses_of(&head, cursor.ends_with(HAS_GUESSED_SAVES).then_some(unmerged)) {
@@ -82,11 +83,8 @@ impl Replica {
     pub(super) fn resume_point_at_any_age(&self, branch: &str, since: &str) -> Result<Snapshot> {
         let mut version = self.resume_point_by(branch, since, dates::any_mainline)?;
         if let Some(rest) = since.strip_prefix(&version.stamp().to_string()) {
-            let scanned = rest.is_empty().then(|| scans::marked_cursors(&version.session, version.stamp()));
-            let scanned = scanned.transpose()?.unwrap_or_default();
-            let cursors = scanned.iter().map(String::as_str).chain([since]);
-            let marked =
-                cursors.map(|cursor| version.marked_in(cursor, dates::any_mainline)).try_collect()?;
+            let mut marked = if rest.is_empty() { scans::marks_shown(&version)? } else { Vec::new() };
+            marked.push(version.marked_in(since)?);
             version.shown = Some(Arc::new(Shown(marked)));
         }
         Ok(version)
@@ -127,7 +125,11 @@ impl Replica {
     }
 
     /// Looks among the versions that are stored whole.
-    fn kept(&self, now: &Snapshot, is_it: impl Fn(&Version) -> bool) -> Result<Option<BranchHead>> {
+    pub(super) fn kept(
+        &self,
+        now: &Snapshot,
+        mut is_it: impl FnMut(&Version) -> bool,
+    ) -> Result<Option<BranchHead>> {
         let session = &now.session;
         let named = tables::BRANCHES.all(session).chain(tables::TAGS.all(session)).map_ok(|(_, head)| head);
         let mainlines = tables::RETAINED.all(session).map_ok(|(_, it)| BranchHead::at(it.mainline));
@@ -135,13 +137,13 @@ impl Replica {
             named.chain(mainlines).chain([now.head.clone(), BranchHead::at(Mainline::default())].map(Ok))
         {
             let head = head?;
-            if let Some(working) = [head.working, head.sealed].into_iter().find(&is_it) {
+            if let Some(working) = [head.working, head.sealed].into_iter().find(&mut is_it) {
                 return Ok(Some(BranchHead { working, ..head }));
             }
         }
         let logs =
             tables::BRANCHES.keys(session)?.into_iter().map(|name| undo::whole_versions(session, &name));
-        let saved = logs.flatten_ok().process_results(|mut versions| versions.find(&is_it))?;
+        let saved = logs.flatten_ok().process_results(|mut versions| versions.find(&mut is_it))?;
         let saved = if saved.is_some() { saved } else { passed::find(session, is_it)? };
         Ok(saved.map(|working| BranchHead { working, ..now.head.clone() }))
     }
