@@ -10,6 +10,11 @@ A disk image learns that it went back only from a peer, and may have taken steps
 
 A lost commit of its own has a date, which lies in the gap. A lost step has none, so the depot fetches that mainline's ledger from the peer. The image started after the last of those commits was sealed, and before it took one that the ledger lacks. It refuses the time between the steps on either side. That can include a few steps from before the image was made. It trusts the clocks that sealed those commits not to be far ahead.
 
-The time at which the peer was last seen was rejected as a bound, since a lost mainline can reach a peer through another.
+The gap includes the second of the last step before it, since the original may have merged more in that second. A time with a fraction is also refused in the second in which the gap ends.
+
+A peer's first news says how long it has had its mainline. That was rejected as a bound, since a lost mainline can reach a peer through another. It still tells whether a known gap explains the mainline,
+so a second loss within the week is found, and it serves if the ledger does not come. It is an age and not a date, so a clock that is steadily wrong does no harm.
+
+Depots that were [cloned from an image](a-clone-answers-for-its-sources-dates.md) find the same gap.
 
 Until a peer shows it something, an image has the same bytes as a depot that was switched off for that time, for which the old mainline is the right answer. [No replica can tell the two apart](what-survives-a-restore.md#what-is-left).

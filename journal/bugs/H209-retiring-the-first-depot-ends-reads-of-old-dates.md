@@ -10,6 +10,6 @@
 
 **Cost.** Two new requests. The clone takes three more round trips, and one for each 2,048 steps or commits. It stores as much for them as its source does.
 
-**Limit.** A source on 0.3 does not know the requests. A depot that was cloned earlier gains nothing.
+**Limit.** A depot that was cloned earlier gains nothing.
 
 **Test.** `a_cloned_depot_reads_the_dates_of_its_source_and_so_does_its_own_clone`.

@@ -8,8 +8,6 @@
 
 **Fix.** It reads the clock first, and vouches only for the seconds before.
 
-A plain copy has no date, and at first still answered for the second of its last step. It now refuses that second too.
+A plain copy has no date, and at first still answered for the second of its last step. So did a disk image that took more steps before it learnt of its loss. Both now refuse that second.
 
-**Open.** By reading, a disk image that takes more steps before it learns of its loss still answers for that second.
-
-**Test.** `a_restored_depot_refuses_just_the_dates_that_it_lost` and `a_plain_copy_refuses_the_second_of_its_last_step`.
+**Test.** `a_restored_depot_refuses_just_the_dates_that_it_lost`, `a_plain_copy_refuses_the_second_of_its_last_step` and `an_image_that_has_taken_more_steps_refuses_the_second_of_its_last_old_one`.

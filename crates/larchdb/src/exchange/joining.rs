@@ -13,6 +13,7 @@ use crate::encoding::digest;
 use crate::history::{CommitId, Forks, Mainline, Stored, Version, index, plain_record, tables};
 use crate::replica::commits::Commits;
 use crate::replica::coverage::Wanted;
+use crate::replica::inherited_dates::forget_copied_dates;
 use crate::replica::{Lock, Locked, Recovery, current, inherit_recovery, migrated};
 use crate::streams::join;
 use crate::tables::{
@@ -176,6 +177,7 @@ pub fn finish_clone(replica: &Replica, invitation: &Invitation) -> Result<()> {
             return Err(Error::Peer("mainline moved as the clone ended; run it again to finish".into()));
         }
         while index::tend(&replica.session()?, index::Urgency::Now)? {}
+        forget_copied_dates(&session, &mut batch)?;
         Forks::index_all(&session, &mut batch, current(&session)?.mainline.ledger)?;
     } else {
         crate::replica::old_places::forget_all_places(&session, &mut batch)?;

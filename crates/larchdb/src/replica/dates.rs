@@ -43,6 +43,9 @@ pub(super) fn note(session: &Session, batch: &mut Batch, first: u64, mainlines: 
 /// The number of the arrival that was current so many `micros` into a `second`, or else at its end.
 fn arrival_at(session: &Session, second: u64, micros: Option<u64>) -> Result<u64> {
     let mut number = Timeline::current_at(session, second)?;
+    if micros.is_some() {
+        super::lapses::require_none_during(session, second)?;
+    }
     while let Some(micros) = micros
         && ARRIVALS.get(session, &number)?.is_some_and(|it| it.time == second)
     {

@@ -1,24 +1,33 @@
 //! A new depot takes its source's arrivals as its own, so that old dates can be read once the source has gone.
+//!
+//! Each page is stored aside as it comes, so a clone that is cut goes on from there.
 
 use std::collections::BTreeMap;
 
 use itertools::Itertools;
 use larch_store::{Batch, Session};
-use larch_tree::Hash;
+use larch_tree::{Hash, Tree};
+use larch_trust::PublicKey;
+use serde::{Deserialize, Serialize};
 
 use super::arrivals::{Arrival, Order, Placed};
+use super::heirs::{Ancestry, Heir};
+use super::lapses::{self, Lapse};
 use super::timeline::Timeline;
 use super::{Lock, current};
-use crate::history::{Ledger, Mainline, held};
+use crate::history::{Ledger, Mainline, Stored, held, plain_record};
 use crate::limits::limits;
-use crate::tables::{ARRIVAL_LEDGERS, ARRIVAL_MICROS, ARRIVALS, LAPSES, ORDER, TOTALS};
+use crate::tables::{
+    ARRIVAL_LEDGERS, ARRIVAL_MICROS, ARRIVALS, COPIED_ARRIVALS, COPIED_PLACES, ORDER, TOTALS,
+};
 use crate::tagged::tagged;
-use crate::{Replica, Result};
+use crate::{Error, Replica, Result};
 
 const COMMITS_PER_WRITE: usize = 1 << 14;
 
 tagged! {
     /// All that a depot has filed under an arrival's number.
+    #[derive(Clone, PartialEq)]
     pub struct ArrivalRecord {
         1 => number: u64,
         2 => arrival: Arrival,
@@ -27,19 +36,23 @@ tagged! {
     }
 }
 
+plain_record!(ArrivalRecord);
+
 tagged! {
     pub struct ArrivalsPage {
         1 => arrivals: Vec<ArrivalRecord>,
-        /// All of the depot's [lapses](super::lapses).
-        2 => lapses: Vec<(u64, u64)>,
+        /// All of the depot's.
+        2 => lapses: Vec<Lapse>,
+        3 => ancestry: Ancestry,
     }
 }
 
 impl ArrivalRecord {
-    fn read(session: &Session, (number, arrival): (u64, Arrival)) -> Result<ArrivalRecord> {
+    fn read(session: &Session, number: u64) -> Result<Option<ArrivalRecord>> {
+        let Some(arrival) = ARRIVALS.get(session, &number)? else { return Ok(None) };
         let (micros, ledger) =
             (ARRIVAL_MICROS.get(session, &number)?, ARRIVAL_LEDGERS.get(session, &!number)?);
-        Ok(ArrivalRecord { number, arrival, micros, ledger })
+        Ok(Some(ArrivalRecord { number, arrival, micros, ledger }))
     }
 
     fn write(&self, batch: &mut Batch) {
@@ -56,72 +69,141 @@ fn remove_arrival(batch: &mut Batch, number: u64) {
     ARRIVAL_LEDGERS.remove(batch, &!number);
 }
 
-pub fn arrivals_from(session: &Session, first: u64) -> Result<ArrivalsPage> {
-    let count = (first..=Order::read(session)?.arrivals()).take(limits().commits_packed_at_once).count();
-    let arrivals = ARRIVALS.from(session, &first).take(count).map(|it| ArrivalRecord::read(session, it?));
-    Ok(ArrivalsPage { arrivals: arrivals.try_collect()?, lapses: LAPSES.all(session).try_collect()? })
+/// A page for the depot with that key, which so becomes an [heir](super::heirs).
+pub fn arrivals_from(source: &Replica, heir: PublicKey, first: u64) -> Result<ArrivalsPage> {
+    source.despite_full_disk(|| source.note_heir(heir))?;
+    let session = source.session()?;
+    let numbers = (first..=Order::read(&session)?.arrivals()).take(limits().commits_packed_at_once);
+    Ok(ArrivalsPage {
+        arrivals: numbers.map(|number| ArrivalRecord::read(&session, number)).flatten_ok().try_collect()?,
+        lapses: lapses::all(&session)?,
+        ancestry: Ancestry::read(&session)?,
+    })
 }
 
 pub fn places_after(session: &Session, after: Option<Placed>) -> Result<Vec<Placed>> {
     Order::read(session)?.places_after(session, after).take(limits().commits_packed_at_once).collect()
 }
 
-/// The pages that a clone has had. Nothing is stored until it has them all.
-pub struct Inheritance {
-    session: Session,
-    mainline: Mainline,
-    arrivals: Vec<ArrivalRecord>,
-    lapses: Vec<(u64, u64)>,
+/// How much of its source's dates a clone has stored aside.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct CopiedPlaces {
+    source: PublicKey,
+    /// How many of `COPIED_ARRIVALS` count.
+    arrivals: u64,
     order: Order,
     last_placed: Option<Placed>,
 }
 
+impl CopiedPlaces {
+    fn none(source: PublicKey) -> CopiedPlaces {
+        CopiedPlaces { source, arrivals: 0, order: Order::default(), last_placed: None }
+    }
+}
+
+impl Stored for CopiedPlaces {
+    fn trees(&mut self) -> Vec<&mut Tree> {
+        self.order.trees()
+    }
+}
+
+/// What a page of arrivals has brought about.
+pub enum Arrivals {
+    NeedMore,
+    /// They lead to the clone's mainline.
+    Complete,
+    /// The source has no unbroken record that leads there.
+    Unavailable,
+}
+
+/// One attempt to copy the dates up to the clone's mainline.
+pub struct Inheritance {
+    session: Session,
+    mainline: Mainline,
+    copied: CopiedPlaces,
+    is_resumed: bool,
+    last: Option<ArrivalRecord>,
+    lapses: Vec<Lapse>,
+    ancestry: Ancestry,
+}
+
 impl Inheritance {
-    pub fn begin(session: Session) -> Result<Inheritance> {
-        let (arrivals, lapses, order, last_placed) = Default::default();
+    pub fn resume(session: Session, source: PublicKey) -> Result<Inheritance> {
+        let copied = COPIED_PLACES.get(&session, &())?.filter(|it| it.source == source);
+        let copied = copied.unwrap_or(CopiedPlaces::none(source));
         Ok(Inheritance {
             mainline: current(&session)?.mainline,
+            last: COPIED_ARRIVALS.get(&session, &copied.arrivals)?,
+            is_resumed: copied.arrivals > 0,
             session,
-            arrivals,
-            lapses,
-            order,
-            last_placed,
+            copied,
+            lapses: Vec::new(),
+            ancestry: Ancestry::default(),
         })
     }
 
-    /// The number of the next arrival, unless the last was that of the clone's mainline.
-    pub fn next_arrival(&self) -> Option<u64> {
-        let has_all = self.arrivals.last().is_some_and(|it| it.arrival.mainline == self.mainline.id());
-        (!has_all).then_some(self.arrivals.len() as u64 + 1)
+    /// A page begins with the last arrival that is here, which shows whether the source has been restored since.
+    pub fn first_of_next_page(&self) -> u64 {
+        self.copied.arrivals.max(1)
     }
 
-    /// False if the page had nothing to add.
-    pub fn add_arrivals(&mut self, page: ArrivalsPage) -> bool {
-        let had = self.arrivals.len();
+    pub fn add_arrivals(&mut self, page: ArrivalsPage) -> Result<Arrivals> {
+        if self.copied.arrivals > 0 && page.arrivals.first() != self.last.as_ref() {
+            return Ok(self.start_again());
+        }
+        let (had, mut batch) = (self.copied.arrivals, Batch::default());
         for record in page.arrivals {
-            if self.next_arrival() == Some(record.number) {
-                self.arrivals.push(record);
+            if !self.reaches_mainline() && record.number == self.copied.arrivals + 1 {
+                COPIED_ARRIVALS.set(&mut batch, &record.number, &record);
+                (self.copied.arrivals, self.last) = (record.number, Some(record));
             }
         }
-        self.lapses = page.lapses;
-        self.arrivals.len() > had
+        (self.lapses, self.ancestry) = (page.lapses, page.ancestry);
+        self.note_progress(batch)?;
+        Ok(match (self.reaches_mainline(), self.copied.arrivals > had) {
+            (true, _) => Arrivals::Complete,
+            (false, true) => Arrivals::NeedMore,
+            // An earlier attempt may have had a later mainline.
+            (false, false) if self.is_resumed => self.start_again(),
+            (false, false) => Arrivals::Unavailable,
+        })
+    }
+
+    fn start_again(&mut self) -> Arrivals {
+        (self.copied, self.last, self.is_resumed) = (CopiedPlaces::none(self.copied.source), None, false);
+        Arrivals::NeedMore
+    }
+
+    fn reaches_mainline(&self) -> bool {
+        self.last.as_ref().is_some_and(|it| it.arrival.mainline == self.mainline.id())
     }
 
     pub fn last_placed(&self) -> Option<Placed> {
-        self.last_placed
+        self.copied.last_placed
     }
 
     /// False if the page had nothing to add.
     pub fn add_places(&mut self, page: Vec<Placed>) -> Result<bool> {
-        let (mut places, had) = (BTreeMap::new(), self.last_placed);
-        for placed in page.into_iter().filter(|it| it.arrival <= self.arrivals.len() as u64) {
-            if self.mainline.ledger.has_merged(&self.session, placed.id)? {
-                self.last_placed = self.last_placed.max(Some(placed));
+        let (copied, mut places) = (&mut self.copied, BTreeMap::new());
+        for placed in page.into_iter().filter(|it| it.arrival <= copied.arrivals) {
+            if Some(placed) > copied.last_placed
+                && self.mainline.ledger.has_merged(&self.session, placed.id)?
+            {
+                copied.last_placed = Some(placed);
                 places.insert(placed.id, placed.place());
             }
         }
-        self.order.place(&self.session, places)?;
-        Ok(self.last_placed > had)
+        if places.is_empty() {
+            return Ok(false);
+        }
+        copied.order.place(&self.session, places)?;
+        self.note_progress(Batch::default())?;
+        Ok(true)
+    }
+
+    fn note_progress(&self, mut batch: Batch) -> Result<()> {
+        COPIED_PLACES.set(&mut batch, &(), &self.copied);
+        Ok(self.session.commit(batch)?)
     }
 
     /// Puts them in place of the clone's own arrivals. The last of those stays, and tells when it was cloned.
@@ -129,26 +211,40 @@ impl Inheritance {
     pub fn store(self, clone: &Replica) -> Result<bool> {
         let undated = self.undated()?;
         let _turn = clone.lock(Lock::Mainline)?;
-        let (session, mut batch, mut arrivals) = (clone.session()?, Batch::default(), self.arrivals);
+        let (session, mut batch) = (clone.session()?, Batch::default());
         let own = Order::read(&session)?;
-        let Some(last) = arrivals_from(&session, own.arrivals())?.arrivals.pop() else { return Ok(true) };
+        let Some(last) = ArrivalRecord::read(&session, own.arrivals())? else { return Ok(true) };
         if last.arrival.mainline != self.mainline.id() {
             return Ok(false);
         }
-        let count = arrivals.len() as u64 + 1;
-        arrivals.push(ArrivalRecord { number: count, ..last });
-        for record in arrivals.iter().rev() {
-            record.write(&mut batch);
+        let (count, heir) = (self.copied.arrivals + 1, Heir { key: clone.key(), until: last.arrival.time });
+        let copied = (1..count).rev().map(|number| {
+            let missing = || Error::Malformed(format!("clone: it lacks its source's date number {number}"));
+            COPIED_ARRIVALS.get(&session, &number)?.ok_or_else(missing)
+        });
+        let mut dates = Vec::new();
+        for record in [Ok(ArrivalRecord { number: count, ..last })].into_iter().chain(copied) {
+            let record = record?;
+            dates.push(record.arrival.time);
+            // An earlier attempt may have come this far.
+            if ArrivalRecord::read(&session, record.number)?.as_ref() != Some(&record) {
+                record.write(&mut batch);
+            }
             // Those beyond its own count for nothing yet, so they need not be stored with the rest.
             if record.number > own.arrivals() {
                 batch.take_if_long().map_or(Ok(()), |part| session.commit(part))?;
             }
         }
+        dates.reverse();
         (count + 1..=own.arrivals()).for_each(|number| remove_arrival(&mut batch, number));
-        Timeline::extend(&session, &mut batch, 1, &arrivals.iter().map(|it| it.arrival.time).collect_vec())?;
-        self.lapses.iter().for_each(|(start, end)| LAPSES.set(&mut batch, start, end));
+        Timeline::extend(&session, &mut batch, 1, &dates)?;
+        // Of those that start together, the last one stays.
+        for lapse in self.lapses.iter().sorted_by_key(|it| it.end) {
+            lapses::add(&session, &mut batch, lapse)?;
+        }
+        self.ancestry.store_for(&mut batch, heir, self.copied.source);
         TOTALS.keys(&session)?.iter().for_each(|key| TOTALS.remove(&mut batch, key));
-        ORDER.set(&mut batch, &(), &self.order.in_place_of(&own, count, undated));
+        ORDER.set(&mut batch, &(), &self.copied.order.in_place_of(&own, count, undated));
         session.commit(batch)?;
         Ok(true)
     }
@@ -156,14 +252,14 @@ impl Inheritance {
     /// The commits for which the source has no dates either.
     fn undated(&self) -> Result<Ledger> {
         let (session, mut undated) = (&self.session, Ledger::default());
-        if self.order.placed() == self.mainline.ledger.len() {
+        if self.copied.order.placed() == self.mainline.ledger.len() {
             return Ok(undated);
         }
         for some in &self.mainline.ledger.commits(session, &[]).chunks(COMMITS_PER_WRITE) {
             let mut commits = Vec::new();
             for commit in some {
                 let (id, _) = commit?;
-                if !self.order.lists(session, id)? {
+                if !self.copied.order.lists(session, id)? {
                     commits.push(held(session, id)?);
                 }
             }
@@ -171,4 +267,14 @@ impl Inheritance {
         }
         Ok(undated)
     }
+}
+
+/// For a clone that is finishing. Until then, a further attempt can use them.
+pub fn forget_copied_dates(session: &Session, batch: &mut Batch) -> Result<()> {
+    COPIED_PLACES.remove(batch, &());
+    for item in COPIED_ARRIVALS.all(session) {
+        COPIED_ARRIVALS.remove(batch, &item?.0);
+        batch.take_if_long().map_or(Ok(()), |part| session.commit(part))?;
+    }
+    Ok(())
 }

@@ -5,7 +5,7 @@ use larch_tree::Hash;
 use super::{Table, schema};
 use crate::history::index::{Tier, TierMerge};
 use crate::history::{CommitId, ForksIndexed, KeptLedger, MainlineId, Pair, Retained, Run, SlimJoins};
-use crate::replica::{arrivals, old_places, overnight, timeline, totals};
+use crate::replica::{arrivals, heirs, inherited_dates, old_places, overnight, timeline, totals};
 
 schema! {
     /// The replica's current mainline.
@@ -30,6 +30,16 @@ schema! {
     LAPSES = "lapse/", u64 => u64, Standing;
     /// On a disk image that has found what it is, but not yet which time it lost.
     LAPSE_UNPLACED = "lapse-unplaced", () => (), Standing;
+    /// On a depot: the clones through which its dates have come.
+    ANCESTRY = "ancestry", () => heirs::Ancestry, Standing;
+    /// On a depot: those that were cloned with its dates.
+    HEIRS = "heir/", Hash => heirs::Heir, Standing;
+    /// On a depot: the lapses that any depot has found in dates that it had given away.
+    HEIR_LAPSES = "heir-lapse/", Hash => heirs::HeirLapse, Standing;
+    /// During a depot's clone: its source's arrivals so far.
+    COPIED_ARRIVALS = "copied-arrival/", u64 => inherited_dates::ArrivalRecord, Derived;
+    /// During a depot's clone: which commits those brought, so far.
+    COPIED_PLACES = "copied-places", () => inherited_dates::CopiedPlaces, Derived, Drop;
     /// The root of each arrival's ledger, under the complement of its number.
     ARRIVAL_LEDGERS = "arrival-ledger/", u64 => Hash, Derived;
     /// The order in which mainline took its commits here.

@@ -90,6 +90,8 @@ pub fn samples(Thawed { depot, van, .. }: &Thawed, blocks: Vec<Bytes>) -> Vec<(&
         vouchers: Vec::new(),
         is_resting: None,
         your_head: None,
+        head_age: None,
+        heir_lapses: Default::default(),
     };
     let package =
         |cargo| encode(&Some(Package { commit: commit.clone(), signature, cargo, ledger_length: 3 }));

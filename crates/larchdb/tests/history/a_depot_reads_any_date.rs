@@ -12,12 +12,12 @@ use crate::http_support;
 use crate::support::members::roll_back;
 use crate::support::*;
 
-fn at(date: &str) -> Environment {
+pub(super) fn at(date: &str) -> Environment {
     let time = parse_time(date).unwrap();
     Environment { clock: Arc::new(move || time), ..Environment::default() }
 }
 
-fn write_on(dir: &Path, date: &str) {
+pub(super) fn write_on(dir: &Path, date: &str) {
     let depot = Replica::open_in(at(date), dir).unwrap();
     home(&depot)
         .save([Edit::put("last", date.to_owned()), Edit::put(format!("day/{date}"), "seen")])
@@ -41,7 +41,7 @@ fn depot_written_on(dir: &Path, dates: &[&str]) -> Replica {
 
 const MARCH: [&str; 4] = ["2025-03-01", "2025-03-03", "2025-03-05", "2025-03-07"];
 
-fn last_at(replica: &Replica, date: &str) -> Result<String, ErrorKind> {
+pub(super) fn last_at(replica: &Replica, date: &str) -> Result<String, ErrorKind> {
     replica
         .snapshot(&format!("main@{date}"))
         .map(|it| text(&it, "last").unwrap())

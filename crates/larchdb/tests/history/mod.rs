@@ -2,6 +2,7 @@
 
 mod a_branch_has_all_its_own_work;
 mod a_commit_carries_its_saves;
+mod a_copied_disk_is_not_believed;
 mod a_depot_reads_any_date;
 mod a_name_never_shadows_an_id;
 mod a_van_can_say_what_changed_overnight;

@@ -1,17 +1,18 @@
 //! What a depot asks of its peers, so as to know when mainline was what.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use crate::Result;
 use crate::history::Ledger;
-use crate::replica::arrivals::Order;
 use crate::replica::current;
-use crate::replica::inherited_dates::Inheritance;
+use crate::replica::heirs::HeirLapse;
+use crate::replica::inherited_dates::{Arrivals, Inheritance};
+use crate::replica::lapses::LostBy;
 use crate::sync::depot::Depot;
 use crate::sync::link::message::{Request, ask};
 use crate::sync::link::peer::Peer;
 use crate::sync::step::Step;
-use crate::tables::LAPSE_UNPLACED;
+use crate::{Error, Result};
 
 /// The peer's other news waits meanwhile, so that it still has that mainline.
 const LEDGER_COMES_WITHIN: Duration = Duration::from_secs(20);
@@ -19,11 +20,21 @@ const LEDGER_COMES_WITHIN: Duration = Duration::from_secs(20);
 impl Depot {
     /// For a clone that has all of history. It keeps its own dates if the `source` has none for its mainline.
     pub(super) async fn inherit_dates(&self, source: &Peer) -> Result<()> {
-        let mut dates = self.work(|depot| Inheritance::begin(depot.replica.session()?)).await?;
-        while let Some(first) = dates.next_arrival() {
-            if !dates.add_arrivals(ask(&source.caller, &Request::Arrivals { first }).await?) {
-                return Ok(());
+        let key = source.certificate.key();
+        let mut dates = self.work(move |depot| Inheritance::resume(depot.replica.session()?, key)).await?;
+        let mut arrivals = Arrivals::NeedMore;
+        while let Arrivals::NeedMore = arrivals {
+            let page = ask(&source.caller, &Request::Arrivals { first: dates.first_of_next_page() }).await?;
+            (arrivals, dates) = self.work(move |_| dates.add_arrivals(page).map(|it| (it, dates))).await?;
+        }
+        if let Arrivals::Unavailable = arrivals {
+            if self.view().commits > 0 {
+                tracing::warn!(
+                    "{} has no dates to pass on, so this depot can read only later ones",
+                    source.name()
+                );
             }
+            return Ok(());
         }
         let mut has_more = true;
         while has_more {
@@ -35,36 +46,61 @@ impl Depot {
         if is_stored { Ok(()) } else { Box::pin(self.inherit_dates(source)).await }
     }
 
-    /// For a `head` that this depot signed. If this is a disk image that lost it, its ledger tells which time was lost.
-    pub(in crate::sync) async fn hear_own_head(&self, peer: &Peer, head: Step) -> Result<()> {
+    pub(in crate::sync) async fn hear_heir_lapses(
+        &self,
+        peer: &Peer,
+        heard: BTreeSet<HeirLapse>,
+    ) -> Result<()> {
+        if !peer.is_depot() || heard.is_subset(&self.view().heir_lapses) {
+            return Ok(());
+        }
+        self.write(move |depot| depot.replica.despite_full_disk(|| depot.replica.hear_heir_lapses(&heard)))
+            .await
+    }
+
+    /// If this depot's dates lack the peer's `head` because a disk image lost it, its ledger tells which time was lost.
+    pub(in crate::sync) async fn look_for_lost_dates(
+        &self,
+        peer: &Peer,
+        head: Step,
+        age: Option<u64>,
+    ) -> Result<()> {
+        let is_own = head.signer() == self.replica.key();
+        if !is_own && age.is_none() {
+            return Ok(());
+        }
+        let taken = age.map(|age| self.replica.now().saturating_sub(age));
         let noticing = self.work(move |depot| {
-            depot.replica.notice_lost_step(&head)?;
-            depot.can_place_lapse(&head)
+            if is_own {
+                depot.replica.notice_lost_step(&head)?;
+            }
+            depot.replica.unplaced_loss(&head, taken)
         });
-        if noticing.await? {
-            let placed = tokio::time::timeout(LEDGER_COMES_WITHIN, Box::pin(self.place_lapse(peer))).await;
-            if !matches!(placed, Ok(Ok(()))) {
-                tracing::debug!(?placed, "the next peer with a lost mainline will be asked for its ledger");
+        let Some(lost_by) = noticing.await? else { return Ok(()) };
+        let placing = Box::pin(self.place_lapse(peer, head, lost_by));
+        let placed = tokio::time::timeout(LEDGER_COMES_WITHIN, placing).await;
+        if !matches!(placed, Ok(Ok(()))) {
+            tracing::debug!(?placed, "a peer did not give the ledger of a lost mainline");
+            if let Some(taken) = taken {
+                // A full disk must not end the link.
+                let placed = self.write(move |depot| depot.replica.place_lapse_around(taken, lost_by)).await;
+                _ = placed.inspect_err(|error| tracing::debug!(%error, "a lapse cannot be stored"));
             }
         }
         Ok(())
     }
 
-    fn can_place_lapse(&self, head: &Step) -> Result<bool> {
-        let session = self.replica.session()?;
-        Ok(head.signer() == self.replica.key()
-            && LAPSE_UNPLACED.has(&session, &())?
-            && !Order::read(&session)?.may_have_had(&session, head.claim.to, head.claim.commits)?)
-    }
-
-    async fn place_lapse(&self, peer: &Peer) -> Result<()> {
-        let (head, [root, ..]) = self.borrow_head(peer, true).await?;
+    async fn place_lapse(&self, peer: &Peer, head: Step, lost_by: LostBy) -> Result<()> {
+        let (lent, [root, ..]) = self.borrow_head(peer, true).await?;
+        if lent.claim.to != head.claim.to {
+            return Err(Error::Peer(format!("{} has left that mainline", peer.name())));
+        }
         let mut sessions = vec![self.replica.session()?];
         let ours = current(&sessions[0])?.mainline.ledger;
         let lost = Ledger(self.fetch_tree(peer, root, ours.0, &mut sessions).await?);
-        self.work(move |depot| {
+        self.write(move |depot| {
             let _keeping_its_nodes = sessions;
-            if depot.can_place_lapse(&head)? { depot.replica.place_lapse(lost) } else { Ok(()) }
+            depot.replica.place_lapse(lost, lost_by)
         })
         .await
     }

@@ -21,13 +21,7 @@ impl Depot {
             self.offer_everything(source).await?;
             self.copy_from(source, &follower).await?;
         }
-        match Box::pin(self.inherit_doubts(source).and_then(|()| self.inherit_dates(source))).await {
-            // Larch 0.3.0 does not know those requests.
-            Err(error @ Error::Net(larch_net::Error::Refused(_))) => {
-                tracing::debug!(%error, "this depot got no dates from its source, so it can read only later ones")
-            }
-            inherited => inherited?,
-        }
+        Box::pin(self.inherit_doubts(source).and_then(|()| self.inherit_dates(source))).await?;
         follower.take_word_of(source).await
     }
 

@@ -89,7 +89,8 @@ impl Node {
             }
             Request::Arrivals { first } => {
                 peer.certificate.require_depot()?;
-                encode(&self.work(move |node| arrivals_from(&node.replica.session()?, first)).await?)
+                let heir = peer.certificate.key();
+                encode(&self.work(move |node| arrivals_from(&node.replica, heir, first)).await?)
             }
             Request::Places { after } => {
                 peer.certificate.require_depot()?;

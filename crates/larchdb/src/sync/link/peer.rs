@@ -103,6 +103,7 @@ pub struct PeerState {
 /// What this side has said on the link.
 #[derive(Default)]
 pub struct Told {
+    pub heir_lapses: BTreeSet<crate::replica::heirs::HeirLapse>,
     pub news_sent: u64,
     pub is_device: bool,
     /// Whether an exchange has done its work, and is about to hang up.

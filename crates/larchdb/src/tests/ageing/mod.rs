@@ -1,5 +1,6 @@
 //! Makes a depot old quickly, with the real code for sealing, merging, publishing and indexing.
 
+mod a_clone_resumes_its_dates;
 mod a_van_forgets_old_places;
 mod daily_work_ignores_age;
 mod dates_from_before_the_upgrade;

@@ -9,7 +9,7 @@ use larch_net::Link;
 use larch_store::{Batch, Disk, MemoryDisk, Options};
 use larch_tree::{KeyRange, Tree};
 use larch_trust::{PublicKey, SecretKey};
-use tokio::io::duplex;
+use tokio::io::{AsyncReadExt, duplex, join, split};
 
 use super::{Ager, DAILY_WORK, Shape};
 use crate::encoding::encode;
@@ -86,13 +86,23 @@ pub fn serving<T>(
     server: &Replica,
     visit: impl AsyncFnOnce(&dyn Fn(PublicKey) -> Link) -> Result<T>,
 ) -> Result<T> {
+    serving_at_most(u64::MAX, server, visit)
+}
+
+/// The same, but each link is cut once the visitor has had so many `bytes`.
+pub fn serving_at_most<T>(
+    bytes: u64,
+    server: &Replica,
+    visit: impl AsyncFnOnce(&dyn Fn(PublicKey) -> Link) -> Result<T>,
+) -> Result<T> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build()?;
     tokio::task::LocalSet::new().block_on(&runtime, async {
         let node = Node::new(server, Arc::new(drop))?;
         let dial = |visitor| {
             let ((near, far), node) = (duplex(1 << 16), node.clone());
             tokio::task::spawn_local(async move { node.converse(Link::over(far, visitor)).await });
-            Link::over(near, server.key())
+            let (down, up) = split(near);
+            Link::over(join(down.take(bytes), up), server.key())
         };
         tokio::select! { biased; never = node.run() => match never {}, outcome = visit(&dial) => outcome }
     })
