@@ -49,7 +49,7 @@ class Version(Ordered):
 
     @property
     def cursor(self) -> str:
-        """Starts a watch from this version, as `watch(since=cursor)`. It also says which keys are provisional."""
+        """Starts a watch from this version, as `watch(since=cursor)`. It covers provisional keys too."""
         return self._now().watch_cursor()
 
     @property
