@@ -102,6 +102,7 @@ impl Node {
             }
             Request::Calls { known } => {
                 peer.certificate.require_depot()?;
+                peer.state().calls.by_peer = Some(known.clone());
                 encode(&self.work(move |node| CallBatch::after(&node.replica, &known)).await?)
             }
             Request::Roots { is_for_ledger } => {

@@ -56,6 +56,7 @@ pub struct PeerState {
     /// The heads that led up to it, one after another, whose parcels the peer had.
     pub earlier_heads: VecDeque<Step>,
     pub distance: Option<u8>,
+    pub calls: crate::sync::report::sharing::CallsAsked,
     /// Its word of what two depots have, until that is stored.
     pub mirrored: Option<Mirrored>,
     /// What is stored of its mainline, and of the commits that it seeks.

@@ -5,7 +5,7 @@ pub(super) mod health;
 pub(super) mod overview;
 pub(super) mod recent_work;
 pub(super) mod roll;
-mod sharing;
+pub(super) mod sharing;
 pub(super) mod sightings;
 pub(super) mod tonight;
 pub(super) mod underway;

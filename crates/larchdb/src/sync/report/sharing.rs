@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::Result;
-use crate::exchange::calls::{self, Call, CallBatch, Contact, MOST_UNDELIVERED, known_reports};
+use crate::exchange::calls::{self, Call, CallBatch, Contact, KnownReports, MOST_UNDELIVERED, known_reports};
 use crate::exchange::sightings::{LarchVersion, Offered, Sighting};
 use crate::replica::current;
 use crate::sync::Node;
@@ -17,6 +17,20 @@ use crate::tables::BUNDLE_TIMES;
 const SHARE_EVERY: Duration = Duration::from_secs(2);
 /// So that one slow depot does not make the others seem out of touch.
 const ANSWER_WITHIN: Duration = Duration::from_secs(20);
+
+/// What each end of a link knew when it last asked. So a request also tells of news, and an idle link carries none.
+#[derive(Default)]
+pub struct CallsAsked {
+    pub by_peer: Option<KnownReports>,
+    by_us: Option<KnownReports>,
+}
+
+impl CallsAsked {
+    fn is_due(&self, known: &KnownReports) -> bool {
+        let is_news = |(depot, number): (&String, &u64)| known.get(depot) < Some(number);
+        self.by_us.as_ref() != Some(known) || self.by_peer.iter().flatten().any(is_news)
+    }
+}
 
 impl Node {
     pub(in crate::sync) async fn keep_sharing_calls(&self) -> Infallible {
@@ -42,17 +56,22 @@ impl Node {
     }
 
     async fn fetch_calls(&self, depot: &Peer) -> Result<()> {
-        let mut has_more = true;
-        while has_more {
-            let request =
-                Request::Calls { known: self.work(|node| known_reports(&node.replica.session()?)).await? };
+        loop {
+            let known = self.work(|node| known_reports(&node.replica.session()?)).await?;
+            if !depot.state().calls.is_due(&known) {
+                return Ok(());
+            }
+            let request = Request::Calls { known: known.clone() };
             let answer = tokio::time::timeout(ANSWER_WITHIN, ask::<CallBatch>(&depot.caller, &request)).await;
             // The link reports its own failure, and the overview that the depot is out of touch.
-            let Ok(Ok(batch)) = answer else { break };
-            has_more = batch.has_more;
+            let Ok(Ok(batch)) = answer else { return Ok(()) };
+            let has_more = batch.has_more;
             self.work(|node| batch.store(&node.replica)).await?;
+            depot.state().calls.by_us = Some(known);
+            if !has_more {
+                return Ok(());
+            }
         }
-        Ok(())
     }
 
     fn report_calls(&self) -> Result<()> {
@@ -117,4 +136,13 @@ impl Call {
             is_device: self.is_device,
         })
     }
+}
+
+#[test]
+fn a_depot_asks_only_when_either_end_has_news() {
+    let known = |number| KnownReports::from([("depot-1".into(), number)]);
+    let asked = |by_us, by_peer| CallsAsked { by_us: Some(known(by_us)), by_peer: Some(known(by_peer)) };
+    assert!(CallsAsked::default().is_due(&KnownReports::new()));
+    let cases = [asked(5, 5), asked(5, 4), asked(4, 5), asked(5, 6)];
+    assert_eq!(cases.map(|it| it.is_due(&known(5))), [false, false, true, true]);
 }
