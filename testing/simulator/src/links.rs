@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use larch_trust::PublicKey;
 use larchdb::sync::{Event, Link, Node, Observer, Synced};
-use larchdb::{Error, Replica, Role};
+use larchdb::{CommitId, Error, Replica, Role};
 use tokio::time::{Instant, sleep};
 
 use crate::audit::holds;
@@ -260,7 +260,11 @@ impl World {
             return;
         };
         let mut own = sealed.iter().filter(|id| self.history.commits[id].author == machine.name).copied();
-        let lacking = own.find(|id| !self.history.merged_at.contains_key(id) && !holds(replica, *id));
+        // The crew may have undone a merge before the link opened. `CommitsStay` allows no other way off the branch.
+        let home = machine.known.branches.get(&format!("crew/{}", machine.name));
+        let is_due = |id: &CommitId| home.is_none_or(|it| it.sealed.commits.contains(id));
+        let lacking =
+            own.find(|id| is_due(id) && !self.history.merged_at.contains_key(id) && !holds(replica, *id));
         self.judge(to, Check::SyncDelivers.require(lacking.is_none(), || format!("it lacks {lacking:?}")));
     }
 }
