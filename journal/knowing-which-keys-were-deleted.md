@@ -25,7 +25,7 @@ Only the sketch and the last were built. The figures of the others are estimates
 ## The design
 
 - A commit's summary lists its deleted keys if they fit in 64 bytes, and otherwise gives their span. That works by bundle and from van to van.
-- For any other commit a van compares its own mainlines, within that span. They hide only keys that came and went between two of them, so it asks a depot for just those. The depot stores each commit's list, so 800 vans do not each make it compare the commit again.
+- For any other commit a van compares its own mainlines, within that span. They hide only keys that came and went between two of them, so it asks a depot for just those. If the depot has dropped the van's mainline, it works those keys out from history. The depot stores each commit's list, so 800 vans do not each make it compare the commit again.
 - Each full replica folds the lists into one tree, and notes the ledger that it has reached. An import looks its keys up there, and reads only the ledger's newer entries.
 - A slice brings the deletions in a device's ranges: all of them for a new range, and afterwards those of the new commits. The device notes the ranges for which it has them all.
 - Where a list is missing, the replica tries the commits and mainlines that it still has, and otherwise refuses the keys in the span.

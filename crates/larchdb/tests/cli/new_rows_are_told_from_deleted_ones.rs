@@ -82,6 +82,7 @@ fn every_replica_refuses_just_the_deleted_keys() {
     for count in [2, 5000] {
         let office = Office::with_keys(6000);
         office.join("early-van", "");
+        office.join("absent-van", "");
         office.join("early-device", "--only p/");
         office.join("vans-device", "--only p/");
         office.delete((0..count).map(|number| key(2 * number)));
@@ -105,6 +106,11 @@ fn every_replica_refuses_just_the_deleted_keys() {
             office.larch.fails(4, &format!("-C {replica} import rows.jsonl"), "newer than the deletion of");
         }
         assert!(office.larch.ok("-C late-device import rows.jsonl --keep-newer").contains("2 added"));
+        for line in ["settings --version-days 0", "gc"] {
+            office.larch.ok(line);
+        }
+        office.sync("absent-van", &office.address);
+        assert_eq!(office.refused("absent-van", &keys), [0, 2, 3].map(key));
     }
 }
 

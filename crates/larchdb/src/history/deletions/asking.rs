@@ -7,22 +7,24 @@ use std::collections::BTreeMap;
 
 use itertools::Itertools;
 use larch_store::{Batch, Session};
-use larch_tree::{Coverage, Edit, KeyRange, Tree};
+use larch_tree::{Coverage, Edit, Hash, KeyRange, Tree};
 use serde::{Deserialize, Serialize};
 
 use super::list::{KeyList, MOST_LIST_BYTES, MOST_LISTED, deleted_keys};
 use super::{Deleted, Deletions, Learnt, with_keys};
-use crate::Result;
 use crate::encoding::encode;
-use crate::history::{Change, CommitId, Ledger, Mainline, MainlineId};
-use crate::tables::{DELETIONS, RETAINED};
+use crate::history::past::Past;
+use crate::history::{Change, CommitId, Ledger, Mainline, MainlineId, Sight};
+use crate::tables::{DELETIONS, LEDGERS, RETAINED};
+use crate::{Error, Result};
 
 const MOST_ASKED: usize = 1000;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ListsWanted {
     pub commits: Vec<CommitId>,
-    base: Option<MainlineId>,
+    /// With the root of its ledger.
+    base: Option<(MainlineId, Hash)>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -58,7 +60,7 @@ impl ListsWanted {
             if count_merged(&wipes)? < wipes.len() {
                 break;
             }
-            base = Some(mainline.id());
+            base = Some((mainline.id(), mainline.ledger.hash()));
             if count_merged(&commits)? == 0 {
                 break;
             }
@@ -67,16 +69,16 @@ impl ListsWanted {
     }
 
     fn base(&self, session: &Session) -> Result<Option<Mainline>> {
-        Ok(self.base.map(|id| RETAINED.get(session, &id)).transpose()?.flatten().map(|it| it.mainline))
+        Ok(self.base.map(|(id, _)| RETAINED.get(session, &id)).transpose()?.flatten().map(|it| it.mainline))
     }
 
     pub fn answer(&self, session: &Session) -> Result<Lists> {
-        let (record, base) = (Deletions::read(session)?, self.base(session)?);
+        let (record, base) = (Deletions::read(session)?, Base::of(session, self)?);
         let (mut by_commit, mut bytes) = (Vec::new(), 0);
         for &id in self.commits.iter().take(MOST_ASKED) {
             let mut deleted = record.list_of(session, id)?;
-            if let (Some(Deleted::These(list)), Some(base)) = (&mut deleted, base) {
-                *list = not_in(session, base.version.contents, list)?;
+            if let (Some(Deleted::These(list)), Some(base)) = (&mut deleted, &base) {
+                *list = base.lacking(session, list)?;
             }
             bytes += encode(&deleted).len();
             by_commit.push(deleted);
@@ -118,12 +120,44 @@ impl ListsWanted {
     }
 }
 
-fn not_in(session: &Session, contents: Tree, list: &KeyList) -> Result<KeyList> {
-    let keys = list.keys().collect_vec();
-    let values = contents.get_many_unloaded(session, &keys)?;
-    let absent = keys.into_iter().zip(values).filter(|(_, value)| value.is_none());
-    Ok(match KeyList::fitting(absent.map(|(key, _)| Ok(key)))? {
-        (fewer, None) => fewer,
-        _ => list.clone(),
-    })
+/// A van's mainline, on a depot.
+enum Base {
+    Retained(Tree),
+    /// The van was away for longer than the depot keeps versions.
+    Dropped(Ledger, Past),
+}
+
+impl Base {
+    fn of(session: &Session, wanted: &ListsWanted) -> Result<Option<Base>> {
+        if let Some(retained) = wanted.base(session)? {
+            return Ok(Some(Base::Retained(retained.version.contents)));
+        }
+        let kept = wanted.base.map(|(_, root)| LEDGERS.get(session, &root)).transpose()?.flatten();
+        let Some(ledger) = kept.map(|it| it.ledger) else { return Ok(None) };
+        match Past::merged(&Sight::new(session, &[]).within(ledger), ledger) {
+            Err(Error::MissingChange(_)) => Ok(None),
+            past => Ok(Some(Base::Dropped(ledger, past?))),
+        }
+    }
+
+    fn lacking(&self, session: &Session, list: &KeyList) -> Result<KeyList> {
+        let keys = list.keys().sorted().dedup().collect_vec();
+        let are_absent: Vec<_> = match self {
+            Base::Retained(contents) => {
+                contents.get_many_unloaded(session, &keys)?.iter().map(Option::is_none).collect()
+            }
+            Base::Dropped(ledger, past) => {
+                let sight = Sight::new(session, &[]).within(*ledger);
+                past.states(&sight, keys.clone())?
+                    .map_ok(|(_, state)| state.value().is_none())
+                    .try_collect()?
+            }
+        };
+        let absent =
+            keys.into_iter().zip(are_absent).filter_map(|(key, is_absent)| is_absent.then_some(Ok(key)));
+        Ok(match KeyList::fitting(absent)? {
+            (fewer, None) => fewer,
+            _ => list.clone(),
+        })
+    }
 }
