@@ -10,8 +10,8 @@ use crate::violation::Checked;
 #[derive(Default)]
 pub struct Diary {
     entries: Vec<Entry>,
-    /// Whether the disk is a copy, or a copy of it is in use. No other depot may refuse a date.
-    pub is_copied: bool,
+    /// The entry that was current when the disk began as a copy, or a copy of it came into use. No other depot may refuse a date.
+    copied_at: Option<usize>,
 }
 
 struct Entry {
@@ -33,6 +33,20 @@ fn is_lost(depot: &Replica, time: u64) -> bool {
 }
 
 impl Diary {
+    pub fn note_copy(&mut self) {
+        self.copied_at.get_or_insert(self.entries.len().saturating_sub(1));
+    }
+
+    /// A gap begins in the second of the last step before it, which is where the copies parted or later. The steps of
+    /// one more second may lie on either side of it.
+    fn may_be_last_before_a_gap(&self, depot: &Replica, place: usize) -> bool {
+        let Some(copied_at) = self.copied_at.filter(|&it| it <= place) else { return false };
+        let begins_a_gap =
+            |place: usize| place == copied_at || !is_lost(depot, self.entries[place].arrived - 1);
+        let previous = (copied_at..place).rfind(|&it| self.entries[it].arrived < self.entries[place].arrived);
+        begins_a_gap(place) || begins_a_gap(previous.unwrap_or(copied_at))
+    }
+
     pub fn note(&mut self, depot: &Replica, now: u64) -> Checked {
         let status = depot.status()?;
         let (stamp, arrived) = (status.mainline.stamp(), status.mainline_arrived);
@@ -42,7 +56,7 @@ impl Diary {
             self.entries.push(Entry { arrived, seen: now, stamp, cursor, was_last_of_a_copy: false });
         }
         for entry in &mut self.entries[current_before..] {
-            entry.was_last_of_a_copy = self.is_copied && is_lost(depot, entry.arrived);
+            entry.was_last_of_a_copy = self.copied_at.is_some() && is_lost(depot, entry.arrived);
         }
         Ok(())
     }
@@ -53,14 +67,16 @@ impl Diary {
         }
         depot.set_settings(&Settings { version_days: 0, change_days: 0 })?;
         depot.gc()?;
-        for &Entry { arrived, seen, stamp, ref cursor, was_last_of_a_copy } in &self.entries {
+        for (place, &Entry { arrived, seen, stamp, ref cursor, was_last_of_a_copy }) in
+            self.entries.iter().enumerate()
+        {
             let watch = depot.watch_since("main", cursor).map_err(|error| Fault::FalseHistory.with(error));
             let resumed = watch?.poll()?.map_or_else(|| depot.snapshot("main"), |it| Ok(it.old))?;
             Fault::FalseHistory
                 .unless(resumed.stamp() == stamp, || format!("a watch resumes elsewhere than {cursor}"))?;
             // A copy cannot know how long its original stood still after its last step.
-            let time = if self.is_copied && is_lost(depot, seen) { arrived } else { seen };
-            if was_last_of_a_copy && is_lost(depot, time) {
+            let time = if self.copied_at.is_some() && is_lost(depot, seen) { arrived } else { seen };
+            if is_lost(depot, time) && (was_last_of_a_copy || self.may_be_last_before_a_gap(depot, place)) {
                 continue;
             }
             let revision = at(time);

@@ -120,7 +120,8 @@ pub fn undo_all_merges(replica: &Replica) -> larchdb::Result<Commits> {
 fn start(scene: &mut Scene, name: String, (image, notebooks): (Image, Notebooks)) -> Checked {
     let mut machine = Machine::open(&image, notebooks, &scene.fleet.clock)?;
     machine.has_collected = scene.machine().has_collected;
-    (machine.diary.is_copied, scene.machine().diary.is_copied) = (true, true);
+    machine.diary.note_copy();
+    scene.machine().diary.note_copy();
     scene.fleet.witness.read_branches(&mut machine)?;
     scene.fleet.witness.judge(&mut machine)?;
     // It is on a new disk, so the operator says that vans need not wait.
