@@ -111,6 +111,7 @@ Each entry is one design decision: the problem, the options that were tried, the
 - [Saving edits again](saving-edits-again.md)
 - [Telling a driver when to switch off](switching-off.md)
 - [Updating a backup](updating-a-backup.md)
+- [Vans copy every depot's commits](vans-copy-every-depots-commits.md)
 - [What an update of a backup may destroy](what-an-update-may-destroy.md)
 - [What is unconfirmed](unconfirmed.md)
 - [What survives a restore](what-survives-a-restore.md)

@@ -15,6 +15,5 @@ read `k=old` before the fix and `k=good` after it. The simulator's `ChangesAreKe
 
 **Cost.** A van in any fleet now keeps what it kept with a lone depot: see [the disk that a van needs](../../docs/evidence/capacity.md#the-disk-that-a-van-needs).
 
-**What was not done.** A van still takes no copy of a depot's commit that a second depot already has. That would send every commit of the office to every van.
-Such a commit is lost only with every disk that held it.
-`checks/open_bugs/a-save-that-two-depots-had-is-on-no-van.sh` shows it. No fix has been tried.
+**The second part.** A van still took no copy of a depot's commit that a second depot already had, so restoring every depot lost it. [Vans now copy all of them](../vans-copy-every-depots-commits.md).
+The tests are `checks/tests/a-save-that-two-depots-had-is-on-a-van.sh` and `crates/larchdb/tests/backups/vans_copy_every_depots_commits.rs`.

@@ -109,17 +109,16 @@ impl World {
     }
 
     /// A depot's reply, or a sync with it, brings a van a copy of each `new` commit that its mainline gains, if that was
-    /// made there and is on no other depot.
+    /// made there, whichever other depots have it.
     pub fn check_second_copies(&self, near: usize, far: usize, new: &BTreeSet<CommitId>) -> Option<()> {
         let (van, depot) = (&self.machines[near], &self.machines[far]);
         let is_due = (van.role, depot.role) == (Role::Van, Role::Depot);
         let Some(replica) = van.replica.as_ref().filter(|_| is_due && !van.is_ailing) else {
             return Some(());
         };
-        let is_only_there =
-            |id: &&CommitId| self.history.commits[id].author == depot.name && self.depots_with(**id) < 2;
+        let is_made_there = |id: &&CommitId| self.history.commits[id].author == depot.name;
         let was_given = |id: &CommitId| holds(replica, *id) || van.known.copies.collected.contains(id);
-        let lacking = van.known.commits.intersection(new).filter(is_only_there).find(|id| !was_given(id));
+        let lacking = van.known.commits.intersection(new).filter(is_made_there).find(|id| !was_given(id));
         let detail = || format!("it has been given no copy of {lacking:?}");
         self.judge(near, Check::ChangesAreKept.require(lacking.is_none(), detail))
     }

@@ -1,5 +1,4 @@
-//! A depot's own commits, at the end of a bundle that brings their values, for the van to
-//! keep safe.
+//! The depots' own commits, at the end of a bundle that brings their values, for the van to keep safe.
 
 use std::collections::BTreeSet;
 use std::io::{Read, Write};
@@ -11,14 +10,14 @@ use super::header::{Bundle, Header, Leg};
 use super::stream::{Reader, Writer};
 use crate::encoding::{decode, encode};
 use crate::exchange::references::{references, resolve_references};
-use crate::exchange::safekeeping::Around;
+use crate::exchange::safekeeping::{Around, merged_commit};
 use crate::exchange::sections::{self, blocks_between};
-use crate::history::{Commit, HeldCommit, Ledger, Mainline, held, tables};
+use crate::history::{Commit, HeldCommit, Ledger, Mainline, tables};
 use crate::limits::limits;
 use crate::replica::commits::Gate;
-use crate::replica::custody::{InCommon, is_too_large};
+use crate::replica::custody::{DepotNames, InCommon, is_too_large};
 use crate::replica::{current, on_two_depots, retained};
-use crate::{Replica, Result, names};
+use crate::{Replica, Result};
 
 /// The ends of a bundle's only leg.
 fn only_leg(legs: &[Leg]) -> Option<Around> {
@@ -70,22 +69,22 @@ impl Safekept {
         let to = to.transpose()?.unwrap_or_default();
         // With no mainline from before them, the commits refer to the new one for their old values too.
         let ends = ends.filter(|(from, _)| theirs.contains(&from.id())).unwrap_or((to, to));
-        let had = InCommon::among(session, &[], &request.outlook.ledgers)?.ledger;
-        let roster = maker.roster(session)?;
-        let is_elsewhere = |author| author != maker.name() && roster.depots().any(|it| it.name() == author);
+        let (roster, ledgers) = (maker.roster(session)?, &request.outlook.ledgers);
+        let mut had = InCommon::among(session, &[], ledgers)?.ledger;
+        if !ledgers.contains(&had.hash()) {
+            // A guess that is too late costs a round, since the van asks for the rest. One too early sends all history.
+            had = on_two_depots(session, &roster)?;
+        }
         let mut ids = BTreeSet::from_iter(request.outlook.unkept.iter().copied());
+        let depots = DepotNames::of(&roster);
         for gained in to.ledger.gained_since(session, had) {
             let (id, summary) = gained?;
-            let is_a_depots = summary.author == maker.name() || summary.branch == names::MAIN;
-            ids.extend((is_a_depots && !is_elsewhere(summary.author)).then_some(id));
+            ids.extend(depots.have_made(&summary).then_some(id));
         }
-        let (own, mirrored) = (current(session)?.mainline.ledger, on_two_depots(session, &roster)?);
         let mut commits = Vec::new();
         for id in ids.into_iter().rev() {
-            if own.has_merged(session, id)? && !mirrored.has_merged(session, id)? {
-                let held = tables::COMMITS.get(session, &id)?;
-                commits.extend(held.filter(|it| request.outlook.knows_footings || !it.lacks_its_ledger()));
-            }
+            let held = merged_commit(session, id)?;
+            commits.extend(held.filter(|it| request.outlook.knows_footings || !it.lacks_its_ledger()));
         }
         Ok(Safekept { commits, ends, names_ends: true, has_left_garbage: false })
     }
@@ -93,12 +92,13 @@ impl Safekept {
     fn for_any_van(maker: &Replica, session: &Session, (from, to): (Mainline, Mainline)) -> Result<Safekept> {
         let (mut commits, mut room) =
             (Vec::new(), if from == Mainline::default() { limits().edits_in_a_seed } else { u64::MAX });
-        let mirrored = on_two_depots(session, &*maker.roster(session)?)?;
+        let roster = maker.roster(session)?;
+        let depots = DepotNames::of(&roster);
         let gained: Vec<_> = to.ledger.gained_since(session, from.ledger).try_collect()?;
         for (id, summary) in gained.into_iter().rev() {
-            if summary.author == maker.name() && summary.edits <= room && !mirrored.has_merged(session, id)? {
+            if depots.have_made(&summary) && summary.edits <= room {
                 room -= summary.edits;
-                commits.extend(Some(held(session, id)?).filter(|held| !held.commit.bulk));
+                commits.extend(merged_commit(session, id)?.filter(|held| !held.commit.bulk));
             }
         }
         Ok(Safekept { commits, ends: (from, to), ..Safekept::default() })

@@ -88,6 +88,7 @@ impl Replica {
         self.indexes().release_old_versions(is_tight)?;
         trim_exports(&self.session()?, self.default_branch())?;
         self.holdings().tidy()?;
+        self.room().make_way_for_awaited_copies()?;
         if !is_tight && !self.duties().keeps_history {
             super::rescue::unless_damaged(super::old_places::forget_old_places(self))?;
         }

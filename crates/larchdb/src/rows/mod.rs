@@ -208,6 +208,7 @@ pub fn status_row(status: &Status, membership: &crate::Membership, replica: &Rep
         .rows("waiting", status.waiting.iter().map(waiting))
         .with("copies_awaited", status.missing_copies.awaited)
         .with("copies_given_up", status.missing_copies.given_up)
+        .with("copies_left_to_depots", status.missing_copies.left_to_depots)
         .with("disk_bytes", status.usage.disk_bytes)
         .with("free_bytes", status.usage.free_bytes)
         .with("shut_out", membership.shut_out.is_some())

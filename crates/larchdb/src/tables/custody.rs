@@ -25,6 +25,8 @@ schema! {
     NEIGHBOURS = "neighbour/", String => crate::bundle::Neighbour, Derived;
     /// The second copies that a van has had to drop.
     GIVEN_UP = "given-up", () => custody::GivenUp, Derived;
+    /// How many copies it has given up of commits that two depots have.
+    LEFT_TO_DEPOTS = "left-to-depots", () => u64, Derived;
     /// The commits here that have not yet been seen in mainline.
     UNFILED = "unfiled/", CommitId => (), Derived;
     /// How many the others are on a van, and what they take.

@@ -12,3 +12,4 @@ mod lost_depots_work_comes_back;
 mod nothing_on_one_disk_is_called_safe;
 mod restores;
 mod the_last_copy_is_never_dropped;
+mod vans_copy_every_depots_commits;

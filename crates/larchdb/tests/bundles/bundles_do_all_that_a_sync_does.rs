@@ -544,7 +544,10 @@ fn a_van_that_is_short_of_room_still_takes_a_copy_of_a_small_commit() {
     round(&van, &fleet.depot);
     van.gc().unwrap();
     assert!(van.show(&small.to_string()).unwrap().updates(KeyRange::ALL).is_ok());
-    assert_eq!(van.status().unwrap().missing_copies, MissingCopies { awaited: 1, given_up: 0 });
+    assert_eq!(
+        van.status().unwrap().missing_copies,
+        MissingCopies { awaited: 1, ..MissingCopies::default() }
+    );
 }
 
 #[test]

@@ -7,9 +7,10 @@ use larch_store::{Batch, Session};
 use larch_tree::Hash;
 
 use super::holdings::{Candidate, Holdings, Look, Reason};
+use super::missing::{note_given_up, stop_awaiting};
+use super::on_two_depots;
 use super::sizes::bytes_of;
 use super::sought::lacked_by_depots;
-use super::{note_missing_copies, on_two_depots};
 use crate::Result;
 use crate::history::{CommitId, tables};
 use crate::limits::limits;
@@ -69,7 +70,8 @@ impl Holdings<'_> {
         let change_days = replica.settings()?.change_days;
         let (keeps_any, expired) =
             (change_days > 0, replica.calendar(session)?.older_than(days(change_days)));
-        let is_small = replica.room().space()?.stored < limits().small_van;
+        let space = replica.room().space()?;
+        let is_small = space.stored < limits().small_van;
         let keys = current(session)?.mainline.version.contents.len();
         let most_edits = if is_small { u64::MAX } else { keys / KEYS_PER_SPARE_EDIT };
         let roster = replica.roster(session)?;
@@ -103,7 +105,7 @@ impl Holdings<'_> {
                     BARRED.expect_unchanged(&mut verdict.batch, session, &it.id)?;
                 }
                 Commits::discard(&mut verdict.batch, it.id);
-                given_up.extend((it.reason == Reason::SecondCopy).then_some(it.id));
+                given_up.extend(it.reason.is_copy().then_some(it.id));
                 verdict.drops_copies |= it.reason.is_copy();
                 continue;
             }
@@ -114,7 +116,11 @@ impl Holdings<'_> {
             verdict.spare.extend((!is_needed).then_some((it.id, kind)));
             verdict.kept.push(it);
         }
-        note_missing_copies(session, &mut verdict.batch, mirrored, &given_up)?;
+        // A copy that would give way at once is not worth waiting for, and the list must not grow for ever.
+        if !keeps_any || !space.has_usual_room() {
+            given_up.extend(stop_awaiting(session, &mut verdict.batch, mirrored)?);
+        }
+        note_given_up(session, &mut verdict.batch, mirrored, &given_up)?;
         // A depot keeps every ledger, since a van that has been away may name any of them.
         if look == Look::All && !replica.duties().keeps_history {
             drop_ledgers(session, &mut verdict.batch, ledgers)?;

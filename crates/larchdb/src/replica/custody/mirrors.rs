@@ -5,7 +5,7 @@ use larch_tree::{Hash, Tree};
 use larch_trust::{Certificate, PublicKey, Roster, Signature};
 use serde::{Deserialize, Serialize};
 
-use super::note_missing_copies;
+use super::missing::note_given_up;
 use crate::Result;
 use crate::encoding::encode;
 use crate::history::{KeptLedger, Ledger, MainlineId, Stored, plain_record, tables};
@@ -46,7 +46,7 @@ impl Mirrored {
     fn store(&self, session: &Session, batch: &mut Batch, ledger: Ledger) -> Result<()> {
         MIRRORED_WORD.set(batch, &(), self);
         MIRRORED.set(batch, &(), &KeptLedger { ledger });
-        note_missing_copies(session, batch, ledger, &[])
+        note_given_up(session, batch, ledger, &[])
     }
 }
 

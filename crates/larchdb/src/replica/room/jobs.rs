@@ -5,7 +5,7 @@ use std::time::Duration;
 use larch_store::{Batch, OnProgress};
 use larch_tree::Edit;
 
-use super::policy::{give_way, is_any_to_spare};
+use super::policy::{give_way, is_any_to_spare, make_way_for_new};
 use super::space::{AMPLE, OVERHEAD};
 use super::{DiskBudget, Need, Reservation};
 use crate::Result;
@@ -165,6 +165,16 @@ impl DiskBudget<'_> {
         self.0.attachments().sweep_if_able();
         let short = bytes.saturating_add(OVERHEAD).saturating_sub(self.unreserved()?);
         self.0.despite_full_disk(|| self.0.attachments().give_way(short))
+    }
+
+    /// Old copies must not fill the quota for good, and so keep out a new commit that only one depot has.
+    pub(in crate::replica) fn make_way_for_awaited_copies(self) -> Result<()> {
+        let holdings = self.0.holdings();
+        let excess = self.space()?.excess_of_copies(holdings.bytes_of_copies()?);
+        if excess > 0 && holdings.awaits_copies()? && holdings.may_have_third_copies()? {
+            holdings.give_up(&make_way_for_new(excess, &holdings.measure()?), Batch::default())?;
+        }
+        Ok(())
     }
 
     /// Drops the copies that the policy names, after old versions, and returns the bytes that this has freed.

@@ -92,6 +92,11 @@ impl Space {
         (held.saturating_add(self.free) / 2).max(self.negligible())
     }
 
+    /// What copies must give up, so that a quarter of their quota is left for new ones.
+    pub(super) fn excess_of_copies(self, held: u64) -> u64 {
+        held.saturating_sub((self.less(OVERHEAD).quota_for_copies(held) / 4 * 3).max(self.negligible()))
+    }
+
     /// What new copies may take. They stay within the quota, and all but small ones leave the disk its usual room.
     pub fn room_for_copies(self, held: u64) -> u64 {
         let [usual, least] = [self.usual_room(), self.least_room()].map(|room| self.less(room).free);

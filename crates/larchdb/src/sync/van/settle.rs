@@ -46,7 +46,7 @@ impl Van {
         if !is_cloned || !is_at_depot {
             return Ok(0);
         }
-        self.take_for_safekeeping(&[peer], true).await?;
+        self.take_for_safekeeping(peer, &mut Default::default()).await?;
         let own = self.work(|node| OwnWork::read(&node.replica, &node.replica.session()?)).await?;
         let waiting = own.commits.into_keys().filter(|id| offered.inbox.contains_key(id));
         self.count_unmerged_at(peer, waiting.collect()).await

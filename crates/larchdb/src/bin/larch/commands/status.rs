@@ -94,22 +94,25 @@ fn lines(status: &Status, branch: &str) -> Vec<String> {
         let line = |work: &LocalWork| format!("  {}: {}", work.name, show::count(work.edits, "edit"));
         lines.extend(status.local_work.iter().map(line));
     }
-    let MissingCopies { awaited, given_up } = status.missing_copies;
-    if awaited > 0 {
-        let commits = show::count(awaited, "commit");
-        lines.push(format!(
-            "No second copy here yet of {commits}; a sync with the depot takes one, given room"
-        ));
-    }
-    if given_up > 0 {
-        let commits = show::count(given_up, "commit");
-        lines.push(format!(
-            "Gave up the second copy of {commits} that only one depot may have; back up that depot"
-        ));
-    }
+    lines.extend(missing_copies_lines(status.missing_copies));
     lines.extend(super::attachments::status_lines(&status.attachments));
     let [used, free] = [status.usage.disk_bytes, status.usage.free_bytes].map(DecimalBytes);
     lines.push(format!("Disk: {used} used, {free} free"));
+    lines
+}
+
+fn missing_copies_lines(MissingCopies { awaited, given_up, left_to_depots }: MissingCopies) -> Vec<String> {
+    let kinds = [
+        (awaited, "not copied yet; a sync with a depot does that, given room"),
+        (given_up, "given up, and perhaps on only one depot; back up that depot"),
+        (left_to_depots, "given up, and on two depots"),
+    ];
+    let lines = kinds.into_iter().filter(|(commits, _)| *commits > 0);
+    let mut lines =
+        lines.map(|(commits, kind)| format!("  {} {kind}", show::count(commits, "commit"))).collect_vec();
+    if !lines.is_empty() {
+        lines.insert(0, "No copy here, so perhaps only depots and their backups hold:".into());
+    }
     lines
 }
 

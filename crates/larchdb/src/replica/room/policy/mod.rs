@@ -3,6 +3,8 @@
 #[cfg(test)]
 mod model;
 
+use itertools::Itertools;
+
 use super::Space;
 use crate::limits::limits;
 use crate::replica::BYTES_PER_EDIT;
@@ -108,6 +110,16 @@ pub fn give_way<Id: Copy + Ord>(space: Space, need: Need, held: &[Holding<Id>]) 
         chosen.retain(|it| it.kind == Use::ThirdCopy && !space.has_usual_room());
     }
     chosen
+}
+
+/// The third copies that make way for copies that a van awaits: the oldest, which are the likeliest to be in a backup.
+pub fn make_way_for_new<Id: Copy + Ord>(excess: u64, held: &[Holding<Id>]) -> Vec<Holding<Id>> {
+    let (third, mut freed) = (held.iter().filter(|it| it.kind == Use::ThirdCopy), 0);
+    let is_needed = |it: &Holding<Id>| {
+        freed += it.bytes;
+        freed - it.bytes < excess
+    };
+    third.copied().sorted_by_key(|it| it.id).take_while(is_needed).collect()
 }
 
 #[test]

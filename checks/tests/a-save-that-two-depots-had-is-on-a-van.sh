@@ -1,5 +1,4 @@
 #!/bin/bash
-# race: the depots must have told each other where they stand
 # C38. An office save reaches a second depot before a van gets it. Both depots are lost, and one is restored from before it.
 # Right: the van brings it back. CONTROL=1: the second depot never gets it.
 . "$(dirname "$0")/../harness/replicas.sh"

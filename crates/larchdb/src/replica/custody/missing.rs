@@ -1,0 +1,152 @@
+//! The copies that a van should have and has not: those that it awaits, and those that it has given up.
+
+use larch_store::{Batch, Session};
+use larch_trust::{Role, Roster};
+use serde::{Deserialize, Serialize};
+
+use super::Holdings;
+use crate::Result;
+use crate::history::{CommitId, Ledger, Summary, plain_record};
+use crate::replica::{Replica, commit_if_any};
+use crate::tables::{ASKED_UP_TO, COMMITS, GIVEN_UP, IDENTITY, LEFT_TO_DEPOTS, TOO_LARGE, UNKEPT};
+
+plain_record!(GivenUp);
+
+/// The second copies that a van has dropped, before two depots had them.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct GivenUp {
+    commits: u64,
+    highest: CommitId,
+}
+
+/// Commits of a van's mainline that it should keep in case the depots are restored, and does not have. Perhaps only
+/// depots and their backups hold them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct MissingCopies {
+    /// Those that the van has yet to get from a depot: the depots', and its own that it lost in a restore.
+    pub awaited: u64,
+    /// Those that it dropped for want of room, and that only one depot may have.
+    pub given_up: u64,
+    /// Those that it gave up for want of room or because its settings keep no changes, and that two depots have.
+    pub left_to_depots: u64,
+}
+
+impl MissingCopies {
+    pub(in crate::replica) fn read(session: &Session) -> Result<MissingCopies> {
+        Ok(MissingCopies {
+            awaited: UNKEPT.keys(session)?.len() as u64,
+            given_up: GIVEN_UP.get(session, &())?.map_or(0, |it| it.commits),
+            left_to_depots: LEFT_TO_DEPOTS.get(session, &())?.unwrap_or(0),
+        })
+    }
+}
+
+/// The name of every member that is or was a depot.
+pub struct DepotNames<'a>(Vec<&'a str>);
+
+impl DepotNames<'_> {
+    pub fn of(roster: &Roster) -> DepotNames<'_> {
+        let depots = roster.members().map(|it| it.certificate).filter(|it| it.role() == Role::Depot);
+        DepotNames(depots.map(|it| it.name()).collect())
+    }
+
+    /// Whether `commit` was made on a depot, so that no van has it as its author or its carrier.
+    pub fn have_made(&self, commit: &Summary) -> bool {
+        commit.branch == crate::names::MAIN || self.0.contains(&&commit.author[..])
+    }
+}
+
+impl Replica {
+    /// Lists the commits that a van's mainline gains and that it should fetch: the depots', and its own that are not here.
+    /// Those of a clone's first copy are left out, or every new van would take the fleet's whole history.
+    pub(in crate::replica) fn note_unkept(
+        &self,
+        session: &Session,
+        batch: &mut Batch,
+        old: Ledger,
+        new: Ledger,
+    ) -> Result<()> {
+        if self.duties().keeps_history || !IDENTITY.has(session, &())? {
+            return Ok(());
+        }
+        let asked = ASKED_UP_TO.get(session, &())?.map(|kept| kept.ledger);
+        if asked.is_some() {
+            ASKED_UP_TO.remove(batch, &());
+        }
+        let roster = self.roster(session)?;
+        let depots = DepotNames::of(&roster);
+        for gained in new.gained_since(session, asked.unwrap_or(old)) {
+            let (id, summary) = gained?;
+            if depots.have_made(&summary) || summary.author == self.name() && !COMMITS.has(session, &id)? {
+                UNKEPT.set(batch, &id, &());
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Holdings<'_> {
+    pub fn awaits_copies(self) -> Result<bool> {
+        Ok(UNKEPT.all(&self.0.session()?).next().is_some())
+    }
+
+    /// Ends the wait for those of `commits` that are here, now that a depot has been asked. Returns the others.
+    pub fn note_asked(self, commits: Vec<CommitId>) -> Result<Vec<CommitId>> {
+        let (session, mut batch, mut declined) = (self.0.session()?, Batch::default(), Vec::new());
+        for id in commits {
+            if !COMMITS.has(&session, &id)? {
+                declined.push(id);
+            } else if UNKEPT.has(&session, &id)? {
+                UNKEPT.remove(&mut batch, &id);
+            }
+        }
+        commit_if_any(&session, batch).map(|()| declined)
+    }
+}
+
+/// Stops awaiting the commits that two depots have, and returns them. It is for a van that would not keep them.
+pub(super) fn stop_awaiting(session: &Session, batch: &mut Batch, mirrored: Ledger) -> Result<Vec<CommitId>> {
+    let mut stopped = Vec::new();
+    for id in UNKEPT.keys(session)? {
+        if mirrored.has_merged(session, id)? {
+            UNKEPT.remove(batch, &id);
+            stopped.extend((!COMMITS.has(session, &id)?).then_some(id));
+        }
+    }
+    Ok(stopped)
+}
+
+/// Counts the copies that are `given_up` now, by whether two depots have them, and moves earlier ones that two now have.
+pub(super) fn note_given_up(
+    session: &Session,
+    batch: &mut Batch,
+    mirrored: Ledger,
+    given_up: &[CommitId],
+) -> Result<()> {
+    for id in TOO_LARGE.keys(session)? {
+        if !UNKEPT.has(session, &id)? {
+            TOO_LARGE.remove(batch, &id);
+        }
+    }
+    let (mut on_one, mut on_two) = (GIVEN_UP.get(session, &())?, 0);
+    if let Some(earlier) = on_one
+        && mirrored.has_merged(session, earlier.highest)?
+    {
+        (on_one, on_two) = (None, earlier.commits);
+        GIVEN_UP.remove(batch, &());
+    }
+    let mut newly_on_one = Vec::new();
+    for &id in given_up {
+        if mirrored.has_merged(session, id)? { on_two += 1 } else { newly_on_one.push(id) }
+    }
+    if let Some(&highest) = newly_on_one.iter().max() {
+        let count = newly_on_one.len() as u64;
+        tracing::warn!(commits = count, "no second copy is kept of commits that may be on only one depot");
+        let GivenUp { commits, highest: before } = on_one.unwrap_or(GivenUp { commits: 0, highest });
+        GIVEN_UP.set(batch, &(), &GivenUp { commits: commits + count, highest: highest.max(before) });
+    }
+    if on_two > 0 {
+        LEFT_TO_DEPOTS.set(batch, &(), &(LEFT_TO_DEPOTS.get(session, &())?.unwrap_or(0) + on_two));
+    }
+    Ok(())
+}
