@@ -70,7 +70,8 @@ class History:
         depot = self.chance.choice(self.depots)
         if keys := sorted(table(depot).keys() & self.photos.keys()):
             # This is how an operator says that a lost volume will not come back.
-            (depot.directory / "attachments/partial").mkdir(parents=True, exist_ok=True)
+            for it in self.depots:
+                (it.directory / "attachments/larch-volume").mkdir(parents=True, exist_ok=True)
             depot.must("attachment", key := self.chance.choice(keys), "--purge")
             self.purged.append(self.photos.pop(key))
 

@@ -4,10 +4,12 @@
 
 **Cause.** A missing file was taken for a removed one.
 
-**Fix.** The purge fails if the replica has had files and the folder has none of Larch's subfolders. Those are never removed, so older stores need no new marker.
-The purge is still recorded, so that one absent volume does not keep the bytes readable everywhere else.
+**First try.** The purge failed if the replica had had files and the folder had none of Larch's subfolders. That needed no marker.
+But an attachment that arrived meanwhile was written to the mount point, which then passed for the volume. And a replica that only heard of a purge reported nothing.
 
-**Test.** `a_purge_fails_while_its_volume_is_away`
+**Fix.** The volume gets a marker before its first file, and no file is written to a folder without one. An earlier release's volume is recognised by a sample of its files, and then marked.
+A purge is still recorded, so that one absent volume does not keep the bytes readable everywhere else. Its file is listed for removal until the volume is back, and `sync`, `bundle apply`, `status` and `/health` report the absence.
 
-**Open.** An attachment that arrives while the volume is away is written to the mount point, which then passes for the volume.
-A replica that only hears of a purge meanwhile reports nothing. In both cases the file stays until the volume is back and `serve` next starts.
+**Tests.** `a_purge_fails_while_its_volume_is_away`, and `crates/larchdb/tests/attachments/an_absent_volume_is_an_error.rs`.
+
+**Limit.** A replica that has never had an attachment cannot tell a bare mount point from its volume.

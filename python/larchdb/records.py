@@ -476,6 +476,7 @@ class AttachmentStatus(NamedTuple):
 
     No depot has those that are `undelivered`, or `carried` for other crews. Those `on_one_depot` stay here
     until a second has them. `obstacle` says why the last try to pass some on failed.
+    While `is_volume_away`, none is stored or read, and purged files stay.
     """
 
     undelivered: Amount
@@ -485,3 +486,4 @@ class AttachmentStatus(NamedTuple):
     cached: Amount
     damaged: int
     obstacle: str | None
+    is_volume_away: bool = False

@@ -15,6 +15,8 @@ use crate::error::unless_missing;
 use crate::{Error, Id, Incoming, Label, MAX_ATTACHMENT, Pieces, Reference, Result};
 
 const PARTIAL: &str = "partial";
+/// An empty folder, by which the volume is told from its bare mount point.
+const MARKER: &str = "larch-volume";
 /// What begins the name of a file there that has no id yet.
 const NEW: &str = "new-";
 const LONGEST_LABEL: u64 = 1 << 20;
@@ -79,6 +81,32 @@ impl Folder {
     /// Makes the folder, if it is not there.
     pub fn create(&self) -> Result<()> {
         Ok(self.disk.create_dir_all(&self.root.join(PARTIAL))?)
+    }
+
+    /// The path of the marker that shows that the volume is mounted.
+    pub fn marker(&self) -> PathBuf {
+        self.root.join(MARKER)
+    }
+
+    /// Whether that is there.
+    pub fn is_marked(&self) -> Result<bool> {
+        Ok(unless_missing(self.disk.identity(&self.marker()))?.is_some())
+    }
+
+    /// Durably makes it, if it is not.
+    pub fn mark(&self) -> Result<()> {
+        if !self.is_marked()? {
+            self.disk.create_dir_all(&self.marker())?;
+        }
+        Ok(())
+    }
+
+    /// Whether nothing has the folder's name, not even a mount point or a link that leads nowhere.
+    pub fn is_deleted(&self) -> Result<bool> {
+        let (Some(parent), Some(name)) = (self.root.parent(), self.root.file_name()) else {
+            return Ok(false);
+        };
+        Ok(!self.disk.list(parent)?.iter().any(|it| name == it.as_str()))
     }
 
     /// Whether nothing was ever stored here, as in the mount point of a volume that is away. Removing files leaves their folders.

@@ -41,6 +41,12 @@ pub enum Error {
     NotHeld(String),
     #[error("attachment {id} is not here, and no peer in reach has it: {reason}")]
     Unavailable { id: crate::AttachmentId, reason: String },
+    #[error(
+        "the volume of attachments is away, so no file is stored or read, and purged files stay on it; all else is \
+        done. Mount it, and try again. If it is gone for good, run `mkdir -p {}`",
+        marker.display()
+    )]
+    VolumeAway { marker: PathBuf },
     #[error("attachment {id} was purged by {by}, so its bytes are gone for good")]
     Purged { id: crate::AttachmentId, by: String },
     #[error("no {kind} is called {name:?}")]
@@ -174,6 +180,7 @@ impl Error {
             }
             Error::NotHeld(_) => ErrorKind::NotHeld,
             Error::Expired => ErrorKind::Expired,
+            Error::VolumeAway { .. } => ErrorKind::Disk,
             Error::Purged { .. } => ErrorKind::NotFound,
             Error::Unavailable { .. } | Error::Attachment(larch_attachments::Error::WrongPiece(_)) => {
                 ErrorKind::Peer

@@ -122,7 +122,8 @@ impl Record for AttachmentStatus {
                 kept?,
                 cached?,
                 self.damaged,
-                self.obstacle
+                self.obstacle,
+                self.is_volume_away
             )
         )
     }

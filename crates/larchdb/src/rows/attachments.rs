@@ -29,5 +29,6 @@ pub fn attachments_row(row: Row, it: &AttachmentStatus) -> Row {
         ("cached", it.cached),
     ];
     let counts = counts.into_iter().fold(Row::new(), |row, (name, some)| row.row(name, count_row(some)));
-    row.row("attachments", counts.with("damaged", it.damaged).with("obstacle", &it.obstacle))
+    let counts = counts.with("damaged", it.damaged).with("obstacle", &it.obstacle);
+    row.row("attachments", counts.with("volume_away", it.is_volume_away))
 }

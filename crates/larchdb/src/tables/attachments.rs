@@ -35,6 +35,8 @@ schema! {
     /// On a depot: some that the last depot to reply lacked. Its next bundle carries them.
     ATTACHMENTS_TO_HAND_OVER = "attachments/to-hand-over", () => Vec<Id>, Derived;
     PURGES = "attachments/purged/", Id => Purge, Checked(PURGES_ASIDE);
+    /// Those that were purged while the volume was away, and may still have files on it.
+    UNREMOVED_ATTACHMENTS = "attachments/unremoved/", Id => (), Derived;
     PURGE_SUMS = "attachments/purge-sums", () => PurgeSums, Derived;
     ATTACHMENT_SUMMARY = "attachments/summary", () => Summary, Derived;
 }

@@ -121,7 +121,8 @@ fn a_backup_that_lacks_an_attachment_says_so_and_keeps_those_that_it_has() {
     assert!(matches!(depot.back_up(dir.path().join("fresh")), Err(Error::BackupLacks { count: 2, .. })));
     assert_eq!(main_of(&Replica::open(dir.path().join("fresh")).unwrap()).len(), 2);
 
-    std::fs::remove_dir_all(&mounted).and_then(|()| std::fs::rename(&away, &mounted)).unwrap();
+    assert!(!mounted.exists());
+    std::fs::rename(&away, &mounted).unwrap();
     depot.update_backup(&nightly).unwrap();
     assert_whole(&nightly, 2);
 }

@@ -3,12 +3,16 @@
 use larch_attachments::{Error::Damaged, Id};
 use larch_store::Session;
 
-use super::{Attachments, Holding, Place};
+use super::{Attachments, Holding, Place, Summary};
 use crate::Result;
 
 impl Attachments<'_> {
     /// Gives `backup` each file that the records of `moment` call for, and returns those that it could not.
     pub(in crate::replica) fn copy_into(self, backup: Attachments, moment: &Session) -> Result<Vec<Id>> {
+        // The backup's records say that there have been files, even if it gets none.
+        if Summary::read(moment)?.has_had_files() {
+            backup.folder().mark()?;
+        }
         let mut lacking = Vec::new();
         for item in Place::HELD.into_iter().flat_map(|place| place.table().all(moment)) {
             let (id, _) = item?;

@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind::StorageFull};
 use itertools::Itertools;
 use larch_attachments::{Id, Reference};
 
-use super::{AttachmentCount, Attachments, Holding, Place, Summary};
+use super::{AttachmentCount, Attachments, Holding, Place, Summary, Volume};
 use crate::tables::CACHED_ATTACHMENTS;
 use crate::{Error, Result};
 
@@ -41,7 +41,10 @@ impl Attachments<'_> {
     /// Drops those that were used longest ago, but for the `newest`, until the bytes freed and what is left are `enough`.
     fn drop_cached(self, enough: impl Fn(u64, AttachmentCount) -> bool, newest: u64) -> Result<()> {
         let is_done = |freed, left: AttachmentCount| left.count <= newest || enough(freed, left);
-        if is_done(0, Summary::read(&self.0.session()?)?.total(Place::Cached)) {
+        // Files on a volume that is away would lose their records, and free nothing.
+        if is_done(0, Summary::read(&self.0.session()?)?.total(Place::Cached))
+            || self.volume()? == Volume::Away
+        {
             return Ok(());
         }
         self.edit(|register| {

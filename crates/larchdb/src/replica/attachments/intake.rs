@@ -34,6 +34,7 @@ impl Attachments<'_> {
     /// Stores a user's file, which is then owed to the depots.
     pub(super) fn store(self, key: Bytes, source: impl Read) -> Result<Reference> {
         self.0.store().check_in_place()?;
+        self.prepare_volume()?;
         self.sweep(false)?;
         let (identity, random) = (self.0.identity(&self.0.session()?)?, (self.0.environment().random)());
         // A simulated source of randomness may repeat itself.
@@ -131,6 +132,7 @@ impl Attachments<'_> {
 
     fn begin(self, label: Label, source: Source, also_at: Option<PublicKey>) -> Result<Arriving> {
         let (Reference { id, bytes, .. }, folder) = (label.reference(), self.folder());
+        self.prepare_volume()?;
         // One that is refused leaves no file.
         let begun = folder.has_part_of(id)?.then(|| folder.receive(label.clone())).transpose()?;
         let missing = begun.as_ref().map_or(bytes, Incoming::missing_bytes);

@@ -13,6 +13,7 @@ mod references;
 mod register;
 mod status;
 mod upkeep;
+mod volume;
 mod wants;
 
 use std::io::Read;
@@ -29,6 +30,7 @@ pub use self::purges::PurgeSums;
 pub use self::register::{Signals, Summary};
 pub use self::status::{AttachmentCount, AttachmentStatus};
 pub use self::upkeep::VerifiedAttachments;
+use self::volume::Volume;
 pub use self::wants::Want;
 use super::{Branch, Replica, Snapshot};
 use crate::replica::members::doubted::Doubted;
@@ -159,6 +161,7 @@ impl Attachments<'_> {
                 require_access(&self.0.identity(&self.0.session()?)?.certificate, label.key())?;
                 require_match(&label, reference).map(|()| pieces)?
             }
+            Ok(None) if self.volume()? == Volume::Away => return Err(self.away()),
             Ok(None) | Err(Error::Attachment(larch_attachments::Error::Damaged(_))) => return Ok(None),
             Err(error) => return Err(error),
         };

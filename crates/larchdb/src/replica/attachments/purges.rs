@@ -12,12 +12,12 @@ use larch_attachments::{Id, Purge, Reference};
 use larch_store::{Access, Batch, Session};
 use serde::{Deserialize, Serialize};
 
-use super::Attachments;
 use super::register::Register;
+use super::{Attachments, Volume};
 use crate::encoding::{decode_start, encode};
 use crate::replica::members::doubted::Doubted;
 use crate::replica::{Lock, commit_if_any};
-use crate::tables::{PURGE_SUMS, PURGES};
+use crate::tables::{PURGE_SUMS, PURGES, UNREMOVED_ATTACHMENTS};
 use crate::{Error, Result};
 
 const GROUPS: usize = 16;
@@ -60,7 +60,7 @@ impl Attachments<'_> {
                 path.display()
             )))
         })?;
-        self.require_purged_volume()
+        self.require_volume()
     }
 
     /// Carries out those that a depot in good standing has signed. One replaces a signature that is no longer good.
@@ -91,8 +91,12 @@ impl Attachments<'_> {
     fn carry_out(self, purges: &[Purge]) -> Result<()> {
         let change = |register: &mut Register| {
             let mut sums = PurgeSums::read(&register.session)?;
+            let is_present = self.volume()? == Volume::Present;
             for purge in purges.iter().unique_by(|it| it.id) {
                 register.remove(purge.id)?;
+                if !is_present {
+                    UNREMOVED_ATTACHMENTS.set(&mut register.batch, &purge.id, &());
+                }
                 if !PURGES.has(&register.session, &purge.id)? {
                     sums.toggle(purge.id);
                 }

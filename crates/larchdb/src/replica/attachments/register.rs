@@ -8,7 +8,7 @@ use larch_store::{Batch, Session};
 use larch_trust::PublicKey;
 use serde::{Deserialize, Serialize};
 
-use super::{AttachmentCount, Attachments, Holding, Place, Source};
+use super::{AttachmentCount, Attachments, Holding, Place, Source, Volume};
 use crate::replica::{Lock, commit_if_any};
 use crate::tables::{
     ATTACHMENT_SUMMARY, CACHED_ATTACHMENTS, DAMAGED_ATTACHMENTS, KEPT_ATTACHMENTS, OWED_ATTACHMENTS, Table,
@@ -47,6 +47,10 @@ pub struct Summary {
 impl Summary {
     pub fn read(session: &Session) -> Result<Summary> {
         Ok(ATTACHMENT_SUMMARY.get(session, &())?.unwrap_or_default())
+    }
+
+    pub fn has_had_files(&self) -> bool {
+        self.uses > 0 || self.signals.has_had_bytes
     }
 
     pub fn total(&self, place: Place) -> AttachmentCount {
@@ -260,7 +264,9 @@ impl Register<'_> {
 
     /// Takes a damaged file out of use, and keeps its sound pieces.
     pub(super) fn set_aside(&mut self, id: Id) -> Result<()> {
-        self.folder.set_aside(id)?;
+        if self.folder.has(id)? {
+            self.folder.set_aside(id)?;
+        }
         self.note_if_missing(id)
     }
 
@@ -273,6 +279,7 @@ impl Register<'_> {
                 DAMAGED_ATTACHMENTS.set(&mut self.batch, &id, &());
                 self.summary.signals.wanted += 1;
             }
+            _ if self.replica.attachments().volume()? == Volume::Away => {}
             cached => self.set(id, cached, None),
         }
         Ok(())

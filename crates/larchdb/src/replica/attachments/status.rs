@@ -47,6 +47,8 @@ pub struct AttachmentStatus {
     pub damaged: u64,
     /// Why the last try to pass some on failed.
     pub obstacle: Option<String>,
+    /// Whether their volume is not mounted. None is stored then, and purged files stay until it is back.
+    pub is_volume_away: bool,
 }
 
 impl Attachments<'_> {
@@ -67,6 +69,7 @@ impl Attachments<'_> {
             cached,
             damaged: DAMAGED_ATTACHMENTS.all(&session).count() as u64,
             obstacle: summary.obstacle.filter(|_| owed.count > 0),
+            is_volume_away: self.is_volume_away()?,
             ..AttachmentStatus::default()
         };
         if !self.0.duties().keeps_history {

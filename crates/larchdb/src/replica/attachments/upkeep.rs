@@ -54,12 +54,16 @@ impl Attachments<'_> {
 
     /// For whoever is making room in the store, which must go on although the volume is away.
     pub(in crate::replica) fn sweep_if_able(self) {
-        _ = self.sweep(false).inspect_err(|error| tracing::debug!(%error, "unfinished attachments stay"));
+        self.mark_if_able();
+        let swept = self.require_volume().and_then(|()| self.sweep(false));
+        _ = swept.inspect_err(|error| tracing::debug!(%error, "unfinished attachments stay"));
     }
 
     /// Takes in files that have no record, as after a crash, or after a restore that left their volume as it was.
     pub(crate) fn tidy(self) -> Result<()> {
         self.recall_purges()?;
+        self.mark_if_able();
+        self.require_volume()?;
         self.sweep(false)?;
         self.forget_failed_wants()?;
         self.give_up_unnamed()?;
@@ -81,19 +85,6 @@ impl Attachments<'_> {
         {
             tracing::warn!(%error, "files of attachments that have no record are not taken in");
         }
-    }
-
-    /// A file that is missing has been destroyed only if its volume is there.
-    pub(super) fn require_purged_volume(self) -> Result<()> {
-        let (folder, has_had_files) = (self.folder(), Summary::read(&self.0.session()?)?.uses > 0);
-        if has_had_files && folder.is_blank()? {
-            return Err(Error::Io(std::io::Error::other(format!(
-                "the purge is recorded, but the bytes may remain, since the volume of {0} is away; mount it, and purge \
-                again. If it is gone for good, first run `mkdir -p {0}/partial`",
-                folder.root().display()
-            ))));
-        }
-        Ok(())
     }
 
     fn adopt(self, id: Id) -> Result<()> {
@@ -164,6 +155,10 @@ impl Attachments<'_> {
         may_change: bool,
         on_progress: OnProgress,
     ) -> Result<VerifiedAttachments> {
+        // A volume that is away shows as the files that are missing.
+        if may_change && !self.is_volume_away()? {
+            self.require_volume()?;
+        }
         let total = Summary::read(&self.0.session()?)?.totals.iter().map(|it| it.bytes).sum();
         let (mut found, mut done) = (VerifiedAttachments::default(), 0);
         self.each_page(&Place::ALL, |page| {
@@ -202,6 +197,9 @@ impl Attachments<'_> {
 
     /// Rehashes those whose turn it is in this hour, so that rot is found while the other copy is still sound.
     pub(crate) fn scrub(self) -> Result<()> {
+        if self.is_volume_away()? {
+            return Ok(());
+        }
         let hour = self.0.now() / 3600 % SCRUB_HOURS;
         let start_of = |hour: u64| (u128::MAX / u128::from(SCRUB_HOURS)) * u128::from(hour);
         let is_due = |id: &Id| hour + 1 == SCRUB_HOURS || u128::from_be_bytes(id.0) < start_of(hour + 1);

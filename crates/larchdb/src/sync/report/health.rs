@@ -54,6 +54,8 @@ pub struct Health {
     /// Whether a transaction or an import has long kept the node from the default branch, which therefore neither
     /// shares its saves nor follows mainline.
     pub is_blocked: bool,
+    /// Whether the volume of attachments is not mounted.
+    pub is_volume_away: bool,
     /// Whether the disk hangs, or fails every write. Nothing else is then checked, since that could hang too.
     pub is_stalled: bool,
 }
@@ -66,8 +68,8 @@ impl TaskFailures {
 }
 
 impl Health {
-    /// Those of `failing`, `damaged`, `disk_full`, `waiting`, `shut_out`, `disputed`, `unconfirmed`, `clock`, `blocked`
-    /// and `stalled` that apply. None means healthy.
+    /// Those of `failing`, `damaged`, `disk_full`, `waiting`, `shut_out`, `disputed`, `unconfirmed`, `clock`, `blocked`,
+    /// `volume_away` and `stalled` that apply. None means healthy.
     pub fn problems(&self) -> Vec<&'static str> {
         let is_failing = self.failures.iter().any(TaskFailures::is_failing);
         let all = [
@@ -80,6 +82,7 @@ impl Health {
             ("unconfirmed", self.is_unconfirmed),
             ("clock", self.doubts_clock),
             ("blocked", self.is_blocked),
+            ("volume_away", self.is_volume_away),
             ("stalled", self.is_stalled),
         ];
         all.into_iter().filter_map(|(name, applies)| applies.then_some(name)).collect()
@@ -126,6 +129,7 @@ impl Node {
         let is_disk_full = self.replica.room().is_tight_with(0)? || is_short_of_room;
         let (shut_out, doubts_clock) = self.replica.own_standing(&self.replica.session()?)?;
         let is_unconfirmed = self.replica.is_held(&self.replica.session()?)?;
+        let is_volume_away = self.replica.attachments().is_volume_away()?;
         let troubles = self.troubles.lock();
         Ok(Health {
             failures: troubles.by_task.values().cloned().collect(),
@@ -137,6 +141,7 @@ impl Node {
             is_unconfirmed,
             doubts_clock,
             is_blocked: self.branch_turns.is_blocked(),
+            is_volume_away,
             is_stalled: false,
         })
     }

@@ -254,6 +254,9 @@ pub fn status_lines(status: &AttachmentStatus) -> Vec<String> {
         counts.iter().filter(|it| it.0.count > 0).map(|(count, place)| format!("{place}: {}", some(*count))),
     );
     lines.extend(obstacle.map(|why| format!("The last try to pass attachments on failed: {why}")));
+    lines.extend(status.is_volume_away.then(|| {
+        "The volume of attachments is away. No file is stored or read, and purged files stay, until it is mounted".into()
+    }));
     lines.extend((status.damaged > 0).then(|| {
         format!(
             "Damaged or missing: {}; `serve` mends such from a peer",

@@ -162,7 +162,8 @@ impl Replica {
 
     /// [`sync`](Replica::sync), telling `observer` of its progress.
     pub fn sync_observed(&self, address: &str, observer: Observer) -> Result<Synced> {
-        self.sync_despite_disk(address, &observer)
+        let synced = self.sync_despite_disk(address, &observer)?;
+        self.attachments().require_volume().map(|()| synced)
     }
 
     /// Mends damaged nodes and attachments from the replica that serves at `address`, and reports what is still damaged.
