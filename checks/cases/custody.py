@@ -46,7 +46,7 @@ class History:
             outcome(first, "bundle", "create", out, "--commits"),
             outcome(other, "bundle", "apply", out),
             outcome(other, "bundle", "create", back, "--reply-to", out),
-            outcome(first, "bundle", "apply", back),
+            outcome(first, "bundle", "apply", back, *first.staying()),
         }
         return outcomes == {"ok"}
 

@@ -160,7 +160,11 @@ class Replica:
 
     def sync_arguments(self, address: str) -> list[str]:
         """For a replica that stays in the fleet. A depot that is served must say so."""
-        return ["sync", address, *(["--except-local"] if self.is_depot and self.server else [])]
+        return ["sync", address, *self.staying()]
+
+    def staying(self) -> list[str]:
+        """The option that a served depot needs to end a sync, or a round of bundles, with another."""
+        return ["--except-local"] if self.is_depot and self.server else []
 
     def serve(self) -> None:
         """Starts `serve` unless it is running, and waits until it listens or ends."""

@@ -351,6 +351,7 @@ class Synced(NamedTuple):
     `commits_stuck` are those of them that a depot was given and cannot merge until it gets work that they
     were built on, or until an operator decides about those in `held`. `write_off_tags` keep mainlines from
     which a write-off took values. `unconfirmed` says what this replica holds that the peer, a depot, lacks.
+    It is never empty on a depot that is still served, since that may take more work.
     """
 
     peer: str

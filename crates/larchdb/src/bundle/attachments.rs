@@ -222,7 +222,8 @@ pub fn left_after_reply(
     maker: &Certificate,
     carried: &BTreeSet<CommitId>,
 ) -> Result<Unconfirmed> {
-    let outlook = &header.outlook;
+    // A server that stops after this look has taken no work that the rest misses.
+    let (outlook, is_served) = (&header.outlook, depot.attachments().is_served()?);
     let (mut left, mut lacked, nothing) = (Unconfirmed::read(depot)?, Vec::new(), Luggage::default());
     let reply = outlook.attachments.as_ref().unwrap_or(&nothing);
     let kept = reply.keepers.iter().filter(|it| it.1.contains(&maker.key())).map(|it| &it.0);
@@ -257,6 +258,7 @@ pub fn left_after_reply(
         let theirs = BTreeSet::from_iter(reply.purges.iter().map(|it| it.id));
         left.purges = PURGES.keys(&session)?.iter().filter(|id| !theirs.contains(id)).count() as u64;
     }
+    left.is_served = is_served;
     left.decisions = count_decisions_left(depot, header)?;
     left.obstacle = Some(format!("another round carries them, if {} has room", maker.name()));
     Ok(left)

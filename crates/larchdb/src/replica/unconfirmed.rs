@@ -21,6 +21,8 @@ pub struct Unconfirmed {
     pub decisions: u64,
     /// From a depot: purges and policies of a key that is out, which its operator has yet to repeat or dismiss.
     pub doubted_words: u64,
+    /// From a depot: whether it is still served, and so may take more work after the answer.
+    pub is_served: bool,
     /// From a van: whether a program kept saving until the wait ended.
     pub has_newer_saves: bool,
     /// From a depot, the attachments that it keeps. From a van, those that it attached or carries.
@@ -66,6 +68,7 @@ impl Unconfirmed {
             newer_commits: 0,
             decisions: 0,
             doubted_words: 0,
+            is_served: false,
             has_newer_saves: false,
             ..self
         }
@@ -88,6 +91,7 @@ impl Unconfirmed {
             newer_commits,
             decisions,
             doubted_words,
+            is_served,
             has_newer_saves,
             attachments,
             purges,
@@ -105,7 +109,8 @@ impl Unconfirmed {
         let counted = counts.into_iter().filter(|it| it.0 > 0).map(|(count, noun)| some(count, noun));
         let doubted = (*doubted_words > 0)
             .then(|| "the purges or policies that `larch status` asks you to repeat or dismiss".into());
-        counted.chain(decided).chain(doubted).chain(local).collect()
+        let served = is_served.then(|| "any work that comes later, since this depot is still served".into());
+        counted.chain(decided).chain(doubted).chain(local).chain(served).collect()
     }
 }
 
@@ -118,6 +123,9 @@ impl fmt::Display for Unconfirmed {
         )?;
         if let Some(obstacle) = self.obstacle.as_ref().filter(|_| self.attachments.count > 0) {
             write!(out, "; {obstacle}")?;
+        }
+        if self.is_served {
+            write!(out, ". To retire this depot, stop serving it and try again")?;
         }
         if !self.local_work.is_empty() {
             write!(out, ". A local branch or tag is never sent, so merge it or delete it")?;

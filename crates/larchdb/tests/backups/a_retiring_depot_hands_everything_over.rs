@@ -107,6 +107,19 @@ fn a_depot_that_is_still_served_cannot_retire() {
 }
 
 #[test]
+fn a_depot_that_a_program_serves_is_confirmed_by_neither_a_sync_nor_a_round_of_bundles() {
+    let fleet = Fleet::with_keys(1);
+    let leaver = fleet.join("old", Role::Depot);
+    let handovers = || [fleet.sync(&leaver).unconfirmed, round(&leaver, &fleet.depot).unconfirmed];
+    let served = serve(&leaver, &[]);
+    for left in handovers() {
+        assert!(left.is_served && left.clone().require_none().is_err() && left.except_local().is_empty());
+    }
+    drop(served);
+    assert!(handovers().iter().all(|left| left.is_empty()));
+}
+
+#[test]
 fn decisions_that_are_made_while_a_bundle_is_on_the_road_are_unconfirmed() {
     let fleet = Fleet::with_keys(1);
     let (_van, leaver) = (fleet.van("stolen"), fleet.join("old", Role::Depot));

@@ -71,7 +71,6 @@ pub fn sync(context: &mut Context, Exchange { address, except_local }: Exchange)
     let earlier = comparisons();
     let taken_back = || replica.review().taken_back().unwrap_or_default();
     let told_before = taken_back();
-    let was_served = replica.attachments().is_served()?;
     let Synced {
         peer,
         mainline,
@@ -86,8 +85,6 @@ pub fn sync(context: &mut Context, Exchange { address, except_local }: Exchange)
     } = replica.sync_observed(&address, showing_progress("Syncing"))?;
     let is_depot = |it: &larchdb::Member| it.name == peer && it.role == Role::Depot;
     let are_depots = replica.role() == Role::Depot && replica.members()?.iter().any(is_depot);
-    // A server may take work after the peer has answered, even if it stops before this ends.
-    let may_take_more = are_depots && (was_served || replica.attachments().is_served()?);
     let row =
         Row::new().with("peer", &peer).text("mainline", mainline).with("same_mainline", is_same_mainline);
     let row = row.with("commits_gained", commits_gained).with("commits_waiting", commits_waiting);
@@ -141,14 +138,6 @@ pub fn sync(context: &mut Context, Exchange { address, except_local }: Exchange)
     }
     if are_depots {
         if except_local { unconfirmed.except_local() } else { unconfirmed }.require_none()?;
-        if may_take_more && !except_local {
-            return Err(Waiting(
-                "keep this disk, since this depot is still served and may take more work. To retire it, stop \
-                 `larch serve` and sync again. If it stays, add --except-local"
-                    .into(),
-            )
-            .into());
-        }
     }
     match super::attachments::undelivered_line(&attachments) {
         Some(line) if attachments.obstacle.is_some() => return Err(Waiting(line).into()),
