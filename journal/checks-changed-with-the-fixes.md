@@ -278,3 +278,14 @@ That is right: an undo acts on one branch. The record now has the time of each f
 
 `full-disk` freed a van by `gc` alone, which dropped the values that its unsent saves had replaced. Those now travel with the commit, so the scenario follows the whole runbook: the full van must deliver, and must then save again.
 The depot now has its turn first, so that it has room for what the van sends.
+
+## A file that a failed `attach` left
+
+`attachments` allowed each crew one file once two depots had everything, for the newest in its cache. In one run a van had two: that one, and a file that no key named and no depot had.
+A van keeps such a file for 30 days, in case unshared work names it. The check now allows one named file, as before, and no more unnamed ones than that crew had attaches that saved no key.
+
+## The second before a gap, in the model
+
+A copied depot refuses the second of its last step before a gap, since it may have lost the end of that second. The model allowed that only for the newest step, which was true while a gap was noted at once.
+A depot now also finds a gap after it has taken more steps. The model allows a refusal from the step at which the copies parted, and only for the second that begins a gap and the next second with steps.
+A depot that was never copied may refuse nothing, and every answer must still be right.

@@ -172,7 +172,14 @@ def play(stage: Stage, yard: Yard) -> None:
         eventually(lambda: yard.have_two_copies(set(merged.values()))),
         equals=True,
     )
-    have_let_go = eventually(lambda: all(len(yard.files(crew)) <= 1 for crew in yard.crews))
+
+    def has_let_go(crew: Replica) -> bool:
+        """The cache keeps its newest file. An attach that failed may leave one that no key names."""
+        files, named = yard.files(crew), set(merged.values())
+        failed = yard.tries[crew] - sum(key.startswith(f"{crew.name}/") for key in merged)
+        return len(files & named) <= 1 and len(files - named) <= failed
+
+    have_let_go = eventually(lambda: all(map(has_let_go, yard.crews)))
     claim("a van lets go of what two depots have", have_let_go, equals=True)
     claim("the van has mainline", yard.van.execute(["wait", "--current"])[0], equals="ok")
     claim("no attachment is lost", [key for key in merged if yard.read(yard.van, key) != "ok"], equals=[])

@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use itertools::Itertools;
 use larchdb::CommitId;
 
 use super::*;
@@ -47,7 +48,7 @@ fn bundle_without(disk: &MemoryDisk, van: &Replica, nodes: &[(PathBuf, u64)]) ->
     bundle
 }
 
-/// Each node of an unsent commit is lost in turn.
+/// Each node of an unsent commit is lost in turn, and then each pair, since the undo log makes up for any one.
 #[test]
 fn a_commit_that_is_saved_again_keeps_its_saves_or_says_that_it_does_not() {
     let sound = Disks::new();
@@ -58,22 +59,25 @@ fn a_commit_that_is_saved_again_keeps_its_saves_or_says_that_it_does_not() {
     branch.commit("").unwrap();
     let (nodes, mut outcomes) = (nodes_since(&sound.van, start), Vec::new());
     drop((van, branch));
-    for (node, is_deleted) in itertools::iproduct!(&nodes, [false, true]) {
+    let losses = nodes.into_iter().combinations_with_replacement(2);
+    for (mut lost, is_deleted) in itertools::iproduct!(losses, [false, true]) {
+        lost.dedup();
         let disks = sound.copy();
         let (depot, van) = (open(&disks.depot), open(&disks.van));
         home(&van).save(is_deleted.then(|| Edit::delete(key(7)))).unwrap();
-        let bundle = bundle_without(&disks.van, &van, std::slice::from_ref(node));
+        let bundle = bundle_without(&disks.van, &van, &lost);
         depot.apply_bundle(&bundle[..]).unwrap();
         depot.integrate().unwrap();
         let log = Vec::from_iter(main_of(&depot).log().unwrap().map(Result::unwrap));
         let Some(entry) = log.iter().find(|it| it.summary.message.contains("saved again")) else { continue };
+        assert!(lost.len() > 1, "one lost node cost the commit");
         let stand_in = depot.show(&entry.id.to_string()).unwrap();
         let saved =
             Vec::from_iter(stand_in.saves_to(key(7)).unwrap().iter().map(|it| it.1.new.value().cloned()));
         let mut all = vec![Some("draft".into()), Some("surveyed".into())];
         all.extend(is_deleted.then_some(None));
-        // The damage is in the list or in the change, and what the other has is still carried.
-        assert!(all.ends_with(&saved) && saved.len() + 1 >= all.len() || saved[0] == all[0], "{saved:?}");
+        // The list, the change or both are damaged, and what is left of them is still carried.
+        assert!(!saved.is_empty() && (all.ends_with(&saved) || saved[0] == all[0]), "{saved:?}");
         assert!(saved == all || !stand_in.has_every_save().unwrap(), "{saved:?}");
         outcomes.push((is_deleted, saved.len()));
     }
