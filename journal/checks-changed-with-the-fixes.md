@@ -289,3 +289,8 @@ A van keeps such a file for 30 days, in case unshared work names it. The check n
 A copied depot refuses the second of its last step before a gap, since it may have lost the end of that second. The model allowed that only for the newest step, which was true while a gap was noted at once.
 A depot now also finds a gap after it has taken more steps. The model allows a refusal from the step at which the copies parted, and only for the second that begins a gap and the next second with steps.
 A depot that was never copied may refuse nothing, and every answer must still be right.
+
+## A pick that had changed nothing
+
+One recorded history of the model has a van cherry-pick a commit by its place in the log, and that pick left the key as it was. Once vans copied their depots' commits, the same step picked the founding commit, and rightly made a conflict.
+The test now plays the history twice: with a pick of the crew's own commit, and with no pick. It expects the same end as before. Neither was tried against the build that had the bug.

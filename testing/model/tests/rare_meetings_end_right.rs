@@ -87,8 +87,10 @@ fn a_written_off_put_back_is_no_side_against_a_write_that_rests_on_it() {
 #[test]
 fn a_put_back_takes_the_crews_join_on_another_branch_with_it() {
     let idle = "v3 pick 3; v2/t commit; v1 keep k 2; v2 commit; v3 load d1; v3 sync d1; v2 sync d1";
-    let joined = "v3 merge t; v3/t set k B..; v3 pick 1; v3 merge t";
-    ends("k=Cxq", &format!("fields; v3/t set k C..; {idle}; {joined}; v3 set k C..; d1 import k ..q"));
+    for pick in ["v3 pick 0", "v3 commit"] {
+        let joined = format!("v3 merge t; v3/t set k B..; {pick}; v3 merge t");
+        ends("k=Cxq", &format!("fields; v3/t set k C..; {idle}; {joined}; v3 set k C..; d1 import k ..q"));
+    }
 }
 
 #[test]
