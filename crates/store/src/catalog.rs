@@ -45,16 +45,19 @@ impl Fold {
         nodes: &'a dyn Nodes,
         mut range: KeyRange,
     ) -> impl Iterator<Item = Result<(Bytes, Bytes)>> + Send + use<'a> {
+        // A scan reads ahead, so it may fail before the damage. A new one does not, so each copy gets a new one.
+        let all_restarts = if self.twin == self.tree { self.trees().len() } else { 0 };
         let (mut entries, mut other) = (self.tree.range(nodes, range.clone()), self.twin);
-        let (mut current, mut may_switch) = (self.tree, self.twin == self.tree);
+        let (mut current, mut restarts_left) = (self.tree, all_restarts);
         std::iter::from_fn(move || {
             loop {
                 match entries.next()?.map_err(Error::from) {
                     Ok((name, value)) => {
-                        (range.start, may_switch) = (Bound::Excluded(name.clone()), other == current);
+                        (range.start, restarts_left) = (Bound::Excluded(name.clone()), all_restarts);
                         return Some(Ok((name, value)));
                     }
-                    Err(error) if error.is_unreadable() && std::mem::take(&mut may_switch) => {
+                    Err(error) if error.is_unreadable() && restarts_left > 0 => {
+                        restarts_left -= 1;
                         std::mem::swap(&mut current, &mut other);
                         entries = current.range(nodes, range.clone());
                     }
@@ -220,5 +223,64 @@ impl Catalog {
         let damaged =
             || larch_tree::Error::Damaged { hash: self.fold.tree.hash(), reason: "it holds a bad record" };
         postcard::from_bytes(value).map_err(|_| damaged().into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use larch_tree::{Link, Node, Place};
+    use parking_lot::Mutex;
+
+    use super::*;
+
+    /// Gives every written node a place of its own, and cannot read those at the `lost` places.
+    #[derive(Default)]
+    struct Shelf {
+        nodes: Mutex<Vec<Arc<Node>>>,
+        lost: Vec<Place>,
+    }
+
+    impl Nodes for Shelf {
+        fn read(&self, link: &Link) -> larch_tree::Result<Arc<Node>> {
+            if self.lost.contains(&link.place) {
+                return Err(Error::failed_read().into());
+            }
+            Ok(self.nodes.lock()[link.place.0 as usize - 1].clone())
+        }
+
+        fn write(&self, nodes: &[Arc<Node>]) -> larch_tree::Result<Vec<Place>> {
+            let mut all = self.nodes.lock();
+            let first = all.len() + 1;
+            all.extend_from_slice(nodes);
+            Ok((first..=all.len()).map(|place| Place(place as u64)).collect())
+        }
+    }
+
+    fn leaves(shelf: &Shelf, link: Link) -> Vec<Place> {
+        if link.level == 0 {
+            return vec![link.place];
+        }
+        shelf.read(&link).unwrap().children().flat_map(|child| leaves(shelf, child)).collect()
+    }
+
+    #[test]
+    fn a_scan_fails_only_where_both_copies_have_lost_the_same_leaf() {
+        let mut shelf = Shelf::default();
+        let names = Vec::from_iter((0..2000).map(|n| Bytes::from(format!("record/{n:05}"))));
+        let edits = || names.iter().map(|name| Ok(Edit::put(name.clone(), name.repeat(4))));
+        let [tree, twin] = [(); 2].map(|()| Tree::EMPTY.apply(&shelf, edits()).unwrap());
+        let [of_tree, of_twin] = [tree, twin].map(|copy| leaves(&shelf, copy.root().unwrap()));
+        assert!(of_tree.len() > 12);
+        for (first, second) in (0..of_tree.len()).cartesian_product(0..of_twin.len()) {
+            shelf.lost = vec![of_tree[first], of_twin[second]];
+            let scan = Fold { sequence: 1, tree, twin }.range(&shelf, KeyRange::ALL);
+            let found: Result<Vec<_>> = scan.map_ok(|(name, _)| name).collect();
+            assert!(
+                found.ok().as_ref() == (first != second).then_some(&names),
+                "leaves {first} and {second}"
+            );
+        }
     }
 }
