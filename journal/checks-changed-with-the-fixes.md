@@ -294,3 +294,8 @@ A depot that was never copied may refuse nothing, and every answer must still be
 
 One recorded history of the model has a van cherry-pick a commit by its place in the log, and that pick left the key as it was. Once vans copied their depots' commits, the same step picked the founding commit, and rightly made a conflict.
 The test now plays the history twice: with a pick of the crew's own commit, and with no pick. It expects the same end as before. Neither was tried against the build that had the bug.
+
+## Each operator knew only its own write-offs
+
+Three of 30 runs of `turmoil-of-depots` never agreed. All mainlines were equal, and every held commit was a written-off one that a new key had brought back, which waits for an `accept`.
+The turmoil has three operators, and only the first accepts, by its own list of write-offs. They now share one list. The record does not say which operator wrote a commit off, so that cause is read from the code.

@@ -41,10 +41,10 @@ def _accept(fleet: Fleet, depot: Replica) -> None:
         )
 
 
-def _accept_what_new_keys_brought_back(operator: Operator, depot: Replica) -> None:
+def _accept_what_new_keys_brought_back(fleet: Fleet, depot: Replica) -> None:
     """A revoked key's commit is held if it was written off. These crews had no thief."""
-    for row in depot.must("held") if operator.written_off else []:
-        if row["commit"] in operator.written_off:
+    for row in depot.must("held") if fleet.written_off else []:
+        if row["commit"] in fleet.written_off:
             depot.must("accept", row["commit"])
 
 
@@ -88,7 +88,7 @@ def _converge(operator: Operator, features: Sequence[Feature]) -> bool:
         for replica, status in statuses.items():
             if replica.is_depot and waited > SECONDS_BEFORE_ACCEPTING:
                 _accept(fleet, replica)
-                _accept_what_new_keys_brought_back(operator, replica)
+                _accept_what_new_keys_brought_back(fleet, replica)
             if replica.is_depot and waited > SECONDS_BEFORE_WRITING_OFF and fleet.has_lost_a_disk:
                 _write_off_what_is_lost(operator, replica, status, lost)
             # Its depot forgot it in a restore, and then changed keys.

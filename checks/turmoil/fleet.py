@@ -134,6 +134,8 @@ class Fleet:
         self.doomed: Replica | None = None
         """The depot that may lose its disk in this round."""
         self.has_lost_a_disk = False
+        self.written_off = set[str]()
+        """The commits that any operator has written off."""
         self.numbers = itertools.count(1)
         self.revertible: list[tuple[int, str, Replica]] = []
         """Commits of one write each: that write, the commit and its author."""

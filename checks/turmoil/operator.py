@@ -22,7 +22,6 @@ KEEP_LEAST = ("depot-2", "depot-3", "van-2", "van-3", "van-6")
 
 class Operator:
     def __init__(self, fleet: Fleet, chance: Random) -> None:
-        self.written_off = set[str]()
         self.fleet, self.stage, self.chance = fleet, fleet.stage, chance
         emphasis = fleet.stage.random("faults")
         self.weights = [weight * emphasis.choice([0.3, 1, 1, 3]) for weight in fleet.plot.faults.values()]
@@ -359,5 +358,5 @@ class Operator:
                 self.fleet.record.note(
                     "fault", depot.name, depot.life, fault="writing off a commit", commit=commit
                 )
-                self.written_off.add(commit)
+                self.fleet.written_off.add(commit)
                 command(depot, "integrate", "--write-off", commit)
