@@ -75,17 +75,21 @@ fn a_revert_after_a_write_off_does_not_mix_a_deleted_record_with_its_successor()
 
 #[test]
 fn a_geometry_is_never_cut() {
-    for name in ["plan", "geometry"] {
+    for (name, newer) in itertools::iproduct!(["plan", "geometry"], ["v1", "v2"]) {
         let feature = |kind, points, lot| {
             format!(r#"{{"{name}":{{"coordinates":{points},"type":"{kind}"}},"zone":{lot}}}"#)
         };
         let (split, moved) =
             (|lot| feature("MultiPoint", "[[0,0],[1,1]]", lot), |lot| feature("Point", "[0,2]", lot));
-        let edits =
-            format!("v1 put {}; v2 put {}; v3 put {}", split(7), moved(7), feature("Point", "[0,0]", 8));
-        // A new outline of the record itself also disputes the other field.
-        let sides =
-            if name == "plan" { vec![moved(8), split(8)] } else { vec![moved(7), split(7), split(8)] };
+        // Commits of one height sort by their hashes, which are random, so one van's is made higher.
+        let rezoned = feature("Point", "[0,0]", 8);
+        let edits = format!("{newer} other; v1 put {}; v2 put {}; v3 put {rezoned}", split(7), moved(7));
+        // A new outline of the record itself also disputes the other field, whose side takes the newer outline.
+        let sides = match (name, newer) {
+            ("plan", _) => vec![moved(8), split(8)],
+            (_, "v1") => vec![moved(7), split(7), split(8)],
+            _ => vec![moved(7), moved(8), split(7)],
+        };
         Story::tell(true, &feature("Point", "[0,0]", 7), &edits).ends_as(&sides.join("|"));
     }
 }
