@@ -70,10 +70,6 @@ impl Lines {
 
     pub fn mark_provisional(&mut self) {
         reply::mark_provisional(&mut self.headers);
-        self.tag_as_marked();
-    }
-
-    pub fn tag_as_marked(&mut self) {
         reply::tag_as_marked(&mut self.headers);
     }
 

@@ -212,6 +212,12 @@ impl Snapshot {
         self.guesses_of(&self.head, self.overtaken_saves()?)
     }
 
+    /// Whether a scan, search or count of `range` is uncertain as a whole. A provisional key may be absent, or may not
+    /// match, and then has no row to carry its mark.
+    pub fn is_range_provisional(&self, range: &KeyRange) -> Result<bool> {
+        Ok(self.may_lack_saves(range) || self.guesses()?.keys(range.clone()).next().transpose()?.is_some())
+    }
+
     pub(super) fn guesses_of(&self, head: &BranchHead, saves: Option<Change>) -> Result<ProvisionalKeys> {
         ProvisionalKeys::of(&Sight::new(&self.session, &[]), head, self.stored_withdrawals(head)?, saves)
     }

@@ -442,6 +442,31 @@ fn a_scan_is_modified_when_its_guess_is_confirmed() {
 }
 
 #[test]
+fn a_guess_with_no_row_marks_the_count_and_the_search_of_its_range() {
+    let mut story = Story::by_field("v1 sync; v1 put -; d other; v1 get");
+    let served = http_support::Served::of(story.replica("v1"), tempfile::tempdir().unwrap());
+    let dir = story.replica("v1").dir().display().to_string();
+    let marks = |prefix: &str| {
+        let get = |route: &str| served.client.ok(&format!("GET /v1/{route}prefix={prefix}"));
+        let has_note = |command: &str| {
+            let line = format!("-C {dir} {command} --prefix {prefix}");
+            crate::cli_support::Scratch::new().exits(0, &line).1.contains("provisional")
+        };
+        [
+            get("count?").json()["provisional"] == true,
+            get("scan?").headers.contains_key("larch-provisional"),
+            get("find?where=owner%3DA&").headers.contains_key("larch-provisional"),
+            has_note("count"),
+            has_note("scan"),
+            has_note("find --where owner=A"),
+        ]
+    };
+    assert_eq!([marks(KEY), marks("other")], [[true; 6], [false; 6]]);
+    story.then("v1 sync");
+    assert_eq!(marks(KEY), [false; 6]);
+}
+
+#[test]
 fn an_import_that_only_repeats_a_guess_says_that_it_saved() {
     let story = Story::whole(WRONG_GUESS);
     let (van, row) = (story.replica("v1"), format!(r#"{{"key":"{KEY}","value":"A"}}"#));

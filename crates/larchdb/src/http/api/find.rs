@@ -27,16 +27,13 @@ pub fn find(call: &Call, lines: &mut Lines) -> Outcome<()> {
     let (query, version) = (query(call).map_err(Problem::invalid)?, call.snapshot()?);
     let found = call.replica().find(&version, query, call.query.range())?;
     lines.come_from(&version);
-    if version.may_lack_saves(&call.query.range()) {
+    if version.is_range_provisional(&call.query.range())? {
         lines.mark_provisional();
     }
     if let Some(reason) = found.unindexed() {
         lines.set_header("larch-scanned", reason.name());
     }
     let (guesses, has_values) = (version.guesses()?, !call.query.flag("keys"));
-    if !guesses.is_empty() {
-        lines.tag_as_marked();
-    }
     let turn = call.shared.parallel_scans.try_acquire();
     let found = if turn.is_ok() { found } else { found.sparing_memory() };
     lines.whole(|out| {

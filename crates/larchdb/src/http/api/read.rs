@@ -23,11 +23,8 @@ pub fn scan(call: &Call, lines: &mut Lines) -> Outcome<()> {
     call.replica().note_scan(&version);
     lines.set_header("larch-cursor", &version.watch_cursor());
     lines.come_from(&version);
-    if version.may_lack_saves(&call.query.range()) {
+    if version.is_range_provisional(&call.query.range())? {
         lines.mark_provisional();
-    }
-    if !version.guesses()?.is_empty() {
-        lines.tag_as_marked();
     }
     lines.whole(|out| write_scan(call, &version, out))
 }
@@ -37,8 +34,7 @@ fn write_scan(call: &Call, version: &Snapshot, out: &mut Writer) -> Outcome<()> 
     let (reverse, has_values) = (call.query.flag("reverse"), !call.query.flag("keys"));
     let guesses = version.guesses()?;
     if !reverse
-        && guesses.is_empty()
-        && !version.may_lack_saves(&range)
+        && !version.is_range_provisional(&range)?
         && limit == usize::MAX
         && version.count(range.clone())? >= LEAST_PARALLEL_KEYS
         && version.stored_conflicts(range.clone()).next().is_none()
@@ -68,7 +64,7 @@ fn write_scan(call: &Call, version: &Snapshot, out: &mut Writer) -> Outcome<()> 
 pub fn count(call: &mut Call) -> Outcome {
     let version = call.snapshot()?;
     let row = Row::new().with("count", version.count(call.query.range())?);
-    let is_marked = version.may_lack_saves(&call.query.range());
+    let is_marked = version.is_range_provisional(&call.query.range())?;
     let mut reply = read_from(&version, provisional(row, is_marked));
     if is_marked {
         reply::tag_as_marked(reply.headers_mut());

@@ -6,7 +6,7 @@ use indicatif::{DecimalBytes, ProgressBar};
 use larchdb::rows::{index_row, subject_row};
 use larchdb::{Bounds, Query, Subject};
 
-use super::read::{note_lost_saves, write_line};
+use super::read::{note_if_provisional, write_line};
 use crate::context::Context;
 use crate::options::{Range, Revision};
 use crate::output::{OneLine, progress};
@@ -43,7 +43,7 @@ pub fn find(
     let found = context.replica()?.find(&version, Query { area: at.or(bbox), fields }, range.clone())?;
     context.out.name_source(&version);
     context.out.note_if_partial(&version, &range);
-    note_lost_saves(context, &version, &range);
+    note_if_provisional(context, &version, &range)?;
     let mut bar = ProgressBar::hidden();
     if let Some(reason) = found.unindexed() {
         context.out.note(reason);

@@ -83,14 +83,13 @@ pub fn scan(context: &mut Context, scan: Scan) -> Result<()> {
     }
     context.out.name_position(&snapshot);
     context.out.note_if_partial(&snapshot, &range);
-    let may_lack_saves = note_lost_saves(context, &snapshot, &range);
+    let has_marks = note_if_provisional(context, &snapshot, &range)?;
     let (json, out) = (context.out.json, context.out.raw());
     let guesses = snapshot.guesses()?;
     // With no place to stop and no keys to mark, every core can take a part.
     if !scan.reverse
         && scan.limit.is_none()
-        && guesses.is_empty()
-        && !may_lack_saves
+        && !has_marks
         && snapshot.stored_conflicts(range.clone()).next().is_none()
     {
         let source = Selection::new(&snapshot, range);
@@ -114,13 +113,15 @@ pub fn scan(context: &mut Context, scan: Scan) -> Result<()> {
     Ok(())
 }
 
-/// A key whose first save was lost has no row to mark.
-pub fn note_lost_saves(context: &mut Context, snapshot: &Snapshot, range: &KeyRange) -> bool {
-    let may_lack_saves = snapshot.may_lack_saves(range);
-    if may_lack_saves {
+/// Says why the answer for `range` is provisional, and returns whether it is.
+pub fn note_if_provisional(context: &mut Context, snapshot: &Snapshot, range: &KeyRange) -> Result<bool> {
+    let is_provisional = snapshot.is_range_provisional(range)?;
+    if snapshot.may_lack_saves(range) {
         context.out.note("this is provisional: damage on this disk may have taken saves in that range");
+    } else if is_provisional {
+        context.out.note(format_args!("some keys in that range are {}", show::PROVISIONAL));
     }
-    may_lack_saves
+    Ok(is_provisional)
 }
 
 pub fn write_line(
@@ -155,9 +156,9 @@ pub fn count(context: &mut Context, Count { revision, range }: Count) -> Result<
     let snapshot = context.snapshot_of(&revision, range.keys()?)?;
     let count = snapshot.count(range.keys()?)?;
     context.out.note_if_partial(&snapshot, &range.keys()?);
-    let may_lack_saves = note_lost_saves(context, &snapshot, &range.keys()?);
+    let is_provisional = note_if_provisional(context, &snapshot, &range.keys()?)?;
     let row =
-        || show::source_row(show::provisional(Row::new().with("count", count), may_lack_saves), &snapshot);
+        || show::source_row(show::provisional(Row::new().with("count", count), is_provisional), &snapshot);
     context.out.emit(row, || count)
 }
 

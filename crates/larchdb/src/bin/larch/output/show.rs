@@ -144,9 +144,7 @@ pub const PROVISIONAL: &str =
 pub fn update_marked(change: &Update, is_provisional: bool) -> String {
     let text = update(change);
     if is_provisional {
-        format!(
-            "{text}\n    (provisional: what a withdrawal or a join leaves depends on the key's other writes)"
-        )
+        format!("{text}\n    (provisional: the result depends on other writes to this key)")
     } else {
         text.to_string()
     }
