@@ -27,6 +27,8 @@ use crate::tables::{ATTACHMENTS_BY_BUNDLE, ATTACHMENTS_TO_HAND_OVER, PURGES};
 use crate::tagged::tagged;
 use crate::{Error, Replica, Result, Unconfirmed};
 
+crate::tables::own_tables!();
+
 /// The most attachments that one bundle carries. The next has the rest.
 const MOST: usize = 16_384;
 /// The most that it asks about, so that the answers fit a header. Any beyond stay unconfirmed.
@@ -207,7 +209,7 @@ impl Luggage {
             (false, false) => &[],
         };
         if is_keeper && !to_answer.is_empty() {
-            attachments.0.update_record(&ATTACHMENTS_BY_BUNDLE, |ids| {
+            attachments.0.update_record(ATTACHMENTS_BY_BUNDLE.writable(), |ids| {
                 *ids = to_answer.iter().chain(&*ids).copied().unique().take(MOST).collect();
             })?;
         }
@@ -238,7 +240,7 @@ pub fn left_after_reply(
         }
         Ok(())
     })?;
-    depot.update_record(&ATTACHMENTS_TO_HAND_OVER, |ids| ids.clone_from(&lacked))?;
+    depot.update_record(ATTACHMENTS_TO_HAND_OVER.writable(), |ids| ids.clone_from(&lacked))?;
     let session = depot.session()?;
     // A reply carries every barred commit that its maker holds. Others that it lacks count as stuck.
     let barred = Gate::open(depot, &session)?.barred()?;

@@ -16,6 +16,8 @@ use crate::replica::custody::InCommon;
 use crate::tables::{BULK, BULK_BASE};
 use crate::{Replica, Result};
 
+crate::tables::own_tables!();
+
 plain_record!(BulkBase);
 
 /// It counts for as long as bundles carry any of `commits`.

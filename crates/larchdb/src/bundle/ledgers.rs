@@ -14,6 +14,8 @@ use crate::replica::coverage::{Finding, LedgerSearch};
 use crate::tables::ASKED_LEDGERS;
 use crate::{Error, Result};
 
+crate::tables::own_tables!();
+
 /// A bundle gives no further ledger once it has so many entries. The next round brings the rest.
 const ENOUGH_ENTRIES: usize = 1 << 15;
 

@@ -26,6 +26,8 @@ use crate::replica::{LARGEST_STEP, commit_if_any, current, days, retained};
 use crate::tables::{HEAD, NEIGHBOURS, RETAINED};
 use crate::{Replica, Result};
 
+crate::tables::own_tables!();
+
 /// The ways that nobody has asked for start from at most so many mainlines.
 const UNASKED_STARTS: usize = 16;
 /// A way with more edits would not be tiny, so it is not encoded to find out.

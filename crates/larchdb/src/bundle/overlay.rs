@@ -16,6 +16,8 @@ use crate::replica::current;
 use crate::tables::{MISFIT_AT, RETAINED};
 use crate::{Replica, Result};
 
+crate::tables::own_tables!();
+
 /// Where an overlay starts. A van that would take one names this among its mainlines. To earlier releases it is just
 /// a mainline that they lack.
 pub const ANY_START: MainlineId = MainlineId(Hash(*b"larch overlay, for any mainline."));

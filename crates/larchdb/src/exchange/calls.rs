@@ -14,6 +14,8 @@ use crate::replica::commit_if_any;
 use crate::tables::{BUNDLE_TIMES, CALL_REPORTS, REPORTERS, SIGHTINGS};
 use crate::{Replica, Result, Role};
 
+crate::tables::own_tables!();
+
 plain_record!(CallReport, Reporter);
 
 /// In seconds: how often a depot says that nothing has changed, or that a member has moved on a link that stays up.

@@ -10,17 +10,19 @@ use serde::{Deserialize, Serialize};
 
 use super::step::Step;
 use crate::encoding::digest;
-use crate::history::{CommitId, Forks, Mainline, Stored, Version, index, plain_record, tables};
+use crate::history::{CommitId, Forks, Mainline, Stored, index, plain_record, tables};
 use crate::replica::commits::Commits;
 use crate::replica::coverage::Wanted;
 use crate::replica::inherited_dates::forget_copied_dates;
+use crate::replica::likeness;
 use crate::replica::{Lock, Locked, Recovery, current, inherit_recovery, migrated};
 use crate::streams::join;
 use crate::tables::{
-    BEFORE_LOSS, HEAD, IDENTITY, JOINED_WITH, JOINING, LIKENESS, NEXT_KEY, SCOPE, SEED, SEED_STEP, STEPS,
-    WIDENING,
+    BEFORE_LOSS, HEAD, IDENTITY, JOINED_WITH, JOINING, LIKENESS, NEXT_KEY, SEED, SEED_STEP, STEPS, WIDENING,
 };
 use crate::{Environment, Error, Hash, Replica, Result, bundle, names};
+
+crate::tables::own_tables!();
 
 const KEYS_BETWEEN_REPORTS: u64 = 1 << 16;
 
@@ -50,25 +52,6 @@ pub struct Seed {
 impl Stored for Seed {
     fn trees(&mut self) -> Vec<&mut Tree> {
         self.trees.iter_mut().collect()
-    }
-}
-
-/// A tree of contents.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Likeness {
-    #[serde(skip)]
-    contents: Tree,
-}
-
-impl Likeness {
-    pub fn version(&self) -> Version {
-        Version { contents: self.contents, ..Version::default() }
-    }
-}
-
-impl Stored for Likeness {
-    fn trees(&mut self) -> Vec<&mut Tree> {
-        vec![&mut self.contents]
     }
 }
 
@@ -186,7 +169,7 @@ pub fn finish_clone(replica: &Replica, invitation: &Invitation) -> Result<()> {
     crate::replica::timeline::Timeline::note_clone(&session, &mut batch)?;
     tables::OVERNIGHT.remove(&mut batch, &());
     JOINING.remove(&mut batch, &());
-    LIKENESS.remove(&mut batch, &());
+    likeness::forget(&mut batch);
     JOINED_WITH.set(&mut batch, &(), &digest_of(invitation));
     replica.declare_ready(&session, &mut batch)?;
     Ok(session.commit(batch)?)
@@ -209,7 +192,7 @@ pub fn forget_mainline(replica: &Replica) -> Result<()> {
         Commits::share(&mut batch, id);
         batch.take_if_long().map_or(Ok(()), |part| session.commit(part))?;
     }
-    LIKENESS.set(&mut batch, &(), &Likeness { contents });
+    likeness::keep(&mut batch, contents);
     tables::MAINLINE.remove(&mut batch, &());
     HEAD.remove(&mut batch, &());
     tables::RETAINED.keys(&session)?.iter().for_each(|id| tables::RETAINED.remove(&mut batch, id));
@@ -272,16 +255,11 @@ pub fn widen_from_seed(van: &Replica, seed: &Path, progress: impl Fn(u64, u64)) 
     // Its server may have finished the job meanwhile.
     if WIDENING.has(&now, &())? {
         WIDENING.expect_unchanged(&mut batch, &now, &())?;
-        SCOPE.set(&mut batch, &(), &Wanted(Coverage::all()));
-        LIKENESS.set(&mut batch, &(), &Likeness { contents });
+        Wanted(Coverage::all()).store(&mut batch);
+        likeness::keep(&mut batch, contents);
         session.commit(batch)?;
     }
     Ok(())
-}
-
-/// The version that the first mainline should be compared with.
-pub fn likeness(session: &Session) -> Result<Option<Version>> {
-    Ok(LIKENESS.get(session, &())?.map(|it| it.version()))
 }
 
 /// Makes the seed's trees this replica's mainline, if a depot in good standing signed for them. Otherwise they are
@@ -295,7 +273,7 @@ fn plant_seed(replica: &Replica) -> Result<()> {
         let kept = replica.retain(&session, &mut batch, Mainline::default(), mainline)?;
         replica.install(&session, &mut batch, &kept)?;
     } else {
-        LIKENESS.set(&mut batch, &(), &Likeness { contents: mainline.version.contents });
+        likeness::keep(&mut batch, mainline.version.contents);
     }
     SEED_STEP.remove(&mut batch, &());
     SEED.remove(&mut batch, &());

@@ -13,7 +13,6 @@ use super::sections::Reader;
 use crate::history::{Change, Commit, CommitId, HeldCommit, Mainline, MainlineId, Retained, Saves, tables};
 use crate::limits::limits;
 use crate::replica::{commit_if_any, current, retained};
-use crate::tables::UNKEPT;
 use crate::{Error, Replica, Result};
 
 /// A mainline that lacks a commit, and a later one that has it.
@@ -52,7 +51,7 @@ pub fn to_ask_for(van: &Replica, asked: &BTreeSet<CommitId>) -> Result<Vec<(Comm
     let (mut wanted, mut needless) = (Vec::new(), Batch::default());
     for id in unkept.into_iter().filter(|id| !asked.contains(id)) {
         if tables::COMMITS.has(session, &id)? || !newest.mainline.ledger.has_merged(session, id)? {
-            UNKEPT.remove(&mut needless, &id);
+            crate::replica::custody::stop_awaiting_copy(session, &mut needless, id)?;
             continue;
         }
         wanted.push((id, around(session, &mainlines, id)?));

@@ -8,6 +8,8 @@ use crate::Result;
 use crate::history::plain_record;
 use crate::tables::SCRUB;
 
+crate::tables::own_tables!();
+
 plain_record!(Scrub);
 
 /// At one call a minute that is 92 GB a day, so a van's disk is read through about twice a week.

@@ -16,6 +16,8 @@ use crate::tables::{
 };
 use crate::{Replica, Result};
 
+crate::tables::own_tables!();
+
 plain_record!(Sighting, Offered, Bundled, BundleTime, LarchVersion);
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -13,6 +13,8 @@ use crate::Result;
 use crate::history::plain_record;
 use crate::tables::LAYOUTS;
 
+crate::tables::own_tables!();
+
 const MOST_LAYOUTS: u64 = 64;
 const MOST_BYTES: usize = 64 << 10;
 

@@ -23,6 +23,8 @@ use crate::encoding::encode;
 use crate::streams::join;
 use crate::tables::{BASELINES, BULK, EXPORTS};
 
+crate::tables::own_tables!();
+
 const MOST_EXPORTS: usize = 1000;
 /// A commit that is not noted counts as later than the export, which can only cost a refusal.
 const MOST_PENDING: usize = 256;

@@ -25,6 +25,8 @@ use super::{CommitId, HeldCommit, Ledger, Mark, Sight, Stint, Word, plain_record
 use crate::tables::{COMMITS_ASIDE, DOUBTERS, FORKS_INDEXED, MAINLINE, SUSPECTS, TWIN_NAMES, TWINS, Table};
 use crate::{Error, Result, work};
 
+crate::tables::own_tables!();
+
 const COMMITS_AT_ONCE: usize = 1 << 14;
 
 plain_record!(ForksIndexed);
@@ -239,7 +241,12 @@ impl Forks {
     }
 
     /// The commits that `table` pairs with `id`.
-    fn look_up(&self, session: &Session, table: Table<Pair, ()>, id: CommitId) -> Result<Vec<CommitId>> {
+    fn look_up(
+        &self,
+        session: &Session,
+        table: Table<Pair, (), TableOwner>,
+        id: CommitId,
+    ) -> Result<Vec<CommitId>> {
         if self.stored == 0 {
             return Ok(Vec::new());
         }

@@ -14,6 +14,8 @@ use crate::history::{
 use crate::tables::{NEXT, OLD_IMAGES, REPLACED};
 use crate::{Error, Result};
 
+crate::tables::own_tables!();
+
 /// Every later commit is higher than one that was written off, so a false height could use them all up.
 pub(super) const LONGEST_LOST_CHAIN: u32 = 1 << 20;
 

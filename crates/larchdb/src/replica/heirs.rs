@@ -18,6 +18,8 @@ use crate::history::plain_record;
 use crate::tables::{ANCESTRY, HEIR_LAPSES, HEIRS};
 use crate::{Replica, Result};
 
+crate::tables::own_tables!();
+
 plain_record!(Ancestry, Heir, HeirLapse);
 
 /// Each clone through which this depot's dates have come, oldest first.

@@ -23,6 +23,8 @@ use crate::tables::{
 use crate::tagged::tagged;
 use crate::{Error, Replica, Result};
 
+crate::tables::own_tables!();
+
 const COMMITS_PER_WRITE: usize = 1 << 14;
 
 tagged! {

@@ -10,6 +10,8 @@ use crate::Result;
 use crate::history::plain_record;
 use crate::tables::KNOWN_DEPOTS;
 
+crate::tables::own_tables!();
+
 plain_record!(KnownDepots);
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -46,6 +48,6 @@ impl KnownDepots {
 
 impl Replica {
     pub(crate) fn update_known_depots(&self, update: impl FnOnce(&mut KnownDepots)) -> Result<()> {
-        self.update_record(&KNOWN_DEPOTS, update).map(drop)
+        self.update_record(KNOWN_DEPOTS.writable(), update).map(drop)
     }
 }

@@ -18,6 +18,8 @@ use crate::history::Ledger;
 use crate::tables::{BACKED_UP_AT, LAPSE_UNPLACED, LAPSES};
 use crate::{Error, Replica, Result, minute_in_utc};
 
+crate::tables::own_tables!();
+
 /// The seconds whose ends a replica may have missed. It may also have missed the start of the next one.
 pub type Lapse = Range<u64>;
 
@@ -49,9 +51,14 @@ pub(super) fn all(session: &Session) -> Result<Vec<Lapse>> {
     found.chain(heirs::inherited_lapses(session)?.into_iter().map(Ok)).collect()
 }
 
+/// For a disk image that has found what it is, but not yet which time it lost.
+pub(super) fn note_unplaced(batch: &mut Batch) {
+    LAPSE_UNPLACED.set(batch, &(), &());
+}
+
 /// For a replica that finds `now` that it has gone back in time.
 pub fn note(session: &Session, batch: &mut Batch, now: u64) -> Result<()> {
-    BACKED_UP_AT.remove(batch, &());
+    super::backup::forget_backup_time(batch);
     add(session, batch, &(known_until(session)? + 1..now))
 }
 

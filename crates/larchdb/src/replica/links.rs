@@ -12,6 +12,8 @@ use crate::history::plain_record;
 use crate::tables::{LINKS, Table};
 use crate::{Error, Result};
 
+crate::tables::own_tables!();
+
 plain_record!(LinkSettings);
 
 const UNITS: [(&str, u64); 3] = [("gbit", 1_000_000_000), ("mbit", 1_000_000), ("kbit", 1_000)];
@@ -119,11 +121,15 @@ impl Replica {
     }
 
     fn update_links(&self, update: impl FnOnce(&mut LinkSettings)) -> Result<()> {
-        self.update_record(&LINKS, update).map(drop)
+        self.update_record(LINKS.writable(), update).map(drop)
     }
 
     /// Changes a small record that several processes write, and gives its new value.
-    pub(crate) fn update_record<T>(&self, table: &Table<(), T>, update: impl FnOnce(&mut T)) -> Result<T>
+    pub(crate) fn update_record<T>(
+        &self,
+        table: Table<(), T, crate::tables::Writable>,
+        update: impl FnOnce(&mut T),
+    ) -> Result<T>
     where
         T: crate::tables::Stored + Clone + Default + PartialEq,
     {

@@ -10,6 +10,8 @@ use crate::Result;
 use crate::history::CommitId;
 use crate::tables::{BRANCHES, BY_NAMESAKE, COMMITS, NEXT_KEY};
 
+crate::tables::own_tables!();
+
 impl Replica {
     pub(super) fn is_by_namesake(&self, session: &Session, id: CommitId) -> Result<bool> {
         match COMMITS.get(session, &id)? {

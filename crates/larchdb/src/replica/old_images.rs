@@ -17,6 +17,8 @@ use crate::history::{
 use crate::streams::batches;
 use crate::tables::{INBOX, OLD_IMAGES, OLD_TWINS};
 
+crate::tables::own_tables!();
+
 /// What 0.2 gives two commits of one height only if they sealed the same saves.
 fn start_of(made: &Summary) -> impl Eq + std::hash::Hash + use<> {
     (made.author.clone(), made.life, made.branch.clone(), made.first_saved())

@@ -18,6 +18,8 @@ use crate::history::{BranchHead, Change, HeldCommit, Stored, Version};
 use crate::tables::OPEN_SAVES;
 use crate::{Access, Result, Role};
 
+crate::tables::own_tables!();
+
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub struct OpenSaves {
     /// A lone save is in no tree, so its time is kept here.
@@ -61,6 +63,10 @@ impl SaveRecorder {
 impl OpenSaves {
     pub(super) fn of(session: &Session, branch: &String) -> Result<Saves> {
         Ok(OPEN_SAVES.get(session, branch)?.unwrap_or_default().saves)
+    }
+
+    pub(super) fn store(&self, batch: &mut Batch, branch: &String) {
+        OPEN_SAVES.set(batch, branch, self);
     }
 
     pub(super) fn forget(batch: &mut Batch, branch: &String) {
@@ -292,7 +298,7 @@ impl HeadEdit<'_> {
         self.log_other_writes()?;
         match self.recorder.open {
             open if open == self.recorder.stored => {}
-            Some(open) => OPEN_SAVES.set(&mut self.batch, &self.name, &open),
+            Some(open) => open.store(&mut self.batch, &self.name),
             None => OpenSaves::forget(&mut self.batch, &self.name),
         }
         Ok(())

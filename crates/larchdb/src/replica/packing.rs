@@ -13,6 +13,8 @@ use crate::history::HeldCommit;
 use crate::history::packs::{Additions, is_due, next_to_pack};
 use crate::tables::{PACKING, UNPACKED};
 
+crate::tables::own_tables!();
+
 /// Does one bounded and durable round, and says whether any was due. The room comes back at the next collection.
 pub(super) fn pack_some(depot: &Replica) -> Result<bool> {
     if !is_due(&depot.session()?)? {

@@ -11,6 +11,8 @@ use crate::Result;
 use crate::history::{Sameness, plain_record};
 use crate::tables::MERGING_POLICY;
 
+crate::tables::own_tables!();
+
 plain_record!(Policy);
 
 /// Its value is a `bool`. False is the stricter, since it makes a conflict where true would merge.

@@ -15,6 +15,8 @@ use crate::history::{CommitId, Correction, EditCounts, Ledger, Summary, Undone, 
 use crate::tables::RECOUNTS;
 use crate::{FieldCounts, Result};
 
+crate::tables::own_tables!();
+
 /// Longer than any night.
 const KEPT_DAYS: u32 = 2;
 

@@ -73,10 +73,10 @@ impl Revision {
         if names::check(text).is_err() {
             return Err(unknown());
         }
-        for table in [tables::BRANCHES, tables::TAGS] {
-            if let Some(head) = table.get(session, &name)? {
-                return Ok(Revision::Head(head));
-            }
+        if let Some(head) = tables::BRANCHES.get(session, &name)? {
+            return Ok(Revision::Head(head));
+        } else if let Some(head) = tables::TAGS.get(session, &name)? {
+            return Ok(Revision::Head(head));
         }
         if text == names::MAIN {
             return Ok(Revision::Head(BranchHead::at(current(session)?.mainline)));

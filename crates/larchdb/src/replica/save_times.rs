@@ -10,6 +10,8 @@ use crate::Result;
 use crate::history::{Change, CommitId, HeldCommit, Summary, held, plain_record};
 use crate::tables::{SAVE_TIMES, SEALED_IN_FLEET};
 
+crate::tables::own_tables!();
+
 /// Unix seconds.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct SaveTimes {
@@ -37,6 +39,10 @@ impl SaveTimes {
             None => SAVE_TIMES.remove(batch, branch),
         }
         Ok(())
+    }
+
+    pub fn forget(batch: &mut Batch, branch: &String) {
+        SAVE_TIMES.remove(batch, branch);
     }
 
     /// The dates of a commit of these saves that is made `now`, on `parents`. Some of those may be `fresh`.

@@ -8,6 +8,8 @@ use crate::Result;
 use crate::history::plain_record;
 use crate::tables::SETTINGS;
 
+crate::tables::own_tables!();
+
 plain_record!(Settings);
 
 /// How long a replica keeps history. Each limit also gives way to a bound on disk use. Tags, open

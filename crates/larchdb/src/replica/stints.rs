@@ -11,6 +11,8 @@ use crate::Result;
 use crate::history::{BranchHead, Change, CommitId, Stint, Version, Word};
 use crate::tables::{SAVE_TIMES, STINTS, UNMERGED, UNTOLD_WORDS};
 
+crate::tables::own_tables!();
+
 /// The stint of one of `author`'s branches, whose stored head is `head`.
 pub struct OpenStint<'a> {
     pub session: &'a Session,

@@ -11,6 +11,8 @@ use crate::history::plain_record;
 use crate::tables::{ARRIVALS, JOINED_WITH, TIMELINE};
 use crate::{Error, Result};
 
+crate::tables::own_tables!();
+
 /// Where the dates of arrivals are not simply a full record in ascending order.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Timeline {

@@ -12,6 +12,8 @@ use crate::Result;
 use crate::history::{CommitId, Slice, plain_record, tables};
 use crate::tables::UNDERWAY;
 
+crate::tables::own_tables!();
+
 plain_record!(Underway);
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]

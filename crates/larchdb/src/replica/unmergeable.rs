@@ -8,6 +8,8 @@ use crate::history::{HeldCommit, Indexed, Mainline};
 use crate::tables::{UNMERGEABLE, plain_record};
 use crate::{Error, Result};
 
+crate::tables::own_tables!();
+
 /// Why a step of just one commit failed.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Unmergeable {

@@ -20,6 +20,8 @@ use crate::history::{CommitId, Mainline, MainlineId, plain_record, tables};
 use crate::tables::{FUTILE_WAIT, RECEIPTED, TICKETS};
 use crate::{Error, Result};
 
+crate::tables::own_tables!();
+
 plain_record!(Receipted, Tickets);
 
 /// A wait asks again for work that its receipt does not cover, but only so often. A program that keeps saving would
@@ -212,7 +214,7 @@ impl Replica {
 
     fn take_ticket(&self, goal: Goal) -> Result<Tickets> {
         let take = |tickets: &mut Tickets| tickets.0[goal as usize].taken += 1;
-        self.despite_full_disk(|| self.update_record(&TICKETS, take))
+        self.despite_full_disk(|| self.update_record(TICKETS.writable(), take))
     }
 
     /// Closes the tickets up to `ticket`, given a receipt for `delivered` from a depot whose mainline was `depots`.
@@ -251,9 +253,9 @@ impl Replica {
             return Ok(false);
         }
         if goal == Goal::Delivered {
-            self.update_record(&RECEIPTED, |it| it.0 = commits.into_keys().collect())?;
+            self.update_record(RECEIPTED.writable(), |it| it.0 = commits.into_keys().collect())?;
         }
-        self.update_record(&TICKETS, |tickets| {
+        self.update_record(TICKETS.writable(), |tickets| {
             let queue = &mut tickets.0[goal as usize];
             queue.closed = queue.closed.max(ticket);
         })?;

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use larch_net::Link;
 use larch_trust::{Certificate, Invitation, Refusal, SecretKey};
 
-pub(super) use crate::exchange::joining::likeness;
 use crate::exchange::joining::{Begun, Cloning, finish_clone, widen_from_seed};
 use crate::replica::coverage::{Wanted, store_options};
 use crate::sync::link::message::{Notice, PROTOCOL, Request, Welcome, ask};

@@ -14,7 +14,7 @@ mod clone;
 pub(crate) mod commits;
 mod deletions;
 pub(crate) mod depot;
-mod device;
+pub(crate) mod device;
 mod housekeeping;
 mod indexes;
 pub(crate) mod link;

@@ -18,6 +18,7 @@ impl Key for Id {
 }
 
 schema! {
+    [replica::attachments]
     /// Those that must stay here, and be passed on, because too few depots have them.
     OWED_ATTACHMENTS = "attachments/owed/", Id => Holding, Derived;
     /// On a depot: those that another depot has too.
@@ -30,13 +31,15 @@ schema! {
     UNCOMMITTED_ATTACHMENTS = "attachments/uncommitted/", Id => Uncommitted, Derived;
     /// What readers have asked the serving process to fetch.
     WANTED_ATTACHMENTS = "attachments/wanted/", Id => Want, Derived;
-    /// On a depot: the last that other depots' bundles brought, or vans' replies asked about. Its own bundles say who has them.
-    ATTACHMENTS_BY_BUNDLE = "attachments/by-bundle", () => Vec<Id>, Derived;
-    /// On a depot: some that the last depot to reply lacked. Its next bundle carries them.
-    ATTACHMENTS_TO_HAND_OVER = "attachments/to-hand-over", () => Vec<Id>, Derived;
     PURGES = "attachments/purged/", Id => Purge, Checked(PURGES_ASIDE);
     /// Those that were purged while the volume was away, and may still have files on it.
     UNREMOVED_ATTACHMENTS = "attachments/unremoved/", Id => (), Derived;
     PURGE_SUMS = "attachments/purge-sums", () => PurgeSums, Derived;
     ATTACHMENT_SUMMARY = "attachments/summary", () => Summary, Derived;
+
+    [bundle::attachments]
+    /// On a depot: the last that other depots' bundles brought, or vans' replies asked about. Its own bundles say who has them.
+    ATTACHMENTS_BY_BUNDLE = "attachments/by-bundle", () => Vec<Id>, Derived;
+    /// On a depot: some that the last depot to reply lacked. Its next bundle carries them.
+    ATTACHMENTS_TO_HAND_OVER = "attachments/to-hand-over", () => Vec<Id>, Derived;
 }

@@ -6,14 +6,14 @@ use larch_trust::PublicKey;
 use super::{Table, schema};
 use crate::history::packs::HeldCommits;
 use crate::history::{CommitId, HeldCommit, Pair};
-use crate::replica::commits::{Author, Owner};
+use crate::replica::commits::Author;
 use crate::replica::review::Hold;
 
 /// The commits whose changes are here, packed or not.
 pub const COMMITS: HeldCommits = HeldCommits;
 
 schema! {
-    written by Owner;
+    [replica::commits]
     /// The commits that have records of their own. Read them through [`COMMITS`].
     UNPACKED = "commit/", CommitId => HeldCommit, Checked(COMMITS_ASIDE), Rescue;
     /// Held commits whose changes are whole trees.

@@ -7,6 +7,7 @@ use crate::history::{CommitId, KeptLedger};
 use crate::replica::{custody, room, undo};
 
 schema! {
+    [replica::custody]
     /// The newest ledger known to be on two depots.
     MIRRORED = "mirrored", () => KeptLedger, Derived, Drop;
     /// The depot's word for that. Larch 0.2 had none, and counted a lone depot as two.
@@ -15,26 +16,32 @@ schema! {
     DEPOTS_AT = "depot-at/", String => custody::InCommon, Derived, Drop;
     /// On a van: the commits that each replica has last said that depots lack.
     SOUGHT = "sought/", String => custody::Sought, Derived;
-    /// On a van: the commits of its mainline that it has yet to take a second copy of.
-    UNKEPT = "unkept/", CommitId => (), Derived;
     /// Those of them that did not fit, with the room for copies that there was.
     TOO_LARGE = "too-large/", CommitId => u64, Derived;
     /// The ledger up to which Larch 0.2 had asked for those. [`UNKEPT`] goes on from there.
     ASKED_UP_TO = "safekept", () => KeptLedger, Derived, Drop;
-    /// On a van: where each van stood that has answered its bundles.
-    NEIGHBOURS = "neighbour/", String => crate::bundle::Neighbour, Derived;
     /// The second copies that a van has had to drop.
     GIVEN_UP = "given-up", () => custody::GivenUp, Derived;
     /// How many copies it has given up of commits that two depots have.
     LEFT_TO_DEPOTS = "left-to-depots", () => u64, Derived;
-    /// The commits here that have not yet been seen in mainline.
-    UNFILED = "unfiled/", CommitId => (), Derived;
     /// How many the others are on a van, and what they take.
     TALLY = "copies-tally", () => custody::Tally, Derived;
+    /// On a van: the commits of its mainline that it has yet to take a second copy of.
+    UNKEPT = "unkept/", CommitId => (), Derived;
+    /// The commits here that have not yet been seen in mainline.
+    UNFILED = "unfiled/", CommitId => (), Derived;
+
+    [bundle::offers]
+    /// On a van: where each van stood that has answered its bundles.
+    NEIGHBOURS = "neighbour/", String => crate::bundle::Neighbour, Derived;
+
+    [replica::room]
     /// The free bytes that the disk should reach once the copies that were last dropped have been collected.
     ROOM_DUE = "room-due", () => u64, Derived;
     /// What each author's commits of the last day have taken of this disk.
     AUTHORS_DAYS = "authors-day/", String => room::Day, Derived;
+
+    [replica::undo]
     /// The last large commit of this van's that a depot could not store, and the last that went into a bundle.
     REFUSED_TIP = "refused-tip", () => undo::Tip, Derived;
     /// That commit, if it has been sent again since, with no answer.

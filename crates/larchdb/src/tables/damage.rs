@@ -11,8 +11,11 @@ use crate::history::{BranchHead, CommitId, HeldCommit, MainlineId, Retained};
 use crate::replica::{arrivals, rescue};
 
 schema! {
+    [replica::unmergeable]
     /// On a depot: the commits that it has failed to merge, until they are tried again.
     UNMERGEABLE = "unmergeable/", crate::CommitId => crate::replica::unmergeable::Unmergeable, Derived;
+
+    [replica::rescue]
     /// Where saves were given up to damage, until someone has been told.
     LOST = "lost/", String => rescue::Lost, Standing;
     /// The same, until reads there may give the earlier values.
@@ -37,20 +40,24 @@ schema! {
     IDENTITY_ASIDE = "aside/identity", () => Identity, Aside;
     /// Purges that salvage found there.
     PURGES_ASIDE = "aside/purge/", larch_attachments::Id => larch_attachments::Purge, Aside;
-    /// Orders of commits that could not be read, by the last arrival in each.
-    ORDERS_ASIDE = "aside/order/", u64 => arrivals::Order, Aside;
     /// By the name of a record that waits for its reads to succeed. The store knows this prefix.
     UNREAD_RECORDS = "aside/record/", Bytes => rescue::UnreadRecord, Aside;
     /// There from when work is set aside until a depot has been asked for its nodes.
     UNASKED = "aside/unasked", () => (), Aside;
-    /// Commits whose edits are in others too, and that are withdrawn once the default branch has them.
-    REPLACED = "replaced/", CommitId => rescue::Replaced, Standing, SetAside;
     /// Those of them whose keys could not all be read.
     UNREAD_COMMITS = "aside/unread/", CommitId => rescue::Unread, Aside;
     /// Records of [`REPLACED`] that could not be read.
     REPLACED_ASIDE = "aside/replaced/", CommitId => rescue::Replaced, Aside;
     /// Old mainlines that could not be read whole. Only readers use them. Here `arrived` is when each was set aside.
     RETAINED_ASIDE = "aside/retained/", MainlineId => Retained, Aside;
+    /// Commits whose edits are in others too, and that are withdrawn once the default branch has them.
+    REPLACED = "replaced/", CommitId => rescue::Replaced, Standing, SetAside;
+
+    [tables::Unowned]
+    /// Orders of commits that could not be read, by the last arrival in each.
+    ORDERS_ASIDE = "aside/order/", u64 => arrivals::Order, Aside;
+
+    [exchange::scrub]
     /// How far the search for damage has got.
     SCRUB = "scrub", () => Scrub, Derived;
 }

@@ -6,6 +6,7 @@ use crate::replica::ReviewPolicy;
 use crate::replica::migration::editions::{MergingEdition, ReviewEdition, SignedMergingEdition};
 
 schema! {
+    [replica::migration]
     /// The policy on merging. It counts until a decision is known.
     MERGING_EDITION = "policy", () => MergingEdition, Standing;
     /// The policy on review. It counts until a decision is known.

@@ -4,6 +4,7 @@ use super::{Table, schema};
 use crate::replica::indexes::{Built, Wanted};
 
 schema! {
+    [replica::indexes]
     /// The indexes that have been asked for, by what they are of.
     INDEXES_WANTED = "search-wanted/", String => Wanted, Standing;
     /// Their entries.

@@ -5,16 +5,25 @@ use crate::exchange::sightings;
 use crate::replica::{KnownDepots, LinkSettings, Receipted, Tickets, Underway};
 
 schema! {
+    [replica::links]
     /// What an operator has said about the links.
     LINKS = "links", () => LinkSettings, Standing;
+
+    [replica::known_depots]
     /// Where depots take connections.
     KNOWN_DEPOTS = "known-depots", () => KnownDepots, Standing;
+
+    [replica::underway]
     /// What the links last knew of work on its way.
     UNDERWAY = "underway", () => Underway, Derived;
+
+    [replica::wait]
     /// The waits that have begun and ended.
     TICKETS = "waits", () => Tickets, Derived;
     /// What the last receipt for a wait covered.
     RECEIPTED = "receipted-commits", () => Receipted, Derived;
+
+    [exchange::sightings]
     /// How each member stood when it was last linked.
     SIGHTINGS = "sighting/", String => sightings::Sighting, Derived;
     /// Changes with every write of those, so that a server reads them again only after another process has written.
@@ -27,10 +36,12 @@ schema! {
     BUNDLE_TIMES = "last-bundle-time/", String => sightings::BundleTime, Derived;
     /// The version of Larch that each member ran when it was last linked.
     VERSIONS = "last-version/", String => sightings::LarchVersion, Derived;
+    /// The members that were devices when they were last linked.
+    SEEN_AS_DEVICES = "last-was-device/", String => (), Derived;
+
+    [exchange::calls]
     /// On a depot: each member's last call to each depot, by the depot's name, a space and the member's.
     CALL_REPORTS = "call-report/", String => crate::exchange::calls::CallReport, Derived;
     /// How far each depot's reports are known.
     REPORTERS = "call-reporter/", String => crate::exchange::calls::Reporter, Derived;
-    /// The members that were devices when they were last linked.
-    SEEN_AS_DEVICES = "last-was-device/", String => (), Derived;
 }

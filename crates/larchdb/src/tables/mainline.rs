@@ -8,12 +8,11 @@ use crate::history::{CommitId, ForksIndexed, KeptLedger, MainlineId, Pair, Retai
 use crate::replica::{arrivals, heirs, inherited_dates, old_places, overnight, timeline, totals};
 
 schema! {
+    [tables::Unowned]
     /// The replica's current mainline.
     MAINLINE = "mainline", () => Retained, Checked(MAINLINE_ASIDE), Fetch;
     /// Recent mainlines, the current one included.
     RETAINED = "retained/", MainlineId => Retained, Derived, SetAside;
-    /// The number of the last mainline that was retained.
-    LAST_NUMBER = "last-mainline", () => u64, Derived;
     /// On a depot: the mainline that followed each one.
     NEXT = "next/", MainlineId => MainlineId, Derived;
     /// Mainlines that are kept because the next one lost much, and when each was replaced.
@@ -24,22 +23,6 @@ schema! {
     ARRIVALS = "arrival/", u64 => arrivals::Arrival, Derived;
     /// How many microseconds into its second each one came. Larch 0.3.0 filed `date/` and `first-dated` instead.
     ARRIVAL_MICROS = "arrival-micros/", u64 => u64, Derived;
-    /// Where their dates do not ascend, and which of them were a clone's first copy.
-    TIMELINE = "timeline", () => timeline::Timeline, Derived;
-    /// The start and the end of each time for which a restore may have lost arrivals.
-    LAPSES = "lapse/", u64 => u64, Standing;
-    /// On a disk image that has found what it is, but not yet which time it lost.
-    LAPSE_UNPLACED = "lapse-unplaced", () => (), Standing;
-    /// On a depot: the clones through which its dates have come.
-    ANCESTRY = "ancestry", () => heirs::Ancestry, Standing;
-    /// On a depot: those that were cloned with its dates.
-    HEIRS = "heir/", Hash => heirs::Heir, Standing;
-    /// On a depot: the lapses that any depot has found in dates that it had given away.
-    HEIR_LAPSES = "heir-lapse/", Hash => heirs::HeirLapse, Standing;
-    /// During a depot's clone: its source's arrivals so far.
-    COPIED_ARRIVALS = "copied-arrival/", u64 => inherited_dates::ArrivalRecord, Derived;
-    /// During a depot's clone: which commits those brought, so far.
-    COPIED_PLACES = "copied-places", () => inherited_dates::CopiedPlaces, Derived, Drop;
     /// The root of each arrival's ledger, under the complement of its number.
     ARRIVAL_LEDGERS = "arrival-ledger/", u64 => Hash, Derived;
     /// The order in which mainline took its commits here.
@@ -55,14 +38,48 @@ schema! {
     /// A depot's index of who wrote each key, under the complement of the mainline's number so
     /// that the newest comes first.
     RUNS = "run/", u64 => Run, Derived, Drop;
+
+    [replica::lapses]
+    /// On a disk image that has found what it is, but not yet which time it lost.
+    LAPSE_UNPLACED = "lapse-unplaced", () => (), Standing;
+    /// The start and the end of each time for which a restore may have lost arrivals.
+    LAPSES = "lapse/", u64 => u64, Standing;
+
+    [replica::mainline]
+    /// The number of the last mainline that was retained.
+    LAST_NUMBER = "last-mainline", () => u64, Derived;
+
+    [replica::timeline]
+    /// Where their dates do not ascend, and which of them were a clone's first copy.
+    TIMELINE = "timeline", () => timeline::Timeline, Derived;
+
+    [replica::heirs]
+    /// On a depot: the clones through which its dates have come.
+    ANCESTRY = "ancestry", () => heirs::Ancestry, Standing;
+    /// On a depot: those that were cloned with its dates.
+    HEIRS = "heir/", Hash => heirs::Heir, Standing;
+    /// On a depot: the lapses that any depot has found in dates that it had given away.
+    HEIR_LAPSES = "heir-lapse/", Hash => heirs::HeirLapse, Standing;
+
+    [replica::inherited_dates]
+    /// During a depot's clone: its source's arrivals so far.
+    COPIED_ARRIVALS = "copied-arrival/", u64 => inherited_dates::ArrivalRecord, Derived;
+    /// During a depot's clone: which commits those brought, so far.
+    COPIED_PLACES = "copied-places", () => inherited_dates::CopiedPlaces, Derived, Drop;
+
+    [history::index]
     /// The same for the commits that Larch 0.2 cloned a depot with, under the first of each run.
     CLONED_RUNS = "cloned-run/", CommitId => Run, Derived, Drop;
     /// The index of older commits, under the root of the ledger that each tier starts from.
     TIERS = "tier/", Hash => Tier, Derived, Drop;
     /// Tiers that are being made from several.
     TIER_MERGES = "tier-merge/", Hash => TierMerge, Derived, Drop;
+
+    [replica::advancing]
     /// What each write added to a wide conflict. A record that is missing costs only time.
     SLIM_JOINS = "slim-joins", () => SlimJoins, Derived, Drop;
+
+    [history::forks]
     /// On a depot: each commit that another gives a word on, with that other.
     DOUBTERS = "doubter/", Pair => (), Derived;
     /// The same pairs the other way round.
@@ -73,6 +90,8 @@ schema! {
     TWIN_NAMES = "twin-name/", CommitId => Hash, Derived;
     /// The ledger for which those four are complete. A record that is stale or missing costs only time.
     FORKS_INDEXED = "forks-indexed", () => ForksIndexed, Derived;
+
+    [replica::old_images]
     /// On a depot: a merged commit, and one of the same saves that a disk image on Larch 0.2 may have made.
     OLD_TWINS = "old-twin/", Pair => (), Derived;
     /// Such an image's commit, and one that has yet to be compared with it: its twin, or a withdrawal of that twin.

@@ -12,6 +12,7 @@ use crate::replica::members::{
 };
 
 schema! {
+    [replica::members]
     /// Numbered in the order that this replica learned them.
     FACTS = "fact/", u64 => Fact, Checked(FACTS_ASIDE);
     /// By the hash of their secret.
@@ -38,12 +39,14 @@ schema! {
     DOUBTED_WORDS = "doubted-word/", String => doubted::Doubted, Derived;
     /// On a depot that was cloned from a restored one, and so may lack honest words too.
     SOURCE_WENT_BACK = "source-went-back", () => (), Standing;
-    /// On a van of Larch 0.1: merged commits that the van which it replaced has signed.
-    BY_NAMESAKE = "by-namesake/", crate::history::CommitId => (), Derived;
     /// The facts by which revoked depots struck back, and which this replica was ignoring under Larch 0.1.
     VOID_ANSWERS = "void-answers", () => BTreeSet<FactId>, Derived;
     /// The fleet's recovery key. Absent until a replica of format 1 first learns a fact.
     RECOVERY = "recovery", () => recovery::Recovery, Standing;
     /// Where this replica wrote that key's secret, so that it can say while the file is still there.
     KEY_FILE = "key-file", () => PathBuf, Standing;
+
+    [replica::namesakes]
+    /// On a van of Larch 0.1: merged commits that the van which it replaced has signed.
+    BY_NAMESAKE = "by-namesake/", crate::history::CommitId => (), Derived;
 }

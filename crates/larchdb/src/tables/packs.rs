@@ -9,15 +9,22 @@ use crate::history::packs::{PackRecord, Packing};
 use crate::replica::rescue::packs::Loss;
 
 schema! {
+    [history::packs]
     /// The packs, under the complement of where each starts. The store knows this prefix.
     PACKS = "pack/", u64 => PackRecord, Derived, Rescue;
+    /// The certificates that packed commits name.
+    SIGNERS = "signer/", u64 => Certificate, Derived;
+
+    [replica::rescue]
     /// Packs, and ledgers that packed commits name, that could not be read whole, by their roots.
     PACKS_ASIDE = "aside/pack/", Hash => PackRecord, Aside;
     /// What each of those held. A backup has these too, so that a depot which is restored from it goes on seeking.
     PACK_LOSSES = "pack-loss/", Hash => Loss, Derived;
+
+    [tables::Unowned]
     /// The ledgers that packed commits name.
     PACKED_LEDGERS = "packed-ledger/", Hash => KeptLedger, Derived, SetAside;
-    /// The certificates that packed commits name.
-    SIGNERS = "signer/", u64 => Certificate, Derived;
+
+    [replica::packing]
     PACKING = "packing", () => Packing, Derived, Drop;
 }

@@ -5,6 +5,7 @@ use crate::history::CommitId;
 use crate::replica::migration::replaced_saves::{KeptSaves, Layers};
 
 schema! {
+    [replica::migration]
     /// By branch: the uncommitted saves that were replaced by moves which its log had lost, or soon would.
     REPLACED_SAVES = "review/replaced-saves/", String => Layers, Derived, Drop;
     /// The saves that each large commit replaced, in case that was rejected.

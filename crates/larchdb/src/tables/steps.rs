@@ -7,6 +7,7 @@ use crate::exchange::{apply, no_delta, parcels, setbacks, step, stream, uploads}
 use crate::history::{CommitId, MainlineId, Retained};
 
 schema! {
+    [tables::Unowned]
     /// The step that vouches for this replica's mainline. On a depot it may lag while the next is encoded.
     HEAD = "head", () => step::Step, Checked(HEAD_STEP_ASIDE);
     /// The stored steps, by their two ends. Format 1 kept one step out of each mainline, and named only its start.
@@ -17,18 +18,22 @@ schema! {
     BLEND = "blend", () => Retained, Derived, Drop;
     /// The same as `APPLYING`, for a step that is not published yet.
     STREAMED = "streamed", () => stream::taking::Streamed, Derived, Drop;
-    /// What has failed to take a van on from its mainline.
-    SETBACKS = "setbacks", () => setbacks::Setbacks, Derived;
     /// By a digest of the commit and the peer's name.
     UPLOADS = "upload/", Hash => uploads::Upload, Derived;
     /// Changes that are encoded already, so that each is encoded once however many peers ask.
     PACKED = "packed/", CommitId => parcels::Packed, Derived;
+    /// Versions that peers are comparing trees with. Here `arrived` is when each was last asked for.
+    LENT = "lent/", MainlineId => Retained, Derived, Drop;
+
+    [sync::room]
+    /// What has failed to take a van on from its mainline.
+    SETBACKS = "setbacks", () => setbacks::Setbacks, Derived;
+
+    [replica::steps]
     /// Since when a parcel that no record names has not grown. It may be a download that will resume.
     STRAYS = "stray/", Hash => u64, Derived;
     /// How much of it was here then.
     STRAY_BYTES = "stray-bytes/", Hash => u64, Derived;
-    /// Versions that peers are comparing trees with. Here `arrived` is when each was last asked for.
-    LENT = "lent/", MainlineId => Retained, Derived, Drop;
     /// The times that a van has had to compare trees for want of a delta.
     COMPARISONS = "tree-comparisons", () => no_delta::TreeComparisons, Derived;
 }

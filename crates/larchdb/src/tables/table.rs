@@ -83,10 +83,36 @@ key!((String, u64), |pair| [pair.0.as_bytes(), &[0], &pair.1.to_be_bytes()].conc
     Some((String::from_name(text.strip_suffix(&[0])?)?, u64::from_be_bytes(*number)))
 });
 
-/// The records whose names share a prefix. Anyone may read them, but to write them takes an `Owner`, if one is named.
-pub struct Table<K, V, Owner = Anyone>(&'static str, PhantomData<fn(K, Owner) -> V>);
+/// The records whose names share a prefix. Anyone may read them, and only the module of `Owner` can write them.
+pub struct Table<K, V, Owner>(&'static str, PhantomData<fn(K, Owner) -> V>);
 
-pub struct Anyone;
+/// Stands for the owner in a table that its owner has handed to other code to write.
+pub struct Writable;
+
+/// Makes the calling module the owner of the tables that the schema lists under it. The methods that write them are
+/// private, so only that module and those inside it can call them.
+macro_rules! own_tables {
+    () => {
+        /// Only this module writes the tables that the schema lists under it.
+        pub(crate) struct TableOwner(());
+
+        #[allow(dead_code, reason = "not every owner needs all three")]
+        impl<K: $crate::tables::Key, V: $crate::tables::Stored> $crate::tables::Table<K, V, TableOwner> {
+            fn writable(&self) -> $crate::tables::Table<K, V, $crate::tables::Writable> {
+                self.opened_by(TableOwner(()))
+            }
+
+            fn set(&self, batch: &mut larch_store::Batch, key: &K, value: &V) {
+                self.writable().set(batch, key, value);
+            }
+
+            fn remove(&self, batch: &mut larch_store::Batch, key: &K) {
+                self.writable().remove(batch, key);
+            }
+        }
+    };
+}
+pub(crate) use own_tables;
 
 impl<K: Key, V: Stored, Owner> Table<K, V, Owner> {
     pub(super) const fn new(prefix: &'static str) -> Self {
@@ -158,7 +184,13 @@ impl<K: Key, V: Stored, Owner> Table<K, V, Owner> {
     }
 
     /// The same table, for its owner to write.
-    pub fn open(&self, _proof: Owner) -> Table<K, V> {
+    pub fn opened_by(&self, _proof: Owner) -> Table<K, V, Writable> {
+        Table::new(self.0)
+    }
+
+    /// For a test to store what no owner would.
+    #[cfg(test)]
+    pub fn forged(&self) -> Table<K, V, Writable> {
         Table::new(self.0)
     }
 
@@ -171,7 +203,7 @@ impl<K: Key, V: Stored, Owner> Table<K, V, Owner> {
     }
 }
 
-impl<K: Key, V: Stored> Table<K, V> {
+impl<K: Key, V: Stored> Table<K, V, Writable> {
     pub fn set(&self, batch: &mut Batch, key: &K, value: &V) {
         batch.set(self.name(key), to_record(value));
     }

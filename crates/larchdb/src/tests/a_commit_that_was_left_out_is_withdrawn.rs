@@ -16,7 +16,7 @@ fn a_depot_withdraws_one_that_was_left_out_and_arrives_all_the_same() -> Result<
         home(&van).put("k", vec![b'x'; 256 << 10])?;
         let (mut unheard_of, mut batch) = (Vec::new(), Batch::default());
         van.write_bundle(&crate::bundle::Scope::Commits, &mut unheard_of)?;
-        BUNDLED_TIP.remove(&mut batch, &());
+        BUNDLED_TIP.forged().remove(&mut batch, &());
         van.session()?.commit(batch)?;
         Tip::note_refused(&van);
         assert_eq!(home(&van).undo()?.head().pending(&van.session()?, &[])?.len(), 1);

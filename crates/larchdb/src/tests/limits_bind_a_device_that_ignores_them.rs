@@ -78,7 +78,7 @@ fn it_is_given_no_other_key() {
     let invitation = fleet.depot.invite_keeping_old_key("acme", Role::Van).unwrap();
     let acme = acme.rekey_from(&fleet.served.address, &invitation).unwrap();
     let mut batch = Batch::default();
-    tables::SCOPE.set(&mut batch, &(), &Wanted(Coverage::all()));
+    tables::SCOPE.forged().set(&mut batch, &(), &Wanted(Coverage::all()));
     acme.session().unwrap().commit(batch).unwrap();
     assert_outside(acme.sync(&fleet.served.address));
     assert_eq!(main_of(&acme).len(), 10);

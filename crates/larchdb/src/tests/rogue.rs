@@ -27,7 +27,7 @@ pub fn forge(van: &Replica, alter: impl FnOnce(&Session, &mut HeldCommit) -> Res
 
     let name = van.default_branch().to_owned();
     let mainline = tables::BRANCHES.get(&session, &name).unwrap().unwrap().mainline;
-    tables::BRANCHES.set(&mut batch, &name, &crate::history::BranchHead::at(mainline));
+    tables::BRANCHES.forged().set(&mut batch, &name, &crate::history::BranchHead::at(mainline));
     Commits::discard(&mut batch, honest);
     Commits::store(&mut batch, &held);
     Commits::share(&mut batch, held.id);

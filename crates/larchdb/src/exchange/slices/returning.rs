@@ -15,7 +15,6 @@ use crate::exchange::packing::unpack;
 use crate::exchange::sections::Reader;
 use crate::history::{Commit, CommitId, Footing, HeldCommit, KeptLedger, Ledger, Slice, Whole};
 use crate::replica::Lock;
-use crate::replica::commits::Commits;
 use crate::replica::coverage::DeviceStanding;
 use crate::tables::{COMMITS, UNRETURNED};
 use crate::{Access, Replica, Result, Role};
@@ -183,8 +182,7 @@ impl Homecoming {
             // Another process may have been first, or made this a full van.
             if UNRETURNED.has(&session, &held.id)? {
                 let mut batch = Batch::default();
-                Commits::store(&mut batch, held);
-                UNRETURNED.remove(&mut batch, &held.id);
+                crate::replica::coverage::store_returned(&mut batch, held);
                 session.commit(batch)?;
             }
         }

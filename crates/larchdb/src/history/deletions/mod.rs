@@ -24,6 +24,8 @@ use crate::Result;
 use crate::encoding::{decode, encode};
 use crate::tables::{COMMITS, DELETIONS};
 
+crate::tables::own_tables!();
+
 /// So many commits that delete nothing are read again by each import, to spare a write for each step.
 const MOST_UNFOLDED: usize = 1000;
 

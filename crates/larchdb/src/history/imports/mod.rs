@@ -24,6 +24,8 @@ use crate::Result;
 use crate::encoding::decode;
 use crate::tables::{BRANCHES, IMPORTS, NOTICES, Stored};
 
+crate::tables::own_tables!();
+
 /// For each branch.
 const MOST_IMPORTS: usize = 1000;
 /// No branch can have this name.

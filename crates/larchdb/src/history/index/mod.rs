@@ -25,6 +25,8 @@ pub use self::tiers::{Tier, Tiers};
 pub use self::writers::Writers;
 use crate::Result;
 
+crate::tables::own_tables!();
+
 /// Does one bounded and durable round of work on the tiers, and says whether there was any.
 ///
 /// It needs no lock. Every record says what it covers, so two rounds at once can only waste each other's work.

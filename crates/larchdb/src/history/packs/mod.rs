@@ -25,6 +25,8 @@ use crate::limits::limits;
 use crate::streams::join;
 use crate::tables::{LEDGERS, MAINLINE, PACKED_LEDGERS, SIGNERS, UNPACKED};
 
+crate::tables::own_tables!();
+
 const COMMITS_PER_TASK: usize = 128;
 
 plain_record!(Certificate);

@@ -37,6 +37,8 @@ use crate::replica::members::doubted::Doubted;
 use crate::tables::PURGES;
 use crate::{Access, Error, Result};
 
+crate::tables::own_tables!();
+
 const FOLDER: &str = larch_store::ATTACHMENTS;
 
 /// A replica's attachments. [`Branch::attach`] makes one, and [`Snapshot::attachment`] finds its [`Reference`].

@@ -63,7 +63,7 @@ impl Place {
     /// Those whose files may not be dropped.
     pub const HELD: [Place; 2] = [Place::Owed, Place::Kept];
 
-    pub fn table(self) -> Table<Id, Holding> {
+    pub fn table(self) -> Table<Id, Holding, super::TableOwner> {
         match self {
             Place::Owed => OWED_ATTACHMENTS,
             Place::Kept => KEPT_ATTACHMENTS,

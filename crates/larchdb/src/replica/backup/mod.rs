@@ -17,6 +17,13 @@ use super::Replica;
 use super::copies::{becoming_a_backup, is_backup_of_life};
 use crate::{Error, Result, tables};
 
+crate::tables::own_tables!();
+
+/// For a restored replica that starts to work again, and so is newer than the backup that it was.
+pub(super) fn forget_backup_time(batch: &mut larch_store::Batch) {
+    tables::BACKED_UP_AT.remove(batch, &());
+}
+
 /// How often a run goes on to a later moment, because an attachment of its own left the replica while it copied.
 const MOST_LATER_MOMENTS: usize = 3;
 
@@ -137,6 +144,7 @@ impl Replica {
             self.require_own_backup(&session, &backup)?;
             self.require_no_last_copy_in(&session, &backup)?;
             let mut changes = becoming_a_backup(&session)?;
+            tables::UNFINISHED_BACKUP.remove(&mut changes, &());
             tables::REREADING.set(&mut changes, &(), &rereading);
             Mark::leave(self, &session, began, &mut changes)?;
             // Files go before the records that list them, so that an update that is cut leaves a whole backup.

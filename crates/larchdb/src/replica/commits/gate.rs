@@ -13,7 +13,7 @@ use crate::replica::commit_if_any;
 use crate::replica::coverage::with_its_ledger;
 use crate::replica::mainline::Move;
 use crate::replica::review::{Reviewer, SignedHold, Verdict};
-use crate::tables::{ACCEPTED, APPROVED, BARRED, BRANCHES, COMMITS, INBOX, UNKEPT};
+use crate::tables::{ACCEPTED, BARRED, BRANCHES, COMMITS, INBOX, UNKEPT};
 use crate::{Access, Error, Replica, Result};
 
 /// The store limits the bytes of a batch.
@@ -153,9 +153,7 @@ impl<'a> Gate<'a> {
             if count > 0 && count % MOST_IN_A_BATCH == 0 {
                 holding.commit(std::mem::take(&mut batch))?;
             }
-            if UNKEPT.has(&session, &held.id)? {
-                UNKEPT.remove(&mut batch, &held.id);
-            }
+            crate::replica::custody::stop_awaiting_copy(&session, &mut batch, held.id)?;
             Access::require_allowed(holding, held)?;
             Commits::store(&mut batch, with_its_ledger(holding, held)?.as_ref().unwrap_or(held));
             match gate.place(held.id, &held.commit.certificate)? {
@@ -212,7 +210,7 @@ impl<'a> Gate<'a> {
         let verdict = Reviewer::new(depot, &session)?.verdict()?;
         SignedHold::sign_new(depot, &session, &verdict)?;
         Commits::read(&session)?.hold(&mut batch, &verdict.holds)?;
-        verdict.approved.iter().for_each(|id| APPROVED.set(&mut batch, id, &()));
+        verdict.store_approvals(&mut batch);
         if batch.is_empty() {
             return Ok((session, verdict));
         }

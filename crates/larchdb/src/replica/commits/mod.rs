@@ -14,7 +14,7 @@ use larch_store::Session;
 pub(crate) use self::admission::{Admission, Place};
 pub use self::barred::Barred;
 pub(crate) use self::gate::Gate;
-pub(crate) use self::transitions::{Author, Owner};
+pub(crate) use self::transitions::{Author, TableOwner};
 use super::current;
 use crate::Result;
 use crate::history::{CommitId, Ledger};

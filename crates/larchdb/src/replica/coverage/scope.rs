@@ -18,6 +18,10 @@ pub struct Wanted(pub Coverage);
 plain_record!(Wanted);
 
 impl Wanted {
+    pub fn store(&self, batch: &mut Batch) {
+        SCOPE.set(batch, &(), self);
+    }
+
     pub fn check(coverage: &Coverage) -> Result<()> {
         Wanted::check_within(coverage, MOST_RANGES)
     }
@@ -111,7 +115,7 @@ impl Scope {
                 ));
             }
             SCOPE.expect_unchanged(&mut batch, &session, &())?;
-            SCOPE.set(&mut batch, &(), &Wanted(wanted));
+            Wanted(wanted).store(&mut batch);
             Ok(session.commit(batch)?)
         })
     }
@@ -131,7 +135,7 @@ impl Scope {
             (Some(_), false) if current(&session)?.mainline != Mainline::default() => Err(begun("without")),
             (Some(only), _) => {
                 Access::require_readable(&member, &if widens { Coverage::all() } else { only.clone() })?;
-                SCOPE.set(&mut batch, &(), &Wanted(only));
+                Wanted(only).store(&mut batch);
                 migration::mark_as_device(&session, &mut batch, true)?;
                 match widens {
                     true => WIDENING.set(&mut batch, &(), &()),

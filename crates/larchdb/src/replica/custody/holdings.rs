@@ -181,3 +181,12 @@ impl Holdings<'_> {
         file().or_else(|error| if error.is_full_disk() { Ok(()) } else { Err(error) })
     }
 }
+
+/// A commit that has just been stored counts in no tally until it has been seen in mainline.
+pub fn note_stored(batch: &mut Batch, id: CommitId) {
+    UNFILED.set(batch, &id, &());
+}
+
+pub fn note_dropped(batch: &mut Batch, id: CommitId) {
+    UNFILED.remove(batch, &id);
+}

@@ -78,7 +78,7 @@ impl Replica {
         for gained in new.gained_since(session, asked.unwrap_or(old)) {
             let (id, summary) = gained?;
             if depots.have_made(&summary) || summary.author == self.name() && !COMMITS.has(session, &id)? {
-                UNKEPT.set(batch, &id, &());
+                await_copy(batch, id);
             }
         }
         Ok(())
@@ -96,12 +96,25 @@ impl Holdings<'_> {
         for id in commits {
             if !COMMITS.has(&session, &id)? {
                 declined.push(id);
-            } else if UNKEPT.has(&session, &id)? {
-                UNKEPT.remove(&mut batch, &id);
+            } else {
+                stop_awaiting_copy(&session, &mut batch, id)?;
             }
         }
         commit_if_any(&session, batch).map(|()| declined)
     }
+}
+
+/// Notes that this van should take a second copy of a commit in its mainline.
+pub fn await_copy(batch: &mut Batch, id: CommitId) {
+    UNKEPT.set(batch, &id, &());
+}
+
+/// The copy has come, or is not needed any more.
+pub fn stop_awaiting_copy(session: &Session, batch: &mut Batch, id: CommitId) -> Result<()> {
+    if UNKEPT.has(session, &id)? {
+        UNKEPT.remove(batch, &id);
+    }
+    Ok(())
 }
 
 /// Stops awaiting the commits that two depots have, and returns them. It is for a van that would not keep them.

@@ -11,8 +11,10 @@ mod sizes;
 mod sought;
 mod taking;
 
-pub use self::holdings::{Holdings, Tally};
+pub use self::holdings::{Holdings, Tally, note_dropped, note_stored};
 pub use self::mirrors::{InCommon, Mirrored, on_two_depots};
-pub use self::missing::{DepotNames, GivenUp, MissingCopies};
+pub use self::missing::{DepotNames, GivenUp, MissingCopies, await_copy, stop_awaiting_copy};
 pub use self::sought::{Hops, Sought};
 pub use self::taking::is_too_large;
+
+crate::tables::own_tables!();

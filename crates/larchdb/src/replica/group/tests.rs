@@ -152,7 +152,7 @@ fn a_save_that_finds_its_branch_deleted_leaves_that_durable() {
     let (_dir, branch) = branch();
     branch.put("c", "1").unwrap();
     let mut edit = HeadEdit::begin(&branch.replica, "survey").unwrap();
-    crate::tables::BRANCHES.remove(&mut edit.batch, &"survey".into());
+    crate::tables::BRANCHES.forged().remove(&mut edit.batch, &"survey".into());
     // As a process leaves it that is killed before its sync.
     drop(edit.session.append(std::mem::take(&mut edit.batch)).unwrap());
     drop(edit);

@@ -21,6 +21,8 @@ use crate::history::BranchHead;
 use crate::tables::{BRANCHES, INDEXES_BUILT, INDEXES_WANTED, plain_record};
 use crate::{Error, Result};
 
+crate::tables::own_tables!();
+
 const LONGEST_FIELD: usize = 256;
 /// A scan for an index begins only with this much room for each key, and ends if the disk gets tight.
 const BYTES_PER_KEY: u64 = 4;

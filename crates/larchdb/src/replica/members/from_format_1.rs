@@ -115,7 +115,7 @@ fn an_upgrade_that_had_no_room_is_still_due_after_a_write() {
     let dir = tempfile::tempdir().unwrap();
     let depot = Replica::init(dir.path().join("depot"), "depot-1").unwrap();
     let mut batch = larch_store::Batch::default();
-    LIFE.remove(&mut batch, &());
+    LIFE.forged().remove(&mut batch, &());
     depot.session().unwrap().commit(batch).unwrap();
     let is_done = || LIFE.has(&depot.session().unwrap(), &()).unwrap();
     depot.notice_copy().unwrap();

@@ -76,7 +76,7 @@ impl Replica {
                 new.certificate.key(),
             )?;
             IDENTITY.set(batch, &(), &new);
-            scope.iter().for_each(|wanted| SCOPE.set(batch, &(), wanted));
+            scope.iter().for_each(|wanted| wanted.store(batch));
             // Only a key that another depot gave shows that the fleet takes this replica again.
             if new.certificate.signer() != old.certificate.key() {
                 TURNED_AWAY.remove(batch, &());

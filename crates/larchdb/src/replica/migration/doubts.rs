@@ -10,7 +10,7 @@ use crate::replica::commits::Commits;
 use crate::replica::current;
 use crate::replica::rescue::unless_damaged;
 use crate::replica::stints::UntoldWords;
-use crate::tables::{COMMITS, DOUBTED, DOUBTED_MERGES, IDENTITY, INBOX, STALE_COMMITS, UNDID_A_MERGE};
+use crate::tables::{COMMITS, DOUBTED_MERGES, IDENTITY, INBOX, STALE_COMMITS, UNDID_A_MERGE};
 
 pub fn put_doubts_into_words(session: &Session, batch: &mut Batch) -> Result<()> {
     let (unsent, stale) = (DOUBTED_MERGES.keys(session)?, STALE_COMMITS.keys(session)?);
@@ -32,7 +32,7 @@ pub fn put_doubts_into_words(session: &Session, batch: &mut Batch) -> Result<()>
         for id in commits {
             table.remove(batch, &id);
             UntoldWords::note(batch, id, Word::Doubted);
-            DOUBTED.set(batch, &home, &());
+            crate::replica::copies::doubt_branch(batch, &home);
         }
     }
     Ok(())

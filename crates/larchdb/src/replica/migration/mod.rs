@@ -22,6 +22,8 @@ use crate::replica::rescue::unless_damaged;
 use crate::tables::{IDENTITY, ORDER, STEPS_DONE};
 use crate::{Error, Replica, Result};
 
+crate::tables::own_tables!();
+
 /// Reads old records and puts their successors in the batch, which is stored whole or not at all. A step
 /// runs once on every store, a new and empty one too. It declares for itself how the old records were laid out.
 type Step = fn(&Session, &mut Batch) -> Result<()>;

@@ -64,7 +64,7 @@ impl Layers {
             if !contents.is_empty() {
                 let version = Version { contents, ..Version::default() };
                 let head = BranchHead { sealed: version, working: version, ..BranchHead::default() };
-                TAGS.set(batch, &format!("{TAG_PREFIX}{name}{ending}"), &head);
+                crate::replica::refs::add_tag(batch, &format!("{TAG_PREFIX}{name}{ending}"), &head);
             }
         }
     }
@@ -97,7 +97,7 @@ pub fn carry_or_tag(session: &Session, batch: &mut Batch) -> Result<()> {
             && !OPEN_SAVES.has(session, &branch)?
             && let Some(open) = unless_damaged(list_saves(session, &branch, &head))?.flatten()
         {
-            OPEN_SAVES.set(batch, &branch, &open);
+            open.store(batch, &branch);
         }
     }
     Ok(())
@@ -148,8 +148,8 @@ mod tests {
             van.gc()?;
         }
         let (session, mut batch) = (van.session()?, Batch::default());
-        OPEN_SAVES.remove(&mut batch, &name);
-        (0..oldest).for_each(|number| MOVES.remove(&mut batch, &(name.clone(), number)));
+        OPEN_SAVES.forged().remove(&mut batch, &name);
+        (0..oldest).for_each(|number| MOVES.forged().remove(&mut batch, &(name.clone(), number)));
         session.commit(batch)?;
         let (session, mut batch) = (van.session()?, Batch::default());
         carry_or_tag(&session, &mut batch)?;

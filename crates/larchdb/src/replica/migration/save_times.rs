@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::Result;
 use crate::history::{Change, Stored, tables};
 use crate::replica::save_times::SaveTimes;
-use crate::tables::{HELD_BY, MOVES_OF_FORMAT_1, SAVE_TIMES};
+use crate::tables::{HELD_BY, MOVES_OF_FORMAT_1};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Move {
@@ -38,7 +38,9 @@ pub fn date_unsealed_saves(session: &Session, batch: &mut Batch) -> Result<()> {
                 break;
             }
         }
-        times.inspect(|times| SAVE_TIMES.set(batch, &branch, times));
+        if times.is_some() {
+            SaveTimes::store(session, batch, &branch, times)?;
+        }
     }
     Ok(())
 }

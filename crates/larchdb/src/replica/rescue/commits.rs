@@ -33,6 +33,13 @@ pub struct Replaced {
     pub(in crate::replica) keys: Tree,
 }
 
+impl Replaced {
+    /// Has the commit `id` withdrawn on these keys, once the default branch has it.
+    pub fn store(&self, batch: &mut larch_store::Batch, id: CommitId) {
+        REPLACED.set(batch, &id, self);
+    }
+}
+
 pub(super) fn token(value: &Option<Bytes>) -> Bytes {
     Bytes::copy_from_slice(&digest("larch saved again", value).0)
 }

@@ -34,6 +34,8 @@ use crate::history::{BranchHead, Change, HeldCommit, Update, Version, plain_reco
 use crate::tables::{COMMITS_ASIDE, LOST, REPLACED, UNASKED, UNREAD_COMMITS};
 use crate::{Error, Result};
 
+crate::tables::own_tables!();
+
 /// Whether a rescue may go on without what it cannot read. A peer that is in reach is asked first.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Losses {

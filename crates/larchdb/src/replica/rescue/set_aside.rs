@@ -13,9 +13,8 @@ use crate::encoding::digest;
 use crate::history::{BranchHead, Change, CommitId, MainlineId, Stored, Update, Version, tables};
 use crate::replica::{HeadEdit, Lock, commit_if_any, copies, current, days};
 use crate::tables::{
-    ARRIVALS, COMMITS_ASIDE, EDITS_ASIDE, HEADS_ASIDE, INBOX_ASIDE, LEFT_BY_RESCUE, LOSSES, LOST, MOVES,
-    ORDERS_ASIDE, REPLACED_ASIDE, RESTATED_BY, RETAINED_ASIDE, TAGS_ASIDE, UNASKED, UNREAD_COMMITS, UNSURE,
-    WENT_BACK,
+    ARRIVALS, COMMITS_ASIDE, EDITS_ASIDE, HEADS_ASIDE, INBOX_ASIDE, LEFT_BY_RESCUE, LOSSES, LOST,
+    ORDERS_ASIDE, REPLACED_ASIDE, RETAINED_ASIDE, TAGS_ASIDE, UNASKED, UNREAD_COMMITS, UNSURE, WENT_BACK,
 };
 use crate::{Replica, Result};
 
@@ -193,9 +192,7 @@ impl HeadEdit<'_> {
             let moves = self.head.moves;
             self.pick(wanted.map_ok(doubted))?;
             // It is no save of the crew's, so `undo` must pass over it.
-            MOVES.remove(&mut self.batch, &(self.name.clone(), moves));
-            RESTATED_BY.remove(&mut self.batch, &(self.name.clone(), moves));
-            self.head.moves = moves;
+            crate::replica::undo::pass_over(self, moves);
             if !origin.commits.is_empty() {
                 self.seal_stand_in(&origin.commits)?;
             }
@@ -265,8 +262,8 @@ impl Replica {
         let (session, mut batch) = (self.session()?, Batch::default());
         let is_missing = !tables::BRANCHES.has(&session, name)?;
         if is_missing {
-            tables::BRANCHES.expect_unchanged(&mut batch, &session, name)?;
-            tables::BRANCHES.set(&mut batch, name, &BranchHead::at(current(&session)?.mainline));
+            let head = BranchHead::at(current(&session)?.mainline);
+            crate::replica::head_edit::add_branch(&session, &mut batch, name, &head)?;
         }
         commit_if_any(&session, batch).map(|()| is_missing)
     }

@@ -86,3 +86,9 @@ fn require_no_barred_rejection(
     }
     Ok(())
 }
+
+impl super::Verdict {
+    pub fn store_approvals(&self, batch: &mut Batch) {
+        self.approved.iter().for_each(|id| APPROVED.set(batch, id, &()));
+    }
+}

@@ -60,6 +60,8 @@ use crate::history::{CommitId, HeldCommit, Summary, held, plain_record};
 use crate::tables::{APPROVED, HOLDS, INBOX};
 use crate::{Error, Replica, Result};
 
+crate::tables::own_tables!();
+
 plain_record!(Hold, ReviewPolicy);
 
 /// A commit that a depot keeps out of mainline until an operator decides.

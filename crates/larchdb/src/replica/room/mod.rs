@@ -24,6 +24,8 @@ pub use self::space::Space;
 use self::space::{OVERHEAD, WORKING_ROOM};
 use crate::{Environment, Replica, Result};
 
+crate::tables::own_tables!();
+
 /// What one process remembers of the budget.
 pub(super) struct Accounts {
     reservations: Arc<Reservations>,

@@ -10,6 +10,8 @@ use super::commit_if_any;
 use crate::tables::{APPLYING, BLEND, LENT, STREAMED};
 use crate::{Replica, Result};
 
+crate::tables::own_tables!();
+
 /// How long a mainline is lent to a peer, in seconds. It need only last until the largest tree's transfer starts, which
 /// has a pin of its own.
 pub const LENT_FOR: u64 = 600;

@@ -17,7 +17,7 @@ use crate::replica::rescue::Replaced;
 use crate::replica::underway::Underway;
 use crate::replica::{HeadEdit, commit_if_any};
 use crate::streams::batches;
-use crate::tables::{BRANCHES, BUNDLED_TIP, REFUSED_TIP, REPLACED, RESENT_TIP, TAGS, Table};
+use crate::tables::{BRANCHES, BUNDLED_TIP, REFUSED_TIP, RESENT_TIP, TAGS, Table};
 use crate::{Replica, Result};
 
 /// A depot with no room for fewer bytes than this holds up every crew, so leaving such a commit out would not help.
@@ -42,7 +42,7 @@ impl Tip {
     }
 
     /// Nothing is lost without the note, so it fails no sending.
-    fn note(van: &Replica, table: Table<(), Tip>, is_an_answer: bool) {
+    fn note(van: &Replica, table: Table<(), Tip, super::TableOwner>, is_an_answer: bool) {
         let note = || {
             let (session, mut batch) = (van.session()?, Batch::default());
             if let Some(head) = BRANCHES.get(&session, &van.default_branch().into())?
@@ -159,7 +159,7 @@ pub fn withdraw_left_out(session: &Session, batch: &mut Batch, id: CommitId) -> 
     };
     let writes = old.change.updates(session).map(if_a_write).flatten_ok();
     let keys = writes.process_results(|writes| Tree::EMPTY.apply(session, writes.map(Ok)))??;
-    REPLACED.set(batch, &id, &Replaced { keys });
+    Replaced { keys }.store(batch, id);
     Ok(())
 }
 

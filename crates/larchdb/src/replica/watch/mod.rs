@@ -15,6 +15,8 @@ use super::{Replica, Snapshot};
 use crate::history::provisional::union;
 use crate::{Result, Update};
 
+crate::tables::own_tables!();
+
 /// Other processes write too, and the store is all that they share, so a watch polls it.
 const POLL_EVERY: Duration = Duration::from_millis(5);
 

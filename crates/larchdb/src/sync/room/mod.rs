@@ -3,3 +3,5 @@
 pub(super) mod allowance;
 pub(super) mod fitting;
 pub(super) mod intake;
+
+crate::tables::own_tables!();

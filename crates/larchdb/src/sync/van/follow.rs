@@ -404,7 +404,7 @@ impl Follower {
             let name = peer.name().to_owned();
             self.work(move |node| TreeComparisons::note(&node.replica, &name, reason)).await?;
         }
-        let nearest = crate::sync::clone::likeness(&sessions[0])?.unwrap_or(ours.version);
+        let nearest = crate::replica::likeness::read(&sessions[0])?.unwrap_or(ours.version);
         let theirs =
             Mainline { ledger, version: self.fetch_version(peer, version, nearest, &mut sessions).await? };
         self.write(move |node| {

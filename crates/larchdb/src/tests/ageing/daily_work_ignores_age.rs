@@ -104,7 +104,7 @@ fn a_lost_tier_costs_no_answer_and_is_made_again() {
     for nth in [1, 0] {
         let (session, mut batch) = (depot.session().unwrap(), Batch::default());
         let length = |start: &_| LEDGERS.get(&session, start).unwrap().map_or(u64::MAX, |it| it.ledger.len());
-        TIERS.remove(
+        TIERS.forged().remove(
             &mut batch,
             &TIERS.keys(&session).unwrap().into_iter().sorted_by_key(length).nth(nth).unwrap(),
         );

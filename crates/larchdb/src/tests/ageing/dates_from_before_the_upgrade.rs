@@ -32,7 +32,7 @@ fn every_date_reads_as_it_did_in_whole_and_in_part() {
     ager.age(&depot, 60, &mut note);
     let (session, mut batch) = (depot.session().unwrap(), Batch::default());
     ARRIVAL_LEDGERS.keys(&session).unwrap().iter().for_each(|key| ARRIVAL_LEDGERS.remove(&mut batch, key));
-    TIMELINE.remove(&mut batch, &());
+    TIMELINE.forged().remove(&mut batch, &());
     session.commit(batch).unwrap();
     drop(session);
     ager.age(&depot, 120, &mut note);

@@ -106,7 +106,7 @@ impl Replica {
         let is_taken = TAGS.has(&session, name)? && !self.is_fresh_copy(&session)?;
         let name_now =
             if is_taken || BRANCHES.has(&session, name)? { format!("{name}-salvaged") } else { name.clone() };
-        TAGS.set(&mut batch, &name_now, &tag);
+        crate::replica::refs::add_tag(&mut batch, &name_now, &tag);
         TAGS_ASIDE.remove(&mut batch, name);
         Ok(session.commit(batch)?)
     }

@@ -27,7 +27,7 @@ pub fn replace_lost_identity(environment: &Environment, session: &Session) -> Re
         }
     };
     let mut batch = Batch::default();
-    IDENTITY.set(&mut batch, &(), &identity);
+    crate::replica::members::store_identity(&mut batch, &identity);
     session.commit(batch)?;
     Ok(true)
 }

@@ -12,7 +12,7 @@ use larch_store::{Batch, Later};
 
 use super::unless_damaged;
 use crate::replica::commit_if_any;
-use crate::tables::{FACTS_ASIDE, IDENTITY, IDENTITY_ASIDE, PURGES_ASIDE, TAGS_ASIDE, name_after_salvage};
+use crate::tables::{FACTS_ASIDE, IDENTITY_ASIDE, PURGES_ASIDE, TAGS_ASIDE, name_after_salvage};
 use crate::{Replica, Result};
 
 /// Adds to `batch` the `later` records that nothing could make again.
@@ -48,7 +48,7 @@ impl Replica {
     fn take_back_members(&self) -> Result<()> {
         let (session, mut batch) = (self.session()?, Batch::default());
         if let Some(identity) = IDENTITY_ASIDE.get(&session, &())? {
-            IDENTITY.set(&mut batch, &(), &identity);
+            crate::replica::members::store_identity(&mut batch, &identity);
             IDENTITY_ASIDE.remove(&mut batch, &());
         }
         for (number, fact) in FACTS_ASIDE.all(&session).try_collect::<_, Vec<_>, _>()? {
