@@ -194,7 +194,7 @@ class Http(Client):
         version = {name: response.getheader(header) for name, header in names.items()}
         if response.status == 200:
             return "ok", version | (
-                {"lines": lines} if path in ("scan", "conflicts", "find") else _last(lines)
+                {"lines": lines} if path in ("scan", "conflicts", "find", "show") else _last(lines)
             )
         if response.status == 404 and version["root"]:
             return "absent", version

@@ -3,8 +3,8 @@
 import errno
 import os
 import subprocess
-from collections.abc import Iterator
-from contextlib import AbstractContextManager, contextmanager
+from collections.abc import Iterable, Iterator
+from contextlib import AbstractContextManager, ExitStack, contextmanager
 from pathlib import Path
 
 from checks.harness.stage import Stage, eventually
@@ -55,6 +55,20 @@ def cached_disk(stage: Stage, name: str) -> Iterator[Path | None]:
     _run("/sbin/mkfs.ext4", "-q", "-E", "lazy_itable_init=0", _image(path), "1G")
     with _mounted(stage, path, "-o", "loop,commit=600", _image(path)) as mounted:
         yield path if mounted else None
+
+
+@contextmanager
+def cached_disks(stage: Stage, replicas: Iterable[str]) -> Iterator[dict[str, Path] | None]:
+    """One for each of these replicas, which may then fail for want of room."""
+    with ExitStack() as mounted:
+        disks = {}
+        for name in replicas:
+            if not (disk := mounted.enter_context(cached_disk(stage, f"disk-of-{name}"))):
+                yield None
+                return
+            disks[name] = disk
+            stage.record.note("excuse", name, errors=["disk"])
+        yield disks
 
 
 @contextmanager

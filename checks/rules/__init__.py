@@ -3,6 +3,7 @@
 from collections.abc import Callable, Iterator
 
 from checks.rules import (
+    chains,
     conflicts,
     delivery,
     durable,
@@ -55,6 +56,12 @@ RULES: list[Rule] = [
     features.splits_stand_until_a_crew_chooses,
     land.strips_are_covered_once,
     land.fields_stand_until_they_are_replaced,
+    chains.reads_are_what_their_saves_made,
+    chains.reads_have_what_their_saves_replaced,
+    chains.reads_never_go_back,
+    chains.current_replicas_have_what_the_depots_had,
+    chains.no_save_is_lost,
+    chains.history_has_every_save,
     health.nothing_fails_without_a_cause,
     health.unfinished_clones_answer_no_reads,
     health.claims_hold,

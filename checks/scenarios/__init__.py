@@ -26,6 +26,7 @@ from checks.scenarios import (
     restores,
     review,
     rot,
+    small_commits,
     steps,
     transfers,
     turmoil,
@@ -76,6 +77,9 @@ TURMOILS: dict[str, Callable[[Stage], None]] = {
     "turmoil-of-slips": turmoil.run_scrapping_vans,
     "turmoil-of-features": turmoil.run_every_feature,
     "turmoil-of-features-on-bad-disks": turmoil.run_every_feature_on_bad_disks,
+    "small-commits": small_commits.run,
+    "small-commits-and-restored-depots": small_commits.run_restoring_depots,
+    "small-commits-on-bad-disks": small_commits.run_on_bad_disks,
 }
 """As many of these run at once as have `CORES_FOR_A_TURMOIL` each."""
 
@@ -88,6 +92,9 @@ ONLY_BY_NAME = (
     "turmoil-of-slips",
     "turmoil-of-features",
     "turmoil-of-features-on-bad-disks",
+    "small-commits",
+    "small-commits-and-restored-depots",
+    "small-commits-on-bad-disks",
 )
 """Timing is not seeded, so a scenario joins the usual ones only once it has passed many runs in a row."""
 

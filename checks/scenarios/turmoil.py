@@ -1,13 +1,10 @@
 """Three depots and seven vans, whose crews also undo, revert, merge, export and carry bundles."""
 
-import threading
-import time
 from collections.abc import Mapping, Sequence
-from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
 
-from checks.harness.disks import cached_disk
+from checks.harness.disks import cached_disks
 from checks.harness.sides import ByCommand, States
 from checks.harness.stage import Stage
 from checks.turmoil.checkpoint import reach_checkpoint
@@ -17,7 +14,7 @@ from checks.turmoil.features.devices import Devices
 from checks.turmoil.features.feature import Feature
 from checks.turmoil.features.review import Review
 from checks.turmoil.fleet import Fleet, Plot
-from checks.turmoil.operator import Operator
+from checks.turmoil.operator import Operator, make_trouble
 from checks.turmoil.registers import RECORDS, SHARED
 from checks.turmoil.watcher import Watcher
 
@@ -55,11 +52,6 @@ def _found(operator: Operator, features: Sequence[Feature]) -> None:
         replica.serve()
 
 
-def _make_trouble(operator: Operator, deadline: float) -> None:
-    while time.monotonic() < deadline:
-        operator.step()
-
-
 def _play(stage: Stage, plot: Plot, disks: Mapping[str, Path]) -> None:
     fleet = Fleet(stage, plot, disks)
     operators = [Operator(fleet, stage.random(f"operator {number}")) for number in range(OPERATORS)]
@@ -85,12 +77,7 @@ def _play(stage: Stage, plot: Plot, disks: Mapping[str, Path]) -> None:
             stage.repeat(crew.replica, step, 0.25)
         for watcher in watchers:
             stage.repeat(watcher.replica, watcher.step, 0.75)
-        deadline = time.monotonic() + ROUND_SECONDS
-        trouble: list[threading.Thread] = [
-            stage.start(partial(_make_trouble, it, deadline)) for it in operators
-        ]
-        for thread in trouble:
-            thread.join()
+        make_trouble(operators, ROUND_SECONDS)
         stage.rest()
     reach_checkpoint(chief, features)
 
@@ -112,14 +99,9 @@ def run_restoring_all_depots_with_devices(stage: Stage) -> None:
 
 
 def _play_on_own_disks(stage: Stage, plot: Plot) -> None:
-    with ExitStack() as mounted:
-        disks = {}
-        for name in plot.dials:
-            if not (disk := mounted.enter_context(cached_disk(stage, f"disk-of-{name}"))):
-                return
-            disks[name] = disk
-            stage.record.note("excuse", name, errors=["disk"])
-        _play(stage, plot, disks)
+    with cached_disks(stage, plot.dials) as disks:
+        if disks:
+            _play(stage, plot, disks)
 
 
 def run_on_bad_machines(stage: Stage) -> None:

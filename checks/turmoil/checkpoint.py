@@ -19,7 +19,7 @@ SECONDS_BEFORE_REKEYING = 15
 SECONDS_BEFORE_WRITING_OFF = 70
 
 
-def _agree(statuses: dict[Replica, Json]) -> bool:
+def agree(statuses: dict[Replica, Json]) -> bool:
     """A device hears of no mainline that changes only other keys, so its id may be an older one."""
     origins = {status["mainline"]["origin"] for it, status in statuses.items() if it.is_whole}
     has_pending = any(it["branch"]["origin"] != it["mainline"]["origin"] for it in statuses.values())
@@ -73,7 +73,7 @@ def _converge(operator: Operator, features: Sequence[Feature]) -> bool:
         statuses = {replica: replica.must("status")[0] for replica in fleet.members}
         waited = time.monotonic() - began
         is_barred = any(_barred(statuses[depot]) for depot in fleet.depots)
-        if _agree(statuses) and not is_barred and all(feature.has_settled() for feature in features):
+        if agree(statuses) and not is_barred and all(feature.has_settled() for feature in features):
             fleet.record.note("figure", text=f"one mainline {waited:.0f} s after the last fault")
             return True
         if waited > PATIENCE:
@@ -135,7 +135,7 @@ def _compare_with_a_fresh_import(fleet: Fleet, states: States, chance: Random) -
     shutil.rmtree(fresh.directory)
 
 
-def _read_the_logs(fleet: Fleet) -> None:
+def read_the_logs(fleet: Fleet) -> None:
     for replica in fleet.members:
         signs = ["panicked"] if replica.life else ["panicked", "this replica is a copy"]
         lines = [
@@ -146,7 +146,7 @@ def _read_the_logs(fleet: Fleet) -> None:
 
 def reach_checkpoint(operator: Operator, features: Sequence[Feature]) -> bool:
     fleet, chance = operator.fleet, operator.chance
-    _read_the_logs(fleet)
+    read_the_logs(fleet)
     if not _converge(operator, features):
         return False
     for feature in features:

@@ -64,6 +64,7 @@ class Plot:
     """Then review stays on, and crews use all of `checks.turmoil.features`."""
     scraps_every_van: bool = False
     """Then review stays on, and every crew wipes. No depot loses its disk, which would excuse a loss."""
+    ways_to_copy: Sequence[str] = ("backup", "backup", "raw", "image")
 
     @property
     def has_review(self) -> bool:
@@ -72,6 +73,9 @@ class Plot:
     @property
     def dials(self) -> Mapping[str, Sequence[Sequence[str]]]:
         return DIALS | DEVICES_DIALS if self.has_devices else DIALS
+
+    def prefixes_of(self, _device: str) -> Sequence[str]:
+        return DEVICES_PREFIXES
 
 
 class Gate:
@@ -123,13 +127,13 @@ class Fleet:
     def __init__(self, stage: Stage, plot: Plot, disks: Mapping[str, Path]) -> None:
         self.stage, self.record, self.plot = stage, stage.record, plot
         self.registers = Registers(plot.by_field)
-        self.replicas = [stage.replica(name, disks.get(name)) for name in DIALS]
+        self.members = [stage.replica(name, disks.get(name)) for name in plot.dials]
+        self.devices = [replica for replica in self.members if replica.name.startswith("tablet")]
+        self.replicas = [replica for replica in self.members if replica not in self.devices]
         self.depots = [replica for replica in self.replicas if replica.is_depot]
         self.vans = [replica for replica in self.replicas if not replica.is_depot]
-        self.devices = [stage.replica(name, disks.get(name)) for name in plot.dials if name not in DIALS]
         for device in self.devices:
             device.is_whole = False
-        self.members = self.replicas + self.devices
         self.posts = {replica: Post() for replica in self.members}
         self.doomed: Replica | None = None
         """The depot that may lose its disk in this round."""

@@ -6,6 +6,7 @@ import threading
 import time
 from collections.abc import Callable, Collection, Iterator, Sequence
 from contextlib import ExitStack, contextmanager
+from functools import partial
 from pathlib import Path
 from random import Random
 
@@ -15,7 +16,7 @@ from checks.harness.replica import PATIENCE, Replica
 from checks.harness.sides import ByPython, Gone, Refused, command
 from checks.turmoil.crew import Crew
 from checks.turmoil.features import damage
-from checks.turmoil.fleet import ANYONE, DEVICES_PREFIXES, LIMITED_DEVICE, Fleet
+from checks.turmoil.fleet import ANYONE, LIMITED_DEVICE, Fleet
 
 KEEP_LEAST = ("depot-2", "depot-3", "van-2", "van-3", "van-6")
 
@@ -162,7 +163,7 @@ class Operator:
             damage.rot(self.fleet, replica, self.chance)
 
     def copy(self, replica: Replica) -> None:
-        how = self.chance.choice(["backup", "backup", "raw", "image"])
+        how = self.chance.choice(self.fleet.plot.ways_to_copy)
         if how == "backup":
             copy = self.fleet.scratch(f"backup-of-{replica.name}"), self.fleet.record.now()
             command(replica, "backup", copy[0])
@@ -275,7 +276,7 @@ class Operator:
     ) -> None:
         extent: Sequence[object] = ["--seed", seed] if seed else []
         if not replica.is_whole:
-            extent = only = [f"--only={prefix}" for prefix in DEVICES_PREFIXES]
+            extent = only = [f"--only={prefix}" for prefix in self.fleet.plot.prefixes_of(replica.name)]
             # With its old key, a member keeps its limits.
             if replica.name == LIMITED_DEVICE and "--keep-old-key" not in flags:
                 flags = [*flags, *only]
@@ -360,3 +361,14 @@ class Operator:
                 )
                 self.fleet.written_off.add(commit)
                 command(depot, "integrate", "--write-off", commit)
+
+
+def make_trouble(operators: Sequence[Operator], seconds: float) -> None:
+    deadline = time.monotonic() + seconds
+
+    def work(operator: Operator) -> None:
+        while time.monotonic() < deadline:
+            operator.step()
+
+    for thread in [it.stage.start(partial(work, it)) for it in operators]:
+        thread.join()
