@@ -1,10 +1,10 @@
 """How soon a save shows on a working colleague's branch, and what following costs a van.
 
-    python -m benches.freshness LARCH SCRATCH vans 30          # full vans
-    python -m benches.freshness LARCH SCRATCH devices 30 330   # devices, beside 330 commits a second
+    python -m benches.freshness LARCH SCRATCH vans 30
     python -m benches.freshness LARCH SCRATCH steps 4000000    # a day, in few steps and in many
 
 Each crew saves two keys about every six seconds, and shares its area with four others.
+`larch-crowd` measures devices.
 """
 
 import json
@@ -21,7 +21,7 @@ from pathlib import Path
 from checks.harness.replica import Replica
 from checks.harness.stage import Options, Stage, for_each
 
-AREA_KEYS, CREWS_PER_AREA, CROWD_DEVICES = 5000, 5, 60
+AREA_KEYS, CREWS_PER_AREA = 5000, 5
 SAVE_EVERY, WARM_UP, MEASURED, WIND_DOWN = 6, 100, 120, 130
 chance = random.Random(1)
 
@@ -71,24 +71,19 @@ def found(stage: Stage, areas: int) -> Replica:
     return depot
 
 
-def join(stage: Stage, depot: Replica, name: str, area: int | None) -> Replica:
+def join(stage: Stage, depot: Replica, name: str) -> Replica:
     replica, address = stage.replica(name), f"127.0.0.1:{depot.port}"
-    only = [] if area is None else ["--only", f"{area:04}-"]
-    replica.must("clone", address, "--invite", "-", *only, data=stage.invite(depot, replica))
+    replica.must("clone", address, "--invite", "-", data=stage.invite(depot, replica))
     stage.read_token(replica)
     replica.peers = [address]
     replica.environment = {"RAYON_NUM_THREADS": "2", "TOKIO_WORKER_THREADS": "2"}
     return replica
 
 
-def latency(stage: Stage, count: int, are_devices: bool, crowd_rate: int) -> None:
-    areas = -(-count // CREWS_PER_AREA)
-    depot = found(stage, max(40, areas + CROWD_DEVICES))
-    crews = [
-        join(stage, depot, f"crew-{n}", n // CREWS_PER_AREA if are_devices else None) for n in range(count)
-    ]
-    crowd = [join(stage, depot, f"crowd-{n}", areas + n) for n in range(CROWD_DEVICES if crowd_rate else 0)]
-    for_each(Replica.serve, crews + crowd)
+def latency(stage: Stage, count: int) -> None:
+    depot = found(stage, 60 + -(-count // CREWS_PER_AREA))
+    crews = [join(stage, depot, f"crew-{n}") for n in range(count)]
+    for_each(Replica.serve, crews)
     begins = time.monotonic() + WARM_UP
     ends = begins + MEASURED
     saved: dict[str, tuple[int, float]] = {}
@@ -117,23 +112,13 @@ def latency(stage: Stage, count: int, are_devices: bool, crowd_rate: int) -> Non
             call(crews[number], "POST", "/v1/save", lines(rows)).read()
             time.sleep(SAVE_EVERY * chance.uniform(0.5, 1.5))
 
-    def stand_in(number: int) -> None:
-        next_at = time.monotonic()
-        while goes_on():
-            rows = [(key(areas + number, lot), record()) for lot in chance.sample(range(AREA_KEYS), 8)]
-            call(crowd[number], "POST", "/v1/save", lines(rows)).read()
-            call(crowd[number], "POST", "/v1/commit").read()
-            next_at += CROWD_DEVICES / crowd_rate
-            time.sleep(max(0, next_at - time.monotonic()))
-
     def reading(at: float) -> tuple[list[tuple[float, int]], int]:
         time.sleep(at - time.monotonic())
         return for_each(spent, crews), len(depot.must("log", "-n", "10000000"))
 
     for number in range(count):
         threading.Thread(target=watch, args=(number,), daemon=True).start()
-    jobs = [(work, n) for n in range(count)] + [(stand_in, n) for n in range(len(crowd))]
-    workers = [threading.Thread(target=job, args=(number,), daemon=True) for job, number in jobs]
+    workers = [threading.Thread(target=work, args=(number,), daemon=True) for number in range(count)]
     for worker in workers:
         worker.start()
     (before, first), (after, last) = reading(begins), reading(ends)
@@ -153,8 +138,8 @@ def steps(stage: Stage, keys: int) -> None:
     """A day is 0.4% of the keys, scattered. One linked van takes four such days."""
     areas, edits = keys // AREA_KEYS, keys // 250
     depot = found(stage, areas)
-    van = join(stage, depot, "van", None)
-    office = join(stage, depot, "office", None)
+    van = join(stage, depot, "van")
+    office = join(stage, depot, "office")
     van.serve()
     for count in (1, 4, 20, 400):
         before = spent(van)
@@ -168,10 +153,9 @@ def steps(stage: Stage, keys: int) -> None:
 
 
 if __name__ == "__main__":
-    program, scratch, kind, *numbers = sys.argv[1:]
-    size, rate = [*map(int, numbers), 0][:2]
+    program, scratch, kind, size = sys.argv[1:]
     with closing(Stage(Path(scratch), Options(Path(program), 0, 0, ["cli"]))) as fleet:
         if kind == "steps":
-            steps(fleet, size)
+            steps(fleet, int(size))
         else:
-            latency(fleet, size, kind == "devices", rate)
+            latency(fleet, int(size))

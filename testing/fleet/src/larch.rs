@@ -11,6 +11,7 @@ use tokio::{io::AsyncWriteExt, process::Command};
 
 /// The program, and the replica that it is aimed at.
 #[derive(Clone)]
+#[allow(missing_docs, reason = "the fields are named in full")]
 pub struct Larch {
     pub program: PathBuf,
     pub dir: PathBuf,

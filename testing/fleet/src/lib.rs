@@ -30,8 +30,10 @@ pub mod whole_night;
 
 pub use devices::Devices;
 pub use host::Host;
+pub use larch::Larch;
 pub use plan::{HostPlan, Plan};
 pub use program::{step, until_interrupted};
 pub use report::{Report, Summary, table};
 pub use scenario::{Fault, Milliseconds, Path, Scenario};
+pub use server::{Announcement, Server, Share, Usage};
 pub use topology::Member;

@@ -23,6 +23,7 @@ use crate::{kernel::Namespace, larch::Larch};
 /// The events of `serve --json` on which the runner acts.
 #[derive(Deserialize)]
 #[serde(tag = "event", rename_all = "snake_case")]
+#[allow(missing_docs, reason = "the reference for `serve` describes them")]
 pub enum Announcement {
     Listening {
         address: SocketAddr,
@@ -47,6 +48,7 @@ pub struct Mainline {
 
 /// What one process has used so far, as the kernel counts it.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the fields are named in full")]
 pub struct Usage {
     pub cpu_seconds: f64,
     pub peak_bytes: u64,
@@ -55,6 +57,7 @@ pub struct Usage {
 }
 
 /// How much of the host's processor a server gets, and its network if that is not the host's.
+#[allow(missing_docs, reason = "the fields are named in full")]
 pub struct Share {
     pub cores: CpuSet,
     pub niceness: i32,
@@ -118,10 +121,12 @@ impl Server {
         bail!("`larch serve` ended at once ({})", self.child.wait().await?)
     }
 
+    /// The process's id.
     pub fn id(&self) -> i32 {
         self.pid.as_raw_pid()
     }
 
+    /// Sends the process a signal.
     pub fn signal(&self, signal: Signal) -> Result<()> {
         Ok(kill_process(self.pid, signal)?)
     }

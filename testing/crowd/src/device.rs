@@ -1,0 +1,95 @@
+//! One device, and the saves of its colleague that it has yet to show.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use larch_store::MemoryDisk;
+use larchdb::sync::{CloneOptions, Event, Node, ServeOptions, clone_only_over};
+use larchdb::{Coverage, Edit, Environment, Invitation, Replica, Snapshot};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use crate::areas::Row;
+
+pub struct Device {
+    replica: Replica,
+    address: String,
+    pub disk: MemoryDisk,
+    pub is_linked: AtomicBool,
+    pub sightings: Mutex<Sightings>,
+    branch_moved: Notify,
+}
+
+#[derive(Default)]
+pub struct Sightings {
+    /// Oldest first, each with the time from which its wait counts.
+    pub awaited: Vec<(Vec<Row>, Instant)>,
+    pub waits: Vec<Duration>,
+}
+
+impl Device {
+    pub async fn join(invitation: Invitation, only: Coverage, address: String) -> Result<Device> {
+        let disk = MemoryDisk::default();
+        let environment = Environment { disk: Arc::new(disk.clone()), ..Environment::default() };
+        let connect = async |key| Ok(larch_net::dial(&address, &key).await?);
+        let (dir, options) = ("/device".as_ref(), CloneOptions::default());
+        let replica = clone_only_over(environment, dir, &invitation, &only, options, connect).await?;
+        let (is_linked, sightings, branch_moved) = Default::default();
+        Ok(Device { replica, address, disk, is_linked, sightings, branch_moved })
+    }
+
+    pub async fn serve(self: Arc<Self>) -> Result<Infallible> {
+        let device = self.clone();
+        let observer = move |event| match event {
+            Event::Connected { .. } => device.is_linked.store(true, Relaxed),
+            Event::Disconnected { .. } => device.is_linked.store(false, Relaxed),
+            Event::Crew { .. } => device.branch_moved.notify_one(),
+            Event::Failed { task, reason } => eprintln!("{}: {task}: {reason}", device.replica.name()),
+            _ => {}
+        };
+        let node = Node::new(&self.replica, Arc::new(observer))?;
+        let options = ServeOptions { peers: vec![self.address.clone()], ..ServeOptions::default() };
+        tokio::select! {
+            ended = node.serve(&options) => Ok(ended?),
+            ended = self.keep_looking() => ended,
+        }
+    }
+
+    async fn keep_looking(&self) -> Result<Infallible> {
+        loop {
+            self.branch_moved.notified().await;
+            let Sightings { awaited, waits } = &mut *self.sightings.lock();
+            // A later save may have overwritten an earlier one, and never comes before it.
+            for count in (1..=awaited.len()).rev() {
+                if self.shows(&awaited[count - 1].0)? {
+                    waits.extend(awaited.drain(..count).map(|(_, since)| since.elapsed()));
+                    break;
+                }
+            }
+        }
+    }
+
+    fn shows(&self, rows: &[Row]) -> Result<bool> {
+        let shown = self.snapshot()?;
+        rows.iter()
+            .try_fold(true, |all, (key, value)| Ok(all && shown.get(key)?.is_some_and(|it| it == *value)))
+    }
+
+    pub fn snapshot(&self) -> Result<Snapshot> {
+        Ok(self.replica.snapshot(self.replica.default_branch())?)
+    }
+
+    pub fn save(&self, rows: Vec<Row>) -> Result<()> {
+        let edits = rows.into_iter().map(|(key, value)| Edit::put(key, value));
+        self.replica.branch(self.replica.default_branch())?.save(edits)?;
+        Ok(())
+    }
+
+    pub fn commit(&self) -> Result<()> {
+        self.replica.branch(self.replica.default_branch())?.commit("")?;
+        Ok(())
+    }
+}
