@@ -163,3 +163,22 @@ fn a_backup_has_a_volume_although_it_has_no_file() {
     fleet.sync(&restored);
     assert!(restored.attachments().is_purged(&photo).unwrap() && !status(&restored).is_volume_away);
 }
+
+#[test]
+fn a_purged_file_that_is_put_back_from_a_moved_folder_is_removed() {
+    let finishers: [fn(&Replica); 2] = [|depot| _ = depot.gc().unwrap(), |depot| _ = depot.verify().unwrap()];
+    for finish in finishers {
+        let dir = tempfile::tempdir().unwrap();
+        let depot = Replica::init(dir.path().join("depot"), "depot").unwrap();
+        let old = attach(&depot, "old", 1);
+        let (file, bytes) = (file_of(&depot, &old), fs::read(file_of(&depot, &old)).unwrap());
+        fs::rename(depot.dir().join("attachments"), dir.path().join("moved")).unwrap();
+        let new = attach(&depot, "new", 2);
+        depot.attachments().purge(&old).unwrap();
+
+        fs::create_dir_all(file.parent().unwrap()).unwrap();
+        fs::write(&file, bytes).unwrap();
+        finish(&depot);
+        assert!(!file.exists() && has(&depot, &new));
+    }
+}

@@ -536,3 +536,15 @@ fn work_comes_back_from_its_author_or_its_carrier_when_every_depot_is_restored()
         assert_eq!(text(&main_of(&restored), &key(0)).unwrap(), "work");
     }
 }
+
+#[test]
+fn a_van_that_is_current_has_its_copies_of_the_offices_commits() {
+    let fleet = Fleet::with_keys(1);
+    let van = fleet.van("van");
+    let _linked = serve(&van, &[&fleet.served.address]);
+    for n in 0..4 {
+        let commit = commit_edit(&home(&fleet.depot), Edit::put(key(n), "office"));
+        assert!(van.wait(Goal::Current, None).unwrap());
+        assert!(holds(&van, commit), "commit {n}");
+    }
+}

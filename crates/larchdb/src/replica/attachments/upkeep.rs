@@ -55,7 +55,8 @@ impl Attachments<'_> {
     /// For whoever is making room in the store, which must go on although the volume is away.
     pub(in crate::replica) fn sweep_if_able(self) {
         self.mark_if_able();
-        let swept = self.require_volume().and_then(|()| self.sweep(false));
+        let swept =
+            self.require_volume().and_then(|()| self.sweep(false)).and_then(|()| self.remove_purged_files());
         _ = swept.inspect_err(|error| tracing::debug!(%error, "unfinished attachments stay"));
     }
 
@@ -158,6 +159,7 @@ impl Attachments<'_> {
         // A volume that is away shows as the files that are missing.
         if may_change && !self.is_volume_away()? {
             self.require_volume()?;
+            self.remove_purged_files()?;
         }
         let total = Summary::read(&self.0.session()?)?.totals.iter().map(|it| it.bytes).sum();
         let (mut found, mut done) = (VerifiedAttachments::default(), 0);

@@ -71,6 +71,20 @@ impl Attachments<'_> {
         self.0.despite_full_disk(|| self.edit(|register| register.finish_purges()))
     }
 
+    /// Removes every purged file that is there. One comes back if a folder is moved away, and later copied into its successor.
+    pub(super) fn remove_purged_files(self) -> Result<()> {
+        for id in PURGES.keys(&self.0.session()?)? {
+            if self.folder().has(id)? {
+                // A thief's purge may have been voided meanwhile.
+                self.edit(|register| match PURGES.has(&register.session, &id)? {
+                    true => register.remove(id),
+                    false => Ok(()),
+                })?;
+            }
+        }
+        Ok(())
+    }
+
     /// Comes before any file is written.
     pub(super) fn prepare_volume(self) -> Result<()> {
         if self.volume()? == Volume::Away {

@@ -42,6 +42,8 @@ pub struct Peer {
     pub mainlines: HeldByPeer,
     pub last_ledger: LastLedger,
     pub attachments: crate::sync::attachments::AttachmentLink,
+    /// Held while a van takes copies of this depot's commits, so that none is fetched twice.
+    pub taking_copies: tokio::sync::Mutex<()>,
     /// Cloned by each answer that is being made for the peer.
     answering: Arc<()>,
     state: Mutex<PeerState>,
@@ -214,6 +216,7 @@ impl Peer {
             mainlines: HeldByPeer::default(),
             last_ledger: LastLedger::default(),
             attachments: Default::default(),
+            taking_copies: Default::default(),
             answering: Arc::default(),
             since: Instant::now(),
             told: Mutex::new(told),

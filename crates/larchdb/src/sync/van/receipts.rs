@@ -104,6 +104,10 @@ impl Van {
                         if !self.passes_through(mainline, commits).await {
                             break;
                         }
+                        // The van is about to be switched off, and may be the only second copy of the office's work.
+                        if peer.is_depot() {
+                            self.take_for_safekeeping(peer, &mut Default::default()).await?;
+                        }
                         self.write_branch(|node, turn| {
                             node.replica.despite_full_disk(|| node.update_branch_under(turn, false))
                         })
