@@ -66,6 +66,8 @@ pub async fn play(seed: u64) {
         commits_packed_at_once: 2,
         commits_between_totals: Limits::REAL.commits_between_totals,
         placed_commits: 4,
+        unbound_steps: [2, Limits::REAL.unbound_steps][seed as usize / 3 % 2],
+        ..Limits::REAL
     };
     trace::note("phase: the limits are scaled down", format_args!("{limits:?}"));
     limits.simulate();

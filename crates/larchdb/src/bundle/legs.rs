@@ -10,6 +10,7 @@ use crate::exchange::route::{Holdings, Steps};
 use crate::exchange::step::Step;
 use crate::exchange::{Exchange, sections};
 use crate::history::{Mainline, MainlineId};
+use crate::replica::steps::stored::StoredSteps;
 use crate::replica::{current, retained};
 use crate::tables::HEAD;
 use crate::{Error, Result};
@@ -91,12 +92,16 @@ fn legs_of(steps: Vec<Step>) -> Vec<Leg> {
 pub fn blocks_of<'a>(
     exchange: &'a Exchange,
     session: &'a Session,
+    stored: &mut StoredSteps,
     leg: &Leg,
 ) -> Result<impl Iterator<Item = larch_transfer::Result<Bytes>> + use<'a>> {
     let claim = leg.step.claim;
     if let Some(parcel) = claim.parcel.filter(|parcel| claim.from == leg.from && exchange.shelf.has(*parcel))
     {
         return Ok(Either::Left(exchange.shelf.blocks(parcel)?));
+    }
+    if let Some(bound) = stored.find(&leg.step)?.filter(|_| claim.from == leg.from) {
+        return Ok(Either::Left(bound.blocks(&exchange.shelf)?));
     }
     let trees = |id| retained(session, id)?.ok_or_else(|| Error::NotRetained(format!("mainline {id}")));
     let (old, new) = (trees(leg.overlay_since.unwrap_or(leg.from))?, trees(claim.to)?);

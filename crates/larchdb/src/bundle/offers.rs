@@ -22,6 +22,7 @@ use crate::exchange::step::Step;
 use crate::exchange::{Exchange, sections};
 use crate::history::{Mainline, MainlineId, Retained, plain_record};
 use crate::limits::limits;
+use crate::replica::steps::stored::StoredSteps;
 use crate::replica::{LARGEST_STEP, commit_if_any, current, days, retained};
 use crate::tables::{HEAD, NEIGHBOURS, RETAINED};
 use crate::{Replica, Result};
@@ -104,7 +105,7 @@ fn unasked(exchange: &Exchange, session: &Session, head: Step) -> Result<Vec<Leg
             break;
         }
         let leg = Leg { from: start.id(), step: head, overlay_since: None };
-        for block in blocks_of(exchange, session, &leg)? {
+        for block in blocks_of(exchange, session, &mut StoredSteps::read(session, &exchange.shelf)?, &leg)? {
             bytes += block?.len();
             if bytes > limits().unasked_bytes {
                 return Ok(legs);
@@ -124,9 +125,13 @@ pub fn write(
 ) -> Result<()> {
     let warn = |error: &dyn std::fmt::Display| tracing::warn!(%error, "a way to mainline cannot be offered");
     writer.item(&encode(&(legs.len() as u64)))?;
+    let mut stored = StoredSteps::read(session, &exchange.shelf)?;
     for leg in legs {
         writer.item(&[])?;
-        let blocks = blocks_of(exchange, session, leg).inspect_err(|error| warn(error)).into_iter().flatten();
+        let blocks = blocks_of(exchange, session, &mut stored, leg)
+            .inspect_err(|error| warn(error))
+            .into_iter()
+            .flatten();
         writer.blocks(blocks.map_while(|block| block.inspect_err(|error| warn(error)).ok()).map(Ok))?;
         writer.blocks(std::iter::empty())?;
     }

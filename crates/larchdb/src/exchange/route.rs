@@ -6,13 +6,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use itertools::Itertools;
 use larch_store::Session;
 use larch_tree::Hash;
+use larch_trust::Roster;
 
 use super::Exchange;
 pub use super::own_step::OwnWork;
 use super::room::Room;
-use super::step::{Step, steps_from};
+use super::step::Step;
 use crate::Result;
 use crate::history::{MainlineId, tables};
+use crate::replica::steps::stored::StoredSteps;
 use crate::replica::{current, retained};
 use crate::tables::{BEFORE_LOSS, HEAD, PACKED, STEPS};
 
@@ -30,6 +32,8 @@ pub const STEPS_IN_A_PAGE: usize = 16;
 pub struct Holdings {
     /// The mainlines that it holds, newest first.
     pub starts: Vec<MainlineId>,
+    /// How many commits its own mainline has, or zero if that is not known. Much older volumes are not searched.
+    pub commits: u64,
     /// How many bytes have arrived of each delta that it has not applied.
     pub arrived: BTreeMap<Hash, u64>,
     /// Its own commits, if it has just sent much.
@@ -49,6 +53,8 @@ pub struct Route {
     pub bytes: u64,
     /// Whether the van has room for every step, however its edits lie.
     pub surely_fits: bool,
+    /// Whether any of its deltas may have to be taken out of a volume.
+    pub is_old: bool,
 }
 
 impl Route {
@@ -102,8 +108,6 @@ impl Exchange {
         Ok(self.cheapest_route(session, &Holdings::at(from), to, Steps::Plain)?.map(|route| route.steps))
     }
 
-    /// Dijkstra's search, from all the starts at once. Of equal routes, the one from the newest start wins.
-    /// Room comes before bytes: if every route has a step that may not fit, the one that lacks the least wins.
     fn cheapest_route(
         &self,
         session: &Session,
@@ -111,7 +115,32 @@ impl Exchange {
         to: MainlineId,
         allowed: Steps,
     ) -> Result<Option<Route>> {
-        let roster = self.replica.roster(session)?;
+        let (roster, mut stored) = (self.replica.roster(session)?, StoredSteps::read(session, &self.shelf)?);
+        let found = Exchange::search((&mut stored, &roster), (holdings, None), to, allowed)?;
+        if found
+            .as_ref()
+            .is_some_and(|route| route.surely_fits && holdings.starts.first() == Some(&route.start))
+        {
+            return Ok(found);
+        }
+        // The volumes are kept by numbers of commits, so they must be searched for the van's mainlines.
+        let fewest = found.as_ref().filter(|route| route.surely_fits).and_then(|route| route.steps.first());
+        match stored
+            .commits_of_any(&holdings.starts, fewest.map_or(holdings.commits, |step| step.claim.commits))?
+        {
+            None => Ok(found),
+            commits => Exchange::search((&mut stored, &roster), (holdings, commits), to, allowed),
+        }
+    }
+
+    /// Dijkstra's search, from all the starts at once. Of equal routes, the one from the newest start wins.
+    /// Room comes before bytes: if every route has a step that may not fit, the one that lacks the least wins.
+    fn search(
+        (stored, roster): (&mut StoredSteps, &Roster),
+        (holdings, commits_at_start): (&Holdings, Option<u64>),
+        to: MainlineId,
+        allowed: Steps,
+    ) -> Result<Option<Route>> {
         let allowed = if holdings.failed.is_empty() { allowed } else { Steps::Plain };
         let starts = holdings.starts.iter().enumerate();
         let mut waiting: BTreeMap<_, Option<(MainlineId, Step)>> =
@@ -129,6 +158,7 @@ impl Exchange {
                 return Ok(Some(Route {
                     start: holdings.starts[rank],
                     allowed,
+                    is_old: steps.first().is_some_and(|step| stored.may_be_bound(step)),
                     steps,
                     bytes,
                     surely_fits: lack == 0,
@@ -139,12 +169,13 @@ impl Exchange {
                 holdings.starts.iter().copied().chain(own).chain(way_back().map(|(from, _)| from))
             };
             let is_open = |step: &Step| {
-                step.still_counts(&roster)
+                step.still_counts(roster)
                     && (holdings.failed.is_empty() || !holdings.failed.contains(&step.claim.name()))
                     && step.claim.is_open(at, held().take_while(|_| allowed == Steps::All))
             };
-            for step in steps_from(session, at)?.into_iter().filter(is_open) {
-                if let Some(parcel) = step.claim.parcel.filter(|parcel| self.shelf.has(*parcel)) {
+            let commits = last.map(|(_, step)| step.claim.commits).or(commits_at_start);
+            for step in stored.from(at, commits)?.into_iter().filter(is_open) {
+                if let Some(parcel) = step.claim.parcel {
                     let arrived = holdings.arrived.get(&parcel.id).copied();
                     let left = parcel.bytes.saturating_sub(arrived.unwrap_or(0));
                     // A step that has begun has some of its room already.

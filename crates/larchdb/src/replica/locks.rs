@@ -29,6 +29,8 @@ pub enum Lock<'a> {
     Branch(&'a str),
     /// Held while an index of places or fields is worked on. Only the adding of one waits for it.
     Indexes,
+    /// Held while old steps are bound or dropped.
+    Shelf,
     Migration,
     /// Held while a depot encodes and signs a step.
     Publish,
@@ -112,6 +114,7 @@ impl Lock<'_> {
     fn held_by(self, guard: Guard) -> Locked {
         // Branches and all before them allow every later wait, so they need no entry.
         let ordered = [
+            Lock::Shelf,
             Lock::Migration,
             Lock::Publish,
             Lock::Mainline,

@@ -5,6 +5,7 @@ use larch_tree::Hash;
 use super::{Table, schema};
 use crate::exchange::{apply, no_delta, parcels, setbacks, step, stream, uploads};
 use crate::history::{CommitId, MainlineId, Retained};
+use crate::replica::steps::volumes::Volume;
 
 schema! {
     [tables::Unowned]
@@ -28,6 +29,10 @@ schema! {
     [sync::room]
     /// What has failed to take a van on from its mainline.
     SETBACKS = "setbacks", () => setbacks::Setbacks, Derived;
+
+    [replica::steps::volumes]
+    /// A depot's old steps, under the complement of the commits where each stretch starts.
+    VOLUMES = "step-volume/", u64 => Volume, Derived;
 
     [replica::steps]
     /// Since when a parcel that no record names has not grown. It may be a download that will resume.

@@ -1,8 +1,13 @@
 //! What a replica stores for its peers and from them: steps, parcels and lent mainlines.
 
+pub mod binding;
+pub mod distances;
+mod keeping;
 pub mod no_delta;
 pub mod parcels;
 pub mod step;
+pub mod stored;
+pub mod volumes;
 
 use larch_store::Batch;
 

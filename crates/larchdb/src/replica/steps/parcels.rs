@@ -1,6 +1,5 @@
 //! Which parcels the shelf keeps, and for how long.
 
-use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use itertools::Itertools;
@@ -9,9 +8,12 @@ use larch_transfer::{Flaw, Parcel, Shelf};
 use larch_tree::Hash;
 use serde::{Deserialize, Serialize};
 
+use super::binding::bind_old_steps;
 use super::forget_partial_step;
+use super::keeping::{Verdicts, judge_steps, keeps_old_steps};
+use super::volumes::Volume;
 use crate::history::{plain_record, tables};
-use crate::replica::members::calendar::{ALL_EXPIRED, Expired};
+use crate::replica::members::calendar::Expired;
 use crate::replica::room::Space;
 use crate::replica::{Lock, commit_if_any, days};
 use crate::tables::{APPLYING, HEAD, PACKED, STEPS, STRAY_BYTES, STRAYS, STREAMED, UPLOADS};
@@ -20,11 +22,10 @@ use crate::{Replica, Result};
 plain_record!(Packed);
 
 /// A transfer on a thin link must outlast any setting, in seconds.
-const LEAST_LIFETIME: u64 = 6 * 3600;
+pub(super) const LEAST_LIFETIME: u64 = 6 * 3600;
 const STRAY_DAYS: u32 = 3;
 /// Beside a server or a sync, a download that has not grown for fewer seconds than this may only be waiting for room.
 const IDLE_AFTER: u64 = 60;
-const LEAST_ALLOWANCE: u64 = 16 << 20;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Packed {
@@ -40,7 +41,8 @@ pub fn open_shelf(replica: &Replica) -> Result<Shelf> {
 fn named_parcels(session: &Session) -> Result<BTreeSet<Parcel>> {
     let steps = STEPS.all(session).map_ok(|(_, kept)| kept.step).chain(HEAD.get(session, &()).transpose());
     let packed = PACKED.all(session).map_ok(|(_, packed)| packed.parcel);
-    steps.filter_map_ok(|step| step.claim.parcel).chain(packed).try_collect()
+    let volumes = Volume::newest_first(session).map_ok(|volume| volume.files()).flatten_ok();
+    steps.filter_map_ok(|step| step.claim.parcel).chain(packed).chain(volumes).try_collect()
 }
 
 /// Reads every parcel that a record names, and returns those that were damaged.
@@ -57,38 +59,22 @@ pub fn set_aside_damaged_parcels(replica: &Replica) -> Result<Vec<(Hash, Flaw)>>
         .collect()
 }
 
-/// Drops a van's steps that have `expired` or are beyond the disk's allowance, and whatever transfers left behind.
+/// Binds a depot's old steps. Drops those that have `expired` or are beyond the disk's allowance, and whatever transfers left behind.
 pub fn drop_old_parcels(replica: &Replica, expired: Expired, space: Space) -> Result<()> {
     let (shelf, now) = (open_shelf(replica)?, replica.now());
+    if keeps_old_steps(replica, &expired) {
+        bind_old_steps(replica, &shelf);
+    }
+    let _turn = replica.lock(Lock::Shelf)?;
     let shelved = shelf.held_bytes()?;
     let (session, mut batch) = (replica.session()?, Batch::default());
     let calendar = replica.calendar(&session)?;
     let is_recent = |time| !calendar.has_run_out(time, LEAST_LIFETIME);
-    let (mut kept, mut dropped) = (BTreeSet::new(), BTreeSet::new());
     // Any parcel can be done without, so all give way to a disk that is filling up.
-    let room = space.spare();
+    let (room, mut verdicts) = (space.spare(), Verdicts::within(space.spare()));
     let head = HEAD.get(&session, &())?.and_then(|head| head.claim.parcel);
-    kept.extend(head.filter(|parcel| parcel.bytes < room).map(|parcel| parcel.id));
-
-    // A depot keeps every step, for vans however long away, unless it is set to keep none.
-    let keeps_all = replica.duties().keeps_history && expired != ALL_EXPIRED;
-    let allowance = (space.stored / 16).max(LEAST_ALLOWANCE);
-    let mut used = 0;
-    let steps: Vec<_> = STEPS.all(&session).try_collect()?;
-    for (ends, it) in steps.into_iter().sorted_by_key(|(_, it)| Reverse(it.step.claim.commits)) {
-        let parcel = it.step.claim.parcel;
-        let bytes = parcel.map_or(0, |parcel| parcel.bytes);
-        // Vans are still fetching tonight's steps, whatever the settings.
-        let is_wanted =
-            keeps_all || is_recent(it.arrived) || (!expired.contains(&it.arrived) && used < allowance);
-        if is_wanted && used + bytes < room {
-            used += bytes;
-            kept.extend(parcel.map(|parcel| parcel.id));
-        } else {
-            STEPS.remove(&mut batch, &ends);
-            dropped.extend(parcel.map(|parcel| parcel.id));
-        }
-    }
+    verdicts.kept.extend(head.filter(|parcel| parcel.bytes < room).map(|parcel| parcel.id));
+    judge_steps((replica, &shelf), (&session, &mut batch), (&expired, space), &mut verdicts)?;
     let mut uploads = BTreeSet::new();
     for item in UPLOADS.all(&session) {
         let (name, upload) = item?;
@@ -102,17 +88,14 @@ pub fn drop_old_parcels(replica: &Replica, expired: Expired, space: Space) -> Re
         let (id, packed) = item?;
         let is_wanted =
             is_recent(packed.made) || uploads.contains(&id) || tables::INBOX.has(&session, &id)?;
-        if is_wanted && used + packed.parcel.bytes < room {
-            used += packed.parcel.bytes;
-            kept.insert(packed.parcel.id);
-        } else {
+        if !verdicts.keep(Some(packed.parcel), is_wanted) {
             PACKED.remove(&mut batch, &id);
-            dropped.insert(packed.parcel.id);
             batch.take_if_long().map_or(Ok(()), |part| session.commit(part))?;
         }
     }
 
     // The rest are downloads. A step that is under way was let in for the room that it needs, and others have a share.
+    let Verdicts { kept, dropped, .. } = verdicts;
     let downloads =
         shelved.into_iter().filter(|(id, _)| !kept.contains(id)).sorted_by_key(|(_, bytes)| *bytes);
     let downloaded: u64 = downloads.as_slice().iter().map(|(_, bytes)| bytes).sum();

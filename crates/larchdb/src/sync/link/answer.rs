@@ -58,7 +58,8 @@ impl Node {
                 let starts = from.into_iter().take(MOST_HOLDINGS).collect();
                 let arrived = arrived.into_iter().take(MOST_HOLDINGS).collect();
                 failed.truncate(MOST_HOLDINGS);
-                let holdings = Arc::new(Holdings { starts, arrived, own_work, room, failed });
+                let commits = peer.state().head.map_or(0, |head| head.claim.commits);
+                let holdings = Arc::new(Holdings { starts, commits, arrived, own_work, room, failed });
                 encode(&match self.acting() {
                     Acting::Van(van) => {
                         Directions::along(van.stored_route_for(&holdings).await?, &holdings, NoDelta::NoDepot)

@@ -10,14 +10,14 @@ use larch_trust::Role;
 
 use crate::exchange::calls::{Contact, OutOfTouch, Reach, calls_elsewhere, out_of_touch};
 use crate::exchange::sightings::Sighting;
-use crate::history::{Ledger, MainlineId, held, tables};
+use crate::history::{Ledger, held, tables};
 use crate::replica::current;
+use crate::replica::steps::distances::Distances;
 use crate::replica::totals::first_copy;
 use crate::sync::Node;
 use crate::sync::report::recent_work::Work;
 use crate::sync::report::roll::Named;
 use crate::sync::report::tonight::tonight_began;
-use crate::sync::step::steps_from;
 use crate::tables::BUNDLE_TIMES;
 use crate::{FieldCounts, Result};
 
@@ -97,7 +97,7 @@ pub struct MemberStatus {
     pub commits_behind: u64,
     /// The commits that this replica lacks, if the member is ahead.
     pub commits_ahead: u64,
-    /// The bytes that it must fetch, unless it is a device or the deltas from its mainline are not stored here.
+    /// About how many bytes it must fetch, unless it is a device or the deltas from its mainline are not stored here.
     pub bytes_behind: Option<u64>,
     /// Commits that it has offered, which are still to be fetched.
     pub commits_to_fetch: usize,
@@ -180,7 +180,7 @@ impl Node {
         let unmerged = unmerged.map(|id| Ok(held(&session, id)?.author().to_owned()));
         let unmerged: BTreeSet<_> = unmerged.collect::<Result<_>>()?;
         let bundles: BTreeMap<_, _> = BUNDLE_TIMES.all(&session).try_collect()?;
-        let mut distances = BTreeMap::from([(mainline.id(), Some(0))]);
+        let mut distances = Distances::to(&session, mainline.id())?;
         let (id, commits) = (mainline.id(), mainline.ledger.len());
 
         let everyone = self.roll.lock().of(&self.replica.roster_once_recalled()?);
@@ -265,11 +265,7 @@ impl Node {
                 commits_behind: behind.map_or(0, |seen| (commits - seen.commits).max(1)),
                 commits_ahead: sighting.map_or(0, |seen| seen.commits.saturating_sub(commits)),
                 bytes_behind: behind.map_or(Ok(Some(0)), |seen| {
-                    if seen.is_device {
-                        Ok(None)
-                    } else {
-                        bytes_from(&session, seen.mainline, &mut distances)
-                    }
+                    if seen.is_device { Ok(None) } else { distances.bytes_from(seen.mainline, seen.commits) }
                 })?,
                 commits_to_fetch,
                 last_work: work.map(|work| work.made.min(work.taken.unwrap_or(u64::MAX))),
@@ -326,25 +322,4 @@ impl Work {
             self.taken.is_some_and(|taken| taken >= seen.time) && !seen.offered.0.contains(&self.newest);
         came_another_way || self.had_commits > Some(seen.commits)
     }
-}
-
-/// The bytes of the stored steps from `start` on. `known` lets all members share one walk of the chain.
-fn bytes_from(
-    session: &Session,
-    start: MainlineId,
-    known: &mut BTreeMap<MainlineId, Option<u64>>,
-) -> Result<Option<u64>> {
-    let (mut path, mut visited, mut at) = (Vec::new(), BTreeSet::new(), start);
-    while !known.contains_key(&at) && visited.insert(at) {
-        let furthest = steps_from(session, at)?.into_iter().max_by_key(|step| step.claim.commits);
-        let Some(step) = furthest else { break };
-        path.push((at, step.claim.parcel));
-        at = step.claim.to;
-    }
-    let mut bytes = known.get(&at).copied().flatten();
-    for (from, parcel) in path.into_iter().rev() {
-        bytes = bytes.zip(parcel).map(|(bytes, parcel)| bytes.saturating_add(parcel.bytes));
-        known.insert(from, bytes);
-    }
-    Ok(bytes)
 }

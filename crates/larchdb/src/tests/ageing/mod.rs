@@ -6,6 +6,7 @@ mod daily_work_ignores_age;
 mod dates_from_before_the_upgrade;
 mod measure;
 mod old_commits_are_packed;
+mod old_steps_are_bound;
 mod running_totals_equal_the_commits;
 
 use std::collections::{BTreeMap, VecDeque};
