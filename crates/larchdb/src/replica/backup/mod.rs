@@ -121,7 +121,8 @@ impl Replica {
         let finish = || {
             require_sound(backup.store())?;
             let lacking = self.attachments().copy_into(backup.attachments(), &backup.session()?)?;
-            backup.finish_backup().map(|()| lacking)
+            backup.store().amend_backup(finishing(&backup.session()?)?)?;
+            Ok(lacking)
         };
         match finish() {
             Ok(lacking) => Ok(Copied { backup, lacking }),
@@ -143,8 +144,7 @@ impl Replica {
             // Sealing may have shown that this replica is a copy.
             self.require_own_backup(&session, &backup)?;
             self.require_no_last_copy_in(&session, &backup)?;
-            let mut changes = becoming_a_backup(&session)?;
-            tables::UNFINISHED_BACKUP.remove(&mut changes, &());
+            let mut changes = finishing(&session)?;
             tables::REREADING.set(&mut changes, &(), &rereading);
             Mark::leave(self, &session, began, &mut changes)?;
             // Files go before the records that list them, so that an update that is cut leaves a whole backup.
@@ -197,6 +197,13 @@ impl Replica {
         self.attachments().tidy_if_able();
         Ok(())
     }
+}
+
+/// What makes a copy of the records in `session` a finished backup, which is a copy wherever it is put.
+fn finishing(session: &Session) -> Result<Batch> {
+    let mut batch = becoming_a_backup(session)?;
+    tables::UNFINISHED_BACKUP.remove(&mut batch, &());
+    Ok(batch)
 }
 
 fn require_sound(copy: &Store) -> Result<()> {
