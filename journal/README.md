@@ -8,6 +8,7 @@ Each entry is one design decision: the problem, the options that were tried, the
 
 - [Bundles: what to sign, and what to patch against](bundles.md)
 - [Choosing a base and a route for each commit](a-base-for-each-commit.md)
+- [A pass that stays within the processor's cache](a-pass-within-the-cache.md)
 - [Cloning by entries, and resuming](resuming-tree-transfers.md)
 - [Closing the gap to the prototype's pass](closing-the-gap-to-the-prototype.md)
 - [Crowds and cut streams](crowds-and-cut-streams.md)
