@@ -30,7 +30,7 @@ pub struct Verdict {
     pub bound: BTreeMap<CommitId, BTreeSet<CommitId>>,
     /// The commits that may merge. Any that has arrived since is in neither this nor `holds`.
     pub cleared: BTreeSet<CommitId>,
-    /// For each commit that this depot's own count holds: what had been done about it.
+    /// For each commit that this depot's own count holds until somebody acts: what had been done about it.
     pub(super) relief: BTreeMap<CommitId, Relief>,
     /// Commits that one depot has held and another has merged, with no operator's decision.
     pub(super) overtaken: BTreeSet<CommitId>,
@@ -221,7 +221,7 @@ impl<'a> Reviewer<'a> {
         let relief = relief_along(run, &entries, rejections);
         for (at, reason) in split.reasons {
             let commit = run[at].id;
-            verdict.relief.insert(commit, relief[at]);
+            verdict.relief.extend((split.deferred != Some(at)).then_some((commit, relief[at])));
             verdict.holds.insert(commit, Hold { commit, author: author.into(), reason });
         }
         Ok(())

@@ -30,6 +30,8 @@ pub struct Split {
     pub passing: Vec<usize>,
     /// Why commits beyond the longest are held, by position. The first always has a reason.
     pub reasons: BTreeMap<usize, HoldReason>,
+    /// A commit that is held only for the totals of the work before it. It is judged afresh once that has merged.
+    pub deferred: Option<usize>,
 }
 
 /// The run so far.
@@ -83,8 +85,9 @@ impl Limits<'_> {
             }
             judged = at + 1;
         }
-        if let Some(reason) = first_fault {
-            split.reasons.entry(start).or_insert(reason);
+        if let Some(reason) = first_fault.filter(|_| !split.reasons.contains_key(&start)) {
+            split.reasons.insert(start, reason);
+            split.deferred = (start > 0).then_some(start);
         }
         split
     }
