@@ -35,15 +35,6 @@ fn and_a_save_that_replaces_it_is_no_put_back() {
     ends("k=-", &format!("{local}; v2 sync d1; v2 merge t; v2 set k -; v2 commit"));
 }
 
-/// Expected to fail.
-#[test]
-#[should_panic(expected = "on crew/v1, j=Ayp|Byp, where only A.. can stand")]
-fn but_not_one_that_an_equal_value_replaced_while_it_was_written_off() {
-    let kept = "fields; v2 set j B..; d1 set j .y.; v1 set j B..; v1 sync d1; v2 load d1; v2 set j .x.";
-    let written_off = "v2 send d2; d2 write-off; v2 load d2; v1 sync d2; d2 set j .y.";
-    ends("j=Ayp", &format!("{kept}; {written_off}; v2 set j A..; v2 send v1; v1 adopt v2; v1 get d2"));
-}
-
 #[test]
 fn by_field_beside_another_crews_unsent_text() {
     let kept = "fields; v1 set j B..; v1 set j ..q; v1 commit; v2 import j .._; d1 save ..q .x.; v1 load d1";

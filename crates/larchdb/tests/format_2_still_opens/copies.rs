@@ -54,21 +54,24 @@ fn a_merge_that_was_undone_before_the_upgrade_is_doubted_until_it_is_made_again(
     }
 }
 
-fn require_a_doubt_after(bundles: [&str; 2]) {
-    let ([_, depot], _dir) = thaw_with_depot("undid");
-    bundles.into_iter().for_each(|bundle| apply(&depot, FLEET, bundle));
-    assert_eq!(sides(&depot, "undid"), ["new", "old"], "the undone merge is back");
-}
-
 #[test]
 fn an_undone_merge_is_doubted_though_its_van_is_never_upgraded() {
-    require_a_doubt_after(["undid-later.bundle", "undid-image.bundle"]);
+    let ([_, depot], _dir) = thaw_with_depot("undid");
+    ["undid-later.bundle", "undid-image.bundle"].into_iter().for_each(|bundle| apply(&depot, FLEET, bundle));
+    assert_eq!(sides(&depot, "undid"), ["new", "old"]);
 }
 
+/// A van that had never undone its merge would have sent the same commits.
 #[test]
-#[should_panic(expected = "the undone merge is back")]
-fn even_if_the_image_is_heard_first() {
-    require_a_doubt_after(["undid-image.bundle", "undid-later.bundle"]);
+fn if_the_image_is_heard_first_its_merge_stands_until_it_is_reverted() {
+    let ([_, depot], _dir) = thaw_with_depot("undid");
+    ["undid-image.bundle", "undid-later.bundle"].into_iter().for_each(|bundle| apply(&depot, FLEET, bundle));
+    assert_eq!(sides(&depot, "undid"), ["new"]);
+
+    let merged = main_of(&depot).log().unwrap().map(Result::unwrap).find(|it| it.summary.branch == "trial");
+    home(&depot).revert(&merged.unwrap().id.to_string()).unwrap();
+    depot.integrate().unwrap();
+    assert_eq!(sides(&depot, "undid"), ["old"]);
 }
 
 fn depot_after(fleet: &str, bundles: &[&str]) -> (Replica, tempfile::TempDir) {

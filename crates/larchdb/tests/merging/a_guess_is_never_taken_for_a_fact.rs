@@ -50,6 +50,47 @@ fn a_resolution_is_provisional_once_mainline_has_other_work() {
     assert!(shown.state(KEY).unwrap().is_conflict() && !shown.is_provisional(KEY).unwrap());
 }
 
+/// The van's `B` is written off, and turns up after another crew has saved `B` and changed it to `A`. Only that crew's
+/// first commit, which the van cannot read, says whether it had replaced the van's.
+#[test]
+fn after_a_write_off_a_van_cannot_tell_whether_its_write_was_replaced_and_marks_the_key() {
+    let sides = |version: &larchdb::Snapshot| {
+        support::states(version)[KEY.as_bytes()].iter().flatten().cloned().collect_vec()
+    };
+    for (is_replaced, end) in [(true, &["A"][..]), (false, &["A", "B"])] {
+        let fleet = support::Fleet::with_keys(1);
+        let (second, van) = (fleet.join("depot-2", Role::Depot), fleet.van("van"));
+        let early = fleet.van("early");
+        home(&van).put(KEY, "B").unwrap();
+        if is_replaced {
+            home(&fleet.depot).put(KEY, "C").unwrap();
+        }
+        fleet.sync(&van);
+        let (late, served) = (fleet.van("late"), support::serve(&second, &[]));
+        home(&late).resolving().put(if is_replaced { KEY } else { "another" }, "B").unwrap();
+        late.sync(&served.address).unwrap();
+        second.write_off(&second.status().unwrap().waiting[0].needs).unwrap();
+        let rival = if is_replaced { late } else { early };
+        rival.sync(&served.address).unwrap();
+        if !is_replaced {
+            home(&rival).put(KEY, "B").unwrap();
+            rival.sync(&served.address).unwrap();
+        }
+        van.sync(&served.address).unwrap();
+        home(&rival).resolving().put(KEY, "A").unwrap();
+        let mut bundle = Vec::new();
+        rival.write_bundle(&larchdb::bundle::Scope::Commits, &mut bundle).unwrap();
+        van.apply_bundle(&bundle[..]).unwrap();
+        let shown = home(&van).merge(rival.default_branch()).unwrap();
+        assert_eq!((sides(&shown), shown.is_provisional(KEY).unwrap()), (vec!["A".into()], true));
+
+        van.sync(&served.address).unwrap();
+        let settled = home(&van).snapshot().unwrap();
+        assert!(!settled.is_provisional(KEY).unwrap() && settled.root() == main_of(&second).root());
+        assert_eq!(sides(&settled), end);
+    }
+}
+
 #[test]
 fn an_edit_is_a_guess_if_the_value_that_it_replaced_has_been_disputed_and_kept() {
     let fleet = support::Fleet::with_keys(1);
