@@ -35,12 +35,34 @@ The proposal is a heuristic, so it is a pure function whose result the operator 
 | Take each save of a wipe whole | A check-in is one save, so an accidental deletion would cost the day's edits. Only its deletions go |
 | Runs of like saves, heaviest first, until the rest is within the limit | A wipe that began with a save of 2 keys and went on with 48 lost those 2. Two tests were first changed to 20 keys, which hid that |
 | Take every deletion within ten minutes of the wipe | It brings back a record that was deleted on purpose just before |
-| Runs, where a deletion also joins if it begins at the key after the one where the last stopped | Chosen. A deliberate deletion of a district's very first key, just before its wipe, comes back. That errs towards keeping a record |
+| Runs, where a deletion also joins if it begins at the key after the one where the last stopped | Built, and replaced by the rule below. A deliberate deletion of a district's very first key, just before its wipe, comes back. That errs towards keeping a record |
 
 The first version weighed only each key's net change. A wrong import of 50 keys that was then wiped, or repaired just before another slip, came back with the rejection and merged unjudged (R1144).
 Holding the kept states for a second decision would be better, but review would have to judge part of a key's write. The proposal instead grows until what it leaves passes the policy.
 
 A named span releases only what lies outside the proposal too. Otherwise a mistyped number would let a wipe in.
+
+## Doubt in place of likeness
+
+The runs joined saves that were "alike": within a factor of 4 or 16 in size, with at most one save between, or a last batch after two equal ones. Pieces within a factor of 8 of each other went together.
+3,000 seeds of the model from 2,000,000 had 28 failures, of three causes:
+
+| Cause | Fix |
+|---|---|
+| After a slip of single saves, the crew added a key and corrected it. The correction was "alike", so both saves were lost | The rule below |
+| The slip's last overwrite was of a key that the crew had deleted that morning. Larch withdrew it, and the oracle wanted that write of the slip to stay | The oracle was wrong. It now requires that write to go |
+| A commit was held only for an earlier date's totals, and the depot signed that hold. The signature outlived the merge of the earlier work, which would have freed it | Such a hold is not signed |
+
+Now only key order joins saves, and any other save that could be part of the same action is a doubt. The factors, the last batch and the rule about saves of equal size are gone.
+
+| Option | Outcome |
+|---|---|
+| Count a save that only adds keys when looking for a key that is written twice | Not built. It mends those seeds, and leaves every other guess |
+| Refuse in every doubt | Not built. `--saves` takes whole saves, so an operator could not reject a check-in's deletions and keep its edits |
+| Take small saves after one bulk save for good work | Built. With slips in two batches, 45 of 300 seeds failed, nearly all because the short batch merged |
+| In doubt withdraw every deletion that may belong, and refuse to divide overwrites | Chosen. The first keeps the records, and no choice of overwrites keeps every value |
+
+It has two costs. A deliberate deletion straight after a wipe comes back, with a note. A good edit straight after a wrong import makes the operator name the span.
 
 ## The model
 

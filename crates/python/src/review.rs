@@ -29,11 +29,31 @@ impl Record for FieldCounts {
 
 impl Record for Division {
     fn to_python(self, py: Python<'_>) -> Made<'_> {
-        let Division { commit, saves, save_count, times: [began, ended], goes, stays, rewritten } = self;
+        let Division {
+            commit,
+            saves,
+            save_count,
+            times: [began, ended],
+            goes,
+            stays,
+            rewritten,
+            is_in_doubt,
+        } = self;
         let (commit, goes, stays) = (commit.to_string(), goes.to_python(py)?, stays.to_python(py)?);
         record!(
             py,
-            Division(commit, saves.first, saves.last, save_count, began, ended, goes, stays, rewritten)
+            Division(
+                commit,
+                saves.first,
+                saves.last,
+                save_count,
+                began,
+                ended,
+                goes,
+                stays,
+                rewritten,
+                is_in_doubt
+            )
         )
     }
 }

@@ -33,7 +33,14 @@ in_parts!(a_sample_passes, 0..200, play_seed, all_happened, a b c d e);
 
 #[test]
 fn saves_under_a_slip_outlast_their_van() {
-    for seed in 0..100 {
+    for seed in (0..100).chain([2_000_018, 2_000_463]) {
+        assert_eq!(larch_model::play_saves_under_a_slip(seed).err(), None, "seed {seed}");
+    }
+}
+
+#[test]
+fn an_untidy_slip_goes_exactly_or_its_span_is_asked_for() {
+    for seed in 3_000_000..3_000_100 {
         assert_eq!(larch_model::play_saves_under_a_slip(seed).err(), None, "seed {seed}");
     }
 }
@@ -72,6 +79,9 @@ fn known_histories_end_right() {
         // An edit of a key that waiting work had added replaces nothing in mainline.
         "v1 wipe; v1 sync d2; v1 put a; d1 night; v1 blank a",
         "v1 wipe; v1 sync d1; v2 get d1; v2 put a; v2 blank a; v2 revert 1 a",
+        // A hold that rests only on an earlier date's totals ends once that work has merged.
+        "v1 wipe; v1 wipe; v1 wipe; d1 night; v1 put c; v1 wipe",
+        "v1 slip d; d1 night; v1 put a; v1 undo",
     ] {
         assert_eq!(play_review(history).err(), None, "{history}");
     }

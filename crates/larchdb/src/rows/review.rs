@@ -22,7 +22,7 @@ fn division(it: &Division) -> serde_json::Value {
     serde_json::json!({
         "commit": it.commit.to_string(), "first_save": it.saves.first, "last_save": it.saves.last,
         "save_count": it.save_count, "first_time": it.times[0], "last_time": it.times[1],
-        "goes": it.goes, "stays": it.stays, "rewritten": it.rewritten,
+        "goes": it.goes, "stays": it.stays, "rewritten": it.rewritten, "in_doubt": it.is_in_doubt,
     })
 }
 

@@ -287,6 +287,40 @@ fn the_operator_sees_the_proposal_and_can_name_another_span() {
 }
 
 #[test]
+fn overwrites_in_no_order_are_rejected_only_by_a_named_span() {
+    let (fleet, van) = fleet_with_a_van(&MemoryDisk::new());
+    edit(&van, 398..399, "meadow");
+    (0..310).map(|n| n * 7 % 310).for_each(|n| edit(&van, n..n + 1, "blank"));
+    edit(&van, 390..391, "meadow");
+    let (slip, review) = (fleet.sync(&van).held[0].commit, fleet.depot.review());
+    assert!(review.held().unwrap()[0].proposal.as_ref().unwrap().is_in_doubt);
+    let refusal = review.reject_some(slip, &Rejecting::default()).unwrap_err().to_string();
+    assert!(refusal.contains("--saves 0-311"), "{refusal}");
+    assert_eq!(fleet.depot.status().unwrap().inbox.len(), 1);
+
+    let named = Rejecting { saves: "1-310".parse().ok(), ..Rejecting::default() };
+    assert!(!review.reject_some(slip, &named).unwrap().divisions[0].is_in_doubt);
+    fleet.depot.accept(&[slip]).unwrap();
+    let values = states(&main_of(&fleet.depot)).into_values().flatten().flatten().counts();
+    assert_eq!((values.get(&b"meadow"[..]), values.get(&b"blank"[..])), (Some(&2), None));
+}
+
+#[test]
+fn deletions_that_may_belong_to_a_wipe_keep_their_records_and_the_operator_is_told() {
+    for (is_in_doubt, left) in [(true, KEYS), (false, KEYS - 1)] {
+        let (fleet, van) = fleet_with_a_van(&MemoryDisk::new());
+        delete(&van, 0..50);
+        if !is_in_doubt {
+            edit(&van, 200..201, "meadow");
+        }
+        delete(&van, 300..301);
+        fleet.sync(&van);
+        assert_eq!(reject(&fleet.depot).divisions[0].is_in_doubt, is_in_doubt);
+        assert_eq!(main_of(&fleet.depot).len() as usize, left);
+    }
+}
+
+#[test]
 fn a_renumbering_of_an_edited_record() {
     for ending in ["", ", renumbered"] {
         let (fleet, van) = fleet_with_a_van(&MemoryDisk::new());

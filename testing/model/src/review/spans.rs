@@ -21,6 +21,8 @@ const KEYS: u64 = 26;
 const FIRST_KEYS: u64 = 20;
 /// Good saves crowd on the keys from here on.
 const FIRST_BUSY_KEY: u64 = 16;
+/// From this seed on, a slip may take its keys in any order and in batches, and an overwrite needs no pause before it.
+const FIRST_UNTIDY: u64 = 3_000_000;
 
 type Value = Option<Bytes>;
 
@@ -39,6 +41,14 @@ fn first_value(number: u64) -> Value {
 fn save(replica: &Replica, writes: impl IntoIterator<Item = (u64, Value)>) -> Checked {
     let edits = writes.into_iter().map(|(number, value)| Edit { key: key(number).into(), value });
     Ok(replica.branch(replica.default_branch())?.resolving().save(edits).map(drop)?)
+}
+
+/// What the crew knows of its slip.
+#[derive(Clone, Copy)]
+struct Slip {
+    saves: SaveSpan,
+    /// Whether it overwrote keys in several saves, in no order or with a short batch last. Larch may then ask for the span.
+    is_unclear: bool,
 }
 
 /// The crew's saves, in order.
@@ -67,28 +77,40 @@ impl Day {
         Ok(())
     }
 
-    /// Makes good saves, a slip and more good saves. Gives the slip's.
-    fn work(&mut self, van: &Replica, random: &mut Random, clock: &Clock) -> Checked<SaveSpan> {
+    /// Makes good saves, a slip and more good saves.
+    fn work(&mut self, van: &Replica, random: &mut Random, clock: &Clock, is_tidy: bool) -> Checked<Slip> {
         for _ in 0..random.below(8) {
             self.save(van, &[FIRST_BUSY_KEY + random.below(6)], random.below(4) == 0)?;
         }
-        let (first, is_wipe, batch) = (self.0.len() as u32, random.below(2) == 0, random.pick(&[1, 24, 24]));
-        // Only a pause can tell good saves of single keys from a slip that is made of the like.
-        clock.tick(if batch == 1 { 601 } else { 0 });
-        for _ in 0..random.pick(&[1, 1, 6]) {
-            (0..24).collect_vec().chunks(batch).try_for_each(|numbers| self.save(van, numbers, is_wipe))?;
+        let (first, is_wipe, batch) = (
+            self.0.len() as u32,
+            random.below(2) == 0,
+            random.pick(if is_tidy { &[1, 24, 24] } else { &[1, 5, 18] }),
+        );
+        let (mut numbers, is_shuffled) = ((0..24).collect_vec(), !is_tidy && random.below(2) == 0);
+        for at in (1..numbers.len()).filter(|_| is_shuffled) {
+            numbers.swap(at, random.below(at as u64 + 1) as usize);
         }
-        // Saves that only add keys after the last overwrite look like any good work, and stay.
+        // Only a pause can tell good deletions from a wipe that is made of the like.
+        let has_pause = batch < 24 && (is_tidy || is_wipe || random.below(2) == 0);
+        clock.tick(if has_pause { 601 } else { 0 });
+        for _ in 0..random.pick(&[1, 1, 6]) {
+            numbers.chunks(batch).try_for_each(|numbers| self.save(van, numbers, is_wipe))?;
+        }
+        // Saves that only add keys after the last overwrite look like any good work, and stay. A key that the fleet has
+        // is not new, though the crew may have deleted it.
         let replacing = (0..KEYS).flat_map(|number| {
             let states = [(0, first_value(number))].into_iter().chain(self.writes(number));
-            states.tuple_windows().filter_map(|((_, old), (save, _))| old.map(|_| save))
+            states
+                .tuple_windows()
+                .filter_map(move |((_, old), (save, _))| old.or(first_value(number)).map(|_| save))
         });
-        let slip = SaveSpan { first, last: replacing.max().unwrap_or(first) };
+        let saves = SaveSpan { first, last: replacing.max().unwrap_or(first) };
         for _ in 0..random.below(3) {
             let lowest = if is_wipe { FIRST_BUSY_KEY } else { 24 };
             self.save(van, &[lowest + random.below(KEYS - lowest)], false)?;
         }
-        Ok(slip)
+        Ok(Slip { saves, is_unclear: !is_wipe && (is_shuffled || batch == 18) })
     }
 }
 
@@ -96,12 +118,21 @@ impl Day {
 fn decide(
     depot: &Replica,
     commit: CommitId,
-    slip: SaveSpan,
+    slip: Slip,
     saves: u64,
     random: &mut Random,
 ) -> Checked<Option<SaveSpan>> {
     let (review, middle) = (depot.review(), Some(Bytes::from(key(10))));
-    match random.below(5) {
+    let choice = random.below(5);
+    if choice > 1
+        && let Err(error) = review.reject_some(commit, &Rejecting { dry_run: true, ..Rejecting::default() })
+    {
+        let asks = error.kind() == ErrorKind::Invalid && error.to_string().contains("name the span");
+        Fault::Failed.unless(asks && slip.is_unclear, || format!("a plain slip is refused: {error}"))?;
+        review.reject_some(commit, &Rejecting { saves: Some(slip.saves), ..Rejecting::default() })?;
+        return Ok(depot.accept(&[commit]).map(|_| Some(slip.saves))?);
+    }
+    match choice {
         0 => return Ok(depot.accept(&[commit]).map(|_| None)?),
         1 => {
             let ends = [(); 2].map(|()| random.below(saves) as u32);
@@ -120,7 +151,7 @@ fn decide(
         _ => drop(review.reject(commit, KeyRange::ALL, "")?),
     }
     Fault::Stuck.unless(review.held()?.is_empty(), || "good saves are still held".into())?;
-    Ok(Some(slip))
+    Ok(Some(slip.saves))
 }
 
 /// Plays and judges the day of that seed.
@@ -139,7 +170,7 @@ pub fn play_saves_under_a_slip(seed: u64) -> Checked {
     let (van, other) = (first.enlist("v1", Role::Van, &clock)?, first.enlist("v2", Role::Van, &clock)?);
     let depots = [&first, &second];
 
-    let slip = day.work(&van.replica, &mut random, &clock)?;
+    let slip = day.work(&van.replica, &mut random, &clock, seed < FIRST_UNTIDY)?;
     // Its work may go ahead of it, by a bundle or another van. Only its own sync with a depot lets it go.
     let (carrier, depot) = (first.enlist("v3", Role::Van, &clock)?, depots[seed as usize % 2]);
     match seed / 2 % 3 {

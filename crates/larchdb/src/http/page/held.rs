@@ -157,12 +157,15 @@ fn one(call: &Call, status: &Status, work: &HeldWork) -> Outcome<Markup> {
     })
 }
 
-fn divided(Division { commit, saves, save_count, times, goes, stays, rewritten }: &Division) -> Markup {
+fn divided(
+    Division { commit, saves, save_count, times, goes, stays, rewritten, is_in_doubt }: &Division,
+) -> Markup {
     html! {
         p {
             code { (commit.short()) } @if saves.first == saves.last { ": save " } @else { ": saves " } (saves) " of its " (number((*save_count).into()))
             ", saved " (times.iter().map(|&it| minute(it)).dedup().join(" to ")) "."
             @if *rewritten > 0 { " Later saves wrote " (count(*rewritten, "key")) " again, and those writes stay." }
+            @if *is_in_doubt { " " b { "Check this span." } " The saves do not show where the slip begins and ends." }
         }
         table.counts {
             thead { tr { th {} th.number { "Added" } th.number { "Changed" } th.number { "Deleted" } } }

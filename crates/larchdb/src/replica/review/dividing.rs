@@ -9,7 +9,7 @@ use larch_tree::{Hash, KeyRange};
 
 use super::evidence::{Evidence, Write};
 use super::limits::{Effect, Load, Totals};
-use super::proposing::{Fate, SaveProfile, propose, span_of};
+use super::proposing::{Fate, Proposal, SaveProfile, propose, span_of};
 use super::rejections::Unheard;
 use super::splits::{childless_lineage, is_superseded};
 use super::{FieldCounts, HoldReason, ReviewPolicy};
@@ -36,6 +36,9 @@ pub struct Division {
     pub stays: FieldCounts,
     /// How many keys of the span a later save wrote again. Those keep the later value.
     pub rewritten: u64,
+    /// Whether Larch proposed the span, and the saves do not show where the slip begins and ends. A span of deletions
+    /// then has all that may belong to it. A span of overwrites is rejected only if the operator names it.
+    pub is_in_doubt: bool,
 }
 
 /// One key's part in a rejection.
@@ -71,6 +74,8 @@ pub struct Divider<'a> {
     deleted: HashSet<Hash>,
     proposed: Option<SaveSpan>,
     is_named: bool,
+    /// The kinds of slip whose proposed saves are in doubt.
+    doubts: Vec<SlipKind>,
 }
 
 impl<'a> Divider<'a> {
@@ -84,8 +89,9 @@ impl<'a> Divider<'a> {
     ) -> Result<Divider<'a>> {
         let log = held.save_log(evidence.sight.session)?;
         let (fates, deleted, is_named) = (Vec::new(), HashSet::new(), named.is_some());
+        let (proposed, doubts) = (None, Vec::new());
         let mut divider =
-            Divider { evidence, held, log, reason, unheard, fates, deleted, proposed: None, is_named };
+            Divider { evidence, held, log, reason, unheard, fates, deleted, proposed, is_named, doubts };
         divider.fates = divider.proposal()?;
         while divider.widen_if_the_rest_is_a_slip()? {}
         divider.proposed = span_of(&divider.fates);
@@ -97,6 +103,7 @@ impl<'a> Divider<'a> {
             Some(span) => {
                 let fate = |save| if span.contains(save) { Fate::Goes } else { Fate::Stays };
                 divider.fates = (0..log.count()).map(fate).collect();
+                divider.doubts.clear();
             }
             None if !unheard.is_empty() => divider.widen_if_spent()?,
             None => {}
@@ -108,13 +115,29 @@ impl<'a> Divider<'a> {
         self.reason.slip_kind()
     }
 
+    /// The proposed span, if withdrawing it might cost good values. Work that `continues` a rejected slip needs no
+    /// span if all its edits go.
+    pub fn span_to_confirm(&self, continues: bool) -> Option<SaveSpan> {
+        let is_all = || self.fates.iter().all(|it| *it == Fate::Goes);
+        self.proposed.filter(|_| self.doubts.contains(&SlipKind::Edits) && !(continues && is_all()))
+    }
+
+    fn propose(&mut self, saves: &[SaveProfile], kind: SlipKind) -> Result<Vec<Fate>> {
+        let (policy, keys) =
+            (ReviewPolicy::in_force(self.evidence.sight.session)?, self.evidence.keys_before(self.held));
+        let Proposal { fates, is_in_doubt } =
+            propose(saves, kind, &|load| policy.passed_limit(Totals::default(), load, keys).is_some());
+        self.doubts.extend(is_in_doubt.then_some(kind));
+        Ok(fates)
+    }
+
     fn proposal(&mut self) -> Result<Vec<Fate>> {
         let Some(kind) = self.kind() else {
             let fate = if self.reason.covers(Effect::Adds) { Fate::Goes } else { Fate::Stays };
             return Ok(vec![fate; self.log.count() as usize]);
         };
-        let (policy, saves) = (ReviewPolicy::in_force(self.evidence.sight.session)?, self.profiles()?);
-        let mut fates = propose(&saves, kind, policy.limit_of(kind));
+        let saves = self.profiles(self.reason)?;
+        let mut fates = self.propose(&saves, kind)?;
         // What seems one save may be a whole day's, so its other edits stay unless they are surely copies.
         for (fate, save) in fates.iter_mut().zip(&saves).filter(|_| !self.held.commit.carries_saves()) {
             if *fate != Fate::Stays && save.superseded < save.of_kind.max(1) {
@@ -132,7 +155,7 @@ impl<'a> Divider<'a> {
         if self.kind().is_none() || self.log.count() == 1 {
             return Ok(false);
         }
-        let mut saves = self.empty_profiles()?;
+        let mut left = vec![Load::default(); self.fates.len()];
         for write in self.open_writes(KeyRange::ALL) {
             let write = write?;
             let first = self.first_to_go(&write)?;
@@ -141,44 +164,49 @@ impl<'a> Divider<'a> {
             let (key, old) = (write.net.key.clone(), write.net.old.clone());
             let kept = Write::new(Update { key, old, new: self.state_before(&write, last + 1)? }, None);
             if !kept.is_idle() {
-                saves[last as usize].load = saves[last as usize].load.plus(kept.effect.into());
+                left[last as usize] = left[last as usize].plus(kept.effect.into());
             }
         }
         let policy = ReviewPolicy::in_force(self.evidence.sight.session)?;
-        let rest = saves.iter().fold(Load::default(), |sum, it| sum.plus(it.load));
+        let rest = left.iter().fold(Load::default(), |sum, it| sum.plus(*it));
         let passed = policy.passed_limit(Totals::default(), rest, self.evidence.keys_before(self.held));
-        let Some(kind) = passed.and_then(HoldReason::slip_kind) else { return Ok(false) };
-        for save in &mut saves {
-            save.of_kind = if kind == SlipKind::Edits { save.load.replaced() } else { save.load.deleted };
-            save.held = save.of_kind;
+        let Some((reason, kind)) = passed.zip(passed.and_then(HoldReason::slip_kind)) else {
+            return Ok(false);
+        };
+        let mut saves = self.profiles(reason)?;
+        for (save, load) in saves.iter_mut().zip(left) {
+            let overwritten = if kind == SlipKind::Edits { load.overwritten } else { 0 };
+            let held = Load { added: 0, overwritten, ..load };
+            *save = SaveProfile { load, held, of_kind: held.replaced(), copies: 0, ..*save };
         }
-        let more = propose(&saves, kind, policy.limit_of(kind));
+        let more = self.propose(&saves, kind)?;
         let wider = self.fates.iter().zip(more).map(|(&fate, more)| fate.max(more)).collect_vec();
         Ok(std::mem::replace(&mut self.fates, wider) != self.fates)
     }
 
-    fn empty_profiles(&self) -> Result<Vec<SaveProfile>> {
-        self.log.saves().map_ok(|it| SaveProfile { time: it.time, ..SaveProfile::default() }).collect()
-    }
-
-    fn profiles(&mut self) -> Result<Vec<SaveProfile>> {
-        let mut saves = self.empty_profiles()?;
+    fn profiles(&mut self, reason: HoldReason) -> Result<Vec<SaveProfile>> {
+        let empty = self.log.saves().map_ok(|it| SaveProfile { time: it.time, ..SaveProfile::default() });
+        let mut saves: Vec<_> = empty.try_collect()?;
+        let is_wipe = reason.slip_kind() == Some(SlipKind::Deletions);
         let (mut deleted, counts) = (HashSet::new(), self.held.commit.summary.counts());
         let may_move = counts.added > 1 && counts.added >= counts.deleted / 16;
         let mut swept = BTreeMap::<usize, [Bytes; 2]>::new();
         for write in self.writes(KeyRange::ALL) {
             let write = write?;
-            let is_held = !write.cancels_out() && self.reason.covers(write.net.effect);
+            let is_held = !write.cancels_out() && reason.covers(write.net.effect);
             for (at, &(number, effect)) in write.steps.iter().enumerate() {
-                let (save, is_of_kind) = (&mut saves[number as usize], self.reason.covers(effect));
+                let (save, is_of_kind) = (&mut saves[number as usize], reason.covers(effect));
                 let next = write.steps.get(at + 1).map(|it| it.0 as usize);
                 save.load = save.load.plus(effect.into());
-                save.of_kind += u64::from(is_of_kind);
-                save.held += u64::from(is_of_kind && is_held);
+                let is_repaired = write.cancels_out() && write.net.old.value().is_some();
+                save.of_kind += u64::from(is_of_kind && (is_wipe || !is_repaired));
+                if is_of_kind && is_held {
+                    save.held = save.held.plus(effect.into());
+                }
                 save.superseded +=
                     u64::from(effect != Effect::Deletes && parent_of(&write.net.key).is_some());
                 save.rewritten_by = save.rewritten_by.into_iter().chain(next).min();
-                if is_of_kind && self.kind() == Some(SlipKind::Deletions) {
+                if is_of_kind || !is_wipe {
                     let key = &write.net.key;
                     swept.entry(number as usize).or_insert_with(|| [key.clone(), key.clone()])[1] =
                         key.clone();
@@ -188,8 +216,8 @@ impl<'a> Divider<'a> {
                 }
             }
         }
-        for ((_, [_, stop]), (&save, [start, _])) in swept.iter().tuple_windows() {
-            saves[save].continues_a_sweep = stop < start && self.has_no_key_between(stop, start)?;
+        for ((&last, [_, stop]), (&save, [start, _])) in swept.iter().tuple_windows() {
+            saves[save].continues = (stop < start && self.has_no_key_between(stop, start)?).then_some(last);
         }
         self.deleted = deleted;
         for write in self.writes(KeyRange::ALL).take_while(|_| !self.deleted.is_empty()) {
@@ -371,6 +399,7 @@ impl<'a> Divider<'a> {
             goes,
             stays,
             rewritten,
+            is_in_doubt: !self.doubts.is_empty(),
         }))
     }
 

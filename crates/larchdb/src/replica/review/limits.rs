@@ -206,10 +206,6 @@ impl ReviewPolicy {
         self.deletes.map(|most| if self.deletes_percent == 0 { most } else { excused(most) })
     }
 
-    pub(super) fn limit_of(&self, kind: SlipKind) -> u64 {
-        if kind == SlipKind::Deletions { self.deletes } else { self.edits }.unwrap_or(u64::MAX)
-    }
-
     /// The limit that a commit with that `load` passes. Its author had `keys` just before it.
     pub(super) fn passed_limit(&self, before: Totals, load: Load, keys: u64) -> Option<HoldReason> {
         let after = self.totals_after(before, load, 0, keys);

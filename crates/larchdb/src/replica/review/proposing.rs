@@ -1,9 +1,9 @@
-//! Which of a held commit's saves look like the slip. Nothing here reads a disk or a clock.
+//! Which of a held commit's saves are the slip. Nothing here reads a disk or a clock.
 //!
-//! A slip is one action, so its saves form a *run*: they follow each other closely, and are alike or sweep
-//! through one range of keys.
+//! A slip is one action, so it has no pause and writes each key once. Its saves show where it begins and ends only if
+//! they form a *sweep*, in which each begins at the key after the one where the last stopped. Any other save that could
+//! belong to the same action puts the proposal in doubt.
 
-use std::cmp::Reverse;
 use std::ops::Range;
 
 use itertools::Itertools;
@@ -13,7 +13,7 @@ use crate::history::{SaveSpan, SlipKind};
 
 /// In seconds.
 const LONGEST_PAUSE: u64 = 600;
-/// A person may well edit so many keys in one save.
+/// A person may well edit so many keys at a time.
 const MOST_KEYS_BY_HAND: u64 = 16;
 
 /// What one save did.
@@ -21,16 +21,16 @@ const MOST_KEYS_BY_HAND: u64 = 16;
 pub struct SaveProfile {
     pub time: u64,
     pub load: Load,
-    /// Its writes of the kind for which the commit is held.
+    /// Its writes of the kind for which the commit is held. An overwrite that the crew has repaired is not one.
     pub of_kind: u64,
     /// Those of them whose keys count against the commit. A key that was added and deleted again does not.
-    pub held: u64,
+    pub held: Load,
     /// Its new keys that have the value of one which the commit deletes.
     pub copies: u64,
     /// The records that it splits, joins or renumbers with lineage.
     pub superseded: u64,
-    /// Whether its deletions begin at the key after the one where the last save that deleted stopped.
-    pub continues_a_sweep: bool,
+    /// The earlier save whose sweep this one continues.
+    pub continues: Option<usize>,
     /// The next save that writes one of its keys.
     pub rewritten_by: Option<usize>,
 }
@@ -47,79 +47,153 @@ pub enum Fate {
     Goes,
 }
 
-/// The fate of each of `saves`, if a day may have `limit` edits of that kind. What stays is within the limit.
-pub fn propose(saves: &[SaveProfile], kind: SlipKind, limit: u64) -> Vec<Fate> {
-    let weight = |run: &Range<usize>| saves[run.clone()].iter().map(|it| it.held).sum::<u64>();
-    let runs = runs(saves).into_iter().map(|run| (weight(&run), run)).filter(|it| it.0 > 0);
-    let runs = runs.sorted_by_key(|it| Reverse(it.0)).collect_vec();
-    let (mut left, largest) = (weight(&(0..saves.len())), runs.first().map_or(0, |it| it.0));
-    let (mut chosen, mut smallest) = (Vec::new(), largest);
-    for (weight, run) in runs {
-        // If the slip came in pieces, nothing tells one piece from another of about its size.
-        if left > limit {
-            smallest = weight;
-        } else if smallest > limit || weight * 8 < smallest {
-            break;
-        }
-        left -= weight;
-        chosen.push(run);
-    }
+pub struct Proposal {
+    /// One for each save.
+    pub fates: Vec<Fate>,
+    /// Whether the slip could as well be other saves. Then `fates` take every deletion that may belong to it, since
+    /// that keeps the records, but only the likeliest overwrites.
+    pub is_in_doubt: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Size {
+    ByHand,
+    Bulk,
+    OverTheLimit,
+}
+
+/// The numbers of some saves, ascending. It is never empty.
+type Group = Vec<usize>;
+
+/// Finds a slip of that kind among `saves`.
+pub fn propose(saves: &[SaveProfile], kind: SlipKind, passes_a_limit: &dyn Fn(Load) -> bool) -> Proposal {
+    let day = Day { saves, kind, passes_a_limit };
+    let (sittings, mut is_in_doubt) = day.largest(day.sittings());
     let mut fates = vec![Fate::Stays; saves.len()];
-    let Some((start, end)) = chosen.iter().flat_map(|it| [it.start, it.end]).minmax().into_option() else {
-        return fates;
-    };
-    // A batch that only puts old values back is the crew's repair of an earlier mistake.
-    let is_repair = |save: &SaveProfile| kind == SlipKind::Edits && save.held == 0 && save.of_kind > 1;
-    let span = fates[start..end].iter_mut().zip(&saves[start..end]);
-    for (fate, save) in span.filter(|it| it.1.of_kind > 0 && !is_repair(it.1)) {
-        let is_whole = kind == SlipKind::Edits || 2 * save.superseded >= save.of_kind;
-        *fate = if is_whole { Fate::Goes } else { Fate::LosesHeldKind };
-    }
-    // A slip that overwrites key after key also adds those that were missing.
-    let size = |at: usize| saves[at].load.added + saves[at].load.replaced();
-    for at in (start + 1..end).filter(|&at| kind == SlipKind::Edits && size(at) == size(at - 1)) {
-        if fates[at - 1] == Fate::Goes && !is_repair(&saves[at]) {
-            fates[at] = Fate::Goes;
+    for sitting in sittings {
+        let (sweeps, is_unclear) = day.slip_in(&sitting);
+        is_in_doubt |= is_unclear;
+        let slip = sweeps.concat().into_iter().sorted().collect_vec();
+        for at in sweeps.iter().flat_map(|sweep| day.without_new_keys_at_its_ends(sweep, &slip)) {
+            let is_whole = kind == SlipKind::Edits || 2 * saves[*at].superseded >= saves[*at].of_kind;
+            fates[*at] = if is_whole { Fate::Goes } else { Fate::LosesHeldKind };
+        }
+        if let Some((run, fate)) = as_move(saves, extent(&slip)) {
+            run.filter(|&at| saves[at].superseded == 0).for_each(|at| fates[at] = fates[at].max(fate));
         }
     }
-    for (run, fate) in chosen.into_iter().filter_map(|run| as_move(saves, run)) {
-        for at in run.filter(|&at| saves[at].superseded == 0) {
-            fates[at] = if fates[at] == Fate::Goes { Fate::Goes } else { fate };
+    Proposal { fates, is_in_doubt }
+}
+
+fn extent(group: &[usize]) -> Range<usize> {
+    group[0]..group[group.len() - 1] + 1
+}
+
+struct Day<'a> {
+    saves: &'a [SaveProfile],
+    kind: SlipKind,
+    passes_a_limit: &'a dyn Fn(Load) -> bool,
+}
+
+impl Day<'_> {
+    fn size(&self, group: &[usize]) -> Size {
+        let saves = group.iter().map(|&at| &self.saves[at]);
+        if (self.passes_a_limit)(saves.clone().fold(Load::default(), |sum, it| sum.plus(it.held))) {
+            Size::OverTheLimit
+        } else if saves.map(|it| it.of_kind).sum::<u64>() > MOST_KEYS_BY_HAND {
+            Size::Bulk
+        } else {
+            Size::ByHand
         }
     }
-    fates
+
+    /// The groups of the largest size, and whether it is unclear that each is part of the slip.
+    fn largest(&self, groups: Vec<Group>) -> (Vec<Group>, bool) {
+        let largest = groups.into_iter().max_set_by_key(|it| self.size(it));
+        let is_unclear = largest.len() > 1 && self.size(&largest[0]) < Size::OverTheLimit;
+        (largest, is_unclear)
+    }
+
+    /// The saves that could be part of a slip, divided at each pause and where splits or joins begin or end.
+    fn sittings(&self) -> Vec<Group> {
+        // A slip that overwrites key after key also adds those that were missing.
+        let may_slip = |it: &SaveProfile| {
+            it.of_kind > 0 || self.kind == SlipKind::Edits && it.load.added > 0 && it.load.replaced() == 0
+        };
+        let all = self.saves.iter().positions(may_slip).collect_vec();
+        let sittings = all.chunk_by(|&last, &next| {
+            let (last, next) = (&self.saves[last], &self.saves[next]);
+            next.time.abs_diff(last.time) <= LONGEST_PAUSE && (last.superseded > 0) == (next.superseded > 0)
+        });
+        let is_held = |it: &&[usize]| it.iter().any(|&at| self.saves[at].held != Load::default());
+        sittings.filter(is_held).map(Vec::from).collect()
+    }
+
+    fn sweeps(&self, sitting: &[usize]) -> Vec<Group> {
+        // After a bulk overwrite, a good edit of the very next key would be lost with it.
+        let is_bulk =
+            |at: usize| self.size(&[at]) > Size::ByHand || self.saves[at].load.added > MOST_KEYS_BY_HAND;
+        let sweeps = sitting.chunk_by(|&last, &next| {
+            self.saves[next].continues == Some(last)
+                && (self.kind == SlipKind::Deletions || is_bulk(last) == is_bulk(next))
+        });
+        sweeps.filter(|it| it.iter().any(|&at| self.saves[at].of_kind > 0)).map(Vec::from).collect()
+    }
+
+    /// The sweeps that go, and whether that is in doubt.
+    fn slip_in(&self, sitting: &[usize]) -> (Vec<Group>, bool) {
+        let sweeps = self.sweeps(sitting);
+        let (mut slip, is_unclear) = self.largest(sweeps.clone());
+        let saves = slip.concat();
+        let (span, reach) = (extent(&saves), self.reach(extent(&saves)));
+        let is_in_bulk = saves.into_iter().any(|at| self.size(&[at]) > Size::ByHand);
+        // A slip in batches may end with short ones, until the crew does something else.
+        let last_batch = span.end + self.saves[span.end..].iter().take_while(|it| it.of_kind > 0).count();
+        let is_apart = |sweep: &Group| {
+            let own = extent(sweep);
+            let is_outside = |start, end| own.end <= start || own.start >= end;
+            is_outside(reach.start, reach.end)
+                || is_in_bulk && self.size(sweep) == Size::ByHand && is_outside(span.start, last_batch)
+        };
+        let possible = sweeps.into_iter().filter(|it| !is_apart(it)).collect_vec();
+        let is_in_doubt = is_unclear || possible.len() > slip.len();
+        if self.kind == SlipKind::Deletions {
+            slip = possible;
+        }
+        (slip, is_in_doubt)
+    }
+
+    /// How far an action that made the saves of `span` can have gone on both sides, without writing a key twice.
+    fn reach(&self, span: Range<usize>) -> Range<usize> {
+        let rewriter = |it: &SaveProfile| {
+            it.rewritten_by.filter(|&later| self.kind == SlipKind::Edits || self.saves[later].of_kind > 0)
+        };
+        let before =
+            self.saves[..span.start].iter().rposition(|it| rewriter(it).is_some_and(|it| it < span.end));
+        let after = self.saves[span.start..].iter().filter_map(rewriter).filter(|&it| it >= span.end).min();
+        before.map_or(0, |at| at + 1)..after.unwrap_or(self.saves.len())
+    }
+
+    /// Such saves look like any good work, unless the `slip` wrote their keys again.
+    fn without_new_keys_at_its_ends<'s>(&self, sweep: &'s [usize], slip: &[usize]) -> &'s [usize] {
+        let is_slip = |&at: &usize| {
+            let SaveProfile { of_kind, rewritten_by, .. } = self.saves[at];
+            let is_rewritten = rewritten_by.is_some_and(|later| slip.binary_search(&later).is_ok());
+            of_kind > 0 || is_rewritten && at > slip[0]
+        };
+        sweep
+            .iter()
+            .positions(is_slip)
+            .minmax()
+            .into_option()
+            .map_or(&[], |(first, last)| &sweep[first..=last])
+    }
 }
 
 /// From the first save that loses something to the last.
 pub fn span_of(fates: &[Fate]) -> Option<SaveSpan> {
     let (first, last) = fates.iter().positions(|it| *it != Fate::Stays).minmax().into_option()?;
     Some(SaveSpan { first: first as u32, last: last as u32 })
-}
-
-/// Latest first. A run writes each key once, so a save that the slip overwrote is no part of it.
-fn runs(saves: &[SaveProfile]) -> Vec<Range<usize>> {
-    let mut runs = Vec::<Range<usize>>::new();
-    for (at, save) in saves.iter().enumerate().rev().filter(|(_, it)| it.of_kind > 0) {
-        let joins = |run: &&mut Range<usize>| {
-            let (next, between) = (&saves[run.start], &saves[at + 1..run.start]);
-            let (small, large) = (save.of_kind.min(next.of_kind), save.of_kind.max(next.of_kind));
-            let is_full_batch = |it: &SaveProfile| it.of_kind == large && it.rewritten_by != Some(at);
-            let is_last_batch =
-                at > 0 && between.is_empty() && next.held > 0 && saves[at - 1..=at].iter().all(is_full_batch);
-            let is_alike = (is_last_batch || large < small * if small <= MOST_KEYS_BY_HAND { 4 } else { 16 })
-                && between.len() <= 1
-                && between.iter().all(|it| it.load.replaced() == 0);
-            (is_alike || next.continues_a_sweep)
-                && next.time.abs_diff(save.time) <= LONGEST_PAUSE
-                && (save.superseded > 0) == (next.superseded > 0)
-                && save.rewritten_by.is_none_or(|later| later >= run.end)
-        };
-        match runs.last_mut().filter(joins) {
-            Some(run) => run.start = at,
-            None => runs.push(at..at + 1),
-        }
-    }
-    runs
 }
 
 /// `run` with the saves beside it that made its copies, if it adds about as many keys as it deletes or copies them all.
@@ -154,47 +228,56 @@ fn as_move(saves: &[SaveProfile], mut run: Range<usize>) -> Option<(Range<usize>
 }
 
 #[test]
-fn the_proposal_is_the_run_that_passes_the_limit() {
-    // Each word is a save: `-5` deletes five keys, `~5` overwrites, `+5` adds and `=5` copies. `>5` deletes the
-    // next five keys. `.` is an hour's pause.
+fn the_proposal_is_the_sweep_that_passes_the_limit_or_is_in_doubt() {
+    // Each word is a save: `-5` deletes five keys, `~5` overwrites, `+5` adds and `=5` copies. With `>` before it, the
+    // save takes the next keys, and with `@4` after it, save 4 writes one of them again. `.` is an hour's pause.
+    // The fates end with `?` if they are in doubt.
     for (kind, day, expected) in [
         (SlipKind::Deletions, "~1 -1 -50 +1", "..k."),
-        (SlipKind::Deletions, "-1 ~1 -4 -4 -4 -1 ~1", "..kkkk."),
-        (SlipKind::Deletions, "-4 . -4 -4 -4", ".kkk"),
-        (SlipKind::Deletions, "-4 ~1 -4 ~1 -4", "k.k.k"),
-        (SlipKind::Deletions, "-50 ~1 -6 ~1 -6", "k.k.k"),
+        (SlipKind::Deletions, "-1 ~1 -4 -4 -4 -1 ~1", "k.kkkk.?"),
+        (SlipKind::Deletions, "-4 . -4 >-4 >-4", ".kkk"),
+        (SlipKind::Deletions, "-4 ~1 -4 ~1 -4", "k.k.k?"),
+        (SlipKind::Deletions, "-50 -1 ~1 -1", "kk..?"),
         (SlipKind::Deletions, "-2", "k"),
         (SlipKind::Deletions, "+1 =20 -20 +1", ".cc."),
         (SlipKind::Deletions, "+20 -20", ".k"),
-        (SlipKind::Deletions, "+1 =1 -1 =1 -1 +1", ".cccc."),
-        (SlipKind::Deletions, "-1 ~1 -2 ~1 ~1 >48 >1", "..k..kk"),
-        (SlipKind::Deletions, "-2 . >48", ".k"),
-        (SlipKind::Deletions, "~1 +1 -1 +1 -1 +1 -1", ".mmmmmm"),
-        (SlipKind::Edits, "~1 -1 ~50 +1 ~50 ~1", "..g.g."),
+        (SlipKind::Deletions, "+1 =1 -1 =1 >-1 +1", ".cccc."),
+        (SlipKind::Deletions, "-1 ~1 -2 ~1 ~1 >-48 >-1", "..k..kk"),
+        (SlipKind::Deletions, "-2 . >-48", ".k"),
+        (SlipKind::Deletions, "~1 +1 -1 +1 >-1 +1 >-1", ".mmmmmm"),
+        (SlipKind::Edits, "~1 -1 ~50@4 >+1 ~50 +1 ~1", "..g.g.."),
+        (SlipKind::Edits, "~50 >~1", "g.?"),
+        (SlipKind::Edits, "~50@1 ~1", "g."),
+        (SlipKind::Edits, "~50 >~50 >~1", "gg.?"),
+        (SlipKind::Edits, "~1 ~4 >+4 >~4 >~4 >+4", ".gggg.?"),
+        (SlipKind::Edits, "~1@3 ~4 >+4 >~4 >~4 >+4@6 ~1", ".gggg.."),
+        (SlipKind::Edits, "~1 . ~4 ~4 ~4 ~1", ".gggg?"),
+        (SlipKind::Edits, "~6 . ~6", "gg?"),
     ] {
-        let mut time = 0;
-        let saves = day.split(' ').filter_map(|word| {
+        let (mut time, mut saves) = (0, Vec::<SaveProfile>::new());
+        for word in day.split(' ') {
             time += if word == "." { 3600 } else { 1 };
-            let keys: u64 = word[1..].parse().ok()?;
-            let of = |signs: &str| if signs.contains(&word[..1]) { keys } else { 0 };
-            let load = Load { added: of("+="), deleted: of("->"), overwritten: of("~") };
-            let held = if kind == SlipKind::Edits { load.replaced() } else { load.deleted };
-            let (copies, continues_a_sweep) = (of("="), of(">") > 0);
-            Some(SaveProfile {
+            let (edit, later) = word.trim_start_matches('>').split_once('@').unzip();
+            let (sign, keys) = edit.unwrap_or(word.trim_start_matches('>')).split_at(1);
+            let Ok(keys) = keys.parse() else { continue };
+            let of = |signs: &str| if signs.contains(sign) { keys } else { 0 };
+            let load = Load { added: of("+="), deleted: of("-"), overwritten: of("~") };
+            let held =
+                Load { added: 0, overwritten: of(if kind == SlipKind::Edits { "~" } else { "" }), ..load };
+            let last = saves.iter().rposition(|it| kind == SlipKind::Edits || it.of_kind > 0);
+            saves.push(SaveProfile {
                 time,
                 load,
-                of_kind: held,
+                of_kind: held.replaced(),
                 held,
-                copies,
-                continues_a_sweep,
-                ..Default::default()
-            })
-        });
-        let fates = propose(&saves.collect_vec(), kind, 10);
-        assert_eq!(
-            String::from_iter(fates.iter().map(|&it| ['.', 'k', 'c', 'm', 'g'][it as usize])),
-            expected,
-            "{day}"
-        );
+                copies: of("="),
+                superseded: 0,
+                continues: last.filter(|_| word.starts_with('>')),
+                rewritten_by: later.and_then(|it| it.parse().ok()),
+            });
+        }
+        let Proposal { fates, is_in_doubt } = propose(&saves, kind, &|load| load.replaced() > 10);
+        let found = fates.iter().map(|&it| ['.', 'k', 'c', 'm', 'g'][it as usize]);
+        assert_eq!(String::from_iter(found.chain(is_in_doubt.then_some('?'))), expected, "{day}");
     }
 }

@@ -232,7 +232,7 @@ impl Plan {
 /// What it takes to reject `first` and its followers, which make up the `run`.
 ///
 /// A follower that writes a rejected key again may be the crew's own repair, so it is left for another decision,
-/// with all that come after it. So is one that waits for something else as well.
+/// with all that come after it. So is one that waits for something else as well, or whose span is in doubt.
 fn plan(
     evidence: &Evidence,
     verdict: &Verdict,
@@ -269,6 +269,18 @@ fn plan(
         {
             let (divider, earlier) =
                 (Divider::new(evidence, &held, reason, &unheard, which.saves)?, plan.marks);
+            if let Some(span) =
+                divider.span_to_confirm(held.id != first || unheard.iter().any(|it| it.rest.is_some()))
+            {
+                if held.id != first {
+                    continue;
+                }
+                let id = first.short();
+                return Err(Error::Invalid(format!(
+                    "the saves of commit {id} do not show where the slip begins and ends, so nothing is rejected. It \
+                     may be {span}. Look with `larch show {id} --saves`, and name the span, as with `--saves {span}`"
+                )));
+            }
             let is_exempt = |write: &Write| {
                 // A wipe puts back the keys that the crew had just added.
                 let may_be_wiped =

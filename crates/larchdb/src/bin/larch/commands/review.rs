@@ -118,15 +118,23 @@ fn counts(it: &FieldCounts) -> String {
     some.pad_using(1, |_| "none".into()).join(", ")
 }
 
-fn division_lines(Division { saves, save_count, times, goes, stays, rewritten, .. }: &Division) -> String {
+fn division_lines(
+    Division { saves, save_count, times, goes, stays, rewritten, is_in_doubt, .. }: &Division,
+) -> String {
     let times = times.iter().map(|&it| show::time(it)).dedup().join(" to ");
     let rewritten = match rewritten {
         0 => String::new(),
         keys => format!(", with {} that later saves wrote again", show::count(*keys, "key")),
     };
+    let doubt = match is_in_doubt {
+        true => {
+            "\n    The saves do not show where the slip begins and ends. Check with `larch show COMMIT --saves`"
+        }
+        false => "",
+    };
     let noun = if saves.first == saves.last { "save" } else { "saves" };
     format!(
-        "{noun} {saves} of its {save_count}, saved {times}\n    Edits that go: {}\n    Edits that stay: {}{rewritten}",
+        "{noun} {saves} of its {save_count}, saved {times}\n    Edits that go: {}\n    Edits that stay: {}{rewritten}{doubt}",
         counts(goes),
         counts(stays)
     )
