@@ -4,65 +4,48 @@
 //! differs is split, until it is small enough to send whole. Both see both outlines, so they stay in step.
 
 use std::collections::BTreeSet;
-use std::ops::Range;
-use std::sync::Arc;
 
-use crate::keys::{digest, shorten};
+use crate::listing::{Listing, Summary, summarise};
 use crate::{Fact, FactId, Roster};
 
 /// For each open range, how many facts are in it and a digest of them.
-pub type Outline = Vec<(u32, [u8; 16])>;
+pub type Outline = Vec<Summary>;
 
-const ALL_IDS: Range<u64> = 0..1 << 32;
-const PARTS: u64 = 16;
 /// Sending this many costs less than another round trip.
 const FEW: u32 = 4;
-
-/// All the facts that are compared.
-#[derive(Clone, Debug)]
-pub(crate) struct Listing {
-    ascending: Arc<[FactId]>,
-    described: (u32, [u8; 16]),
-}
+/// No peer can make a comparison take more rounds.
+const MOST_SPLITS: usize = 8;
 
 /// One end of a comparison of two rosters.
 pub struct Comparison {
-    all: Listing,
-    /// Of the first four bytes of ids.
-    open: Vec<Range<u64>>,
+    open: Vec<Listing>,
     lacking: BTreeSet<FactId>,
 }
 
 impl Comparison {
     /// Compares all the facts `between_depots`, and otherwise those that vans need.
     pub fn new(roster: &Roster, between_depots: bool) -> Comparison {
-        let all = roster.listings[usize::from(between_depots)].get_or_init(|| {
-            let facts = roster.facts_by_id().filter(|(_, fact)| between_depots || fact.for_vans());
-            let ascending: Arc<[FactId]> = facts.map(|(id, _)| *id).collect();
-            Listing { described: describe(&ascending), ascending }
-        });
-        Comparison { all: all.clone(), open: vec![ALL_IDS], lacking: BTreeSet::new() }
+        let all = if between_depots { &roster.all_ids } else { &roster.ids_for_vans };
+        Comparison { open: vec![all.clone()], lacking: BTreeSet::new() }
     }
 
     /// What to tell the peer next. It is empty at both ends once the comparison is over.
     pub fn outline(&self) -> Outline {
-        let describe =
-            |range| if range == &ALL_IDS { self.all.described } else { describe(self.within(range)) };
-        self.open.iter().map(describe).collect()
+        self.open.iter().map(Listing::summary).collect()
     }
 
     /// Takes the peer's outline of the same ranges.
     pub fn hear(&mut self, theirs: &Outline) {
-        let ours = self.outline();
-        for ((range, ours), theirs) in std::mem::take(&mut self.open).into_iter().zip(ours).zip(theirs) {
-            let width = (range.end - range.start) / PARTS;
+        for (range, theirs) in std::mem::take(&mut self.open).into_iter().zip(theirs) {
+            let ours = range.summary();
             if ours == *theirs {
                 continue;
-            } else if ours.0.min(theirs.0) == 0 || ours.0.max(theirs.0) <= FEW || width == 0 {
-                let ids = self.within(&range);
-                self.lacking.extend(only_one_beyond(ids, theirs).map_or(ids.to_vec(), |id| vec![id]));
+            } else if ours.0.min(theirs.0) == 0 || ours.0.max(theirs.0) <= FEW || range.depth() == MOST_SPLITS
+            {
+                let ids = range.ids();
+                self.lacking.extend(only_one_beyond(&ids, theirs).map_or(ids, |id| vec![id]));
             } else {
-                self.open.extend(range.step_by(width as usize).map(|start| start..start + width));
+                self.open.extend(range.parts());
             }
         }
     }
@@ -71,24 +54,13 @@ impl Comparison {
     pub fn untold(&self, roster: &Roster) -> Vec<Fact> {
         roster.in_order(self.lacking.iter()).cloned().collect()
     }
-
-    fn within(&self, range: &Range<u64>) -> &[FactId] {
-        let first_from = |start| {
-            self.all.ascending.partition_point(|id| u64::from(u32::from_be_bytes(shorten(*id))) < start)
-        };
-        &self.all.ascending[first_from(range.start)..first_from(range.end)]
-    }
 }
 
-fn describe(ids: &[FactId]) -> (u32, [u8; 16]) {
-    (ids.len() as u32, shorten(digest("larch 2 facts", &[ids.as_flattened()])))
-}
-
-/// The one of `ids` that the peer lacks, if it has just the others.
-fn only_one_beyond(ids: &[FactId], theirs: &(u32, [u8; 16])) -> Option<FactId> {
-    if ids.len() != theirs.0 as usize + 1 {
+/// The one of a few `ids` that the peer lacks, if it has just the others.
+fn only_one_beyond(ids: &[FactId], theirs: &Summary) -> Option<FactId> {
+    if ids.len() != theirs.0 as usize + 1 || ids.len() > FEW as usize {
         return None;
     }
-    let is_lacking = |&at: &usize| describe(&[&ids[..at], &ids[at + 1..]].concat()) == *theirs;
+    let is_lacking = |&at: &usize| summarise(&[&ids[..at], &ids[at + 1..]].concat()) == *theirs;
     (0..ids.len()).find(is_lacking).map(|at| ids[at])
 }

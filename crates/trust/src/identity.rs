@@ -65,7 +65,7 @@ impl Identity {
     ///
     /// `nonce` must be random. A restored depot could otherwise sign a forgotten fact again, for which an heir has a voucher.
     pub fn revoke(&self, who: &Certificate, roster: &Roster, nonce: [u8; 32]) -> Result<Fact, Refusal> {
-        let namesakes = roster.members().filter(|it| it.certificate.name() == who.name());
+        let namesakes = roster.called(who.name());
         self.revoke_keeping(
             who,
             roster,

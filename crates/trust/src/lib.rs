@@ -13,6 +13,7 @@ mod fact;
 mod identity;
 mod invitation;
 mod keys;
+mod listing;
 mod recovery;
 mod refusal;
 mod restriction;

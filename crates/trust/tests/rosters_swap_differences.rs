@@ -65,3 +65,24 @@ fn a_roster_with_one_more_fact_sends_only_that_one() {
         assert_eq!(Vec::from_iter(sent.iter().map(Fact::id)), [fact.id()]);
     }
 }
+
+#[test]
+fn the_outline_depends_on_the_facts_and_not_on_their_order_or_on_copies() {
+    let depot = found("depot-1");
+    let admit = |n| Fact::Admitted(join(&depot, &format!("van-{n}"), Role::Van).certificate);
+    let facts: Vec<Fact> = (0..700).map(admit).collect();
+    let outline = |roster: &Roster| Comparison::new(roster, true).outline();
+    let (mut forwards, mut copies) = (roster_of(&[&depot]), Vec::new());
+    for fact in &facts {
+        copies.push((forwards.clone(), outline(&forwards)));
+        forwards.recall(fact.clone());
+    }
+    for count in [0, 30, 31, 32, 33, 500, 699] {
+        let (mut backwards, (copy, then)) = (roster_of(&[&depot]), &copies[count]);
+        facts[..count].iter().rev().for_each(|fact| backwards.recall(fact.clone()));
+        assert_eq!((&outline(&backwards), &outline(copy)), (then, then));
+        assert_eq!(copy.called(&format!("van-{count}")).count(), 0);
+        reconcile(&mut backwards, &mut forwards);
+        assert_eq!(backwards.called(&format!("van-{count}")).count(), 1);
+    }
+}

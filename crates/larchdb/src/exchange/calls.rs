@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::history::{CommitId, MainlineId, plain_record};
 use crate::replica::commit_if_any;
 use crate::tables::{BUNDLE_TIMES, CALL_REPORTS, REPORTERS, SIGHTINGS};
-use crate::{Replica, Result, Role};
+use crate::{Replica, Result};
 
 crate::tables::own_tables!();
 
@@ -258,9 +258,8 @@ impl Replica {
         if !self.duties().merges {
             return Ok(Vec::new());
         }
-        let members = self.members()?;
-        let depots = members.iter().filter(|it| it.role == Role::Depot && !it.revoked).map(|it| &it.name[..]);
-        out_of_touch(self, depots.unique(), Reach::PerhapsAll)
+        let roster = self.roster_once_recalled()?;
+        out_of_touch(self, roster.depots().map(|it| it.name()).sorted().dedup(), Reach::PerhapsAll)
     }
 }
 
@@ -281,7 +280,7 @@ mod tests {
     #[test]
     fn only_the_calls_that_changed_travel_in_a_fleet_of_20_800() -> Result<()> {
         let fleet = Fleet::with_keys(1);
-        let [first, second, third] = ["a", "b", "c"].map(|name| fleet.join(name, Role::Depot));
+        let [first, second, third] = ["a", "b", "c"].map(|name| fleet.join(name, crate::Role::Depot));
         let position = (MainlineId(crate::Hash::of(b"")), 1);
         let call = Call {
             contact: Contact::HungUp,

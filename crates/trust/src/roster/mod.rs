@@ -5,12 +5,12 @@ mod heirs;
 mod settling;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 pub use self::heirs::Heir;
 use crate::certificate::Mark;
-use crate::difference::Listing;
 use crate::keys::shorten;
+use crate::listing::Listing;
 use crate::verdicts::{Marked, Verdicts};
 use crate::{
     Certificate, Fact, FactId, FleetId, Kind, PublicKey, Refusal, Revocation, Role, Ruling, Topic, Weight,
@@ -26,20 +26,25 @@ pub struct Member<'a> {
 }
 
 /// The verified facts of one fleet. Who is in and who is out does not depend on their order.
+///
+/// Every join makes a new roster, so what grows with the members is shared between copies.
 #[derive(Clone, Debug)]
 pub struct Roster {
     fleet: FleetId,
     /// In the order that they were learned. The maps below hold places in it.
-    log: Vec<Arc<Fact>>,
-    places: BTreeMap<FactId, usize>,
+    log: imbl::Vector<Arc<Fact>>,
+    places: imbl::OrdMap<FactId, usize>,
     /// The admissions and revocations of each key.
-    about: BTreeMap<PublicKey, Vec<usize>>,
+    about: imbl::OrdMap<PublicKey, Vec<usize>>,
+    /// The keys that any fact gives each name.
+    named: imbl::OrdMap<String, BTreeSet<PublicKey>>,
     /// The keys that any fact calls a depot's. They are few among tens of thousands.
     depot_keys: BTreeSet<PublicKey>,
-    /// The first step of a [comparison](crate::Comparison) with a van, and with a depot. Every greeting needs both.
-    pub(crate) listings: [OnceLock<Listing>; 2],
+    /// What a [comparison](crate::Comparison) between depots covers.
+    pub(crate) all_ids: Listing,
+    pub(crate) ids_for_vans: Listing,
     /// The adoptions by each name.
-    adopted: BTreeMap<String, Vec<usize>>,
+    adopted: imbl::OrdMap<String, Vec<usize>>,
     vouchers: Vec<usize>,
     decided: BTreeMap<Topic, Vec<usize>>,
     /// The inherited decisions, each after its kind and edition.
@@ -58,12 +63,14 @@ impl Roster {
     pub fn new(fleet: FleetId) -> Roster {
         Roster {
             fleet,
-            log: Vec::new(),
-            places: BTreeMap::new(),
-            about: BTreeMap::new(),
+            log: Default::default(),
+            places: Default::default(),
+            about: Default::default(),
+            named: Default::default(),
             depot_keys: BTreeSet::new(),
-            listings: Default::default(),
-            adopted: BTreeMap::new(),
+            all_ids: Listing::default(),
+            ids_for_vans: Listing::default(),
+            adopted: Default::default(),
             vouchers: Vec::new(),
             decided: BTreeMap::new(),
             inherited: BTreeSet::new(),
@@ -117,15 +124,21 @@ impl Roster {
     /// Takes back the facts that [`Roster::learn`] found new, in the same order, without checking them again.
     pub fn recall(&mut self, fact: Fact) {
         let (id, place, fact) = (fact.id(), self.log.len(), Arc::new(fact));
-        self.log.push(fact.clone());
-        self.listings = Default::default();
+        self.log.push_back(fact.clone());
         if self.void.0.contains(&id) {
             self.void.1.insert(place);
             return;
         }
-        self.places.extend((!fact.is_too_long()).then_some((id, place)));
+        if !fact.is_too_long() {
+            self.places.insert(id, place);
+            self.all_ids.insert(id);
+            if fact.for_vans() {
+                self.ids_for_vans.insert(id);
+            }
+        }
         if let Some(subject) = fact.subject() {
             self.about.entry(subject.key()).or_default().push(place);
+            self.named.entry(subject.name().into()).or_default().insert(subject.key());
             self.depot_keys.extend((subject.role() == Role::Depot).then(|| subject.key()));
             self.founded = self.founded.min(subject.issued());
         }
@@ -176,10 +189,6 @@ impl Roster {
         self.log.len() as u64
     }
 
-    pub(crate) fn facts_by_id(&self) -> impl Iterator<Item = (&FactId, &Fact)> {
-        self.places.iter().map(|(id, place)| (id, &*self.log[*place]))
-    }
-
     pub(crate) fn in_order<'a>(&self, ids: impl Iterator<Item = &'a FactId>) -> impl Iterator<Item = &Fact> {
         let places: BTreeSet<usize> = ids.filter_map(|id| self.places.get(id)).copied().collect();
         places.into_iter().map(|place| &*self.log[place])
@@ -200,9 +209,7 @@ impl Roster {
 
     /// Those that have this name, in key order.
     pub fn called(&self, name: &str) -> impl Iterator<Item = Member<'_>> {
-        let keys = self.log.iter().filter_map(|fact| fact.subject()).filter(|it| it.name() == name);
-        let members =
-            BTreeSet::from_iter(keys.map(Certificate::key)).into_iter().filter_map(|key| self.member(&key));
+        let members = self.named.get(name).into_iter().flatten().filter_map(|key| self.member(key));
         members.filter(move |it| it.certificate.name() == name)
     }
 
@@ -215,8 +222,22 @@ impl Roster {
 
     /// The depots in good standing.
     pub fn depots(&self) -> impl Iterator<Item = &Certificate> {
+        self.depots_in_or_out().filter(|it| !it.revoked).map(|it| it.certificate)
+    }
+
+    /// The depots, revoked ones too.
+    pub fn depots_in_or_out(&self) -> impl Iterator<Item = Member<'_>> {
         let known = self.depot_keys.iter().filter_map(|key| self.member(key));
-        known.filter(|m| !m.revoked && m.certificate.role() == Role::Depot).map(|m| m.certificate)
+        known.filter(|it| it.certificate.role() == Role::Depot)
+    }
+
+    /// What a new member needs in order to believe the depots, and to see that it is no heir, in the order of learning.
+    pub fn facts_for_a_joiner(&self) -> impl Iterator<Item = &Fact> {
+        let is_of_a_depot =
+            |place: &&usize| self.log[**place].subject().is_some_and(|it| it.role() == Role::Depot);
+        let of_depots = self.depot_keys.iter().flat_map(|key| &self.about[key]).filter(is_of_a_depot);
+        let places = BTreeSet::from_iter(of_depots.chain(&self.vouchers));
+        places.into_iter().map(|place| &*self.log[*place]).filter(|fact| !fact.is_too_long())
     }
 
     /// The members in good standing whose first known grant rests on one of the `depots`, in the order of learning.

@@ -1,7 +1,7 @@
 //! The copies that a van should have and has not: those that it awaits, and those that it has given up.
 
 use larch_store::{Batch, Session};
-use larch_trust::{Role, Roster};
+use larch_trust::Roster;
 use serde::{Deserialize, Serialize};
 
 use super::Holdings;
@@ -46,8 +46,7 @@ pub struct DepotNames<'a>(Vec<&'a str>);
 
 impl DepotNames<'_> {
     pub fn of(roster: &Roster) -> DepotNames<'_> {
-        let depots = roster.members().map(|it| it.certificate).filter(|it| it.role() == Role::Depot);
-        DepotNames(depots.map(|it| it.name()).collect())
+        DepotNames(roster.depots_in_or_out().map(|it| it.certificate.name()).collect())
     }
 
     /// Whether `commit` was made on a depot, so that no van has it as its author or its carrier.

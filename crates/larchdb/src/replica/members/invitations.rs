@@ -80,7 +80,7 @@ impl Replica {
 
     fn require_free_name(&self, name: &str) -> Result<()> {
         self.require_depot()?;
-        if self.members()?.iter().any(|member| member.name == name && !member.revoked) {
+        if self.members_called(name)?.iter().any(|member| !member.revoked) {
             return Err(Refusal::NameTaken { name: name.into() }.into());
         }
         Ok(())
@@ -107,8 +107,7 @@ impl Replica {
         let _turn = self.lock(Lock::Members)?;
         let (session, mut batch) = (self.session()?, Batch::default());
         let invitation = self.identity(&session)?.invite(name, role, (self.environment().random)())?;
-        if self.members()?.iter().any(|member| member.name == name && member.role != role && !member.revoked)
-        {
+        if self.members_called(name)?.iter().any(|member| member.role != role && !member.revoked) {
             return Err(Refusal::NameTaken { name: name.into() }.into());
         }
         let replaces = keys_called(&*self.roster(&session)?, name).collect();

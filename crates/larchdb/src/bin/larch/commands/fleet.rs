@@ -91,8 +91,8 @@ pub fn invite(
     context: &mut Context,
     Invite { name, role, keep_old_key, rekey, read_only, unlimited, only }: Invite,
 ) -> Result<()> {
-    let members = if rekey { context.replica()?.members()? } else { Vec::new() };
-    let present = members.iter().filter(|it| it.name == name).min_by_key(|it| it.revoked).map(|it| it.role);
+    let members = if rekey { context.replica()?.members_called(&name)? } else { Vec::new() };
+    let present = members.iter().min_by_key(|it| it.revoked).map(|it| it.role);
     let role = role.or(present).unwrap_or(Role::Van);
     // A member that a lost depot admitted is unknown here, and needs a new key all the more.
     if rekey && present.is_none() {
@@ -115,7 +115,7 @@ pub fn invite(
         return Err(invalid("a depot cannot be limited"));
     } else if unlimited && access.is_limited() {
         return Err(invalid("give either limits or --unlimited"));
-    } else if (keep_old_key || rekey) && replica.members()?.iter().any(|it| it.name == name && !it.revoked) {
+    } else if (keep_old_key || rekey) && replica.members_called(&name)?.iter().any(|it| !it.revoked) {
         return Err(invalid(
             "a member keeps its limits with its old key; to change them, revoke it and run this again",
         ));
