@@ -68,6 +68,25 @@ a tag, a pin or the evening's version. **It was not built.**
 
 The aim of 4 KB written an edit is therefore set by the table above and by the count of steps. One step writes 2.2 KB, and a quarter left dead adds 2.1. Only leaving a third dead would meet it, at 7% more disk. We kept the quarter.
 
+## Reaching 4 KB
+
+We modelled the other ways to copy less: 400,000 leaves in segments of 1,000, of which a night replaces 8%, with the evening's version kept. In the skewed model a fifth of the leaves get four fifths of the edits.
+Each cell is the leaves copied for each one replaced, in nights 81 to 160: even edits, then skewed. None but the first was built in the store.
+
+| Dead for each live; size at rest | 1/4; 1.35 | 1/2; 1.62 | 1; 2.16 |
+|---|---|---|---|
+| **The emptiest segment first** | 1.23, 1.24 | 0.54, 0.64 | 0.19, 0.27 |
+| Victims by gain times age, over cost | 1.23, 1.04 | 0.55, 0.52 | 0.19, 0.26 |
+| New leaves placed by the age of those that they replace | 1.23, 1.18 | 0.54, 0.55 | 0.19, 0.21 |
+| The pass also moves neighbours out of segments that are nearly due | 1.74, 1.52 | 0.69, 0.77 | 0.23, 0.29 |
+| Holes punched where a whole page is dead | 1.16, 1.17 | 0.41, 0.54 | 0, 0.13 |
+
+A leaf's age says nothing about when an even edit will hit it, so no placing or choosing helps there. Leaves lie by key range already. Holes would help, but a segment may be shared by hard link, and an open file must stay right.
+
+**Only room buys much.** So a van of 1 GiB or more now leaves up to one dead byte for each live one, as long as twice that is free. In the scale model, collection fell from 2.3 to 0.45 KB an edit, and the peak rose from 1.63 to 2.46 times a clone.
+A van of 1 TB has that room for two billion parcels. A disk of just 2.5 times a clone gains little. A job that lacks room collects down to a quarter, before any copy of a commit gives way.
+Depots keep the quarter, since their spare room holds history. Small stores keep it too, since they wear nothing out.
+
 ## When not to run
 
 A van looked idle if mainline had not moved for 10 s and nothing was downloading. That is also true of a van that is applying a large step.

@@ -8,7 +8,7 @@ use larch_tree::Tree;
 
 use crate::catalog::Catalog;
 use crate::collect::{Haste, copy_live};
-use crate::directory::{Directory, FORMAT, read_range};
+use crate::directory::{Directory, FORMAT_2, read_range};
 use crate::error::unless_unreadable;
 use crate::log::read_head;
 use crate::processes::Word;
@@ -17,10 +17,10 @@ use crate::walk::{Ordinals, Walk};
 use crate::{Batch, Disk, Options, Record, Result, Store};
 
 impl Store {
-    /// Opens a store to copy from. One of an older format opens read-only, and so stays fit for the older program.
+    /// Opens a store to copy from. One of format 1 opens read-only, and so stays fit for the older program.
     pub fn open_as_seed(disk: Arc<dyn Disk>, dir: &Path) -> Result<Store> {
         let mut directory = Directory::new(disk, dir);
-        directory.is_read_only = read_head(&directory)?.1 < FORMAT;
+        directory.is_read_only = read_head(&directory)?.1 < FORMAT_2;
         Store::open_in(directory, Options::default())
     }
 
@@ -67,6 +67,8 @@ fn link(from: &Directory, to: &Directory, id: SegmentId, live: &Ordinals) -> Res
     match to.disk.hard_link(&from.path(&id.name()), &to.path(&id.name())) {
         Ok(()) => Ok(unless_unreadable(secure(to, id, live))? == Some(true)),
         Err(error) => match error.kind() {
+            // It is in a group, which also holds records.
+            ErrorKind::NotFound => Ok(false),
             ErrorKind::CrossesDevices
             | ErrorKind::TooManyLinks
             | ErrorKind::PermissionDenied

@@ -209,6 +209,11 @@ impl Catalog {
         })
     }
 
+    /// The names whose records have changed since the tree was written.
+    pub fn unfolded(&self) -> impl Iterator<Item = &Bytes> {
+        self.recent.keys()
+    }
+
     /// Every name whose record may differ between the two, found without reading what they share.
     pub fn differences<'a>(
         &'a self,

@@ -10,11 +10,14 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::error::unless_unreadable;
 use crate::log::HEAD;
-use crate::segment::SegmentId;
+use crate::segment::{Group, GroupId, SegmentId};
 use crate::{Access, Disk, DiskFile, Error, FileId, Result};
 
 const MAGIC: [u8; 8] = *b"larchdb\n";
-pub(crate) const FORMAT: u32 = 2;
+/// That of a new store. An older one gets it from [`Store::raise_format`](crate::Store::raise_format), and has no groups until then.
+pub const FORMAT: u32 = 3;
+/// Opening a store to write gives it at least this format. The small files other than `head` have not changed since.
+pub(crate) const FORMAT_2: u32 = 2;
 /// Each copy of a small file's contents has a sector to itself.
 const COPY_BYTES: usize = 4096;
 
@@ -38,6 +41,20 @@ struct Anchor {
     id: FileId,
     /// The first file that was found out of place.
     displaced: OnceLock<PathBuf>,
+}
+
+/// The files that hold segments, in ascending order.
+#[derive(Default)]
+pub(crate) struct Listing {
+    /// The segments that have files of their own, as the log and every unsealed one do.
+    pub ungrouped: Vec<SegmentId>,
+    pub groups: Vec<GroupId>,
+}
+
+impl Listing {
+    pub fn names(&self) -> impl Iterator<Item = String> {
+        self.ungrouped.iter().map(|id| id.name()).chain(self.groups.iter().map(|id| id.name()))
+    }
 }
 
 impl Directory {
@@ -125,7 +142,7 @@ impl Directory {
 
     /// Makes the head, every segment and attachment, and all names durable. Another program may have copied them here a moment ago.
     pub fn sync_everything(&self) -> Result<()> {
-        for name in self.segments()?.into_iter().map(SegmentId::name).chain([HEAD.into()]) {
+        for name in self.files_of_segments()?.names().chain([HEAD.into()]) {
             self.open(&name, Access::Read)?.sync()?;
         }
         if self.disk.list(&self.root)?.iter().any(|name| name == ATTACHMENTS) {
@@ -143,9 +160,43 @@ impl Directory {
         Ok(self.disk.sync_dir(&self.path(SEGMENTS))?)
     }
 
-    /// Every segment, sealed or not, in ascending order.
+    pub fn files_of_segments(&self) -> Result<Listing> {
+        let names = self.disk.list(&self.path(SEGMENTS))?;
+        Ok(Listing {
+            ungrouped: names.iter().filter_map(|name| SegmentId::parse(name)).collect(),
+            groups: names.iter().filter_map(|name| GroupId::parse(name)).collect(),
+        })
+    }
+
+    /// Every segment that can be found, sealed or not, in ascending order.
     pub fn segments(&self) -> Result<Vec<SegmentId>> {
-        Ok(self.disk.list(&self.path(SEGMENTS))?.iter().filter_map(|name| SegmentId::parse(name)).collect())
+        let Listing { ungrouped: mut all, groups } = self.files_of_segments()?;
+        for id in groups {
+            all.extend(unless_unreadable(Group::open(self, id))?.flatten().iter().flat_map(Group::segments));
+        }
+        all.sort();
+        all.dedup();
+        Ok(all)
+    }
+
+    /// Opens a segment to read. Its own file is removed only once its group has it, so one of the two is found.
+    pub fn open_segment(&self, id: SegmentId) -> Result<Arc<dyn DiskFile>> {
+        match self.open(&id.name(), Access::Read) {
+            Err(Error::Io(error)) if error.kind() == ErrorKind::NotFound => {
+                Group::open(self, GroupId::of(id))?.and_then(|group| group.member(id)).ok_or(Error::Io(error))
+            }
+            opened => opened,
+        }
+    }
+
+    /// The name of the file that has a segment. A group whose table cannot be read may have any.
+    pub fn file_of(&self, id: SegmentId) -> Result<Option<String>> {
+        if self.size(&id.name())?.is_some() {
+            return Ok(Some(id.name()));
+        }
+        let group = unless_unreadable(Group::open(self, GroupId::of(id)))?;
+        let may_have = group.is_none_or(|group| group.is_some_and(|it| it.member(id).is_some()));
+        Ok(may_have.then(|| GroupId::of(id).name()))
     }
 
     pub fn corrupt(&self, name: &str, reason: &'static str) -> Error {
@@ -153,8 +204,8 @@ impl Directory {
     }
 
     /// Durably writes two copies of `value` over those in a small file. A crash may leave one of each.
-    pub fn overwrite(&self, name: &str, access: Access, value: &impl Serialize) -> Result<()> {
-        let (file, bytes) = (self.open(name, access)?, encode(value)?);
+    pub fn overwrite(&self, name: &str, access: Access, format: u32, value: &impl Serialize) -> Result<()> {
+        let (file, bytes) = (self.open(name, access)?, encode(format, value)?);
         file.write_at(&bytes, 0)?;
         file.write_at(&bytes, COPY_BYTES as u64)?;
         Ok(file.sync()?)
@@ -190,8 +241,8 @@ impl Directory {
 }
 
 /// One copy of a small file's contents.
-pub(crate) fn encode(value: &impl Serialize) -> Result<Vec<u8>> {
-    let mut bytes = postcard::to_extend(value, [&MAGIC[..], &FORMAT.to_le_bytes()].concat())?;
+pub(crate) fn encode(format: u32, value: &impl Serialize) -> Result<Vec<u8>> {
+    let mut bytes = postcard::to_extend(value, [&MAGIC[..], &format.to_le_bytes()].concat())?;
     bytes.extend(xxh3_64(&bytes).to_le_bytes());
     // The file's length then stays the same, which spares a sync a write.
     bytes.resize(bytes.len().next_multiple_of(64), 0);

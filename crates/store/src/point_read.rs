@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use larch_tree::{Found, Kind, Link, Node, Result};
 
+use crate::abridged::is_abridged;
 use crate::cache::{Name, Sought};
 use crate::segment::{Entry, split};
 use crate::store::Core;
@@ -53,6 +54,12 @@ impl Core {
             let name = Name::of(link.hash, link.place);
             if link.level == 0 && sought.is_some_and(|sought| self.cache.recall(sought, Some(name), value)) {
                 return Ok((Found::Copied, name));
+            }
+            if is_abridged(link.place)
+                && patience == Patience::Waits
+                && let Some(found) = self.find_abridged(&link, key, value)?
+            {
+                return Ok((found, name));
             }
             let stored = match patience {
                 Patience::Waits => self.stored(link.place).ok(),

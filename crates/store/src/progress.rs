@@ -3,6 +3,9 @@
 use crate::Store;
 use crate::segment::Segment;
 
+/// Stored bytes, for guessing a group's nodes without opening all its segments.
+const USUAL_NODE: u64 = 2000;
+
 /// How far one stage of long work has come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Progress {
@@ -36,10 +39,13 @@ impl Store {
     pub(crate) fn gauge<'a>(&self, stage: Stage, on_progress: OnProgress<'a>) -> impl Fn(u64) + use<'a> {
         let directory = &self.core.log.directory;
         // A segment that is unsealed or unreadable only makes the estimate worse.
-        let ids = on_progress.and_then(|_| directory.segments().ok()).unwrap_or_default();
-        let segments = ids.into_iter().filter_map(|id| Segment::open(directory, id).ok());
-        let (nodes, total) =
-            segments.fold((1, 0), |(nodes, bytes), it| (nodes + it.trailer.count as u64, bytes + it.size));
+        let files = on_progress.and_then(|_| directory.files_of_segments().ok()).unwrap_or_default();
+        let segments = files.ungrouped.into_iter().filter_map(|id| Segment::open(directory, id).ok());
+        let groups = files.groups.into_iter().filter_map(|id| directory.size(&id.name()).ok()?);
+        let sizes = segments
+            .map(|it| (it.trailer.count as u64, it.size))
+            .chain(groups.map(|size| (size / USUAL_NODE, size)));
+        let (nodes, total) = sizes.fold((1, 0), |(nodes, bytes), it| (nodes + it.0, bytes + it.1));
         move |reached| {
             if let Some(tell) = on_progress {
                 let done = u128::from(reached.min(nodes)) * u128::from(total) / u128::from(nodes);

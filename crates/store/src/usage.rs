@@ -22,11 +22,11 @@ pub struct Usage {
 }
 
 fn segment_bytes(directory: &Directory) -> Result<u64> {
-    directory.segments()?.iter().map(|id| Ok(directory.size(&id.name())?.unwrap_or(0))).sum()
+    directory.files_of_segments()?.names().map(|name| Ok(directory.size(&name)?.unwrap_or(0))).sum()
 }
 
 pub(crate) fn record_baseline(directory: &Directory) -> Result<()> {
-    directory.overwrite(BASELINE, Access::Create, &segment_bytes(directory)?)
+    directory.overwrite(BASELINE, Access::Create, crate::directory::FORMAT_2, &segment_bytes(directory)?)
 }
 
 impl Store {

@@ -22,13 +22,16 @@ const NODES_PER_ROUND: usize = 8192;
 const NODES_PER_TASK: usize = 64;
 
 /// A set of ordinals.
-#[derive(Default)]
+#[derive(Clone, Default, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Ordinals(Vec<u64>);
 
 impl Ordinals {
     /// Ascending.
     pub fn iter(&self) -> impl Iterator<Item = usize> + '_ {
-        (0..self.0.len() * 64).filter(|ordinal| self.0[ordinal / 64] & (1 << (ordinal % 64)) != 0)
+        self.0.iter().enumerate().flat_map(|(index, &word)| {
+            let rests = std::iter::successors(Some(word), |rest| Some(rest & rest.checked_sub(1)?));
+            rests.take_while(|rest| *rest != 0).map(move |rest| index * 64 + rest.trailing_zeros() as usize)
+        })
     }
 
     /// Returns whether the ordinal is new.
@@ -54,10 +57,14 @@ impl FromIterator<usize> for Ordinals {
 }
 
 /// A set of places.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Marks(pub HashMap<SegmentId, Ordinals, foldhash::fast::FixedState>);
 
 impl Marks {
+    pub fn count(&self) -> u64 {
+        self.0.values().map(|ordinals| ordinals.count() as u64).sum()
+    }
+
     pub fn contains(&self, place: Place) -> bool {
         let (segment, ordinal) = split(place);
         let word = self.0.get(&segment).and_then(|ordinals| ordinals.0.get(ordinal / 64));
@@ -145,6 +152,11 @@ impl<'a> Walk<'a> {
             bytes_read,
             has_wrong_bytes: false,
         }
+    }
+
+    /// Starts with the `marks` of some whole trees, and so goes into none of them.
+    pub fn after(self, marks: Marks) -> Walk<'a> {
+        Walk { reached: marks.count(), marks, ..self }
     }
 
     /// Adds trees to be marked. They may wait for others, so that many small ones share a round.

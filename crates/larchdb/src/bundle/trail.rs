@@ -36,7 +36,7 @@ pub struct Trail(Vec<(Hash, Vec<ShortId>)>);
 
 impl Trail {
     pub fn behind(session: &Session, newest: Ledger) -> Result<Trail> {
-        let mut kept: Vec<_> = LEDGERS.all(session).map_ok(|(_, it)| it.ledger).try_collect()?;
+        let mut kept: Vec<_> = LEDGERS.whole.all(session).map_ok(|(_, it)| it.ledger).try_collect()?;
         kept.sort_by_key(Ledger::len);
         let (mut chosen, mut furthest) = (Vec::new(), MOST_COMMITS);
         for ledger in kept {

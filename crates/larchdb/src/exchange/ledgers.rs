@@ -40,7 +40,7 @@ impl Exchange {
         let roots = if self.replica.duties().keeps_history {
             Vec::from_iter(previous)
         } else {
-            tables::LEDGERS.keys(session)?
+            tables::LEDGERS.whole.keys(session)?
         };
         for root in roots {
             if let Some(KeptLedger { ledger }) = tables::LEDGERS.get(session, &root)?

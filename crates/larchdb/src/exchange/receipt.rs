@@ -16,6 +16,7 @@ use crate::Result;
 use crate::encoding::encode;
 use crate::history::{CommitId, Mainline, MainlineId, tables};
 use crate::replica::commits::{CommitState, Commits};
+use crate::replica::steps::stored::StoredSteps;
 use crate::replica::{Holder, OwnWork, current};
 
 const SIGNED_AS: &str = "larch receipt";
@@ -94,7 +95,7 @@ impl Exchange {
     /// The commits of `question` that this depot lacks. `None` if it never had the mainline.
     pub fn lacking(&self, question: &Question) -> Result<Option<Vec<CommitId>>> {
         let session = self.replica.session()?;
-        if !question.mainline.map_or(Ok(true), |id| has_had(&session, id))? {
+        if !question.mainline.map_or(Ok(true), |id| has_had(&session, &self.shelf, id))? {
             return Ok(None);
         }
         let (commits, mut lacking) = (Commits::read(&session)?, Vec::new());
@@ -137,8 +138,15 @@ fn oldest_within(session: &Session, own: Mainline) -> Result<Mainline> {
     Ok(own)
 }
 
-fn has_had(session: &Session, id: MainlineId) -> Result<bool> {
-    Ok(current(session)?.mainline.id() == id
-        || tables::RETAINED.has(session, &id)?
-        || !steps_from(session, id)?.is_empty())
+/// A mainline that is more commits back than this is not sought in volumes, and the van then names its commits.
+const FURTHEST_RECALLED: u64 = 1 << 22;
+
+fn has_had(session: &Session, shelf: &larch_transfer::Shelf, id: MainlineId) -> Result<bool> {
+    let newest = current(session)?.mainline;
+    if newest.id() == id || tables::RETAINED.has(session, &id)? || !steps_from(session, id)?.is_empty() {
+        return Ok(true);
+    }
+    let mut stored = StoredSteps::read(session, shelf)?;
+    let commits = stored.commits_of_any(&[id], newest.ledger.len().saturating_sub(FURTHEST_RECALLED))?;
+    Ok(stored.from(id, commits)?.iter().any(|step| step.claim.starts_at(id)))
 }

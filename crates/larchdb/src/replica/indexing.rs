@@ -1,4 +1,4 @@
-//! When a depot works on its index of writers, its packs and its running totals.
+//! When a depot works on its index of writers, its packs, its old ledgers and its running totals.
 
 use super::{Lock, Replica};
 use crate::Result;
@@ -15,6 +15,7 @@ pub fn index_some(depot: &Replica) -> Result<bool> {
     Ok(!depot.room().is_tight_with(BYTES_PER_ROUND)?
         && (index::tend(&depot.session()?, Urgency::WhenDue)?
             || super::packing::pack_some(depot)?
+            || super::abridging::abridge_some(depot)?
             || super::totals::count_some(depot)?))
 }
 

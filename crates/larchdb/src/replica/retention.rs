@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use itertools::Itertools;
-use larch_store::{Batch, Collected, OnProgress, Session};
+use larch_store::{Batch, Collected, Collection, Leeway, OnProgress, Session};
 
 use super::coverage::Pin;
 use super::members::calendar::{ALL_EXPIRED, Expired};
@@ -12,13 +12,16 @@ use super::watch::passed;
 use super::{Lock, Replica, Settings, commit_if_any, current, undo};
 use crate::history::{Retained, exports, tables};
 use crate::limits::limits;
-use crate::tables::{APPLYING, BEFORE_LOSS, HEAD, NEXT, OVERNIGHT};
+use crate::tables::{APPLYING, BEFORE_LOSS, HEAD, LASTING, NEXT, OVERNIGHT};
 use crate::{Error, Result};
 
 /// About what one scattered edit costs while the version before it is kept: a leaf and its parent.
 pub const BYTES_PER_EDIT: u64 = 6000;
 /// A depot that has not published a step after this many seconds is not serving, and will publish many as one.
 const PUBLISHED_WITHIN: u64 = 3600;
+
+/// The collections of a smaller store write too little to matter.
+const WEARS_A_DISK: u64 = 1 << 30;
 
 /// For how long a device that stays away keeps its pin.
 const PINNED_DAYS: u32 = 90;
@@ -36,17 +39,29 @@ impl Replica {
 
     /// [`gc`](Replica::gc), telling how far it has come.
     pub fn gc_observed(&self, on_progress: OnProgress) -> Result<Collected> {
+        self.gc_with(Leeway::Narrow, on_progress)
+    }
+
+    /// [`gc`](Replica::gc), when nobody has asked for the room.
+    pub(crate) fn gc_unasked(&self) -> Result<Collected> {
+        self.gc_with(self.usual_leeway()?, None)
+    }
+
+    /// A large van spends its spare room on sparing its disk. A depot spends it on history.
+    pub(super) fn usual_leeway(&self) -> Result<Leeway> {
+        let is_wide = !self.duties().keeps_history && self.store().usage()?.disk_bytes >= WEARS_A_DISK;
+        Ok(if is_wide { Leeway::Wide } else { Leeway::Narrow })
+    }
+
+    fn gc_with(&self, leeway: Leeway, on_progress: OnProgress) -> Result<Collected> {
+        let collect = || self.store().collect_with(Collection { leeway, lasting: LASTING }, on_progress);
         self.attachments().sweep_if_able();
         // No history may give way to what a failed job has left behind. The next collection reports any failure.
-        let first = self
-            .room()
-            .space()?
-            .may_be_tight_from_garbage()
-            .then(|| self.store().collect_observed(on_progress));
+        let first = self.room().space()?.may_be_tight_from_garbage().then(collect);
         let freed_first = first.and_then(Result::ok).map_or(0, |it| it.freed_bytes);
         // A full disk may refuse the records that drop history, and collecting is how it gets room.
         let dropped = self.drop_old_history(false);
-        let collected = self.store().collect_observed(on_progress)?;
+        let collected = collect()?;
         let collected = if dropped.is_ok() {
             collected
         } else {
@@ -54,7 +69,7 @@ impl Replica {
                 Err(Error::Store(larch_store::Error::Full)) => self.drop_old_history(true)?,
                 dropped => dropped?,
             }
-            self.store().collect_observed(on_progress)?
+            collect()?
         };
         // Only now is it known whether the disk needs the room that copies take.
         let freed = self.room().give_up_copies(Need::NOTHING, on_progress)?;

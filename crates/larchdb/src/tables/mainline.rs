@@ -4,8 +4,13 @@ use larch_tree::Hash;
 
 use super::{Table, schema};
 use crate::history::index::{Tier, TierMerge};
-use crate::history::{CommitId, ForksIndexed, KeptLedger, MainlineId, Pair, Retained, Run, SlimJoins};
+use crate::history::{
+    CommitId, ForksIndexed, KeptLedger, KeptLedgers, MainlineId, Pair, Retained, Run, SlimJoins,
+};
 use crate::replica::{arrivals, heirs, inherited_dates, old_places, overnight, timeline, totals};
+
+/// Ledgers by root. They outlive their mainlines, because late commits name them.
+pub const LEDGERS: KeptLedgers = KeptLedgers { whole: WHOLE_LEDGERS };
 
 schema! {
     [tables::Unowned]
@@ -33,8 +38,8 @@ schema! {
     NEXT_FORGOTTEN = "next-forgotten", () => old_places::Milestone, Derived, Drop;
     /// No commit that has lost its place there came later than this.
     UNDATED_UNTIL = "undated-until", () => u64, Derived;
-    /// Ledgers by root. They outlive their mainlines, because late commits name them.
-    LEDGERS = "ledger/", Hash => KeptLedger, Derived, Drop;
+    /// Read them through [`LEDGERS`].
+    WHOLE_LEDGERS = "ledger/", Hash => KeptLedger, Derived, Drop;
     /// A depot's index of who wrote each key, under the complement of the mainline's number so
     /// that the newest comes first.
     RUNS = "run/", u64 => Run, Derived, Drop;

@@ -4,9 +4,12 @@ use larch_tree::Hash;
 use larch_trust::Certificate;
 
 use super::{Table, schema};
-use crate::history::KeptLedger;
 use crate::history::packs::{PackRecord, Packing};
+use crate::history::{KeptLedger, KeptLedgers};
 use crate::replica::rescue::packs::Loss;
+
+/// The ledgers that packed commits name.
+pub const PACKED_LEDGERS: KeptLedgers = KeptLedgers { whole: WHOLE_PACKED_LEDGERS };
 
 schema! {
     [history::packs]
@@ -22,8 +25,14 @@ schema! {
     PACK_LOSSES = "pack-loss/", Hash => Loss, Derived;
 
     [tables::Unowned]
-    /// The ledgers that packed commits name.
-    PACKED_LEDGERS = "packed-ledger/", Hash => KeptLedger, Derived, SetAside;
+    /// Read them through [`PACKED_LEDGERS`].
+    WHOLE_PACKED_LEDGERS = "packed-ledger/", Hash => KeptLedger, Derived, SetAside;
+
+    [replica::abridging]
+    /// Old ledgers as recipes. The store reads and writes these.
+    ABRIDGED = "abridged/", Hash => (), Derived, SetAside;
+    /// Each ledger of up to this length has been abridged, if it could be.
+    ABRIDGED_UP_TO = "abridging", () => u64, Derived;
 
     [replica::packing]
     PACKING = "packing", () => Packing, Derived, Drop;

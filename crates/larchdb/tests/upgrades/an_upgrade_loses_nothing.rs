@@ -1,4 +1,4 @@
-//! Opening a store of format 1 upgrades it, whatever interrupts that and whoever else has it open.
+//! Opening a store of an earlier format upgrades it, whatever interrupts that and whoever else has it open.
 #![allow(clippy::unwrap_used)]
 
 use crate::support;
@@ -73,6 +73,57 @@ fn power_fails_or_the_process_is_killed_at_every_operation() {
             assert_eq!(everything(&open(&disk).unwrap()), expected, "{name}, operation {operation}");
         }
     }
+}
+
+/// The format that each copy in `head` names. An earlier program refuses the store if either is newer than its own.
+fn formats(disk: &MemoryDisk) -> Vec<u8> {
+    disk.read(&Path::new(DIR).join("head"), u64::MAX).unwrap().chunks(4096).map(|copy| copy[8]).collect()
+}
+
+#[test]
+fn every_store_of_format_2_reaches_format_3_whenever_its_upgrade_is_cut() {
+    let fleets = [
+        ("format-2", ["depot-1", "van-1"].as_slice()),
+        ("release-0.2", &["depot-1", "van-1"]),
+        ("release-0.3", &["depot-1", "van-1", "tablet"]),
+        ("commit-49bbd794", &["depot", "van", "tablet"]),
+    ];
+    for (fleet, name) in fleets.iter().flat_map(|(fleet, names)| names.iter().map(move |name| (fleet, name)))
+    {
+        let old = MemoryDisk::new();
+        load(&fixture("..").join(fleet).join(name), &old, Path::new(DIR));
+        assert_eq!(formats(&old), [2, 2]);
+        let contents = |replica: &Replica| {
+            assert_eq!(replica.verify().unwrap().damaged, []);
+            [main_of(replica), home(replica).snapshot().unwrap()].map(|it| it.root())
+        };
+        let upgraded = old.copy();
+        let start = upgraded.operations();
+        let replica = open(&upgraded).unwrap();
+        let (operations, expected) = (upgraded.operations() - start, contents(&replica));
+        for (operation, is_power_lost) in (0..=operations).cartesian_product([false, true]) {
+            let disk = old.copy();
+            disk.power_off_after(operation);
+            drop(open(&disk));
+            let disk = disk.copy();
+            if is_power_lost {
+                disk.crash(operation);
+            }
+            assert_eq!(contents(&open(&disk).unwrap()), expected, "{fleet}/{name}, operation {operation}");
+            assert_eq!(formats(&disk), [3, 3]);
+        }
+    }
+}
+
+#[test]
+fn an_earlier_backup_keeps_its_format_until_it_is_written_to() {
+    let dir = tempfile::tempdir().unwrap();
+    copy_dir(&fixture("../commit-49bbd794/backup"), &dir.path().join("backup"));
+    let format = || fs::read(dir.path().join("backup/head")).unwrap()[8];
+    let backup = Replica::open(dir.path().join("backup")).unwrap();
+    assert_eq!((backup.verify().unwrap().damaged, format()), (Vec::new(), 2));
+    home(&backup).put("after", "the restore").unwrap();
+    assert_eq!(format(), 3);
 }
 
 #[test]

@@ -94,13 +94,13 @@ fn a_newer_disk_format_is_refused_and_left_alone() {
     let mut head = fs::read(fixture("van-1/head")).unwrap();
     // The magic bytes, the format, and a few bytes that only that format could read.
     head.truncate(15);
-    head[8] = 3;
+    head[8] = 4;
     head.extend(xxhash_rust::xxh3::xxh3_64(&head).to_le_bytes());
     fs::write(dir.path().join("head"), head).unwrap();
 
     let error = Replica::open(dir.path()).unwrap_err();
     assert_eq!(error.kind(), ErrorKind::Invalid);
-    assert_eq!(error.to_string(), "the store has format 3, which is newer than this program: upgrade Larch");
+    assert_eq!(error.to_string(), "the store has format 4, which is newer than this program: upgrade Larch");
     assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 1);
 }
 

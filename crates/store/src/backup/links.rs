@@ -16,7 +16,8 @@ impl Store {
     pub fn open_to_update(disk: Arc<dyn Disk>, dir: &Path) -> Result<Store> {
         let directory = Directory::new(disk.clone(), dir);
         let current = read_head(&directory)?.0.log;
-        let logs = directory.segments()?.into_iter().filter(|id| id.is_log() && *id >= current);
+        let logs =
+            directory.files_of_segments()?.ungrouped.into_iter().filter(|id| id.is_log() && *id >= current);
         let others = [HEAD, ACKNOWLEDGED, BASELINE, FIRST_FRAME, LOCK_FILE].map(String::from);
         logs.map(SegmentId::name).chain(others).try_for_each(|name| unshare(&directory, &name))?;
         Store::open(disk, dir)

@@ -1,5 +1,6 @@
 //! A copy of a store as it stood at one moment, made while it is in use.
 
+mod copying;
 mod links;
 mod update;
 
@@ -8,13 +9,11 @@ use std::path::Path;
 use larch_tree::Tree;
 
 use crate::catalog::Catalog;
-use crate::collect::{Haste, copy_live};
 use crate::directory::Directory;
 use crate::processes::Word;
 use crate::record::SetAside;
-use crate::segment::SegmentId;
 use crate::walk::Walk;
-use crate::{Batch, Error, Options, Result, Session, Store};
+use crate::{Batch, Options, Result, Session, Store};
 
 impl Store {
     /// Copies every record, and the nodes that they reach, into a new store in `dir`.
@@ -31,11 +30,7 @@ impl Store {
         Store::build(Directory::new(log.directory.disk.clone(), dir), Options::default(), |directory| {
             let mut walk = Walk::marking(&self.core);
             visit_records(&session, &mut changes, |trees| walk.mark(trees))?;
-            for (&id, live) in &walk.into_marks()?.0 {
-                if !copy_live(&self.core, directory, id, live, Haste::Full)? {
-                    return Err(damaged_node(&log.directory, id));
-                }
-            }
+            copying::copy_lacking(&self.core, directory, &walk.into_marks()?, None)?;
             crate::usage::record_baseline(directory)?;
             Ok((log.shared.get(Word::NextSegment), catalog_with(&session, changes)?))
         })
@@ -63,8 +58,4 @@ fn catalog_with(session: &Session, changes: Batch) -> Result<Catalog> {
         catalog.apply(catalog.admit(session, changes)?);
     }
     Ok(catalog)
-}
-
-fn damaged_node(directory: &Directory, id: SegmentId) -> Error {
-    directory.corrupt(&id.name(), "a node fails its checksum, and `larch verify --repair-from` may mend it")
 }

@@ -3,13 +3,11 @@
 //! A backup has each node at the place where its original has it, so only the places that it lacks are copied. Its
 //! records change last, in the one step that starts a new log. Until then it is the earlier backup, whole.
 
-use std::collections::BTreeMap;
-
 use itertools::Itertools;
 use larch_tree::{Link, Place};
 
-use super::damaged_node;
-use crate::collect::{Haste, copy_from, copy_live};
+use super::copying::copy_lacking;
+use crate::collect::{Haste, Survey};
 use crate::error::unless_unreadable;
 use crate::processes::Word;
 use crate::segment::{Entry, REWRITE, SegmentId};
@@ -53,6 +51,9 @@ impl Store {
                 _ = tidy(backup, &earlier, 0);
             }
         })?;
+        if self.has_newest_format()? && !backup.has_newest_format()? {
+            backup.raise_format()?;
+        }
         backup.restart_with(&session, changes)?;
         // The update is done, and the next one tries again.
         _ = tidy(backup, &live, copied / COPIED_PER_REWRITTEN).inspect_err(
@@ -124,7 +125,7 @@ fn copy_new(
     had: &mut Marks,
     is_due: &dyn Fn(u64) -> bool,
 ) -> Result<u64> {
-    let (none, mut new) = (Ordinals::default(), BTreeMap::new());
+    let (none, mut new) = (Ordinals::default(), Marks::default());
     for (&id, wanted) in &wanted.0 {
         if lists_all(source, target, id, wanted, had)? && !is_due(id.0.into()) {
             continue;
@@ -135,18 +136,11 @@ fn copy_new(
             }
         }
         let lacking = Ordinals::from_iter(wanted.iter().filter(|ordinal| !had.contains(id.place(*ordinal))));
-        new.extend((lacking.count() > 0).then_some((id, lacking)));
+        new.0.extend((lacking.count() > 0).then_some((id, lacking)));
     }
-    let (directory, mut bytes) = (&target.log.directory, 0);
-    for (id, lacking) in new {
-        let parts = [(target, had.0.get(&id).unwrap_or(&none)), (source, &lacking)];
-        if !copy_from(&parts, directory, id, Haste::Full)? {
-            return Err(damaged_node(&source.log.directory, id));
-        }
-        bytes += directory.size(&id.name())?.unwrap_or(0);
-    }
+    let written = copy_lacking(source, &target.log.directory, &new, Some((target, had)));
     target.segments.announce_rewrite();
-    Ok(bytes)
+    written
 }
 
 /// Removes the segments that have nothing `live`, and rewrites the emptiest of the rest within a `budget` of bytes.
@@ -157,24 +151,18 @@ fn tidy(backup: &Store, live: &Marks, mut budget: u64) -> Result<()> {
     if backup.open_sessions()?.is_some() {
         return Ok(());
     }
-    let (log, mut sizes) = (core.log.rows().0, Vec::<(SegmentId, u64, u64)>::new());
-    for id in directory.segments()?.into_iter().filter(|id| *id != log) {
-        let Some(ordinals) = live.0.get(&id) else {
-            directory.remove(&id.name())?;
-            continue;
-        };
-        let rows = ordinals.iter().map(|ordinal| core.locate(id.place(ordinal)));
-        let kept = rows.map_ok(|(_, row)| u64::from(row.len)).sum::<Result<u64>>()?;
-        sizes.push((id, kept, directory.size(&id.name())?.unwrap_or(0).saturating_sub(kept)));
-    }
-    let (all_kept, mut all_dead) = sizes.iter().fold((0, 0), |sum, it| (sum.0 + it.1, sum.1 + it.2));
-    sizes.sort_by_key(|(_, kept, dead)| kept * 1024 / (kept + dead).max(1));
-    for (id, kept, dead) in sizes {
-        if dead < kept / 4 || kept > budget && all_dead <= all_kept {
+    let (log, files) = (core.log.rows().0, directory.files_of_segments()?);
+    let Survey { dead, mut plans, .. } =
+        Survey::of(directory, &files, live, &mut Default::default(), |id| id != log)?;
+    dead.iter().try_for_each(|name| directory.remove(name))?;
+    let (all_kept, mut all_dead) = plans.iter().fold((0, 0), |sum, it| (sum.0 + it.kept, sum.1 + it.freed));
+    plans.sort_by_key(|plan| plan.kept * 1024 / (plan.kept + plan.freed).max(1));
+    for plan in plans {
+        if plan.freed < plan.kept / 4 || plan.kept > budget && all_dead <= all_kept {
             break;
         }
-        copy_live(core, directory, id, &live.0[&id], Haste::Full)?;
-        (budget, all_dead) = (budget.saturating_sub(kept), all_dead - dead);
+        plan.carry_out(core, Haste::Full)?;
+        (budget, all_dead) = (budget.saturating_sub(plan.kept), all_dead - plan.freed);
     }
     core.segments.announce_rewrite();
     directory.sync_segments()?;

@@ -9,7 +9,7 @@ use crate::directory::Directory;
 use crate::load::read_spans;
 use crate::nodes::map_batch;
 use crate::repair::find_unread;
-use crate::segment::{Entry, Rewrite, SegmentId};
+use crate::segment::{Entry, GroupId, Rewrite, SegmentId};
 use crate::store::Core;
 use crate::walk::Ordinals;
 
@@ -44,17 +44,37 @@ pub(crate) fn copy_live(
     live: &Ordinals,
     haste: Haste,
 ) -> Result<bool> {
-    copy_from(&[(from, live)], to, id, haste)
+    copy_from(&vec![(from, live)], to, id, haste)
 }
 
+/// The nodes of one segment, by the store that gives them.
+pub(crate) type Parts<'a> = Vec<(&'a Core, &'a Ordinals)>;
+
 /// The same, where each of several stores gives some of the nodes.
-pub(crate) fn copy_from(
-    parts: &[(&Core, &Ordinals)],
+pub(crate) fn copy_from(parts: &Parts, to: &Directory, id: SegmentId, haste: Haste) -> Result<bool> {
+    let mut rewrite = Rewrite::begin(to)?;
+    let is_intact = copy_into(&mut rewrite, parts, id, haste)?;
+    rewrite.finish(id, 0).map(|()| is_intact)
+}
+
+/// The same for all the ascending `members` of a group. Returns those that were not intact.
+pub(crate) fn copy_group(
+    members: &[(SegmentId, Parts)],
     to: &Directory,
-    id: SegmentId,
+    group: GroupId,
     haste: Haste,
-) -> Result<bool> {
-    let (mut rewrite, mut is_intact) = (Rewrite::begin(to, id)?, true);
+) -> Result<Vec<SegmentId>> {
+    let (mut rewrite, mut damaged) = (Rewrite::begin_group(to)?, Vec::new());
+    for (id, parts) in members {
+        let is_intact = copy_into(&mut rewrite, parts, *id, haste)?;
+        damaged.extend((!is_intact).then_some(*id));
+        rewrite.end_member(*id)?;
+    }
+    rewrite.finish_group(group).map(|()| damaged)
+}
+
+fn copy_into(rewrite: &mut Rewrite, parts: &Parts, id: SegmentId, haste: Haste) -> Result<bool> {
+    let mut is_intact = true;
     rewrite.is_gentle = haste == Haste::Gentle;
     let (mut ends, mut twins) = (HashMap::new(), Vec::new());
     let parts = parts.iter().map(|(from, live)| (*from, live.iter().collect_vec())).collect_vec();
@@ -78,7 +98,7 @@ pub(crate) fn copy_from(
         rewrite.append(&vec![0; apart as usize])?;
         rewrite.put(entry.ordinal, entry.fingerprint, &entry.stored)?;
     }
-    rewrite.finish(0).map(|()| is_intact)
+    Ok(is_intact)
 }
 
 fn read(from: &Core, id: SegmentId, ordinals: &[usize]) -> Result<Vec<Copied>> {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use super::Room;
+use super::{Memory, Room};
 use crate::catalog::Catalog;
 use crate::log::{History, Position};
 use crate::processes::{Pinned, Word};
@@ -37,7 +37,7 @@ impl Roots {
         let (end, pinned) = (appender.end(), core.log.pinned()?);
         drop(appender);
         // Listed again, since a log that was sealed after the first listing may hold roots too.
-        let logs = core.log.directory.segments()?.into_iter().filter(|id| id.is_log());
+        let logs = core.log.directory.files_of_segments()?.ungrouped.into_iter().filter(|id| id.is_log());
         let is_read = |id: &SegmentId| (pinned.oldest.log..end.log).contains(id) && pinned.contains(*id);
         let awaits_mend = pinned.oldest < core.log.shared.position(Word::Mended);
         Ok(Roots { end, awaits_mend, pinned_logs: logs.filter(is_read).collect(), pinned })
@@ -48,14 +48,20 @@ impl Roots {
     }
 
     /// Also gives the segments in which a node that is set aside cannot be read. Its children are likely to be there.
-    pub fn mark(&self, store: &Store, gauge: &dyn Fn(u64)) -> Result<(Marks, BTreeSet<SegmentId>)> {
+    pub fn mark(
+        &self,
+        store: &Store,
+        memory: &mut Memory,
+        gauge: &dyn Fn(u64),
+    ) -> Result<(Marks, BTreeSet<SegmentId>)> {
         let (directory, nodes) = (&store.core.log.directory, &store.session()?);
-        let mut walk = Walk::marking(&store.core);
-        (walk.gauge, walk.aside) = (gauge, SetAside::read(nodes)?);
         // A session may begin in the current log at any time, so all of it counts, whatever the pins say.
         let current = History::read(directory, self.end.at(0), self.end)?;
+        let left_aside = memory.mark_lasting(nodes, &current.first, gauge)?;
+        let mut walk = Walk::marking(&store.core).after(memory.marks.clone());
+        (walk.gauge, walk.aside) = (gauge, SetAside::read(nodes)?);
         walk.mark(&current.first.fold.trees())?;
-        for found in current.first.scan(nodes, b"", b"") {
+        for found in memory.other_records(nodes, &current.first).chain(left_aside.into_iter().map(Ok)) {
             let (name, record) = found?;
             walk.mark_record(&name, &record)?;
         }

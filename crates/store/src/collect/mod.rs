@@ -2,17 +2,33 @@
 
 mod copy;
 mod mark;
+mod memory;
+mod survey;
 mod sweep;
 
 use std::collections::BTreeSet;
 
-pub(crate) use copy::{Haste, copy_from, copy_live};
+pub(crate) use copy::{Haste, Parts, copy_from, copy_group, copy_live};
+pub(crate) use survey::{FEWEST_JOINING, Plan, Survey, joining};
+pub use sweep::Leeway;
 
+use self::memory::Memory;
+use crate::directory::Listing;
 use crate::log::Position;
 use crate::processes::Word;
 use crate::reserve::{Released, Reserve};
-use crate::segment::REWRITE;
+use crate::segment::{GroupId, REWRITE};
 use crate::{Error, OnProgress, Result, Stage, Store};
+
+/// How to collect.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Collection<'a> {
+    /// How much garbage may stay.
+    pub leeway: Leeway,
+    /// Prefixes of records that are many and seldom change, or whose trees seldom lose a node. In an old store, the next
+    /// collection with the same prefixes reads only what is new of them.
+    pub lasting: &'a [&'a str],
+}
 
 /// What a collection did.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -61,6 +77,15 @@ impl Store {
 
     /// [`collect`](Store::collect), telling how far it has come.
     pub fn collect_observed(&self, on_progress: OnProgress) -> Result<Collected> {
+        self.collect_with(Collection::default(), on_progress)
+    }
+
+    /// The same, in any manner.
+    pub fn collect_with(
+        &self,
+        Collection { leeway, lasting }: Collection,
+        on_progress: OnProgress,
+    ) -> Result<Collected> {
         let core = &*self.core;
         core.log.check_in_place()?;
         let _rewriting = core.rewrite_lock.lock()?;
@@ -69,17 +94,35 @@ impl Store {
         core.bulk.abandon_unused();
 
         // Listed before the pins are read: a segment is pinned before it exists, and until it is sealed.
-        let mut segments: BTreeSet<_> = core.log.directory.segments()?.into_iter().collect();
+        let Listing { ungrouped, groups } = core.log.directory.files_of_segments()?;
+        let mut segments = BTreeSet::from_iter(ungrouped);
         let roots = mark::Roots::take(core, &mut room, &mut segments)?;
-        let (marks, unread) = roots.mark(self, &self.gauge(Stage::Marking, on_progress))?;
-        let unpinned = segments.iter().copied().filter(|id| !roots.keeps_whole(*id) && !unread.contains(id));
-        let swept = sweep::sweep(core, &mut room, unpinned, &marks, on_progress);
+        // Only an old store has groups. One that is short of room wants even the garbage among its history freed.
+        let remembers = !groups.is_empty() && self.usage().is_ok_and(|it| it.free_bytes > it.disk_bytes / 4);
+        let mut memory = Memory::of(lasting);
+        if remembers {
+            memory.recall(&self.session()?)?;
+        }
+        let (marks, unread) = roots.mark(self, &mut memory, &self.gauge(Stage::Marking, on_progress))?;
+        let files = Listing { ungrouped: segments.iter().copied().collect(), groups };
+        let is_unpinned = |id| !roots.keeps_whole(id) && !unread.contains(&id);
+        let mut survey = Survey::of(&core.log.directory, &files, &marks, &mut memory.weights, is_unpinned)?;
+        if !self.has_newest_format()? {
+            survey.forbid_groups();
+        }
+        let swept = sweep::sweep(core, &mut room, survey, leeway, on_progress);
         core.log.directory.remove(REWRITE)?;
 
         let mut collected = swept?;
-        collected.live_nodes = marks.0.values().map(|ordinals| ordinals.count() as u64).sum();
-        let missing = marks.0.keys().filter(|id| !segments.contains(id) && !roots.keeps_whole(**id));
+        collected.live_nodes = marks.count();
+        let has_file = |id| segments.contains(&id) || files.groups.binary_search(&GroupId::of(id)).is_ok();
+        let missing = marks.0.keys().filter(|id| !has_file(**id) && !roots.keeps_whole(**id));
         collected.damaged_segments += missing.count() as u64;
+        // If this fails, the marks that were stored before are still true.
+        match if remembers { memory.store(&self.session()?) } else { self.forget_marks() } {
+            Ok(()) | Err(Error::Full) => {}
+            Err(error) => return Err(error),
+        }
         match room.run(|| crate::usage::record_baseline(&core.log.directory)) {
             Ok(()) | Err(Error::Full) => Ok(collected),
             Err(error) => Err(error),

@@ -11,7 +11,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::Position;
 use super::append::Appender;
 use super::frame::{Survey, first_frame_end};
-use crate::directory::{Directory, encode};
+use crate::directory::{Directory, FORMAT, FORMAT_2, encode};
 use crate::error::{unless_damaged, unless_unreadable};
 use crate::processes::{Shared, Word};
 use crate::segment::{MAX_FILE, Segment, SegmentId};
@@ -42,16 +42,28 @@ pub(crate) fn read_head(directory: &Directory) -> Result<(Position, u32)> {
     }
 }
 
+/// Keeps the format, so that an older program can still open a store that has only been read.
 pub(super) fn write_head(directory: &Directory, start: Position) -> Result<()> {
-    directory.overwrite(HEAD, Access::Write, &start)
+    let format = read_head(directory).map_or(FORMAT, |(_, format)| format.max(FORMAT_2));
+    directory.overwrite(HEAD, Access::Write, format, &start)
 }
 
 impl Appender<'_> {
     /// Writes the head of a store whose files are known to be durable.
     pub(super) fn write_head(&self, start: Position) -> Result<()> {
         write_head(&self.log.directory, start)?;
-        self.log.shared.set(Word::OwnHead, head_stamp(&self.log.directory)?)?;
-        Ok(())
+        self.claim_head()
+    }
+
+    pub fn raise_format(&self) -> Result<()> {
+        self.catch_up()?;
+        let (start, _) = read_head(&self.log.directory)?;
+        self.log.directory.overwrite(HEAD, Access::Write, FORMAT, &start)?;
+        self.claim_head()
+    }
+
+    fn claim_head(&self) -> Result<()> {
+        Ok(self.log.shared.set(Word::OwnHead, head_stamp(&self.log.directory)?)?)
     }
 }
 
@@ -92,7 +104,7 @@ impl Acknowledged {
     }
 
     pub fn note(&self, durable: Position) {
-        if let (Some(file), Ok(bytes)) = (&self.0, encode(&durable)) {
+        if let (Some(file), Ok(bytes)) = (&self.0, encode(FORMAT_2, &durable)) {
             let _ = file.write_at(&bytes, 0);
         }
     }
@@ -121,7 +133,7 @@ pub(super) fn find_current(
 }
 
 pub(super) fn logs_newest_first(directory: &Directory) -> Result<impl Iterator<Item = SegmentId> + use<>> {
-    Ok(directory.segments()?.into_iter().rev().filter(|id| id.is_log()))
+    Ok(directory.files_of_segments()?.ungrouped.into_iter().rev().filter(|id| id.is_log()))
 }
 
 /// A rotation that was cut short leaves a log too, but nothing follows a first frame until the head names it.

@@ -29,7 +29,7 @@ pub(super) struct Lookout {
 
 impl Lookout {
     pub fn new(directory: &Directory, first_log: SegmentId) -> Result<Lookout> {
-        let is_old = directory.is_read_only && read_head(directory)?.1 < crate::directory::FORMAT;
+        let is_old = directory.is_read_only && read_head(directory)?.1 < crate::directory::FORMAT_2;
         let stale = if is_old { Acknowledged::read(directory)? } else { None };
         Ok(Lookout { opened: Instant::now(), next_look: LOOK_EVERY.into(), first_log, stale })
     }

@@ -11,7 +11,7 @@ use super::head::{Acknowledged, HEAD, find_current, read_head, sync_if_foreign, 
 use super::in_place::Lookout;
 use super::upgrade::upgrade;
 use super::{Log, Position, Tail};
-use crate::directory::{Directory, FORMAT, read_range};
+use crate::directory::{Directory, FORMAT_2, read_range};
 use crate::processes::{DOOR, FairLock, LOCK_FILE, LockFile, Pins, PlainLock, Shared, Word};
 use crate::reserve::Reserve;
 use crate::segment::SegmentId;
@@ -126,7 +126,7 @@ fn read_log(
 /// It changes no byte of a sound frame, so it can be cut short and run again.
 fn recover(directory: &Directory, options: &Options, shared: &Shared) -> Result<Tail> {
     let ((named, format), is_writable) = (read_head(directory)?, !directory.is_read_only);
-    let acknowledged = Acknowledged::read(directory)?.filter(|_| format == FORMAT);
+    let acknowledged = Acknowledged::read(directory)?.filter(|_| format >= FORMAT_2);
     let start = find_current(directory, named, acknowledged)?;
     let (mut tail, survey) = read_log(directory, start, acknowledged)?;
     if start != named && is_writable {

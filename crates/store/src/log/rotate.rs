@@ -44,7 +44,7 @@ pub(crate) fn create_first(
     let id = SegmentId(2 * number as u32);
     let start = begin(directory, &*directory.create_afresh(&id.name())?, id, number + 1, catalog, options)?;
     directory.sync_segments()?;
-    directory.overwrite(DRAFT_HEAD, Access::Write, &start)?;
+    directory.overwrite(DRAFT_HEAD, Access::Write, crate::FORMAT, &start)?;
     directory.rename(DRAFT_HEAD, HEAD)
 }
 

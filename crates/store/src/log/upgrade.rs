@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use super::Log;
 use super::head::{ACKNOWLEDGED, read_head, write_head};
 use super::rotate::FIRST_FRAME;
-use crate::directory::{Directory, FORMAT, RUN};
+use crate::directory::{Directory, FORMAT_2, RUN};
 use crate::processes::LOCK_FILE;
 use crate::{Access, Error, Guard, Lock, Result};
 
@@ -19,12 +19,12 @@ const TRY_EVERY: Duration = Duration::from_millis(20);
 /// The caller holds the door, and no other process of this format has the store open.
 pub(super) fn upgrade(directory: &Directory) -> Result<()> {
     // The old door goes last, so if it is still there, an earlier try may have failed to sync the head.
-    if read_head(directory)?.1 == FORMAT && directory.size(OLD_DOOR)?.is_none() {
+    if read_head(directory)?.1 >= FORMAT_2 && directory.size(OLD_DOOR)?.is_none() {
         return Ok(());
     }
     without_old_processes(directory, || {
         let (start, format) = read_head(directory)?;
-        if format < FORMAT {
+        if format < FORMAT_2 {
             // It tells of another log, if an old backup was copied over a newer store.
             directory.remove(ACKNOWLEDGED)?;
             directory.sync_root()?;

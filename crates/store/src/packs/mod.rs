@@ -17,7 +17,7 @@ use crate::catalog::Catalog;
 use crate::{Batch, Record, Result, Session};
 
 /// What the names of the records that hold packs start with.
-const PACKS: &str = "pack/";
+pub(crate) const PACKS: &str = "pack/";
 /// A record is cut into parts that stay inside a leaf, so that a collection need not read any leaf.
 const PART_BYTES: usize = 2000;
 const STEM_BYTES: usize = 7;

@@ -3,14 +3,12 @@
 //! So such a tree can be read through any session, for as long as its record is packed. One that is committed is
 //! written then, as other nodes in memory are.
 
-use std::sync::Arc;
-
-use larch_tree::{Link, Node, Nodes, Place};
-use parking_lot::Mutex;
+use larch_tree::{Link, Node, Place};
 
 use super::{Pack, Stem, codec};
 use crate::nodes::OnThisThread;
 use crate::store::Core;
+use crate::workbench::{Made, Workbench};
 use crate::{Record, Result};
 
 /// The upper bit is that of all nodes in memory.
@@ -22,49 +20,18 @@ pub(crate) fn is_rebuilt(place: Place) -> bool {
     place.0 & REBUILT == REBUILT
 }
 
-/// Takes the nodes of one record.
-struct Workbench {
-    stem: Stem,
-    nodes: Mutex<Vec<Arc<Node>>>,
-}
-
-impl Workbench {
-    fn place(&self, number: usize) -> Place {
-        Place(REBUILT | self.stem.0 << NUMBER_BITS | (number as u64 % (1 << NUMBER_BITS)))
-    }
-
-    fn find(&self, link: &Link) -> Option<Arc<Node>> {
-        self.nodes.lock().iter().find(|node| node.is_named_by(link)).cloned()
-    }
-}
-
-impl Nodes for Workbench {
-    fn read(&self, link: &Link) -> larch_tree::Result<Arc<Node>> {
-        self.find(link).ok_or(in_no_pack(link))
-    }
-
-    fn write(&self, nodes: &[Arc<Node>]) -> larch_tree::Result<Vec<Place>> {
-        let mut all = self.nodes.lock();
-        let first = all.len();
-        all.extend_from_slice(nodes);
-        Ok((first..all.len()).map(|number| self.place(number)).collect())
-    }
-}
-
-fn in_no_pack(link: &Link) -> larch_tree::Error {
-    larch_tree::Error::Damaged { hash: link.hash, reason: "no pack has it" }
+/// The record that `bytes` stand for, and its nodes.
+fn make(stem: Stem, bytes: &[u8]) -> Option<(Record, Made)> {
+    let place =
+        |number, _: &Node| Place(REBUILT | stem.0 << NUMBER_BITS | (number as u64 % (1 << NUMBER_BITS)));
+    let bench = Workbench::new(&place, None);
+    Some((codec::decode(&bench, bytes)?, bench.into_nodes()))
 }
 
 impl Core {
     pub(super) fn unpack(&self, stem: Stem, bytes: &[u8]) -> Option<Record> {
-        self.unpack_on(&Workbench { stem, nodes: Mutex::default() }, bytes)
-    }
-
-    fn unpack_on(&self, bench: &Workbench, bytes: &[u8]) -> Option<Record> {
-        let record = codec::decode(bench, bytes)?;
-        for (number, node) in bench.nodes.lock().iter().enumerate() {
-            self.cache.insert(bench.place(number), node.clone());
-        }
+        let (record, nodes) = make(stem, bytes)?;
+        nodes.into_iter().for_each(|(place, node)| self.cache.insert(place, node));
         Some(record)
     }
 
@@ -74,11 +41,12 @@ impl Core {
         let (_pin, catalog) = self.log.snapshot()?;
         let pack = Pack::covering(&catalog, &nodes, stem)?;
         for item in pack.records(&nodes, &stem.bytes()) {
-            let bench = Workbench { stem, nodes: Mutex::default() };
-            if let Some(node) = self.unpack_on(&bench, &item?.1).and_then(|_| bench.find(link)) {
-                return Ok(Node::clone(&node));
+            let (_, made) = make(stem, &item?.1).unwrap_or_default();
+            made.iter().for_each(|(place, node)| self.cache.insert(*place, node.clone()));
+            if let Some((_, node)) = made.iter().find(|(_, node)| node.is_named_by(link)) {
+                return Ok(Node::clone(node));
             }
         }
-        Err(in_no_pack(link).into())
+        Err(larch_tree::Error::Damaged { hash: link.hash, reason: "no pack has it" }.into())
     }
 }

@@ -42,6 +42,9 @@ impl Store {
             nodes.push((damage.link, node));
         }
         let _rewriting = self.core.rewrite_lock.lock()?;
+        if nodes.iter().any(|(link, _)| link.has_children()) {
+            self.forget_marks()?;
+        }
         self.core.log.appender()?.seal()?;
         self.restore_footers(nodes.iter().map(|(link, _)| *link))?;
         nodes.chunks(MEND_BATCH).try_for_each(|batch| self.mend_batch(batch, shunned))

@@ -5,10 +5,10 @@ use std::collections::HashSet;
 use larch_tree::{Link, Place};
 
 use super::unread::keep_unread;
+use crate::Result;
 use crate::directory::{Directory, read_around_damage};
-use crate::error::unless_unreadable;
+use crate::error::{unless_damaged, unless_unreadable};
 use crate::segment::{Entry, MAX_FILE, Rewrite, Row, Segment, SegmentId, fingerprint, split};
-use crate::{Access, Result};
 
 /// What can be read of a sealed segment, which may be nothing.
 pub(super) struct Remains {
@@ -27,8 +27,8 @@ impl Remains {
     pub fn read(directory: &Directory, id: SegmentId) -> Result<Remains> {
         let (bytes, rows, refound) = Default::default();
         let mut remains = Remains { id, bytes, rows, refound, frames_end: 0, has_gaps: false };
-        let Some(size) = directory.size(&id.name())? else { return Ok(remains) };
-        let mut end = size.min(MAX_FILE.into()) as u32;
+        let Some(file) = unless_damaged(directory.open_segment(id))? else { return Ok(remains) };
+        let mut end = file.size()?.min(MAX_FILE.into()) as u32;
         match unless_unreadable(Segment::open(directory, id))? {
             None => remains.has_gaps = true,
             Some(old) => {
@@ -40,7 +40,7 @@ impl Remains {
                 }
             }
         }
-        let (bytes, has_gaps) = read_around_damage(&*directory.open(&id.name(), Access::Read)?, 0, end)?;
+        let (bytes, has_gaps) = read_around_damage(&*file, 0, end)?;
         (remains.bytes, remains.has_gaps) = (bytes, remains.has_gaps || has_gaps);
         remains.find_entries();
         Ok(remains)
@@ -83,7 +83,7 @@ impl Remains {
 
     /// Replaces the segment with these remains and `entries`.
     pub fn write_with(self, directory: &Directory, entries: &[(Place, Entry)]) -> Result<()> {
-        let mut rewrite = Rewrite::begin(directory, self.id)?;
+        let mut rewrite = Rewrite::begin(directory)?;
         rewrite.append(&self.bytes)?;
         rewrite.rows = self.rows;
         if self.has_gaps {
@@ -94,6 +94,6 @@ impl Remains {
             entry.write(*place, &mut stored);
             rewrite.put(split(*place).1, entry.fingerprint, &stored)?;
         }
-        rewrite.finish(self.frames_end)
+        rewrite.finish(self.id, self.frames_end)
     }
 }

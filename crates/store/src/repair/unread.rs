@@ -1,10 +1,12 @@
 //! The old files of segments that a mend could not read whole. What it missed is looked for in them.
 
+use std::sync::Arc;
+
 use larch_tree::Place;
 
 use crate::directory::Directory;
-use crate::segment::{Entry, Row, Segment, SegmentId, split};
-use crate::{Access, Result};
+use crate::segment::{Entry, Group, GroupId, Row, Segment, SegmentId, split};
+use crate::{Access, DiskFile, Result};
 
 /// Followed by the segment's number, and by a count.
 const UNREAD: &str = "unread-";
@@ -21,7 +23,13 @@ pub(super) fn keep_unread(directory: &Directory, id: SegmentId) -> Result<()> {
     while directory.size(&name(id, count))?.is_some() {
         count += 1;
     }
-    directory.keep_as(&id.name(), &name(id, count))
+    directory.file_of(id)?.map_or(Ok(()), |file| directory.keep_as(&file, &name(id, count)))
+}
+
+/// A kept file is the segment's own, or its group's.
+fn in_kept_file(file: Arc<dyn DiskFile>, id: SegmentId) -> Option<Segment> {
+    let alone = |file| Segment::in_file(file, id, 0).ok()?;
+    alone(file.clone()).or_else(|| alone(Group::in_file(file, GroupId::of(id)).ok()??.member(id)?))
 }
 
 /// Notes that the children which a mend gave empty places in segment `id` may be in a kept file, if there is one.
@@ -49,10 +57,10 @@ pub(crate) fn find_unread(directory: &Directory, place: Place, fingerprint: u64)
         Entry::is_intact(&stored, row.fingerprint, place).then_some((row, stored))
     };
     let mut own = (0..).map_while(|count| directory.open(&name(id, count), Access::Read).ok());
-    own.find_map(|file| read(&Segment::in_file(file, id, 0).ok()??, place)).or_else(|| {
+    own.find_map(|file| read(&in_kept_file(file, id)?, place)).or_else(|| {
         directory.size(&format!("{UNPLACED}{}", id.0)).ok()??;
         kept_files(directory).ok()?.into_iter().find_map(|(other, name)| {
-            let segment = Segment::in_file(directory.open(&name, Access::Read).ok()?, other, 0).ok()??;
+            let segment = in_kept_file(directory.open(&name, Access::Read).ok()?, other)?;
             let is_sought = |it: &usize| segment.row(*it).is_ok_and(|row| row.fingerprint == fingerprint);
             let found = other.place((0..segment.ordinal_limit()).find(is_sought)?);
             let (row, mut stored) = read(&segment, found)?;
@@ -64,7 +72,7 @@ pub(crate) fn find_unread(directory: &Directory, place: Place, fingerprint: u64)
 
 /// Removes the kept files that no segment can need.
 pub(crate) fn remove_unread(directory: &Directory) -> Result<()> {
-    let is_gone = |id: SegmentId| directory.size(&id.name()).map(|size| size.is_none());
+    let is_gone = |id: SegmentId| directory.file_of(id).map(|file| file.is_none());
     for name in directory.disk.list(&directory.root)? {
         if let Some(id) = name.strip_prefix(UNPLACED).and_then(|number| number.parse().ok()) {
             if !is_gone(SegmentId(id))? {

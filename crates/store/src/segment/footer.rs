@@ -84,6 +84,14 @@ pub(crate) fn write_footer(
     rows: &[Row],
     frames_end: u32,
 ) -> Result<()> {
+    let bytes = encode_footer(id, offset, rows, frames_end);
+    file.write_at(&bytes, offset.into())?;
+    // Even if the size seems right: a sync that failed may have lost an earlier cut, and the footer must end the file.
+    file.set_len(u64::from(offset) + bytes.len() as u64)?;
+    Ok(file.sync()?)
+}
+
+pub(super) fn encode_footer(id: SegmentId, offset: u32, rows: &[Row], frames_end: u32) -> Vec<u8> {
     let is_used = |row: &Row| *row != Row::default();
     let nodes = rows.iter().filter(|row| is_used(row)).count();
     let (is_thin, length) = (is_thin(nodes, rows.len()), footer_bytes(nodes, rows.len()));
@@ -98,10 +106,7 @@ pub(crate) fn write_footer(
     }
     let count = if is_thin { nodes as u32 | THIN } else { rows.len() as u32 };
     bytes.extend(trailer_bytes(id, count, frames_end, size).repeat(2));
-    file.write_at(&bytes, offset.into())?;
-    // Even if the size seems right: a sync that failed may have lost an earlier cut, and the footer must end the file.
-    file.set_len(size)?;
-    Ok(file.sync()?)
+    bytes
 }
 
 impl Trailer {

@@ -12,7 +12,7 @@ use super::SegmentId;
 use super::footer::{ROW, Row, Trailer};
 use super::spans::{BLOCK_ROWS, Spans};
 use crate::directory::{Directory, read_range};
-use crate::{Access, DiskFile, Result};
+use crate::{DiskFile, Result};
 
 /// A whole footer costs about as much to read as this many of its blocks do one by one.
 const MISSES_BEFORE_WHOLE: usize = 4;
@@ -44,7 +44,7 @@ impl Segment {
 
     /// It keeps the spans that it reads only if all of them would fit in `room` bytes.
     pub(super) fn open_within(directory: &Directory, id: SegmentId, room: usize) -> Result<Segment> {
-        let file = directory.open(&id.name(), Access::Read)?;
+        let file = directory.open_segment(id)?;
         Segment::in_file(file, id, room)?.ok_or_else(|| directory.corrupt(&id.name(), "no footer"))
     }
 

@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 
-use larch_store::{Batch, Disk, Progress, Stage};
+use larch_store::{Batch, Disk, Leeway, Progress, Stage};
 use larch_tree::Tree;
 
 use crate::support::*;
@@ -120,7 +120,7 @@ fn an_error_while_marking_removes_nothing() {
 }
 
 /// The largest size after any of 100 nights, and what they copied for each byte that they wrote.
-fn age(free_room: Option<u64>) -> (f64, f64) {
+fn age(free_room: Option<u64>, leeway: Leeway) -> (f64, f64) {
     let (disk, store) = new_store();
     save(&store, "head", &entries(0..30_000, 0)).unwrap();
     store.collect().unwrap();
@@ -134,7 +134,7 @@ fn age(free_room: Option<u64>) -> (f64, f64) {
         disk.set_capacity(free_room.map(|room| disk.used_bytes() + room));
         let to_copy = Cell::new(0);
         let note = |it: Progress| to_copy.set(if it.stage == Stage::Compacting { it.total } else { 0 });
-        store.collect_observed(Some(&note)).unwrap();
+        store.collect_with(larch_store::Collection { leeway, ..Default::default() }, Some(&note)).unwrap();
         copied += to_copy.get();
         largest = largest.max(store.usage().unwrap().disk_bytes);
     }
@@ -143,15 +143,23 @@ fn age(free_room: Option<u64>) -> (f64, f64) {
 
 #[test]
 fn the_size_after_each_night_levels_off_for_little_copying() {
-    let (size, copied) = age(None);
+    let (size, copied) = age(None, Leeway::Narrow);
     assert!(size < 1.26 && copied < 0.4, "{size} of the live data, copying {copied} times what was written");
 }
 
 #[test]
 fn a_disk_that_is_nearly_full_keeps_less_that_is_dead() {
     // Room for any one segment, and for a tenth of the live data.
-    let (size, _) = age(Some(300 << 10));
-    assert!(size < 7.0 / 6.0, "{size} of the live data");
+    for leeway in [Leeway::Narrow, Leeway::Wide] {
+        let (size, _) = age(Some(300 << 10), leeway);
+        assert!(size < 7.0 / 6.0, "{size} of the live data");
+    }
+}
+
+#[test]
+fn a_wide_leeway_takes_at_most_twice_the_room_and_copies_far_less() {
+    let (size, copied) = age(None, Leeway::Wide);
+    assert!(size < 2.01 && copied < 0.07, "{size} of the live data, copying {copied} times what was written");
 }
 
 #[test]

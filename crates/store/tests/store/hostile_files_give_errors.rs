@@ -69,11 +69,11 @@ fn a_newer_format_is_refused_untouched() {
     let (disk, store) = new_store();
     drop(store);
     let path = Path::new(DIR).join("head");
-    let mut head = b"larchdb\n\x03\0\0\0 whatever comes next".to_vec();
+    let mut head = b"larchdb\n\x04\0\0\0 whatever comes next".to_vec();
     head.extend(xxhash_rust::xxh3::xxh3_64(&head).to_le_bytes());
     disk.open(&path, Access::Write).unwrap().write_at(&head, 0).unwrap();
     let before = disk.operations();
-    assert!(matches!(open(&disk), Err(Error::NewerFormat(3))));
+    assert!(matches!(open(&disk), Err(Error::NewerFormat(4))));
     assert_eq!(disk.operations(), before);
 }
 

@@ -26,6 +26,12 @@ pub struct Packing {
     reached: Option<CommitId>,
 }
 
+impl Packing {
+    pub fn commits_done(&self) -> u64 {
+        self.done.len()
+    }
+}
+
 impl Stored for Packing {
     fn trees(&mut self) -> Vec<&mut Tree> {
         vec![&mut self.done.0, &mut self.goal.0]

@@ -5,8 +5,8 @@ mod choosing;
 mod form;
 mod outlines;
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use itertools::{EitherOrBoth, Itertools};
@@ -67,9 +67,29 @@ impl HeldCommits {
 
     /// The same, as they are read.
     pub fn ids(self, session: &Session) -> Result<impl Iterator<Item = Result<CommitId>>> {
-        let packed = session.packs()?.into_iter().flat_map(|pack| pack.keys(session));
-        let packed = packed.map(|key| CommitId::from_bytes(&key?));
-        Ok(join(packed, UNPACKED.all(session).map_ok(|(id, _)| id), Ord::cmp).map_ok(EitherOrBoth::into_left))
+        Ok(self.ids_in(session, session.packs()?.into_iter()))
+    }
+
+    /// Those of some `packs`, and all that are in none.
+    fn ids_in(
+        self,
+        session: &Session,
+        packs: impl Iterator<Item = larch_store::Pack>,
+    ) -> impl Iterator<Item = Result<CommitId>> {
+        let packed = packs.flat_map(|pack| pack.keys(session)).map(|key| CommitId::from_bytes(&key?));
+        join(packed, UNPACKED.all(session).map_ok(|(id, _)| id), Ord::cmp).map_ok(EitherOrBoth::into_left)
+    }
+
+    /// Those that `session` has and `other` lacks, ascending. It reads no pack that the two have in common.
+    pub fn only_in<'a>(
+        self,
+        session: &'a Session,
+        other: &'a Session,
+    ) -> Result<impl Iterator<Item = Result<CommitId>>> {
+        let theirs: BTreeSet<_> = other.packs()?.iter().map(|pack| pack.tree.hash()).collect();
+        let own = session.packs()?.into_iter().filter(move |pack| !theirs.contains(&pack.tree.hash()));
+        let ids = self.ids_in(session, own);
+        Ok(ids.map(move |id| id.and_then(|id| Ok((!self.has(other, &id)?).then_some(id)))).flatten_ok())
     }
 
     /// In no order. One that damage has had fetched again may come twice.

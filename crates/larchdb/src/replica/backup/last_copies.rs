@@ -116,15 +116,9 @@ impl Comparison<'_> {
         let (replica, now, then) = (self.replica, self.now, &self.then);
         let (ledger, needed) = (current(now)?.mainline.ledger, self.unmerged_work()?);
         let merged_then = current(then)?.mainline.ledger;
-        let mut here = tables::COMMITS.ids(now)?.peekable();
-        for id in tables::COMMITS.ids(then)? {
-            let (id, mut is_here) = (id?, false);
-            while let Some(next) = here.next_if(|next| next.as_ref().map_or(true, |next| *next <= id)) {
-                is_here = next? == id;
-            }
-            let is_lost = if is_here {
-                false
-            } else if ledger.lists(now, id)? {
+        for id in tables::COMMITS.only_in(then, now)? {
+            let id = id?;
+            let is_lost = if ledger.lists(now, id)? {
                 // A van lets go of what has merged.
                 replica.duties().keeps_history && ledger.has_merged(now, id)?
             } else if self.descent == Descent::Unbroken {

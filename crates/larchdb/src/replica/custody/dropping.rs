@@ -161,8 +161,8 @@ fn drop_ledgers(session: &Session, batch: &mut Batch, mut named: BTreeSet<Hash>)
     named.extend(of_mainlines);
     // A bundle names it, in case the depots forked in the night.
     named.extend(OVERNIGHT.get(session, &())?.map(|night| night.ledger));
-    for unused in tables::LEDGERS.keys(session)?.iter().filter(|hash| !named.contains(hash)) {
-        tables::LEDGERS.remove(batch, unused);
+    for unused in tables::LEDGERS.whole.keys(session)?.iter().filter(|hash| !named.contains(hash)) {
+        tables::LEDGERS.whole.remove(batch, unused);
     }
     Ok(())
 }

@@ -39,9 +39,9 @@ const STEPS: &[Step] = &[
     |session, batch| if_readable(replaced_saves::carry_or_tag(session, batch)),
 ];
 
-/// Grows with each step and each rule of merging, and a release refuses a store of a later edition. So none replays a
+/// Grows with each step, each rule of merging and each format of the store, and a release refuses a store of a later edition. So none replays a
 /// merged commit whose rules it does not know.
-const EDITION: u16 = (STEPS.len() + Rules::KNOWN_COUNT) as u16;
+const EDITION: u16 = (STEPS.len() + Rules::KNOWN_COUNT) as u16 + larch_store::FORMAT as u16;
 
 pub fn mark_as_device(session: &Session, batch: &mut Batch, is_device: bool) -> Result<()> {
     Progress { is_device, ..Progress::read(session)? }.write(batch);
@@ -65,7 +65,7 @@ pub fn migrated(store: Store) -> Result<Store> {
         store.mend_catalog()?;
     }
     drop(session);
-    if Progress::read(&store.session()?)?.is_complete() || store.is_read_only() {
+    if is_upgraded(&store)? || store.is_read_only() {
         return Ok(store);
     }
     let _alone = Lock::Migration.take(&store)?;
@@ -99,11 +99,18 @@ pub fn put_off(store: Store) -> Result<Store> {
     Ok(store)
 }
 
+fn is_upgraded(store: &Store) -> Result<bool> {
+    Ok(Progress::read(&store.session()?)?.is_complete() && store.has_newest_format()?)
+}
+
 fn run_steps(store: &Store) -> Result<()> {
-    if Progress::read(&store.session()?)?.is_complete() {
+    if is_upgraded(store)? {
         return Ok(());
     }
     let _no_older_program = store.shut_out_all_but(EDITION)?;
+    if !store.has_newest_format()? {
+        store.raise_format()?;
+    }
     let mut progress = Progress { edition: EDITION, ..Progress::read(&store.session()?)? };
     loop {
         let (session, mut batch) = (store.session()?, Batch::default());

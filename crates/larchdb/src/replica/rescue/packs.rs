@@ -9,7 +9,7 @@ use std::ops::Bound;
 
 use bytes::Bytes;
 use itertools::Itertools;
-use larch_store::{Batch, Damage, Pack, Session};
+use larch_store::{Batch, Damage, Pack, Record, Session};
 use larch_tree::{Hash, KeyRange, Tree};
 use serde::{Deserialize, Serialize};
 
@@ -18,15 +18,20 @@ use super::unless_damaged;
 use crate::history::packs::PackRecord;
 use crate::history::{CommitId, KeptLedger, Ledger, plain_record};
 use crate::replica::{Lock, commit_if_any, current};
-use crate::tables::{COMMITS, LEDGERS, PACK_LOSSES, PACKED_LEDGERS, PACKS, PACKS_ASIDE};
+use crate::tables::{ABRIDGED, COMMITS, LEDGERS, PACK_LOSSES, PACKED_LEDGERS, PACKS, PACKS_ASIDE};
 use crate::{Replica, Result};
 
 /// What a tree that is set aside held.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub enum Loss {
     /// The first and the last of mainline's commits in a pack's range.
     Commits([CommitId; 2]),
     Ledger,
+    /// The recipe of an abridged ledger, which is of use again once the `fuller` one is back.
+    Abridged {
+        fuller: Hash,
+        recipe: Bytes,
+    },
 }
 plain_record!(Loss);
 
@@ -34,6 +39,11 @@ impl Loss {
     pub(super) fn set_aside(self, batch: &mut Batch, tree: Tree) {
         PACKS_ASIDE.set(batch, &tree.hash(), &PackRecord { tree });
         PACK_LOSSES.set(batch, &tree.hash(), &self);
+    }
+
+    pub(super) fn set_recipe_aside(batch: &mut Batch, root: Hash, Record { trees, data }: Record) {
+        let fuller = trees.first().copied().unwrap_or_default().hash();
+        PACK_LOSSES.set(batch, &root, &Loss::Abridged { fuller, recipe: data });
     }
 }
 
@@ -111,6 +121,7 @@ impl Replica {
             match item? {
                 (_, Loss::Commits(ends)) => commits.extend(lacking(&session, ends)?),
                 (root, Loss::Ledger) => ledgers.push(root),
+                (_, Loss::Abridged { .. }) => {}
             }
         }
         Ok((commits, ledgers))
@@ -125,7 +136,7 @@ impl Replica {
             let is_made_good = match PACK_LOSSES.get(&session, &root)? {
                 Some(Loss::Commits(ends)) => take_back_commits(&session, &mut batch, ends, aside)?,
                 Some(Loss::Ledger) => take_back_ledger(&session, &mut batch, root, aside)?,
-                None => false,
+                Some(Loss::Abridged { .. }) | None => false,
             };
             if is_made_good {
                 PACKS_ASIDE.remove(&mut batch, &root);
@@ -133,7 +144,25 @@ impl Replica {
             }
             commit_if_any(&session, batch)?;
         }
-        Ok(())
+        self.take_back_recipes()
+    }
+
+    /// A ledger that comes back in this way may be the one that others were cut from.
+    pub(super) fn take_back_recipes(&self) -> Result<()> {
+        loop {
+            let (session, mut batch) = (self.session()?, Batch::default());
+            for item in PACK_LOSSES.all(&session) {
+                if let (root, Loss::Abridged { fuller, recipe }) = item?
+                    && let Some(kept) = PACKED_LEDGERS.get(&session, &fuller)?
+                {
+                    batch.set(ABRIDGED.name(&root), Record { trees: vec![kept.ledger.0], data: recipe });
+                    PACK_LOSSES.remove(&mut batch, &root);
+                }
+            }
+            if batch.is_empty() || unless_damaged(session.commit(batch).map_err(Into::into))?.is_none() {
+                return Ok(());
+            }
+        }
     }
 }
 

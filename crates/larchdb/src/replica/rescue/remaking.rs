@@ -18,7 +18,7 @@ use crate::replica::dates::ledger_made_from;
 use crate::replica::{current, held, retained};
 use crate::{Replica, Result};
 
-const ARRIVALS_BACK: [u64; 4] = [1, 8, 64, 512];
+const ARRIVALS_BACK: [u64; 6] = [1, 8, 64, 512, 4096, 32_768];
 
 /// Reads nodes, and keeps those whose hashes are wanted.
 struct Sieve<'a> {

@@ -43,7 +43,8 @@ impl Replica {
     /// It is for `damaged` nodes that no peer has. Those that any other record needs stay, with all that reaches them.
     pub(crate) fn drop_damaged_spares(&self, damaged: &[Damage]) -> Result<()> {
         let deleted = unless_damaged(self.holdings().deleted())?.unwrap_or_default();
-        self.drop_spares_among(damaged, &deleted, |_| true).map(drop)
+        self.drop_spares_among(damaged, &deleted, |_| true)?;
+        self.take_back_recipes()
     }
 
     /// The same for what has been deleted: commits that no branch or tag has, which are set aside, and versions that
@@ -130,10 +131,15 @@ impl Replica {
         {
             REPLACED_ASIDE.set(batch, &id, &replaced);
         }
-        if let Some(root) = tables::PACKED_LEDGERS.key_in(name)
+        if let Some(root) = tables::PACKED_LEDGERS.whole.key_in(name)
             && let Some(kept) = tables::PACKED_LEDGERS.get(session, &root)?
         {
             Loss::Ledger.set_aside(batch, kept.ledger.0);
+        }
+        if let Some(root) = tables::ABRIDGED.key_in(name)
+            && let Some(record) = session.get(name)?
+        {
+            Loss::set_recipe_aside(batch, root, record);
         }
         ORDER.key_in(name).map_or(Ok(()), |()| Order::set_aside(session, batch))
     }

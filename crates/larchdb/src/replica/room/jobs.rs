@@ -121,6 +121,9 @@ impl DiskBudget<'_> {
     /// Gives up what must go for `need`, in order. Says whether the least that it needs is then free.
     pub fn make_room(self, need: Need) -> Result<bool> {
         self.give_up_cache_for(need.likely())?;
+        if self.unreserved()? < need.least && self.0.usual_leeway()? == larch_store::Leeway::Wide {
+            self.collect()?;
+        }
         if self.unreserved()? < need.most && is_any_to_spare(&self.0.holdings().measure()?) {
             if self.unreserved()? < need.least {
                 self.collect()?;
@@ -220,7 +223,7 @@ impl DiskBudget<'_> {
         let space = self.space()?;
         // A server collects in good time.
         if space.is_collection_due() && Lock::Serve.try_take(self.0.store())?.is_some() {
-            self.0.gc()?;
+            self.0.gc_unasked()?;
         }
         // Copies are a part of the store, so with more than that free they are within their quota.
         let is_enough = self.unreserved()? >= need.most.min(space.stored).max(need.least);

@@ -18,18 +18,18 @@ use crate::history::{Ledger, Sight, held};
 use crate::replica::current;
 use crate::replica::indexing::index_some;
 use crate::sync::{CloneOptions, Node, clone_over};
-use crate::tables::{ARRIVAL_LEDGERS, PACK_LOSSES, PACKED_LEDGERS, PACKS_ASIDE, UNPACKED};
+use crate::tables::{ARRIVAL_LEDGERS, LEDGERS, PACK_LOSSES, PACKED_LEDGERS, PACKS_ASIDE, UNPACKED};
 use crate::tests::support::{home, in_memory, main_of};
 use crate::{CommitId, Edit, Environment, Limits, Replica, Result, Role, Update};
 
 const NO_PACKS: Limits = Limits { commits_in_a_tier: 64, ..Limits::REAL };
-const PACKS: Limits = Limits { unpacked_commits: 20, commits_packed_at_once: 24, ..NO_PACKS };
+pub const PACKS: Limits = Limits { unpacked_commits: 20, commits_packed_at_once: 24, ..NO_PACKS };
 const COMMITS: u64 = 300;
 
 /// Each commit's signed bytes, the root of its ledger, and its edits.
 type History = BTreeMap<CommitId, (Bytes, Vec<Update>)>;
 
-fn history(depot: &Replica) -> Result<History> {
+pub fn history(depot: &Replica) -> Result<History> {
     let session = depot.session()?;
     let ids: Vec<_> =
         current(&session)?.mainline.ledger.commits(&session, &[]).map_ok(|it| it.0).try_collect()?;
@@ -47,7 +47,7 @@ fn history(depot: &Replica) -> Result<History> {
 }
 
 /// With nothing packed. It has reverts, conflicts, a large commit and a large value.
-fn aged(disk: &MemoryDisk) -> (Replica, Ager) {
+pub fn aged(disk: &MemoryDisk) -> (Replica, Ager) {
     NO_PACKS.simulate();
     let depot = in_memory(disk);
     let ager = Ager::new(&depot, Shape::new(40, 20, 10), 2);
@@ -58,7 +58,7 @@ fn aged(disk: &MemoryDisk) -> (Replica, Ager) {
     (depot, ager)
 }
 
-fn assert_the_index_has_every_writer(depot: &Replica) {
+pub fn assert_the_index_has_every_writer(depot: &Replica) {
     let (session, mut expected) = (depot.session().unwrap(), BTreeMap::<_, Vec<_>>::new());
     for id in history(depot).unwrap().into_keys() {
         for write in held(&session, id).unwrap().writes(&session, KeyRange::ALL) {
@@ -72,7 +72,7 @@ fn assert_the_index_has_every_writer(depot: &Replica) {
     assert_eq!(all.unwrap().of(&sight, &keys).unwrap(), writers);
 }
 
-fn pack_all(depot: &Replica) {
+pub fn pack_all(depot: &Replica) {
     while index_some(depot).unwrap() {}
     depot.gc().unwrap();
 }
@@ -108,7 +108,7 @@ pub fn serving_at_most<T>(
     })
 }
 
-fn clone_onto(disk: &MemoryDisk, source: &Replica, invitation: &crate::Invitation) -> Result<Replica> {
+pub fn clone_onto(disk: &MemoryDisk, source: &Replica, invitation: &crate::Invitation) -> Result<Replica> {
     let environment =
         Environment { disk: Arc::new(disk.clone()), clock: Arc::new(|| 1 << 30), ..Environment::default() };
     serving(source, async |dial| {
@@ -117,11 +117,11 @@ fn clone_onto(disk: &MemoryDisk, source: &Replica, invitation: &crate::Invitatio
     })
 }
 
-fn second_depot(source: &Replica) -> Replica {
+pub fn second_depot(source: &Replica) -> Replica {
     clone_onto(&MemoryDisk::new(), source, &source.invite("depot-2", Role::Depot).unwrap()).unwrap()
 }
 
-fn repair(depot: &Replica, from: &Replica) -> crate::Verified {
+pub fn repair(depot: &Replica, from: &Replica) -> crate::Verified {
     serving(from, async |dial| Node::brief(depot, Arc::new(drop))?.repair(dial(depot.key())).await).unwrap()
 }
 
@@ -185,7 +185,7 @@ fn ruin(disk: &MemoryDisk, depot: &Replica, pack: usize, is_root: bool) -> Repli
     ruin_tree(disk, depot, depot.session().unwrap().packs().unwrap()[pack].tree, is_root)
 }
 
-fn ruin_tree(disk: &MemoryDisk, depot: &Replica, tree: Tree, is_root: bool) -> Replica {
+pub fn ruin_tree(disk: &MemoryDisk, depot: &Replica, tree: Tree, is_root: bool) -> Replica {
     let (session, mut link) = (depot.session().unwrap(), tree.root().unwrap());
     while !is_root && link.level > 0 {
         link = larch_tree::Nodes::read(&session, &link).unwrap().children().last().unwrap();
@@ -249,9 +249,36 @@ fn a_lone_depot_works_on_with_a_damaged_pack_and_says_so() {
     assert!(home(&damaged).revert(&lost[0].to_string()).is_err());
 }
 
-fn packed_ledgers(depot: &Replica) -> Vec<Tree> {
+/// Those whose nodes are stored: the ones that others are cut from, and then the ones that are not yet abridged.
+fn packed_ledgers(depot: &Replica) -> [Vec<Tree>; 2] {
     let session = depot.session().unwrap();
-    PACKED_LEDGERS.all(&session).map(|it| it.unwrap().1.ledger.0).sorted_by_key(Tree::len).collect()
+    let fuller = session.scan(b"abridged/").map(|it| it.unwrap().1.trees[0]).collect_vec();
+    let whole = PACKED_LEDGERS.whole.all(&session).map(|it| it.unwrap().1.ledger.0).collect_vec();
+    [fuller, whole].map(|trees| trees.into_iter().sorted_by_key(Tree::len).dedup().collect())
+}
+
+#[test]
+fn abridged_ledgers_have_the_same_commits_and_outlast_the_loss_of_what_they_are_cut_from() {
+    let disk = MemoryDisk::new();
+    let (depot, _) = aged(&disk);
+    let ledgers = |depot: &Replica| {
+        let session = depot.session().unwrap();
+        let list = |ledger: Ledger| ledger.commits(&session, &[]).map(Result::unwrap).collect_vec();
+        BTreeMap::from_iter(
+            LEDGERS.all(&session).map(Result::unwrap).map(|(root, it)| (root, list(it.ledger))),
+        )
+    };
+    let before = ledgers(&depot);
+    PACKS.simulate();
+    pack_all(&depot);
+    assert_eq!(ledgers(&in_memory(&disk.copy())), before);
+    assert!(LEDGERS.whole.keys(&depot.session().unwrap()).unwrap().len() < before.len() * 2 / 3);
+
+    let [fuller, _] = packed_ledgers(&depot);
+    let damaged = ruin_tree(&disk.copy(), &depot, fuller[fuller.len() / 2], true);
+    damaged.drop_damaged_spares(&damaged.verify().unwrap().damaged).unwrap();
+    assert_eq!(damaged.verify().unwrap().damaged, []);
+    assert_eq!(ledgers(&damaged), before);
 }
 
 #[test]
@@ -260,7 +287,7 @@ fn a_lone_depot_makes_a_damaged_ledger_of_packed_commits_again() {
     let (depot, _) = aged(&disk);
     PACKS.simulate();
     pack_all(&depot);
-    let (whole, ledgers) = (history(&depot).unwrap(), packed_ledgers(&depot));
+    let (whole, ledgers) = (history(&depot).unwrap(), packed_ledgers(&depot).concat());
     for (ledger, is_root) in [(ledgers[ledgers.len() / 2], true), (ledgers[ledgers.len() - 2], false)] {
         let damaged = ruin_tree(&disk.copy(), &depot, ledger, is_root);
         assert_eq!(damaged.mend_alone(&damaged.verify().unwrap().damaged).unwrap(), 1);
@@ -283,8 +310,8 @@ fn a_ledger_that_cannot_be_made_again_stops_no_collection_or_backup_and_is_sough
     drop(session);
     pack_all(&depot);
     depot.back_up("/earlier").unwrap();
-    let (whole, ledgers) = (history(&depot).unwrap(), packed_ledgers(&depot));
-    let damaged = ruin_tree(&disk.copy(), &depot, ledgers[ledgers.len() - 3], true);
+    let (whole, [fuller, _]) = (history(&depot).unwrap(), packed_ledgers(&depot));
+    let damaged = ruin_tree(&disk.copy(), &depot, fuller[fuller.len() - 1], true);
     let damage = damaged.verify().unwrap().damaged;
     assert_eq!(damaged.mend_alone(&damage).unwrap(), 0);
     damaged.drop_damaged_spares(&damage).unwrap();
@@ -338,4 +365,22 @@ fn a_damaged_commit_is_mended_from_a_depot_that_has_packed_it() {
     let damaged = ruin_tree(&disk.copy(), &depot, change.after.contents, true);
     assert_eq!(repair(&damaged, &peer).damaged, []);
     assert_eq!(history(&damaged).unwrap(), history(&peer).unwrap());
+}
+
+#[test]
+fn comparing_a_depot_with_its_backup_reads_only_the_packs_that_differ() {
+    let disk = MemoryDisk::new();
+    let (depot, ager) = aged(&disk);
+    PACKS.simulate();
+    pack_all(&depot);
+    let (backup, before) = (depot.back_up("/earlier").unwrap(), history(&depot).unwrap());
+    ager.age(&depot, COMMITS + 100, || ());
+    pack_all(&depot);
+    let new = history(&depot).unwrap().into_keys().filter(|id| !before.contains_key(id)).collect_vec();
+    // A pack that both have is not read, so its damage goes unnoticed.
+    let damaged = ruin(&disk.copy(), &depot, 1, true);
+    let (now, then) = (damaged.session().unwrap(), backup.session().unwrap());
+    let only_in =
+        |one, other| crate::tables::COMMITS.only_in(one, other).unwrap().try_collect::<_, Vec<_>, _>();
+    assert_eq!((only_in(&now, &then).unwrap(), only_in(&then, &now).unwrap()), (new, Vec::new()));
 }
