@@ -145,6 +145,7 @@ Each entry is one design decision: the problem, the options that were tried, the
 
 ## Members and keys
 
+- [A join among many members](a-join-among-many-members.md)
 - [Revoked authors, and new keys](revoked-authors-and-new-keys.md)
 - [Revoking a depot](revoking-a-depot.md)
 - [What a member can do to a fleet, and other findings of a review](review.md)
@@ -190,6 +191,7 @@ Each entry is one design decision: the problem, the options that were tried, the
 
 ## The shape of the code and the docs
 
+- [Owners for tables](owners-for-tables.md)
 - [A manual of recipes](a-manual-of-recipes.md)
 - [Each table has a nature](each-table-has-a-nature.md)
 - [Owners for commits, and layers that a test checks](owners-and-layers.md)

@@ -33,11 +33,11 @@ pub struct Roster {
     fleet: FleetId,
     /// In the order that they were learned. The maps below hold places in it.
     log: imbl::Vector<Arc<Fact>>,
-    places: imbl::OrdMap<FactId, usize>,
+    places: imbl::HashMap<FactId, usize>,
     /// The admissions and revocations of each key.
     about: imbl::OrdMap<PublicKey, Vec<usize>>,
     /// The keys that any fact gives each name.
-    named: imbl::OrdMap<String, BTreeSet<PublicKey>>,
+    named: imbl::HashMap<String, BTreeSet<PublicKey>>,
     /// The keys that any fact calls a depot's. They are few among tens of thousands.
     depot_keys: BTreeSet<PublicKey>,
     /// What a [comparison](crate::Comparison) between depots covers.
