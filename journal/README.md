@@ -51,6 +51,7 @@ Each entry is one design decision: the problem, the options that were tried, the
 - [Devices: replicas of some ranges](devices.md)
 - [Freshness by day](freshness-by-day.md)
 - [One id for a device's commit](one-id-for-a-commit.md)
+- [Pushing slices to devices](pushing-slices.md)
 
 ## Commits and merging
 

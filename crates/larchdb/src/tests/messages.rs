@@ -13,6 +13,7 @@ use crate::exchange::packing::Base;
 use crate::exchange::packing::blocks_of;
 use crate::exchange::receipt::Finding;
 use crate::exchange::safekeeping::Around;
+use crate::exchange::slices::{Ask, Cut, Cutter, Push, Shortcuts};
 use crate::exchange::stream::{Stream, Voucher};
 use crate::history::{HeldCommit, tables};
 use crate::replica::{current, held};
@@ -47,6 +48,17 @@ pub fn hello(replica: &Replica) -> Hello {
         clock: 4,
         is_brief: true,
         profile: Default::default(),
+    }
+}
+
+fn push(depot: &Replica) -> Push {
+    let session = &depot.session().unwrap();
+    let cutter = Cutter { server: depot, device: &depot.identity(session).unwrap().certificate };
+    let ask = Ask { other_keys: Some(crate::Coverage::all()), ..Ask::default() };
+    let (mainline, pins) = (current(session).unwrap().mainline, &mut Default::default());
+    match cutter.cut((session, pins), mainline, &ask, None, Shortcuts::default()).unwrap() {
+        Cut::Slice { offer, .. } => Push { after: [7; 16], offer: *offer },
+        Cut::Nothing(_) => panic!("a depot gives any new device a slice"),
     }
 }
 
@@ -129,6 +141,8 @@ pub fn samples(Thawed { depot, van, .. }: &Thawed, blocks: Vec<Bytes>) -> Vec<(&
         ),
         ("notice paused", encode(&Notice::Paused)),
         ("notice held off", encode(&Notice::HeldOff)),
+        ("notice ready", encode(&Notice::Ready([7; 16]))),
+        ("notice push", encode(&Notice::Push(Box::new(push(depot))))),
         ("notice key retired", encode(&Notice::KeyRetired)),
         (
             "request route with what has arrived",

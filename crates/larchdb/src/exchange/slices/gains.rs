@@ -6,7 +6,8 @@ use itertools::Itertools;
 use larch_store::Session;
 use larch_tree::Coverage;
 
-use super::{Ask, Cutter};
+use super::{Ask, Cutter, RecentCommits};
+use crate::history::deletions::most_deleted;
 use crate::history::imports::Notice;
 use crate::history::{CommitId, Ledger, Stint, Summary};
 use crate::tables::COMMITS;
@@ -24,16 +25,40 @@ pub struct Gains {
 }
 
 impl Cutter<'_> {
-    /// What the `new` ledger has beyond an `old` one that the device has followed.
-    pub(super) fn gains(&self, session: &Session, ask: &Ask, old: Ledger, new: Ledger) -> Result<Gains> {
+    /// Of the commits that the second ledger has beyond the first, at least those that the device must hear of.
+    pub(super) fn gained(
+        &self,
+        session: &Session,
+        [old, new]: [Ledger; 2],
+        keys: &Coverage,
+        recent: Option<&RecentCommits>,
+    ) -> Result<Vec<(CommitId, Summary)>> {
+        let name = self.device.name();
+        if let Some(found) =
+            recent.map(|it| it.concerning(session, [old, new], name, keys)).transpose()?.flatten()
+        {
+            return Ok(found);
+        }
+        let may_concern =
+            |(id, it): &(_, Summary)| it.author == name || Notice::any_in(it) || most_deleted(*id, it) > 0;
+        new.gained_since(session, old).filter_ok(may_concern).collect()
+    }
+
+    /// Among the commits that are `gained` with the `new` ledger, and in that ledger's past for any range that is added.
+    pub(super) fn gains(
+        &self,
+        session: &Session,
+        ask: &Ask,
+        gained: &[(CommitId, Summary)],
+        new: Ledger,
+    ) -> Result<Gains> {
         let (mut gains, keys, mut importers) = (Gains::default(), ask.keys(), Vec::new());
         let held = ask.held.as_ref().map(|held| &held.slice.coverage);
-        for gained in held.iter().flat_map(|_| new.gained_since(session, old)) {
-            let (id, summary) = gained?;
+        for (id, summary) in gained {
             if summary.author == self.device.name() {
-                gains.own.insert(id);
-            } else if Notice::any_in(&summary) {
-                importers.push((id, summary));
+                gains.own.insert(*id);
+            } else if Notice::any_in(summary) {
+                importers.push((*id, summary.clone()));
             }
         }
         self.note_imports(session, &keys, importers.into_iter().rev().map(Ok), &mut gains)?;

@@ -1,9 +1,9 @@
 //! Leaving a device's own edits out of its delta. Both ends lay them over the slice that it has, and start from that.
 
 use larch_store::Session;
-use larch_tree::{Coverage, Edit, KeyRange};
+use larch_tree::{Edit, KeyRange};
 
-use super::Offer;
+use super::{Ask, Offer};
 use crate::Result;
 use crate::history::{CommitId, Version};
 use crate::tables::COMMITS;
@@ -31,9 +31,9 @@ impl Offer {
         Ok(())
     }
 
-    /// What the delta starts from, for a device that has `held` and has asked for `keys`. It is only a guess at the
+    /// What the delta starts from, for a device that has `held` and has made that `ask`. It is only a guess at the
     /// new slice, and the delta corrects whatever merged otherwise.
-    pub fn base(&self, session: &Session, mut held: Version, keys: &Coverage) -> Result<Version> {
+    pub fn base(&self, session: &Session, mut held: Version, ask: &Ask) -> Result<Version> {
         let chosen =
             (0..).zip(self.entries.keys()).filter(|(place, _)| self.own_work.binary_search(place).is_ok());
         for (_, id) in chosen {
@@ -41,6 +41,6 @@ impl Offer {
             let edits = change.before.contents.diff(session, change.after.contents, KeyRange::ALL);
             held.contents = held.contents.apply(session, edits.map(|it| it.map(Edit::from)))?;
         }
-        held.slice(session, keys)
+        ask.other_keys.as_ref().map_or(Ok(held), |keys| held.slice(session, keys))
     }
 }

@@ -19,7 +19,7 @@ pub use self::asking::{Lists, ListsWanted};
 pub use self::list::{Deleted, most_deleted};
 use self::list::{KeyList, MOST_LISTED};
 pub use self::slices::{DeletionNews, SliceDeletions};
-use super::{CommitId, Ledger, Stored};
+use super::{CommitId, Ledger, Stored, Summary};
 use crate::Result;
 use crate::encoding::{decode, encode};
 use crate::tables::{COMMITS, DELETIONS};
@@ -77,13 +77,18 @@ impl KnownDeletions {
         for item in record.unlisted_in(session, ledger, KeyRange::ALL) {
             known.add(item?);
         }
-        known.add_gains(session, &record, record.through, ledger)?;
+        known.add_gains(session, &record, ledger.gained_since(session, record.through))?;
         Ok(known)
     }
 
-    fn add_gains(&mut self, session: &Session, record: &Deletions, old: Ledger, new: Ledger) -> Result<()> {
+    fn add_gains(
+        &mut self,
+        session: &Session,
+        record: &Deletions,
+        gains: impl Iterator<Item = Result<(CommitId, Summary)>>,
+    ) -> Result<()> {
         let mut spans = Vec::from_iter(self.folded_within.ranges());
-        for gained in new.gained_since(session, old) {
+        for gained in gains {
             let (id, summary) = gained?;
             match Deleted::told_by(id, &summary) {
                 Some(Deleted::Within(span)) => match record.noted(session, id)? {

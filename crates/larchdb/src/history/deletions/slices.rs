@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::list::deleted_keys;
 use super::{Deletions, KeyList, KnownDeletions, MOST_LISTED, with_keys};
 use crate::Result;
-use crate::history::{Ledger, Stored};
+use crate::history::{CommitId, Ledger, Stored, Summary};
 use crate::tables::{COMMITS, SLICE_DELETIONS};
 
 /// What a device has been told.
@@ -39,17 +39,19 @@ pub struct DeletionNews {
 }
 
 impl DeletionNews {
-    /// For a device that moves from the `old` ledger to the `new`, holds `keys`, and lacks the deletions of the `untold`.
+    /// For a device that holds `keys`, lacks the deletions of the `untold`, and moves to the `new` ledger.
+    /// The `gains` must have each commit that comes with that ledger and deletes any of those keys.
     pub fn gather(
         session: &Session,
-        [old, new]: [Ledger; 2],
+        new: Ledger,
+        gains: Vec<(CommitId, Summary)>,
         keys: &Coverage,
         untold: &Coverage,
     ) -> Result<DeletionNews> {
         let (untold, told, mut found) = (untold.intersection(keys), keys.without(untold), BTreeSet::new());
         let [mut gained, mut all] = [(); 2].map(|()| KnownDeletions::default());
         if !told.is_empty() {
-            gained.add_gains(session, &Deletions::read(session)?, old, new)?;
+            gained.add_gains(session, &Deletions::read(session)?, gains.into_iter().map(Ok))?;
         }
         if !untold.is_empty() {
             all = KnownDeletions::of(session, new)?;

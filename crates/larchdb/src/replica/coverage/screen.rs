@@ -43,6 +43,18 @@ impl Screen {
         slice.apply(session, withheld)
     }
 
+    /// The same, by editing the slice that it `holds`, which differs from `whole` in no keys but the `changed`.
+    pub fn edit(
+        &self,
+        session: &Session,
+        whole: Version,
+        changed: &[Bytes],
+        holds: Version,
+    ) -> Result<Version> {
+        let states = changed.iter().zip(whole.states(session, changed)?);
+        holds.apply(session, states.map(|(key, state)| Ok((key.clone(), self.state(key, state?)))))
+    }
+
     /// A write to one of the member's keys, as its history shows that.
     pub fn write(&self, session: &Session, mut write: KeyWrite) -> Result<KeyWrite> {
         let Some(only) = &self.only else { return Ok(write) };

@@ -8,23 +8,23 @@ use super::Device;
 use super::message::{Ask, Call, Load, Offer};
 use crate::exchange::slices::{Homecoming, Returned};
 use crate::history::Version;
-use crate::replica::coverage::{DeviceStanding, SliceArrival};
+use crate::replica::coverage::DeviceStanding;
 use crate::sync::link::peer::Peer;
 use crate::{Error, Result};
 
 impl Device {
-    /// Gives the slice, with the sessions that keep its trees.
-    pub(super) async fn receive(
+    /// False if another process has moved the device's mainline meanwhile.
+    pub(super) async fn install(
         &self,
         server: &Peer,
         standing: &Arc<DeviceStanding>,
         ask: Ask,
         offer: Offer,
-    ) -> Result<(SliceArrival, Vec<Session>)> {
-        let (from, keys) = (standing.clone(), ask.keys());
-        let basing =
-            self.work(move |_| offer.base(&from.session, from.mainline.version, &keys).map(|it| (it, offer)));
-        let (base, mut offer) = basing.await?;
+    ) -> Result<bool> {
+        let from = standing.clone();
+        let basing = self
+            .work(move |_| offer.base(&from.session, from.mainline.version, &ask).map(|it| (it, ask, offer)));
+        let (base, ask, mut offer) = basing.await?;
         let mut sessions = vec![standing.session.clone()];
         let patched = match offer.delta.take() {
             Some(delta) => self.apply(server, standing.session.clone(), base, delta).await?,
@@ -40,8 +40,9 @@ impl Device {
         let homecoming = self.work(move |_| Homecoming::of(&from, entries)).await?;
         let returned = self.take_back(server, standing, homecoming).await?.commits;
         let (from, standing) = (server.certificate.role(), standing.clone());
-        self.work(move |device| {
-            Ok((offer.accept((&device.replica, &standing), from, &ask, version, returned)?, sessions))
+        self.write(move |device| {
+            let arrival = offer.accept((&device.replica, &standing), from, &ask, version, returned)?;
+            arrival.install(&device.replica).inspect(|_| drop(sessions))
         })
         .await
     }

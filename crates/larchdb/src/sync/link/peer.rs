@@ -39,6 +39,8 @@ pub struct Peer {
     /// How much of the link's traffic is in the sightings already.
     pub counted: Mutex<Traffic>,
     pub changed: Notify,
+    /// Held while a device sends commits to this peer, so that none goes twice.
+    pub delivering: tokio::sync::Mutex<()>,
     pub mainlines: HeldByPeer,
     pub last_ledger: LastLedger,
     pub attachments: crate::sync::attachments::AttachmentLink,
@@ -93,6 +95,8 @@ pub struct PeerState {
     pub sliced_at: Option<(MainlineId, u64)>,
     /// Whether it has something new for this device.
     pub has_slice_news: bool,
+    /// A slice that it has sent this device unasked.
+    pub pushed: Option<Box<crate::exchange::slices::Push>>,
     /// Whether it has told this device that it has lost touch with the other depots.
     pub is_cut_off: bool,
     pub conduct: Conduct,
@@ -222,6 +226,7 @@ impl Peer {
             told: Mutex::new(told),
             counted: Mutex::default(),
             changed,
+            delivering: Default::default(),
             state,
         }
     }

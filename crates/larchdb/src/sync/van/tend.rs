@@ -7,7 +7,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::Result;
 use crate::sync::link::peer::Peer;
-use crate::sync::tend::{LULL, Sealing, Tending};
+use crate::sync::tend::{Pace, Sealing, Tending};
 use crate::sync::van::Van;
 use crate::sync::view::View;
 
@@ -19,7 +19,7 @@ const LONGEST_REST: Duration = Duration::from_secs(60);
 impl Van {
     pub(super) async fn tend_branch(&self) -> Result<()> {
         let sealing = |_: &View| if self.may_seal() { Sealing::AtALull } else { Sealing::NotYet };
-        let mut tending = Tending::new();
+        let mut tending = Tending::new(Pace::FULL_REPLICA);
         loop {
             let tended = tending.round(self, sealing).await?;
             self.rest(&tended).await;
@@ -31,7 +31,7 @@ impl Van {
     async fn rest(&self, tended: &View) {
         let edits = tended.edits_in(&tended.own);
         let rest = REST_PER_EDIT.saturating_mul(edits.try_into().unwrap_or(u32::MAX)).min(LONGEST_REST);
-        if rest >= LULL {
+        if rest >= Pace::FULL_REPLICA.lull {
             let has_news = |view: &View| view.has_saves() || view.own != tended.own;
             timeout(rest, self.until(None, |view| has_news(view).then_some(()))).await.ok();
         }
