@@ -5,7 +5,9 @@ use serde::{Deserialize, Serialize};
 use crate::{Refusal, Role};
 
 /// The kinds of restriction that this build enforces. Add a kind only with the code that enforces it.
-const ENFORCED: [u32; 2] = [Restriction::READ_ONLY, Restriction::RANGES];
+const ENFORCED: [u32; 3] = [Restriction::READ_ONLY, Restriction::RANGES, Restriction::MANY_RANGES];
+/// Ranges that fit in this keep the form that every release with limits can read.
+const LONGEST_PLAIN_RANGES: usize = 8 << 10;
 
 /// One limit on a van, as it is signed. Its body is opaque, so that any build can check and pass on a
 /// certificate with kinds that it has never heard of. None may be skipped: see [`Restriction::require_enforced`].
@@ -21,16 +23,31 @@ pub type KeySpan = (Vec<u8>, Option<Vec<u8>>);
 impl Restriction {
     const READ_ONLY: u32 = 1;
     const RANGES: u32 = 2;
+    /// The bounds in order, each as how many bytes it shares with the one before, and the rest. An odd one out has no end.
+    const MANY_RANGES: u32 = 4;
 
     /// The member may write no key.
     pub fn read_only() -> Restriction {
         Restriction { kind: Restriction::READ_ONLY, body: Vec::new() }
     }
 
-    /// The member may hold and write only the keys in these spans.
+    /// The member may hold and write only the keys in these spans, which ascend.
     pub fn to_ranges(spans: &[KeySpan]) -> Restriction {
-        let body = postcard::to_stdvec(spans).expect("postcard encodes any sized value into a vector");
-        Restriction { kind: Restriction::RANGES, body }
+        let body = encode(&spans);
+        if body.len() <= LONGEST_PLAIN_RANGES {
+            return Restriction { kind: Restriction::RANGES, body };
+        }
+        let bounds = spans.iter().flat_map(|(start, end)| [start].into_iter().chain(end));
+        let shortened = bounds.scan(&[][..], |last, bound| {
+            let shared = std::mem::replace(last, bound).iter().zip(bound).take_while(|(a, b)| a == b).count();
+            Some((shared, &bound[shared..]))
+        });
+        Restriction { kind: Restriction::MANY_RANGES, body: encode(&Vec::from_iter(shortened)) }
+    }
+
+    /// What it adds to a certificate.
+    pub fn bytes(&self) -> usize {
+        self.body.len()
     }
 
     /// Whether it is [`read_only`](Restriction::read_only).
@@ -40,13 +57,29 @@ impl Restriction {
 
     /// Its spans, if it is one [`to_ranges`](Restriction::to_ranges). One that cannot be read allows no key.
     pub fn ranges(&self) -> Option<Vec<KeySpan>> {
-        (self.kind == Restriction::RANGES).then(|| postcard::from_bytes(&self.body).unwrap_or_default())
+        match self.kind {
+            Restriction::RANGES => Some(postcard::from_bytes(&self.body).unwrap_or_default()),
+            Restriction::MANY_RANGES => {
+                let shortened: Vec<(usize, &[u8])> = postcard::from_bytes(&self.body).unwrap_or_default();
+                let mut bounds = shortened.into_iter().scan(Vec::new(), |bound, (shared, rest)| {
+                    bound.truncate(shared);
+                    bound.extend(rest);
+                    Some(bound.clone())
+                });
+                Some(std::iter::from_fn(|| Some((bounds.next()?, bounds.next()))).collect())
+            }
+            _ => None,
+        }
     }
 
     /// Refuses a restriction that this build would not hold the member `name` to.
     pub(crate) fn require_enforced(&self, name: &str) -> Result<(), Refusal> {
         if ENFORCED.contains(&self.kind) { Ok(()) } else { Err(Refusal::Unenforced { name: name.into() }) }
     }
+}
+
+fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("postcard encodes any sized value into a vector")
 }
 
 /// The first two variants have the bytes of [`Role`], which stood here in format 1.
@@ -96,6 +129,18 @@ mod tests {
         let member = ("van", Terms::RestrictedVan(restrictions), SecretKey::from_seed([2; 32]).public());
         let van = Certificate::sign(&depot.key, Some(&depot.certificate), member, 0).unwrap();
         (depot, van)
+    }
+
+    #[test]
+    fn many_ranges_take_few_bytes_and_read_back() {
+        let bound = |number: usize| format!("parcel/12020231{number:06}").into_bytes();
+        let mut spans = Vec::from_iter((0..1000).map(|it| (bound(it * 37), Some(bound(it * 37 + 9)))));
+        for last_end in [spans[999].1.clone(), None] {
+            spans[999].1 = last_end;
+            let restriction = Restriction::to_ranges(&spans);
+            assert!(restriction.bytes() < 9000 && restriction.require_enforced("van").is_ok());
+            assert_eq!(restriction.ranges().unwrap(), spans);
+        }
     }
 
     #[test]

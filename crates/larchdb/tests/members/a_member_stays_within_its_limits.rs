@@ -314,3 +314,18 @@ fn a_copied_reference_reads_no_photo_from_a_range_that_is_lost() {
     fleet.sync(&member);
     assert_eq!(photos.map(|it| read(&member, &it, Some(&fleet.served.address)).is_ok()), [false; 3]);
 }
+
+#[test]
+fn a_member_may_be_limited_to_as_many_ranges_as_a_device_can_hold() {
+    let fleet = Fleet::with_keys(0);
+    let cell = |number: usize| format!("parcel/120202310{number:05}/");
+    home(&fleet.depot).save((0..2000).map(|it| Edit::put(cell(it) + "lot", "old"))).unwrap();
+    let prefixes = Vec::from_iter((0..2000).step_by(2).map(cell));
+    let access = only(&Vec::from_iter(prefixes.iter().map(String::as_str)));
+    let member = acme(&fleet, &access);
+    assert_eq!((main_of(&member).len(), fleet.depot.limits_of("acme").unwrap()), (1000, Some(access)));
+    assert!(home(&member).put(cell(1999) + "lot", "outside").is_err());
+    home(&member).put(cell(1998) + "lot", "new").unwrap();
+    fleet.sync(&member);
+    assert_eq!(text(&main_of(&fleet.depot), &(cell(1998) + "lot")).unwrap(), "new");
+}

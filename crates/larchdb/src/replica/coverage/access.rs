@@ -9,7 +9,7 @@ use crate::history::{BranchHead, HeldCommit, first_outside, plain_record};
 use crate::{Error, Result};
 
 /// They are in its certificate, which goes in every greeting and every commit.
-const MOST_BYTES_OF_RANGES: usize = 8 << 10;
+const MOST_BYTES_OF_RANGES: usize = 16 << 10;
 
 /// The limits that an [invitation](crate::Replica::invite_limited) puts on a member. The default has none.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,9 +61,10 @@ impl Access {
     }
 
     pub(crate) fn check_size(&self) -> Result<()> {
-        if crate::encoding::encode(&self.only).len() > MOST_BYTES_OF_RANGES {
+        if self.restrictions().iter().map(Restriction::bytes).sum::<usize>() > MOST_BYTES_OF_RANGES {
             return Err(Error::Invalid(format!(
-                "the bounds of an invitation's ranges may take at most {MOST_BYTES_OF_RANGES} bytes"
+                "the bounds of an invitation's ranges may take at most {MOST_BYTES_OF_RANGES} bytes, not counting \
+                 the start that each shares with the one before"
             )));
         }
         Ok(())
