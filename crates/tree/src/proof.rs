@@ -40,11 +40,24 @@ impl Tree {
         }
         Ok(Proof { nodes: own })
     }
+
+    /// Proves that `other` has just what this tree has in `coverage`, to someone who knows only the two hashes.
+    pub fn prove_agreement(self, nodes: &dyn Nodes, other: Tree, coverage: &Coverage) -> Result<Proof> {
+        let recorder = Recorder { nodes, seen: Mutex::default() };
+        if self.hash() != other.hash() && !coverage.is_empty() {
+            [self, other]
+                .iter()
+                .filter_map(|tree| tree.root())
+                .try_for_each(|root| recorder.read(&root).map(drop))?;
+            require_agreement(&recorder, self, other, coverage)?;
+        }
+        Ok(Proof { nodes: recorder.seen.into_inner() })
+    }
 }
 
 fn require_agreement(nodes: &dyn Nodes, whole: Tree, slice: Tree, coverage: &Coverage) -> Result<()> {
     match coverage.ranges().flat_map(|range| whole.diff(nodes, slice, range)).next().transpose()? {
-        Some(_) => Err(Error::BadProof("the slice differs from the tree")),
+        Some(_) => Err(Error::BadProof("the trees differ")),
         None => Ok(()),
     }
 }
@@ -70,13 +83,27 @@ impl Proof {
         if slice.first_outside(nodes, coverage)?.is_some() {
             return Err(Error::BadProof("the slice has a key outside its ranges"));
         }
-        let whole = match self.nodes.get(&root) {
-            _ if root == slice.hash() || coverage.is_empty() => return Ok(()),
-            _ if root == Tree::EMPTY.hash() => Tree::EMPTY,
-            Some(top) if top.kind() != Kind::Value => Tree::from_root(top.link(IN_PROOF)),
-            _ => return Err(Error::BadProof("it is for another root")),
-        };
-        require_agreement(&Beside { evidence: Evidence(self), nodes }, whole, slice, coverage)
+        if root == slice.hash() || coverage.is_empty() {
+            return Ok(());
+        }
+        require_agreement(&Beside { evidence: Evidence(self), nodes }, self.tree(root)?, slice, coverage)
+    }
+
+    /// Fails unless the trees with those two hashes have the same in `coverage`.
+    pub fn check_agreement(&self, [one, other]: [Hash; 2], coverage: &Coverage) -> Result<()> {
+        if one == other || coverage.is_empty() {
+            return Ok(());
+        }
+        let nodes = Beside { evidence: Evidence(self), nodes: &Evidence(self) };
+        require_agreement(&nodes, self.tree(one)?, self.tree(other)?, coverage)
+    }
+
+    fn tree(&self, root: Hash) -> Result<Tree> {
+        match self.nodes.get(&root) {
+            _ if root == Tree::EMPTY.hash() => Ok(Tree::EMPTY),
+            Some(top) if top.kind() != Kind::Value => Ok(Tree::from_root(top.link(IN_PROOF))),
+            _ => Err(Error::BadProof("it is for another root")),
+        }
     }
 
     /// Its nodes in the order of their hashes, each after its length as two little-endian bytes.

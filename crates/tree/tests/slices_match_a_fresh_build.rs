@@ -57,6 +57,26 @@ fn any_slice_is_canonical_and_proved_and_no_other_tree_is() {
 }
 
 #[test]
+fn two_trees_are_proved_to_agree_only_where_they_do() {
+    for (seed, shape) in (0..40).zip(SHAPES.into_iter().cycle()) {
+        let (mut random, nodes, universe) =
+            (random(seed), MemoryNodes::new(), [3, 60, 2000][seed as usize % 3]);
+        let mut model = shape.model(&mut random, universe);
+        let (old, key) = (import(&nodes, &model), shape.key(random.random_range(0..=universe)));
+        let new = edit(&nodes, old, &mut model, [(key.clone(), Some(noise(&mut random, 40)))]);
+        let (given, edited) = (
+            Coverage::from_iter(ranges(shape, &mut random, universe)),
+            KeyRange::from(&key[..]..=&key[..]).into(),
+        );
+        let (same, roots) = (given.without(&edited), [old.hash(), new.hash()]);
+        let proof = Proof::from_bytes(&old.prove_agreement(&nodes, new, &same).unwrap().to_bytes()).unwrap();
+        proof.check_agreement(roots, &same).unwrap();
+        assert!(matches!(proof.check_agreement(roots, &same.union(&edited)), Err(Error::BadProof(_))));
+        assert!(old.prove_agreement(&nodes, new, &edited).is_err());
+    }
+}
+
+#[test]
 fn cutting_and_proving_cost_a_few_nodes_whatever_the_width() {
     let nodes = MemoryNodes::new();
     let tree = import(&nodes, &numbered(200_000));
