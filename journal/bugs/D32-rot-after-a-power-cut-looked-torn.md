@@ -16,4 +16,4 @@ In case that file is lost too, recovery tries each bit of the first unsound fram
 A program that does nothing but save waits mostly for its syncs, so it may be about half as fast. That was not measured.
 
 **What failed.** No fix with one sync can work: a sector of that sync which reads as zeros leaves the disk exactly as if the write had been torn. A mark in the log would not do for the
-second write, since it usually shares the commit's last sector.
+second write, since it usually shares the commit's last sector. Small commits later went back to [one sync, with two copies](../one-sync-for-a-small-commit.md).

@@ -6,6 +6,7 @@ mod table;
 #[cfg(test)]
 mod tests;
 
+use std::collections::VecDeque;
 use std::ops::ControlFlow::{self, Continue};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -15,6 +16,7 @@ use crossbeam_epoch::{Guard, pin};
 use hot_keys::HotKeys;
 pub(crate) use hot_keys::{Name, Sought};
 use larch_tree::{Found, Link, MAX_NODE, Node, Place};
+use parking_lot::Mutex;
 use slots::spread;
 use table::{Apart, Hit, Table, Writer};
 
@@ -24,6 +26,8 @@ const SHARDS: usize = 16;
 const NODE_OVERHEAD: usize = size_of::<Node>() + 144;
 /// How many of the leaves that it turned away a shard remembers.
 const REFUSALS: usize = 256;
+/// A save compares its tree with the one before, so this many of the nodes that were last replaced are kept.
+const REPLACED_KEPT: usize = 32;
 
 fn weigh(node: &Node) -> u64 {
     (node.heap_size() + NODE_OVERHEAD) as u64
@@ -53,6 +57,7 @@ pub(crate) struct NodeCache {
     hot_keys: HotKeys,
     /// Whether a leaf has been turned away. Until then the data fits, and its leaves are all that reads need.
     is_short_of_room: AtomicBool,
+    replaced: Mutex<VecDeque<Place>>,
 }
 
 impl NodeCache {
@@ -63,7 +68,13 @@ impl NodeCache {
             refused: [const { AtomicU16::new(0) }; REFUSALS],
         };
         let (hot_keys, is_short_of_room) = (HotKeys::within(capacity), AtomicBool::new(false));
-        NodeCache { shards: Box::new(std::array::from_fn(shard)), capacity, hot_keys, is_short_of_room }
+        NodeCache {
+            shards: Box::new(std::array::from_fn(shard)),
+            capacity,
+            hot_keys,
+            is_short_of_room,
+            replaced: Mutex::default(),
+        }
     }
 
     pub fn capacity(&self) -> u64 {
@@ -181,7 +192,14 @@ impl NodeCache {
         table.insert(place, node, credit);
     }
 
-    pub fn remove(&self, place: Place) {
+    /// For a node that a save has replaced.
+    pub fn remove_soon(&self, place: Place) {
+        let mut replaced = self.replaced.lock();
+        replaced.push_back(place);
+        let Some(place) = (replaced.len() > REPLACED_KEPT).then(|| replaced.pop_front()).flatten() else {
+            return;
+        };
+        drop(replaced);
         let (shard, guard) = (self.shard(place), &pin());
         let mut table = shard.table.lock(guard);
         shard.weight.0.fetch_sub(table.remove(place).map_or(0, weigh), Relaxed);

@@ -103,6 +103,14 @@ impl Appender<'_> {
         self.append(&bytes, 0)
     }
 
+    pub(super) fn append_mirror(&self, length: u32) -> Result<()> {
+        let (mut cursor, mut bytes) = (self.log.tail.lock().cursor, Vec::new());
+        cursor.write(&mut bytes, Kind::Mirror, self.durable_offset(), |out| {
+            out.resize(HEADER + length as usize, 0)
+        });
+        self.append(&bytes, self.log.options.log_step())
+    }
+
     fn durable_offset(&self) -> u32 {
         self.log.shared.position(Word::Durable).offset
     }

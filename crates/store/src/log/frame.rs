@@ -11,6 +11,7 @@
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::mirror::{Mirror, Reflection};
 use crate::DiskFile;
 use crate::catalog::Update;
 use crate::correct::corrected_by_a_bit;
@@ -45,11 +46,38 @@ impl Position {
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Kind {
     /// A node's fingerprint, then its entry.
-    Node = 1,
+    Node,
     /// A [`Commit`].
-    Commit = 2,
+    Commit,
     /// Nothing but the header, to record how much is durable.
-    Mark = 3,
+    Mark,
+    /// A mark with a body, which holds the slots of a [`Mirror`].
+    Mirror,
+}
+
+impl Kind {
+    fn tag(self) -> u32 {
+        match self {
+            Kind::Node => 1,
+            Kind::Commit => 2,
+            Kind::Mark | Kind::Mirror => 3,
+        }
+    }
+
+    fn of(tag: u32, len: u32) -> Option<Kind> {
+        match (tag, len) {
+            (1, _) => Some(Kind::Node),
+            (2, _) => Some(Kind::Commit),
+            (3, 0) => Some(Kind::Mark),
+            (3, _) => Some(Kind::Mirror),
+            _ => None,
+        }
+    }
+
+    /// A mirror's body keeps changing, so it counts as empty.
+    pub fn checksum(self, body: &[u8], chain: u64) -> u64 {
+        xxh3_64_with_seed(if self == Kind::Mirror { &[] } else { body }, chain)
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -93,9 +121,8 @@ impl Header {
         let (fields, rest) = bytes.split_first_chunk::<16>()?;
         let [a, b, c, d, e, f, g, h, checksum @ ..] = *fields;
         let tagged = u32::from_le_bytes([a, b, c, d]);
-        let kind =
-            [None, Some(Kind::Node), Some(Kind::Commit), Some(Kind::Mark)][(tagged >> LENGTH_BITS) as usize]?;
         let (len, durable) = (tagged % (1 << LENGTH_BITS), u32::from_le_bytes([e, f, g, h]));
+        let kind = Kind::of(tagged >> LENGTH_BITS, len)?;
         (durable <= at.offset
             && *rest.first_chunk()? == xxh3_64_with_seed(fields, at.to_word()).to_le_bytes())
         .then_some(Header { kind, len: len as usize, durable, checksum: u64::from_le_bytes(checksum) })
@@ -146,8 +173,8 @@ impl Cursor {
         out.extend([0; HEADER]);
         body(out);
         let (header, body) = out[start..].split_at_mut(HEADER);
-        let checksum = xxh3_64_with_seed(body, self.chain);
-        header[..4].copy_from_slice(&((kind as u32) << LENGTH_BITS | body.len() as u32).to_le_bytes());
+        let checksum = kind.checksum(body, self.chain);
+        header[..4].copy_from_slice(&(kind.tag() << LENGTH_BITS | body.len() as u32).to_le_bytes());
         header[4..8].copy_from_slice(&durable.to_le_bytes());
         header[8..16].copy_from_slice(&checksum.to_le_bytes());
         let own = xxh3_64_with_seed(&header[..16], self.at.to_word());
@@ -178,7 +205,7 @@ impl Cursor {
             self.pass(body.len(), header.checksum);
             bytes = rest;
             let is_trusted = header.kind == Kind::Node && self.at.offset <= trusted;
-            (is_trusted || xxh3_64_with_seed(body, seed) == header.checksum).then_some(Frame {
+            (is_trusted || header.kind.checksum(body, seed) == header.checksum).then_some(Frame {
                 kind: header.kind,
                 body,
                 after: self,
@@ -202,12 +229,19 @@ pub(super) struct Survey {
     pub frames_end: u32,
     /// Where the last frame ends whose header calls it a commit.
     pub last_commit_end: u32,
+    mirror: Option<Mirror>,
+    /// The last sync that the mirror has whole.
+    pub reflection: Option<Reflection>,
 }
 
 impl Survey {
+    fn from(start: Position) -> Survey {
+        let (durable, frames_end) = (start.offset, start.offset);
+        Survey { durable, used: 0, frames_end, last_commit_end: 0, mirror: None, reflection: None }
+    }
+
     pub fn of(file: &dyn DiskFile, size: u32, start: Position) -> std::io::Result<Survey> {
-        let mut survey =
-            Survey { durable: start.offset, used: 0, frames_end: start.offset, last_commit_end: 0 };
+        let mut survey = Survey::from(start);
         let (mut bytes, mut from) = (Vec::new(), 0);
         for length in read_lengths() {
             if from >= size {
@@ -220,15 +254,26 @@ impl Survey {
             from += length;
         }
         survey.frames_end = survey.frames_end.min(size);
+        if let Some(body) = survey.mirror.map(Mirror::body).filter(|body| body.end <= size) {
+            bytes.resize(body.len(), 0);
+            file.read_exact_at(&mut bytes, body.start.into())?;
+            survey.add_mirror(&bytes, start.log);
+        }
         Ok(survey)
     }
 
     /// The same for a log that has been read.
     pub fn of_bytes(bytes: &[u8], start: Position) -> Survey {
-        let mut survey =
-            Survey { durable: start.offset, used: 0, frames_end: start.offset, last_commit_end: 0 };
+        let mut survey = Survey::from(start);
         survey.add(bytes, start.at(0), bytes.len() as u32);
+        let body = survey.mirror.map(Mirror::body).unwrap_or_default();
+        survey.add_mirror(bytes.get(body.start as usize..body.end as usize).unwrap_or_default(), start.log);
         survey
+    }
+
+    fn add_mirror(&mut self, body: &[u8], log: SegmentId) {
+        self.reflection = Reflection::newest(body, log);
+        self.durable = self.durable.max(self.reflection.as_ref().map_or(0, |it| it.from));
     }
 
     fn add(&mut self, bytes: &[u8], from: Position, length: u32) {
@@ -242,8 +287,12 @@ impl Survey {
                 Some(header) => {
                     offset += (HEADER + header.len) as u32;
                     (self.frames_end, self.durable) = (offset, self.durable.max(header.durable));
-                    if header.kind == Kind::Commit {
-                        self.last_commit_end = offset;
+                    match header.kind {
+                        Kind::Commit => self.last_commit_end = offset,
+                        Kind::Mirror => {
+                            self.mirror = Some(Mirror::with_body(offset - header.len as u32..offset))
+                        }
+                        Kind::Node | Kind::Mark => {}
                     }
                 }
                 None => offset += 1,

@@ -2,7 +2,7 @@
 //!
 //! `head` decides the first. But it can be lost or put back, and a log that has lost its end looks like one that
 //! was never longer. So each sync also notes its position in `acknowledged`. Whatever that says was once durable,
-//! and it is itself synced before any commit is confirmed.
+//! and it is itself synced before any commit is confirmed, unless the log has that commit [twice](super::mirror).
 
 use std::sync::Arc;
 

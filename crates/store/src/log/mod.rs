@@ -8,6 +8,7 @@ mod frame;
 mod head;
 mod history;
 mod in_place;
+mod mirror;
 mod recover;
 mod rotate;
 mod salvage;

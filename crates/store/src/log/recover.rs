@@ -128,7 +128,7 @@ fn recover(directory: &Directory, options: &Options, shared: &Shared) -> Result<
     let ((named, format), is_writable) = (read_head(directory)?, !directory.is_read_only);
     let acknowledged = Acknowledged::read(directory)?.filter(|_| format >= FORMAT_2);
     let start = find_current(directory, named, acknowledged)?;
-    let (mut tail, survey) = read_log(directory, start, acknowledged)?;
+    let (mut tail, mut survey) = read_log(directory, start, acknowledged)?;
     if start != named && is_writable {
         tracing::warn!("the file `head` was an old one, and now names the newest log");
         write_head(directory, start)?;
@@ -143,10 +143,28 @@ fn recover(directory: &Directory, options: &Options, shared: &Shared) -> Result<
     loop {
         tail.accept(&unsure[(tail.end().offset - durable.offset) as usize..], durable);
         // The sign that a commit was acknowledged may not have reached the disk, so rot must not pass for a tear.
-        match tail.cursor.correct_frame(&mut unsure[(tail.end().offset - durable.offset) as usize..]) {
-            Some(()) => is_corrected = true,
-            None => break,
+        let (offset, at) = (tail.end().offset, (tail.end().offset - durable.offset) as usize);
+        let reflection = survey.reflection.take();
+        match reflection.as_ref().and_then(|it| it.frames_from(offset)) {
+            Some(frames) if is_writable => {
+                unsure.splice(at..unsure.len().min(at + frames.len()), frames.iter().copied());
+            }
+            reflected => {
+                // A writer may have added them since the survey.
+                let is_spoilt = |frames: &[u8]| {
+                    !read_range(&*tail.file, offset, frames.len() as u32).is_ok_and(|it| it == frames)
+                };
+                if reflected.is_some_and(is_spoilt) {
+                    tracing::warn!(
+                        "the last write before a crash is not shown until the store is opened for writing"
+                    );
+                }
+                if tail.cursor.correct_frame(&mut unsure[at..]).is_none() {
+                    break;
+                }
+            }
         }
+        is_corrected = true;
     }
 
     let (end, used) = (tail.end(), survey.used);
@@ -182,6 +200,7 @@ fn recover(directory: &Directory, options: &Options, shared: &Shared) -> Result<
     shared.set(Word::LastCommit, 0)?;
     shared.set(Word::Waiters, 0)?;
     shared.set(Word::Spare, 0)?;
+    shared.set(Word::FreeSlot, 0)?;
     Ok(tail)
 }
 

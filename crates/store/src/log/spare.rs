@@ -13,8 +13,14 @@ use crate::{Access, DiskFile, Result};
 const COMMITS_BEFORE_A_SPARE: u64 = 4;
 
 impl Log {
-    /// Called after a commit. Makes the spare once the log is nearly full.
+    /// Called after a commit. Prepares what a process that keeps saving will need.
     pub fn look_ahead(&self) -> Result<()> {
+        self.make_spare_if_due()?;
+        self.lay_mirror_if_due()
+    }
+
+    /// It is due once the log is nearly full.
+    fn make_spare_if_due(&self) -> Result<()> {
         let is_due = || {
             self.shared.get(Word::Spare) == 0
                 && self.shared.position(Word::End).offset > self.options.log_bytes / 4 * 3

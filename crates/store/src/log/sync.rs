@@ -6,6 +6,7 @@ use parking_lot::MutexGuard;
 
 use super::append::Appender;
 use super::frame::Cursor;
+use super::mirror::Mirror;
 use super::{Log, Position};
 use crate::directory::read_range;
 use crate::processes::Word;
@@ -60,8 +61,8 @@ impl Log {
         self.run_sync(|file| Ok(file.sync()?))
     }
 
-    /// The file that `position` lies in. A process that was idle while the log rotated turns to the new log first.
-    fn file_holding(&self, position: Position) -> Result<Arc<dyn DiskFile>> {
+    /// The file that `position` lies in, and its mirror. A process that was idle while the log rotated turns to the new log first.
+    fn file_holding(&self, position: Position) -> Result<(Arc<dyn DiskFile>, Option<Mirror>)> {
         let mut tail = self.tail.lock();
         if tail.end().log < position.log {
             let durable = self.shared.position(Word::Durable);
@@ -70,19 +71,29 @@ impl Log {
         if tail.end().log != position.log {
             return Err(tail.corrupt(&self.directory));
         }
-        Ok(tail.file.clone())
+        Ok((tail.file.clone(), tail.mirror))
     }
 
     /// Hands `sync` the file of the position that it then calls durable, so that the two cannot differ.
     /// The caller holds the sync lock, which keeps the log from rotating.
     fn run_sync(&self, sync: impl FnOnce(&dyn DiskFile) -> Result<()>) -> Result<()> {
-        let end = self.shared.position(Word::End);
-        let file = self.file_holding(end)?;
+        let [durable, end] = [Word::Durable, Word::End].map(|word| self.shared.position(word));
+        let (file, mirror) = self.file_holding(end)?;
+        let reflects =
+            |&slot: &Position| mirror.and_then(|it| it.reflect(&*file, slot, durable, end)).is_some();
+        let slot = self.take_slot()?.filter(reflects);
         self.shared.set(Word::Syncing, 1)?;
         sync(&*file)?;
-        self.acknowledged.note_durably(end);
+        match slot {
+            Some(_) => self.acknowledged.note(end),
+            None => self.acknowledged.note_durably(end),
+        }
         self.shared.advance(Word::Durable, end)?;
         self.shared.set(Word::Syncing, 0)?;
+        if let Some(next) = mirror.and_then(|it| it.next_slot(end, slot)) {
+            // Without it the next commit only takes a second sync.
+            _ = self.shared.set(Word::FreeSlot, next.to_word());
+        }
         Ok(())
     }
 }

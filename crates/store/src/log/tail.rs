@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use super::frame::{Commit, Cursor, Kind, Position, read_lengths};
+use super::mirror::Mirror;
 use crate::catalog::Catalog;
 use crate::directory::{Directory, read_range};
 use crate::segment::{MAX_FILE, Row, SegmentId};
@@ -19,6 +20,7 @@ pub(super) struct Tail {
     pub known_size: u32,
     pub cursor: Cursor,
     pub rows: Vec<Row>,
+    pub mirror: Option<Mirror>,
     /// With every commit that was appended, durable or not.
     pub newest: Arc<Catalog>,
     /// Where each commit that may not be durable ends, and the catalog before it.
@@ -40,6 +42,7 @@ impl Tail {
             known_size: 0,
             cursor: Cursor::start(log),
             rows: Vec::new(),
+            mirror: None,
             newest: Arc::default(),
             unsynced: VecDeque::new(),
             next_segment: 0,
@@ -68,6 +71,9 @@ impl Tail {
                 Kind::Commit => {
                     let Ok(commit) = Commit::decode(frame.body) else { return };
                     self.commit(commit, end, durable);
+                }
+                Kind::Mirror => {
+                    self.mirror = Some(Mirror::with_body(end.offset - frame.body.len() as u32..end.offset))
                 }
                 Kind::Mark => {}
             }

@@ -39,6 +39,8 @@ pub(crate) enum Word {
     OwnHead,
     /// The same for the directory's path.
     OwnPath,
+    /// The position of the mirror's slot for the next sync, or zero. It changes under the sync lock.
+    FreeSlot,
 }
 
 /// The first page of the lock file.

@@ -39,7 +39,9 @@ fn a_footer_that_hides_both_copies_is_made_again() {
 fn damage_to_either_copy_hides_no_record_and_is_mended_from_the_other() {
     let (disk, store) = with_a_folded_catalog();
     let (expected, mut sealed, mut damaged) = (records(&store), segments(&disk), 0);
-    sealed.pop();
+    // The current log has the greatest even number, and a bulk segment may have a greater one.
+    let is_log = |path: &std::path::PathBuf| path.to_str().unwrap().ends_with(['0', '2', '4', '6', '8']);
+    sealed.remove(sealed.iter().rposition(is_log).unwrap());
     let spots = |path| (0..disk.file_len(path).unwrap() * 9 / 10).step_by(1999).map(move |at| (path, at));
     for (path, at) in sealed.iter().map(|path| path.as_path()).flat_map(spots) {
         let disk: MemoryDisk = disk.copy();

@@ -3,8 +3,6 @@
 //! Every node keeps its ordinal. Commits count up to the first that is lost, since the records of later ones could
 //! make a state that never was.
 
-use xxhash_rust::xxh3::xxh3_64_with_seed;
-
 use super::Later;
 use crate::catalog::Update;
 use crate::correct::corrected;
@@ -93,7 +91,7 @@ impl Remains {
         match kind {
             Kind::Node => Ok(self.take_node(body).is_some()),
             Kind::Commit => Commit::decode(body).map_or(Ok(false), |it| self.take_commit(it).map(|()| true)),
-            Kind::Mark => Ok(true),
+            Kind::Mark | Kind::Mirror => Ok(true),
         }
     }
 
@@ -168,7 +166,7 @@ impl Frame {
         let frame = header.map(|header| {
             let body = bytes[HEADER..].get(..header.len).and_then(|body| {
                 let is_sound =
-                    |body: &[u8]| chain.is_some_and(|it| xxh3_64_with_seed(body, it) == header.checksum);
+                    |body: &[u8]| chain.is_some_and(|it| header.kind.checksum(body, it) == header.checksum);
                 // A durable node has a checksum of its own, and is mended like any other.
                 if is_sound(body) || is_durable && header.kind != Kind::Commit {
                     return Some(body.to_vec());
