@@ -101,6 +101,9 @@ impl Branch {
         if !is_main_thread(py)? {
             return Ok(py.detach(|| branch.save([edit]))?.into());
         }
+        if let Some(saved) = py.detach(|| branch.save_at_once(std::slice::from_ref(&edit))) {
+            return Ok(saved?.into());
+        }
         interruptibly(py, move |abandoned| Ok(abandoned.guard_branch(&branch).import([Ok(edit)])?.into()))
     }
 
@@ -117,8 +120,14 @@ impl Branch {
             let chunk: Vec<Edit> = chunk.collect::<PyResult<_>>()?;
             let is_last = chunk.len() < EDITS_BETWEEN_PAUSES;
             // As in `put`.
-            if number == 0 && is_last && !replace && !is_main_thread(py)? {
-                return Ok(py.detach(|| branch.save(chunk))?.into());
+            if number == 0 && is_last && !replace {
+                if !is_main_thread(py)? {
+                    return Ok(py.detach(|| branch.save(chunk))?.into());
+                }
+                py.check_signals()?;
+                if let Some(saved) = py.detach(|| branch.save_at_once(&chunk)) {
+                    return Ok(saved?.into());
+                }
             }
             py.detach(|| chunk.into_iter().try_for_each(|edit| sorter.push(edit)))?;
             if is_last {

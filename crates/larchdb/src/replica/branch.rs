@@ -9,10 +9,15 @@ use larch_tree::{Edit, KeyRange, Tree};
 
 use super::group::Save;
 use super::guard::Terms;
+use super::room::Need;
 use super::{Caller, HeadEdit, Interface, Replica, Snapshot};
 use crate::history::{CommitId, Version, tables};
 use crate::streams::join;
 use crate::{Error, Result, names};
+
+/// A save of this size takes a few milliseconds.
+const MOST_EDITS_AT_ONCE: usize = 16;
+const MOST_BYTES_AT_ONCE: usize = 256 << 10;
 
 /// A branch that this replica may write. Every method that changes it is one atomic save, is durable
 /// when it returns, and gives back the branch as that save left it.
@@ -79,13 +84,22 @@ impl Branch {
     /// # Ok::<(), Box<dyn std::error::Error>>(())
     /// ```
     pub fn save(&self, edits: impl IntoIterator<Item = Edit>) -> Result<Snapshot> {
-        let mut edits = Vec::from_iter(edits);
-        edits.reverse();
-        edits.sort_by(|left, right| left.key.cmp(&right.key));
-        edits.dedup_by(|next, kept| next.key == kept.key);
+        let save = |sorted| self.replica.0.saves.save(Save { branch: self.clone(), sorted });
+        self.replica.room().save(last_of_each_key(edits), save)
+    }
+
+    /// [`save`](Branch::save), if it is small and need wait for nothing but the disk. Otherwise this gives `None`, and saves
+    /// nothing. It is for callers that must not block for long, and that would hand the save to another thread.
+    pub fn save_at_once(&self, edits: &[Edit]) -> Option<Result<Snapshot>> {
+        let (room, need) = (self.replica.room(), Need::of(edits));
+        let bytes = edits.iter().flat_map(|edit| &edit.value).map(Bytes::len).sum::<usize>();
+        (edits.len() <= MOST_EDITS_AT_ONCE && bytes <= MOST_BYTES_AT_ONCE && room.is_ample_for(need))
+            .then_some(())?;
+        let _room = room.set_aside(need.least);
         self.replica
-            .room()
-            .save(edits, |sorted| self.replica.0.saves.save(Save { branch: self.clone(), sorted }))
+            .0
+            .saves
+            .save_at_once(Save { branch: self.clone(), sorted: last_of_each_key(edits.to_vec()) })
     }
 
     /// Applies a stream of edits whose keys ascend strictly, in bounded memory. Any error saves nothing.
@@ -142,6 +156,14 @@ impl Branch {
         edit.check_sides(before, edit.head.working, true)?;
         edit.finish()
     }
+}
+
+fn last_of_each_key(edits: impl IntoIterator<Item = Edit>) -> Vec<Edit> {
+    let mut edits = Vec::from_iter(edits);
+    edits.reverse();
+    edits.sort_by(|left, right| left.key.cmp(&right.key));
+    edits.dedup_by(|next, kept| next.key == kept.key);
+    edits
 }
 
 /// The edits that make `old` hold exactly the values in `sorted`.

@@ -185,3 +185,19 @@ fn a_stint_notes_the_same_keys_whether_or_not_it_is_told_which_were_saved() {
         }
     }
 }
+
+#[test]
+fn a_save_at_once_is_an_ordinary_one_or_does_nothing() {
+    let (_dir, branch) = branch();
+    let edits = [Edit::put("b", "1"), Edit::delete("a"), Edit::put("b", "2")];
+    let busy = HeadEdit::begin(&branch.replica, "survey").unwrap();
+    assert!(branch.save_at_once(&edits).is_none());
+    drop(busy);
+    let before = branch.snapshot().unwrap();
+    assert!(branch.expecting(before.stamp()).save_at_once(&edits).is_none());
+    assert!(branch.save_at_once(&[Edit::put("a", vec![0; 1 << 20])]).is_none());
+    assert!(branch.save_at_once(&[Edit::put(vec![0; 2000], "1")]).unwrap().is_err());
+    assert_eq!(shown(&branch.snapshot().unwrap()), "a=0 b=0");
+    assert_eq!(shown(&branch.save_at_once(&edits).unwrap().unwrap()), "b=2");
+    assert_eq!(shown(&branch.snapshot().unwrap()), "b=2");
+}
