@@ -9,6 +9,7 @@ Each entry is one design decision: the problem, the options that were tried, the
 - [Bundles: what to sign, and what to patch against](bundles.md)
 - [Choosing a base and a route for each commit](a-base-for-each-commit.md)
 - [A pass that stays within the processor's cache](a-pass-within-the-cache.md)
+- [Choosing a clone's codec](choosing-a-clones-codec.md)
 - [Cloning by entries, and resuming](resuming-tree-transfers.md)
 - [Closing the gap to the prototype's pass](closing-the-gap-to-the-prototype.md)
 - [Crowds and cut streams](crowds-and-cut-streams.md)
@@ -91,6 +92,7 @@ Each entry is one design decision: the problem, the options that were tried, the
 - [Many small writers](many-writers.md)
 - [One budget for room](one-budget-for-room.md)
 - [One writer that seldom reads a neighbour](tree-writer.md)
+- [One sync for a small commit](one-sync-for-a-small-commit.md)
 - [Opening a store](opening-a-store.md)
 - [Packing leaves that no template fits](packing-prose.md)
 - [Point reads: the cache, the search and the miss](point-reads.md)

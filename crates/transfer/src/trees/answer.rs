@@ -21,8 +21,8 @@ const MAX_HASHED: usize = 1 << 16;
 /// A run of unshared nodes is cut into stretches of this many. With two, a moved boundary needs no cut.
 const NODES_IN_STRETCH: usize = 2;
 
-/// Says how each gap differs, and at level 0 sends the entries that the asker lacks.
-pub fn compare(nodes: &dyn Nodes, tree: Tree, mut ask: Compare) -> Result<Compared> {
+/// Says how each gap differs, and at level 0 sends the entries that the asker lacks. A plain copy of them takes that `effort`.
+pub fn compare(nodes: &dyn Nodes, tree: Tree, mut ask: Compare, effort: Effort) -> Result<Compared> {
     require(ask.budget <= MAX_BUDGET && ask.probes.len() <= MAX_PROBES, "a request asks for too much")?;
     let opened = ask.opening.map(|held| open(nodes, tree, held, &mut ask)).transpose()?;
     let (mut verdicts, mut missing) = (Vec::new(), Vec::new());
@@ -53,8 +53,8 @@ pub fn compare(nodes: &dyn Nodes, tree: Tree, mut ask: Compare) -> Result<Compar
         missing.extend(ranks.into_iter().flatten().filter(|_| ask.level == 0));
         verdicts.push(verdict);
     }
-    // Scattered edits are few and their bytes are what counts. A copy may have to keep a LAN busy.
-    let effort = if hashed > 0 || ask.is_thin { Effort::Strong } else { Effort::Fast };
+    // Scattered edits are few and their bytes are what counts.
+    let effort = if hashed > 0 { Effort::Strong } else { effort };
     Ok(Compared { opened, verdicts, shipment: shipment::load(nodes, tree, &missing, ask.budget, effort)? })
 }
 

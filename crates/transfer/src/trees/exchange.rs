@@ -1,15 +1,16 @@
 //! One request about some gaps, and what its reply means for the receiver.
 
-use std::{ops::Range, sync::Arc};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use itertools::Itertools;
 use larch_net::{Caller, work};
 use larch_store::Session;
 use larch_tree::{Edit, Hash, Node, Nodes, Place, Tree};
 use serde::de::DeserializeOwned;
-use tokio::sync::Semaphore;
+use tokio::{sync::Semaphore, time::Instant};
 
 use super::{
+    effort::Wish,
     gap::{Gap, Listing},
     length,
     shipment::{self, Shipped},
@@ -29,7 +30,7 @@ pub struct Exchange {
     /// The parts of large values that have arrived.
     pub staged: Tree,
     pub keep: bool,
-    pub is_thin: bool,
+    pub wish: Wish,
     pub cores: Arc<Semaphore>,
 }
 
@@ -49,6 +50,8 @@ pub struct Outcome {
     /// The mean weight of the entries, if any came.
     pub entry_weight: Option<u64>,
     pub wire_bytes: u64,
+    /// How long its entries took to decode, if the server was free to use the strong codec.
+    pub decoding: Option<Duration>,
 }
 
 impl Exchange {
@@ -71,16 +74,23 @@ impl Exchange {
             level: listed[0].0.level,
             salt,
             budget,
-            is_thin: self.is_thin,
+            wish: self.wish,
             probes: probes.collect(),
         };
         let (mut reply, wire_bytes): (Compared, _) = self.call(Ask::Compare(ask)).await?;
 
-        let session = self.session.clone();
+        let (session, wish) = (self.session.clone(), self.wish);
         self.compute(move || {
             let total =
                 opening.map(|held| open(&mut listed[0], reply.opened.take(), wanted, held)).transpose()?;
-            Ok(Outcome { total, wire_bytes, ..digest(&session, base, listed, reply, budget)? })
+            let started = Instant::now();
+            let outcome = digest(&session, base, listed, reply, budget)?;
+            Ok(Outcome {
+                total,
+                wire_bytes,
+                decoding: (wish != Wish::Fast).then(|| started.elapsed()),
+                ..outcome
+            })
         })
         .await
     }

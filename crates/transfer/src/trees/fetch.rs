@@ -105,7 +105,7 @@ impl Fetch<'_> {
             for (id, outcome) in arrived {
                 match outcome {
                     Ok(mut outcome) => {
-                        self.pace.count(outcome.wire_bytes);
+                        self.pace.count(&outcome);
                         complete.extend(self.state.plan.finish(id, &mut outcome));
                         outcomes.push(outcome);
                     }
@@ -160,7 +160,7 @@ impl Fetch<'_> {
                 base: self.state.trees.base,
                 staged: self.state.trees.staged,
                 keep: self.is_pinned,
-                is_thin: self.pace.is_thin(self.peer.round_trip()),
+                wish: self.pace.wish(self.peer.round_trip(), load),
                 cores: self.cores.clone(),
             };
             // No two requests share a salt, so a false match does not happen twice.

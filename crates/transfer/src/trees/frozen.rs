@@ -27,8 +27,14 @@ fn requests_keep_their_bytes() {
         keys: 2,
         summary: fingerprint::summarize(&prints(0..8), capacity),
     });
-    let compare =
-        Compare { opening: Some(8), level: 1, salt: 77, budget: 300, is_thin: true, probes: probes.into() };
+    let compare = Compare {
+        opening: Some(8),
+        level: 1,
+        salt: 77,
+        budget: 300,
+        wish: super::effort::Wish::Strong,
+        probes: probes.into(),
+    };
     let path = NodePath { key: "k".into(), offset: Some(9), hash: Hash([6; 32]) };
     let asks = [Ask::Compare(compare), Ask::Part { rank: 3, bytes: 4..5 }, Ask::Nodes(vec![path])];
     assert_eq!(

@@ -6,6 +6,7 @@
 //! sent, and its root hash proves it. A clone is the case of one gap with nothing on the receiver's side.
 
 mod answer;
+mod effort;
 mod exchange;
 mod fetch;
 mod fingerprint;

@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
+use super::effort::{DecodingBudget, Wish};
+use super::exchange::Outcome;
 use super::wire::MAX_BUDGET;
 
 /// The first reply's weight in a new transfer, and in one that has been interrupted before.
@@ -31,6 +33,7 @@ pub struct Pace {
     started: Instant,
     wire_bytes: u64,
     saved: (u64, Instant),
+    decoding: DecodingBudget,
 }
 
 /// What some requests are expected to cost.
@@ -44,11 +47,15 @@ impl Pace {
     pub fn new(is_resumed: bool, cache_bytes: u64) -> Pace {
         let now = Instant::now();
         let most_weight = (cache_bytes / 4).clamp(2 * MAX_BUDGET, MAX_WEIGHT);
-        Pace { is_cautious: is_resumed, most_weight, started: now, wire_bytes: 0, saved: (0, now) }
+        let decoding = DecodingBudget::new(larch_net::cores(), now);
+        Pace { is_cautious: is_resumed, most_weight, started: now, wire_bytes: 0, saved: (0, now), decoding }
     }
 
-    pub fn count(&mut self, wire_bytes: u64) {
-        self.wire_bytes += wire_bytes;
+    pub fn count(&mut self, reply: &Outcome) {
+        self.wire_bytes += reply.wire_bytes;
+        if let Some((time, each)) = reply.decoding.zip(reply.entry_weight) {
+            self.decoding.note(each * reply.entries.len() as u64, time);
+        }
     }
 
     pub fn wire_bytes(&self) -> u64 {
@@ -61,10 +68,13 @@ impl Pace {
         (self.speed() / 8).clamp(least, MAX_BUDGET / 2)
     }
 
-    /// Whether the link, and not the strong codec, would set the speed. A distant link is thin until it proves
-    /// otherwise. A near one never is, because there a low speed may be the codec's own doing.
-    pub fn is_thin(&self, round_trip: Duration) -> bool {
-        round_trip >= DISTANT && self.speed() < THIN_SPEED
+    /// The codec for the next request. A distant link is thin until it proves otherwise. A near one never is, because
+    /// there a low speed may be the codec's own doing.
+    pub fn wish(&mut self, round_trip: Duration, load: Load) -> Wish {
+        if round_trip >= DISTANT && self.speed() < THIN_SPEED {
+            return Wish::Strong;
+        }
+        self.decoding.wish(load.reply_weight, Instant::now())
     }
 
     /// Bytes a second, or all the bytes during the first second.

@@ -1,21 +1,24 @@
 //! Answers peers' requests for trees, in turn.
 
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use bytes::Bytes;
 use larch_net::{Caller, Incoming, work};
 use larch_store::{Session, Store};
 use larch_tree::{Hash, Tree};
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::{sync::Semaphore, time::Instant};
 
 use super::{
-    TINY, TREES, answer, cores, pins, repair,
+    TINY, TREES, answer, cores,
+    effort::SpareCores,
+    pins, repair,
     wire::{self, Ask, Request},
 };
 use crate::{Error, Result};
 
-/// How many of one link's requests may be worked on or be waiting for a core.
+/// How many of one link's requests may be worked on, or be waiting for a core or for the link.
 const TURNS_OF_A_LINK: usize = 16;
 
 /// Looks up a tree that peers may fetch by its root hash.
@@ -33,8 +36,18 @@ struct Shared {
     /// Whether it searches the whole store for the nodes that a repair needs.
     searches: bool,
     cores: Arc<Semaphore>,
+    spare_cores: SpareCores,
     /// The links that have requests open.
-    turns: Mutex<Vec<(Caller, Weak<Semaphore>)>>,
+    askers: Mutex<Vec<(Caller, Weak<Asker>)>>,
+}
+
+/// What the open requests of one link share.
+struct Asker {
+    turns: Semaphore,
+    /// Keeps finished replies in order while they wait for the link.
+    queue: tokio::sync::Mutex<()>,
+    /// How long its last reply waited for the link.
+    last_wait: Mutex<Duration>,
 }
 
 impl TreeServer {
@@ -46,7 +59,8 @@ impl TreeServer {
             serves_pinned: true,
             searches: true,
             cores: cores().into(),
-            turns: Mutex::default(),
+            spare_cores: SpareCores::among(larch_net::cores()),
+            askers: Mutex::default(),
         }))
     }
 
@@ -60,7 +74,8 @@ impl TreeServer {
             serves_pinned: false,
             searches,
             cores,
-            turns: Mutex::default(),
+            spare_cores: self.0.spare_cores.clone(),
+            askers: Mutex::default(),
         }))
     }
 
@@ -68,18 +83,21 @@ impl TreeServer {
     /// for its link's turn and for the peer to take earlier answers, so a slow or greedy peer holds up no other.
     pub async fn answer(&self, peer: &str, request: Incoming, now: u64) {
         let Some(reply) = request.reply else { return };
-        let turns = self.turns_of(reply.caller());
-        let _turn = turns.acquire().await;
-        reply.caller().room_for_answers(TREES).await;
-        let _core = self.0.cores.acquire().await;
-        if !reply.is_cancelled() {
-            let (shared, peer) = (self.0.clone(), peer.to_owned());
-            reply.send(
-                work(move || shared.respond(&peer, &request.body, now))
-                    .await
-                    .map_err(|error| error.to_string()),
-            );
+        let asker = self.asker_on(reply.caller());
+        let _turn = asker.turns.acquire().await;
+        let core = self.0.cores.acquire().await;
+        if reply.is_cancelled() {
+            return;
         }
+        let (shared, peer, last_wait) = (self.0.clone(), peer.to_owned(), *asker.last_wait.lock());
+        let answer = work(move || shared.respond(&peer, &request.body, last_wait, now)).await;
+        drop(core);
+        // Each reply that leaves frees one turn, so the link has others in hand while the next is encoded.
+        let ready = Instant::now();
+        let _first = asker.queue.lock().await;
+        reply.caller().room_for_answers(TREES).await;
+        *asker.last_wait.lock() = ready.elapsed();
+        reply.send(answer.map_err(|error| error.to_string()));
     }
 
     /// Pins the large ones among trees that `peer` will fetch one after another, however long the first take.
@@ -90,21 +108,25 @@ impl TreeServer {
         Ok(())
     }
 
-    fn turns_of(&self, link: &Caller) -> Arc<Semaphore> {
-        let mut all = self.0.turns.lock();
-        all.retain(|(_, turns)| turns.strong_count() > 0);
-        all.iter().filter(|(other, _)| other == link).find_map(|(_, turns)| turns.upgrade()).unwrap_or_else(
+    fn asker_on(&self, link: &Caller) -> Arc<Asker> {
+        let mut all = self.0.askers.lock();
+        all.retain(|(_, asker)| asker.strong_count() > 0);
+        all.iter().filter(|(other, _)| other == link).find_map(|(_, asker)| asker.upgrade()).unwrap_or_else(
             || {
-                let turns = Arc::new(Semaphore::new(TURNS_OF_A_LINK));
-                all.push((link.clone(), Arc::downgrade(&turns)));
-                turns
+                let asker = Arc::new(Asker {
+                    turns: Semaphore::new(TURNS_OF_A_LINK),
+                    queue: Default::default(),
+                    last_wait: Mutex::default(),
+                });
+                all.push((link.clone(), Arc::downgrade(&asker)));
+                asker
             },
         )
     }
 }
 
 impl Shared {
-    fn respond(&self, peer: &str, request: &[u8], now: u64) -> Result<Bytes> {
+    fn respond(&self, peer: &str, request: &[u8], last_wait: Duration, now: u64) -> Result<Bytes> {
         let Request { root, keep, ask } = wire::decode(request)?;
         let session = self.store.session()?;
         let tree = pins::served(&session, root)?
@@ -118,7 +140,10 @@ impl Shared {
             Ok::<_, Error>(tree)
         };
         match ask {
-            Ask::Compare(ask) => wire::encode(&answer::compare(&session, pinned()?, ask)?),
+            Ask::Compare(ask) => {
+                let (effort, _core) = self.spare_cores.grant(ask.wish, last_wait);
+                wire::encode(&answer::compare(&session, pinned()?, ask, effort)?)
+            }
             Ask::Part { rank, bytes } => wire::encode(&answer::part(&session, pinned()?, rank, bytes)?),
             Ask::Nodes(paths) if !self.searches => wire::encode(&repair::look_in(&session, tree, &paths)?),
             Ask::Search { paths, .. } if !self.searches => {

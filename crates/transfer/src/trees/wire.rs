@@ -7,7 +7,7 @@ use larch_net::Caller;
 use larch_tree::Hash;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use super::TREES;
+use super::{TREES, effort::Wish};
 use crate::{Error, Result};
 
 /// The most gaps in one request.
@@ -49,8 +49,8 @@ pub struct Compare {
     pub level: u8,
     pub salt: u32,
     pub budget: u64,
-    /// Fewer bytes are worth more time, even in a copy.
-    pub is_thin: bool,
+    /// The codec for a copy.
+    pub wish: Wish,
     pub probes: Vec<Probe>,
 }
 

@@ -44,3 +44,19 @@ async fn a_clone_keeps_a_long_link_full() {
     let idle = cost.time.as_secs_f64() - cost.bytes as f64 / speed as f64;
     assert!(idle < 3.0 * ROUND_TRIP.as_secs_f64(), "{cost:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_clone_takes_the_strong_codec_only_where_the_link_sets_the_pace() {
+    const KEYS: u64 = 300_000;
+    let depot = workload(Kind::Scattered, KEYS).1;
+    let mut bytes_a_record = Vec::new();
+    for megabits in [50, 2000] {
+        let (van, shape) =
+            (Replica::new(), Shape { bytes_per_second: Some(megabits * 125_000), cut_after: None });
+        let (result, cost) = van.try_pull(&depot, shape).await;
+        result.unwrap();
+        bytes_a_record.push(cost.bytes / KEYS);
+    }
+    // The two codecs take 38 and 67.
+    assert!(bytes_a_record[0] < 46 && bytes_a_record[1] > 54, "{bytes_a_record:?}");
+}
