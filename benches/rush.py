@@ -1,10 +1,11 @@
 #!/usr/bin/env python3
-"""A rush of small commits at several depots: how long it takes, and how far the followers lag.
+"""A rush of small commits at several depots: the commits a second, their cost, and how far the followers lag.
 
-    benches/rush.py FOLDER prepare night
+    benches/rush.py FOLDER prepare night [--depots 1]
 
 `prepare` gives each van a day of small commits. `night` works on copies, so it can be repeated with any
 build. It links every van to one depot at the same moment, and ends when all depots have every commit.
+It checks that the depots end on one root and hold every key.
 A depot's lag is the longest time by which it came after the first to some number of commits.
 """
 
@@ -72,6 +73,15 @@ def follow(server: Server, total: int) -> tuple[Moves, float, str]:
     raise SystemExit("a depot stopped")
 
 
+def has_keys(depot: Path, count: int) -> bool:
+    """A depot's `main` follows its mainline a moment later."""
+    for _ in range(100):
+        if int(run(depot, "count")) == count:
+            return True
+        time.sleep(0.1)
+    return False
+
+
 def night() -> None:
     with ExitStack() as stack:
         work = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=given.folder)))
@@ -88,13 +98,18 @@ def night() -> None:
             of_depots.append(address)
             following.append(pool.submit(follow, server, len(vans) * given.commits))
         results = [it.result() for it in following]
+        total = len(vans) * given.commits
+        if not has_keys(depots[0], total):
+            raise SystemExit("keys are missing")
     if len({root for *_, root in results}) > 1:
         raise SystemExit("the depots did not end on one root")
     everywhere = [move for moves, *_ in results for move in moves if move[0] > 0]
     for depot, (moves, spent, _) in zip(depots, results, strict=True):
         lag = max(next(at for has, at in moves if has >= commits) - first for commits, first in everywhere)
         took = moves[-1][1] - started
-        print(f"{depot.name}: {took:.1f} s, {len(moves) - 1} steps, lag {lag:.1f} s, processor {spent:.1f} s")
+        each = 1000 * spent / total
+        print(f"{depot.name}: {took:.1f} s, {len(moves) - 1} merges, lag {lag:.1f} s, {each:.2f} ms a commit")
+    print(f"{total / (max(at for _, at in everywhere) - started):.0f} commits/s")
 
 
 ACTIONS = {"prepare": prepare, "night": night}
@@ -102,7 +117,7 @@ parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.R
 parser.add_argument("folder", type=Path)
 parser.add_argument("actions", nargs="+", choices=ACTIONS)
 parser.add_argument("--larch", default=Path(__file__).resolve().parent.parent / "target/release/larch")
-parser.add_argument("--depots", type=int, default=4)
+parser.add_argument("--depots", type=int, default=4, help="for `prepare`")
 parser.add_argument("--vans", type=int, default=40)
 parser.add_argument("--commits", type=int, default=200, help="of each van")
 given = parser.parse_args()

@@ -19,7 +19,8 @@ use crate::encoding::{decode, encode};
 use crate::{Error, Result};
 
 const MAGIC: &[u8; 13] = b"larch bundle\n";
-/// Format 2 added commits for safekeeping. In format 3, commits carry their saves and policies are facts.
+/// Format 2 added commits for safekeeping. In format 3, commits carry their saves, small ones go in runs,
+/// and policies are facts.
 pub const FORMAT: u8 = 3;
 /// From or for a device. These have numbers apart, from 128.
 pub const DEVICES_FORMAT: u8 = 129;

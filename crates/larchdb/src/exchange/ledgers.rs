@@ -1,7 +1,7 @@
 //! Finding and keeping the ledgers that commits name.
 
 use larch_store::{Batch, Session};
-use larch_tree::Hash;
+use larch_tree::{Hash, KeyRange};
 
 use super::Exchange;
 use crate::Result;
@@ -26,11 +26,24 @@ impl Exchange {
 
     pub fn kept_ledger(&self, commit: &Commit) -> Result<Option<(Session, Ledger)>> {
         let session = self.replica.session()?;
-        let Some(KeptLedger { ledger }) = tables::LEDGERS.get(&session, &commit.ledger)? else {
-            return Ok(None);
-        };
+        let Some(ledger) = self.ledger_in(&session, commit.ledger)? else { return Ok(None) };
         commit.check_ledger(&session, ledger, ledger)?;
         Ok(Some((session, ledger)))
+    }
+
+    /// The commit's ledger, which has `length` entries, if it is here or is just the lower part of mainline's.
+    pub fn ledger_for(&self, session: &Session, commit: &Commit, length: u64) -> Result<Option<Ledger>> {
+        if let Some(kept) = self.ledger_in(session, commit.ledger)? {
+            return Ok(Some(kept));
+        }
+        let (own, lower) =
+            (current(session)?.mainline.ledger.0, KeyRange::from(..commit.height.to_be_bytes()));
+        let part = (own.count(session, lower.clone())? == length).then(|| own.slice(session, &lower.into()));
+        Ok(part.transpose()?.map(Ledger).filter(|it| it.hash() == commit.ledger))
+    }
+
+    fn ledger_in(&self, session: &Session, root: Hash) -> Result<Option<Ledger>> {
+        Ok(tables::LEDGERS.get(session, &root)?.map(|kept| kept.ledger))
     }
 
     /// Ledgers only grow, so the nearest is the one closest in length.

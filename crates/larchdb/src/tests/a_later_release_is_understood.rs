@@ -48,7 +48,7 @@ fn unknown_things_are_skipped_or_refused_and_the_link_lives() {
     let news = with_a_later_field(&News { offers: vec![offered], ..News::default() });
     caller.notify(CONTROL, encode(&(2u32, news)));
     let asked = decode(&Rogue { link, runtime }.next_request().body).unwrap();
-    assert!(matches!(asked, Request::Commit { id, .. } if id == offered));
+    assert!(matches!(asked, Request::Run { order } if order.commits == [offered]));
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! A step that adds one commit to its own mainline takes that commit's blocks, and every other step is encoded.
+//! A step that adds one large commit to its own mainline takes that commit's blocks, and every other step is encoded.
 
 use std::sync::Arc;
 
@@ -8,6 +8,7 @@ use larch_tree::Difference;
 use super::rogue::forge;
 use super::support::*;
 use crate::exchange::parcels::Packed;
+use crate::exchange::runs;
 use crate::exchange::sections::{self, Section, step_blocks};
 use crate::history::{State, Update};
 use crate::replica::{current, retained};
@@ -34,7 +35,7 @@ fn edit_all(van: &Replica, count: usize, value: &str) {
 fn its_blocks_are_the_steps_at_both_ends() {
     let fleet = Fleet::with_keys(300_000);
     let (writer, reader) = (fleet.van("van-1"), fleet.van("van-2"));
-    for count in [1, 70_000] {
+    for count in [runs::MOST_EDITS as usize + 1, 70_000] {
         edit_all(&writer, count, &format!("one of {count}:"));
         fleet.sync(&writer);
         assert!(repacks_head(&fleet.depot) && repacks_head(&writer));

@@ -12,7 +12,8 @@ use crate::tables::HEAD;
 use crate::{CommitId, Hash, Result, Role};
 
 fn offer(van: &Rogue, number: u32) {
-    van.say(News { offers: vec![CommitId { height: number, hash: Hash::of(b"undone") }], ..News::default() });
+    let offers = vec![CommitId { height: number, hash: Hash::of(b"undone") }];
+    van.say(News { offers, large_offers: vec![0], ..News::default() });
 }
 
 fn take_back(request: larch_net::Incoming) {

@@ -9,6 +9,7 @@ use crate::history::{Mark, tables};
 use crate::replica::coverage::Wanted;
 use crate::replica::current;
 use crate::sync::CloneOptions;
+use crate::sync::commits::runs::{Bases, Order};
 use crate::sync::link::message::{Request, ask};
 use crate::{Access, Coverage, Edit, Error, ErrorKind, KeyRange, Refusal, Replica, Role};
 
@@ -53,8 +54,11 @@ fn it_is_given_no_other_key() {
     for address in [&fleet.served.address, &in_the_van.address] {
         let Rogue { link, runtime } = &Rogue::connect(&acme, address);
         let commit = Request::Commit { id, whole: true, again: false, as_trees: false, was_cut: false };
+        let held = (main_of(&van).origin().mainline, 0);
+        let run =
+            Request::Run { order: Order { commits: vec![id], held, bases: Bases::Likely, was_cut: false } };
         for request in
-            [commit, Request::Roots { is_for_ledger: false }, Request::Safekeep { id, around: None }]
+            [commit, run, Request::Roots { is_for_ledger: false }, Request::Safekeep { id, around: None }]
         {
             let refusal = runtime.block_on(ask::<()>(&link.caller, &request)).unwrap_err();
             assert!(refusal.to_string().contains("no such request from a device"), "{refusal}");

@@ -12,6 +12,7 @@ use crate::exchange::Exchange;
 use crate::exchange::packing::Base;
 use crate::exchange::packing::blocks_of;
 use crate::exchange::receipt::Finding;
+use crate::exchange::runs::{Common, Run};
 use crate::exchange::safekeeping::Around;
 use crate::exchange::slices::{Ask, Cut, Cutter, Push, Shortcuts};
 use crate::exchange::stream::{Stream, Voucher};
@@ -19,6 +20,7 @@ use crate::history::{HeldCommit, tables};
 use crate::replica::{current, held};
 use crate::sync::NoDelta;
 use crate::sync::Node;
+use crate::sync::commits::runs::{Bases, Consignment, Order};
 use crate::sync::link::directions::Directions;
 use crate::sync::link::message::*;
 use crate::tables::HEAD;
@@ -104,6 +106,7 @@ pub fn samples(Thawed { depot, van, .. }: &Thawed, blocks: Vec<Bytes>) -> Vec<(&
         your_head: None,
         head_age: None,
         heir_lapses: Default::default(),
+        large_offers: Vec::new(),
     };
     let package =
         |cargo| encode(&Some(Package { commit: commit.clone(), signature, cargo, ledger_length: 3 }));
@@ -123,7 +126,17 @@ pub fn samples(Thawed { depot, van, .. }: &Thawed, blocks: Vec<Bytes>) -> Vec<(&
     let stream = Stream { from, ledger: mainline.ledger.hash(), commits: 9, edits: 10 };
     let vouchers = vec![Voucher::sign(stream, 0, parcel, &own)];
     let around = Some(Around(from, to));
+    let order = Order { commits: vec![id], held: (to, 9), bases: Bases::Likely, was_cut: false };
+    let run =
+        Run::from_start_of(&van.session().unwrap(), &Common::default(), &[pending_commit(van)], usize::MAX);
+    let run = run.unwrap().unwrap_or_default();
     vec![
+        ("request run", encode(&Request::Run { order })),
+        ("answer run", encode(&Consignment { bases: [None; 2], run, alone: Vec::new() })),
+        (
+            "answer run with none",
+            encode(&Consignment { bases: [Some(from), None], run: Run::default(), alone: vec![0] }),
+        ),
         ("notice of a part", encode(&Notice::News(Box::new(News { vouchers, ..News::default() })))),
         ("notice ruling", encode(&Notice::Ruling(ruling))),
         ("notice outline", encode(&Notice::Outline(vec![(1, [1; 16]), (300, [2; 16])]))),

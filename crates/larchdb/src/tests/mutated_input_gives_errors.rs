@@ -23,7 +23,7 @@ use crate::sync::Node;
 use crate::sync::link::message::{COMMITS, CONTROL, Notice, PROTOCOL, Request, tell};
 use crate::{Bytes, KeyRange, Replica};
 
-fn mutate(random: &mut ChaCha8Rng, original: &[u8]) -> Bytes {
+pub fn mutate(random: &mut ChaCha8Rng, original: &[u8]) -> Bytes {
     const LARGEST_NUMBER: [u8; 10] = [0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 1];
     let mut bytes = original.to_vec();
     for _ in 0..random.random_range(1..3) {
@@ -83,6 +83,7 @@ async fn babble(mut link: Link, member: &Replica, samples: &[(&str, Bytes)], see
         while let Ok(Some(incoming)) = timeout(Duration::from_millis(50), link.incoming.recv()).await {
             let kind = match decode(&incoming.body) {
                 Ok(Request::Commit { .. }) => "answer commit",
+                Ok(Request::Run { .. }) => "answer run",
                 Ok(Request::Route { .. }) => "answer route",
                 Ok(Request::Plan { .. }) => "answer plan",
                 Ok(Request::Roots { .. }) => "answer roots",

@@ -51,18 +51,22 @@ enum Source {
 }
 
 /// Bytes, and their length if they are compressed.
-#[derive(Serialize, Deserialize)]
-struct Frame(Option<usize>, Bytes);
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Frame(Option<usize>, Bytes);
 
 impl Frame {
-    fn of(bytes: &[u8], known: &[u8]) -> Result<Frame> {
-        let search =
-            if bytes.len() + known.len() <= MOST_FOR_BEST_SEARCH { Search::Best } else { Search::Far };
+    pub fn of(bytes: &[u8], known: &[u8], search: Search) -> Result<Frame> {
+        let is_long = bytes.len() + known.len() > MOST_FOR_BEST_SEARCH;
+        let search = if is_long && search == Search::Best { Search::Far } else { search };
         let frame = frames::compress(bytes, known, search)?;
         Ok(frame.map_or_else(|| Frame(None, bytes.to_vec().into()), |it| Frame(Some(bytes.len()), it.into())))
     }
 
-    fn open(self, known: &[u8], most: usize) -> Result<Bytes> {
+    pub fn len(&self) -> usize {
+        self.1.len()
+    }
+
+    pub fn open(self, known: &[u8], most: usize) -> Result<Bytes> {
         let Frame(Some(length), frame) = self else { return Ok(self.1) };
         (length <= most)
             .then(|| frames::decompress(&frame, known, length))
@@ -133,8 +137,18 @@ pub fn blocks_of(
         let resumed = open_key.take().filter(|_| matches!(rows[0], Row::Part(..)));
         rows.splice(..0, resumed);
         open_key = rows.iter().rfind(|row| matches!(row, Row::Key(..))).cloned();
-        encode_block(nodes, rows, change, time)
+        let (outline, values) = encode_block(nodes, rows, change, time, Search::Best)?;
+        Ok(encode(&[Frame::of(&outline, &[], Search::Best)?, values]))
     }))
+}
+
+/// All of a small commit's `rows` as a block whose outline is left to be compressed with others. No rows give no bytes.
+pub fn open_block(nodes: &dyn Nodes, rows: Vec<Row>, held: &HeldCommit, search: Search) -> Result<Bytes> {
+    if rows.is_empty() {
+        return Ok(Bytes::new());
+    }
+    let (outline, values) = encode_block(nodes, rows, held.change, held.commit.summary.time, search)?;
+    Ok(encode(&[Frame(None, outline), values]))
 }
 
 /// Nothing in the result is checked.
@@ -148,7 +162,13 @@ pub fn from_blocks(
         .with_rows(nodes, blocks.map(|block| decode_block(nodes, &block?, change, time)).flatten_ok())
 }
 
-fn encode_block(nodes: &dyn Nodes, rows: Vec<Row>, change: Change, mut time: u64) -> Result<Bytes> {
+fn encode_block(
+    nodes: &dyn Nodes,
+    rows: Vec<Row>,
+    change: Change,
+    mut time: u64,
+    search: Search,
+) -> Result<(Bytes, Frame)> {
     let (mut outline, mut values, mut likenesses) = (Outline::default(), Vec::new(), Likenesses::default());
     let (mut next_ranks, mut last_save, mut keys_at_last_part) = ([0; 2], 0u32, 0);
     let keys =
@@ -189,7 +209,7 @@ fn encode_block(nodes: &dyn Nodes, rows: Vec<Row>, change: Change, mut time: u64
             }
         }
     }
-    Ok(encode(&[Frame::of(&encode(&outline), &[])?, Frame::of(&values, &likenesses.all)?]))
+    Ok((encode(&outline), Frame::of(&values, &likenesses.all, search)?))
 }
 
 fn decode_block(nodes: &dyn Nodes, block: &[u8], change: Change, mut time: u64) -> Result<Vec<Row>> {

@@ -4,12 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 use larch_store::Session;
-use larch_tree::{Hash, KeyRange, Tree};
-use larch_trust::Signature;
+use larch_tree::{Hash, KeyRange};
 use serde::{Deserialize, Serialize};
 
 use super::Cutter;
-use crate::history::{Change, Commit, CommitId, HeldCommit, Ledger, Slice};
+use crate::history::{Commit, CommitId, HeldCommit, Ledger, Slice};
 use crate::replica::commits::Commits;
 use crate::replica::coverage::{footing_for, has_footing, stray};
 use crate::replica::{current, inbox};
@@ -54,10 +53,15 @@ pub struct Placer {
 }
 
 pub struct Placed {
-    /// With no change yet.
     pub held: HeldCommit,
     /// A new footing, to be stored with it.
     pub footing: Option<HeldCommit>,
+}
+
+impl Placed {
+    pub fn into_commits(self) -> impl Iterator<Item = HeldCommit> {
+        self.footing.into_iter().chain([self.held])
+    }
 }
 
 impl Placer {
@@ -71,23 +75,16 @@ impl Placer {
     }
 
     /// `None` if the commit must wait until the depots have found its ledger, or know that to be lost.
-    pub fn place(
-        &mut self,
-        cutter: &Cutter,
-        session: &Session,
-        commit: Commit,
-        signature: Signature,
-    ) -> Result<Option<Placed>> {
-        let (id, found) = (commit.id(), self.ledger_for(cutter, session, &commit)?);
+    pub fn place(&mut self, cutter: &Cutter, session: &Session, held: HeldCommit) -> Result<Option<Placed>> {
+        let (id, commit) = (held.id, &held.commit);
+        let found = self.ledger_for(cutter, session, commit)?;
         let is_on_unplaced = commit.parents.iter().any(|it| self.unplaced.contains(it));
         let Some((ledger, footing)) = found.filter(|_| !is_on_unplaced) else {
             self.unplaced.insert(id);
             return Ok(None);
         };
         commit.check_ledger(session, ledger, ledger)?;
-        let (arrived, change, marks) = (cutter.server.now(), Change::default(), Tree::EMPTY);
-        let held =
-            HeldCommit { id, commit, signature, arrived, change, ledger, marks, saves: Default::default() };
+        let held = HeldCommit { ledger, ..held };
         self.placed.insert(id, held.clone());
         Ok(Some(Placed { held, footing }))
     }

@@ -147,7 +147,7 @@ impl Saves {
     }
 
     /// Whether every save can be read with `change`, and the trees hold nothing but their rows.
-    pub(super) fn are_sound(self, nodes: &dyn Nodes, change: Change) -> Result<bool> {
+    pub fn are_sound(self, nodes: &dyn Nodes, change: Change) -> Result<bool> {
         if self.is_empty() {
             return Ok(true);
         }

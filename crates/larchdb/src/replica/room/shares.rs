@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::{DiskBudget, Reservation};
-use crate::history::{Commit, CommitId, plain_record};
+use crate::history::{Commit, CommitId, HeldCommit, plain_record};
 use crate::replica::days;
 use crate::tables::AUTHORS_DAYS;
 use crate::{Error, Replica, Result};
@@ -129,6 +129,23 @@ impl DiskBudget<'_> {
         let share =
             Share { replica: self.0.clone(), author, bytes, _reservation: self.set_aside(delta_bytes) };
         if fits { Ok(share) } else { Err(self.refusal(commit, needed, free)) }
+    }
+
+    /// The same for the `commits` of a run of so many bytes, which each author shares by the number of commits.
+    pub fn reserve_for_run<'a>(
+        self,
+        commits: impl Iterator<Item = &'a HeldCommit>,
+        bytes: u64,
+    ) -> Result<Vec<Share>> {
+        let (mut by_author, mut total) = (BTreeMap::new(), 0);
+        for held in commits {
+            by_author.entry(held.author()).or_insert((&held.commit, 0)).1 += 1;
+            total += 1;
+        }
+        by_author
+            .into_values()
+            .map(|(first, count)| self.reserve_for_commit(first, bytes * count / total))
+            .collect()
     }
 
     /// The same for an attachment, of which `free` bytes would fit. They have a count of their own, so that a day's

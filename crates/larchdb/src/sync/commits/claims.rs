@@ -7,6 +7,7 @@ use larch_net::Caller;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
+use crate::Role;
 use crate::history::CommitId;
 use crate::sync::Node;
 use crate::sync::link::peer::Peer;
@@ -25,69 +26,78 @@ pub struct Source {
 }
 
 impl Node {
-    /// Waits while another peer is supplying the commit, but not for ever if that is a van.
-    pub(in crate::sync) async fn claim(&self, peer: &Peer, id: CommitId) -> Option<Claim<'_>> {
+    /// Claims those of `commits` that no other peer is supplying, and takes them out. If there are none it waits until
+    /// some source ends or stalls. A van is not waited for for ever: its commits are then fetched twice.
+    pub(in crate::sync) async fn claim(&self, peer: &Peer, commits: &mut Vec<CommitId>) -> Claim<'_> {
         let (started, mut stalled) = (Instant::now(), None);
+        let mut claim = Claim { node: self, commits: Vec::new(), caller: peer.caller.clone() };
         loop {
             let source = {
-                let mut claims = self.claims.lock();
-                match claims.get(&id) {
-                    Some(source) if source.is_second || stalled.as_ref() != Some(&source.caller) => {
-                        source.clone()
-                    }
-                    first => {
-                        let (caller, is_second) = (peer.caller.clone(), first.is_some());
-                        if is_second {
-                            tracing::debug!(?id, "a commit's source has stalled, so another is asked");
+                let (mut claims, ended) = (self.claims.lock(), Arc::<Notify>::default());
+                claim.commits.extend(commits.extract_if(.., |id| {
+                    let first = claims.get(id);
+                    let (caller, is_second) = (peer.caller.clone(), first.is_some());
+                    match first {
+                        Some(it) if it.is_second || stalled.as_ref() != Some(&it.caller) => {
+                            return !it.is_depot && started.elapsed() >= Awaited::Van.limit();
                         }
-                        let ended = first.map(|it| it.ended.clone()).unwrap_or_default();
-                        let is_depot = peer.is_depot();
-                        claims.insert(id, Source { caller: caller.clone(), is_depot, is_second, ended });
-                        return Some(Claim { node: self, id, caller });
+                        Some(_) => tracing::debug!(?id, "a commit's source has stalled, so another is asked"),
+                        None => {}
                     }
+                    let ended = first.map_or(&ended, |it| &it.ended).clone();
+                    claims.insert(*id, Source { caller, is_depot: peer.is_depot(), is_second, ended });
+                    true
+                }));
+                match commits.first().filter(|_| claim.commits.is_empty()) {
+                    Some(id) => claims[id].clone(),
+                    None => return claim,
                 }
             };
-            if !source.is_depot && started.elapsed() >= Awaited::Van.limit() {
-                return None;
-            }
             let ended = source.ended.notified();
-            if !self.claims.lock().get(&id).is_some_and(|now| Arc::ptr_eq(&now.ended, &source.ended)) {
+            if !self.claims.lock().get(&commits[0]).is_some_and(|now| Arc::ptr_eq(&now.ended, &source.ended))
+            {
                 stalled = None;
                 continue;
             }
             stalled = tokio::select! { biased;
                 () = ended => None,
-                has_stalled = has_stalled(&source.caller) => has_stalled.then(|| source.caller.clone()),
+                has_stalled = self.has_stalled(&source) => has_stalled.then(|| source.caller.clone()),
             };
         }
     }
-}
 
-/// Whether the peer owes answers, and its link stays idle.
-async fn has_stalled(caller: &Caller) -> bool {
-    let (mut pulse, mut patience) = (Pulse::of(caller), Patience::new(Awaited::Commit, Instant::now()));
-    while !patience.has_run_out() {
-        if pulse.beat().await {
-            return false;
+    /// Whether the source owes answers and its link stays idle, or it is a depot that has been passed over.
+    async fn has_stalled(&self, Source { caller, is_second, .. }: &Source) -> bool {
+        let (mut pulse, mut patience) = (Pulse::of(caller), Patience::new(Awaited::Commit, Instant::now()));
+        let is_passed_over = |depot: &Arc<Peer>| depot.caller == *caller && !depot.state().counts();
+        while !patience.has_run_out() {
+            if !is_second && self.linked(Role::Depot).iter().any(is_passed_over) {
+                return true;
+            }
+            if pulse.beat().await {
+                return false;
+            }
+            patience.note(Instant::now(), Sign::Idle);
         }
-        patience.note(Instant::now(), Sign::Idle);
+        caller.longest_wait() >= Awaited::Commit.limit()
     }
-    caller.longest_wait() >= Awaited::Commit.limit()
 }
 
 pub struct Claim<'a> {
     node: &'a Node,
-    id: CommitId,
+    pub commits: Vec<CommitId>,
     caller: Caller,
 }
 
 impl Drop for Claim<'_> {
     fn drop(&mut self) {
         let mut claims = self.node.claims.lock();
-        if let Entry::Occupied(source) = claims.entry(self.id)
-            && source.get().caller == self.caller
-        {
-            source.remove().ended.notify_waiters();
+        for &id in &self.commits {
+            if let Entry::Occupied(source) = claims.entry(id)
+                && source.get().caller == self.caller
+            {
+                source.remove().ended.notify_waiters();
+            }
         }
         drop(claims);
         self.node.wake();

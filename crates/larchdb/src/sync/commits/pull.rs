@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
@@ -13,12 +13,12 @@ use crate::history::tables::COMMITS;
 use crate::history::{Commit, CommitId, MainlineId};
 use crate::replica::commits::{Admission, Gate};
 use crate::sync::Node;
-use crate::sync::link::peer::Peer;
+use crate::sync::commits::runs::Fetched;
+use crate::sync::commits::wanted::{ALONE_AT_ONCE, Pull};
+use crate::sync::link::peer::{Peer, PeerState};
 use crate::sync::node::{FIRST_RETRY, LAST_RETRY};
 use crate::{Error, Result};
 
-/// Enough small commits to fill a thin link at a long round trip, so round trips do not grow with commits.
-const AT_ONCE: usize = 192;
 const LOOK_FOR_ACCEPTED_EVERY: std::time::Duration = std::time::Duration::from_secs(3);
 const LOOK_FOR_ARRIVAL_EVERY: std::time::Duration = std::time::Duration::from_secs(10);
 
@@ -30,22 +30,54 @@ struct Retries {
 
 impl Node {
     pub(in crate::sync) async fn keep_pulling(&self, peer: &Peer) -> Infallible {
-        let retries = Retries { commits: Mutex::default(), places: Semaphore::new(AT_ONCE) };
+        let retries = Retries { commits: Mutex::default(), places: Semaphore::new(ALONE_AT_ONCE) };
         let mut pulls = FuturesUnordered::new();
         loop {
             let next = peer.until(|| {
                 let state = &mut *peer.state();
-                if state.pulling.len() >= AT_ONCE {
-                    return None;
-                }
-                let id = state.wanted.take_next(&state.pulling)?;
-                state.pulling.insert(id);
-                Some(id)
+                state.wanted.take_next(&mut state.pulling)
             });
             tokio::select! { biased;
                 Some(()) = pulls.next() => {}
-                id = next => pulls.push(self.pull(peer, id, &retries)),
+                pull = next => pulls.push(match pull {
+                    Pull::Run(commits) => self.pull_in_runs(peer, commits).boxed(),
+                    Pull::Alone(id) => self.pull(peer, id, &retries).boxed(),
+                }),
             }
+        }
+    }
+
+    /// Whatever a run does not bring is then pulled alone, which reports why and tries again.
+    async fn pull_in_runs(&self, peer: &Peer, mut left: Vec<CommitId>) {
+        let end = |here: &[CommitId], alone: &[CommitId]| {
+            self.update_peer(peer, |state| {
+                state.wanted.add_alone(alone);
+                here.iter().for_each(|&id| state.note_pulled(id, peer.is_depot()));
+                here.iter().chain(alone).for_each(|&id| state.wanted.end_pull(id, &mut state.pulling));
+            })
+        };
+        while !left.is_empty() {
+            // Every other depot offers them too, and each waits for the first.
+            let view = self.view();
+            let here = Vec::from_iter(left.extract_if(.., |id| view.inbox.contains_key(id)));
+            drop(view);
+            if !here.is_empty() {
+                end(&here, &[]);
+                continue;
+            }
+            let claim = self.claim(peer, &mut left).await;
+            let fetched = tokio::select! { biased;
+                fetched = self.fetch_run(peer, &claim.commits) => fetched,
+                here = self.until_here(&claim.commits) => here.map(|()| Fetched::default()),
+            };
+            let Fetched { alone, later } = fetched.unwrap_or_else(|error| {
+                tracing::debug!(%error, peer = peer.name(), "a run has failed, so its commits are fetched alone");
+                Fetched { alone: claim.commits.clone(), later: Vec::new() }
+            });
+            let here = claim.commits.iter().copied().filter(|id| !alone.contains(id) && !later.contains(id));
+            end(&Vec::from_iter(here), &alone);
+            left.extend(later);
+            left.sort();
         }
     }
 
@@ -98,14 +130,11 @@ impl Node {
         if place.is_some() {
             retries.commits.lock().remove(&id);
         }
-        if is_here {
-            peer.state().unpulled.remove(&id);
-        }
-        if is_here && !peer.is_depot() {
-            peer.state().taken.push(id);
-        }
         self.update_peer(peer, |state| {
-            state.pulling.remove(&id);
+            if is_here {
+                state.note_pulled(id, peer.is_depot());
+            }
+            state.wanted.end_pull(id, &mut state.pulling);
         });
     }
 
@@ -113,7 +142,7 @@ impl Node {
         if self.view().inbox.contains_key(&id) {
             return Ok(());
         }
-        let _claim = self.claim(peer, id).await;
+        let _claim = self.claim(peer, &mut vec![id]).await;
         // Every other depot offers the commit too, and each has waited for the first.
         if self.view().inbox.contains_key(&id) {
             return Ok(());
@@ -123,28 +152,44 @@ impl Node {
             return self.refresh().await;
         }
         tracing::debug!(?id, peer = peer.name(), "a commit is fetched");
+        let commits = [id];
         tokio::select! { biased;
             fetched = self.fetch_in_any_form(peer, id, None) => fetched,
-            here = self.until_here(id) => here,
+            here = self.until_here(&commits) => here,
             // A depot keeps every commit, and has too many fetches to wake each at every change.
             needless = self.until_needless(id, mainline), if !self.replica.duties().merges => needless,
         }
     }
 
-    /// Ready some time after a bundle or another peer has brought the commit.
-    async fn until_here(&self, id: CommitId) -> Result<()> {
+    /// Ready some time after a bundle or another peer has brought the commits.
+    async fn until_here(&self, commits: &[CommitId]) -> Result<()> {
         loop {
             sleep(LOOK_FOR_ARRIVAL_EVERY).await;
-            if self.work(move |node| COMMITS.has(&node.replica.session()?, &id)).await? {
-                // This very fetch may have stored it, and be about to end.
+            let all = commits.to_vec();
+            let looking = self.work(move |node| {
+                let session = node.replica.session()?;
+                all.iter().try_fold(true, |so_far, id| Ok::<_, Error>(so_far && COMMITS.has(&session, id)?))
+            });
+            if looking.await? {
+                // This very fetch may have stored them, and be about to end.
                 sleep(LOOK_FOR_ARRIVAL_EVERY).await;
-                let is_sought = self.is_sought(id);
-                if !self.at_gate(move |gate| gate.hear_of(id, is_sought)).await? {
-                    tracing::debug!(?id, "a commit has come another way, so its fetch is given up");
+                if self.needed_among(commits).await?.is_empty() {
+                    tracing::debug!(?commits, "commits have come another way, so their fetch is given up");
                     return Ok(());
                 }
             }
         }
+    }
+
+    /// Those to ask for. Any that is here already is put where it belongs.
+    pub(super) async fn needed_among(&self, commits: &[CommitId]) -> Result<Vec<CommitId>> {
+        let all = Vec::from_iter(commits.iter().map(|&id| (id, self.is_sought(id))));
+        self.at_gate(move |gate| {
+            let needed =
+                all.into_iter().map(|(id, is_sought)| Ok(gate.hear_of(id, is_sought)?.then_some(id)));
+            needed.filter_map(Result::transpose).collect()
+        })
+        .await
     }
 
     /// Ready once a mainline after `judged` has brought the commit's edits, so that there is nothing left to carry.
@@ -191,5 +236,12 @@ impl Node {
             }
         }
         Ok(())
+    }
+}
+
+impl PeerState {
+    fn note_pulled(&mut self, id: CommitId, is_from_a_depot: bool) {
+        self.unpulled.remove(&id);
+        self.taken.extend((!is_from_a_depot).then_some(id));
     }
 }

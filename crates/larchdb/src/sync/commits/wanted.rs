@@ -3,6 +3,9 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Deref;
 
+use itertools::Itertools;
+
+use crate::exchange::runs;
 use crate::history::CommitId;
 
 #[derive(Default)]
@@ -10,6 +13,18 @@ pub struct Wanted {
     all: BTreeSet<CommitId>,
     /// These go before the rest, in this order. The rest go lowest first, which puts parents before their children.
     first: VecDeque<CommitId>,
+    /// Those that need a request of their own, until their pulls end.
+    alone: BTreeSet<CommitId>,
+}
+
+/// Enough to fill a thin link at a long round trip, so round trips do not grow with commits.
+pub const ALONE_AT_ONCE: usize = 192;
+const AT_ONCE: usize = 8 * runs::MOST_COMMITS;
+
+#[derive(Debug, PartialEq)]
+pub enum Pull {
+    Run(Vec<CommitId>),
+    Alone(CommitId),
 }
 
 impl Wanted {
@@ -22,11 +37,41 @@ impl Wanted {
         self.first = commits.into_iter().filter(|id| self.all.contains(id)).copied().collect();
     }
 
+    pub fn add_alone<'a>(&mut self, commits: impl IntoIterator<Item = &'a CommitId>) {
+        for &id in commits {
+            self.all.insert(id);
+            self.alone.insert(id);
+        }
+    }
+
+    /// Moves the next commits to `pulling`, if there is room for them.
+    ///
     /// One that is being pulled stays wanted: the peer may have it now, although the answer on its way says not.
-    pub fn take_next(&mut self, pulling: &BTreeSet<CommitId>) -> Option<CommitId> {
-        let mut in_order = std::iter::from_fn(|| self.first.pop_front()).chain(self.all.iter().copied());
-        let id = in_order.find(|id| self.all.contains(id) && !pulling.contains(id))?;
-        self.all.take(&id)
+    pub fn take_next(&mut self, pulling: &mut BTreeSet<CommitId>) -> Option<Pull> {
+        // A run waits for room for a whole one, or a long backlog would go in ever smaller runs.
+        if pulling.len() + runs::MOST_COMMITS > AT_ONCE {
+            return None;
+        }
+        let is_due = |id: &CommitId| self.all.contains(id) && !pulling.contains(id);
+        while self.first.pop_front_if(|id| !is_due(id)).is_some() {}
+        let mut in_order = self.first.iter().chain(&self.all).copied().filter(is_due).unique().peekable();
+        let (&next, is_alone) = (in_order.peek()?, |id: &CommitId| self.alone.contains(id));
+        let taken = match is_alone(&next) {
+            true if pulling.intersection(&self.alone).count() >= ALONE_AT_ONCE => return None,
+            true => vec![next],
+            false => in_order.take(runs::MOST_COMMITS).filter(|id| !is_alone(id)).sorted().collect(),
+        };
+        let is_alone = is_alone(&next);
+        taken.iter().for_each(|id| _ = self.all.remove(id));
+        pulling.extend(&taken);
+        Some(if is_alone { Pull::Alone(next) } else { Pull::Run(taken) })
+    }
+
+    pub fn end_pull(&mut self, id: CommitId, pulling: &mut BTreeSet<CommitId>) {
+        pulling.remove(&id);
+        if !self.all.contains(&id) {
+            self.alone.remove(&id);
+        }
     }
 }
 
@@ -46,17 +91,17 @@ mod tests {
         heights.map(|height| CommitId { height, hash: larch_tree::Tree::EMPTY.hash() })
     }
 
-    fn take_all(wanted: &mut Wanted, pulling: &BTreeSet<CommitId>) -> Vec<CommitId> {
+    fn take_all(wanted: &mut Wanted, pulling: &mut BTreeSet<CommitId>) -> Vec<Pull> {
         std::iter::from_fn(|| wanted.take_next(pulling)).collect()
     }
 
     #[test]
     fn commits_that_are_put_first_come_first_and_only_once() {
         let mut wanted = Wanted::default();
-        wanted.add(&ids([1, 2, 3, 4, 5]));
+        wanted.add_alone(&ids([1, 2, 3, 4, 5]));
         wanted.put_first(&ids([3]));
         wanted.put_first(&ids([5, 9, 2, 5]));
-        assert_eq!(take_all(&mut wanted, &BTreeSet::new()), ids([5, 2, 1, 3, 4]));
+        assert_eq!(take_all(&mut wanted, &mut BTreeSet::new()), ids([5, 2, 1, 3, 4]).map(Pull::Alone));
     }
 
     #[test]
@@ -64,7 +109,24 @@ mod tests {
         let mut wanted = Wanted::default();
         wanted.add(&ids([1, 2]));
         wanted.put_first(&ids([2]));
-        assert_eq!(take_all(&mut wanted, &ids([2]).into()), ids([1]));
-        assert_eq!(take_all(&mut wanted, &BTreeSet::new()), ids([2]));
+        assert_eq!(take_all(&mut wanted, &mut ids([2]).into()), [Pull::Run(ids([1]).into())]);
+        assert_eq!(take_all(&mut wanted, &mut BTreeSet::new()), [Pull::Run(ids([2]).into())]);
+    }
+
+    #[test]
+    fn a_large_commit_does_not_split_a_run() {
+        let mut wanted = Wanted::default();
+        wanted.add(&ids([1, 3]));
+        wanted.add_alone(&ids([2]));
+        let pulls = take_all(&mut wanted, &mut BTreeSet::new());
+        assert_eq!(pulls, [Pull::Run(ids([1, 3]).into()), Pull::Alone(ids([2])[0])]);
+    }
+
+    #[test]
+    fn a_backlog_is_asked_for_a_window_at_a_time() {
+        let (mut wanted, mut pulling) = (Wanted::default(), BTreeSet::new());
+        wanted.add(&ids::<5000>(std::array::from_fn(|at| at as u32)));
+        assert_eq!(take_all(&mut wanted, &mut pulling).len(), AT_ONCE / runs::MOST_COMMITS);
+        assert_eq!((pulling.len(), wanted.len()), (AT_ONCE, 5000 - AT_ONCE));
     }
 }

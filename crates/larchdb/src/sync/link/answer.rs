@@ -42,6 +42,7 @@ impl Node {
                 }
                 encode(&package)
             }
+            Request::Run { order } => encode(&self.consign(peer, order).await?),
             Request::Holds { among } => encode(&self.work(|node| node.mainlines_held(among)).await?),
             Request::Lacking { question } => {
                 peer.certificate.require_depot()?;

@@ -74,6 +74,8 @@ pub struct PeerState {
     pub sought_from_it: BTreeSet<CommitId>,
     /// On a device: a mainline of its own, of whose commits this van has all that the device made.
     pub carries_all_of: Option<MainlineId>,
+    /// On a device: those of its latest commits that the peer has said on this link that it holds.
+    pub delivered: BTreeSet<CommitId>,
     /// Commits to pull that have not been started, and those that have.
     pub wanted: Wanted,
     pub pulling: BTreeSet<CommitId>,
@@ -113,6 +115,8 @@ pub struct Told {
     pub heir_lapses: BTreeSet<crate::replica::heirs::HeirLapse>,
     pub news_sent: u64,
     pub is_device: bool,
+    /// The one that this side greeted with. It may have been renewed since.
+    pub certificate: Option<Certificate>,
     /// Whether an exchange has done its work, and is about to hang up.
     pub is_parting: bool,
     pub facts: ToldFacts,

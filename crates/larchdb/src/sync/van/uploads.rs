@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 use std::convert::Infallible;
 
 use crate::Result;
-use crate::exchange::packing::{is_tiny, restored_from};
+use crate::exchange::packing::restored_from;
+use crate::exchange::runs::Small;
 use crate::history::CommitId;
 use crate::replica::held;
 use crate::sync::commits::packing::is_first_load;
@@ -14,7 +15,7 @@ use crate::sync::van::Van;
 use crate::sync::view::View;
 
 impl Van {
-    /// Encodes a van's new commits before anyone asks, so that an upload starts as soon as a link is open.
+    /// Encodes a van's new large commits before anyone asks, so that an upload starts as soon as a link is open.
     pub(in crate::sync) async fn pack_ahead(&self) -> Infallible {
         let mut seen = BTreeSet::new();
         loop {
@@ -24,7 +25,7 @@ impl Van {
                 let packing = self.work(move |node| -> Result<()> {
                     let session = node.replica.session()?;
                     let held = held(&session, id)?;
-                    if !is_tiny(&session, &held) && !is_first_load(&held) {
+                    if Small::read(&session, &held)?.is_none() && !is_first_load(&held) {
                         let kept = Vec::from_iter(
                             restored_from(&session, &held)?.into_iter().chain([held.commit.mainline]),
                         );

@@ -1,0 +1,93 @@
+//! Storing the small commits that arrive on all links in batches, with one sync and one new view for each.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use larch_store::{Batch, Session};
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep_until};
+
+use crate::history::HeldCommit;
+use crate::replica::commits::Gate;
+use crate::replica::room::Share;
+use crate::sync::Node;
+use crate::{Error, Replica, Result};
+
+/// The least time from one batch to the next. A commit that comes to an idle replica does not wait.
+const BATCH_EVERY: Duration = Duration::from_millis(40);
+/// So many commits are worth a sync of their own.
+const FULL_BATCH: usize = 256;
+
+/// Commits that have been admitted and checked, and are stored together or not at all.
+#[derive(Default)]
+pub struct Arrival {
+    pub commits: Vec<HeldCommit>,
+    /// These keep their trees.
+    pub sessions: Vec<Session>,
+    pub shares: Vec<Share>,
+}
+
+/// An arrival, and where to send the sequence number of the store once it is there.
+type Waiting = (Arrival, oneshot::Sender<Result<u64>>);
+
+#[derive(Default)]
+pub struct Intake {
+    waiting: Mutex<Vec<Waiting>>,
+    /// When the last batch began. Whoever holds this stores the next one for everybody.
+    turn: Arc<tokio::sync::Mutex<Option<Instant>>>,
+}
+
+impl Node {
+    /// Returns once the commits are durable, and the view shows them.
+    pub(in crate::sync) async fn take_in(&self, arrival: Arrival) -> Result<()> {
+        if arrival.commits.is_empty() {
+            return Ok(());
+        }
+        let (tell, mut told) = oneshot::channel();
+        self.intake.waiting.lock().push((arrival, tell));
+        let stored = tokio::select! { biased;
+            stored = &mut told => stored,
+            turn = self.intake.turn.clone().lock_owned() => {
+                self.store_batch(turn).await;
+                told.await
+            }
+        };
+        let sequence =
+            stored.map_err(|_| Error::Invalid("the job that was storing a commit ended".into()))??;
+        self.until_viewed(sequence).await
+    }
+
+    async fn store_batch(&self, mut turn: tokio::sync::OwnedMutexGuard<Option<Instant>>) {
+        let waiting: usize = self.intake.waiting.lock().iter().map(|(it, _)| it.commits.len()).sum();
+        if let Some(last) = turn.filter(|_| waiting < FULL_BATCH && !self.is_brief) {
+            sleep_until(last + BATCH_EVERY).await;
+        }
+        *turn = Some(Instant::now());
+        let batch = std::mem::take(&mut *self.intake.waiting.lock());
+        // The job carries on if this link closes, and the next batch gathers until it ends.
+        self.work(move |node| {
+            store(&node.replica, batch);
+            drop(turn);
+        })
+        .await
+    }
+}
+
+fn store(replica: &Replica, batch: Vec<Waiting>) {
+    let keep = |commits: &[HeldCommit]| -> Result<u64> {
+        Gate::keep(replica, &replica.session()?, Batch::default(), commits)?;
+        Ok(replica.store().sequence()?)
+    };
+    let all = Vec::from_iter(batch.iter().flat_map(|(arrival, _)| &arrival.commits).cloned());
+    // If they fail together, each arrival is tried alone to find out whose fault that is.
+    let together = (batch.len() > 1).then(|| keep(&all).ok()).flatten();
+    for (Arrival { commits, sessions, shares }, tell) in batch {
+        let stored = together.map_or_else(|| keep(&commits), Ok);
+        if stored.is_ok() {
+            shares.into_iter().for_each(Share::keep);
+        }
+        drop(sessions);
+        tell.send(stored).ok();
+    }
+}
