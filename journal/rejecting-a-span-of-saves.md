@@ -72,6 +72,15 @@ Its first oracle expected the proposal to cover every save of the slip. Seed 52 
 
 Seed 58 found a loss in the proposal: after a file was imported several times, a good save was taken for its last batch. A last batch must now directly follow two equal batches of different keys.
 
+## False alarms of the simulator
+
+Three of 300 seeds of `larch-sim --review` fail, both before and after the change to doubts. The simulator knows only each commit's net writes. Its oracle is unchanged, since a right one needs two deeds for a key in one commit.
+
+| Seeds | What happens |
+|---|---|
+| 720000229, 720000234 | A crew saves a key and deletes it before a commit. The rejection rightly brings that save back, and the oracle expects the value from before the commit |
+| 720000253 | A wipe finds nearly all of its keys gone, and its commit fails. Sealed with a later wipe, it looks like a deliberate deletion, and stays. The trace does not list saves of wipes, so this is inferred |
+
 ## Totals
 
 `voided.rs` read the commits of one step to find deletions that came to nothing. A van lacks those commits, and a depot that accepted first took them in two steps, so replicas disagreed (A901, A903).
