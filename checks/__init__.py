@@ -1,1 +1,1 @@
-"""Checks Larch's promises from outside: see docs/promises.md."""
+"""Checks Larch's promises from outside: see README.md in this folder."""

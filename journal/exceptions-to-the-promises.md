@@ -1,7 +1,7 @@
 # Why each exception to a promise stands
 
 A review of 0.3.0 listed promises that had become weaker, and pages that disagreed. Each was read again against the code's present docs.
-*Tried* means that it was also run once on the program. Numbers are those of [the promises](../docs/promises.md).
+*Tried* means that it was also run once on the program. Numbers are those of [the promises](../checks/README.md).
 
 ## Back at full strength
 

@@ -4,7 +4,7 @@
 
 The crates' tests and the simulator were written with the code in view, so they share its blind spots. They also run
 little of what a user meets together: several processes on one directory, the program's exit codes, real sockets and a
-real kernel. The checks in `checks/` were written from the manual alone. [The table](../docs/promises.md) says what they cover.
+real kernel. The checks in `checks/` were written from the manual alone. [The table](../checks/README.md) says what they cover.
 
 ## Record first, judge afterwards
 
@@ -208,7 +208,7 @@ Every scenario ran once on each, side by side, with `--seed 4709 --seconds 120`.
 | `fleet`, `failover`, `full-disk`, `power`, `rot`, `merges`, `restores`, `manual` | kept | kept |
 | 20,000 simulator seeds, from 200,000 | no failure | no failure |
 
-[The manual](../docs/promises.md#results) has the counts for `37ecd70`.
+[The manual](../checks/README.md#results) has the counts for `37ecd70`.
 
 **`transfers`: a fault in Larch.** A clone that was killed just after its last commit refused every retry with "there is
 already a store", 1,402 times between the two. No data was lost. Since `37ecd70` a finished clone keeps a digest of its
