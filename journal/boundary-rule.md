@@ -46,7 +46,7 @@ looks 2 KiB each way and no further, and needs only integers.
 ## What came of it
 
 Two billion keys streamed through the writer in 417 s and 205 MB, on a shared machine, and no node was over 8,192 bytes.
-The sizes are in [the manual](../docs/design/tree.md#node-sizes).
+The sizes are in [the table below](#node-sizes).
 
 The aim of 1.1 leaves for each edit holds for five of six kinds of data. It fails, at 1.17, for keys of 910 bytes, where a
 leaf has three or four entries and so one key in three or four is a boundary. Storing a node's common prefix once would
@@ -54,3 +54,16 @@ shrink such nodes, but an entry's size would then depend on its node, and the cu
 
 XXH3 is not a cryptographic hash, so someone can choose keys with rising priorities. Sizes stay bounded and roots stay
 canonical, which a test checks, but an edit then reads the whole run of soft cuts around it.
+
+## Node sizes
+
+Two billion keys through the writer, in bytes: `cargo run --release -p larch-tree --example node_sizes`.
+
+| Level | Nodes | Mean | Smallest | Median | 99th percentile | Largest |
+|---|---|---|---|---|---|---|
+| 0 | 97,017,623 | 4,002 | 2,093 | 3,700 | 7,767 | 8,192 |
+| 1 | 1,572,563 | 4,014 | 2,084 | 3,774 | 7,739 | 8,129 |
+| 2 | 25,529 | 4,007 | 2,084 | 3,709 | 7,739 | 8,129 |
+| 3 | 418 | 3,973 | 2,084 | 3,579 | 7,674 | 7,999 |
+| 4 | 5 | 5,438 | 2,929 | 5,464 | 8,064 | 8,064 |
+| 5 | 1 | 329 | 329 | 329 | 329 | 329 |

@@ -103,3 +103,10 @@ counts as settled only when no survivor reports `shut_out`, and a depot must not
 
 **Chains.** Two depots that renew each other would add a link at each renewal. An issuer therefore signs under the
 chain up to its own first grant. After 100 mutual renewals a certificate is under 400 bytes.
+
+## Smaller rules, and their reasons
+
+- Revoking a depot by name also revokes its earlier keys, because a thief can replace a key and choose whom the old one keeps.
+- A van needs an invitation to take a new key. Otherwise a thief could change keys to escape a revocation.
+- The first ruling of a new recovery key keeps out whomever the old key's last ruling did, but undoes no revocation on the old key's word, which may have been a thief's.
+- In the week after a restore, peers are still bringing back what the depot lost, so lost work is no sign of a second restore. The depot then gives each peer a signed note of its mainline, and notices a second restore by a note for a mainline that it never had.

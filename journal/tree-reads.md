@@ -42,7 +42,7 @@ A diff with two cursors waits for one read at a time. Instead the unit of work i
 subtrees from each side. Opening it is one batched read and gives smaller ranges, which need nothing from each other, so
 up to 32 are opened at once, depth first. Only the taller side is opened when heights differ. A subtree that straddles two
 ranges is read twice, but the total stays within a node of twice what the edits wrote, which is the old and new copy of
-each changed node. The counts are in [the manual](../docs/design/tree.md#what-an-edit-and-a-diff-touch).
+each changed node. The counts are in [the writer's entry](tree-writer.md#what-an-edit-and-a-diff-touch).
 
 Two nodes are compared up to 32 entries at a time: first their offsets, then all those keys and payloads in two calls (777ee59).
 That did nothing for the reference records, and I nearly reverted it. With 8-byte keys and values, a diff of 1,000 edits to 2 million keys

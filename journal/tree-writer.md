@@ -55,3 +55,69 @@ against a literal statement of the rule, and the golden roots came from a separa
 Everything passed on the first run, so I broke the code in eight ways to see whether the tests could fail. One break
 went unnoticed: ending a task at a soft cut. Soft cuts are rare, and both tasks must reach the same one. Forty rounds of
 denser random edits missed it too. A test whose keys are chosen to make most cuts soft catches it at once.
+
+## Speeds that the design page gave
+
+These were measured on earlier builds, with the reference records of about 200 bytes.
+
+### Speed
+
+The tree alone, on 5 million keys held in memory. Ranges cover the medians of three runs on a 32-core AMD EPYC
+virtual machine.
+
+```sh
+MIMALLOC_PURGE_DELAY=-1 RAYON_NUM_THREADS=4 cargo run --release -p larch-tree --example speed -- 5000000
+```
+
+| Operation | Threads | A second |
+|---|---|---|
+| Import | 4 | 13.6 to 14.8 million keys |
+| Apply scattered edits to 0.4% of the keys | 4 | 490,000 to 510,000 edits |
+| Diff those versions | 4 | 0.9 to 1.0 million differences |
+| Apply one edit at a time, through 4 levels | 1 | 41,000 to 45,000 edits |
+| Random `get` | 1 | 0.63 to 0.89 million; 0.9 to 1.2 million on 1 million keys |
+| Scan, without touching the values' bytes | 1 | 26 to 27 million keys; 73 to 78 million with `next_borrowed` |
+
+### A van learning a step
+
+The whole of `larch sync`, with decoding and the final sync to disk, for 100,000 scattered edits to 25 million keys. Ranges
+cover five of six runs on the same machine. Other work slowed the sixth, by up to 2.3 times. *Cold* means that the van's files were
+dropped from the page cache first.
+
+```sh
+cargo build --release -p larchdb --bin larch --example load_workload
+benches/scripts/learn_a_step.sh target/release/{larch,examples/load_workload} /tmp scattered 25000000 100000
+```
+
+| Cores | Edits a second | Processor time an edit |
+|---|---|---|
+| 4 | 143,000 to 163,000 | 20 to 23 µs |
+| 4, cold | 91,000 to 104,000 | 26 to 30 µs |
+| 1 | 46,000 to 52,000 | 19 to 22 µs |
+
+An edit writes 2.1 KB, and from cold reads 6 KB.
+
+### What an edit and a diff touch
+
+Both tables come from `cargo run --release -p larch-tree --example edit_cost`. The first has 200,000 single edits to
+a million keys: a third insert, a third delete, and a third change a value and its length.
+
+| Data | Leaves read | Leaves written | Most written | Levels |
+|---|---|---|---|---|
+| Random keys | 1.10 | 1.05 | 4 | 4 |
+| Sequential keys | 1.10 | 1.05 | 4 | 4 |
+| Keys that share 200 bytes | 1.15 | 1.09 | 5 | 5 |
+| Keys that share 900 bytes | 1.25 | 1.17 | 3 | 9 |
+| Values of 0 to 16 bytes | 1.06 | 1.01 | 4 | 3 |
+| Values of 1 byte to 8 KiB | 1.23 | 1.08 | 4 | 4 |
+
+Keys are stored whole, so very long ones leave three or four entries in a node, and make a tree tall.
+
+| Scattered edits | 1 million keys: nodes written | Read by the diff | 10 million keys: nodes written | Read by the diff |
+|---|---|---|---|---|
+| 1 | 4 | 8 | 5 | 10 |
+| 10 | 28 | 56 | 33 | 66 |
+| 100 | 209 | 418 | 270 | 541 |
+| 1,000 | 1,568 | 3,136 | 2,086 | 4,167 |
+| 10,000 | 9,881 | 19,731 | 15,606 | 31,182 |
+| 100,000 | 42,527 | 84,821 | 99,095 | 197,830 |
