@@ -69,3 +69,34 @@ on a heavily loaded machine, where single runs were up to 18% from the median.
 
 A later import of plain rows now looks each key up, to count its edits. For 100,000 rows over that million it took 0.81 to 1.00 s,
 against 0.70 to 0.80 s in 0.1 (three runs).
+
+## Each ambiguity, and the program that causes it
+
+An import refuses these, with the row, the record and the cause.
+
+| In the file | It could be |
+|---|---|
+| `1,5` for a number, or `3/4/2008` for a new date | read in two ways |
+| `4/3/2007` for a stored `2007-03-04`, unless the file's other dates put the day first | day and month swapped |
+| `2138` where a CSV export had `'02138` | an edit, or a program that dropped the apostrophe and the zero |
+| In a table that was made from a GeoJSON export, a date or a time with the figures of a stored text, such as `2001-02-03` for `1-2-3`, or with its seconds rounded or its zone dropped | a program's misreading |
+| `True` for the text `true`, or nothing for `None`, in a table that was made from a GeoJSON export | pandas's doing |
+| `1.0` where an export of whole values had `1` | pandas's doing |
+| An exported text without its tabs, with `?` for letters, or in GeoJSON without the spaces around it | LibreOffice's or a shapefile's doing |
+| In an exported table, `1234` for `1.234`, `1.250` for `1250`, or `1250,5` or `1,250.5` for `1250.5` | a spreadsheet's separators. If it is meant, write `1234.0` or `1.2500`, or in a CSV export an apostrophe before a text |
+| In an export, a number rounded to a capital `E`, to about nine digits or more, or to ten decimals or more: `1.23E-05`, `1.23457E+11`, `0.0` for `1.5e-11` | a spreadsheet's or pandas's doing. If it is meant, add zeros after the last decimal and use no capital `E`; zero is `0` |
+| In an exported table, `6/14/2007 10:30` for `2007-06-14T10:30:45` | Excel's doing. If it is meant, write `10:30:00` |
+| In an export, `TRUE` for the text `WAHR` or `VRAI`, or the JSON number `2007` for `2007-06-14` | a program's misreading |
+| `["Ines"]` or `(1:Ines)` where a GeoJSON export had `"Ines"`, unless the JSON column still has single values | GDAL's doing, where another record has a list |
+| An exported geometry with its coordinates rounded | GDAL's doing. It keeps seven decimals in a GeoJSON sequence, or with `RFC7946=YES` |
+| Exported positions without their fourth number, or unmoved and without their heights | GDAL's doing |
+| Another value for an exported feature's own `id`, unless it is of another JSON type and so is passed over | an id that geopandas or GDAL made up. Write the file without ids (`drop_id=True`), or use `--exact` |
+| A new id `7` when `007` is stored and is not in the file | that record again |
+| A column with the first ten letters of a missing one, text cut to 254 bytes, or a date without its time | a shapefile's doing |
+| A column that is a missing one in another case, such as `OWNER` | that column, renamed |
+| A list with `...` in its middle | NumPy's doing |
+| A GeoJSON export in which every geometry is null | a program that kept only the attributes |
+| A new geometry with no `crs`, between records in two systems | in either |
+
+A whole value that was exported and has been in a table is guarded too. It stays if it was only cut short or has other line ends.
+Any other respelling in this table or in [the table of respellings](../docs/reference/formats.md#what-counts-as-an-edit) is refused, such as `6/14/2007` for `2007-06-14`. If it is meant, put an apostrophe before it, or use `--exact`.
