@@ -21,7 +21,7 @@ of the store before each step. The table gives the cost of one edit, over three 
 | Disk over a fresh clone: at the night's end, and after collection | 1.45 | 1.28 | 1.62 | 1.45 | 1.5 |
 
 **Only the aim for bytes read is met.** The processor now sets the 203 s: the disk alone would need 167. The peak is higher than 0.1's because a van keeps
-[the evening's version](../docs/design/history.md#what-changed-overnight), and because a collection leaves more that is dead, so that it copies less than half as much.
+[the evening's version](../docs/reference/dates.md#what-changed-overnight), and because a collection leaves more that is dead, so that it copies less than half as much.
 
 Fewer steps are cheaper, since each one rewrites most inner nodes.
 

@@ -6,7 +6,7 @@
 
 **Cause.** A branch has one log of moves, which did not say whose each was.
 
-**Fix.** Each save records its interface, its user and that user's sitting, and `undo` refuses another's unless it has a guard. [History](../../docs/design/history.md#whose-save-undo-takes-back) has the rule. It costs ten bytes for each move.
+**Fix.** Each save records its interface, its user and that user's sitting, and `undo` refuses another's unless it has a guard. [History](../../docs/reference/undo.md#whose-save-undo-takes-back) has the rule. It costs ten bytes for each move.
 
 The first fix let any new sitting of the same user through. So with two people on `curl`, one's undo still took the other's save. Those requests are the very ones that one person sends who saves twice and undoes,
 so no rule can serve both. A new sitting now passes only if the log has one sitting of its user, which leaves no choice to guess.
