@@ -12,7 +12,7 @@ revert and resolve as the crew's intent. So it agreed with every loss that the r
 |---|---|---|
 | Write the new rules a second time, and compare | Exact | It shares the rules' mistakes. That is how 0.1 passed. |
 | Write every value only once, and track what each write was shown | Exact, and 30 lines long | It cannot have recurring values, put-backs or equal writes, where most losses were. `checks/` uses it for real processes. |
-| **Bounds: what each write may have replaced, and what it must** | Knows only what crews asked and were shown | Accepts more than one result in a few cases, which `docs/design/model.md` lists |
+| **Bounds: what each write may have replaced, and what it must** | Knows only what crews asked and were shown | Accepts more than one result in a few cases, which `testing/model/README.md` lists |
 
 The third was built. The simulator now uses the same oracle, and has no rule of its own.
 
