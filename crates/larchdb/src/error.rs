@@ -59,6 +59,11 @@ pub enum Error {
     UnknownDate(String),
     #[error("the change of commit {0} has not reached this replica; sync with one that has it")]
     MissingChange(CommitId),
+    #[error(
+        "this depot is still taking its older history, and that needs commit {}; ask another depot, or try again when `larch status` here shows no history to come",
+        .0.short()
+    )]
+    HistoryToCome(CommitId),
     #[error("{0} rests on mainline work that this replica lacks; sync with a depot, then try again")]
     MainlineBehind(String),
     #[error(
@@ -158,6 +163,15 @@ impl Error {
         }
     }
 
+    /// The commit whose absence this is, if it is one that a depot has yet to take.
+    pub(crate) fn history_to_come(&self) -> Option<CommitId> {
+        match self {
+            Error::Shared(error) => error.history_to_come(),
+            Error::HistoryToCome(id) => Some(*id),
+            _ => None,
+        }
+    }
+
     /// Whether the disk failed in the middle of a save, which may have taken effect all the same.
     pub fn is_outcome_unknown(&self) -> bool {
         match self {
@@ -192,6 +206,7 @@ impl Error {
             | Error::NotRetained(_)
             | Error::UnknownDate(_)
             | Error::MissingChange(_)
+            | Error::HistoryToCome(_)
             | Error::MainlineBehind(_)
             | Error::WrittenOff(_) => ErrorKind::NotFound,
             Error::Exists { .. } | Error::LastCopy { .. } | Error::Invalid(_) => ErrorKind::Invalid,

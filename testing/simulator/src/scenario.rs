@@ -225,7 +225,7 @@ impl World {
     }
 
     /// Does one thing, and says how long to wait before the next.
-    fn act(&mut self) -> Duration {
+    pub fn act(&mut self) -> Duration {
         if let Some(index) = self.any(Machine::is_running) {
             self.act_at(index);
         }

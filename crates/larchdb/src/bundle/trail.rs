@@ -64,7 +64,8 @@ impl Trail {
             let Some(known) = LEDGERS.get(session, hash)? else { continue };
             let since = known.ledger.difference(session, current(session)?.mainline.ledger)?.gained;
             let theirs = since.iter().filter(|id| named.contains(&short(id)));
-            let held: Vec<_> = theirs.filter_map(|id| COMMITS.get(session, id).transpose()).try_collect()?;
+            let held: Vec<_> =
+                theirs.filter_map(|id| COMMITS.if_here(session, id).transpose()).try_collect()?;
             if held.len() < named.len() {
                 return Ok(Err(NoDelta::LacksCommits));
             }

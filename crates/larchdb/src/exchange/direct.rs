@@ -131,12 +131,15 @@ impl Exchange {
         if difference.gained.len() > MOST_UNDONE_COMMITS || rewritten.saturating_mul(BYTES_PER_EDIT) > room {
             return Ok(Err(NoDelta::TooFarBack));
         }
-        let undone = difference.gained.iter().map(|id| tables::COMMITS.get(session, id));
+        let undone = difference.gained.iter().map(|id| tables::COMMITS.if_here(session, id));
         let Some(undone) = undone.collect::<Result<Option<Vec<_>>>>()? else {
             return Ok(Err(NoDelta::NotRebuilt));
         };
         tracing::debug!(?id, commits = undone.len(), "a van's mainline is rebuilt");
-        let rebuilt = rewind(session, target, ledger, &undone)?;
+        let rebuilt = match rewind(session, target, ledger, &undone) {
+            Err(crate::Error::HistoryToCome(_)) => return Ok(Err(NoDelta::NotRebuilt)),
+            rebuilt => rebuilt?,
+        };
         if rebuilt.id() != id {
             tracing::debug!(?id, "a rebuilt mainline is not the van's");
             return Ok(Err(NoDelta::NotRebuilt));

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::step::Step;
 use crate::encoding::digest;
-use crate::history::{CommitId, Forks, Mainline, Stored, index, plain_record, tables};
+use crate::history::{Arrears, CommitId, Forks, Mainline, Stored, index, plain_record, tables};
 use crate::replica::commits::Commits;
 use crate::replica::coverage::Wanted;
 use crate::replica::inherited_dates::forget_copied_dates;
@@ -156,12 +156,18 @@ pub fn finish_clone(replica: &Replica, invitation: &Invitation) -> Result<()> {
     let _turn = replica.lock(Lock::Mainline)?;
     let (session, mut batch) = (replica.session()?, Batch::default());
     if replica.duties().keeps_history {
-        if !lacking_changes(&session)?.is_empty() {
+        let (ledger, is_in_arrears) = (current(&session)?.mainline.ledger, Arrears::exist(&session)?);
+        let is_ready = if is_in_arrears {
+            Forks::are_indexed(&session, ledger)?
+        } else {
+            lacking_changes(&session)?.is_empty()
+        };
+        if !is_ready {
             return Err(Error::Peer("mainline moved as the clone ended; run it again to finish".into()));
         }
-        while index::tend(&replica.session()?, index::Urgency::Now)? {}
+        while !is_in_arrears && index::tend(&replica.session()?, index::Urgency::Now)? {}
         forget_copied_dates(&session, &mut batch)?;
-        Forks::index_all(&session, &mut batch, current(&session)?.mainline.ledger)?;
+        Forks::index_all(&session, &mut batch, ledger)?;
     } else {
         crate::replica::old_places::forget_all_places(&session, &mut batch)?;
     }
@@ -195,6 +201,8 @@ pub fn forget_mainline(replica: &Replica) -> Result<()> {
     likeness::keep(&mut batch, contents);
     tables::MAINLINE.remove(&mut batch, &());
     HEAD.remove(&mut batch, &());
+    Arrears::list_all(&session, &mut batch, Default::default())?;
+    index::Tiers::forget(&session, &mut batch)?;
     tables::RETAINED.keys(&session)?.iter().for_each(|id| tables::RETAINED.remove(&mut batch, id));
     BEFORE_LOSS.keys(&session)?.iter().for_each(|id| BEFORE_LOSS.remove(&mut batch, id));
     STEPS.keys(&session)?.iter().for_each(|id| STEPS.remove(&mut batch, id));

@@ -59,7 +59,7 @@ impl LentCommits {
     }
 }
 
-/// The trees that peers may fetch whole: ledgers, retained mainlines, and the changes of bulk commits.
+/// The trees that peers may fetch whole: ledgers, retained mainlines, tiers, and the changes of bulk commits.
 pub fn find_tree(session: &Session, root: Hash) -> Option<Tree> {
     let search = || -> Result<Option<Tree>> {
         if let Some(kept) =
@@ -70,6 +70,9 @@ pub fn find_tree(session: &Session, root: Hash) -> Option<Tree> {
         let mut trees = Vec::new();
         for item in LENT.all(session).chain(tables::RETAINED.all(session)) {
             trees.extend(item?.1.mainline.trees());
+        }
+        for item in crate::tables::TIERS.all(session) {
+            trees.extend(item?.1.trees().into_iter().map(|tree| *tree));
         }
         for id in tables::BULK.keys(session)? {
             trees.extend(held(session, id)?.trees().into_iter().map(|tree| *tree));

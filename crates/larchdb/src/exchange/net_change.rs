@@ -44,7 +44,7 @@ fn lasting_edits(session: &Session, from: Ledger, old: Option<Version>, to: Main
     let (mut sampled, mut lasting, mut next) = (Sampled::default(), Sampled::default(), stride / 2);
     for (id, summary) in &gained {
         while next < values(summary) {
-            let change = tables::COMMITS.get(session, id)?.map(|held| held.change).unwrap_or_default();
+            let change = tables::COMMITS.if_here(session, id)?.map(|held| held.change).unwrap_or_default();
             if let Some(update) = edit_at(session, change, next as f64 / values(summary) as f64)? {
                 sampled.add(&update);
                 let now = to.version.state(session, &update.key)?;

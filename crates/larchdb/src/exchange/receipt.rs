@@ -14,11 +14,12 @@ use super::Exchange;
 use super::step::{check_depots_word, steps_from};
 use crate::Result;
 use crate::encoding::encode;
-use crate::history::{CommitId, Mainline, MainlineId, tables};
+use crate::history::{Arrears, CommitId, Mainline, MainlineId, tables};
 use crate::replica::commits::{CommitState, Commits};
 use crate::replica::steps::stored::StoredSteps;
 use crate::replica::{Holder, OwnWork, current};
 
+const MOST_ARREARS_NAMED: usize = 4096;
 const SIGNED_AS: &str = "larch receipt";
 const COMMITS_IN_PART: usize = 1024;
 
@@ -109,8 +110,12 @@ impl Exchange {
 
     /// Those of them that it does not even keep aside, and has not written off.
     pub fn not_held(&self, question: &Question) -> Result<Option<Vec<CommitId>>> {
-        let Some(lacking) = self.lacking(question)? else { return Ok(None) };
         let session = self.replica.session()?;
+        // The asker may be about to be wiped, with the only copy of this depot's older history.
+        if Arrears::exist(&session)? {
+            return Arrears::listed(&session, None, MOST_ARREARS_NAMED).map(Some);
+        }
+        let Some(lacking) = self.lacking(question)? else { return Ok(None) };
         let (commits, mut absent) = (Commits::read(&session)?, Vec::new());
         for id in lacking {
             let state = commits.state(id)?;

@@ -22,7 +22,7 @@ pub struct Around(pub MainlineId, pub MainlineId);
 /// A commit of this depot's mainline, whoever made it and whichever other depots have it.
 pub fn merged_commit(session: &Session, id: CommitId) -> Result<Option<HeldCommit>> {
     let is_merged = current(session)?.mainline.ledger.has_merged(session, id)?;
-    Ok(tables::COMMITS.get(session, &id)?.filter(|_| is_merged))
+    Ok(tables::COMMITS.if_here(session, &id)?.filter(|_| is_merged))
 }
 
 impl Around {

@@ -35,7 +35,7 @@ impl Footing {
         FOOTINGS.starting_with(session, &id.to_bytes()).map_ok(|((_, footing), ())| footing).collect()
     }
 
-    pub(super) fn all(session: &Session) -> Result<BTreeSet<CommitId>> {
+    pub fn all(session: &Session) -> Result<BTreeSet<CommitId>> {
         FOOTINGS.all(session).map_ok(|((_, footing), ())| footing).collect()
     }
 

@@ -96,8 +96,53 @@ impl Found {
         self
     }
 
+    fn store(&self, batch: &mut Batch) {
+        for &(suspect, doubter) in &self.pairs {
+            DOUBTERS.set(batch, &(suspect, doubter), &());
+            SUSPECTS.set(batch, &(doubter, suspect), &());
+        }
+        for (id, name) in &self.names {
+            TWINS.set(batch, &(*name, *id), &());
+            TWIN_NAMES.set(batch, id, name);
+        }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.pairs.is_empty() && self.names.is_empty()
+    }
+}
+
+/// One depot's whole index, for another that takes its mainline ready merged.
+#[derive(Serialize, Deserialize)]
+pub struct ForkEntries {
+    pairs: Vec<Pair>,
+    names: Vec<(CommitId, Hash)>,
+}
+
+impl ForkEntries {
+    /// Those of the current `ledger`.
+    pub fn read(session: &Session, ledger: Ledger) -> Result<ForkEntries> {
+        let Found { pairs, names, .. } = Forks::read(&Sight::new(session, &[]).within(ledger), ledger)?.found;
+        Ok(ForkEntries {
+            pairs: DOUBTERS.keys(session)?.into_iter().chain(pairs).collect(),
+            names: TWIN_NAMES.all(session).chain(names.into_iter().map(Ok)).try_collect()?,
+        })
+    }
+
+    /// Stores them, and has `batch` say that the index is complete for `ledger`, which theirs includes.
+    pub fn store(&self, session: &Session, batch: &mut Batch, ledger: Ledger) -> Result<()> {
+        for pairs in self.pairs.chunks(COMMITS_AT_ONCE) {
+            let mut part = Batch::default();
+            Found { pairs: pairs.iter().copied().collect(), ..Found::default() }.store(&mut part);
+            session.commit(part)?;
+        }
+        for names in self.names.chunks(COMMITS_AT_ONCE) {
+            let mut part = Batch::default();
+            Found { names: names.iter().copied().collect(), ..Found::default() }.store(&mut part);
+            session.commit(part)?;
+        }
+        Forks::new(ledger, (self.pairs.len() + self.names.len()) as u64, Found::default()).store(batch);
+        Ok(())
     }
 }
 
@@ -155,6 +200,10 @@ impl Forks {
         Ok(Forks::new(ledger, 0, all.process_results(|all| Found::among(sight, ledger, all))??))
     }
 
+    pub fn are_indexed(session: &Session, ledger: Ledger) -> Result<bool> {
+        Ok(FORKS_INDEXED.get(session, &())?.is_some_and(|it| it.ledger == ledger.hash()))
+    }
+
     /// Completes the index for a new depot's `ledger`, so that its first step need not.
     pub fn index_all(session: &Session, batch: &mut Batch, ledger: Ledger) -> Result<()> {
         Forks::read(&Sight::new(session, &[]).within(ledger), ledger).map(|forks| forks.store(batch))
@@ -196,14 +245,7 @@ impl Forks {
 
     /// Completes the index, as mainline moves to this ledger.
     pub fn store(&self, batch: &mut Batch) {
-        for &(suspect, doubter) in &self.found.pairs {
-            DOUBTERS.set(batch, &(suspect, doubter), &());
-            SUSPECTS.set(batch, &(doubter, suspect), &());
-        }
-        for (id, name) in &self.found.names {
-            TWINS.set(batch, &(*name, *id), &());
-            TWIN_NAMES.set(batch, id, name);
-        }
+        self.found.store(batch);
         FORKS_INDEXED.set(batch, &(), &ForksIndexed { ledger: self.ledger.hash(), entries: self.count() });
     }
 

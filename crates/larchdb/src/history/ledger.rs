@@ -16,6 +16,9 @@ use crate::Result;
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Ledger(pub Tree);
 
+/// A ledger's root, and a height that all its commits are below. It is much like that part of any later ledger.
+pub type LedgerName = (Hash, u32);
+
 /// How another ledger differs from this one. All lists ascend.
 #[derive(Default)]
 pub struct LedgerDifference {
@@ -30,6 +33,10 @@ pub struct LedgerDifference {
 impl Ledger {
     pub fn hash(&self) -> Hash {
         self.0.hash()
+    }
+
+    pub fn name(self, nodes: &dyn Nodes) -> Result<LedgerName> {
+        Ok((self.hash(), self.next_height(nodes, &[])?))
     }
 
     pub fn len(&self) -> u64 {
@@ -279,6 +286,11 @@ impl Ledger {
         let Some(highest) = other.highest(nodes)? else { return Ok(true) };
         let within = KeyRange { start: Bound::Unbounded, end: Bound::Included(highest.to_bytes().into()) };
         Ok(other.difference_in(nodes, self, within)?.lost.is_empty())
+    }
+
+    /// Whether it has also merged all that `other` has merged, as any later ledger of the same depot has.
+    pub fn includes(self, nodes: &dyn Nodes, other: Ledger) -> Result<bool> {
+        Ok(self.covers(nodes, other)? && other.gained_since(nodes, self).next().transpose()?.is_none())
     }
 
     /// Whether a van may move from `old` to this ledger. It gives up a commit that has been written off

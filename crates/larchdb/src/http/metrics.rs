@@ -76,6 +76,11 @@ pub fn serve(call: &mut Call) -> Outcome {
             call.replica().membership()?.warnings.len() as u64,
         ),
         ("damaged_nodes", "Nodes found damaged and not yet mended", health.damaged_nodes as u64),
+        (
+            "history_to_come",
+            "Older commits that this depot has yet to take",
+            status.history_to_come.map_or(0, |it| it.commits),
+        ),
         ("damaged_attachments", "Attachments that are damaged or missing here", status.attachments.damaged),
         ("keys", "Keys in mainline", status.mainline.len()),
         ("conflicts", "Open conflicts in mainline", status.mainline.conflict_count()),

@@ -7,9 +7,9 @@ use std::collections::BTreeMap;
 use larch_store::{Batch, Session};
 
 use super::rescue::unless_damaged;
-use super::{Lock, Replica};
+use super::{Lock, Replica, current};
 use crate::Result;
-use crate::history::{KeptLedger, Ledger};
+use crate::history::{Arrears, KeptLedger, Ledger};
 use crate::limits::limits;
 use crate::tables::{ABRIDGED, ABRIDGED_UP_TO, PACKING, WHOLE_LEDGERS, WHOLE_PACKED_LEDGERS};
 
@@ -24,7 +24,14 @@ fn commits_in_a_round() -> u64 {
 fn next_end(session: &Session) -> Result<Option<u64>> {
     let packed = PACKING.get(session, &())?.unwrap_or_default().commits_done();
     let end = ABRIDGED_UP_TO.get(session, &())?.unwrap_or(0).saturating_add(commits_in_a_round());
-    Ok((end <= packed).then_some(end))
+    // History that is still to come brings ledgers with it.
+    let here = match Arrears::listed(session, None, 1)?.pop() {
+        Some(lowest) => {
+            current(session)?.mainline.ledger.0.count(session, (..&lowest.to_bytes()[..]).into())?
+        }
+        None => u64::MAX,
+    };
+    Ok((end <= packed.min(here)).then_some(end))
 }
 
 /// Does one bounded and durable round, and says whether any was due. It writes no nodes, and the room comes back at the

@@ -52,7 +52,12 @@ impl Replica {
             let (merged, set_aside) = self.merge_inbox(on_progress)?;
             (commits, failure) = (commits + merged, failure.or(set_aside));
             let unanswered = |session| Ok::<_, Error>((REPLACED.keys(&session)?, OLD_IMAGES.keys(&session)?));
-            let (before, main) = (unanswered(self.session()?)?, self.follow_mainline()?);
+            let (before, main) = (unanswered(self.session()?)?, self.follow_mainline());
+            let main = match main {
+                // A commit of this depot's own has been put off. The branch stays where it is until that merges.
+                Err(Error::HistoryToCome(_)) => self.snapshot(self.default_branch())?,
+                followed => followed?,
+            };
             // Each that has gone may have left a commit to merge.
             if unanswered(self.session()?)? == before {
                 return Ok((Integrated { commits, main }, failure));
@@ -201,6 +206,11 @@ fn still_to_write_off(depot: &Replica, session: &Session, lost: &[CommitId]) -> 
         }
         match commits.state(id)? {
             _ if barred.iter().any(|it| it.id == id) => due.push(id),
+            CommitState::Merged { is_here: false } if crate::history::Arrears::exist(session)? => {
+                return refuse(
+                    "is in mainline, and has yet to come; link this depot to one that has all of history",
+                );
+            }
             state if !state.is_here() && waiting.iter().any(|(_, needs)| needs.contains(&id)) => due.push(id),
             CommitState::WrittenOff { .. } => {}
             CommitState::Merged { .. } => return refuse("has merged already; `larch revert` takes it back"),

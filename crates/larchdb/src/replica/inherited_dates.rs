@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use itertools::Itertools;
 use larch_store::{Batch, Session};
-use larch_tree::{Hash, Tree};
+use larch_tree::{Edit, Hash, KeyRange, Tree};
 use larch_trust::PublicKey;
 use serde::{Deserialize, Serialize};
 
@@ -15,7 +15,7 @@ use super::heirs::{Ancestry, Heir};
 use super::lapses::{self, Lapse};
 use super::timeline::Timeline;
 use super::{Lock, current};
-use crate::history::{Ledger, Mainline, Stored, held, plain_record};
+use crate::history::{CommitId, Ledger, Mainline, Stored, plain_record};
 use crate::limits::limits;
 use crate::tables::{
     ARRIVAL_LEDGERS, ARRIVAL_MICROS, ARRIVALS, COPIED_ARRIVALS, COPIED_PLACES, ORDER, TOTALS,
@@ -257,15 +257,15 @@ impl Inheritance {
         if self.copied.order.placed() == self.mainline.ledger.len() {
             return Ok(undated);
         }
-        for some in &self.mainline.ledger.commits(session, &[]).chunks(COMMITS_PER_WRITE) {
-            let mut commits = Vec::new();
-            for commit in some {
-                let (id, _) = commit?;
-                if !self.copied.order.lists(session, id)? {
-                    commits.push(held(session, id)?);
+        for some in &self.mainline.ledger.0.range(session, KeyRange::ALL).chunks(COMMITS_PER_WRITE) {
+            let mut entries = Vec::new();
+            for entry in some {
+                let (key, summary) = entry?;
+                if !summary.is_empty() && !self.copied.order.lists(session, CommitId::from_bytes(&key)?)? {
+                    entries.push(Ok(Edit::put(key, summary)));
                 }
             }
-            undated = undated.with(session, &commits)?;
+            undated = Ledger(undated.0.apply(session, entries)?);
         }
         Ok(undated)
     }

@@ -14,7 +14,7 @@ crate::tables::own_tables!();
 
 impl Replica {
     pub(super) fn is_by_namesake(&self, session: &Session, id: CommitId) -> Result<bool> {
-        match COMMITS.get(session, &id)? {
+        match COMMITS.if_here(session, &id)? {
             Some(held) => self.never_had(session, held.commit.certificate.key()),
             None => BY_NAMESAKE.has(session, &id),
         }

@@ -31,6 +31,8 @@ pub struct Status {
     pub mainline_arrived: u64,
     /// What mainline has gained since the last night began, if there has been one.
     pub overnight: Option<super::Overnight>,
+    /// On a new depot, the older commits of mainline that it has yet to take.
+    pub history_to_come: Option<super::HistoryToCome>,
     /// The default branch.
     pub branch: Snapshot,
     /// Keys changed on the default branch since its last commit.
@@ -77,6 +79,8 @@ pub struct Waiting {
     /// The mainline that it was made on, if it came without that one's list of commits. The other depots are asked
     /// for the list, and after ten minutes the commit merges without it.
     pub needs_mainline: Option<MainlineId>,
+    /// One of those that it waits for which mainline has, and which is [yet to come](Status::history_to_come).
+    pub older: Option<CommitId>,
     /// The rules that it names and only a later release of Larch can merge by.
     pub unknown_rules: Vec<u32>,
     /// Why merging it failed, if that is why it waits.
@@ -93,7 +97,7 @@ impl Status {
 impl Waiting {
     /// The commits that it waits for and that no replica is known to have.
     pub fn missing(&self) -> impl Iterator<Item = CommitId> {
-        self.needs.iter().copied().filter(|id| !self.coming.contains_key(id))
+        self.needs.iter().copied().filter(|id| !self.coming.contains_key(id) && Some(*id) != self.older)
     }
 }
 
@@ -118,6 +122,7 @@ impl Replica {
         senders.retain(|_, name| roster.called(name).any(|member| !member.revoked));
         senders.extend(inbox.iter().map(|entry| (entry.id, self.name().into())));
         let failed: BTreeMap<_, _> = crate::tables::UNMERGEABLE.all(&session).collect::<Result<_>>()?;
+        let put_off = crate::history::Arrears::awaited(&session)?;
         let waiting = waiting.into_iter().filter(|_| self.duties().merges).map(|(held, needs)| {
             let coming = needs.iter().filter_map(|id| Some((*id, senders.get(id)?.clone()))).collect();
             Ok(Waiting {
@@ -125,6 +130,7 @@ impl Replica {
                 needs_mainline: super::coverage::stray(&session, held.id)?.map(|it| it.commit.mainline),
                 needs,
                 coming,
+                older: put_off.get(&held.id).copied(),
                 unknown_rules: held.commit.rules.unknown(),
                 failure: failed.get(&held.id).map(|it| it.reason.clone()),
             })
@@ -137,6 +143,7 @@ impl Replica {
             mainline_commits: Slice::fleets_name_for(&session, newest.mainline)?.1,
             mainline_arrived: newest.arrived,
             overnight: crate::tables::OVERNIGHT.get(&session, &())?,
+            history_to_come: super::HistoryToCome::read(&session)?,
             unsealed_edits: Change { before: branch.head.sealed, after: branch.head.working }
                 .count(&session)?,
             tree_comparisons: TreeComparisons::read(&session)?,

@@ -4,7 +4,7 @@ use larch_store::{Batch, Session};
 use serde::{Deserialize, Serialize};
 
 use super::Replica;
-use crate::history::{HeldCommit, Indexed, Mainline};
+use crate::history::{Arrears, HeldCommit, Indexed, Mainline};
 use crate::tables::{UNMERGEABLE, plain_record};
 use crate::{Error, Result};
 
@@ -37,13 +37,13 @@ impl Unmergeable {
 
 impl Replica {
     /// [`advance_mainline_with`](Replica::advance_mainline_with), where a step that fails is halved until it merges,
-    /// or until its one commit can be set aside.
+    /// or until its one commit can be set aside, or put off until older history has come.
     pub(crate) fn advance_or_set_aside(
         &self,
         mut choose: impl FnMut(&Session, Mainline) -> Result<Vec<HeldCommit>>,
         mut merge: impl FnMut(&Session, Mainline, &[HeldCommit]) -> Result<(Mainline, Indexed)>,
     ) -> Result<Advance> {
-        let mut most = usize::MAX;
+        let (mut most, mut put_off) = (usize::MAX, Vec::new());
         loop {
             let mut tried = Vec::new();
             let fewer = |session: &Session, mainline| {
@@ -63,6 +63,17 @@ impl Replica {
             let has_new_room = error.is_full_disk() && most == usize::MAX;
             if tried.len() > 1 || has_new_room {
                 most = tried.len().div_ceil(2);
+                continue;
+            }
+            if let Some(needed) = error.history_to_come() {
+                if put_off.contains(&tried[0]) {
+                    return Err(error);
+                }
+                let mut batch = Batch::default();
+                Arrears::put_off(&mut batch, tried[0], needed);
+                self.session()?.commit(batch)?;
+                put_off.push(tried[0]);
+                most = usize::MAX;
                 continue;
             }
             let too_little = error.is_full_disk().then_some(self.room().space()?.free);
@@ -94,7 +105,7 @@ impl Error {
     fn may_spare_other_commits(&self) -> bool {
         match self {
             Error::Shared(error) => error.may_spare_other_commits(),
-            Error::MissingChange(_) => true,
+            Error::MissingChange(_) | Error::HistoryToCome(_) => true,
             error => error.is_full_disk() || error.is_on_this_disk(),
         }
     }

@@ -206,6 +206,7 @@ pub fn status_row(status: &Status, membership: &crate::Membership, replica: &Rep
         .rows("inbox", status.inbox.iter().map(unmerged))
         .rows("local_work", status.local_work.iter().map(local))
         .rows("waiting", status.waiting.iter().map(waiting))
+        .with("history_to_come", status.history_to_come.map_or(0, |it| it.commits))
         .with("copies_awaited", status.missing_copies.awaited)
         .with("copies_given_up", status.missing_copies.given_up)
         .with("copies_left_to_depots", status.missing_copies.left_to_depots)

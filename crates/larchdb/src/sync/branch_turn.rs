@@ -99,7 +99,11 @@ impl Node {
     /// The same where a peer waits. False if a user holds the branch, which is then left to `tend_branch`.
     pub(super) async fn update_branch_unless_held(&self, may_seal: bool) -> Result<bool> {
         tokio::select! { biased;
-            updated = self.update_branch(may_seal) => updated.map(|()| true),
+            updated = self.update_branch(may_seal) => match updated {
+                // No peer's sync waits for that.
+                Err(error) if error.history_to_come().is_some() => Ok(false),
+                updated => updated.map(|()| true),
+            },
             () = self.branch_turns.until_out_of_reach() => Ok(false),
         }
     }

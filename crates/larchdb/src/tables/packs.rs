@@ -5,7 +5,7 @@ use larch_trust::Certificate;
 
 use super::{Table, schema};
 use crate::history::packs::{PackRecord, Packing};
-use crate::history::{KeptLedger, KeptLedgers};
+use crate::history::{Arrears, CommitId, KeptLedger, KeptLedgers};
 use crate::replica::rescue::packs::Loss;
 
 /// The ledgers that packed commits name.
@@ -33,6 +33,12 @@ schema! {
     ABRIDGED = "abridged/", Hash => (), Derived, SetAside;
     /// Each ledger of up to this length has been abridged, if it could be.
     ABRIDGED_UP_TO = "abridging", () => u64, Derived;
+
+    [history::arrears]
+    /// On a new depot: the commits of mainline that have yet to come.
+    ARREARS = "arrears", () => Arrears, Derived, Rescue;
+    /// Commits of the inbox that could not merge without one of those, each with that one.
+    PUT_OFF = "put-off/", CommitId => CommitId, Derived;
 
     [replica::packing]
     PACKING = "packing", () => Packing, Derived, Drop;

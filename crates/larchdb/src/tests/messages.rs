@@ -93,6 +93,7 @@ pub fn samples(Thawed { depot, van, .. }: &Thawed, blocks: Vec<Bytes>) -> Vec<(&
         keepsake: None,
         sought: Some([id].into()),
         is_behind: Some(true),
+        lacks_history: None,
         is_disk_down: None,
         is_busy: false,
         cannot_store: false,

@@ -137,6 +137,25 @@ impl Pack {
         Ok(Pack { tree: self.tree.apply(nodes, parts)?, ..self })
     }
 
+    /// Has `batch` split it around a new pack, which has the stems from `first` to `last`. False if it has any of those.
+    fn make_way_for(self, nodes: &dyn Nodes, batch: &mut Batch, [first, last]: [Stem; 2]) -> Result<bool> {
+        let after = Stem(last.0 + 1);
+        let (start, end) = (first.bytes(), after.bytes());
+        if end <= start || self.tree.count(nodes, (&start[..]..&end[..]).into())? > 0 {
+            return Ok(false);
+        }
+        let part = |range: KeyRange| self.tree.slice(nodes, &range.into());
+        let later = part((&end[..]..).into())?;
+        if !later.is_empty() {
+            Pack { start: after, tree: later }.store(batch);
+            match part((..&start[..]).into())? {
+                earlier if earlier.is_empty() => batch.remove(Pack::name(self.start)),
+                earlier => self.holding(earlier).store(batch),
+            }
+        }
+        Ok(true)
+    }
+
     /// Has `batch` put it in place of the pack with the same start.
     pub fn store(self, batch: &mut Batch) {
         batch.set(Pack::name(self.start), Record { trees: vec![self.tree], data: Bytes::new() });
@@ -169,7 +188,8 @@ impl Session {
         all.process_results(|all| all.sorted_by_key(|pack| pack.start).collect())
     }
 
-    /// Has `batch` add records, whose keys ascend. Those beyond the end of a pack of `most` parts start a new one.
+    /// Has `batch` add records, whose keys ascend. Those beyond the end of a pack of `most` parts start a new one,
+    /// and so do many that lie below packed records, with none among them.
     /// The caller must keep others from changing any pack, from the start of this session until the commit.
     pub fn add_to_packs(
         &self,
@@ -184,6 +204,12 @@ impl Session {
             by_pack.push((pack, within));
         }
         for (pack, mut records) in by_pack {
+            let ends = [0, records.len() - 1].map(|at| Stem::of(&records[at].0));
+            let is_below_others = pack.tree.count(self, (&ends[1].bytes()[..]..).into())? > 0;
+            if is_below_others && records.len() as u64 > most / 4 && pack.make_way_for(self, batch, ends)? {
+                Pack { start: ends[0], tree: Tree::EMPTY }.with(self, &records)?.store(batch);
+                continue;
+            }
             if pack.tree.len() >= most
                 && let Some((last, _)) = pack.tree.range(self, KeyRange::ALL).next_back().transpose()?
             {

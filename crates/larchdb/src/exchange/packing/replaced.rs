@@ -64,7 +64,10 @@ pub fn guess_replaced(mut reader: Reader, session: &Session, held: &HeldCommit) 
         return Ok(own.version);
     }
     let (sight, contents) = (Sight::new(session, &[]), own.version.contents);
-    let (writers, _) = Writers::among_held(&sight, CommitSet::between(&sight, held.ledger, own.ledger)?)?;
+    let writers = match Writers::among_held(&sight, CommitSet::between(&sight, held.ledger, own.ledger)?) {
+        Err(crate::Error::HistoryToCome(_)) => Writers::default(),
+        found => found?.0,
+    };
     let mut guess = Tree::EMPTY;
     let starts = reader.changes(session, Tree::EMPTY).map_ok(|it| it.key);
     for starts in batches(starts.take(held.commit.summary.edits as usize), weight) {
@@ -80,9 +83,11 @@ pub fn guess_replaced(mut reader: Reader, session: &Session, held: &HeldCommit) 
         let found = izip!(starts, ranks).map(find).sorted_by(|left, right| left.0.cmp(&right.0));
         let (keys, values): (Vec<_>, Vec<_>) = found.dedup_by(|left, right| left.0 == right.0).unzip();
         let old_value = |(key, value, writers): (&Bytes, Option<&larch_tree::Value>, Vec<CommitId>)| {
-            let value = match writers.into_iter().min() {
-                Some(first) => sight.commit(first)?.change.before.contents.get(session, key)?,
-                None => value.map(|value| value.clone().load(session)).transpose()?,
+            let value = match writers.into_iter().min().map(|first| sight.commit(first)) {
+                None | Some(Err(crate::Error::HistoryToCome(_))) => {
+                    value.map(|value| value.clone().load(session)).transpose()?
+                }
+                Some(first) => first?.change.before.contents.get(session, key)?,
             };
             Ok::<_, crate::Error>(Edit { key: key.clone(), value })
         };

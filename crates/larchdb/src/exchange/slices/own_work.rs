@@ -22,7 +22,7 @@ impl Offer {
         for (place, (&id, entry)) in (0..).zip(&self.entries) {
             if !entry.is_empty()
                 && is_on_device(id)?
-                && let Some(held) = COMMITS.get(session, &id)?
+                && let Some(held) = COMMITS.if_here(session, &id)?
             {
                 edits = edits.saturating_add(held.commit.summary.edits);
                 self.own_work.extend((edits <= MOST_EDITS).then_some(place));
@@ -37,7 +37,7 @@ impl Offer {
         let chosen =
             (0..).zip(self.entries.keys()).filter(|(place, _)| self.own_work.binary_search(place).is_ok());
         for (_, id) in chosen {
-            let change = COMMITS.get(session, id)?.map(|it| it.change).unwrap_or_default();
+            let change = COMMITS.if_here(session, id)?.map(|it| it.change).unwrap_or_default();
             let edits = change.before.contents.diff(session, change.after.contents, KeyRange::ALL);
             held.contents = held.contents.apply(session, edits.map(|it| it.map(Edit::from)))?;
         }

@@ -10,6 +10,7 @@ mod keys;
 mod lists;
 mod merging;
 mod run;
+mod splicing;
 mod tiers;
 mod writers;
 

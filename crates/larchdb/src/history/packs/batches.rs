@@ -128,7 +128,7 @@ impl OldCommits {
         for (signer, known) in certificates {
             old.certificates.extend(known.map_or_else(|| SIGNERS.get(session, &signer), |it| Ok(Some(it)))?);
         }
-        let before = after.map(|id| COMMITS.get(session, &id)).transpose()?.flatten();
+        let before = after.map(|id| COMMITS.if_here(session, &id)).transpose()?.flatten();
         old.ledgers =
             changes_to(session, before.map_or(Ledger::default(), |held| held.ledger), ledgers.into_values())?;
         Ok(old)
@@ -171,6 +171,11 @@ impl OldCommits {
             },
         );
         unpacked.filter_map(Result::transpose).collect()
+    }
+
+    /// The root of the ledger that the others are made from.
+    pub fn first_base(&self) -> Option<Hash> {
+        self.ledgers.first().map(|change| change.from)
     }
 
     /// Has `batch` keep the ledgers that can be made from those here.

@@ -77,7 +77,7 @@ fn fullest_ledger_near(session: &Session, newest: Ledger, rank: u64) -> Result<O
     let mut ledgers = Vec::new();
     for rank in (0..=rank).rev().take(CANDIDATE_GOALS) {
         if let Some((id, _)) = newest.at_rank(session, rank)? {
-            ledgers.extend(COMMITS.get(session, &id)?.map(|held| held.ledger));
+            ledgers.extend(COMMITS.if_here(session, &id)?.map(|held| held.ledger));
         }
     }
     Ok(ledgers.into_iter().max_by_key(|it| it.len()))

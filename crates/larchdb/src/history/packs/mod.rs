@@ -19,7 +19,7 @@ pub use self::batches::{Checked, OldCommits};
 pub use self::choosing::{Packing, is_due, next_to_pack};
 use self::form::{Signer, signer_of};
 pub use self::outlines::{Outline, read_each};
-use super::{CommitId, HeldCommit, KeptLedger, Stored, plain_record};
+use super::{Arrears, CommitId, HeldCommit, KeptLedger, Stored, plain_record};
 use crate::Result;
 use crate::limits::limits;
 use crate::streams::join;
@@ -49,7 +49,16 @@ impl Stored for PackRecord {
 pub struct HeldCommits;
 
 impl HeldCommits {
+    /// It fails for a commit that is in [`Arrears`], so that no answer can rest on its absence.
     pub fn get(self, session: &Session, id: &CommitId) -> Result<Option<HeldCommit>> {
+        match self.if_here(session, id)? {
+            None => Arrears::refuse(session, *id).map(|()| None),
+            held => Ok(held),
+        }
+    }
+
+    /// [`get`](HeldCommits::get), for work that is only slower or larger without the commit.
+    pub fn if_here(self, session: &Session, id: &CommitId) -> Result<Option<HeldCommit>> {
         match UNPACKED.get(session, id)? {
             None => packed(session, *id)?.map_or(Ok(None), |bytes| unpacked(session, *id, &bytes)),
             held => Ok(held),

@@ -52,7 +52,7 @@ pub fn read_each<T: Send>(
         let (mut packed, mut certificate) = (packed_together(session, some)?, None);
         let mut outline = |id| -> Result<_> {
             let Some(bytes) = packed.remove(&id) else {
-                return Ok(COMMITS.get(session, &id)?.map(|held| Outline::Held(held.into())));
+                return Ok(COMMITS.if_here(session, &id)?.map(|held| Outline::Held(held.into())));
             };
             if certificate.is_none() {
                 certificate = SIGNERS.get(session, &form::signer_in(id, &bytes)?)?.map(|it| encode(&it));

@@ -165,7 +165,7 @@ impl Replica {
         }
         let Copied { backup, lacking } = copied;
         if lacking.is_empty() {
-            return Ok(backup);
+            return backup.require_history_in_backup().map(|()| backup);
         }
         let first = lacking.iter().take(5).join(", ");
         Err(Error::BackupLacks { dir: backup.dir().into(), count: lacking.len(), first })

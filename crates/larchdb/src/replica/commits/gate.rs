@@ -207,7 +207,13 @@ impl<'a> Gate<'a> {
     /// which just those are held. It may have newer commits too, since more can arrive for as long as a crew sends.
     pub fn review(depot: &Replica) -> Result<(Session, Verdict)> {
         let (session, mut batch) = (depot.session()?, Batch::default());
-        let verdict = Reviewer::new(depot, &session)?.verdict()?;
+        let verdict = match Reviewer::new(depot, &session)?.verdict() {
+            Err(Error::HistoryToCome(needed)) => {
+                crate::replica::arrears::put_off_review(&session, needed)?;
+                return Gate::review(depot);
+            }
+            verdict => verdict?,
+        };
         SignedHold::sign_new(depot, &session, &verdict)?;
         Commits::read(&session)?.hold(&mut batch, &verdict.holds)?;
         verdict.store_approvals(&mut batch);

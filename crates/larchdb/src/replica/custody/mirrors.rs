@@ -103,7 +103,10 @@ impl Replica {
                 Some(old) if old.other == other => old.mainline != shared.id(),
                 _ => shared.ledger.len() > on_two_depots(&session, &roster)?.len(),
             };
-            if is_news && current(&session)?.mainline.ledger.covers(&session, shared.ledger)? {
+            if is_news
+                && !self.lacks_history(&session)?
+                && current(&session)?.mainline.ledger.covers(&session, shared.ledger)?
+            {
                 let own = self.identity(&session)?;
                 let signature = own.sign(SIGNED_AS, &encode(&(shared.id(), other)));
                 let word =

@@ -36,7 +36,7 @@ impl Node {
         let name = peer.name().to_owned();
         let reading = self.work(move |node| -> Result<_> {
             let session = node.replica.session()?;
-            let Some(held) = tables::COMMITS.get(&session, &id)? else { return Ok(None) };
+            let Some(held) = tables::COMMITS.if_here(&session, &id)? else { return Ok(None) };
             Ok(Some((
                 held.commit.mainline,
                 held.ledger.len(),

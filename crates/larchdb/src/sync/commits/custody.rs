@@ -54,7 +54,10 @@ impl Node {
 
     async fn note_mainline_of(&self, depot: &Peer) -> Result<()> {
         let (theirs, certificate) = (depot.state().mainline(), depot.certificate.clone());
-        if depot.state().noted_mainline == Some(theirs) {
+        if depot.state().noted_mainline == Some(theirs)
+            || depot.state().lacks_history
+            || self.view().lacks_history
+        {
             return Ok(());
         }
         let noting = self.work(move |node| -> Result<bool> {

@@ -18,7 +18,7 @@ use crate::{Error, Result};
 const LEDGER_COMES_WITHIN: Duration = Duration::from_secs(20);
 
 impl Depot {
-    /// For a clone that has all of history. It keeps its own dates if the `source` has none for its mainline.
+    /// For a clone. It keeps its own dates if the `source` has none for its mainline.
     pub(super) async fn inherit_dates(&self, source: &Peer) -> Result<()> {
         let key = source.certificate.key();
         let mut dates = self.work(move |depot| Inheritance::resume(depot.replica.session()?, key)).await?;

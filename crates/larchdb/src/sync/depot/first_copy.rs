@@ -1,4 +1,4 @@
-//! Cloning a depot. It takes mainline as a van does, and then every commit in it.
+//! Cloning a depot. It takes mainline as a van does, and then its commits, or leaves most of a long history for later.
 
 use std::collections::BTreeSet;
 
@@ -57,14 +57,11 @@ impl Depot {
 
     /// A depot holds the change of every commit in its mainline. False if the peer does not have them all.
     async fn fetch_history(&self, depot: &Peer) -> Result<bool> {
-        let lacking = self.work(|node| lacking_changes(&node.replica.session()?)).await?;
-        match self.take_old_commits(depot, &lacking).await {
-            // Larch 0.2 does not know the request, and gives commits one at a time.
-            Err(error @ Error::Net(larch_net::Error::Refused(_))) => {
-                tracing::debug!(%error, "history does not come in batches")
-            }
-            taken => taken?,
+        if self.view().lacks_history || depot.state().lacks_history {
+            return Box::pin(self.take_indexes_and_recent_commits(depot)).await;
         }
+        let lacking = self.work(|node| lacking_changes(&node.replica.session()?)).await?;
+        self.take_old_commits(depot, &lacking).await?;
         let mut asked = BTreeSet::new();
         // A step that was being stored may still move mainline.
         loop {

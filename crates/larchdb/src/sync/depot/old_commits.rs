@@ -9,8 +9,8 @@ use futures::{FutureExt, StreamExt, stream};
 use itertools::Itertools;
 use larch_store::Batch;
 
-use crate::history::CommitId;
 use crate::history::packs::{Checked, OldCommits};
+use crate::history::{CommitId, KeptLedger, Ledger, LedgerName};
 use crate::limits::limits;
 use crate::replica::{Lock, commit_if_any, current};
 use crate::sync::depot::Depot;
@@ -27,7 +27,7 @@ impl Depot {
     /// Each batch is durable, so a clone that is cut goes on from there.
     pub(super) async fn take_old_commits(&self, source: &Peer, lacking: &[CommitId]) -> Result<()> {
         let most = limits().commits_packed_at_once;
-        if lacking.len() < most {
+        if lacking.len() < most / 2 {
             return Ok(());
         }
         let fetch = |some: Arc<[CommitId]>| async move {
@@ -78,6 +78,20 @@ impl Depot {
         }
     }
 
+    /// Every other ledger of a batch is made from this one.
+    async fn take_ledger(&self, source: &Peer, name: LedgerName) -> Result<()> {
+        let looking = self.work(move |depot| {
+            let session = depot.replica.session()?;
+            let is_here = name.0 == Ledger::default().hash() || LEDGERS.has(&session, &name.0)?;
+            Ok::<_, Error>((!is_here).then_some((current(&session)?.mainline.ledger, vec![session])))
+        });
+        let Some((own, mut sessions)) = looking.await? else { return Ok(()) };
+        let (ledger, mut batch) =
+            (self.fetch_ledger(source, name, own, &mut sessions).await?, Batch::default());
+        LEDGERS.set(&mut batch, &name.0, &KeptLedger { ledger });
+        self.write(move |_| Ok(sessions[sessions.len() - 1].commit(batch)?)).await
+    }
+
     /// Says where the batch was cut short, if it was.
     async fn keep_old(
         &self,
@@ -85,6 +99,9 @@ impl Depot {
         (old, commits): (OldCommits, Vec<Checked>),
     ) -> Result<Option<CommitId>> {
         let cut_after = old.cut_after;
+        if let Some((root, (first, _))) = old.first_base().zip(commits.first()) {
+            self.take_ledger(source, (root, first.id.height)).await?;
+        }
         let naming =
             commits.iter().map(|(held, _)| held).unique_by(|held| held.commit.ledger).cloned().collect_vec();
         let keeping = self.write(move |depot| {

@@ -78,7 +78,10 @@ impl Depot {
         let session = self.replica.session()?;
         let sought = self.search.lock().sought.clone();
         let ledger = current(&session)?.mainline.ledger;
-        let is_here = |id| Ok(ledger.lists(&session, id)? || tables::INBOX.has(&session, &id)?);
+        let awaited = &self.view().awaited_history;
+        let is_here = |id| {
+            Ok(ledger.lists(&session, id)? && !awaited.contains(&id) || tables::INBOX.has(&session, &id)?)
+        };
         sought.into_iter().map(is_here).process_results(|mut found| found.contains(&false))
     }
 

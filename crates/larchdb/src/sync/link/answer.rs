@@ -76,6 +76,14 @@ impl Node {
                 peer.certificate.require_depot()?;
                 encode(&self.searching(move |search| search.finding(root)).await?)
             }
+            Request::Indexes => {
+                peer.certificate.require_depot()?;
+                encode(
+                    &self
+                        .work(|node| crate::exchange::indexes::Indexes::read(&node.replica.session()?))
+                        .await?,
+                )
+            }
             Request::OldCommits { after, through } => {
                 peer.certificate.require_depot()?;
                 let gather = move |node: &Node| {

@@ -101,6 +101,8 @@ pub struct PeerState {
     pub pushed: Option<Box<crate::exchange::slices::Push>>,
     /// Whether it has told this device that it has lost touch with the other depots.
     pub is_cut_off: bool,
+    /// Whether it is a depot that has yet to take some commits of its mainline, and so is no copy of them.
+    pub lacks_history: bool,
     pub conduct: Conduct,
     pub steps: TheirSteps,
     pub source: Source,
@@ -139,6 +141,7 @@ pub struct Told {
     pub found: BTreeSet<CommitId>,
     pub addresses: crate::sync::link::addresses::Addresses,
     pub is_behind: bool,
+    pub lacks_history: bool,
     pub is_disk_down: bool,
     pub is_resting: bool,
 }

@@ -125,6 +125,9 @@ impl Node {
             if damaged.is_empty() {
                 return node.replica.take_back_set_aside().map(|()| damaged);
             }
+            if damaged.iter().any(|it| crate::tables::ARREARS.key_in(&it.record).is_some()) {
+                node.replica.list_arrears_afresh()?;
+            }
             unless_damaged(node.replica.set_damaged_packs_aside(&damaged))?;
             unless_damaged(node.replica.rescue_every_branch())?;
             unless_damaged(node.replica.drop_damaged_spares(&damaged)).map(|_| damaged)

@@ -108,7 +108,8 @@ impl Troubles {
 }
 
 /// In these, malformed data may be the peer's. If it is this disk's, the scrub that follows finds it.
-const PEERS_WORK: [&str; 3] = ["admitting a peer", "fetching a commit", "comparing mainlines"];
+const PEERS_WORK: [&str; 4] =
+    [crate::sync::node::TAKING_HISTORY, "admitting a peer", "fetching a commit", "comparing mainlines"];
 
 impl Node {
     /// How this node is faring. It is cheap enough to ask often.

@@ -67,7 +67,7 @@ impl RecentWork {
                 Some(known) => (known.taken, known.had_commits),
                 None => (
                     order.arrival_of(session, newest)?.map(|arrival| arrival.time),
-                    COMMITS.get(session, &newest)?.map(|held| held.ledger.len()),
+                    COMMITS.if_here(session, &newest)?.map(|held| held.ledger.len()),
                 ),
             };
             self.work.push(Work {

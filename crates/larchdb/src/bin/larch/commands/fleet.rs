@@ -205,6 +205,11 @@ pub fn revoke(context: &mut Context, Revoke { member }: Revoke) -> Result<()> {
         let lines = String::from_iter(lines) + if kept.is_empty() { "" } else { advice };
         format!("Revoked {member}. The other replicas learn of it as they sync{lines}")
     };
+    if replica.history_to_come()?.is_some() && out.iter().any(|it| it.role == larchdb::Role::Depot) {
+        context.out.note(format_args!(
+            "this depot has history to come, and takes none from a revoked one. Unless another has it all, keep the disk and the backups of {member}: `larch recover` can let it back in"
+        ));
+    }
     let kept_keys = Vec::from_iter(kept.iter().map(|it| &it.key));
     context.out.emit(
         || Row::new().with("revoked", &member).with("keys", &keys).with("kept_keys", &kept_keys),

@@ -69,6 +69,7 @@ fn lines(status: &Status, branch: &str) -> Vec<String> {
             "  Since {since}: {commits}, {edits}, {deleted}; `larch diff main@evening main` lists them"
         ));
     }
+    lines.extend(status.history_to_come.map(|it| format!("  {}", history_line(it))));
     if let Some(ahead) = &status.ahead {
         let commits = show::count(status.commits_behind(), "commit");
         lines.push(format!("  {commits} behind {}, when last heard", ahead.peer));
@@ -116,6 +117,12 @@ fn missing_copies_lines(MissingCopies { awaited, given_up, left_to_depots }: Mis
     lines
 }
 
+pub fn history_line(larchdb::HistoryToCome { commits, of }: larchdb::HistoryToCome) -> String {
+    let (done, commits) =
+        (of.saturating_sub(commits) * 100 / of.max(1), show::count(commits, "older commit"));
+    format!("History to come: {commits}, with {done}% taken; `serve` or `sync` takes them from another depot")
+}
+
 fn unmerged_lines(status: &Status, next_step: &str) -> Vec<String> {
     let holder = |entry: &LogEntry| status.holders.get(&entry.id);
     let (delivered, left): (Vec<_>, Vec<_>) =
@@ -157,6 +164,7 @@ fn waiting_line(waiting: &Waiting, status: &Status) -> String {
     let need = |id: &CommitId| match waiting.coming.get(id) {
         Some(name) if *name == status.name => format!("{}, which waits too", id.short()),
         Some(name) => format!("{}, which {name} has and was sending", id.short()),
+        None if waiting.older == Some(*id) => format!("{}, of the history to come", id.short()),
         None => id.to_string(),
     };
     format!("Commit {} waits for {}", waiting.id.short(), waiting.needs.iter().map(need).join("; "))

@@ -50,6 +50,9 @@ pub fn clone(context: &mut Context, Join { address, dir, invite, seed, first, on
         None => Replica::clone_from(&address, context.new_dir(dir), &invitation, options)?,
     };
     let done = format!("Joined as {}, in {}", replica.name(), replica.dir().display());
+    if let Some(history) = replica.history_to_come()? {
+        context.out.note(format_args!("{}", super::status::history_line(history)));
+    }
     let branch = replica.default_branch();
     print_save(context, &done, show::replica_row(&replica), branch, &replica.snapshot(branch)?)
 }

@@ -153,6 +153,7 @@ pub fn verify(context: &mut Context, Verify { repair_from }: Verify) -> Result<(
     let absent = absent.transpose()?.unwrap_or_default();
     let land = damaged.is_empty().then(|| replica.snapshot(replica.default_branch())?.land());
     let larchdb::Land { leftovers, holes } = land.transpose()?.unwrap_or_default();
+    let history = replica.history_to_come()?;
     let row = || {
         Row::new()
             .with("nodes", nodes)
@@ -178,6 +179,11 @@ pub fn verify(context: &mut Context, Verify { repair_from }: Verify) -> Result<(
     })?;
     if let Some(line) = super::attachments::absent_line(&replica, &absent, repair_from.is_some())? {
         context.out.note(line);
+    }
+    if let Some(history) = history {
+        context
+            .out
+            .note(format_args!("only what is here was checked. {}", super::status::history_line(history)));
     }
     for key in &leftovers {
         context.out.note(format_args!(
