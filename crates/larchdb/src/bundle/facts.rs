@@ -15,7 +15,7 @@ const SPARE_BYTES: usize = 256 << 10;
 
 /// All that the recipient needs. Adoptions grow with every change of key and matter only with their commits, so
 /// besides those of the `carried` ones only the newest go.
-/// A reply to a van leaves out the decisions that its `request` carried. A depot gets them all, and so can
+/// A reply to a van leaves out the decisions and revocations that its `request` carried. A depot gets them all, and so can
 /// [count](count_decisions_left) those that the reply's maker lacks.
 pub fn facts_to_carry(
     roster: &Roster,
@@ -29,7 +29,9 @@ pub fn facts_to_carry(
             bytes += if bytes <= SPARE_BYTES { encode(fact).len() } else { 0 };
             bytes <= SPARE_BYTES
         }
-        Fact::Decided(_) if !is_for_depot && request.is_some_and(|it| it.decisions.contains(&fact.id())) => {
+        Fact::Decided(_) | Fact::Revoked(_)
+            if !is_for_depot && request.is_some_and(|it| it.known_facts.contains(&fact.id())) =>
+        {
             false
         }
         fact => is_for_depot || fact.for_vans(),

@@ -18,10 +18,11 @@ use crate::exchange::no_delta::NoDelta;
 use crate::exchange::route::{Holdings, Steps};
 use crate::history::{CommitId, Ledger};
 use crate::replica::{current, retained};
-use crate::tables::{COMMITS, LEDGERS};
+use crate::tables::{COMMITS, LEDGERS, OVERNIGHT};
 
-/// This is over two nights of a large fleet, and takes 12 KB.
-const MOST_COMMITS: u64 = 2048;
+/// A trail goes back to the van's last evening, within these bounds. A commit takes 6 bytes.
+const FEWEST_COMMITS: u64 = 2048;
+const MOST_COMMITS: u64 = 1 << 21;
 
 /// The start of a commit's hash. A wrong match only makes the rebuilding fail its check.
 type ShortId = [u8; 6];
@@ -38,7 +39,10 @@ impl Trail {
     pub fn behind(session: &Session, newest: Ledger) -> Result<Trail> {
         let mut kept: Vec<_> = LEDGERS.whole.all(session).map_ok(|(_, it)| it.ledger).try_collect()?;
         kept.sort_by_key(Ledger::len);
-        let (mut chosen, mut furthest) = (Vec::new(), MOST_COMMITS);
+        let evening = OVERNIGHT.get(session, &())?.map(|night| LEDGERS.get(session, &night.ledger));
+        let tonight =
+            evening.transpose()?.flatten().map_or(0, |it| newest.len().saturating_sub(it.ledger.len()));
+        let (mut chosen, mut furthest) = (Vec::new(), tonight.clamp(FEWEST_COMMITS, MOST_COMMITS));
         for ledger in kept {
             let distance = newest.len().saturating_sub(ledger.len());
             if (1..=furthest).contains(&distance) && newest.covers(session, ledger)? {

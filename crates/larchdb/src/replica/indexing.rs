@@ -19,6 +19,19 @@ pub fn index_some(depot: &Replica) -> Result<bool> {
             || super::totals::count_some(depot)?))
 }
 
+/// A serving van keeps running totals too, so that its first report need not read the night's commits.
+pub fn count_on_a_van(van: &Replica) -> Result<()> {
+    for _ in 0..ROUNDS_PER_STEP {
+        if !super::totals::is_due(&van.session()?)?
+            || van.room().is_tight_with(BYTES_PER_ROUND)?
+            || !super::totals::count_some(van)?
+        {
+            break;
+        }
+    }
+    Ok(())
+}
+
 /// After a step on a depot that has no server to do it in the background.
 pub(super) fn index_unless_served(depot: &Replica) {
     let rounds = || -> Result<()> {

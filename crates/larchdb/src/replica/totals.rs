@@ -1,4 +1,4 @@
-//! A depot's running totals of each member's work, so that a report on a night need not read its commits.
+//! Running totals of each member's work, so that a report on a night need not read its commits.
 //!
 //! The totals are noted every few thousand commits. A night is the difference of two notes, and the commits at each end.
 
@@ -22,7 +22,7 @@ use crate::{FieldCounts, Result};
 
 /// Longer than any night.
 const KEPT_DAYS: u32 = 2;
-/// A depot that has no totals starts so many commits back, which is about a day's at the full rate.
+/// A replica that has no totals starts so many commits back, which is about a day's at the full rate.
 const FIRST_COUNTED: u64 = 1 << 20;
 
 /// A number of commits, and their edits.
@@ -122,29 +122,35 @@ pub fn taken_between<'a>(
     Ok(taken.flatten_ok())
 }
 
+/// If a note is due: the order, the number of its commits that have been counted, and the latest note.
+fn due(session: &Session) -> Result<Option<(Order, u64, Option<Totals>)>> {
+    let order = Order::read(session)?;
+    let latest = latest(session, &order)?;
+    let start = latest.as_ref().map_or(order.placed().saturating_sub(FIRST_COUNTED), |it| it.0);
+    Ok((start + limits().commits_between_totals <= order.placed())
+        .then(|| (order, start, latest.map(|it| it.1))))
+}
+
+pub(super) fn is_due(session: &Session) -> Result<bool> {
+    Ok(due(session)?.is_some())
+}
+
 /// Makes one more note if it is due, and says whether it was.
-pub(super) fn count_some(depot: &Replica) -> Result<bool> {
-    let most = limits().commits_between_totals;
-    let due = |session: &Session| -> Result<_> {
-        let order = Order::read(session)?;
-        let latest = latest(session, &order)?;
-        let start = latest.as_ref().map_or(order.placed().saturating_sub(FIRST_COUNTED), |it| it.0);
-        Ok((start + most <= order.placed()).then(|| (order, start, latest.map(|it| it.1))))
-    };
-    if due(&depot.session()?)?.is_none() {
+pub(super) fn count_some(replica: &Replica) -> Result<bool> {
+    if !is_due(&replica.session()?)? {
         return Ok(false);
     }
-    let Some(_turn) = Lock::Packs.try_take(depot.store())? else { return Ok(false) };
-    let (session, mut batch) = (depot.session()?, Batch::default());
+    let Some(_turn) = Lock::Packs.try_take(replica.store())? else { return Ok(false) };
+    let (session, mut batch) = (replica.session()?, Batch::default());
     let Some((order, start, latest)) = due(&session)? else { return Ok(false) };
     for item in TOTALS.all(&session) {
         let (key, note) = item?;
-        if latest.is_none() || note.times[1].abs_diff(depot.now()) > days(KEPT_DAYS) {
+        if latest.is_none() || note.times[1].abs_diff(replica.now()) > days(KEPT_DAYS) {
             TOTALS.remove(&mut batch, &key);
         }
     }
 
-    let (end, ledger) = (start + most, current(&session)?.mainline.ledger);
+    let (end, ledger) = (start + limits().commits_between_totals, current(&session)?.mainline.ledger);
     let (mut amounts, mut newest, mut times) = (Vec::new(), Vec::new(), [u64::MAX, 0]);
     for taken in taken_between(&session, &order, ledger, [start, end])? {
         let (id, time, summary) = taken?;

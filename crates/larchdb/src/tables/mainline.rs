@@ -32,7 +32,7 @@ schema! {
     ARRIVAL_LEDGERS = "arrival-ledger/", u64 => Hash, Derived;
     /// The order in which mainline took its commits here.
     ORDER = "commit-order", () => arrivals::Order, Derived, SetAside;
-    /// On a depot: each member's work so far, under the complement of how many commits that order had.
+    /// Each member's work so far, under the complement of how many commits that order had.
     TOTALS = "totals/", u64 => totals::Totals, Derived, Drop;
     /// On a van: how far it will next forget that order.
     NEXT_FORGOTTEN = "next-forgotten", () => old_places::Milestone, Derived, Drop;

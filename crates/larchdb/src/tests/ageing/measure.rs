@@ -18,7 +18,7 @@ use crate::{Environment, Limits, Replica, Role, Settings};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const FLEET: Shape = Shape::new(2000, 200, 100);
+const FLEET: Shape = Shape { is_hurried: true, ..Shape::new(2000, 200, 100) };
 /// That makes about a million commits a day.
 const SECONDS_PER_STEP: u64 = 9;
 const STEPS_PER_COLLECTION: u64 = 1000;
@@ -109,7 +109,7 @@ fn wait_until_idle() {
 }
 
 /// Over loopback, with both ends in this process.
-fn clones(depot: &Replica, environment: &Environment, scratch: &Path, turn: usize) -> [Row; 5] {
+fn clones(depot: &Replica, environment: &Environment, scratch: &Path, turn: usize) -> [Row; 6] {
     let served = serve(depot, &[]);
     wait_until_idle();
     let join = |name: &str, role| {
@@ -126,8 +126,12 @@ fn clones(depot: &Replica, environment: &Environment, scratch: &Path, turn: usiz
     ];
     let ([van_time, depot_time], second) = (times, second.unwrap());
     let step = seconds(|| {
-        home(&second).put("first", "step").unwrap();
+        home(&second).put("first step", turn.to_string()).unwrap();
         assert_eq!(second.integrate().unwrap().commits, 1);
+    });
+    let history = seconds(|| {
+        second.sync(&served.address).unwrap();
+        assert_eq!(second.history_to_come().unwrap(), None);
     });
     let van = van.unwrap();
     van.set_settings(&Settings { version_days: 0, ..van.settings().unwrap() }).unwrap();
@@ -144,8 +148,9 @@ fn clones(depot: &Replica, environment: &Environment, scratch: &Path, turn: usiz
             "Each small commit of its own",
             format!("{} B", live_size(&van).saturating_sub(van_size) / OWN_COMMITS),
         ),
-        ("A depot's clone", depot_time),
+        ("A depot's clone, until it merges and serves", depot_time),
         ("Its first step", step),
+        ("Its older commits, afterwards", history),
     ]
 }
 
@@ -158,6 +163,7 @@ fn print_the_costs_of_age() {
     let shape = Shape {
         edits_per_commit: setting("LARCH_EDITS").map_or(FLEET.edits_per_commit, |it| it.parse().unwrap()),
         records: setting("LARCH_RECORDS").map_or(FLEET.records, |it| it.parse().unwrap()),
+        commits_per_step: setting("LARCH_STEP").map_or(FLEET.commits_per_step, |it| it.parse().unwrap()),
         ..FLEET
     };
     let packs = setting("LARCH_NO_PACKS").is_none();
@@ -186,6 +192,9 @@ fn print_the_costs_of_age() {
             }
         });
         rows.push(("`gc`", format!("{:.0} ms", milliseconds(|| _ = depot.gc().unwrap()))));
+        let again = (0..REPEATS).map(|_| milliseconds(|| _ = depot.gc().unwrap()));
+        rows.push(("`gc` again, with nothing new", spread(again)));
+        rows.push(("`status`", spread((0..REPEATS).map(|_| milliseconds(|| _ = open().status().unwrap())))));
         let now = (depot.status().unwrap().mainline_commits, live_size(&depot));
         rows.push((
             "Live bytes for each commit since the last column",
@@ -210,7 +219,7 @@ fn print_the_costs_of_age() {
         let scratch = tempfile::tempdir().unwrap();
         rows.extend(backups(&ager, &open(), scratch.path(), &clock));
         // A server's threads would pack.
-        if packs {
+        if packs && setting("LARCH_NO_CLONES").is_none() {
             rows.extend(clones(&open(), &environment, scratch.path(), turn));
         }
         let status = fs::read_to_string("/proc/self/status").unwrap();
@@ -226,23 +235,29 @@ fn print_the_costs_of_age() {
     }
 }
 
-/// Each of 2,000 vans overwrites one key every sixth step.
+/// Each van overwrites one key every sixth step.
 #[test]
 #[ignore = "a measurement, which benches/age runs"]
 fn print_the_costs_of_a_hot_key() {
-    const WRITES: u64 = 10_000;
-    let kept = |has_hot_key| {
+    const WRITES: u64 = 6000;
+    let kept = |vans, has_hot_key| {
         Limits::REAL.simulate();
         let dir = tempfile::tempdir().unwrap();
         let depot = Replica::init(dir.path().join("depot"), "depot-1").unwrap();
-        let shape = Shape { has_hot_key, edits_per_commit: 1, ..Shape::new(2000, 20, 333) };
-        Ager::new(&depot, shape, 0).age(&depot, WRITES, || ());
+        let shape = Shape { has_hot_key, edits_per_commit: 1, ..Shape::new(vans, 20, vans / 6) };
+        let (ager, empty) = (Ager::new(&depot, shape, 0), live_size(&depot));
+        ager.age(&depot, WRITES, || ());
+        depot.set_settings(&Settings { version_days: 0, ..depot.settings().unwrap() }).unwrap();
         let recent = live_size(&depot);
         Limits { unpacked_commits: 0, ..Limits::REAL }.simulate();
         while crate::replica::indexing::index_some(&depot).unwrap() {}
-        [recent, live_size(&depot)]
+        [recent, live_size(&depot)].map(|bytes| bytes.saturating_sub(empty) / WRITES)
     };
-    let (hot, plain) = (kept(true), kept(false));
-    let [recent, old] = [0, 1].map(|when| (hot[when] - plain[when]) / WRITES);
-    println!("A write to a hot key adds {recent} B to a recent commit, and {old} B to an old one");
+    for vans in [20, 200, 2000] {
+        let ([recent, old], [plain_recent, plain_old]) = (kept(vans, true), kept(vans, false));
+        println!(
+            "With {vans} vans, a commit that writes a hot key takes {recent} B while it is recent and {old} B once it \
+             is old. One that does not takes {plain_recent} B and {plain_old} B"
+        );
+    }
 }

@@ -17,10 +17,11 @@ use larch_store::{Batch, Session};
 use larch_tree::Tree;
 use larch_trust::{Fact, Identity, Role, SecretKey};
 use larch_workload::{Kind, Workload};
+use rayon::prelude::*;
 
 use super::support::{home, main_of, text};
 use crate::exchange::Exchange;
-use crate::history::{BranchHead, Change, Counts, Mainline, Measured, Rules};
+use crate::history::{BranchHead, Change, Counts, HeldCommit, Mainline, Measured, Rules};
 use crate::replica::commits::Commits;
 use crate::replica::indexing::index_some;
 use crate::replica::{current, next_step, retained};
@@ -28,6 +29,7 @@ use crate::{CommitId, Edit, Replica, Settings, State, Summary, Update};
 
 /// A working van's commit rests on the mainline of so many steps before.
 const STEPS_BEHIND: usize = 5;
+const STEPS_AHEAD_OF_DUTIES: usize = 32;
 /// No van writes these, so a step that does finds their writers at the very start.
 const FLAG: &str = "quiet/flag";
 const MISTAKE: &str = "quiet/mistake";
@@ -42,6 +44,8 @@ struct Shape {
     records: Kind,
     /// Whether every commit also overwrites one key, and the conflict that it finds there.
     has_hot_key: bool,
+    /// Whether it uses all cores, so that no two runs lay out the store alike.
+    is_hurried: bool,
 }
 
 impl Shape {
@@ -53,6 +57,7 @@ impl Shape {
             edits_per_commit: 4,
             records: Kind::Scattered,
             has_hot_key: false,
+            is_hurried: false,
         }
     }
 
@@ -134,11 +139,43 @@ impl Ager {
     }
 
     /// Goes on until mainline has so many `commits`. It calls `before_step` before each step.
-    fn age(&self, depot: &Replica, commits: u64, mut before_step: impl FnMut()) {
+    fn age(&self, depot: &Replica, commits: u64, before_step: impl FnMut()) {
+        let (exchange, limits) = (Exchange::open(depot).unwrap(), crate::limits::limits());
+        let duties: [&(dyn Fn() + Sync); 2] =
+            [&|| exchange.publish_all().unwrap(), &|| while index_some(depot).unwrap() {}];
+        let do_duties = || duties.iter().for_each(|duty| duty());
+        exchange.publish_all().unwrap();
+        if self.shape.is_hurried {
+            std::thread::scope(|scope| {
+                let calls = duties.map(|duty| {
+                    let (call, calls) = std::sync::mpsc::sync_channel(STEPS_AHEAD_OF_DUTIES);
+                    scope.spawn(move || {
+                        limits.simulate();
+                        calls.iter().for_each(|()| duty());
+                    });
+                    call
+                });
+                self.merge_until(depot, commits, before_step, || {
+                    calls.iter().for_each(|it| it.send(()).unwrap())
+                });
+            });
+            do_duties();
+        } else {
+            self.merge_until(depot, commits, before_step, do_duties);
+        }
+        depot.integrate().unwrap();
+    }
+
+    fn merge_until(
+        &self,
+        depot: &Replica,
+        commits: u64,
+        mut before_step: impl FnMut(),
+        after_step: impl Fn(),
+    ) {
         let (Shape { vans, keys_per_van, commits_per_step, edits_per_commit, .. }, workload) =
             (self.shape, self.shape.workload());
-        let (exchange, mut recent) = (Exchange::open(depot).unwrap(), VecDeque::new());
-        exchange.publish_all().unwrap();
+        let mut recent = VecDeque::new();
         loop {
             before_step();
             let (session, mut batch) = (depot.session().unwrap(), Batch::default());
@@ -150,7 +187,7 @@ impl Ager {
             recent.truncate(STEPS_BEHIND + 1);
             // A collection drops them.
             let base = recent.iter().rev().find_map(|&id| retained(&session, id).unwrap()).unwrap();
-            for number in newest.ledger.len()..newest.ledger.len() + commits_per_step {
+            let make = |number: u64| {
                 let (van, edits_so_far) = (number % vans, number / vans * edits_per_commit);
                 let places = (0..edits_per_commit)
                     .map(|it| van * keys_per_van + (edits_so_far + it) * 7 % keys_per_van);
@@ -165,32 +202,36 @@ impl Ager {
                 let hot =
                     self.shape.has_hot_key.then(|| ("hot".into(), format!("van {van}: {number}").into()));
                 let writes = places.map(edit).chain(hot).collect();
-                self.commit((depot, &session, &mut batch), van as usize, base, writes);
-            }
+                self.commit((depot, &session), van as usize, base, writes)
+            };
+            let numbers = newest.ledger.len()..newest.ledger.len() + commits_per_step;
+            let made: Vec<_> = match self.shape.is_hurried {
+                true => numbers.into_par_iter().map(make).collect(),
+                false => numbers.map(make).collect(),
+            };
+            made.iter().for_each(|held| deliver(&mut batch, held));
             session.commit(batch).unwrap();
             drop(session);
             depot.advance_mainline(|session, old| next_step(session, old, u64::MAX)).unwrap();
-            exchange.publish_all().unwrap();
-            while index_some(depot).unwrap() {}
+            after_step();
         }
-        depot.integrate().unwrap();
     }
 
     fn come_late(&self, depot: &Replica, van: usize, turn: usize) {
         let (first, mut batch) = (depot.snapshot("first").unwrap(), Batch::default());
         let write = [(format!("{DISPUTED}/{turn}").into(), "late".into())];
-        self.commit((depot, first.nodes(), &mut batch), van, first.head().mainline, write.into());
+        deliver(&mut batch, &self.commit((depot, first.nodes()), van, first.head().mainline, write.into()));
         first.nodes().commit(batch).unwrap();
         assert!(depot.integrate().unwrap().main.state(format!("{DISPUTED}/{turn}")).unwrap().is_conflict());
     }
 
     fn commit(
         &self,
-        (depot, session, batch): (&Replica, &Session, &mut Batch),
+        (depot, session): (&Replica, &Session),
         van: usize,
         base: Mainline,
         writes: BTreeMap<Bytes, Bytes>,
-    ) {
+    ) -> HeldCommit {
         let update = |(key, value): (Bytes, _)| Update {
             old: base.version.state(session, &key).unwrap(),
             new: State::Settled(Some(value)),
@@ -205,9 +246,11 @@ impl Ager {
         let life = u32::from_le_bytes(*Change::digest(&saves.change.roots()).0.first_chunk().unwrap());
         let summary = Summary { author, branch, life, time: depot.now(), ..Summary::default() };
         let (rules, change) = (Rules::default(), (saves, Tree::EMPTY));
-        let held =
-            BranchHead::at(base).seal(session, &self.vans[van], summary, Vec::new(), rules, change).unwrap();
-        Commits::store(batch, &held);
-        Commits::share(batch, held.id);
+        BranchHead::at(base).seal(session, &self.vans[van], summary, Vec::new(), rules, change).unwrap()
     }
+}
+
+fn deliver(batch: &mut Batch, held: &HeldCommit) {
+    Commits::store(batch, held);
+    Commits::share(batch, held.id);
 }
