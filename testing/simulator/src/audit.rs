@@ -41,6 +41,8 @@ pub struct Known {
     pub unmerged: BTreeSet<CommitId>,
     /// On a disk that is set aside: those whose merge the original could still undo.
     pub undoable: BTreeSet<CommitId>,
+    /// Whether it is a depot's that says that it has history to come. It then counts as a copy only of what it holds.
+    pub lacks_history: bool,
     pub copies: Copies,
     /// The states that saves on any branch had deleted, by the time that it last moved.
     pub deleted: Vec<(larchdb::Bytes, larch_model::Sides)>,
@@ -186,7 +188,8 @@ impl Known {
             Role::Van => replica.snapshot("main")?,
         };
         let id = snapshot.origin().mainline;
-        if self.mainline == Some(id) {
+        let lacked_history = std::mem::replace(&mut self.lacks_history, replica.history_to_come()?.is_some());
+        if self.mainline == Some(id) && lacked_history == self.lacks_history {
             return Ok(false);
         }
         // A mainline's id covers its roots, so one that is known needs no second reading.
@@ -199,7 +202,10 @@ impl Known {
         let commits = history.mainlines[&id].commits.clone();
         let dropped = self.commits.difference(&commits).find(|id| !history.written_off.contains(id));
         Check::CommitsStay.require(dropped.is_none(), || format!("its mainline lost {dropped:?}"))?;
-        for &id in commits.difference(&self.commits).filter(|_| replica.role() == Role::Depot) {
+        let new = commits.iter().filter(|id| lacked_history || !self.commits.contains(id));
+        for &id in
+            new.filter(|id| replica.role() == Role::Depot && (!self.lacks_history || holds(replica, **id)))
+        {
             history.merged_at.entry(id).or_default().insert(machine);
         }
         (self.mainline, self.commits) = (Some(id), commits);
@@ -210,7 +216,8 @@ impl Known {
     pub fn verify(&self, replica: &Replica) -> Checked {
         let damaged = replica.verify()?.damaged;
         Check::HeadsAreWhole.require(damaged.is_empty(), || format!("verify found {damaged:?}"))?;
-        let lacking = self.commits.iter().find(|id| replica.role() == Role::Depot && !holds(replica, **id));
+        let claims_all = replica.role() == Role::Depot && replica.history_to_come()?.is_none();
+        let lacking = self.commits.iter().find(|id| claims_all && !holds(replica, **id));
         Check::ChangesAreKept
             .require(lacking.is_none(), || format!("a depot lacks the change of {lacking:?}"))
     }

@@ -81,6 +81,7 @@ impl World {
         let bundle = match made {
             Err(Error::NotRetained(_)) if matches!(scope, Scope::Since(_)) => return None,
             Err(Error::Refused(ref refusal)) if self.explains(refusal) => return None,
+            Err(Error::HistoryToCome(_)) if self.machines[maker].known.lacks_history => return None,
             Err(error) if self.is_holding_off(maker, &error) => return None,
             made => self.judge(maker, made.map_err(Problem::from))?,
         };

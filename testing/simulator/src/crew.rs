@@ -69,6 +69,10 @@ impl World {
             Ok(Some(detail)) => trace::note(&format!("crew: {task:?}"), format_args!("{branch} {detail}")),
             Ok(None) => {}
             Err(error) if is_fair_refusal(task, &error) => trace::note("crew: is told no", error),
+            Err(error @ Error::HistoryToCome(_)) if self.machines[index].known.lacks_history => {
+                trace::note("crew: is told that history has yet to come", error);
+                self.with_branch(index, &branch, |model| model.doubts.truncate(doubts));
+            }
             Err(error @ Error::WrittenOff(id)) if self.would_hide(&replica, task, id) => {
                 trace::note("crew: is told no", error)
             }

@@ -191,7 +191,7 @@ impl World {
         (self.random.below(most) as usize, self.random.pick(&[Break::Reset, Break::Reset, Break::Silence]))
     }
 
-    fn plan_disk_fault(&mut self, index: usize, fault: Fault, most: u64) {
+    pub fn plan_disk_fault(&mut self, index: usize, fault: Fault, most: u64) {
         let most = self.random.pick(&[3, most / 3, most]);
         let (count, machine) = (self.random.below(most), &mut self.machines[index]);
         machine.is_ailing = true;
@@ -255,6 +255,7 @@ impl World {
     /// Runs the `backup` command, and sets aside a disk that has the backup in the replica's place.
     pub fn take_backup(&mut self, index: usize) -> Option<()> {
         let replica = self.machines[index].replica.clone().filter(|_| self.audit(index))?;
+        (!self.machines[index].known.lacks_history).then_some(())?;
         trace::speak_as(&self.machines[index].name);
         trace::note("machine: takes a backup", "");
         let dir = PathBuf::from(format!("/backup-{}", self.machines[index].disk.operations()));

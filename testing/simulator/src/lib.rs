@@ -3,6 +3,7 @@
 //! Only the disks, the clocks, the randomness and the wires are simulated. A seed decides the fleet,
 //! the crews' work and the faults, and replays exactly. `docs/design/simulator.md` lists the checks.
 
+mod arrears;
 mod audit;
 mod bundles;
 #[cfg(test)]
@@ -59,6 +60,11 @@ pub fn run(seed: u64, verbosity: Verbosity) -> Outcome {
 /// Runs one seed with retention's limits scaled down, and follows every copy of every commit.
 pub fn run_custody(seed: u64, verbosity: Verbosity) -> Outcome {
     on_a_new_thread(|| simulate(verbosity, || custody::play(seed)))
+}
+
+/// Runs one seed in which new depots work on while their older history has yet to come.
+pub fn run_arrears(seed: u64, verbosity: Verbosity) -> Outcome {
+    on_a_new_thread(|| simulate(verbosity, || arrears::play(seed)))
 }
 
 /// Runs one seed's night, which must end although a fault lasts.

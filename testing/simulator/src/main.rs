@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use larch_simulator::{
-    Cost, Outcome, Verbosity, run, run_custody, run_devices, run_nights, run_outage, run_review,
+    Cost, Outcome, Verbosity, run, run_arrears, run_custody, run_devices, run_nights, run_outage, run_review,
 };
 
 #[global_allocator]
@@ -50,6 +50,9 @@ struct Arguments {
     /// Runs nights of slips, which operators accept and reject at depots that are cut off from each other.
     #[arg(long, conflicts_with_all = ["nights", "custody", "outages", "devices"])]
     review: bool,
+    /// Runs new depots, which merge before they have their older history.
+    #[arg(long, conflicts_with_all = ["nights", "custody", "outages", "devices", "review"])]
+    arrears: bool,
     /// Runs bad nights with real amounts of data, and compares each van's bytes with one direct delta.
     #[arg(long)]
     nights: bool,
@@ -66,6 +69,7 @@ impl Arguments {
             _ if self.outages => run_outage,
             _ if self.devices => run_devices,
             _ if self.review => run_review,
+            _ if self.arrears => run_arrears,
             _ => run,
         }
     }

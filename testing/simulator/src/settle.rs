@@ -163,6 +163,7 @@ impl World {
                     "hides a barred commit",
                 ),
                 (barred.iter().any(|it| self.is_to_be_accepted(it)), "has a barred commit to accept"),
+                (status.history_to_come.is_some(), "lacks history"),
                 (!inbox.is_empty(), "has commits that are not merged"),
                 (machine.known.mainline != mainline, "is on another mainline"),
                 (origin.has_saves, "has saves that are not shared"),

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use larch_simulator::{Outcome, Verbosity, run, run_custody, run_devices, run_outage, run_review};
+use larch_simulator::{
+    Outcome, Verbosity, run, run_arrears, run_custody, run_devices, run_outage, run_review,
+};
 
 use crate::parts::in_parts;
 
@@ -28,6 +30,8 @@ const MUST_HAPPEN: [&str; 19] = [
     "path: no steps lead to the mainline, so trees are compared",
     "work: a mainline is made with conflicts",
 ];
+
+const MUST_HAPPEN_IN_ARREARS: [&str; 1] = ["fault: the sources of history lose power"];
 
 const MUST_HAPPEN_IN_CUSTODY: [&str; 5] = [
     "custody: a copy is dropped that 2 depots had",
@@ -79,6 +83,10 @@ in_parts!(the_second_half_passes, 120..240, playing(run, ""), all_of(&MUST_HAPPE
 in_parts!(
     no_copy_is_lost_when_small_stores_cross_the_limits_of_retention,
     0..100, playing(run_custody, "--custody"), all_of(&MUST_HAPPEN_IN_CUSTODY), a b c d e f
+);
+in_parts!(
+    depots_merge_rightly_before_they_have_their_history,
+    0..24, playing(run_arrears, "--arrears"), all_of(&MUST_HAPPEN_IN_ARREARS), a b c
 );
 in_parts!(
     a_night_ends_while_a_sound_route_is_left,
