@@ -112,6 +112,24 @@ fn depots_that_only_sync_make_second_copies_both_ways_and_after_a_restore() {
 }
 
 #[test]
+fn an_idle_sync_of_depots_lists_no_attachment_and_still_finds_one_that_either_has_lost() {
+    let fleet = Fleet::with_keys(1);
+    let second = fleet.join("depot-2", Role::Depot);
+    let attach = |seed| home(&second).attach(format!("photo/{seed}"), &noise(seed, 100)[..]).unwrap().0;
+    let photos = Vec::from_iter((0..100).map(attach));
+    (0..2).for_each(|_| _ = fleet.sync(&second));
+    let idle = fleet.sync(&second).traffic;
+    // Listing them took 25,000 bytes.
+    assert!(idle.sent + idle.received < 12_000, "{idle:?}");
+
+    for (depot, photo) in [(&fleet.depot, &photos[7]), (&second, &photos[8])] {
+        std::fs::remove_file(file_of(depot, photo)).unwrap();
+        (0..2).for_each(|_| _ = fleet.sync(&second));
+        assert!(has(depot, photo));
+    }
+}
+
+#[test]
 fn a_lone_depot_that_loses_one_gets_it_from_the_vans_cache() {
     let fleet = Fleet::with_keys(1);
     let crew = fleet.van("van-1");

@@ -41,6 +41,22 @@ fn drop_old_mainlines(replica: &Replica, change_days: u32) {
 }
 
 #[test]
+fn a_reply_repeats_no_revocation_that_its_van_has() {
+    let fleet = Fleet::with_keys(3);
+    let van = fleet.van("van");
+    let reply = || bundle(&fleet.depot, reply_to(&bundle(&van, Scope::Commits)));
+    round(&van, &fleet.depot);
+    let plain = reply().len();
+    for name in ["lost-1", "lost-2", "lost-3"] {
+        fleet.van(name);
+        fleet.depot.revoke(name).unwrap();
+    }
+    let with_news = reply();
+    van.apply_bundle(&with_news[..]).unwrap();
+    assert!(reply().len() < plain + (with_news.len() - plain) / 3, "{plain}, {}", with_news.len());
+}
+
+#[test]
 fn the_first_round_reports_a_lost_commit_and_the_second_brings_it_back() {
     for (has_new_work, is_the_offices) in [(true, false), (false, false), (true, true), (false, true)] {
         let fleet = Fleet::with_keys(3);

@@ -48,6 +48,8 @@ tagged! {
         199 => Give,
         /// To a depot. Answer: `BTreeSet<Id>`, those of these whose purges its operator has dismissed.
         209 => Dismissed { 1 => ids: Vec<Id> },
+        /// Between depots. Answer: `Option<Hash>`, a digest of those in that range which the answerer shares with the asker.
+        361 => Shared { 1 => first: Id, 2 => last: Id },
     }
 }
 
