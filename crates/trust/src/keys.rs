@@ -1,6 +1,7 @@
 //! Ed25519 keys, and the digests that they sign.
 
 use std::fmt;
+use std::sync::OnceLock;
 
 use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
 use serde::{Deserialize, Serialize};
@@ -9,27 +10,50 @@ use crate::Refusal;
 
 /// A replica's private key. `Debug` shows only the public half.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct SecretKey(SigningKey);
+#[serde(try_from = "Vec<u8>", into = "Vec<u8>")]
+pub struct SecretKey {
+    seed: [u8; 32],
+    /// Working out the public half takes longer than most reads of an identity, which want only its certificate.
+    pair: OnceLock<SigningKey>,
+}
 
 impl SecretKey {
     /// The key made from 32 random bytes.
     pub fn from_seed(seed: [u8; 32]) -> SecretKey {
-        SecretKey(SigningKey::from_bytes(&seed))
+        SecretKey { seed, pair: OnceLock::new() }
     }
 
     /// The secret bytes, for handing to TLS.
     pub fn seed(&self) -> [u8; 32] {
-        self.0.to_bytes()
+        self.seed
     }
 
     /// The public half.
     pub fn public(&self) -> PublicKey {
-        PublicKey(self.0.verifying_key().to_bytes())
+        PublicKey(self.pair().verifying_key().to_bytes())
     }
 
     pub(crate) fn sign(&self, digest: &Digest) -> Signature {
-        let signature = self.0.sign(digest);
+        let signature = self.pair().sign(digest);
         Signature(*signature.r_bytes(), *signature.s_bytes())
+    }
+
+    fn pair(&self) -> &SigningKey {
+        self.pair.get_or_init(|| SigningKey::from_bytes(&self.seed))
+    }
+}
+
+impl TryFrom<Vec<u8>> for SecretKey {
+    type Error = std::array::TryFromSliceError;
+
+    fn try_from(seed: Vec<u8>) -> Result<SecretKey, Self::Error> {
+        seed[..].try_into().map(SecretKey::from_seed)
+    }
+}
+
+impl From<SecretKey> for Vec<u8> {
+    fn from(key: SecretKey) -> Vec<u8> {
+        key.seed.into()
     }
 }
 
