@@ -10,11 +10,12 @@ use super::Device;
 use super::message::{Ask, Call, Held};
 use crate::exchange::slices::Push;
 use crate::history::CommitId;
+use crate::replica::coverage::DeviceStanding;
 use crate::replica::{Tickets, current};
 use crate::sync::link::message::{Notice, tell};
 use crate::sync::link::peer::Peer;
 use crate::sync::view::View;
-use crate::{Goal, Result, Role};
+use crate::{Error, Goal, Result, Role};
 
 struct Following<'a> {
     device: &'a Device,
@@ -58,9 +59,12 @@ impl Following<'_> {
             let view = device.view();
             looked_at = Some(view.sequence);
             let pushed = server.state().pushed.take();
-            let (is_pushed, standing) = (pushed.is_some(), device.standing().await?);
-            let wishes = Some((view.tickets.taken(), standing.needed.clone()));
-            drop(standing);
+            let reading = device.work(|device| {
+                let replica = &device.replica;
+                Ok::<_, Error>((DeviceStanding::needed(&replica.session()?)?, replica.scope().is_widening()?))
+            });
+            let (is_pushed, (needed, is_widening)) = (pushed.is_some(), reading.await?);
+            let wishes = Some((view.tickets.taken(), needed));
             let is_taken = match pushed {
                 Some(push) => device.take_push(server, *push).await,
                 None => true,
@@ -76,7 +80,9 @@ impl Following<'_> {
                 last_round = wishes;
                 self.round(view.tickets, is_sealed).await?;
             }
-            device.widen(server).await?;
+            if is_widening {
+                device.widen(server).await?;
+            }
         }
     }
 
@@ -167,7 +173,7 @@ impl Device {
             }
             depot.state().sliced_at = Some((of.id, of.commits));
             tell(&depot.caller, &Notice::Ready(held.name()));
-            Ok::<_, crate::Error>(standing.untold.is_empty() && !standing.has_unreturned)
+            Ok::<_, Error>(standing.untold.is_empty() && !standing.has_unreturned)
         };
         taking
             .await

@@ -11,11 +11,8 @@ use crate::replica::coverage::Completion;
 use crate::sync::link::peer::Peer;
 
 impl Device {
-    /// Takes the next step, if this is such a van. Each changes the replica, which brings on the one after.
+    /// Takes such a van's next step. Each changes the replica, which brings on the one after.
     pub(super) async fn widen(&self, server: &Peer) -> Result<()> {
-        if !self.work(|van| van.replica.scope().is_widening()).await? {
-            return Ok(());
-        }
         let _turn = self.state.turn.lock().await;
         let standing = self.standing().await?;
         if !standing.holds_what_it_needs() {
