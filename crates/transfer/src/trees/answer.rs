@@ -8,7 +8,9 @@ use larch_delta::Effort;
 use larch_tree::{Edit, Nodes, Tree};
 
 use super::{
+    effort::Wish,
     fingerprint::{self, Fingerprint},
+    shared::{SharedBlocks, sizes_of_parents},
     shipment,
     walk::{self, Item},
     wire::{self, Compare, Compared, Opened, Stretch, Summary, Verdict, require},
@@ -22,7 +24,13 @@ const MAX_HASHED: usize = 1 << 16;
 const NODES_IN_STRETCH: usize = 2;
 
 /// Says how each gap differs, and at level 0 sends the entries that the asker lacks. A plain copy of them takes that `effort`.
-pub fn compare(nodes: &dyn Nodes, tree: Tree, mut ask: Compare, effort: Effort) -> Result<Compared> {
+pub fn compare(
+    nodes: &dyn Nodes,
+    tree: Tree,
+    mut ask: Compare,
+    effort: Effort,
+    shared: &SharedBlocks,
+) -> Result<Compared> {
     require(ask.budget <= MAX_BUDGET && ask.probes.len() <= MAX_PROBES, "a request asks for too much")?;
     let opened = ask.opening.map(|held| open(nodes, tree, held, &mut ask)).transpose()?;
     let (mut verdicts, mut missing) = (Vec::new(), Vec::new());
@@ -55,7 +63,7 @@ pub fn compare(nodes: &dyn Nodes, tree: Tree, mut ask: Compare, effort: Effort) 
     }
     // Scattered edits are few and their bytes are what counts.
     let effort = if hashed > 0 { Effort::Strong } else { effort };
-    Ok(Compared { opened, verdicts, shipment: shipment::load(nodes, tree, &missing, ask.budget, effort)? })
+    Ok(Compared { opened, verdicts, shipment: shared.load(nodes, tree, &missing, ask.budget, effort)? })
 }
 
 /// Some bytes of the large value at `rank`.
@@ -81,7 +89,9 @@ fn open(nodes: &dyn Nodes, tree: Tree, held: u64, ask: &mut Compare) -> Result<O
     }
     let proof = wire::needs_proof(tree.len(), held).then(|| nodes.read(&root)).transpose()?;
     let root = proof.map(|node| node.canonical().clone());
-    Ok(Opened { keys: tree.len(), level: (!suits).then_some(ask.level), root })
+    let parents =
+        if held == 0 && ask.wish == Wish::Strong { sizes_of_parents(nodes, tree)? } else { Vec::new() };
+    Ok(Opened { keys: tree.len(), level: (!suits).then_some(ask.level), root, parents })
 }
 
 /// The items of a gap, unless there are too many to compare.

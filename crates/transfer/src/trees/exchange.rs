@@ -39,6 +39,8 @@ pub struct Exchange {
 pub struct Outcome {
     /// The size of the wanted tree, from the first reply.
     pub total: Option<u64>,
+    /// Also from that, how many keys each of its parents of leaves has, if the server shares those.
+    pub parents: Vec<u64>,
     pub gaps: Vec<Gap>,
     /// Ranks in the base of entries that the wanted tree lacks.
     pub removed: Vec<Range<u64>>,
@@ -81,12 +83,14 @@ impl Exchange {
 
         let (session, wish) = (self.session.clone(), self.wish);
         self.compute(move || {
+            let parents = reply.opened.as_mut().map(|it| std::mem::take(&mut it.parents)).unwrap_or_default();
             let total =
                 opening.map(|held| open(&mut listed[0], reply.opened.take(), wanted, held)).transpose()?;
             let started = Instant::now();
             let outcome = digest(&session, base, listed, reply, budget)?;
             Ok(Outcome {
                 total,
+                parents,
                 wire_bytes,
                 decoding: (wish != Wish::Fast).then(|| started.elapsed()),
                 ..outcome

@@ -151,7 +151,8 @@ impl Fetch<'_> {
         let may_take_over = self.earlier.iter().any(|other| !other.is_finished());
         let piece = if may_take_over { LEAST_PIECE } else { self.pace.piece() };
         while self.pace.has_room(flights.loads.values().copied())
-            && let Some((id, job, load)) = self.state.plan.take(piece)
+            && let Some((id, job, load, aim)) =
+                self.state.plan.take(piece, self.pace.is_thin(self.peer.round_trip()))
         {
             let exchange = Exchange {
                 peer: self.peer.clone(),
@@ -168,7 +169,7 @@ impl Fetch<'_> {
             flights.loads.insert(id, load);
             flights.tasks.spawn(async move {
                 let outcome = match job {
-                    Job::Compare(gaps) => exchange.compare(gaps, salt, 2 * piece).await,
+                    Job::Compare(gaps) => exchange.compare(gaps, salt, 2 * aim).await,
                     Job::Part { rank, value, bytes } => exchange.part(rank, &value, bytes).await,
                 };
                 (id, outcome)

@@ -60,13 +60,13 @@ fn answers_keep_their_bytes() {
     };
     let large = vec![(2, LargeValue { key: "k".into(), hash: Hash([6; 32]), length: 300 })];
     let compared = Compared {
-        opened: Some(Opened { keys: 8, level: Some(1), root: Some("r".into()) }),
+        opened: Some(Opened { keys: 8, level: Some(1), root: Some("r".into()), parents: vec![5] }),
         verdicts: vec![verdict(4), verdict(8), None],
         shipment: Shipment { blocks: vec![Bytes::from("b")], large },
     };
     assert_eq!(
         hex(&compared),
-        "010801010101720301d3230218c901070101016301d32301fe010701010163000101620102016b".to_owned()
+        "0108010101017201050301d3230218c901070101016301d32301fe010701010163000101620102016b".to_owned()
             + &"06".repeat(32)
             + "ac02"
     );

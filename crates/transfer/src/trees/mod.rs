@@ -20,6 +20,7 @@ mod plan;
 mod progress;
 mod repair;
 mod server;
+mod shared;
 mod shipment;
 mod sketch;
 mod walk;

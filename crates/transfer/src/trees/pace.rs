@@ -68,10 +68,15 @@ impl Pace {
         (self.speed() / 8).clamp(least, MAX_BUDGET / 2)
     }
 
-    /// The codec for the next request. A distant link is thin until it proves otherwise. A near one never is, because
-    /// there a low speed may be the codec's own doing.
+    /// A distant link is thin until it proves otherwise. A near one never is, because there a low speed may be the
+    /// codec's own doing.
+    pub fn is_thin(&self, round_trip: Duration) -> bool {
+        round_trip >= DISTANT && self.speed() < THIN_SPEED
+    }
+
+    /// The codec for the next request.
     pub fn wish(&mut self, round_trip: Duration, load: Load) -> Wish {
-        if round_trip >= DISTANT && self.speed() < THIN_SPEED {
+        if self.is_thin(round_trip) {
             return Wish::Strong;
         }
         self.decoding.wish(load.reply_weight, Instant::now())
@@ -89,7 +94,9 @@ impl Pace {
             flying.fold((0, 0), |(w, b), load| (w + load.reply_weight, b + load.request_bytes));
         // Requests that a cut leaves unanswered are wasted too.
         let may_send = !self.is_cautious || bytes < (8 << 10) + self.wire_bytes / 16;
-        requests < MAX_REQUESTS && weight < self.most_weight && may_send
+        // A request for a parent's entries is several pieces, and counts as several.
+        let most_weight = self.most_weight.min(MAX_REQUESTS as u64 * self.piece());
+        requests < MAX_REQUESTS && weight < most_weight && may_send
     }
 
     /// Whether enough has arrived to save a plan of this many gaps.

@@ -10,11 +10,13 @@ use super::{
     large::CHUNK,
     length,
     pace::Load,
-    wire::{LargeValue, MAX_PROBES, OVERHEAD},
+    wire::{LargeValue, MAX_BUDGET, MAX_PROBES, OVERHEAD},
 };
 
 /// A guess at an entry's weight, until some have arrived.
 const USUAL_WEIGHT: u64 = 256;
+/// A parent's entries are asked for together unless they weigh more than so many pieces.
+const PIECES_IN_A_PARENT: u64 = 8;
 /// A request's bytes besides its summaries, and a gap's.
 const REQUEST_BYTES: u64 = 64;
 const PROBE_BYTES: u64 = 6;
@@ -47,24 +49,40 @@ pub struct Plan {
     /// How many of the wanted tree's keys are in open gaps or unfinished values.
     open_keys: u64,
     next_id: u32,
+    /// The rank after each parent of leaves, if the server shares those. A resumed transfer does without.
+    #[serde(skip)]
+    parent_ends: Vec<u64>,
 }
 
 impl Plan {
-    /// The next job, sized for a reply of about `piece`, with its id.
-    pub fn take(&mut self, piece: u64) -> Option<(u32, Job, Load)> {
+    /// The next job, sized for a reply of about `piece`, with its id. On a thin link it may be one parent's
+    /// entries instead, which the server encodes once for all. So it also gives the weight that it aims for.
+    pub fn take(&mut self, piece: u64, is_thin: bool) -> Option<(u32, Job, Load, u64)> {
+        let mut aim = piece;
         let (job, load) = if self.total.is_none() {
             self.flying.is_empty().then(|| (Job::Compare(Vec::new()), Load::default()))?
         } else {
-            self.take_part(piece).or_else(|| self.take_gaps(piece))?
+            let parent = |plan: &mut Plan| is_thin.then(|| plan.take_parent(piece))?;
+            let next = self
+                .take_part(piece)
+                .or_else(|| parent(self).inspect(|(_, load)| aim = piece.max(load.reply_weight)));
+            next.or_else(|| self.take_gaps(piece))?
         };
         self.next_id = self.next_id.wrapping_add(1);
         self.flying.insert(self.next_id, job.clone());
-        Some((self.next_id, job, load))
+        Some((self.next_id, job, load, aim))
     }
 
     /// Replaces a job with what its outcome left open. Returns a large value if this was its last part.
     pub fn finish(&mut self, id: u32, outcome: &mut Outcome) -> Option<LargeValue> {
         self.total = self.total.or(outcome.total);
+        if outcome.total.is_some() {
+            let after = |end: &mut u64, &keys| {
+                *end = end.saturating_add(keys);
+                Some(*end)
+            };
+            self.parent_ends = outcome.parents.iter().scan(0, after).collect();
+        }
         self.entry_weight = outcome.entry_weight.or(self.entry_weight);
         for gap in outcome.gaps.drain(..) {
             self.open_keys += length(&gap.theirs);
@@ -141,6 +159,21 @@ impl Plan {
         self.parts.extend((cut < end).then(|| ((rank, cut), (value.clone(), end))));
         let load = Load { reply_weight: cut - start, request_bytes: REQUEST_BYTES };
         Some((Job::Part { rank, value, bytes: start..cut }, load))
+    }
+
+    fn take_parent(&mut self, piece: u64) -> Option<(Job, Load)> {
+        let first =
+            self.gaps.first_entry().filter(|first| first.key().0 == 0 && first.get().ours.is_empty())?;
+        let Range { start, end } = first.get().theirs;
+        let cut = end.min(*self.parent_ends.get(self.parent_ends.partition_point(|&it| it <= start))?);
+        let reply_weight = (cut - start).saturating_mul(self.entry_weight?);
+        if reply_weight > (PIECES_IN_A_PARENT * piece).min(MAX_BUDGET / 2) {
+            return None;
+        }
+        first.remove();
+        self.gaps.extend((cut < end).then(|| ((0, cut), Gap::missing(cut..end))));
+        let load = Load { reply_weight, request_bytes: REQUEST_BYTES + PROBE_BYTES };
+        Some((Job::Compare(vec![Gap::missing(start..cut)]), load))
     }
 
     fn take_gaps(&mut self, piece: u64) -> Option<(Job, Load)> {

@@ -14,6 +14,7 @@ use super::{
     TINY, TREES, answer, cores,
     effort::SpareCores,
     pins, repair,
+    shared::SharedBlocks,
     wire::{self, Ask, Request},
 };
 use crate::{Error, Result};
@@ -37,6 +38,7 @@ struct Shared {
     searches: bool,
     cores: Arc<Semaphore>,
     spare_cores: SpareCores,
+    blocks: Arc<SharedBlocks>,
     /// The links that have requests open.
     askers: Mutex<Vec<(Caller, Weak<Asker>)>>,
 }
@@ -54,6 +56,7 @@ impl TreeServer {
     /// Serves the trees that `find` offers, and goes on serving those whose transfer has begun.
     pub fn new(store: Store, find: FindTree) -> TreeServer {
         TreeServer(Arc::new(Shared {
+            blocks: SharedBlocks::within(store.options().cache_bytes).into(),
             store,
             find,
             serves_pinned: true,
@@ -75,6 +78,7 @@ impl TreeServer {
             searches,
             cores,
             spare_cores: self.0.spare_cores.clone(),
+            blocks: self.0.blocks.clone(),
             askers: Mutex::default(),
         }))
     }
@@ -142,7 +146,7 @@ impl Shared {
         match ask {
             Ask::Compare(ask) => {
                 let (effort, _core) = self.spare_cores.grant(ask.wish, last_wait);
-                wire::encode(&answer::compare(&session, pinned()?, ask, effort)?)
+                wire::encode(&answer::compare(&session, pinned()?, ask, effort, &self.blocks)?)
             }
             Ask::Part { rank, bytes } => wire::encode(&answer::part(&session, pinned()?, rank, bytes)?),
             Ask::Nodes(paths) if !self.searches => wire::encode(&repair::look_in(&session, tree, &paths)?),

@@ -34,14 +34,14 @@ impl Shipped {
     }
 }
 
-/// Ships the first entries of `ranks`.
+/// Ships the first entries of `ranks`. Also gives their weight, or one over the budget if some were left out.
 pub fn load(
     nodes: &dyn Nodes,
     tree: Tree,
     ranks: &[Range<u64>],
     budget: u64,
     effort: Effort,
-) -> Result<Shipment> {
+) -> Result<(Shipment, u64)> {
     let (mut whole, mut large, mut weight) = (Vec::new(), Vec::new(), 0);
     let items = ranks.iter().flat_map(|ranks| walk::items(nodes, tree.root(), 0, ranks.clone()));
     for (index, item) in (0..).zip(items) {
@@ -64,7 +64,7 @@ pub fn load(
             Shipped::Large(value) => large.push((index, value)),
         }
     }
-    Ok(Shipment { blocks: pack(nodes, whole, effort)?, large })
+    Ok((Shipment { blocks: pack(nodes, whole, effort)?, large }, weight))
 }
 
 /// The entries of a shipment, in order.

@@ -87,6 +87,8 @@ pub struct Opened {
     pub level: Option<u8>,
     /// The root node, as proof of `keys` when that is far more than the asker has.
     pub root: Option<Bytes>,
+    /// For a copy over a thin link: how many keys each parent of leaves has. Those are [shared](super::shared).
+    pub parents: Vec<u64>,
 }
 
 #[derive(Serialize, Deserialize)]
