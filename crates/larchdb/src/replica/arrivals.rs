@@ -124,6 +124,13 @@ impl Order {
         })
     }
 
+    /// The number of the arrival that brought the commit which has so many `later` ones.
+    pub fn arrival_before(&self, session: &Session, later: u64) -> Result<Option<u64>> {
+        let Some(rank) = self.by_place.len().checked_sub(later + 1) else { return Ok(None) };
+        let entry = self.by_place.select_entries(session, &[rank])?.pop();
+        Ok(entry.and_then(|(key, _)| key.first_chunk().copied().map(u64::from_be_bytes)))
+    }
+
     /// How many commits have places.
     pub fn placed(&self) -> u64 {
         self.places.len()

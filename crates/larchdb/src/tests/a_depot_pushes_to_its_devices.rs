@@ -9,7 +9,8 @@ use tokio::time::sleep;
 use super::a_stream_is_only_a_head_start::{link, until};
 use super::no_wait_lasts_for_ever::{link_to, running, simulate};
 use super::support::*;
-use crate::exchange::slices::RecentCommits;
+use crate::exchange::slices::{RecentCommits, is_of_own_mainline};
+use crate::history::Ledger;
 use crate::history::deletions::KnownDeletions;
 use crate::replica::current;
 use crate::sync::{CloneOptions, Node, Traffic};
@@ -183,6 +184,9 @@ fn the_index_of_recent_commits_finds_each_one_that_concerns_a_device() {
         ledgers.push(ledger());
     }
     let (recent, session, mut random) = (RecentCommits::default(), depot.session().unwrap(), Random::new(1));
+    assert!(ledgers.iter().all(|&it| is_of_own_mainline(&session, it, ledgers[30]).unwrap()));
+    let with_a_gap = ledgers[20].0.apply(&session, [Ok(Edit::delete(commits[3].to_bytes()))]).unwrap();
+    assert!(!is_of_own_mainline(&session, Ledger(with_a_gap), ledgers[30]).unwrap());
     for _ in 0..200 {
         let [a, b, turn] = [31, 31, 30].map(|limit| random.below(limit) as usize);
         let (old, new) = (a.min(b), a.max(b));

@@ -12,7 +12,8 @@ use crate::Result;
 use crate::history::deletions::Deleted;
 use crate::history::imports::Notice;
 use crate::history::{CommitId, Ledger, Stint, Summary};
-use crate::tables::{COMMITS, LEDGERS};
+use crate::replica::arrivals::Order;
+use crate::tables::{ARRIVAL_LEDGERS, COMMITS, LEDGERS};
 
 /// About two days of the largest fleet, and 200 MB. Then the index starts again.
 const MOST_ENTRIES: u64 = 2_000_000;
@@ -63,6 +64,13 @@ impl RecentCommits {
         }
         Ok(Some(found))
     }
+}
+
+/// Whether `ledger` is known to be that of one of this depot's mainlines, of which the `newest` is the current one.
+pub fn is_of_own_mainline(session: &Session, ledger: Ledger, newest: Ledger) -> Result<bool> {
+    let arrival = Order::read(session)?.arrival_before(session, newest.len().saturating_sub(ledger.len()))?;
+    Ok(arrival.map(|number| ARRIVAL_LEDGERS.get(session, &!number)).transpose()?.flatten()
+        == Some(ledger.hash()))
 }
 
 impl Index {
