@@ -53,6 +53,7 @@ Each entry is one design decision: the problem, the options that were tried, the
 - [Freshness by day](freshness-by-day.md)
 - [One id for a device's commit](one-id-for-a-commit.md)
 - [Pushing slices to devices](pushing-slices.md)
+- [Sharing first copies](sharing-first-copies.md)
 
 ## Commits and merging
 
