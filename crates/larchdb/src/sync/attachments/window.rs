@@ -1,6 +1,6 @@
 //! How many pieces to keep under way on a link: enough to fill it, and so few that an edit never queues for long.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -31,19 +31,31 @@ const LONGEST_YIELD: Duration = Duration::from_secs(12);
 #[derive(Default)]
 pub struct Window {
     state: Mutex<State>,
-    /// Held by the attachment whose pieces are being started. The next begins while its last are still under way.
-    turn: tokio::sync::Mutex<()>,
     has_room: tokio::sync::Notify,
 }
 
 #[derive(Default)]
 struct State {
+    /// The attachments with pieces to start, by their sizes and then by arrival. Only the first starts any, so a small
+    /// one overtakes a large one, and the next begins while the last pieces of the first are still under way.
+    queue: BTreeSet<(u64, u64)>,
+    queued: u64,
     under_way: usize,
     arrived: u64,
     /// In pieces a second.
     rates: VecDeque<f64>,
     /// When the link's other cargo was last looked at, how much had come, and whether it was coming.
     edits: Option<(Instant, u64, bool)>,
+}
+
+/// An attachment's place in the queue.
+struct Place<'a>(&'a Window, (u64, u64));
+
+impl Drop for Place<'_> {
+    fn drop(&mut self) {
+        self.0.state.lock().queue.remove(&self.1);
+        self.0.has_room.notify_waiters();
+    }
 }
 
 /// A piece that is under way.
@@ -75,7 +87,15 @@ fn size(rate: f64, round_trip: Duration) -> usize {
 }
 
 impl Window {
-    async fn slot(&self, link: &Caller, gives_way: bool) -> Slot<'_> {
+    fn enqueue(&self, bytes: u64) -> Place<'_> {
+        let mut state = self.state.lock();
+        state.queued += 1;
+        let place = (bytes, state.queued);
+        state.queue.insert(place);
+        Place(self, place)
+    }
+
+    async fn slot(&self, place: &Place<'_>, link: &Caller, gives_way: bool) -> Slot<'_> {
         let (started, round_trip) = (Instant::now(), link.round_trip());
         while gives_way && self.are_edits_arriving(link) && started.elapsed() < LONGEST_YIELD {
             sleep(LOOK_EVERY).await;
@@ -84,7 +104,9 @@ impl Window {
             let has_room = self.has_room.notified();
             {
                 let mut state = self.state.lock();
-                if state.under_way < size(state.rates.iter().copied().fold(0.0, f64::max), round_trip) {
+                if state.queue.first() == Some(&place.1)
+                    && state.under_way < size(state.rates.iter().copied().fold(0.0, f64::max), round_trip)
+                {
                     state.under_way += 1;
                     return Slot { window: self, began: (Instant::now(), state.arrived) };
                 }
@@ -105,12 +127,12 @@ impl Window {
         are_arriving
     }
 
-    /// Moves `pieces`. Each is made `ready` in turn, then crosses the link in the call that this gives, and is then
+    /// Moves `pieces` of an attachment of so many `bytes`. Each is made `ready` in turn, then crosses the link in the call that this gives, and is then
     /// `done` in turn. If it `gives_way`, it nearly stops while edits are arriving.
     pub async fn convey<Call: Future<Output = Result<T>>, T, Ready, Done>(
         &self,
         (link, gives_way): (&Caller, bool),
-        pieces: impl Iterator<Item = u32>,
+        (bytes, pieces): (u64, impl Iterator<Item = u32>),
         ready: impl Fn(u32) -> Ready,
         done: impl Fn(u32, T) -> Done,
     ) -> Result<()>
@@ -121,9 +143,9 @@ impl Window {
         let (start, mut started) = tokio::sync::mpsc::unbounded_channel();
         let has_failed = &AtomicBool::new(false);
         let starting = async move {
-            let _turn = self.turn.lock().await;
+            let place = self.enqueue(bytes);
             for piece in pieces.take_while(|_| !has_failed.load(Relaxed)) {
-                let slot = self.slot(link, gives_way).await;
+                let slot = self.slot(&place, link, gives_way).await;
                 _ = start.send((piece, slot, ready(piece).await?));
             }
             Ok(())
