@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use larchdb::{Edit, Goal, Role};
+use larchdb::{Edit, Goal, Replica, Role};
 use tokio::time::Instant;
 
 use crate::crew::Task;
@@ -158,6 +158,21 @@ fn depots_rejoin_in_steps_of_their_own() {
     );
 }
 
+/// A power cut that was planned strikes at some later write, which may be this command's. The crew then repeats it.
+fn despite_power_cuts<T>(
+    world: &Shared,
+    index: usize,
+    command: impl Fn(&Replica) -> larchdb::Result<T>,
+) -> T {
+    let world = &mut *world.borrow_mut();
+    command(world.machines[index].replica.as_ref().unwrap()).unwrap_or_else(|error| {
+        world.end_turn(index, "obeying its crew");
+        assert!(!world.machines[index].is_on, "{error}");
+        world.boot(index);
+        command(world.machines[index].replica.as_ref().unwrap()).unwrap()
+    })
+}
+
 /// In most variations a fault strikes while the van is paused.
 #[test]
 fn a_paused_van_moves_nothing_and_its_wait_ends_once_it_resumes() {
@@ -176,11 +191,11 @@ fn a_paused_van_moves_nothing_and_its_wait_ends_once_it_resumes() {
         then(world, 60.0, |it| FAULTS[variation as usize % FAULTS.len()].map(|fault| it.inflict(fault)))
             .await;
         then(world, 30.0, |it| (0..it.machines.len()).for_each(|index| it.boot(index))).await;
-        let mut wait = van().start_wait(Goal::Current).unwrap();
+        let mut wait = despite_power_cuts(world, VAN, |it| it.start_wait(Goal::Current));
         then(world, 30.0, |_| ()).await;
         assert!(!wait.at_most(Duration::ZERO).unwrap());
         assert_eq!((commits(), van().snapshot("main").unwrap().get("office").unwrap()), (before, None));
-        van().resume().unwrap();
+        despite_power_cuts(world, VAN, Replica::resume);
         let mut starts = trace::count("machine: starts");
         for _ in 0..1200 {
             // A power cut may strike only now, at the van's next write, and ends the process that waits.

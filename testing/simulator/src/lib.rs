@@ -87,6 +87,11 @@ pub fn run_nights(seed: u64, verbosity: Verbosity) -> Outcome {
     on_a_new_thread(|| simulate(verbosity, || nights::play(seed)))
 }
 
+/// Runs one seed's nights with and without a failure at the peak, and compares their times.
+pub fn run_peak(seed: u64, verbosity: Verbosity) -> Outcome {
+    on_a_new_thread(|| simulate(verbosity, || nights::peak::play(seed)))
+}
+
 fn on_a_new_thread(run: impl FnOnce() -> Outcome + Send) -> Outcome {
     // Larch shares a large save among its pool's threads, whose timing no seed decides.
     let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().expect("one more thread can start");

@@ -16,7 +16,7 @@ use crate::wire::{Shape, Wire};
 use crate::world::World;
 use crate::{Check, trace};
 
-const DIAL_DEADLINE: Duration = Duration::from_secs(20);
+pub const DIAL_DEADLINE: Duration = Duration::from_secs(20);
 
 pub struct Connection {
     /// The machine that dialled, and the one that answered.

@@ -185,6 +185,10 @@ impl World {
         self.end_turn(index, "recovering");
         if has_started {
             self.verify(index);
+            let machine = &self.machines[index];
+            if machine.role == Role::Depot {
+                self.depot_starts.push(((index, machine.lost_disks), machine.known.commits.clone()));
+            }
         } else if self.machines[index].is_on {
             self.kill(index);
         }

@@ -9,7 +9,8 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use larch_simulator::{
-    Cost, Outcome, Verbosity, run, run_arrears, run_custody, run_devices, run_nights, run_outage, run_review,
+    Cost, Outcome, Verbosity, run, run_arrears, run_custody, run_devices, run_nights, run_outage, run_peak,
+    run_review,
 };
 
 #[global_allocator]
@@ -53,6 +54,9 @@ struct Arguments {
     /// Runs new depots, which merge before they have their older history.
     #[arg(long, conflicts_with_all = ["nights", "custody", "outages", "devices", "review"])]
     arrears: bool,
+    /// Runs nights with a slow, cut-off or lost depot, which may cost only so much time.
+    #[arg(long, conflicts_with_all = ["nights", "custody", "outages", "devices", "review"])]
+    peak: bool,
     /// Runs bad nights with real amounts of data, and compares each van's bytes with one direct delta.
     #[arg(long)]
     nights: bool,
@@ -68,6 +72,7 @@ impl Arguments {
             (_, true) => run_custody,
             _ if self.outages => run_outage,
             _ if self.devices => run_devices,
+            _ if self.peak => run_peak,
             _ if self.review => run_review,
             _ if self.arrears => run_arrears,
             _ => run,
@@ -152,7 +157,7 @@ fn run_all(arguments: &Arguments, totals: &mut Totals) {
     }
     drop(report);
     let mut running = std::collections::BTreeSet::new();
-    let patience = if arguments.nights { NIGHTS_HUNG_AFTER } else { HUNG_AFTER };
+    let patience = if arguments.nights || arguments.peak { NIGHTS_HUNG_AFTER } else { HUNG_AFTER };
     while let Ok((seed, outcome)) = reports.recv_timeout(patience) {
         running.insert(seed);
         if let Some(outcome) = outcome {

@@ -29,6 +29,8 @@ pub enum Check {
     SlipsAreHeld,
     /// While a sound route is left, work arrives: whatever else is empty, full, held, hung or cut off.
     NightsEnd,
+    /// A slow, cut-off or lost depot makes a night only so much longer.
+    FailuresCostLittle,
     /// Once the faults end, everyone reaches one mainline that holds all surviving work.
     Converges,
     /// After that nothing is written, sent or retried, and no task ever spins.

@@ -25,6 +25,8 @@ struct Driver {
     excuses_local: bool,
     /// Each depot that has run during the wait, how often its disk had been lost, and its mainline's commits at first.
     depots: BTreeMap<(usize, u64), Commits>,
+    /// How many of the depots' starts it has noted.
+    starts_noted: usize,
     /// The crew's commits and saves, after each time that it worked.
     spells: Vec<(BTreeSet<CommitId>, Contents)>,
 }
@@ -40,7 +42,15 @@ impl World {
             (wait.filter(|_| self.machines[index].is_on)?, trace::count("wait: starts").is_multiple_of(3));
         let wait = if excuses_local { wait.except_local() } else { wait };
         let (depots, spells) = Default::default();
-        let mut driver = Driver { wait, goal, replica, excuses_local, depots, spells };
+        let mut driver = Driver {
+            wait,
+            goal,
+            replica,
+            excuses_local,
+            depots,
+            starts_noted: self.depot_starts.len(),
+            spells,
+        };
         driver.note_depots(self);
         let (world, started) = (self.shared(), Instant::now());
         self.spawn_on(index, async move {
@@ -106,6 +116,11 @@ impl Driver {
 
     /// Only these can have given the receipt.
     fn note_depots(&mut self, world: &World) {
+        // A depot may start, answer and be lost again between two looks.
+        for (depot, commits) in &world.depot_starts[self.starts_noted..] {
+            self.depots.entry(*depot).or_insert_with(|| commits.clone());
+        }
+        self.starts_noted = world.depot_starts.len();
         for at in world.all(|it| it.role == Role::Depot && it.replica.is_some()) {
             let depot = &world.machines[at];
             self.depots.entry((at, depot.lost_disks)).or_insert_with(|| depot.known.commits.clone());

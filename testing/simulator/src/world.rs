@@ -34,6 +34,8 @@ pub struct World {
     pub connections: Vec<Connection>,
     pub bundles: Vec<Rc<Carried>>,
     pub history: History,
+    /// Each start of a depot: which one, how often its disk had been lost, and the commits of its mainline.
+    pub depot_starts: Vec<((usize, u64), crate::model::Commits)>,
     /// In a run with devices, this takes the place of `history`.
     pub among_devices: Option<crate::devices::Record>,
     pub started: Instant,
@@ -72,6 +74,7 @@ impl World {
                 connections: Vec::new(),
                 bundles: Vec::new(),
                 history: History::default(),
+                depot_starts: Vec::new(),
                 among_devices: None,
                 started: now,
                 progressed: now,

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use larch_simulator::{
-    Outcome, Verbosity, run, run_arrears, run_custody, run_devices, run_outage, run_review,
+    Outcome, Verbosity, run, run_arrears, run_custody, run_devices, run_outage, run_peak, run_review,
 };
 
 use crate::parts::in_parts;
@@ -66,6 +66,15 @@ const MUST_HAPPEN_IN_REVIEW: [&str; 4] = [
     "review: a crew's work merges while another's is held",
 ];
 
+const MUST_HAPPEN_AT_THE_PEAK: [&str; 6] = [
+    "phase: a night with SlowDisk",
+    "phase: a night with SlowProcessor",
+    "phase: a night with OneWayCut",
+    "phase: a night with Split",
+    "phase: the night after LostRegion",
+    "path: a device moves to a better depot",
+];
+
 fn playing(run: fn(u64, Verbosity) -> Outcome, option: &str) -> impl Fn(u64) -> Vec<String> {
     move |seed| {
         let outcome = run(seed, Verbosity::Silent);
@@ -92,6 +101,7 @@ in_parts!(
     a_night_ends_while_a_sound_route_is_left,
     0..48, playing(run_outage, "--outages"), all_of(&MUST_HAPPEN_IN_OUTAGES), a b c d e f
 );
+in_parts!(a_failure_at_the_peak_costs_little, 0..8, playing(run_peak, "--peak"), all_of(&MUST_HAPPEN_AT_THE_PEAK), a b c d);
 in_parts!(
     devices_equal_their_ranges_and_lose_no_write,
     0..40, playing(run_devices, "--devices"), all_of(&MUST_HAPPEN_TO_DEVICES), a b c d

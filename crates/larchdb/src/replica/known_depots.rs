@@ -1,18 +1,19 @@
 //! Where a van can find depots that its operator did not name.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use larch_store::Session;
+use larch_store::{Batch, Session};
 use serde::{Deserialize, Serialize};
 
 use super::Replica;
 use crate::Result;
 use crate::history::plain_record;
-use crate::tables::KNOWN_DEPOTS;
+use crate::tables::{HAS_MET_A_DEPOT, KNOWN_DEPOTS, SILENT_ADDRESSES};
 
 crate::tables::own_tables!();
 
 plain_record!(KnownDepots);
+plain_record!(SilentAddresses);
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct KnownDepots {
@@ -25,6 +26,13 @@ pub struct KnownDepots {
 impl KnownDepots {
     pub fn read(session: &Session) -> Result<KnownDepots> {
         Ok(KNOWN_DEPOTS.get(session, &())?.unwrap_or_default())
+    }
+
+    /// Notes that this depot has been linked to another.
+    pub fn note_meeting(session: &Session) -> Result<()> {
+        let mut batch = Batch::default();
+        HAS_MET_A_DEPOT.set(&mut batch, &(), &());
+        Ok(session.commit(batch)?)
     }
 
     /// A depot's first address goes by its name. No name has a space, so 0.2 ignores the labels of the others.
@@ -43,6 +51,30 @@ impl KnownDepots {
             .chain(&self.told)
             .find(|(_, known)| *known == address)
             .map(|(label, _)| Self::depot_of(label))
+    }
+}
+
+/// The addresses that left their last dial unanswered, while another answered.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct SilentAddresses(BTreeSet<String>);
+
+impl SilentAddresses {
+    pub fn read(replica: &Replica) -> Result<SilentAddresses> {
+        Ok(SILENT_ADDRESSES.get(&replica.session()?, &())?.unwrap_or_default())
+    }
+
+    pub fn contains(&self, address: &str) -> bool {
+        self.0.contains(address)
+    }
+
+    /// Each address comes with whether it is silent.
+    pub fn note(replica: &Replica, addresses: Vec<(bool, String)>) -> Result<()> {
+        let update = |all: &mut SilentAddresses| {
+            for (is_silent, address) in addresses {
+                _ = if is_silent { all.0.insert(address) } else { all.0.remove(&address) };
+            }
+        };
+        replica.update_record(SILENT_ADDRESSES.writable(), update).map(drop)
     }
 }
 

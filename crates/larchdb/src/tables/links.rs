@@ -12,6 +12,10 @@ schema! {
     [replica::known_depots]
     /// Where depots take connections.
     KNOWN_DEPOTS = "known-depots", () => KnownDepots, Standing;
+    /// Where no depot answered when it was last dialled.
+    SILENT_ADDRESSES = "silent-addresses", () => crate::replica::SilentAddresses, Derived;
+    /// On a depot: that it has been linked to another.
+    HAS_MET_A_DEPOT = "has-met-a-depot", () => (), Derived;
 
     [replica::underway]
     /// What the links last knew of work on its way.

@@ -245,3 +245,25 @@ fn a_depot_whose_is_disk_down_is_unhealthy_and_tells_its_vans() {
     drop(hanging);
     eventually("it was healthy again", || node.health().unwrap().problems().is_empty());
 }
+
+#[test]
+fn lost_depots_delay_a_first_dial_by_seconds_and_a_later_one_hardly_at_all() {
+    let (_, second, van, _, _dir) = evening();
+    simulate(async {
+        let (node, sound) = (running(&van), running(&second));
+        let (opened, dials) = (parking_lot::Mutex::new(Vec::new()), AtomicUsize::new(0));
+        let mut linked = std::pin::pin!(node.keep_linked(4, async |number| {
+            dials.fetch_add(1, Relaxed);
+            if number < 3 {
+                std::future::pending::<()>().await;
+            }
+            let link = link_to(&van, &sound);
+            opened.lock().push(link.caller.clone());
+            Ok(link)
+        }));
+        within(6, &mut linked, || !node.peer_statuses().is_empty()).await;
+        opened.lock()[0].close();
+        within(2, &mut linked, || opened.lock().len() == 2 && !node.peer_statuses().is_empty()).await;
+        assert_eq!(dials.load(Relaxed), 8, "the preferred depots are still tried");
+    });
+}

@@ -13,14 +13,15 @@ use std::time::Duration;
 use larch_store::MemoryDisk;
 use larch_trust::{PublicKey, SecretKey};
 use larch_workload::Random;
-use larchdb::sync::{CloneOptions, Link, Node, clone_over};
-use larchdb::{CommitId, Edit, Environment, Error, Replica, Result, Role, Settings};
+use larchdb::sync::{CloneOptions, Link, Node, clone_only_over, clone_over};
+use larchdb::{CommitId, Edit, Environment, Error, KeyRange, Replica, Result, Role, Settings};
 use parking_lot::Mutex;
 use tokio::task::{JoinHandle, spawn_local};
 use tokio::time::{Instant, sleep};
 
 use super::schedule::Layout;
-use crate::links::observer;
+use crate::jobs::{SlowMachine, Slowness};
+use crate::links::{DIAL_DEADLINE, observer};
 use crate::machine::{DIR, EPOCH};
 use crate::trace;
 use crate::wire::{Break, Shape, Wire};
@@ -54,6 +55,10 @@ struct Machine {
     node: Option<Node>,
     tasks: Vec<JoinHandle<()>>,
     muted_until: Instant,
+    /// Its tasks look here at each turn.
+    slowness: Rc<RefCell<Option<Arc<SlowMachine>>>>,
+    /// Whether dials of it get no answer.
+    is_lost: bool,
 }
 
 struct Connection {
@@ -78,7 +83,7 @@ impl Fleet {
                 partings: Vec::new(),
             })
         });
-        for index in 0..layout.vans().end {
+        for index in 0..layout.members().end {
             let disk = MemoryDisk::new();
             let (process, name) = (disk.process(), layout.name(index));
             let environment = shared.borrow_mut().environment(&process);
@@ -97,7 +102,13 @@ impl Fleet {
                 let role = if layout.is_depot(index) { Role::Depot } else { Role::Van };
                 let invitation = shared.borrow().replica(0).invite(&name, role)?;
                 let connect = async |key: SecretKey| shared.borrow_mut().dial(index, key.public(), 0);
-                clone_over(environment, Path::new(DIR), &invitation, CloneOptions::default(), connect).await?
+                let (dir, options) = (Path::new(DIR), CloneOptions::default());
+                if layout.is_device(index) {
+                    let only = KeyRange::prefix(layout.district(index).as_bytes()).into();
+                    clone_only_over(environment, dir, &invitation, &only, options, connect).await?
+                } else {
+                    clone_over(environment, dir, &invitation, options, connect).await?
+                }
             };
             if layout.is_tight {
                 replica.set_settings(&Settings { version_days: 1, ..replica.settings()? })?;
@@ -109,6 +120,8 @@ impl Fleet {
                 node: None,
                 tasks: Vec::new(),
                 muted_until: Instant::now(),
+                slowness: Rc::default(),
+                is_lost: false,
             };
             shared.borrow_mut().machines.push(machine);
             shared.borrow_mut().start(index)?;
@@ -173,7 +186,19 @@ impl Fleet {
             self.spawn_on(index, async move {
                 let fleet = this.upgrade().expect("a running task's fleet is there");
                 let dial = |number: usize| {
-                    std::future::ready(fleet.borrow_mut().dial(index, key, alternatives[number]))
+                    let (fleet, to) = (fleet.clone(), alternatives[number]);
+                    async move {
+                        if fleet.borrow().is_lost(to) {
+                            sleep(DIAL_DEADLINE).await;
+                        }
+                        // The handshakes of TCP and TLS.
+                        let link = fleet.borrow_mut().dial(index, key, to)?;
+                        let delay = fleet.borrow().layout.steady_delay(index);
+                        if let Some(delay) = delay {
+                            sleep(Duration::from_millis(4 * delay)).await;
+                        }
+                        Ok(link)
+                    }
                 };
                 match node.keep_linked(alternatives.len(), dial).await {}
             });
@@ -195,6 +220,33 @@ impl Fleet {
             .filter(|it| it.ends.contains(&index))
             .for_each(|it| it.wire.cut(Break::Reset));
         Ok(())
+    }
+
+    /// Its links go silent, and it never comes back.
+    pub fn lose(&mut self, depot: usize) -> Result<()> {
+        self.connections
+            .extract_if(.., |it| it.ends.contains(&depot))
+            .for_each(|it| it.wire.cut(Break::Silence));
+        self.machines[depot].is_lost = true;
+        self.stop(depot)
+    }
+
+    fn is_lost(&self, index: usize) -> bool {
+        self.machines.get(index).is_some_and(|it| it.is_lost)
+    }
+
+    pub fn slow_down(&mut self, index: usize, slowness: Slowness) {
+        let machine = &self.machines[index];
+        machine.slowness.replace(Some(SlowMachine::new(machine.disk.clone(), slowness)));
+    }
+
+    /// Members go on serving, with no link.
+    pub fn switch_radios_off(&mut self, lasts: Duration) {
+        let members = self.layout.members();
+        self.connections
+            .extract_if(.., |it| members.contains(&it.ends[0]))
+            .for_each(|it| it.wire.cut(Break::Reset));
+        self.part(0..members.end, members, lasts);
     }
 
     pub fn part(&mut self, ones: Range<usize>, others: Range<usize>, lasts: Duration) {
@@ -233,8 +285,11 @@ impl Fleet {
             true => (&[10, 30][..], 1_000_000),
             false => (&[25, 100, 300][..], self.random.pick(&[25_000, 250_000])),
         };
-        let (wire, [near, far]) =
-            Wire::new(Shape { delay: Duration::from_millis(self.random.pick(delays)), bytes_per_second });
+        let shape = match self.layout.steady_delay(from) {
+            Some(delay) => Shape { delay: Duration::from_millis(delay), bytes_per_second: 250_000 },
+            None => Shape { delay: Duration::from_millis(self.random.pick(delays)), bytes_per_second },
+        };
+        let (wire, [near, far]) = Wire::new(shape);
         let connection = Connection { ends: [from, to], wire, opened: Instant::now() };
         self.apply_muting(&connection);
         self.connections.push(connection);
@@ -243,12 +298,15 @@ impl Fleet {
     }
 
     fn spawn_on(&mut self, index: usize, task: impl Future<Output = ()> + 'static) {
-        let name = self.layout.name(index);
+        let (name, slowness) = (self.layout.name(index), self.machines[index].slowness.clone());
         self.machines[index].tasks.push(spawn_local(async move {
             let mut task = pin!(task);
             poll_fn(|context| {
                 trace::speak_as(&name);
-                task.as_mut().poll(context)
+                SlowMachine::take_turn(slowness.borrow().clone());
+                let outcome = task.as_mut().poll(context);
+                SlowMachine::take_turn(None);
+                outcome
             })
             .await;
         }));

@@ -3,6 +3,7 @@
 
 mod direct;
 mod fleet;
+pub mod peak;
 mod schedule;
 mod work;
 

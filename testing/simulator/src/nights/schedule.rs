@@ -15,12 +15,13 @@ const KINDS: [Kind; 7] =
     [Kind::Scattered, Kind::Clustered, Kind::Opaque, Kind::RandomKeys, Kind::Text, Kind::Wkb, Kind::Tiny];
 const KEYS: u64 = 8_000;
 
-/// Machines are numbered from the founder, depots first.
+/// Machines are numbered from the founder, depots first and devices last.
 #[derive(Clone)]
 pub struct Layout {
     pub workload: Workload,
     depots: usize,
     vans: usize,
+    devices: usize,
     /// Whether each van is also linked to the vans before and after it.
     has_ring: bool,
     /// Whether replicas keep versions for only a day, which is about what fits at full size.
@@ -88,9 +89,43 @@ impl Layout {
             workload: Workload::new(random.pick(&KINDS), KEYS, random.bits()),
             depots: random.pick(&[1, 2, 2, 3]),
             vans: random.pick(&[4, 5, 6]),
+            devices: 0,
             has_ring: random.below(2) == 0,
             is_tight: random.below(2) == 0,
         }
+    }
+
+    /// Little data, so that waits and not bytes set the time.
+    pub fn at_the_peak(random: &mut Random) -> Layout {
+        let depots = random.pick(&[3, 3, 5, 8]);
+        let workload = Workload::new(Kind::Scattered, 200, random.bits());
+        Layout {
+            workload,
+            depots,
+            vans: depots,
+            devices: 2 * depots,
+            has_ring: random.below(2) == 0,
+            is_tight: false,
+        }
+    }
+
+    pub fn members(&self) -> Range<usize> {
+        self.depots..self.vans().end + self.devices
+    }
+
+    pub fn is_device(&self, machine: usize) -> bool {
+        machine >= self.vans().end
+    }
+
+    /// The prefix of the keys that a device holds.
+    pub fn district(&self, member: usize) -> String {
+        format!("district-{}/", member % 2)
+    }
+
+    /// One way, in milliseconds, if the member's is to be the same every night.
+    pub fn steady_delay(&self, member: usize) -> Option<u64> {
+        (self.devices > 0 && !self.is_depot(member))
+            .then(|| [25, 100, 300][(member + member / self.depots) % 3])
     }
 
     pub fn depots(&self) -> Range<usize> {
@@ -107,6 +142,7 @@ impl Layout {
 
     pub fn name(&self, machine: usize) -> String {
         match machine.checked_sub(self.depots) {
+            Some(van) if van >= self.vans => format!("device-{}", van - self.vans + 1),
             Some(van) => format!("van-{}", van + 1),
             None => format!("depot-{}", machine + 1),
         }
@@ -114,7 +150,7 @@ impl Layout {
 
     /// The van after this one, which it dials, and the van before.
     pub fn neighbours(&self, van: usize) -> Vec<usize> {
-        let steps = [1, self.vans - 1].into_iter().filter(|_| self.has_ring);
+        let steps = [1, self.vans - 1].into_iter().filter(|_| self.has_ring && !self.is_device(van));
         steps.map(|step| self.depots + (van - self.depots + step) % self.vans).collect()
     }
 }
@@ -224,7 +260,7 @@ pub fn variant(of: impl fmt::Debug) -> String {
 
 impl fmt::Display for Layout {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        let Layout { workload, depots, vans, has_ring, is_tight } = self;
+        let Layout { workload, depots, vans, has_ring, is_tight, .. } = self;
         let (ring, tight) =
             (if *has_ring { " in a ring" } else { "" }, if *is_tight { ", tight" } else { "" });
         write!(out, "{}, {depots} depots, {vans} vans{ring}{tight}", workload.kind)

@@ -156,6 +156,7 @@ fn troubles(health: &Health, warnings: &[String], damaged_attachments: u64) -> M
             @if health.has_stuck_work { p { b { "Commits are waiting for others that no depot in reach can merge." } " " code { "larch status" } " on a depot says which, and what to do." } }
             @for warning in warnings { p { b { "Warning:" } " " (sentence(warning)) } }
             @if health.is_stalled { p { b { "The disk has stopped working." } " Peers are told to go elsewhere meanwhile." } }
+            @if health.is_slow { p { b { "This depot is far slower than the others, or has far more to do." } " Members are told to go elsewhere meanwhile." } }
             @if health.is_volume_away { p { b { "The volume of attachments is not mounted." } " No attachment is stored or read, and purged files stay, until it is back." } }
             @if health.is_blocked { p { b { "A transaction or an import is holding the default branch." } " Its saves and mainline wait until that ends." } }
             @if health.is_disk_full { p { b { "The disk is nearly full." } " Free some room, and run " code { "larch gc" } "." } }

@@ -1,6 +1,7 @@
 //! Noticing that one depot holds the others up: a leader that is silent or slow, or this depot itself.
 
 use std::collections::VecDeque;
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -10,7 +11,8 @@ use crate::Result;
 use crate::history::HeldCommit;
 use crate::replica::{Lock, inbox};
 use crate::sync::depot::Depot;
-use crate::sync::link::pulse::{BEAT, Pulse};
+use crate::sync::link::peer::Peer;
+use crate::sync::link::pulse::{BEAT, Pulse, WATCH_CLOSELY_FOR};
 use crate::sync::view::View;
 use crate::sync::waiting::patience::{Awaited, Patience, Sign};
 
@@ -18,6 +20,19 @@ use crate::sync::waiting::patience::{Awaited, Patience, Sign};
 const USUAL_LAG_BEATS: usize = 3;
 
 impl Depot {
+    /// Every other depot is watched while work is about, so that a lost region is passed over all at once.
+    pub(in crate::sync) async fn watch_depot(&self, other: &Peer) -> Infallible {
+        let mut last = (self.view().commits, None);
+        let is_work_about = || {
+            let view = self.view();
+            if view.commits != last.0 || view.unheld().next().is_some() {
+                last = (view.commits, Some(Instant::now()));
+            }
+            !self.is_brief && !other.is_brief && last.1.is_some_and(|at| at.elapsed() < WATCH_CLOSELY_FOR)
+        };
+        self.mind_silence(other, is_work_about).await
+    }
+
     /// Passes over a leader that keeps this depot's commits waiting. Its link stays, and so do its steps.
     pub(in crate::sync) async fn watch_leader(&self) -> Result<()> {
         let awaited = |view: &View| {
@@ -27,8 +42,8 @@ impl Depot {
         let (mut pulse, mut patience) =
             (Pulse::of(&leader.caller), Patience::new(Awaited::Leader, Instant::now()));
         while awaited(&self.view()).is_some_and(|now| Arc::ptr_eq(&now, &leader)) {
-            if pulse.is_silent() || patience.has_run_out() {
-                tracing::info!(leader = leader.name(), "a silent or slow leader is passed over");
+            if patience.has_run_out() {
+                tracing::info!(leader = leader.name(), "a slow leader is passed over");
                 self.update_peer(&leader, |state| state.conduct.pass_over(Instant::now()));
                 break;
             }

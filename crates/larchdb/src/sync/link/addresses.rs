@@ -1,4 +1,4 @@
-//! How a van learns where the other depots are.
+//! How a member learns where the other depots are.
 //!
 //! A depot tells other depots its own address, and tells its vans the addresses of the depots that it is linked to.
 //! An address is only a hint: whoever answers there must still prove that it is a depot.
@@ -131,19 +131,34 @@ impl Node {
         }
     }
 
-    /// Where to fail over from `own`, if that is the only depot's address among all that the operator gave.
-    /// Each van has an order of its own, so that a lost depot's vans spread over the others.
-    pub(in crate::sync) fn learned_alternatives(&self, own: &str, all_given: &[String]) -> Vec<String> {
+    /// The addresses of one `--peer`, in the order to try them, followed by those of the depots that no `--peer` names.
+    /// The first stays first. After it each member has its own order of depots, so that a lost depot's crowd spreads out.
+    pub(in crate::sync) fn in_order_of_preference(
+        &self,
+        given: &[String],
+        all_given: &[String],
+    ) -> Vec<String> {
         let view = self.view();
-        let has_others = all_given.iter().any(|other| other != own && view.depots.at(other).is_some());
-        let Some(own_name) = view.depots.at(own).filter(|_| !has_others) else { return Vec::new() };
-        let is_member = |name: &str| view.roster.depots().any(|depot| depot.name() == name);
+        if self.replica.is_depot() || given.iter().all(|address| view.depots.at(address).is_none()) {
+            return given.to_vec();
+        }
+        let place = |name: &str| crate::encoding::digest("order", &(self.replica.name(), name));
+        let (first, rest) = given.split_at(1);
+        let home = view.depots.at(&first[0]);
+        // An address that is not known for a depot's may be a last resort, such as a van.
+        let rest = rest.iter().sorted_by_cached_key(|address| match view.depots.at(address) {
+            Some(name) => (false, (Some(name) != home).then(|| place(name))),
+            None => (true, None),
+        });
+        let is_wanted = |name: &str| {
+            view.roster.depots().any(|depot| depot.name() == name)
+                && all_given.iter().all(|address| view.depots.at(address) != Some(name))
+        };
         let told =
             view.depots.told.iter().map(|(label, address)| (KnownDepots::depot_of(label), label, address));
-        let others = told.filter(|(name, ..)| *name != own_name && is_member(name));
-        let place = |name: &str| crate::encoding::digest("order", &(self.replica.name(), name));
-        let ordered = others.sorted_by_cached_key(|(name, label, _)| (name != label, place(name)));
-        ordered.map(|(.., address)| address.clone()).unique().collect()
+        let learned = told.filter(|(name, ..)| is_wanted(name));
+        let learned = learned.sorted_by_cached_key(|(name, label, _)| (name != label, place(name)));
+        first.iter().chain(rest).chain(learned.map(|(.., address)| address)).unique().cloned().collect()
     }
 }
 

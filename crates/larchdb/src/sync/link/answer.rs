@@ -115,6 +115,10 @@ impl Node {
                 peer.state().calls.by_peer = Some(known.clone());
                 encode(&self.work(move |node| CallBatch::after(&node.replica, &known)).await?)
             }
+            Request::Delays => {
+                peer.certificate.require_depot()?;
+                encode(&self.worst_delays())
+            }
             Request::Roots { is_for_ledger } => {
                 let name = peer.name().to_owned();
                 let lending = self.work(move |node| -> Result<_> {

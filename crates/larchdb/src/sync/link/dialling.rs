@@ -1,5 +1,9 @@
-//! Keeping one link to one of several alternatives, such as a van's depots.
+//! Opening a link to one of several alternatives, such as a member's depots.
+//!
+//! Dials are cheap, so an address that is silent or refuses never holds up the others. Greetings are dear, so one
+//! runs at a time unless it drags on.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,168 +11,238 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use larch_net::Link;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until};
 
 use crate::sync::Node;
 use crate::sync::link::peer::Peer;
 use crate::sync::link::rests::Rests;
-use crate::sync::role::Acting;
-use crate::sync::waiting::patience::{Awaited, Patience};
 use crate::{Error, Result};
 
 const FIRST_REDIAL: Duration = Duration::from_millis(200);
 /// A van should notice within seconds that its depot is in reach, and a failed dial costs little.
 const LAST_REDIAL: Duration = Duration::from_secs(3);
-/// An alternative that has not answered in this time is not given up, but the next is dialled beside it.
-const DIAL_NEXT_AFTER: Duration = Duration::from_secs(4);
-/// When a radio comes up all dials get through at once, and the earlier should win.
+/// Three round trips of the longest path. The first address then gets company, and each further one after half as long.
+const DIAL_NEXT_AFTER: Duration = Duration::from_secs(2);
+/// This doubles with each greeting under way, so a crowd adds little to depots that are all busy.
+const GREET_NEXT_AFTER: Duration = Duration::from_secs(4);
+/// When a radio comes up all dials get through at once, and the preferred one should win.
 const PRECEDENCE: Duration = Duration::from_secs(1);
 /// A path that drops large packets would stall the other alternatives too. So a link that stalls is dialled again, with
 /// smaller packets, this many times before the next has its turn.
 const SMALLER_SIZES: u32 = 2;
 
-/// An admitted peer, and which alternative it is.
-type Opened = (usize, Arc<Peer>, Link);
+/// The peers of which a replica wants a link to any one.
+pub(in crate::sync) trait Alternatives {
+    type Address: Clone + Ord;
 
-struct Unopened {
-    number: usize,
-    error: Error,
-    /// Present if it was the greeting that failed.
-    link: Option<Link>,
+    /// The preferred first. It may change at any time.
+    fn list(&self) -> Vec<Self::Address>;
+    async fn dial(&self, address: Self::Address) -> Result<Link>;
+    /// Told of each try, with the error if it opened no link.
+    fn note(&self, _: &Self::Address, _failure: Option<&Error>) {}
+    /// What an earlier process was told to remember.
+    fn silent(&self) -> BTreeSet<Self::Address> {
+        BTreeSet::new()
+    }
+    async fn remember_silent(&self, _: BTreeSet<Self::Address>) {}
+}
+
+struct Numbered<D>(usize, D);
+
+impl<F: Future<Output = Result<Link>>, D: Fn(usize) -> F> Alternatives for Numbered<D> {
+    type Address = usize;
+
+    fn list(&self) -> Vec<usize> {
+        (0..self.0).collect()
+    }
+
+    async fn dial(&self, number: usize) -> Result<Link> {
+        self.1(number).await
+    }
+}
+
+/// An admitted peer, and where it was found.
+pub(super) struct Opened<Address> {
+    pub address: Address,
+    pub peer: Arc<Peer>,
+    pub link: Link,
+}
+
+/// Some alternatives, and what has been learned by dialling them.
+pub(super) struct Dialling<'a, A: Alternatives> {
+    node: &'a Node,
+    pub alternatives: &'a A,
+    rests: Rests<A::Address>,
+    /// Those that left their last dial unanswered while another answered. Nothing waits for them.
+    silent: BTreeSet<A::Address>,
+    /// The wait between two sweeps over all the alternatives.
+    pause: Duration,
+}
+
+/// How far the try of one address has come.
+enum Stage {
+    Dialling,
+    Answered(Link, Instant),
+    Greeting(Instant),
 }
 
 impl Node {
     /// Stays linked to one of `count` alternatives, which `dial` reaches by number. Earlier ones are preferred.
-    /// A van that is kept waiting tries another beside its own, and keeps the better.
+    /// A van or a device that is kept waiting tries another beside its own, and keeps the better.
     pub async fn keep_linked<F>(&self, count: usize, dial: impl Fn(usize) -> F) -> Infallible
     where
         F: Future<Output = Result<Link>>,
     {
-        self.keep_linked_among(|| count, dial, |_, _| ()).await
+        self.keep_linked_among(&Numbered(count, dial)).await
     }
 
-    /// [`keep_linked`](Node::keep_linked), where the number of alternatives may change with the replica.
-    /// `note` is told of each try, with the error if it opened no link.
-    pub(in crate::sync) async fn keep_linked_among<F: Future<Output = Result<Link>>>(
-        &self,
-        count: impl Fn() -> usize,
-        dial: impl Fn(usize) -> F,
-        note: impl Fn(usize, Option<&Error>),
-    ) -> Infallible {
-        let (mut pause, mut rests, mut counted) = (FIRST_REDIAL, Rests::default(), 0);
+    pub(in crate::sync) async fn keep_linked_among(&self, alternatives: &impl Alternatives) -> Infallible {
+        let (rests, silent) = (Rests::default(), alternatives.silent());
+        let mut dialling = Dialling { node: self, alternatives, rests, silent, pause: FIRST_REDIAL };
+        let (mut first_sweep, mut stalls) = (alternatives.list(), 0);
         loop {
-            // Without one of them, the others have new numbers.
-            if std::mem::replace(&mut counted, count()) > counted {
-                rests = Rests::default();
-            }
-            // Jitter keeps a fleet that lost its depot at one instant from redialling in step.
-            let jitter = 0.5 + f64::from((self.replica.environment().random)()[0]) / 256.0;
-            let (mut next, mut stalls, mut last_dialled) = (0, 0, Instant::now());
-            loop {
-                let due = Vec::from_iter((next..count()).filter(|&it| !rests.is_resting(it, Instant::now())));
-                // A name's first lookup adds alternatives, while its first address may be keeping us waiting.
-                let mut added = (count().max(next)..).peekable();
-                let due = due.into_iter().chain(std::iter::from_fn(|| added.next_if(|&it| it < count())));
-                let note_failure = |Unopened { number, error, link }| {
-                    tracing::debug!(%error, "no link was opened");
-                    note(number, Some(&error));
-                    rests.note(number, Instant::now(), jitter, &error, link);
-                };
-                let Some(opened) = self.open_any(due, &dial, note_failure).await else { break };
-                note(opened.0, None);
-                let (started, first_link) = (Instant::now(), opened.2.caller.clone());
-                let (last, ended) = self.talk_with_best(opened, &count, &dial).await;
-                tracing::debug!(%ended, "link ended");
-                rests.note(last, Instant::now(), jitter, &ended, None);
-                stalls = if first_link.has_stalled() && stalls < SMALLER_SIZES { stalls + 1 } else { 0 };
-                (next, last_dialled) = (last + usize::from(stalls == 0), Instant::now());
-                pause = if started.elapsed() > FIRST_REDIAL { FIRST_REDIAL } else { pause };
-            }
-            sleep_until(last_dialled + pause.mul_f64(jitter)).await;
-            pause = LAST_REDIAL.min(pause * 2);
-        }
-    }
-
-    async fn open_any<F: Future<Output = Result<Link>>>(
-        &self,
-        mut alternatives: impl Iterator<Item = usize>,
-        dial: &impl Fn(usize) -> F,
-        mut note_failure: impl FnMut(Unopened),
-    ) -> Option<Opened> {
-        let mut attempts = FuturesUnordered::new();
-        loop {
-            let delay = if attempts.is_empty() { Duration::ZERO } else { PRECEDENCE };
-            attempts.extend(alternatives.next().map(|number| self.open(number, dial(number), delay)));
-            match timeout(DIAL_NEXT_AFTER, attempts.next()).await {
-                Ok(Some(Err(failure))) => note_failure(failure),
-                Ok(opened) => return opened?.ok(),
-                Err(_) => {}
+            let opened = dialling.open_any(first_sweep, None).await;
+            let (started, first_link) = (Instant::now(), opened.link.caller.clone());
+            let (last, ended) = self.talk_with_best(opened, &mut dialling).await;
+            tracing::debug!(%ended, "link ended");
+            dialling.rests.note(last.clone(), Instant::now(), self.jitter(), &ended, None);
+            stalls = if first_link.has_stalled() && stalls < SMALLER_SIZES { stalls + 1 } else { 0 };
+            let onward = alternatives.list().into_iter().skip_while(|address| *address != last);
+            first_sweep = onward.skip(usize::from(stalls == 0)).collect();
+            if started.elapsed() > FIRST_REDIAL {
+                dialling.pause = FIRST_REDIAL;
             }
         }
     }
 
-    async fn open(
-        &self,
-        number: usize,
-        dialling: impl Future<Output = Result<Link>>,
-        delay: Duration,
-    ) -> Result<Opened, Unopened> {
-        self.until_resumed().await;
-        let mut link = dialling.await.map_err(|error| Unopened { number, error, link: None })?;
-        if !delay.is_zero() {
-            sleep(delay).await;
-        }
-        match self.greet(&mut link).await {
-            Ok(peer) => Ok((number, peer, link)),
-            Err(error) => Err(Unopened { number, error, link: Some(link) }),
-        }
+    /// About 1. It keeps a fleet that lost its depot at one instant from acting in step.
+    pub(super) fn jitter(&self) -> f64 {
+        0.5 + f64::from((self.replica.environment().random)()[0]) / 256.0
     }
+}
 
-    /// Returns when the link ends, with the alternative that it was to by then.
-    async fn talk_with_best<F: Future<Output = Result<Link>>>(
-        &self,
-        opened: Opened,
-        count: &impl Fn() -> usize,
-        dial: &impl Fn(usize) -> F,
-    ) -> (usize, Error) {
-        let start = |(number, peer, link): Opened| {
-            (number, peer.clone(), Box::pin(async move { self.talk(&peer, link).await }))
-        };
-        let (mut number, mut peer, mut talk) = start(opened);
-        let (Acting::Van(van), false) = (self.acting(), self.slicing.is_device()) else {
-            return (number, talk.await);
-        };
-        let fresh = || Patience::new(Awaited::Service, Instant::now());
-        let (mut patience, mut tried) = (fresh(), number);
+impl<A: Alternatives> Dialling<'_, A> {
+    /// Tries `first_sweep` in order, and then all the alternatives again and again, until one admits this replica.
+    pub async fn open_any(
+        &mut self,
+        first_sweep: Vec<A::Address>,
+        except: Option<&A::Address>,
+    ) -> Opened<A::Address> {
+        let (node, alternatives, jitter) = (self.node, self.alternatives, self.node.jitter());
+        let (mut dials, mut greetings) = (FuturesUnordered::new(), FuturesUnordered::new());
+        // In the order of preference, which for the first sweep is its own.
+        let (mut order, mut stages) = (first_sweep, BTreeMap::<A::Address, Stage>::new());
+        let mut swept = BTreeSet::from_iter(alternatives.list().into_iter().filter(|it| !order.contains(it)));
+        let (mut newest, mut dial_at, mut sweep_at) = (None, Instant::now(), None);
         loop {
-            let next_try = async {
-                self.until(None, |_| (count() > 1).then_some(())).await;
-                van.until_neglected_by(&peer, &mut patience).await;
-                let count = count();
-                tried = (tried + 1) % count;
-                tried = (tried + usize::from(tried == number)) % count;
-                self.open(tried, dial(tried), Duration::ZERO).await
-            };
-            let opened = tokio::select! { biased;
-                ended = &mut talk => return (number, ended),
-                opened = next_try => opened,
-            };
-            let Ok((rival_number, rival, mut rival_talk)) = opened.map(start) else { continue };
-            let trial = async {
-                if van.outdoes(&rival, &peer).await {
-                    tracing::debug!(from = peer.name(), to = rival.name(), "a van moves to a better depot");
-                    peer.caller.close_because("another depot serves this van better");
-                } else {
-                    rival.caller.close_because("it serves this van no better than its own depot");
+            let now = Instant::now();
+            if sweep_at.take_if(|at| *at <= now).is_some() {
+                (order, swept) = (Vec::new(), BTreeSet::new());
+            }
+            // A name's first lookup adds alternatives, while its first address may be keeping us waiting.
+            order.extend(Vec::from_iter(alternatives.list().into_iter().filter(|it| !order.contains(it))));
+            let greet_at = greeting_allowed_at(&stages).unwrap_or(now);
+            let wake_at = if let Some((address, due)) = self.best_answered(&order, &stages) {
+                let due = due.max(greet_at);
+                if due <= now
+                    && let Some(Stage::Answered(mut link, _)) =
+                        stages.insert(address.clone(), Stage::Greeting(now))
+                {
+                    greetings.push(async move { (address, node.greet(&mut link).await, link) });
+                    continue;
                 }
-                std::future::pending::<Infallible>().await
+                due
+            } else if let Some(address) = order.iter().find(|&it| {
+                !swept.contains(it)
+                    && !stages.contains_key(it)
+                    && Some(it) != except
+                    && !self.rests.is_resting(it, now)
+            }) {
+                let due = dial_at.max(greet_at);
+                if due <= now {
+                    dial_at = now + self.head_start(address, &stages);
+                    newest = Some(address.clone());
+                    swept.insert(address.clone());
+                    stages.insert(address.clone(), Stage::Dialling);
+                    let address = address.clone();
+                    dials.push(async move {
+                        node.until_resumed().await;
+                        (address.clone(), alternatives.dial(address).await)
+                    });
+                    continue;
+                }
+                due
+            } else {
+                *sweep_at.get_or_insert_with(|| {
+                    let doubled = LAST_REDIAL.min(self.pause * 2);
+                    now + std::mem::replace(&mut self.pause, doubled).mul_f64(jitter)
+                })
             };
-            tokio::select! { biased;
-                _ = &mut talk => {}
-                _ = &mut rival_talk => continue,
-                never = trial => match never {},
+            let (address, error, link) = tokio::select! { biased;
+                Some((address, greeted, link)) = greetings.next() => match greeted {
+                    Ok(peer) => {
+                        let before = order.into_iter().take_while(|it| *it != address);
+                        self.silent.extend(before.filter(|it| matches!(stages.get(it), Some(Stage::Dialling))));
+                        alternatives.note(&address, None);
+                        return Opened { address, peer, link };
+                    }
+                    Err(error) => (address, error, Some(link)),
+                },
+                Some((address, dialled)) = dials.next() => match dialled {
+                    Ok(link) => {
+                        self.silent.remove(&address);
+                        stages.insert(address, Stage::Answered(link, Instant::now()));
+                        continue;
+                    }
+                    Err(error) => (address, error, None),
+                },
+                () = sleep_until(wake_at) => continue,
+            };
+            tracing::debug!(%error, "no link was opened");
+            alternatives.note(&address, Some(&error));
+            stages.remove(&address);
+            if newest.as_ref() == Some(&address) {
+                dial_at = Instant::now();
             }
-            (number, peer, talk, patience) = (rival_number, rival, rival_talk, fresh());
+            self.rests.note(address, Instant::now(), jitter, &error, link);
         }
     }
+
+    /// Notes whether a peer that is linked has stopped answering.
+    pub fn note_silence(&mut self, address: &A::Address, is_silent: bool) {
+        self.silent.extend(is_silent.then(|| address.clone()));
+    }
+
+    /// Stores which addresses were silent, for the next process.
+    pub fn remember(&self) -> impl Future<Output = ()> {
+        self.alternatives.remember_silent(self.silent.clone())
+    }
+
+    /// How long a dial of `address` is left to itself.
+    fn head_start(&self, address: &A::Address, stages: &BTreeMap<A::Address, Stage>) -> Duration {
+        let awaited = stages.keys().filter(|it| !self.silent.contains(it)).count() as u32;
+        if self.silent.contains(address) { Duration::ZERO } else { DIAL_NEXT_AFTER / (1 + awaited.min(1)) }
+    }
+
+    /// The preferred of the addresses that have answered, and until when it gives way to a dial of a better one.
+    fn best_answered(
+        &self,
+        order: &[A::Address],
+        stages: &BTreeMap<A::Address, Stage>,
+    ) -> Option<(A::Address, Instant)> {
+        let mut precedence = Duration::ZERO;
+        order.iter().find_map(|address| match stages.get(address)? {
+            Stage::Answered(_, at) => Some((address.clone(), *at + precedence)),
+            Stage::Dialling => {
+                precedence = precedence.max(PRECEDENCE / if self.silent.contains(address) { 4 } else { 1 });
+                None
+            }
+            Stage::Greeting(_) => None,
+        })
+    }
+}
+
+fn greeting_allowed_at<Address>(stages: &BTreeMap<Address, Stage>) -> Option<Instant> {
+    let begun = stages.values().filter_map(|it| if let Stage::Greeting(at) = it { Some(*at) } else { None });
+    Some(begun.clone().max()? + GREET_NEXT_AFTER * (1 << (begun.count() - 1).min(4)))
 }

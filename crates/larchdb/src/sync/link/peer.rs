@@ -99,8 +99,6 @@ pub struct PeerState {
     pub has_slice_news: bool,
     /// A slice that it has sent this device unasked.
     pub pushed: Option<Box<crate::exchange::slices::Push>>,
-    /// Whether it has told this device that it has lost touch with the other depots.
-    pub is_cut_off: bool,
     /// Whether it is a depot that has yet to take some commits of its mainline, and so is no copy of them.
     pub lacks_history: bool,
     pub conduct: Conduct,
@@ -142,7 +140,7 @@ pub struct Told {
     pub addresses: crate::sync::link::addresses::Addresses,
     pub is_behind: bool,
     pub lacks_history: bool,
-    pub is_disk_down: bool,
+    pub fitness: crate::sync::waiting::fitness::Fitness,
     pub is_resting: bool,
 }
 

@@ -1,11 +1,17 @@
 //! Telling, second by second, whether a link is doing any good.
 
+use std::convert::Infallible;
 use std::time::Duration;
 
 use larch_net::{Caller, Silence, Traffic};
 use tokio::time::sleep;
 
+use crate::sync::Node;
+use crate::sync::link::peer::Peer;
+
 pub const BEAT: Duration = Duration::from_secs(1);
+/// After a sign that work is about, a link to a depot is pinged for this long. Heartbeats alone take 15 to 25 s to show a loss.
+pub const WATCH_CLOSELY_FOR: Duration = Duration::from_secs(30);
 /// The first is not pinged, and the rest allow for a lost packet at a long round trip.
 const SILENT_BEATS: u32 = 4;
 
@@ -34,8 +40,32 @@ impl Pulse {
     }
 
     /// Whether the peer has stopped answering. Its link stays open for much longer.
-    pub fn is_silent(&self) -> bool {
+    fn is_silent(&self) -> bool {
         self.silence.has_lasted(SILENT_BEATS)
+    }
+}
+
+impl Node {
+    /// Pings `depot` while there is cause to, and passes it over for as long as it does not answer.
+    pub(in crate::sync) async fn mind_silence(
+        &self,
+        depot: &Peer,
+        mut has_cause: impl FnMut() -> bool,
+    ) -> Infallible {
+        loop {
+            let mut pulse = None;
+            while has_cause() || depot.state().conduct.is_silent {
+                let pulse = pulse.get_or_insert_with(|| Pulse::of(&depot.caller));
+                pulse.beat().await;
+                if pulse.is_silent() != depot.state().conduct.is_silent {
+                    if pulse.is_silent() {
+                        tracing::info!(peer = depot.name(), "a silent depot or leader is passed over");
+                    }
+                    self.update_peer(depot, |state| state.conduct.is_silent = pulse.is_silent());
+                }
+            }
+            sleep(BEAT).await;
+        }
     }
 }
 

@@ -14,9 +14,13 @@ pub const LONGEST_WAIT_FOR_RESUME: Duration = Duration::from_secs(300);
 /// For a paused peer that hangs up at once. It doubles up to [`AFTER_REFUSAL`].
 const FIRST_AFTER_PAUSE: Duration = Duration::from_millis(500);
 
-/// By the numbers of alternatives.
-#[derive(Default)]
-pub struct Rests(BTreeMap<usize, Rest>);
+pub struct Rests<Address>(BTreeMap<Address, Rest>);
+
+impl<Address> Default for Rests<Address> {
+    fn default() -> Self {
+        Rests(BTreeMap::new())
+    }
+}
 
 struct Rest {
     since: Instant,
@@ -24,17 +28,17 @@ struct Rest {
     to_paused_peer: Option<Link>,
 }
 
-impl Rests {
-    pub fn is_resting(&self, number: usize, now: Instant) -> bool {
-        self.0.get(&number).is_some_and(|rest| {
+impl<Address: Ord> Rests<Address> {
+    pub fn is_resting(&self, address: &Address, now: Instant) -> bool {
+        self.0.get(address).is_some_and(|rest| {
             let is_still_paused = rest.to_paused_peer.as_ref().is_some_and(|link| !link.caller.is_closed());
             now - rest.since < if is_still_paused { LONGEST_WAIT_FOR_RESUME } else { rest.at_least }
         })
     }
 
     /// Notes how a try ended, with its link if it ended in the greeting. `jitter` is about 1.
-    pub fn note(&mut self, number: usize, now: Instant, jitter: f64, ended: &Error, link: Option<Link>) {
-        let last = self.0.remove(&number).filter(|last| now - last.since < 2 * AFTER_REFUSAL);
+    pub fn note(&mut self, address: Address, now: Instant, jitter: f64, ended: &Error, link: Option<Link>) {
+        let last = self.0.remove(&address).filter(|last| now - last.since < 2 * AFTER_REFUSAL);
         let (at_least, to_paused_peer) = match ended {
             Error::Refused(_) | Error::Invalid(_) | Error::OtherProtocol { .. } => {
                 (AFTER_REFUSAL.mul_f64(jitter), None)
@@ -45,7 +49,7 @@ impl Rests {
             _ => return,
         };
         to_paused_peer.iter().for_each(|link| link.caller.hush());
-        self.0.insert(number, Rest { since: now, at_least, to_paused_peer });
+        self.0.insert(address, Rest { since: now, at_least, to_paused_peer });
     }
 }
 
@@ -56,11 +60,11 @@ mod tests {
     fn tries_in_an_hour(ended: &Error, mut link: impl FnMut() -> Option<Link>) -> usize {
         let (mut rests, start) = (Rests::default(), Instant::now());
         let is_tried = |&now: &Instant| {
-            let is_due = !rests.is_resting(0, now);
+            let is_due = !rests.is_resting(&0, now);
             if is_due {
                 rests.note(0, now, 1.0, ended, link());
             }
-            assert!(!rests.is_resting(1, now));
+            assert!(!rests.is_resting(&1, now));
             is_due
         };
         (0..3600).map(|second| start + Duration::from_secs(second)).filter(is_tried).count()
@@ -87,8 +91,8 @@ mod tests {
         let (mut rests, now, (link, _far)) = (Rests::default(), Instant::now(), open_link());
         let (caller, later) = (link.caller.clone(), now + Duration::from_secs(100));
         rests.note(0, now, 1.0, &Error::PeerPaused, Some(link));
-        assert!(rests.is_resting(0, later));
+        assert!(rests.is_resting(&0, later));
         caller.close();
-        assert!(!rests.is_resting(0, later));
+        assert!(!rests.is_resting(&0, later));
     }
 }

@@ -56,6 +56,8 @@ pub struct Health {
     pub is_blocked: bool,
     /// Whether the volume of attachments is not mounted.
     pub is_volume_away: bool,
+    /// Whether this is a depot that has for some time been far slower than the others, or had far more to do.
+    pub is_slow: bool,
     /// Whether the disk hangs, or fails every write. Nothing else is then checked, since that could hang too.
     pub is_stalled: bool,
 }
@@ -69,7 +71,7 @@ impl TaskFailures {
 
 impl Health {
     /// Those of `failing`, `damaged`, `disk_full`, `waiting`, `shut_out`, `disputed`, `unconfirmed`, `clock`, `blocked`,
-    /// `volume_away` and `stalled` that apply. None means healthy.
+    /// `volume_away`, `slow` and `stalled` that apply. None means healthy.
     pub fn problems(&self) -> Vec<&'static str> {
         let is_failing = self.failures.iter().any(TaskFailures::is_failing);
         let all = [
@@ -83,6 +85,7 @@ impl Health {
             ("clock", self.doubts_clock),
             ("blocked", self.is_blocked),
             ("volume_away", self.is_volume_away),
+            ("slow", self.is_slow),
             ("stalled", self.is_stalled),
         ];
         all.into_iter().filter_map(|(name, applies)| applies.then_some(name)).collect()
@@ -143,6 +146,7 @@ impl Node {
             doubts_clock,
             is_blocked: self.branch_turns.is_blocked(),
             is_volume_away,
+            is_slow: self.vitals.checkup.lock().is_unhealthy(),
             is_stalled: false,
         })
     }

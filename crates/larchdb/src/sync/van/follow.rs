@@ -365,7 +365,7 @@ impl Follower {
             loop {
                 sleep(BEAT).await;
                 patience.note(Instant::now(), peer.excusing(calls.look(&peer.caller)));
-                let is_stuck = patience.has_run_out() || peer.state().conduct.is_disk_down;
+                let is_stuck = patience.has_run_out() || peer.state().conduct.is_passed_over(Instant::now());
                 let is_slow_van = !peer.is_depot() && started.elapsed() >= Awaited::Van.limit();
                 let mut others = self.peers();
                 others.retain(|other| other.caller != peer.caller && other.state().counts());

@@ -7,7 +7,7 @@ use tokio::time::Instant;
 use crate::exchange::step::Step;
 use crate::exchange::stream::Voucher;
 use crate::history::{CommitId, MainlineId};
-use crate::sync::van::failover::Owed;
+use crate::sync::waiting::owed::Owed;
 
 /// The peer as a source of mainline.
 #[derive(Default)]

@@ -9,6 +9,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::sync::link::message::CONTROL;
 use crate::sync::link::peer::Peer;
+use crate::sync::waiting::fitness::Fitness;
 use crate::sync::waiting::patience::{Awaited, Patience, Sign};
 use crate::{Error, Result};
 
@@ -76,9 +77,10 @@ impl Peer {
             if has_spoken { self.excusing(calls.look(&self.caller)) } else { arrivals() }
         };
         outwait(Awaited::Answer, look).await;
-        let why =
-            if self.state().conduct.is_disk_down { ", and says that its disk is not working" } else { "" };
-        overdue(self.name(), why)
+        match self.state().conduct.fitness {
+            Fitness::Sound => overdue(self.name(), ""),
+            fitness => overdue(self.name(), &format!(", and says that {fitness}")),
+        }
     }
 
     /// A link may be idle only because one end is working on what the other waits for.

@@ -5,6 +5,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use crate::sync::link::message::News;
+use crate::sync::waiting::fitness::Fitness;
 
 /// Word that an end is busy comes every few seconds, and may be delayed on a full link.
 const BUSY_FOR: Duration = Duration::from_secs(10);
@@ -15,7 +16,9 @@ const PASSED_OVER_FOR: Duration = Duration::from_secs(60);
 pub struct Conduct {
     /// Whether it is a depot that lacks what another had some seconds ago.
     pub is_behind: bool,
-    pub is_disk_down: bool,
+    pub fitness: Fitness,
+    /// Whether it is a depot that has stopped answering pings.
+    pub is_silent: bool,
     /// Whether it is a van that lets small steps go by.
     pub is_resting: bool,
     /// Whether it has failed to store one of our commits, and has taken none since. What it is sent is then wasted.
@@ -33,7 +36,7 @@ pub struct Conduct {
 impl Conduct {
     pub fn hear(&mut self, news: &News, now: Instant) {
         self.is_behind = news.is_behind.unwrap_or(self.is_behind);
-        self.is_disk_down = news.is_disk_down.unwrap_or(self.is_disk_down);
+        self.fitness = news.fitness.unwrap_or(self.fitness);
         self.is_resting = news.is_resting.unwrap_or(self.is_resting);
         self.cannot_store = news.cannot_store || self.cannot_store && news.taken.is_empty();
         self.has_unnoted_refusal |= news.cannot_store;
@@ -66,6 +69,8 @@ impl Conduct {
     }
 
     pub fn is_passed_over(&self, now: Instant) -> bool {
-        self.is_disk_down || self.passed_over_at.is_some_and(|at| now - at < PASSED_OVER_FOR)
+        self.is_silent
+            || self.fitness >= Fitness::Slow
+            || self.passed_over_at.is_some_and(|at| now - at < PASSED_OVER_FOR)
     }
 }

@@ -4,5 +4,7 @@
 
 pub(super) mod answers;
 pub(super) mod conduct;
+pub(crate) mod fitness;
+pub(super) mod owed;
 pub(super) mod patience;
 pub(super) mod vitals;

@@ -17,7 +17,7 @@ const BEHIND_WEIGHT: u32 = 4;
 pub enum Awaited {
     /// Any answer or greeting, from any peer. The link is closed, so a one-off command fails and a server dials on.
     Answer,
-    /// Anything that a van's depot owes it. The van tries another depot beside its own.
+    /// Anything that a member's depot owes it. The member tries another depot beside its own.
     Service,
     /// The same, for longer. The van passes the depot over, and turns to its neighbours.
     Depot,
@@ -78,10 +78,14 @@ pub enum Sign {
     Traffic,
     /// The work is in hand, with nothing to show yet. The deadline still nears, but slowly.
     Busy,
+    /// The peer says that it is cut off from the other depots. They may lack this replica's mainline, so a short split is sat out.
+    Apart,
     Idle,
+    /// The peer owes a short answer.
+    Late,
     /// The peer says that others are ahead of it.
     Behind,
-    /// The peer does not answer pings, or says that its disk is not working.
+    /// The peer does not answer pings, or says that it is unfit to serve.
     Stopped,
 }
 
@@ -106,7 +110,9 @@ impl Patience {
             Sign::Progress => Duration::ZERO,
             Sign::Traffic => self.spent.saturating_sub(passed),
             Sign::Busy => self.spent + passed * idle / busy,
+            Sign::Apart => self.spent + passed / 5,
             Sign::Idle => self.spent + passed,
+            Sign::Late => self.spent + passed * 2,
             Sign::Behind => self.spent + passed * BEHIND_WEIGHT,
             Sign::Stopped => self.spent + passed * idle,
         };

@@ -12,7 +12,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use itertools::Itertools;
 use larch_net::{Link, Listener, Places, resolve};
 use larch_tree::Hash;
 use larch_trust::{Invitation, SecretKey};
@@ -40,8 +39,8 @@ pub struct ServeOptions {
     /// A `host:port` to take connections on.
     pub listen: Option<String>,
     /// Peers to stay connected to. An entry may be several addresses with commas between them: those
-    /// are alternatives, tried in order, as for a van's own depot and the ones that it fails over to. A van that
-    /// is given only one depot's address learns the others from that depot.
+    /// are alternatives, such as a member's own depot and the ones that it fails over to. A member also learns
+    /// from its depot where the others are.
     pub peers: Vec<String>,
     /// A network interface, such as `wlan0`, on which to find neighbours by mDNS and be found by them.
     /// [`listen`](Self::listen) must then be `0.0.0.0` with any port.
@@ -97,11 +96,7 @@ impl Node {
         let split = |entry: &String| Vec::from_iter(entry.split(',').map(|it| it.trim().to_owned()));
         let all_given = Vec::from_iter(options.peers.iter().flat_map(split));
         for given in options.peers.iter().map(split) {
-            let (only, all_given) = (given.iter().exactly_one().ok().cloned(), all_given.clone());
-            let learned = move |node: &Node| {
-                only.iter().flat_map(|only| node.learned_alternatives(only, &all_given)).collect()
-            };
-            tasks.spawn(routes.clone().keep_linked(given, learned));
+            tasks.spawn(routes.clone().keep_linked(given, all_given.clone()));
         }
         tokio::select! { biased;
             never = self.run() => Ok(never),

@@ -1,6 +1,7 @@
 //! The addresses behind one `--peer` or one neighbour, and why they cannot be reached.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
 use std::sync::{Arc, Weak};
 
 use itertools::Itertools;
@@ -8,11 +9,13 @@ use larch_net::{Dialler, Link};
 use larch_trust::SecretKey;
 use parking_lot::Mutex;
 
+use crate::replica::SilentAddresses;
+use crate::sync::link::dialling::Alternatives;
 use crate::sync::{Event, Node};
 use crate::{Error, Result};
 
 /// Why the last try of each name and turn failed, since its route last had a link.
-type Reasons = Mutex<BTreeMap<(String, usize), String>>;
+type Reasons = Mutex<BTreeMap<Address, String>>;
 
 /// What all of a server's routes share.
 #[derive(Clone)]
@@ -22,32 +25,18 @@ pub(super) struct Routes {
     reasons: Arc<Mutex<Vec<Weak<Reasons>>>>,
 }
 
-/// Each address of each name is an alternative of its own, since they may lead to different peers.
-#[derive(Default)]
-struct Diallers(Mutex<BTreeMap<String, Arc<Dialler>>>);
-
-struct Alternative {
-    name: String,
-    turn: usize,
-    dialler: Arc<Dialler>,
+/// One `--peer`, or one neighbour.
+struct Route {
+    shared: Routes,
+    given: Vec<String>,
+    /// The names in all of the server's `--peer` options.
+    all_given: Vec<String>,
+    diallers: Mutex<BTreeMap<String, Arc<Dialler>>>,
+    reasons: Arc<Reasons>,
 }
 
-impl Diallers {
-    /// Every name has its first turn before any has a second.
-    fn alternatives(&self, names: Vec<String>) -> Vec<Alternative> {
-        let mut diallers = self.0.lock();
-        diallers.retain(|name, _| names.contains(name));
-        let turns = |name: String| {
-            let dialler = diallers.entry(name.clone()).or_insert_with(|| Dialler::new(&name).into()).clone();
-            (0..dialler.turns()).map(move |turn| Alternative {
-                name: name.clone(),
-                turn,
-                dialler: dialler.clone(),
-            })
-        };
-        names.into_iter().flat_map(turns).sorted_by_key(|it| it.turn).collect()
-    }
-}
+/// A name and a turn. Each address of a name is an alternative of its own, since they may lead to different peers.
+type Address = (String, usize);
 
 impl Routes {
     pub fn new(node: Node, key: SecretKey) -> Routes {
@@ -60,21 +49,11 @@ impl Routes {
         routes.iter().flat_map(|reasons| reasons.lock().clone().into_values()).unique().collect()
     }
 
-    /// Stays linked to one of the `given` names, or of the depots' addresses that `learned` gives at the time.
-    pub async fn keep_linked(
-        self,
-        given: Vec<String>,
-        learned: impl Fn(&Node) -> Vec<String>,
-    ) -> std::convert::Infallible {
-        let (diallers, reasons) = (Diallers::default(), self.add_route());
-        let all = || diallers.alternatives([given.clone(), learned(&self.node)].concat());
-        let numbered = |number| all().into_iter().nth(number);
-        let note = |number, failure: Option<&Error>| match (failure, numbered(number)) {
-            (None, _) => reasons.lock().clear(),
-            (Some(error), Some(alternative)) => self.note_failure(&reasons, alternative, error),
-            (Some(_), None) => {}
-        };
-        self.node.keep_linked_among(|| all().len(), |number| self.dial(numbered(number), &given), note).await
+    /// Stays linked to one of the `given` names or, if they are depots', of the depots that it learns of.
+    pub async fn keep_linked(self, given: Vec<String>, all_given: Vec<String>) -> Infallible {
+        let (reasons, diallers) = (self.add_route(), Mutex::default());
+        let route = Route { shared: self, given, all_given, diallers, reasons };
+        route.shared.node.keep_linked_among(&route).await
     }
 
     fn add_route(&self) -> Arc<Reasons> {
@@ -83,28 +62,61 @@ impl Routes {
         all.push(Arc::downgrade(&reasons));
         reasons
     }
+}
 
-    async fn dial(&self, alternative: Option<Alternative>, given: &[String]) -> Result<Link> {
-        let Alternative { name, turn, dialler } = alternative.ok_or(larch_net::Error::NoOtherAddress)?;
-        let link = dialler.dial(turn, &self.key).await?;
-        if given.contains(&name) {
-            self.node.note_reached(name, &link.peer).await;
-        } else if self.node.depot_with(&link.peer).is_none() {
+impl Alternatives for Route {
+    type Address = Address;
+
+    /// Every name has its first turn before any has a second.
+    fn list(&self) -> Vec<Address> {
+        let names = self.shared.node.in_order_of_preference(&self.given, &self.all_given);
+        let mut diallers = self.diallers.lock();
+        diallers.retain(|name, _| names.contains(name));
+        let turns = |name: String| {
+            let dialler = diallers.entry(name.clone()).or_insert_with(|| Dialler::new(&name).into());
+            (0..dialler.turns()).map(move |turn| (name.clone(), turn))
+        };
+        names.into_iter().flat_map(turns).sorted_by_key(|(_, turn)| *turn).collect()
+    }
+
+    async fn dial(&self, (name, turn): Address) -> Result<Link> {
+        let Routes { node, key, .. } = &self.shared;
+        let dialler = self.diallers.lock().get(&name).cloned().ok_or(larch_net::Error::NoOtherAddress)?;
+        let link = dialler.dial(turn, key).await?;
+        if self.given.contains(&name) {
+            node.note_reached(name, &link.peer).await;
+        } else if node.depot_with(&link.peer).is_none() {
             return Err(Error::Invalid("this is no longer a depot's address".into()));
         }
         Ok(link)
     }
 
-    fn note_failure(&self, reasons: &Reasons, Alternative { name, turn, .. }: Alternative, error: &Error) {
+    fn note(&self, address: &Address, failure: Option<&Error>) {
         use larch_net::Error::{Lookup, NoOtherAddress, NotLarch, Unreachable};
-        let reason = match error {
-            Error::Net(NoOtherAddress) => return drop(reasons.lock().remove(&(name, turn))),
-            Error::Net(Lookup { .. } | NotLarch { .. } | Unreachable { .. }) => error.to_string(),
-            _ => format!("no link to {name}: {error}"),
+        let reason = match failure {
+            None => return self.reasons.lock().clear(),
+            Some(Error::Net(NoOtherAddress)) => return drop(self.reasons.lock().remove(address)),
+            Some(error @ Error::Net(Lookup { .. } | NotLarch { .. } | Unreachable { .. })) => {
+                error.to_string()
+            }
+            Some(error) => format!("no link to {}: {error}", address.0),
         };
-        let before = reasons.lock().insert((name.clone(), turn), reason.clone());
+        let before = self.reasons.lock().insert(address.clone(), reason.clone());
         if before.as_ref() != Some(&reason) {
-            self.node.report(Event::Unreached { address: name, reason });
+            self.shared.node.report(Event::Unreached { address: address.0.clone(), reason });
         }
+    }
+
+    fn silent(&self) -> BTreeSet<Address> {
+        let stored = SilentAddresses::read(&self.shared.node.replica).unwrap_or_default();
+        self.list().into_iter().filter(|(name, turn)| *turn == 0 && stored.contains(name)).collect()
+    }
+
+    async fn remember_silent(&self, silent: BTreeSet<Address>) {
+        let firsts = self.list().into_iter().filter(|(_, turn)| *turn == 0);
+        let dialled = Vec::from_iter(firsts.map(|it| (silent.contains(&it), it.0)));
+        // A full disk must not end the link.
+        let noted = self.shared.node.work(move |node| SilentAddresses::note(&node.replica, dialled)).await;
+        _ = noted.inspect_err(|error| tracing::debug!(%error, "cannot note which depots answered"));
     }
 }

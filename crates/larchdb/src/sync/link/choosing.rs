@@ -1,0 +1,247 @@
+//! How a van or a device chooses among its depots.
+//!
+//! A member cannot tell a slow depot from a busy fleet by waiting. So when its depot makes no progress with what it
+//! owes, or says that others are fitter, the member links to a second one and keeps the better. Each trial doubles the
+//! wait for the next, whichever depot wins, so a member neither flaps nor adds much to a fleet that is busy everywhere.
+
+use std::convert::Infallible;
+use std::future::pending;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::Error;
+use crate::sync::Node;
+use crate::sync::link::dialling::{Alternatives, Dialling, Opened};
+use crate::sync::link::peer::Peer;
+use crate::sync::link::pulse::{BEAT, Pulse, WATCH_CLOSELY_FOR, total};
+use crate::sync::role::Acting;
+use crate::sync::van::Van;
+use crate::sync::view::View;
+use crate::sync::waiting::fitness::Fitness;
+use crate::sync::waiting::owed::Owed;
+use crate::sync::waiting::patience::{Awaited, Patience, Sign};
+
+/// A member that has lacked nothing for this long starts afresh.
+const CONTENT_AFTER: Duration = Duration::from_secs(60);
+const TRIAL_ROUNDS: u32 = 3;
+const TRIAL_ROUND: Duration = Duration::from_secs(3);
+/// More than the news and the offers of a link that does nothing else.
+const TELLING_BYTES: u64 = 32_000;
+
+impl Node {
+    /// Returns when the link ends, with the alternative that it was to by then.
+    pub(super) async fn talk_with_best<A: Alternatives>(
+        &self,
+        opened: Opened<A::Address>,
+        dialling: &mut Dialling<'_, A>,
+    ) -> (A::Address, Error) {
+        let Acting::Van(member) = self.acting() else {
+            return (opened.address, self.talk(&opened.peer, opened.link).await);
+        };
+        let (member, alternatives) = (&member, dialling.alternatives);
+        let until_there_is_a_choice = || self.until(None, |_| (alternatives.list().len() > 1).then_some(()));
+        let start = |Opened { address, peer, link }| {
+            let depot = peer.clone();
+            let talk = async move {
+                let watching = async {
+                    until_there_is_a_choice().await;
+                    self.mind_silence(&depot, || member.has_cause_to_watch(&depot)).await
+                };
+                tokio::select! { biased; ended = self.talk(&depot, link) => ended, never = watching => match never {} }
+            };
+            (address, peer, Box::pin(talk))
+        };
+        let (mut address, mut peer, mut talk): (A::Address, _, _) = start(opened);
+        let (mut patience, mut tried) = (Patience::new(Awaited::Service, Instant::now()), address.clone());
+        loop {
+            let next_try = async {
+                dialling.remember().await;
+                until_there_is_a_choice().await;
+                member.until_neglected_by(&peer, &mut patience).await;
+                sleep(BEAT.mul_f64(self.jitter() - 0.5)).await;
+                let mut order = alternatives.list();
+                let next = order.iter().position(|it| *it == tried).map_or(0, |place| place + 1);
+                order.rotate_left(next);
+                timeout(Awaited::Service.limit(), dialling.open_any(order, Some(&address))).await
+            };
+            let opened = tokio::select! { biased;
+                ended = &mut talk => Err(ended),
+                opened = next_try => Ok(opened),
+            };
+            dialling.note_silence(&address, peer.state().conduct.is_silent);
+            let opened = match opened {
+                Ok(opened) => opened,
+                Err(ended) => return (address, ended),
+            };
+            let Ok((rival_address, rival, mut rival_talk)) = opened.map(start) else { continue };
+            tried = rival_address.clone();
+            let trial = async {
+                if member.outdoes(&rival, &peer).await {
+                    let kind = member.kind();
+                    tracing::debug!(
+                        from = peer.name(),
+                        to = rival.name(),
+                        "a {kind} moves to a better depot"
+                    );
+                    peer.caller.close_because("another depot serves this replica better");
+                } else {
+                    rival.caller.close_because("it serves this replica no better than its own depot");
+                }
+                pending::<Infallible>().await
+            };
+            tokio::select! { biased;
+                _ = &mut talk => {}
+                _ = &mut rival_talk => continue,
+                never = trial => match never {},
+            }
+            (address, peer, talk) = (rival_address, rival, rival_talk);
+        }
+    }
+}
+
+/// A device is a van too, as far as roles go.
+impl Van {
+    fn kind(&self) -> &'static str {
+        if self.slicing.is_device() { "device" } else { "van" }
+    }
+
+    /// Other members' work may be on its way to a new link, and nothing would show that it has stopped coming.
+    fn has_cause_to_watch(&self, depot: &Peer) -> bool {
+        depot.since.elapsed() < WATCH_CLOSELY_FOR || self.complaint(depot).is_some()
+    }
+
+    fn complaint(&self, depot: &Peer) -> Option<Owed> {
+        let (fitness, is_silent) = {
+            let conduct = &depot.state().conduct;
+            (conduct.fitness, conduct.is_silent)
+        };
+        if is_silent {
+            Some(Owed::SignOfLife)
+        } else if fitness >= Fitness::Lagging {
+            Some(Owed::Fitness(fitness))
+        } else {
+            let is_cut_off = fitness == Fitness::CutOff;
+            self.owed_by(depot, &self.view()).or(is_cut_off.then_some(Owed::Fitness(fitness)))
+        }
+    }
+
+    /// Ends when it is time to try another depot.
+    async fn until_neglected_by(&self, depot: &Peer, patience: &mut Patience) {
+        let mut content_since = Instant::now();
+        loop {
+            patience.note(Instant::now(), Sign::Progress);
+            let (mut pulse, mut mainline) = (None, self.view().mainline);
+            while self.complaint(depot).is_some() {
+                let is_carrying = pulse.get_or_insert_with(|| Pulse::of(&depot.caller)).beat().await;
+                content_since = Instant::now();
+                let Some(owed) = self.complaint(depot) else { break };
+                let has_moved = std::mem::replace(&mut mainline, self.view().mainline) != mainline;
+                patience.note(Instant::now(), self.weigh(depot, owed, is_carrying, has_moved, patience));
+                if patience.has_run_out() {
+                    tracing::info!("{}, so this {} tries another depot", owed.explain(depot), self.kind());
+                    return patience.extend();
+                }
+            }
+            if content_since.elapsed() >= CONTENT_AFTER {
+                *patience = Patience::new(Awaited::Service, Instant::now());
+            }
+            sleep(BEAT).await;
+        }
+    }
+
+    /// What the last beat says of `depot`.
+    fn weigh(
+        &self,
+        depot: &Peer,
+        owed: Owed,
+        is_carrying: bool,
+        has_moved: bool,
+        patience: &Patience,
+    ) -> Sign {
+        let (fitness, is_behind, cannot_store) = {
+            let conduct = &depot.state().conduct;
+            (conduct.fitness, conduct.is_behind, conduct.cannot_store)
+        };
+        match owed {
+            // A trial has found no better depot, so every disk may be down.
+            Owed::Fitness(Fitness::Stalled) if patience.is_extended() => Sign::Idle,
+            Owed::SignOfLife | Owed::Fitness(Fitness::Slow | Fitness::Stalled) => Sign::Stopped,
+            Owed::Fitness(Fitness::CutOff) => Sign::Apart,
+            Owed::Taking if cannot_store => Sign::Behind,
+            _ if is_carrying && !patience.is_extended() && self.may_be_on_a_thin_path(depot) => Sign::Idle,
+            _ if is_carrying => Sign::Traffic,
+            Owed::Fitness(Fitness::Overloaded) => Sign::Stopped,
+            Owed::Fitness(_) => Sign::Behind,
+            _ if is_behind => Sign::Behind,
+            Owed::Answer | Owed::Slice if has_moved => Sign::Progress,
+            // The depot knows that the others are no quicker.
+            _ if fitness == Fitness::Busy => Sign::Busy,
+            // A depot holds slices back on purpose while the vans' days are merging.
+            Owed::Slice => Sign::Busy,
+            Owed::Answer => Sign::Late,
+            // Another depot would only start the same work again.
+            Owed::Route => depot.excusing(Sign::Idle),
+            _ => Sign::Idle,
+        }
+    }
+
+    /// A link that is as full as it has ever been may still be thin at the depot's end. That is worth one trial,
+    /// unless the van's other links show that such a speed is usual.
+    fn may_be_on_a_thin_path(&self, depot: &Peer) -> bool {
+        let best = |peer: &Peer| peer.caller.flow().best_received_rate;
+        let others =
+            self.peers().iter().filter(|it| it.caller != depot.caller).filter_map(|it| best(it)).max();
+        let (done, wanted) = self.swarm.progress();
+        done < wanted
+            && !self.slicing.is_device()
+            && others.is_none_or(|others| 2 * best(depot).unwrap_or(0) < others)
+    }
+
+    /// Whether `rival` does what the member's own depot cannot, is a round ahead of it, or does far more.
+    async fn outdoes(&self, rival: &Peer, own: &Peer) -> bool {
+        let fitness = |depot: &Peer| depot.state().conduct.fitness;
+        let has_spoken = self.until(Some(rival), |_| (rival.state().news_heard > 0).then_some(()));
+        if !rival.is_depot()
+            || timeout(TRIAL_ROUND * TRIAL_ROUNDS, has_spoken).await.is_err()
+            || fitness(rival) >= Fitness::Overloaded.min(fitness(own).max(Fitness::Lagging))
+                && fitness(rival) >= fitness(own)
+        {
+            return false;
+        }
+        let has_stopped = |depot: &Peer| match self.complaint(depot) {
+            Some(Owed::SignOfLife | Owed::FirstNews) => true,
+            Some(Owed::Fitness(said)) => said >= Fitness::Overloaded,
+            // A device has no download to lose, and works with one depot at a time.
+            Some(Owed::Answer) => depot.caller == own.caller && fitness(rival) == Fitness::Sound,
+            _ => false,
+        };
+        let carried = || [rival, own].map(|peer| total(peer.caller.traffic()));
+        let first = self.view().mainline;
+        let has_led_away = |view: &View| {
+            view.mainline != first && rival.state().mainline() == view.mainline && own.lacks_some_of(view)
+        };
+        for round in 0..2 * TRIAL_ROUNDS {
+            if has_stopped(own) {
+                return true;
+            }
+            let had_led_away = has_led_away(&self.view());
+            let (commits, before) = (rival.state().commits(), carried());
+            // A rival that has just got ahead is given the time to stay there.
+            if round >= TRIAL_ROUNDS && commits <= own.state().commits() && !had_led_away {
+                break;
+            }
+            let own_mainline = own.state().mainline();
+            sleep(TRIAL_ROUND).await;
+            let after = carried();
+            let does_more = after[0] - before[0] > 3 * (after[1] - before[1]) + TELLING_BYTES;
+            let stays_apart = had_led_away && own.state().mainline() == own_mainline;
+            let is_fitter = fitness(rival) < fitness(own) && fitness(own) > Fitness::Busy;
+            let owns = own.state().commits();
+            if does_more || stays_apart || owns < commits || is_fitter && owns <= rival.state().commits() {
+                return !has_stopped(rival);
+            }
+        }
+        false
+    }
+}
