@@ -22,6 +22,7 @@ use crate::{
     rows::{self, Entry},
     scenario::Scenario,
     server::{Server, Share},
+    slow_disk::SlowDisk,
     topology::Member,
 };
 
@@ -79,8 +80,10 @@ impl Host {
         listen: SocketAddr,
         peers: &[String],
         network: Option<Arc<Namespace>>,
+        slow_disk: Option<&SlowDisk>,
     ) -> Result<Server> {
-        Server::start(
+        Server::start_on(
+            slow_disk,
             &self.larch(member),
             listen,
             peers,
@@ -102,6 +105,10 @@ impl Host {
         let mut own = CpuSet::new();
         ring.skip(each * earlier % all.count() as usize).take(each).for_each(|core| own.set(core));
         Ok(Share { cores: own, niceness: 10, network })
+    }
+
+    pub(crate) fn slow_disk(&self, each_call: std::time::Duration) -> Result<SlowDisk> {
+        SlowDisk::build_in(&self.own.dir, each_call)
     }
 
     pub(crate) fn log_path(&self, night: usize) -> PathBuf {

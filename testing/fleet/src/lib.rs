@@ -25,6 +25,7 @@ mod report;
 mod rows;
 mod scenario;
 mod server;
+mod slow_disk;
 mod topology;
 pub mod whole_night;
 

@@ -61,7 +61,7 @@ async fn run_locally(local: &Local, dir: &Path) -> Result<ExitCode> {
             break;
         }
     }
-    print_figures(&plan.scenario, &nights, &local.output)
+    print_figures(&plan.scenario, nights, &local.output)
 }
 
 async fn run_phase(phase: Phase) -> Result<ExitCode> {
@@ -95,7 +95,7 @@ async fn run_phase(phase: Phase) -> Result<ExitCode> {
         Phase::Check { plan, reports, output } => {
             let plan = Plan::read(&plan)?;
             let reports: Vec<Report> = reports.iter().map(|path| files::read_json(path)).try_collect()?;
-            return print_figures(&plan.scenario, &Summary::merge_by_night(&plan, reports)?, &output);
+            return print_figures(&plan.scenario, Summary::merge_by_night(&plan, reports)?, &output);
         }
     }
     Ok(ExitCode::SUCCESS)
@@ -113,8 +113,9 @@ async fn open_night(on: OnNight) -> Result<(Arc<Host>, usize)> {
     Ok((open(plan, on.host).await?, night))
 }
 
-fn print_figures(scenario: &Scenario, nights: &[Summary], output: &Output) -> Result<ExitCode> {
-    let text = format!("\n{scenario}\n\n{}", table(nights));
+fn print_figures(scenario: &Scenario, mut nights: Vec<Summary>, output: &Output) -> Result<ExitCode> {
+    Summary::judge_lost_time(scenario, &mut nights);
+    let text = format!("\n{scenario}\n\n{}", table(&nights));
     if output.json {
         eprint!("{text}");
         print_json(&serde_json::json!({ "scenario": scenario, "nights": nights }))?;

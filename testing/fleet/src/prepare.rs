@@ -79,7 +79,7 @@ impl Host {
         };
         let by_name = for_each(invited, invite).await?.into_iter().collect();
 
-        let mut server = self.serve(Member::FOUNDER, LOOPBACK, &[], None)?;
+        let mut server = self.serve(Member::FOUNDER, LOOPBACK, &[], None, None)?;
         let (_, mainline) = server.ready().await?;
         server.end(Signal::TERM).await?;
         files::write_json(&self.invitations, &Invitations { base_commits: mainline.commits, by_name })?;
@@ -234,7 +234,7 @@ struct FirstServers {
 
 impl FirstServers {
     async fn start(&mut self, host: &Host, depot: Member) -> Result<()> {
-        let mut server = host.serve(depot, host.plan.bind_address(depot), &[], None)?;
+        let mut server = host.serve(depot, host.plan.bind_address(depot), &[], None, None)?;
         self.listening.insert(depot, server.ready().await?.0);
         let (stop, log) = (self.stop.clone(), host.stderr_path(depot));
         self.readers.spawn(async move {

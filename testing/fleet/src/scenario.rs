@@ -135,6 +135,14 @@ pub struct Scenario {
     /// How long the fault lasts
     #[arg(long, value_name = "SECONDS", default_value_t = 30.0, help_heading = "Faults")]
     pub fault_for: f64,
+    /// Draw how slow a slowed depot is from the seed: 1 ms to 4 s for each disk call, or a half to a hundredth of a processor
+    #[arg(long, help_heading = "Faults")]
+    #[serde(default)]
+    pub random_slowness: bool,
+    /// Fail a night that its fault has made too much longer than those with none. Use it on an idle machine
+    #[arg(long, help_heading = "Faults")]
+    #[serde(default)]
+    pub limit_lost_time: bool,
 
     /// Replicas that hold only their own areas
     #[command(flatten)]
@@ -155,6 +163,12 @@ pub enum Fault {
     SlowLeader,
     /// The last depot does
     SlowDepot,
+    /// Each disk call of the leading depot takes 30 ms more
+    SlowDisk,
+    /// The leading depot hears the other depots, and they do not hear it
+    OneWayCut,
+    /// The first three eighths of the depots are killed and their links go silent, and later they return
+    LoseRegion,
     /// The last depot is destroyed, and later replaced by one with an empty disk
     ReplaceDepot,
     /// The depots, each with its vans, split three ways and later rejoin
@@ -255,14 +269,25 @@ impl Scenario {
         }
         let replaces = self.faults.contains(&Fault::ReplaceDepot);
         ensure!(!(replaces && self.kernel_links), "replace-depot does not work with --kernel-links");
+        let cuts_one_way = self.faults.contains(&Fault::OneWayCut);
+        ensure!(!(cuts_one_way && self.kernel_links), "one-way-cut does not work with --kernel-links");
+        let has_sound_night = (0..self.nights).any(|night| self.fault(night) == Fault::None);
+        ensure!(has_sound_night || !self.limit_lost_time, "--limit-lost-time needs a night with no fault");
         ensure!(self.van_links.is_multiple_of(2), "--van-links must be even: vans form a ring");
         ensure!(self.faults.len() <= self.nights, "each fault needs a night of its own: raise --nights");
-        let needs_depots =
-            self.faults.iter().any(|fault| matches!(fault, Fault::ReplaceDepot | Fault::Split));
+        let needs_depots = self.faults.iter().any(|fault| {
+            matches!(fault, Fault::ReplaceDepot | Fault::Split | Fault::OneWayCut | Fault::LoseRegion)
+        });
         ensure!(self.depots > 1 || !needs_depots, "that fault needs --depots 2 or more");
         ensure!(self.editions.is_empty() || self.editions.len() == 2, "--editions takes two files, once");
         self.check_devices()?;
         self.check_reach()
+    }
+
+    /// How slow a slowed depot is that night, on a scale of doublings from `mildest` to `worst`.
+    pub(crate) fn slowness(&self, night: usize, usual: f64, [mildest, worst]: [f64; 2]) -> f64 {
+        let degree = larch_workload::Random::new(self.seed).fork(night as u64).fraction();
+        if self.random_slowness { mildest * (worst / mildest).powf(degree) } else { usual }
     }
 
     /// The fault of that night.

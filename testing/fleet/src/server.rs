@@ -18,7 +18,7 @@ use tokio::{
     process::{Child, ChildStdout, Command},
 };
 
-use crate::{kernel::Namespace, larch::Larch};
+use crate::{kernel::Namespace, larch::Larch, slow_disk::SlowDisk};
 
 /// The events of `serve --json` on which the runner acts.
 #[derive(Deserialize)]
@@ -80,9 +80,21 @@ impl Server {
         share: Share,
         stderr: &Path,
     ) -> Result<Server> {
+        Server::start_on(None, larch, listen, peers, share, stderr)
+    }
+
+    pub(crate) fn start_on(
+        disk: Option<&SlowDisk>,
+        larch: &Larch,
+        listen: SocketAddr,
+        peers: &[String],
+        share: Share,
+        stderr: &Path,
+    ) -> Result<Server> {
         let mut command = Command::from(larch.command(["serve", "--json", "--listen", &listen.to_string()]));
         command.args(peers.iter().flat_map(|peer| ["--peer", peer]));
         command.stdout(Stdio::piped()).stderr(fs::File::options().create(true).append(true).open(stderr)?);
+        command.envs(disk.into_iter().flat_map(SlowDisk::environment));
         let confine = move || {
             // A runner that is killed outright must leave no server behind to hold its ports.
             set_parent_process_death_signal(Some(Signal::KILL))?;

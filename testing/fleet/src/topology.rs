@@ -185,19 +185,24 @@ impl Scenario {
 
     /// Whether that night's fault cuts the link between two members.
     pub fn is_split(&self, night: usize, one: Member, other: Member) -> bool {
-        let is_unplugged = [one, other].iter().any(|&end| self.fault_of(night, end) == Fault::UnplugVans);
+        let is_unplugged = [one, other]
+            .iter()
+            .any(|&end| matches!(self.fault_of(night, end), Fault::UnplugVans | Fault::LoseRegion));
         is_unplugged || self.fault(night) == Fault::Split && self.home(one) % 3 != self.home(other) % 3
     }
 
     /// The fault that strikes this member's process on that night.
     pub fn fault_of(&self, night: usize, member: Member) -> Fault {
         let struck = match self.fault(night) {
-            Fault::KillLeader | Fault::PauseLeader | Fault::SlowLeader => member == Member::FOUNDER,
+            Fault::KillLeader | Fault::PauseLeader | Fault::SlowLeader | Fault::SlowDisk => {
+                member == Member::FOUNDER
+            }
+            Fault::LoseRegion => matches!(member, Depot(depot) if depot < (3 * self.depots / 8).max(1)),
             Fault::ReplaceDepot | Fault::SlowDepot => member == Depot(self.depots - 1),
             Fault::KillVans | Fault::UnplugVans | Fault::PauseVans => {
                 matches!(member, Van(index) | Device(index) if index % 10 == 0)
             }
-            Fault::None | Fault::Split => false,
+            Fault::None | Fault::Split | Fault::OneWayCut => false,
         };
         if struck { self.fault(night) } else { Fault::None }
     }

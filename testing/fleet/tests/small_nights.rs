@@ -110,6 +110,13 @@ fn a_good_night_costs_about_one_direct_delta_and_a_tighter_limit_fails_it() {
 }
 
 #[test]
+fn nights_end_right_through_a_slow_disk_a_one_way_cut_and_a_lost_region() {
+    let faults = "--nights 3 --faults slow-disk,one-way-cut,lose-region --fault-at 0 --fault-for 2";
+    let nights = nights(&format!("--vans 3 --depots 3 --keys 5000 --edits 100 {faults}"));
+    assert_eq!(Vec::from_iter(nights.iter().map(|night| &night["processes_struck"])), [1, 0, 1]);
+}
+
+#[test]
 fn a_van_that_loses_power_catches_up() {
     let fault = "--faults unplug-vans --fault-at 0.3 --fault-for 1";
     let night =

@@ -24,6 +24,12 @@ impl Wire {
         Wire { bytes_per_second: rate * 1e6 / 8.0, free_at: Mutex::new(Instant::now()) }
     }
 
+    /// Nothing more leaves for that long.
+    pub(crate) fn block_for(&self, time: Duration) {
+        let mut free_at = self.free_at.lock();
+        *free_at = (Instant::now() + time).max(*free_at);
+    }
+
     /// How long a packet that is queued now would wait.
     pub(super) fn backlog(&self) -> Duration {
         self.free_at.lock().saturating_duration_since(Instant::now())

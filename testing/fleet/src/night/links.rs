@@ -16,6 +16,7 @@ use crate::{
     kernel,
     link::{self, Lane, Relay, Shape, Wire},
     plan::LOOPBACK,
+    scenario::Fault,
     topology::Member,
 };
 
@@ -106,6 +107,14 @@ impl Night {
         let shares_radio = !dialler.is_depot() && (scenario.one_radio || peer.is_depot());
         let wires = if shares_radio { own_radio.clone() } else { radio(shape.rate) };
         let [forth, back] = self.lanes(dialler, wires);
+        if scenario.fault(self.number) == Fault::OneWayCut && dialler.is_depot() && peer == Member::FOUNDER {
+            let (night, wire) = (self.clone(), back.wire.clone());
+            tasks.spawn(async move {
+                night.until(night.scenario().fault_at).await;
+                wire.block_for(Duration::from_secs_f64(night.scenario().fault_for));
+                Ok(())
+            });
+        }
         let random = self.random_of_link(dialler, peer);
         let outages = self.schedule_outages(tasks, dialler, peer, random.clone().fork(0));
         start(tasks, Relay { shape, forth, back, target, outages }, LOOPBACK, random)

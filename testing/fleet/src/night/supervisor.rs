@@ -14,11 +14,14 @@ use crate::{
     prepare::replacement_name,
     scenario::Fault,
     server::{Server, Usage},
+    slow_disk::SlowDisk,
     topology::Member,
 };
 
-/// For how much of each second a slowed server runs.
-const SLOW_SHARE: f64 = 0.05;
+/// For how much of each second a slowed server runs: usually, and at the mildest and the worst.
+const SLOW_SHARE: (f64, [f64; 2]) = (0.05, [0.5, 0.01]);
+/// The same for the seconds that a slow disk adds to each call.
+const SLOW_CALL: (f64, [f64; 2]) = (0.03, [0.001, 4.0]);
 
 /// Why the runner stopped watching a server.
 enum Outcome {
@@ -55,11 +58,13 @@ impl Night {
         // A phase that is run again after the fault's time does not strike a second time.
         let struck = at.is_some_and(|at| unix_now() > at + scenario.fault_at);
         let mut fault = if struck { Fault::None } else { scenario.fault_of(self.number, member) };
+        let each_call = Duration::from_secs_f64(scenario.slowness(self.number, SLOW_CALL.0, SLOW_CALL.1));
+        let slow_disk = (fault == Fault::SlowDisk).then(|| self.host.slow_disk(each_call)).transpose()?;
         loop {
             let mut server = tokio::select! {
                 biased;
                 _ = self.over.wait() => return Ok(()),
-                server = self.start(member, &peers) => server?,
+                server = self.start(member, &peers, slow_disk.as_ref()) => server?,
             };
             let mut outcome = self.watch(member, &mut server, fault).await?;
             if let (Outcome::FaultDue, Fault::PauseLeader | Fault::PauseVans) = (&outcome, fault) {
@@ -71,9 +76,23 @@ impl Night {
                 outcome = self.watch(member, &mut server, fault).await?;
             }
             if let (Outcome::FaultDue, Fault::SlowLeader | Fault::SlowDepot) = (&outcome, fault) {
-                self.log.write(Some(member), Event::Struck("slowed".into()))?;
+                let share = scenario.slowness(self.number, SLOW_SHARE.0, SLOW_SHARE.1);
+                self.log.write(Some(member), Event::Struck(format!("slowed to {share:.3} of its speed")))?;
                 fault = Fault::None;
-                outcome = self.watch_slowed(member, &mut server).await?;
+                outcome = self.watch_slowed(member, &mut server, share).await?;
+            }
+            if let (Outcome::FaultDue, Some(disk)) = (&outcome, &slow_disk) {
+                self.log.write(Some(member), Event::Struck(format!("its disk slowed by {each_call:.1?}")))?;
+                fault = Fault::None;
+                disk.begin()?;
+                let lasts = Duration::from_secs_f64(scenario.fault_for);
+                let early = timeout(lasts, self.watch(member, &mut server, fault)).await;
+                disk.end()?;
+                outcome = if let Ok(early) = early {
+                    early?
+                } else {
+                    self.watch(member, &mut server, fault).await?
+                };
             }
             server
                 .usage()
@@ -100,7 +119,7 @@ impl Night {
         }
     }
 
-    async fn start(&self, member: Member, peers: &[String]) -> Result<Server> {
+    async fn start(&self, member: Member, peers: &[String], slow_disk: Option<&SlowDisk>) -> Result<Server> {
         let host = &self.host;
         if !host.has_joined(member) {
             let replaceable = member.is_depot() && member != Member::FOUNDER;
@@ -118,16 +137,16 @@ impl Night {
             Member::Van(_) | Member::Device(_) => LOOPBACK,
             Member::Depot(_) => host.plan.bind_address(member),
         };
-        host.serve(member, listen, peers, network)
+        host.serve(member, listen, peers, network, slow_disk)
     }
 
-    async fn watch_slowed(&self, member: Member, server: &mut Server) -> Result<Outcome> {
+    async fn watch_slowed(&self, member: Member, server: &mut Server, share: f64) -> Result<Outcome> {
         let ends = unix_now() + self.scenario().fault_for;
         while unix_now() < ends {
             server.signal(Signal::STOP)?;
-            self.sit_out(1.0 - SLOW_SHARE).await;
+            self.sit_out(1.0 - share).await;
             server.signal(Signal::CONT)?;
-            let running = Duration::from_secs_f64(SLOW_SHARE);
+            let running = Duration::from_secs_f64(share);
             if let Ok(outcome) = timeout(running, self.watch(member, server, Fault::None)).await {
                 return outcome;
             }

@@ -2,6 +2,7 @@
 
 mod audit;
 mod devices;
+mod lost_time;
 mod summary;
 mod table;
 mod waste;
