@@ -321,6 +321,21 @@ fn deletions_that_may_belong_to_a_wipe_keep_their_records_and_the_operator_is_to
 }
 
 #[test]
+fn a_later_deletion_of_a_key_that_the_span_had_edited_holds_nothing_back() {
+    let (fleet, van) = fleet_with_a_van(&MemoryDisk::new());
+    let save = |deleted: usize, edited: std::ops::Range<usize>| {
+        let edits = edited.map(|n| larchdb::Edit::put(key(n), "meadow"));
+        home(&van).save(edits.chain([larchdb::Edit::delete(key(deleted))])).unwrap();
+    };
+    delete(&van, 0..50);
+    // Its deletion may belong to the wipe, so the span covers this save.
+    save(300, 301..304);
+    edit(&van, 200..201, "meadow");
+    save(303, 310..315);
+    assert_eq!(after_rejection(&fleet, &van), (KEYS - 1, 2 + 1 + 5));
+}
+
+#[test]
 fn a_renumbering_of_an_edited_record() {
     for ending in ["", ", renumbered"] {
         let (fleet, van) = fleet_with_a_van(&MemoryDisk::new());

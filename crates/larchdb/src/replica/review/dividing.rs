@@ -243,6 +243,7 @@ impl<'a> Divider<'a> {
     /// Once all of the proposal has been rejected, the next is whatever the commit is still held for.
     fn widen_if_spent(&mut self) -> Result<()> {
         let mut widened = self.fates.clone();
+        let fate = if self.kind() == Some(SlipKind::Deletions) { Fate::LosesHeldKind } else { Fate::Goes };
         for write in self.open_writes(KeyRange::ALL).filter_ok(|it| !it.cancels_out()) {
             let write = write?;
             if self.first_to_go(&write)?.is_some() {
@@ -251,7 +252,8 @@ impl<'a> Divider<'a> {
             if self.reason.covers(write.net.effect)
                 && !self.evidence.beside_slips(self.held, &write.net, self.unheard)?.is_let_through
             {
-                write.steps.last().into_iter().for_each(|it| widened[it.0 as usize] = Fate::Goes);
+                let last = &mut widened[write.steps[write.steps.len() - 1].0 as usize];
+                *last = fate.max(*last);
             }
         }
         self.fates = widened;

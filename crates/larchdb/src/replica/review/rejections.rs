@@ -32,7 +32,7 @@ pub struct Unheard<'a> {
 /// How a write stands to the slips that operators have found in its commit.
 #[derive(Default)]
 pub struct BesideSlips {
-    /// Whether only other saves made it.
+    /// Whether its result comes only from other saves.
     pub is_apart: bool,
     /// Whether it is of a slip's kind too. The operator was then shown that it stays, so no limit holds it.
     pub is_let_through: bool,
@@ -163,8 +163,12 @@ impl Evidence<'_> {
         let slips = naming.map(|it| it.slip.filter(|_| it.rejection.is_in_force)).collect::<Option<Vec<_>>>();
         let Some(slips) = slips.filter(|it| !it.is_empty()) else { return Ok(BesideSlips::default()) };
         let saves = held.save_log(self.sight.session)?.of_key(&write.key)?;
-        let is_apart = saves
-            .is_some_and(|it| it.saves.iter().all(|&save| slips.iter().all(|it| !it.saves.contains(save))));
+        let is_outside = |&save: &u32| slips.iter().all(|it| !it.saves.contains(save));
+        // An overwrite may carry on what the slip wrote there. A deletion carries nothing on.
+        let is_apart = saves.is_some_and(|it| match write.effect {
+            Effect::Deletes => it.saves.last().is_some_and(is_outside),
+            Effect::Adds | Effect::Overwrites => it.saves.iter().all(is_outside),
+        });
         let is_of_kind = write.effect == Effect::Deletes || slips.iter().any(|it| it.kind == SlipKind::Edits);
         Ok(BesideSlips { is_apart, is_let_through: is_apart && is_of_kind })
     }
