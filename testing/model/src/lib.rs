@@ -2,7 +2,7 @@
 //!
 //! A [`History`] is a few steps, such as `v1 put k B; v2 put k C; v1 sync d1`. [`play`] takes them through
 //! Larch's public API, on disks and links in memory, and the [`oracle`] judges every mainline that results.
-//! `docs/design/model.md` explains the steps and the checks.
+//! `README.md` explains the steps and the checks.
 
 mod actions;
 mod dates;
