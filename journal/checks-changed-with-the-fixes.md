@@ -299,3 +299,11 @@ The test now plays the history twice: with a pick of the crew's own commit, and 
 
 Three of 30 runs of `turmoil-of-depots` never agreed. All mainlines were equal, and every held commit was a written-off one that a new key had brought back, which waits for an `accept`.
 The turmoil has three operators, and only the first accepts, by its own list of write-offs. They now share one list. The record does not say which operator wrote a commit off, so that cause is read from the code.
+
+## A revert that leaves a lot's other side
+
+One `turmoil-of-machines` ended with a side that two crews had replaced. The office had reverted one side of a conflict, which left the other, while a crew settled that conflict and then edited the lot again.
+By [rule 16](land-that-moves.md) a revert that changes an outline is a side against each edit that it has not seen. The rule spares the crew's resolution, which had found that outline, but not its next edit.
+The check knew only that a revert brings back what its target replaced.
+
+A crew now reads the keys just before and after its revert. For a record with an outline, the other sides that it saw may come back against writes that had not heard of the revert. Nothing else may, and `test_narrow_allowances.py` has both cases.
