@@ -57,3 +57,19 @@ fn a_long_text_is_compressed_without_the_slowest_search() {
     });
     assert!(short > 0 && long <= short, "{short} grew to {long}");
 }
+
+#[test]
+fn long_outlines_get_the_slowest_search_once() {
+    let (mut random, mut place) = (Random::new(1), [711_000_000, 423_600_000]);
+    let outlines = [(); 12].map(|()| {
+        let vertices = (0..4000).map(|_| {
+            place = place.map(|it| it + random.below(1000) - 500);
+            format!("[-0.{},0.{}],", place[0], place[1])
+        });
+        vertices.collect::<String>().into_bytes()
+    });
+    let length: usize = outlines.iter().map(Vec::len).sum();
+    assert!(send(outlines) < length / 3);
+    let searched = BYTES_SEARCHED.take();
+    assert!((length / 4..length + length / 8).contains(&searched), "{searched} of {length}");
+}

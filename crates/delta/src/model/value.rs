@@ -111,7 +111,10 @@ impl Values {
         }
         let form = if is(1, form == Form::Text) { Form::Text } else { Form::Binary };
         let found = if edition != Edition::First && is(2, shape.is_some()) {
-            self.code_shape(predictor, form, key, (reference, relation), shape.unwrap_or_default())?
+            let shape =
+                self.code_shape(predictor, form, key, (reference, relation), shape.unwrap_or_default())?;
+            // The writer has checked already that its shape gives the value.
+            if predictor.is_reading() || cfg!(debug_assertions) { shape.value()? } else { value.to_vec() }
         } else {
             self.code_as(predictor, form, key, (reference, relation), Default::default(), value)?
         };
@@ -144,7 +147,7 @@ impl Values {
         key: &[u8],
         (reference, relation): (&[u8], Relation),
         given: Shape,
-    ) -> Result<Vec<u8>> {
+    ) -> Result<Shape> {
         let old = self
             .shape_of(reference)
             .unwrap_or_else(|| Shape { frame: reference.to_vec(), ..Shape::default() });
@@ -152,7 +155,7 @@ impl Values {
         let measures = [Measures::of(&paths), Measures::of(&old.paths)];
         let frame = self.code_as(predictor, form, key, (&old.frame, relation), measures, &given.frame)?;
         let holes = code_holes(predictor, &frame, paths.len(), &given.holes);
-        Shape { frame, holes, paths }.value()
+        Ok(Shape { frame, holes, paths })
     }
 
     fn code_as(

@@ -91,6 +91,11 @@ fn separator<'a>(text: &'a [u8], numbers: &[Number], after: usize) -> &'a [u8] {
     &text[numbers[after].end..numbers[after + 1].start]
 }
 
+/// Separators are a few bytes, for which a call to `memcmp` costs more than the comparison.
+fn is_same(separator: &[u8], other: &[u8]) -> bool {
+    separator.len() == other.len() && separator.iter().zip(other).all(|(a, b)| a == b)
+}
+
 /// The whole vertices at the start of `numbers`, if there are enough.
 fn run<'a>(text: &[u8], numbers: &'a [Number], axes: usize) -> Option<&'a [Number]> {
     if numbers.len() < axes * fewest_vertices(axes) {
@@ -98,10 +103,10 @@ fn run<'a>(text: &[u8], numbers: &'a [Number], axes: usize) -> Option<&'a [Numbe
     }
     let separators = [separator(text, numbers, 0), separator(text, numbers, axes - 1)];
     // Brackets mark a list of vertices. In a flat list, only nearness does.
-    let is_flat = separators[0] == separators[1];
+    let is_flat = is_same(separators[0], separators[1]);
     let goes_on = |&at: &usize| {
         (!is_flat || at < axes || at % axes == 2 || numbers[at].is_near(numbers[at - axes]))
-            && separator(text, numbers, at - 1) == separators[usize::from(at.is_multiple_of(axes))]
+            && is_same(separator(text, numbers, at - 1), separators[usize::from(at.is_multiple_of(axes))])
     };
     let vertices = (1 + (1..numbers.len()).take_while(goes_on).count()) / axes;
     let is_short = separators.iter().all(|separator| separator.len() <= LONGEST_SEPARATOR);

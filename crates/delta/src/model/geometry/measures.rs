@@ -13,13 +13,17 @@ pub struct Measures {
 
 impl Measures {
     pub fn of(paths: &[Path]) -> Measures {
-        let place = |path: &Path, point: &Point| [0, 1].map(|axis| path.notation.real(axis, point[axis]));
+        let place =
+            |path: &Path, point: &Point| [path.notation.real(0, point[0]), path.notation.real(1, point[1])];
         let Some(origin) = paths.first().and_then(|path| Some(place(path, path.points.first()?))) else {
             return Measures::default();
         };
         let (mut moments, mut twice_area, mut length) = ([0.0; 2], 0.0, 0.0);
         for path in paths {
-            let offset = |point| [0, 1].map(|axis| place(path, point)[axis] - origin[axis]);
+            let offset = |point| {
+                let [across, up] = place(path, point);
+                [across - origin[0], up - origin[1]]
+            };
             let Some(mut from) = path.points.last().map(offset) else { continue };
             for (index, to) in path.points.iter().map(offset).enumerate() {
                 let (cross, [across, up]) =

@@ -93,15 +93,21 @@ impl Fit {
     fn solve(&mut self, trusts: &[f64]) {
         let (first, total) = (self.samples[0], trusts.iter().fold(0.0, |sum, trust| sum + trust));
         let weighted = || self.samples.iter().zip(trusts);
-        let mean = |at: usize| {
-            weighted().fold(0.0, |sum, (sample, trust)| sum + (sample[at] - first[at]) * trust) / total
-        };
-        let centre: Sample = std::array::from_fn(|at| first[at] + mean(at));
+        let mut sums: Sample = [0.0; FEATURES + 1];
+        for (sample, trust) in weighted() {
+            for at in 0..=FEATURES {
+                sums[at] += (sample[at] - first[at]) * trust;
+            }
+        }
+        let centre: Sample = std::array::from_fn(|at| first[at] + sums[at] / total);
         let mut rows = [[0.0; FEATURES + 1]; FEATURES];
         for (sample, trust) in weighted() {
             let offsets: Sample = std::array::from_fn(|at| sample[at] - centre[at]);
             for (row, offset) in rows.iter_mut().zip(offsets) {
-                *row = std::array::from_fn(|at| row[at] + offset * trust * offsets[at]);
+                let weight = offset * trust;
+                for at in 0..=FEATURES {
+                    row[at] += weight * offsets[at];
+                }
             }
         }
         let spreads: [f64; FEATURES] = std::array::from_fn(|at| rows[at][at]);
