@@ -13,6 +13,7 @@ Each entry is one design decision: the problem, the options that were tried, the
 - [Cloning by entries, and resuming](resuming-tree-transfers.md)
 - [Closing the gap to the prototype's pass](closing-the-gap-to-the-prototype.md)
 - [Crowds and cut streams](crowds-and-cut-streams.md)
+- [GeoJSON, long outlines and a founding import](geometry-and-imports.md)
 - [Decoding a commit while it uploads](decoding-during-upload.md)
 - [Frames, or HTTP/2](frames-or-http2.md)
 - [How big a step of mainline is, and when a van applies it](step-sizes.md)

@@ -9,7 +9,7 @@ use larch_tree::{Edit, KeyRange, Tree};
 
 use super::batch::{Judging, learn_shape};
 use super::outcome::Judge;
-use super::rows::{Row, batches, rows_of};
+use super::rows::{Row, batches, read_ahead, rows_of};
 use super::strays::Strays;
 use super::tally::Tally;
 use super::{IfStale, ImportOptions, Imported, layouts, origins, respelt_ids};
@@ -121,21 +121,6 @@ impl Branch {
         let may_revive = !has_stamps && needs_proof;
         let earlier_exports = if may_revive { Shown::all_of(session, self.name())? } else { Vec::new() };
 
-        // A deletion that other work has made too is still one of the file's edits.
-        let shown = origins.values().find_map(|origin| origin.shown.as_ref()).zip(replaced);
-        let gone =
-            shown.into_iter().flat_map(|(it, range)| it.keys_gone_from(session, contents, range.clone()));
-        // A file that is to be the whole range also means the absence of a key which is only guessed to be absent.
-        let guesses = edit.guesses()?;
-        let guessed =
-            replaced.filter(|_| !needs_proof).into_iter().flat_map(|range| guesses.keys(range.clone()));
-        let all_rows = |edits| {
-            with_deletions(with_deletions(with_lacking(session, contents, edits, replaced), gone), guessed)
-                .map(move |row| {
-                    each_row()?;
-                    row.and_then(|row| bounds.require_key(&row.edit.key).map(|()| row))
-                })
-        };
         let has_past = head.moves > 0 || head.mainline.ledger.len() > 0 || !earlier_exports.is_empty();
         let is_first = version.is_empty()
             && head.tips.is_empty()
@@ -144,7 +129,13 @@ impl Branch {
             && !overlay.is_some_and(Overlay::judges_new_rows);
         let mut shape = Shape::default();
         if is_first {
-            save(edit, all_rows(edits).filter_map_ok(|row| tally.add_first(row.edit)), options)?;
+            // Nothing is there to delete, and this one thread sets the pace of a founding import.
+            let writes = read_ahead(edits, file.rows)?.map(|edit| {
+                each_row()?;
+                let edit = edit?;
+                bounds.require_key(&edit.key).map(|()| tally.add_first(edit))
+            });
+            save(edit, writes.filter_map(Result::transpose), options)?;
         } else {
             let mut judge = Judge {
                 session,
@@ -166,7 +157,23 @@ impl Branch {
                 shape,
             };
             let edits = learn_shape(&mut judge, edits, self.replica.dir())?;
-            let mut judging = Judging::new(judge, (self.name(), head), batches(all_rows(edits)));
+            // A deletion that other work has made too is still one of the file's edits.
+            let shown = origins.values().find_map(|origin| origin.shown.as_ref()).zip(replaced);
+            let gone =
+                shown.into_iter().flat_map(|(it, range)| it.keys_gone_from(session, contents, range.clone()));
+            // A file that is to be the whole range also means the absence of a key which is only guessed to be absent.
+            let guesses = edit.guesses()?;
+            let guessed =
+                replaced.filter(|_| !needs_proof).into_iter().flat_map(|range| guesses.keys(range.clone()));
+            let rows = with_deletions(
+                with_deletions(with_lacking(session, contents, edits, replaced), gone),
+                guessed,
+            )
+            .map(move |row| {
+                each_row()?;
+                row.and_then(|row| bounds.require_key(&row.edit.key).map(|()| row))
+            });
+            let mut judging = Judging::new(judge, (self.name(), head), batches(rows));
             let outcomes = std::iter::from_fn(|| judging.next().transpose());
             save(
                 edit,

@@ -147,6 +147,9 @@ pub fn address(text: &str) -> Result<String, &'static str> {
 /// A file, or standard input for `-`, with its length if that is known.
 pub fn open(path: &Path) -> Result<(Box<dyn Read>, Option<u64>)> {
     if path == "-" {
+        // Through a pipe of the usual 64 KiB, a quick writer and this reader mostly wait for each other.
+        // SAFETY: the call takes no pointer, and fails harmlessly on anything but a pipe.
+        unsafe { libc::fcntl(libc::STDIN_FILENO, libc::F_SETPIPE_SZ, 1 << 20) };
         return Ok((Box::new(Named::new(io::stdin().lock(), "standard input".as_ref())), None));
     }
     let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
