@@ -1,14 +1,47 @@
 //! Finding and keeping the ledgers that commits name.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use larch_store::{Batch, Session};
 use larch_tree::{Hash, KeyRange};
 
 use super::Exchange;
 use crate::Result;
-use crate::history::{Commit, KeptLedger, Ledger, tables};
-use crate::replica::current;
+use crate::history::{Commit, CommitId, KeptLedger, Ledger, tables};
+use crate::replica::{commit_if_any, current};
+
+/// The ledger `to` is the ledger `from` with these commits merged.
+pub struct Recipe {
+    pub from: Hash,
+    pub commits: Vec<CommitId>,
+    pub to: Hash,
+}
 
 impl Exchange {
+    /// Stores the ledger of each recipe whose start and commits are here. Gives the roots that need no recipe any more.
+    pub fn rebuild_ledgers<'a>(&self, recipes: impl Iterator<Item = &'a Recipe>) -> Result<BTreeSet<Hash>> {
+        let (session, mut batch) = (self.replica.session()?, Batch::default());
+        let (mut made, mut done) =
+            (BTreeMap::from([(Ledger::default().hash(), Ledger::default())]), BTreeSet::new());
+        for Recipe { from, commits, to } in recipes {
+            if tables::LEDGERS.has(&session, to)? {
+                done.insert(*to);
+                continue;
+            }
+            let start = made.get(from).map_or_else(|| self.ledger_in(&session, *from), |it| Ok(Some(*it)))?;
+            let Some(start) = start else { continue };
+            let found = commits.iter().map(|id| tables::COMMITS.if_here(&session, id));
+            let Some(commits) = found.collect::<Result<Option<Vec<_>>>>()? else { continue };
+            let ledger = start.with(&session, &commits)?;
+            if ledger.hash() == *to {
+                tables::LEDGERS.set(&mut batch, to, &KeptLedger { ledger });
+                made.insert(*to, ledger);
+            }
+            done.insert(*to);
+        }
+        commit_if_any(&session, batch).map(|()| done)
+    }
+
     /// Checks and stores a ledger that was built from `nearest`. The last of `sessions` holds it.
     pub fn keep_ledger(
         &self,

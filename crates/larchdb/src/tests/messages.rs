@@ -99,7 +99,12 @@ pub fn samples(Thawed { depot, van, .. }: &Thawed, blocks: Vec<Bytes>) -> Vec<(&
         cannot_store: false,
         sought_hops: None,
         has_slice_news: false,
-        intents: vec![Intent { from, commits: vec![id], commits_after: 9 }],
+        intents: vec![Intent {
+            from,
+            commits: vec![id],
+            commits_after: 9,
+            ledgers: [commit.ledger, mainline.ledger.hash()],
+        }],
         coming: Some(vec![head]),
         vouchers: Vec::new(),
         is_resting: None,

@@ -17,6 +17,7 @@ mod a_sync_ends_whatever_else_goes_on;
 mod a_trickle_is_taken_in_few_steps;
 mod a_van_seals_only_what_peers_accept;
 mod ageing;
+mod any_depot_takes_a_devices_work;
 mod any_number_of_facts_travel;
 mod commits_are_decoded_as_they_arrive;
 mod every_message_reads_back;

@@ -247,7 +247,7 @@ fn work_on_a_mainline_that_a_depot_lacks_waits_for_the_depots_to_meet() {
     assert!(tablet.sync(&other.address).unwrap().commits_stuck > 0);
     assert_eq!(home(&tablet).snapshot().unwrap().root(), shown);
     let delays = tablet.transfers().unwrap().unwrap().delays;
-    assert!(delays[0].contains("stays here until depot-2 has synced with depot"), "{delays:?}");
+    assert!(delays[0].contains("gets no news from it until depot-2 has synced with depot"), "{delays:?}");
     home(&tablet).merge("draft").unwrap();
 
     fleet.sync(&second);

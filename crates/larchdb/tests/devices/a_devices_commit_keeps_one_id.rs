@@ -123,7 +123,7 @@ fn work_that_a_restored_depot_holds_still_shows_and_is_not_called_merged() {
 }
 
 #[test]
-fn a_served_devices_wait_ends_once_the_lost_depot_is_revoked() {
+fn a_served_devices_work_is_taken_at_once_and_merges_once_the_lost_depot_is_revoked() {
     let fleet = Fleet::with_keys(100);
     let (tablet, second) = (device(&fleet, "tablet", &keys(0..10)), fleet.join("depot-2", Role::Depot));
     move_on(&fleet, &tablet);
@@ -135,9 +135,9 @@ fn a_served_devices_wait_ends_once_the_lost_depot_is_revoked() {
     let _served = serve(&tablet, &[&other.address]);
     let wait = tablet.start_wait(Goal::Delivered).unwrap();
     eventually("it says what it waits for", || tablet.scope().obstacle().unwrap().is_some());
-    assert!(!wait.at_most(Duration::ZERO).unwrap());
-    second.revoke(fleet.depot.name()).unwrap();
     eventually("the wait ends", || wait.at_most(Duration::ZERO).unwrap());
+    assert_eq!((second.status().unwrap().waiting.len(), sides(&second, 1)), (1, vec!["value 1".into()]));
+    second.revoke(fleet.depot.name()).unwrap();
     eventually("the work merges", || sides(&second, 1) == ["saved"] && sides(&tablet, 0) == ["value 0"]);
 }
 

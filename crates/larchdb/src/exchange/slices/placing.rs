@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::Cutter;
 use crate::history::{Commit, CommitId, HeldCommit, Ledger, Slice};
 use crate::replica::commits::Commits;
-use crate::replica::coverage::{footing_for, has_footing, stray};
+use crate::replica::coverage::{LedgerSearch, SureSight, footing_for, has_footing, stray};
 use crate::replica::{current, inbox};
 use crate::tables::{COMMITS, INBOX};
 use crate::{Replica, Result};
@@ -102,37 +102,38 @@ impl Placer {
         } else if has_footing(session, commit.id())? {
             return Ok(Some((Ledger::default(), None)));
         }
-        let part =
-            self.trail.as_ref().map(|trail| self.surely_seen(cutter, session, trail, commit)).transpose()?;
+        let search = cutter.search(session);
+        let find =
+            |id| self.placed.get(&id).cloned().map_or_else(|| COMMITS.get(session, &id), |it| Ok(Some(it)));
+        let part = self.sure_sight(&search, commit)?.map(|it| it.ledger(&search, cutter.device.name(), find));
+        let part = part.transpose()?;
         if let Some(whole) = part.filter(|it| it.hash() == commit.ledger) {
             return Ok(Some((whole, None)));
         }
         // A footing would leave out the device's earlier commits that still wait, and so conflict with them.
-        let is_due = cutter.search(session).is_lost(commit.ledger)? && self.unplaced.is_empty();
+        let is_due = search.is_lost(commit.ledger)? && self.unplaced.is_empty();
         let footing = part.filter(|_| is_due).map(|part| footing_for(cutter.server, session, commit, part));
         Ok(footing.transpose()?.map(|footing| (Ledger::default(), Some(footing))))
     }
 
-    /// A part of the commit's ledger: the newest of its `trail` that mainline covers, with the device's commits since.
-    fn surely_seen(
-        &self,
-        cutter: &Cutter,
-        session: &Session,
-        trail: &[Hash],
-        commit: &Commit,
-    ) -> Result<Ledger> {
-        let (base, mut since) = (cutter.search(session).newest_covered(trail)?, Vec::new());
-        for id in self.own.iter().take_while(|id| id.height < commit.height) {
-            if !base.has_merged(session, *id)? {
-                let held = self
-                    .placed
-                    .get(id)
-                    .cloned()
-                    .map_or_else(|| COMMITS.get(session, id), |it| Ok(Some(it)))?;
-                since.extend(held.filter(|held| held.author() == cutter.device.name()));
-            }
+    /// `None` if the device has not said.
+    fn sure_sight(&self, search: &LedgerSearch, commit: &Commit) -> Result<Option<SureSight>> {
+        let own = self.own.iter().copied().take_while(|id| id.height < commit.height);
+        self.trail.as_ref().map(|trail| SureSight::new(search, trail, own)).transpose()
+    }
+
+    /// Has a depot take the commit that could not be placed all the same, to wait there for its ledger. Gives what to store
+    /// with it, or `None` if the device must first say what it had seen.
+    pub fn take_as_stray(&mut self, search: &LedgerSearch, held: &HeldCommit) -> Result<Option<SureSight>> {
+        if !(search.depot.duties().merges && held.lacks_its_ledger() && self.unplaced.iter().eq([&held.id])) {
+            return Ok(None);
         }
-        base.with(session, &since)
+        let sight = self.sure_sight(search, &held.commit)?;
+        if sight.is_some() {
+            self.unplaced.clear();
+            self.placed.insert(held.id, held.clone());
+        }
+        Ok(sight)
     }
 }
 

@@ -1,19 +1,19 @@
 //! Making [footings](crate::history::Footing), on a depot.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 use larch_store::{Batch, Session};
 use larch_tree::Tree;
 
-use super::LedgerSearch;
+use super::{LedgerSearch, SureSight};
 use crate::history::{
     BranchHead, Commit, CommitId, Footing, HeldCommit, Ledger, MOST_PARENTS, Mainline, Rules, Stint, Summary,
 };
 use crate::replica::advancing::LONGEST_LOST_CHAIN;
 use crate::replica::commits::{Commits, Gate};
 use crate::replica::copies::life;
-use crate::replica::{current, inbox};
+use crate::replica::{commit_if_any, current, inbox};
 use crate::tables::{COMMITS, INBOX, LEDGERS};
 use crate::{Error, Replica, Result};
 
@@ -156,25 +156,42 @@ fn write_off_lost_footings(depot: &Replica) -> Result<()> {
     Gate::keep(depot, session, Batch::default(), &[write_off])
 }
 
-/// Gives each stray its ledger, which the other depots are asked for. If neither that nor a footing comes, its device
-/// may be gone, so it counts as having seen nothing.
+/// Gives each stray its ledger, which the other depots are asked for, or a footing once that is lost.
 fn place_strays(depot: &Replica) -> Result<()> {
-    let (session, mut placed) = (&depot.session()?, Vec::new());
-    let is_overdue = |held: &HeldCommit| held.arrived.abs_diff(depot.now()) >= FOOTING_FOLLOWS_WITHIN;
+    let (session, mut placed, mut batch) = (&depot.session()?, Vec::new(), Batch::default());
+    let (search, mut lost_since) = (LedgerSearch { depot, session }, BTreeMap::new());
     for id in INBOX.keys(session)? {
         let Some(held) = stray(session, id)? else { continue };
-        let next = match with_its_ledger(session, &held).transpose() {
-            Some(whole) => whole,
-            None if is_overdue(&held) => footing_for(depot, session, &held.commit, Ledger::default()),
-            None => {
-                LedgerSearch { depot, session }.seek(held.commit.ledger)?;
-                continue;
+        let next = with_its_ledger(session, &held).and_then(|whole| {
+            if whole.is_some() {
+                return Ok(whole);
             }
-        };
+            let root = held.commit.ledger;
+            let since = lost_since.get(&root).map_or_else(|| search.lost_since(root), |it| Ok(*it))?;
+            lost_since.insert(root, since);
+            since.map_or(Ok(None), |since| make_up_for_ledger(&search, held, since))
+        });
         match next {
             Err(error @ Error::Malformed(_)) => tracing::debug!(%error, "a commit cannot be placed"),
-            next => placed.push(next?),
+            next => placed.extend(next?),
         }
     }
-    if placed.is_empty() { Ok(()) } else { Gate::keep(depot, session, Batch::default(), &placed) }
+    SureSight::forget_spent(session, &mut batch)?;
+    if placed.is_empty() { commit_if_any(session, batch) } else { Gate::keep(depot, session, batch, &placed) }
+}
+
+/// The commit to store for a stray whose ledger has been lost `since` then. Only the depot that its device came to knows
+/// what it had seen. If that one sends no footing, it may be gone too, so the stray counts as having seen nothing.
+fn make_up_for_ledger(search: &LedgerSearch, stray: HeldCommit, since: u64) -> Result<Option<HeldCommit>> {
+    let &LedgerSearch { depot, session } = search;
+    let seen = match SureSight::of(session, stray.id)? {
+        Some(sight) => sight.ledger(search, stray.author(), |id| COMMITS.get(session, &id))?,
+        None if since.max(stray.arrived).abs_diff(depot.now()) >= FOOTING_FOLLOWS_WITHIN => Ledger::default(),
+        None => return Ok(None),
+    };
+    if seen.hash() == stray.commit.ledger {
+        stray.commit.check_ledger(session, seen, seen)?;
+        return Ok(Some(HeldCommit { ledger: seen, ..stray }));
+    }
+    footing_for(depot, session, &stray.commit, seen).map(Some)
 }

@@ -20,6 +20,7 @@ plain_record!(Sought);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Sought {
+    /// When the search began, or when this depot found the ledger to be lost. It is then among the others.
     since: u64,
     /// The depots that have said that their mainlines do not cover it.
     lacked_by: BTreeSet<PublicKey>,
@@ -101,9 +102,19 @@ impl LedgerSearch<'_> {
         Ok(matches!(fate, Fate::Lost { .. }))
     }
 
-    /// Has the other depots asked for the ledger, unless its fate is known.
-    pub fn seek(&self, root: Hash) -> Result<()> {
-        self.is_lost(root).map(drop)
+    /// When the ledger was first seen to be lost, or zero if no other depot had to be asked. `None` while it is sought.
+    pub(super) fn lost_since(&self, root: Hash) -> Result<Option<u64>> {
+        if !self.is_lost(root)? {
+            return Ok(None);
+        }
+        let Some(mut sought) = SOUGHT_LEDGERS.get(self.session, &root)? else { return Ok(Some(0)) };
+        if sought.lacked_by.insert(self.depot.key()) {
+            let mut batch = Batch::default();
+            sought.since = self.depot.now();
+            SOUGHT_LEDGERS.set(&mut batch, &root, &sought);
+            self.session.commit(batch)?;
+        }
+        Ok(Some(sought.since))
     }
 
     /// The ledgers to ask that `other` depot for, or any.

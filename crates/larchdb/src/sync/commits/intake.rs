@@ -8,8 +8,9 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until};
 
-use crate::history::HeldCommit;
+use crate::history::{CommitId, HeldCommit};
 use crate::replica::commits::Gate;
+use crate::replica::coverage::SureSight;
 use crate::replica::room::Share;
 use crate::sync::Node;
 use crate::{Error, Replica, Result};
@@ -23,6 +24,8 @@ const FULL_BATCH: usize = 256;
 #[derive(Default)]
 pub struct Arrival {
     pub commits: Vec<HeldCommit>,
+    /// For those of them that have come from a device, and lack their ledgers.
+    pub sights: Vec<(CommitId, SureSight)>,
     /// These keep their trees.
     pub sessions: Vec<Session>,
     pub shares: Vec<Share>,
@@ -75,19 +78,21 @@ impl Node {
 }
 
 fn store(replica: &Replica, batch: Vec<Waiting>) {
-    let keep = |commits: &[HeldCommit]| -> Result<u64> {
-        Gate::keep(replica, &replica.session()?, Batch::default(), commits)?;
+    let keep = |arrivals: &[&Arrival]| -> Result<u64> {
+        let (commits, mut sights) =
+            (Vec::from_iter(arrivals.iter().flat_map(|it| &it.commits).cloned()), Batch::default());
+        arrivals.iter().flat_map(|it| &it.sights).for_each(|(id, sight)| sight.store(&mut sights, *id));
+        Gate::keep(replica, &replica.session()?, sights, &commits)?;
         Ok(replica.store().sequence()?)
     };
-    let all = Vec::from_iter(batch.iter().flat_map(|(arrival, _)| &arrival.commits).cloned());
     // If they fail together, each arrival is tried alone to find out whose fault that is.
-    let together = (batch.len() > 1).then(|| keep(&all).ok()).flatten();
-    for (Arrival { commits, sessions, shares }, tell) in batch {
-        let stored = together.map_or_else(|| keep(&commits), Ok);
+    let together =
+        (batch.len() > 1).then(|| keep(&Vec::from_iter(batch.iter().map(|it| &it.0))).ok()).flatten();
+    for (arrival, tell) in batch {
+        let stored = together.map_or_else(|| keep(&[&arrival]), Ok);
         if stored.is_ok() {
-            shares.into_iter().for_each(Share::keep);
+            arrival.shares.into_iter().for_each(Share::keep);
         }
-        drop(sessions);
         tell.send(stored).ok();
     }
 }

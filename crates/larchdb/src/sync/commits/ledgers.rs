@@ -22,6 +22,7 @@ impl Node {
         if let Some(found) = self.kept_ledger(commit)? {
             return Ok(found);
         }
+        self.rebuild_ledger(commit.ledger).await?;
         let mut last = peer.last_ledger.lock().await;
         if let Some(found) = self.kept_ledger(commit)? {
             return Ok(found);

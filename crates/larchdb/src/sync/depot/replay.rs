@@ -5,6 +5,7 @@ use std::cmp::Reverse;
 use larch_store::Session;
 
 use crate::Role;
+use crate::exchange::ledgers::Recipe;
 use crate::history::{CommitId, HeldCommit, Inbox, Mainline, MainlineId};
 use crate::sync::Node;
 use crate::sync::depot::Depot;
@@ -39,14 +40,15 @@ impl Depot {
             return Ok(());
         }
         // Write-offs make this differ from a plain sum.
-        let commits_after = mainline.ledger.with(session, commits)?.len();
+        let after = mainline.ledger.with(session, commits)?;
         let published = self.view().head.map_or(0, |head| head.claim.commits);
         let mut intents = self.state.intents.lock();
         intents.retain(|it| it.commits_after > published && it.from != mainline.id());
         intents.push(Intent {
             from: mainline.id(),
             commits: itertools::sorted(commits.iter().map(|held| held.id)).collect(),
-            commits_after,
+            commits_after: after.len(),
+            ledgers: [mainline.ledger.hash(), after.hash()],
         });
         drop(intents);
         self.depots().iter().for_each(|depot| self.update_peer(depot, |_| ()));
@@ -70,6 +72,8 @@ impl Depot {
         }
         self.update_peer(depot, |state| {
             for intent in intents {
+                let [from, to] = intent.ledgers;
+                self.recipes.hear(Recipe { from, commits: intent.commits.clone(), to });
                 state.steps.intended = intent.commits_after;
                 if intent.commits_after > view.commits {
                     state.wanted.add(intent.commits.iter().filter(|id| !view.inbox.contains_key(id)));

@@ -1,0 +1,114 @@
+//! A depot stores a device's commit though it lacks the ledger that the commit names, and the device need not come back.
+
+use super::rogue::Rogue;
+use super::support::*;
+use crate::history::CommitId;
+use crate::replica::current;
+
+use crate::sync::CloneOptions;
+use crate::sync::link::message::{Intent, News};
+use crate::tables::{INBOX, LEDGERS, SURE_SIGHTS};
+use crate::{Edit, KeyRange, Replica, Role};
+
+struct Split {
+    fleet: Fleet,
+    second: Replica,
+    tablet: Replica,
+}
+
+/// Two depots that are not linked, and a device of the first.
+fn split() -> Split {
+    let fleet = Fleet::with_keys(20);
+    commit_edit(&home(&fleet.depot), Edit::put(key(1), "office"));
+    fleet.depot.integrate().unwrap();
+    let (invitation, dir) =
+        (fleet.depot.invite("tablet", Role::Van).unwrap(), fleet.dir.path().join("tablet"));
+    let only = KeyRange::from(key(0).as_bytes()..key(10).as_bytes()).into();
+    let tablet = Replica::clone_only(&fleet.served.address, dir, &invitation, &only, CloneOptions::default());
+    Split { second: fleet.join("depot-2", Role::Depot), tablet: tablet.unwrap(), fleet }
+}
+
+/// The device edits on a mainline that only the first depot has had, hands that to the second, and is never seen again.
+fn hand_over_and_vanish() -> (Fleet, Replica) {
+    let Split { fleet, second, tablet } = split();
+    home(&fleet.depot).put(key(2), "only at the first depot").unwrap();
+    fleet.sync(&tablet);
+    let ids = ["crew", "crew again"].map(|value| commit_edit(&home(&tablet), Edit::put(key(1), value)));
+    assert!(tablet.sync(&serve(&second, &[]).address).unwrap().commits_stuck > 0);
+    assert_eq!(INBOX.keys(&second.session().unwrap()).unwrap(), ids);
+    (fleet, second)
+}
+
+fn has_merged_it(depot: &Replica) -> bool {
+    let main = main_of(depot);
+    text(&main, &key(1)).is_some_and(|it| it == "crew again") && main.conflict_count() == 0
+}
+
+#[test]
+fn it_merges_when_the_depots_meet() {
+    let (fleet, second) = hand_over_and_vanish();
+    let _served = serve(&second, &[&fleet.served.address]);
+    eventually("both have merged it", || has_merged_it(&second) && has_merged_it(&fleet.depot));
+}
+
+#[test]
+fn it_merges_on_what_it_had_surely_seen_once_the_other_depot_is_revoked() {
+    let (fleet, second) = hand_over_and_vanish();
+    second.revoke(fleet.depot.name()).unwrap();
+    let _served = serve(&second, &[]);
+    eventually("it has merged", || has_merged_it(&second));
+    second.integrate().unwrap();
+    assert_eq!(SURE_SIGHTS.keys(&second.session().unwrap()).unwrap(), []);
+}
+
+#[test]
+fn it_gets_no_footing_however_long_a_split_lasts() {
+    let (fleet, second) = hand_over_and_vanish();
+    // A depot that hears of the commits from another knows nothing of what they had seen.
+    let (session, mut batch) = (second.session().unwrap(), larch_store::Batch::default());
+    for id in INBOX.keys(&session).unwrap() {
+        let held = crate::replica::held(&session, id).unwrap();
+        crate::replica::commits::Commits::store(
+            &mut batch,
+            &crate::history::HeldCommit { arrived: 0, ..held },
+        );
+        SURE_SIGHTS.forged().remove(&mut batch, &id);
+    }
+    session.commit(batch).unwrap();
+    second.integrate().unwrap();
+    assert_eq!(second.status().unwrap().waiting.len(), 2);
+    let _served = serve(&second, &[&fleet.served.address]);
+    eventually("it has merged", || has_merged_it(&second));
+}
+
+#[test]
+fn a_ledger_is_rebuilt_without_the_depot_that_gave_it() {
+    let Split { fleet, second, tablet } = split();
+    let [first_van, second_van] = ["van-1", "van-2"].map(|name| fleet.van(name));
+    let before = current(&fleet.depot.session().unwrap()).unwrap().mainline;
+    // The second depot merges the same commits in the other order, so it never has the mainline between them.
+    let ids: [CommitId; 2] = [(&first_van, 1), (&second_van, 2)]
+        .map(|(van, at)| commit_edit(&home(van), Edit::put(key(at), "van")));
+    let mut bundles = [Vec::new(), Vec::new()];
+    for (van, bundle) in [&second_van, &first_van].into_iter().zip(&mut bundles) {
+        van.write_bundle(&crate::bundle::Scope::Commits, bundle).unwrap();
+    }
+    bundles.iter().for_each(|bundle| _ = second.apply_bundle(&bundle[..]).unwrap());
+    fleet.sync(&first_van);
+    fleet.sync(&tablet);
+    let between = current(&fleet.depot.session().unwrap()).unwrap().mainline.ledger;
+    assert!(!LEDGERS.has(&second.session().unwrap(), &between.hash()).unwrap());
+    commit_edit(&home(&tablet), Edit::put(key(1), "crew again"));
+
+    // The first depot says what it is about to merge, and is then lost.
+    let served = serve(&second, &[]);
+    let first = Rogue::connect(&fleet.depot, &served.address);
+    let (ledgers, commits_after) = ([before.ledger.hash(), between.hash()], between.len());
+    let intent = Intent { from: before.id(), commits: vec![ids[0]], commits_after, ledgers };
+    first.say(News { intents: vec![intent], ..News::default() });
+    eventually("it is rebuilt", || LEDGERS.has(&second.session().unwrap(), &between.hash()).unwrap());
+    drop(first);
+
+    assert_eq!(tablet.sync(&served.address).unwrap().commits_stuck, 0);
+    assert!(has_merged_it(&second));
+}
