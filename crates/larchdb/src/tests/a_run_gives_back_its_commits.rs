@@ -121,8 +121,12 @@ fn damage_gives_errors_and_no_other_commit() {
         for seed in 0..seeds {
             let damaged = mutate(&mut ChaCha8Rng::seed_from_u64(seed), &sound);
             let read = decode(&damaged).and_then(|run| unpack(&fleet.depot, &session, &common, run));
-            let mut passed = read.unwrap_or_default().into_iter().flatten();
-            assert!(passed.all(|read| some.iter().any(|sent| is_same(&read, sent))), "seed {seed}");
+            for read in read.unwrap_or_default().into_iter().flatten() {
+                assert!(
+                    some.iter().any(|sent| is_same(&read, sent)),
+                    "seed {seed}: {read:?} is not in {some:?}"
+                );
+            }
         }
     }
 }

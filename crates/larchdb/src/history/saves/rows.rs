@@ -153,6 +153,10 @@ impl Saves {
         }
         let (count, unlisted) = (self.count(nodes)?, self.unlisted(nodes)?);
         let (mut entries, mut is_sound) = (u64::from(unlisted > 0), unlisted < count);
+        // The digest has no numbers of saves, so they must be 0, 1, 2 and so on.
+        let last_time =
+            self.log.range(nodes, KeyRange::prefix(&[Kind::Time as u8])).next_back().transpose()?;
+        is_sound &= last_time.is_none_or(|(name, _)| name == Kind::Time.name(count - 1));
         for item in self.headings(nodes) {
             let (_, Heading { note, .. }) = item?;
             entries += 1 + u64::from(note.is_some());
