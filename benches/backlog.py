@@ -1,7 +1,7 @@
-"""The bytes that deliver a backlog of small commits: `python -m benches.backlog LARCH MODEL_ROWS SCRATCH [KIND]`.
+"""The bytes that deliver many small commits: `python -m benches.backlog LARCH MODEL_ROWS SCRATCH [KIND]`.
 
-MODEL_ROWS is the example of `larch-workload` with that name. A crew edits 1,267 of 200,000 records, in no order of
-keys, and commits after every 8. Links count both ways, with the handshake.
+MODEL_ROWS is the example of `larch-workload` with that name. A crew edits 1,267 of 200,000 records,
+in no order of keys, and commits after every 8. The bytes of a link include its handshake.
 """
 
 import json
