@@ -190,7 +190,7 @@ That build synced the disk once for a save. 0.2 [syncs twice](../docs/design/sto
 
 ### Single saves
 
-A million [reference parcels](../docs/evidence/fleet-runner.md#workloads). Each save changes one key, and each run takes about a second.
+A million [reference parcels](../testing/fleet/README.md#workloads). Each save changes one key, and each run takes about a second.
 
 | | Larch | 0.1 | Peer | Larch over the peer | Aim |
 |---|---|---|---|---|---|

@@ -1,6 +1,6 @@
 # Nights of the first release
 
-These figures are of builds up to 0.1. [The stand-in fleet](../docs/evidence/fleet-runner.md) defines them. The smaller nights ran on one machine, and the nights of parcels on many.
+These figures are of builds up to 0.1. [The stand-in fleet](../testing/fleet/README.md) defines them. The smaller nights ran on one machine, and the nights of parcels on many.
 
 ## Smaller nights
 

@@ -1,7 +1,7 @@
 # What the simulator found
 
 Sync had passed a handful of tests over real sockets. We did not know whether it survived faults, so we built a seeded
-simulator around the production code ([docs/design/simulator.md](../docs/design/simulator.md)). Of its first 200 seeds, 6 failed.
+simulator around the production code ([docs/design/simulator.md](../testing/simulator/README.md)). Of its first 200 seeds, 6 failed.
 
 ## Design
 
