@@ -48,3 +48,29 @@ Runs with devices write each value once, and judge the end from what each crew s
 
 The first rules were wrong twice: a restored copy sends its saves as joins, which can bring back a replaced value, and leaves the key's absence as a side.
 Those are excused only for what a restored machine wrote. The search then found [V1](bugs/V1-a-device-waited-for-a-depot-that-could-not-catch-up.md).
+
+## The whole fleet of devices
+
+### 20,000 devices beside 800 vans
+
+```sh
+larch-fleet plan ... --vans 800 --depots 8 --devices 20000 --device-edits 5 --device-keys 5000..200000 --van-links 2 \
+    --depot-round-trip 20..60 --round-trip 50..600 --congestion steady --keys 50000000 --edits 125 --joining 100 --join-over 120
+```
+
+The day is 20,700 commits with 200,000 edits to parcels, or 0.4% of the keys. The median device holds 7,900 keys, so areas are smaller than the 20,000 to a million that Larch is meant for.
+Depots have 8 cores, ten vans share three, and 333 devices share four. The columns are one fleet's two nights, at about 019ddf1b, built with no link-time optimisation.
+
+| | No fault | The leader killed at 10 s for 120 s | Aim |
+|---|--:|--:|--:|
+| Last edit in mainline, s | 75 | 57 | |
+| A device after that: 99th percentile, worst, s | **79**, 80 | **36**, 37 | 30 |
+| The median device's bytes up and down, KB | 3.4, 4.0 | 3.4, 4.1 | |
+| Its bytes beyond 3 KB, over one direct delta | **3.5** | **3.3** | 1.2 |
+| A device's peak memory (worst), MB | 68 | 67 | 256 |
+| 100 new devices' first copies, beyond what their bytes need: median, 99th percentile, s | **12**, **65** | | 10 |
+| A van's night: median, 99th percentile, s | 96, 140 | 95, 128 | |
+| The busiest depot's processor, s, and peak memory, GB | 575, 3.1 | 430, 2.9 | |
+
+Bold figures miss their aims. The depots set the time: they took in about 280 to 360 commits a second. In the first night one of them fell a minute behind the rest, with its vans and devices.
+These nights are older than the change that makes [followers keep up](a-rush-of-commits.md#a-rush-of-small-commits-measured).

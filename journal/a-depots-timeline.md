@@ -39,7 +39,7 @@ The first row is of 300 million keys. The others are of 160 million and 640,000 
 
 ## At full size
 
-The runs above led us to expect 16 s at 300 million keys. [Three runs](../docs/evidence/depot-costs.md#a-day-on-32-cores) gave 20.0, 21.9 and 28.6, on a machine whose disk was a fifth slower, with stores that 0.2 had made.
+The runs above led us to expect 16 s at 300 million keys. [Three runs](#a-day-on-32-cores) gave 20.0, 21.9 and 28.6, on a machine whose disk was a fifth slower, with stores that 0.2 had made.
 The slowest made ten steps, and its processors waited longest for the host. We took no timeline of it. A depot counts as swamped only while every core has a commit to decode, so commits that arrive more slowly would explain it.
 
 ## What is left
@@ -78,3 +78,71 @@ We had two guesses about the day of ten steps. Both were built, timed in turn wi
 
 The second fleet did make ten steps. In two timelines of it, the depot spent under a third of the night on merging. Its commits came more slowly than it could merge them, and its vans kept up, so steps followed the arrivals.
 That is what the pacing is meant to do, since waiting would leave the links idle. The benchmark's 120 crews share two cores, so the same may have happened there, but that is not shown.
+
+## What a night cost a depot
+
+A depot decodes each crew's commit, merges many of them as one [step](../docs/design/sync.md#which-depot-merges), and encodes that step for the vans.
+Decoding reads each edit's leaf from the disk. The merge takes it from the page cache, and hands the encoder all that it needs from it.
+Only four commits read at a time, which keeps the disk busy and finishes the first soonest. A large commit is decoded while it uploads, a block of about 16,000 edits at a time.
+
+### Each edit, cold
+
+This is the [scale model](figures-of-earlier-builds.md#what-a-night-costs-a-van), with 10 million parcels, one night in four steps, and four threads. The figures are for one edit, from three
+alternating runs of 0.1 and 52e6868 on a busy AMD EPYC virtual machine. The first pair ran when it was busiest.
+
+| | 0.1 | Now |
+|---|---|---|
+| Processor, µs | 136, 99, 102 | 122, 93, 95 |
+| Reads; KB read; KB written | 1.22; 8.9; 3.6 | 0.99; 9.0; 3.6 |
+| A collection afterwards: processor, µs | 8.0, 6.6, 6.9 | 4.3, 3.0, 3.1 |
+
+The aim of 90 µs is narrowly missed. About a third of the time is the delta's model, which runs once to decode and once to encode.
+
+```sh
+sudo benches/scripts/scale_model.py --depot target/release/examples/model_rows /var/tmp target/release/larch
+```
+
+### A day on 32 cores
+
+120 crews bring 10,000 edits each, all at once, to a depot with 300 million parcels and a cold page cache, which has room for them all. The time runs from the depot's start to its last published step.
+The runs and the command are those of [a van's night](figures-of-earlier-builds.md#what-a-night-costs-a-van).
+
+| | 0.2 | Now |
+|---|---|---|
+| 1.2 million edits, s | 26.2, 36.7, 31.2 | 25.2, 28.0, 18.2 |
+| What the disk needs for their reads alone, s | 13.7, 13.3, 11.8 | 18.5, 13.3, 13.9 |
+| *Projected* for 8 million edits, s | 175 to 245 | 121 to 187 |
+| Processor for each edit, µs | 186, 216, 213 | 207, 219, 152 |
+| Cores busy | 8.5, 7.1, 8.2 | 9.9, 9.4, 10.0 |
+| KB read; KB written, for each edit | 5.9; 4.1 to 4.4 | 6.0 to 6.2; 2.8 to 3.4 |
+| Peak memory, MiB | 2,055 to 2,234 | 2,835 to 2,980 |
+
+**The aims of 60 s and 60 µs are missed.** By the medians a depot is 1.2 times as fast as 0.2's, and the aim was three times. Three links take about 190 s to carry the day.
+Held to 8 GiB with its page cache, which is about a third of its data, it took 26.2 s in one run.
+
+Other shapes had one run each. A cell is 0.2, then now.
+
+| | Text | WKB | GeoJSON features | XML titles |
+|---|---|---|---|---|
+| Seconds | 6.7, 6.5 | 6.4, 4.7 | 2.4, 2.2 | 2.1, 2.6 |
+| Processor for each edit, µs | 237, 227 | 168, 168 | 351, 280 | 265, 330 |
+
+Most of the time goes on reading one leaf for each edit. The disk's row allows 1.2 reads an edit, at the rate of random reads that it gave just before each run.
+The processor's figure includes serving the 120 crews, and any joining of steps afterwards. `--timeline` prints the depot's log and its load as the night goes.
+
+### The start and end of a night
+
+A night is longer than its bytes need. Vans connect and upload, the depot decodes and merges one commit, and at the end each van applies its last block.
+This is the worst of six vans at 50 ms, with 52e6868 on the same idle machine.
+
+| Links | Night, s | Its bytes need, s | Beyond that, s |
+|---|--:|--:|--:|
+| One (one run) | 5.95 | 3.5 | 2.4 |
+| Three (two runs) | 6.07, 5.98 | 1.15 | 4.9, 4.8 |
+
+The aim of 3 s is met on one link and missed on three. A van first measures its depot's link alone, and so short a night is nearly over before [its neighbours join in](../docs/design/pieces.md).
+A depot with a hundred vans and a cold cache is also later with its first steps, as the section above shows.
+
+```sh
+larch-fleet --vans 6 --keys 2000000 --edits 10000 --congestion steady --van-links 2
+```

@@ -34,3 +34,52 @@ Two ways to become full with local branches or tags were weighed, and neither wa
 
 - *Fetch each one's whole mainline.* At two billion keys, one night's difference touches millions of leaves, so a tag of a few days would cost much of a second clone.
 - *Let a full van keep slices under them.* That costs no bytes, and is the one to build. But sealing, comparing ledgers and repair on a full van would all have to know of slices.
+
+## What a device cost, before pushes
+
+These figures are of one [device](../docs/reference/devices.md), or a few dozen. [Capacity](../docs/evidence/night.md) has thousands. Records are the reference parcels, links are 2 Mbit/s at 200 ms,
+and bytes are counted both ways, with TLS and the handshake. Everything ran on four cores of an overloaded machine, so times are poor.
+
+### One device of 100,000 keys
+
+`python -m benches.devices LARCH MODEL_ROWS SCRATCH 2000000`, one run. A day edits 0.4% of the keys. In SQLite each field has its own column.
+
+| | Larch | Beside it | Aim |
+|---|--:|---|---|
+| First copy | 3.97 MB, in 17 s | SQLite with `zstd -19`: 6.11 MB | 0.7 of that, in 30 s |
+| A day, with 368 edits in its keys | 8.0 KB | pygeodiff with `zstd -19`, and no transport: 21.0 KB | |
+| 396 edits, with ten times as many elsewhere as before | 8.4 KB | | No more for each edit |
+| 30 days at once | 184 KB | | Under a first copy |
+| A day of 394 edits from a van, with its proof | **53 KB** | | About 28 KB |
+| An idle minute | 135 B | | 150 B |
+| A minute with ten steps that miss its keys | 135 B | | As if idle |
+
+A clone of a million parcels over loopback, on one core, peaks at 173 to 179 MiB in three runs. The aim is 256 MB.
+
+### A night of 40
+
+```sh
+larch-fleet --vans 2 --depots 2 --keys 4000000 --edits 7600 --congestion steady \
+    --devices 40 --device-homes 1 --joining 4 --join-over 10 --seed 1
+```
+
+Areas hold 20,000 to 850,000 keys, in up to 100 ranges. Each device makes 20 edits. [The runner's page](../testing/fleet/README.md#devices) explains the rows.
+
+| | Seed 1 | Seed 2 | Seed 3 | Aim |
+|---|--:|--:|--:|--:|
+| Over direct: median, worst | 1.07, **1.32** | **1.27**, **1.68** | 1.14, **1.47** | 1.2 |
+| The median's bytes up and down, KB | 2.0, 3.7 | 2.0, 4.1 | 2.1, 4.1 | |
+| The worst after the last edit, s | 3.2 | 7.6 | 4.7 | 30 |
+| The worst first copy, beyond what its bytes need, s | 5.1 | **10.1** | 6.1 | 10 |
+| The worst peak memory while served, MB | 59 | 49 | 52 | 256 |
+
+A longer night has more rounds, and each costs a few hundred bytes.
+
+### Widening, measured
+
+`python -m benches.devices LARCH MODEL_ROWS SCRATCH`, one run, with a million keys and no night meanwhile.
+
+| | A clone | `clone --first`, until it is full | Ratio | Aim |
+|---|--:|--:|--:|--:|
+| Bytes on the link | 39.6 MB | 39.4 MB | 0.99 | 1.15 |
+| Bytes written | 123 MB | 145 MB | **1.18** | 1.15 |

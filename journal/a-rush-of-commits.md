@@ -50,5 +50,22 @@ Keeping a small commit's blocks in memory, to pass them on without encoding them
 
 ## Both together
 
-[The final runs](../docs/evidence/depot-costs.md#a-rush-of-small-commits) alternated with 7c3b8951, whose worst follower lagged 13.9, 20.9 and 11.5 s. Its last depot was done after 28.0, 45.9 and 36.1 s.
+[The final runs](#a-rush-of-small-commits-measured) alternated with 7c3b8951, whose worst follower lagged 13.9, 20.9 and 11.5 s. Its last depot was done after 28.0, 45.9 and 36.1 s.
 So the lag is gone, but the gain in total time is within the noise of that machine.
+
+## The final runs
+
+### A rush of small commits, measured
+
+```sh
+benches/rush.py /var/tmp/rush prepare night
+```
+
+40 vans bring 200 commits each to four depots at once. A follower's *lag* is the longest time by which it came after the first depot to some number of commits.
+These are three runs of 57be9e16. All replicas shared six cores, on a machine whose load was 230 to 290.
+
+| | |
+|---|---|
+| The worst follower's lag, s | 0.8, 0.5, 0.9 |
+| Until the last depot has every commit, s | 32.6, 32.2, 26.0 |
+| The busiest depot's processor for each commit, ms | 3.1, 3.1, 2.6 |

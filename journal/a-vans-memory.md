@@ -47,3 +47,24 @@ its commands, on all 32 cores. The size of the store had nothing to do with it.
 
 An idle store now has the pool's threads free their zstd contexts and their epoch's garbage. What is left grows by about 0.3 MB a thread,
 and rayon's global pool cannot end its threads. Unmapping the program's own pages would meet the aim on paper and free nothing, so it was not done.
+
+## Peaks in 0.2
+
+### Large values, measured
+
+A van's peak memory on four cores, by `/usr/bin/time`, in one run each of 0.2. The values are repetitive text unless a row says otherwise.
+All but the row of 100 million keys were run with the allocator's wait at 1 s, as on a depot, which takes somewhat more.
+
+| Data | Import | Send | Learn | Merge or cherry-pick |
+|---|--:|--:|--:|--:|
+| 20 values of 64 MiB, each in conflict with a small one | 233 MiB | 590 MiB | 412 MiB | 248 MiB |
+| 12 values of 64 MiB, each rewritten by two vans | 242 | 729 | 524 | |
+| 6 random values of 64 MiB, rewritten | 467 | 782 | 337 | |
+| 20 commits of one 64 MiB value each | | 544 | | 220 |
+| 130,000 values of 4 KB, each in conflict with a small one | 310 | 896 | 657 | |
+| 100,000 values of 4 KB, among 100 million keys | 436 | 946 | | |
+| 64 MiB values of zeros, as JSON escapes | 967 | | | |
+
+`get`, `conflicts` and Rust's `stored_conflicts` read a conflict's sides one at a time. Whatever changes or compares one holds it whole,
+and so do HTTP's JSON answers and Python. A van that overwrote a conflict with 18 sides of 64 MiB took 1,323 MiB to send that; only learning
+it took 388. A key's `history`, and a merge of its fields, likewise hold all the values that they cover.

@@ -51,3 +51,27 @@ Past 3 the link gains nothing, and a real queue, unlike the relay's short one, w
 - A van that had only fetched took itself for one with no attachments, and did not ask about purges.
 - The first timing of a note measured the van's own budget for sealing, and not the link. The script now commits each note.
 - One more `select!` around a link's conversation overflowed the stack of unoptimised builds. That future is now boxed.
+
+## Attachments, measured
+
+`benches/scripts/time_attachments.py` sends ten photos of 2 MB over the [fleet runner's](../testing/fleet/README.md) 2 Mbit/s relay. The share of the link counts only
+the photos' own bytes, from the first command to the last, so packet headers leave at most 0.96. These are single runs on a loaded machine.
+
+| Round trip, and loss | Share of the link, up | Down | A committed note reaches mainline in | The same during the upload: median, and worst of 8 |
+|---|--:|--:|--:|--:|
+| 50 ms | 0.94 | 0.95 | 0.3 s | 1.0 s, 1.1 s |
+| 200 ms, 0.5% | 0.91 | 0.93 | 0.5 s | 1.3 s, 1.5 s |
+| 600 ms, 1% | 0.86 | 0.88 | 1.1 s | 2.7 s, 3.8 s |
+
+In its night, six vans on those paths each send 2 MB of edits, and take the others'. That took 57 to 58 s, and with ten photos a crew
+0.995 to 1.022 times as long (three pairs of runs).
+
+On the same machine, with the file in the system's cache. `dd` copies 1 GB durably there in 0.6 s.
+
+| | Attach 2 MB | Read it | Attach 1 GB | Read it |
+|---|--:|--:|--:|--:|
+| Command line | 25 ms | 15 ms | 1.6 s | 0.6 s |
+| Python | 15 ms | 2 ms | 1.8 s | 0.6 s |
+| HTTP | 14 ms | 4 ms | 2.6 s | 1.1 s |
+
+Over the loopback interface 1 GB reaches a depot in 6.9 s, and is fetched in 6.1 s. Attaching 4.4 GB takes 35 MB of memory.

@@ -103,3 +103,23 @@ and collects only if that dropped a mainline, or if it has written much more tha
 so it collects anyway when the store has doubled, when the disk is filling, and once a week.
 
 Every collection also diffed each bulk save in the undo log, only to find again that it was too large to trim. The log now records that.
+
+## Times against 0.1
+
+### Collection, after ten nights
+
+A collection walks the inner nodes of every version that is kept, so its work follows what stays. A serving depot therefore skips it until old versions
+have been dropped or other garbage is likely. These are ranges of three alternating runs of 0.1 and 52e6868, with 4 million keys (about 860 MB) and a cold page cache, on a busy machine.
+
+| | 0.1 | Now |
+|---|--:|--:|
+| `gc` with nothing to free: processor, s | 0.7 to 0.9 | 0.5 |
+| The first `gc` after a save of 2 million records | 6.4 to 6.9 | 6.0 to 6.7 |
+| The next `gc` | 6.0 to 8.9 | 0.5 to 0.6 |
+| One that then frees about 300 MB of old versions | 5.8 to 8.6 | 0.3 |
+| `verify`: seconds on the clock | 5.7 to 8.1 | 2.2 to 2.6 |
+| `backup` | 9.5 to 13.8 | 4.1 to 4.3 |
+
+```sh
+benches/scripts/time_upkeep.sh target/release/examples/model_rows /var/tmp target/release/larch 4000000
+```

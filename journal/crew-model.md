@@ -231,3 +231,37 @@ At `86d7d1a` one of 100,000 more failed, seed 6098752, through a fault of the mo
 Two more faults of the model showed in later searches, at seeds 8015342 and 9014464, and are mended. The 10,000 from 9100000 then passed.
 On `e7d3cb9`, which guessed a file's export, 880 of the first 3,000 seeds go wrong, with refusals left unjudged. `src/office/known.rs` has a short history for each of 13 ways in
 which that build lost work.
+
+## Searches of fresh seeds
+
+Each row is of seeds that had guided no fix. The last row of the first table is of 0.3.0.
+
+### The crew model
+
+The aim is 100,000 [histories](../testing/model/README.md) on one build with no lost or revived value. **It is missed:** three of the 100,000 on 0.3.0 report a lost value, and none a revived one.
+Each row ran with Larch's fixes for the rows above it.
+
+```sh
+cargo run --release -p larch-model -- --from 147000000 --seeds 10000
+```
+
+| From seed | Histories | Faults of Larch | [False alarms](bugs/S114-faults-of-the-model.md) |
+|--:|--:|---|--:|
+| 141000000 | 16,000 | [A value was lost](bugs/S113-a-write-buries-what-a-copy-brought-back.md) after a revert on a copied disk | 2 |
+| 143000000 | 13,000 | [A van showed a wrong side](bugs/S111-a-repeated-row-changes-a-shown-side.md) until it synced | 1 |
+| 145000000 | 36,000 | [A needless conflict](bugs/S115-a-buried-guess-restates-every-field.md) | 3 |
+| 146000000 | 17,000 | [An imported row was lost](bugs/S116-an-unproven-row-repeats-a-guess.md) on a provisional key | 3 |
+| 147000000 | 10,000 | None | 2 |
+| 150000000, 150100000 and so on, 5,000 from each | 100,000 | [Three lost values and a needless conflict](bugs/S160-what-the-releases-searches-found.md), not traced | not known |
+
+Smaller searches of the next release found no lost or revived value. The search of 100,000 has not been repeated.
+
+| Options | From seed | Histories | Failures |
+|---|--:|--:|---|
+| None | 701000000 | 3,000 | None |
+| `--with fields,write-offs` | 730000000 | 1,500 | In seed 730001092, a depot [refuses a date](../docs/known-issues.md#long-histories) after running beside its copy |
+| `--with images,snapshots,twins,backups` | 9200000 | 1,500 | None |
+| `--devices` | 700000000 | 3,000 | None |
+| `--review` | 710000000 | 5,000 | None |
+
+A history takes about a quarter of a second of one core.

@@ -1,6 +1,6 @@
 # What the second model gained over 0.1
 
-[Deltas, measured](../docs/evidence/deltas.md) has the workloads and the method. These are the bytes of one change:
+[Deltas, measured](delta-model.md#deltas-measured) has the workloads and the method. These are the bytes of one change:
 
 | Bytes | zpaq | Larch 0.1 | Now | Now, over 0.1 |
 |---|--:|--:|--:|--:|

@@ -1,6 +1,6 @@
 # Figures of earlier builds
 
-These stood in the docs of 0.2, and were not measured again for 0.3.0 in this form. Each part names its build. *Now* means that build.
+These stood in the docs of 0.2 or 0.3, and were not measured again in this form. *Now* means the build that a part names. A part that names none is of a build before stored format 3.
 
 ## A van's night
 
@@ -117,7 +117,7 @@ taskset -c 0-7 benches/scripts/time_sync.py target/release/examples/load_workloa
 ## At 100 million keys
 
 `benches/run scale scale-cli` made 7.8 GB on disk, at be7654a, on four cores of the same machine. Builds and tests shared its disk, and at times those
-cores too, except in the last run of each kind. [Scale](../docs/evidence/scale.md) goes on to larger data.
+cores too, except in the last run of each kind. [Scale](#scale-up-to-03) goes on to larger data.
 
 *Cold* means that `posix_fadvise` drops the replica's files from the page cache before the operation and every 200 ms during it.
 *In 2 GiB* is the warm operation inside a memory cgroup of that size, which counts the page cache, so the data really is larger than
@@ -283,3 +283,294 @@ taskset -c 0-3 cargo bench -p larch-store -- 5000000 nights records
 | Taking a session | 0.11 µs |
 | Opening a store of 2 million records, warm | 1.8 ms (1.4 to 10.7) |
 | Committing a new record to it | 0.17 ms; 39 ms at worst, for the commit that folds |
+
+## Scale, up to 0.3
+
+### What a night costs a van
+
+Here 120 crews bring 10,000 scattered edits each to 300 million parcels (23 GB), over loopback. A depot merges them, and a van then takes its steps from a cold cache.
+The van has four cores, 1.25 GiB and a fiftieth of its store as memory, and a disk capped at 80,000 reads and 500 MB read a second. Its writes are not capped, and the store is fresh.
+
+| | 0.2 | Now | Aim |
+|---|---|---|--:|
+| Steps | 10, 11, 11 | 5, 5, 4 | |
+| 1.2 million edits, s | 39.4, 39.6, 38.9 | 30.7, 22.7, 18.6 | |
+| *Projected* for 8 million edits, s | 259 to 264 | 124 to 205 | 120 |
+| Processor for each edit, µs | 86, 89, 87 | 74, 56, 46 | 35 |
+| KB read; KB written | 7.3 to 7.7; 3.9 | 4.4 to 4.6; 2.6 to 3.0 | |
+| Peak memory, MiB | 985 to 1,010 | 625 to 686 | 1,280 |
+
+**The aims for time and processor are missed.** By the medians a van is 1.7 times as fast as 0.2's, and the aim was 2.5 times. Each step rewrites most inner nodes, so the count of steps matters too.
+
+These are three alternating runs of cadec05 and 1b5a9935, on a virtual machine with 32 AMD EPYC cores that ran nothing else. Its host was shared, and held up 0.2's first run and this build's first two.
+
+Other shapes had one run each, in the first of those rounds. Each cell is 0.2, then now. Nothing was tuned to the shapes in italics. The aim of half of 0.2's processor is missed on all.
+
+| Shape | Keys | Seconds | µs an edit | Peak memory, MiB |
+|---|--:|---|---|---|
+| Text | 20 million | 4.4, 3.7 | 103, 100 | 606, 355 |
+| WKB | 20 million | 6.0, 2.8 | 108, 77 | 518, 397 |
+| *GeoJSON features* | 10 million | 4.5, 2.2 | 168, 118 | 424, 272 |
+| *XML titles* | 10 million | 2.8, 2.3 | 128, 121 | 394, 284 |
+
+The command was `sudo benches/nights DIR prepare depot van`, in a checkout of 1b5a9935. To measure a current build, use [the benchmark of the whole night](../docs/evidence/whole-night.md).
+
+#### Bytes written, with collection
+
+A fresh store has nothing to collect. So these figures are from a scale model that has been through 25 nights, each of which changed 0.4% of its keys.
+The van then takes four more, in four steps each, and collects after each night. The bytes are the kernel's counts, from one run.
+
+| KB written for each edit | Keys | The night | Its collection | Both; the aim is 4 |
+|---|--:|--:|--:|--:|
+| Parcels | 5 million | 3.4 | 2.3 | **5.7** |
+| Text | 4 million | 4.3 | 3.4 | **7.7** |
+| WKB | 4 million | 5.2 | 4.7 | **10.0** |
+| *GeoJSON features* | 2.5 million | 3.8 | 3.3 | **7.1** |
+| *XML titles* | 2.5 million | 3.9 | 3.2 | **7.1** |
+
+**The aim is missed.** Scattered edits kill leaves evenly in all segments, so a collection must copy live leaves to free any room. Copying less would take a larger disk.
+The parcels take 1.45 times a fresh clone's room after a collection, and 1.63 times at the peak.
+
+```sh
+sudo apt install faketime
+sudo benches/scripts/scale_model.py --keys 5000000 --age 25 --nights 4 target/release/examples/model_rows /var/tmp target/release/larch
+```
+
+#### A crew during the night
+
+A serving van with 10 million parcels took 100,000 edits, while a crew ran `larch get` and `larch put` in turn. The slowest of 87 `get`s took 27 ms, and the slowest `put` 31.
+The aim is 100. This is one run, on four cores of a busy machine.
+
+```sh
+sudo benches/scripts/nights_under_serve.py --percent 1 --nights 1 --lull 0 target/release/examples/model_rows /var/tmp target/release/larch
+```
+
+### From a million keys to two billion
+
+These figures are of Larch 0.1, and have not been measured again.
+
+One crew's day of 10,000 scattered edits goes from a van to a depot, and on to a second van. Bytes, time
+and memory follow the edits and not the data. Values have 4 bytes, so that two billion keys fit the disk.
+
+| Keys | 1 million | 10 million | 100 million | 2 billion |
+|---|--:|--:|--:|--:|
+| On disk, MiB | 9 | 77 | 655 | 13,002 |
+| Streaming import | 0.17 s, 59 MiB | 1.3 s, 63 MiB | 12 s, 156 MiB | 239 s, 447 MiB |
+| `clone --seed` | 0.03 s | 0.04 s | 0.15 s | 2.3 s |
+| Open and print the root | 4 ms | 3 ms | 4 ms | 3 ms |
+| Save the day | 0.05 s, 39 MiB | 0.09 s, 49 MiB | 0.23 s, 101 MiB | 0.50 s, 184 MiB |
+| Send it, and wait for mainline | 0.18 s, 54 MiB | 0.27 s, 67 MiB | 0.48 s, 160 MiB | 0.73 s, 268 MiB |
+| its bytes, both ways | 21,282 | 25,459 | 29,626 | 35,039 |
+| Receive it on the second van | 0.08 s, 53 MiB | 0.15 s, 64 MiB | 0.25 s, 116 MiB | 0.48 s, 190 MiB |
+| its bytes, both ways | 20,665 | 24,841 | 29,008 | 34,624 |
+| The depot's peak memory | 62 MiB | 67 MiB | 125 MiB | 191 MiB |
+| `gc` on the second van | 0.01 s, 14 MiB | 0.03 s, 16 MiB | 0.23 s, 20 MiB | 1.8 s, 36 MiB |
+
+Each tenfold in keys adds 3.3 bits an edit, which is the information in saying which key it was.
+
+This is one run of 37ecd70 over loopback, on four cores of an AMD EPYC virtual machine whose other cores were busy. Memory is each process's
+peak, segments are dropped from the page cache before each command, and bytes are the program's own count, with TLS.
+
+```sh
+cargo build --release --bins --example load_workload
+taskset -c 0-3 benches/scripts/day_at_scale.sh target/release/larch target/release/examples/load_workload \
+    /var/tmp 1000000 10000000 100000000 2000000000
+```
+
+## Crews' and operators' work
+
+These are the costs of [searches](../docs/reference/finding.md), [working copies](../docs/reference/working-copies.md), [review](../docs/reference/review.md) and [the status page](../docs/reference/status-page.md).
+The records are generated parcels, and the machine is a virtual one with 32 cores.
+*Loaded* means four of those cores, shared with other work at a load of 80 to 290, and a build without link-time optimisation.
+
+### Searching
+
+Each time is the median and the 99th percentile of 300 searches from Rust, in milliseconds, on the idle machine.
+*Cold* means that the page cache is dropped before each search, and *fresh* that the replica has also just been opened. The host may have cached the disk.
+
+| | 300 million keys that follow streets | 30 million random keys | Aim |
+|---|---|---|---|
+| A point: cold | 1.4; 3.2 | 0.8; 1.6 | 2; 5 |
+| fresh | 3.7; 6.4 | 2.7; 3.8 | |
+| warm | 0.07; 0.15 | 0.06; 0.12 | |
+| A box of 400 parcels, cold | 6.4; 10 | 61; 86 | |
+| A field, cold | 2.4; 5.5 | 1.6; 4.3 | |
+| The index of places, in bytes a key | 0.55 | 6.5 | 1 |
+| The index of a field | 4.7 | 4.4 | 6 |
+
+```sh
+cargo build --release --bin larch --example time_search
+search=target/release/examples/time_search
+$search /var/tmp/lots streets 300000000 && $search /var/tmp/lots streets 300000000    # loads, and then times
+```
+
+These are single loaded runs of `larch index add` on 20 million keys that follow streets. `RAYON_NUM_THREADS` set the threads.
+
+| Index | Threads | Peak memory, MB | Processor seconds |
+|---|--:|--:|--:|
+| Places, whose aim is 256 MB | 4 | 104 | 25 |
+| Places | 32 | 169 | 27 |
+| A field | 32 | 453 | 82 |
+| A field, over 4 million of the keys | 4 | 168 | 15 |
+
+### What they add to the night
+
+Each figure is from one loaded night under `perf record --call-graph dwarf`, with those 20 million keys. It is the samples whose stacks pass through the feature's code, as a share of all the others.
+
+| Feature | Process | The night | Three nights | Aim |
+|---|---|---|---|---|
+| An index of places | A van's `sync` | 80,000 scattered edits, of which one in five moves a corner | 1.1%, 1.2%, 1.3% | 3% |
+| Review, with the default policy | A depot's `serve` | One crew's 10,000 edits, in 50 commits | 0.5%, 0.2%, 0.6% | 0 |
+
+An index of a field parses each edited record twice, so it costs more. That has not been measured.
+
+### Working copies
+
+These are loaded runs with a million parcels of six fields and 4 to 12 corners. `python benches/working_copies.py LARCH SCRATCH_FOLDER` runs the same jobs.
+
+| Job | Seconds | Aim |
+|---|---|---|
+| `checkout` | 11.8, 10.4, 11.5, 11.0 | Half of ogr2ogr's |
+| `ogr2ogr` copies the same features from a GeoPackage | 14.2, 18.0, 16.6, 15.7 | |
+| `checkin` of 100 edits | 0.15, 0.21, 0.16 | 0.2 |
+| `checkin` when the triggers are gone, as after a program has rewritten the layer | 29, 29, 25 | |
+
+So a checkout is 1.2 to 1.7 times as fast as ogr2ogr, and misses its aim. It takes more processor time than ogr2ogr, 17 to 22 s against 13 to 17, and is ahead only by using several cores.
+
+### The four interfaces
+
+These are milliseconds on a running depot, from one loaded run of `python benches/crews_work.py SCRATCH_FOLDER FEATURES`. Each cell is for 1,000 features, and then for 100,000.
+The conflicts, and each commit that is held or reverted, cover a fifth of them. Differences of up to twice are within the noise.
+
+| Job | Rust | Python | HTTP | Command line |
+|---|--:|--:|--:|--:|
+| `index add place` | 120; 450 | 120; 380 | 120; 300 | 170; 330 |
+| Find a point | 0.08; 0.12 | 0.1; 0.2 | 0.9; 1.3 | 9; 14 |
+| Find a tenth, by box | 2.4; 210 | 2.4; 130 | 4; 130 | 17; 150 |
+| Find by a field, with no index | 3.2; 180 | 3.5; 180 | 5.8; 140 | 11; 180 |
+| `checkout` | 27; 1,200 | 27; 930 | 41; 920 | 31; 950 |
+| `checkin` of 100 edits | 62; 76 | 53; 65 | 87; 380 | 69; 79 |
+| `supersede` | 1.8; 3.3 | 2.6; 3.2 | 7.8; 4.9 | 14; 14 |
+| `conflicts` | 3.9; 130 | 3.2; 220 | 7.8; 190 | 17; 170 |
+| `conflicts --summary` | 2.6; 130 | 2.1; 99 | 6.6; 88 | 20; 94 |
+| `resolve` | 8; 480 | 8.3; 360 | 17; 270 | 25; 330 |
+| `held` | 2.9; 140 | 2.5; 140 | 12; 140 | 14; 130 |
+| `reject` | 16; 510 | 16; 550 | 14; 390 | 30; 440 |
+| `accept` | 17; 260 | 19; 220 | 13; 210 | 37; 320 |
+| `revert --author` | 53; 1,900 | 48; 1,700 | 37; 1,500 | 76; 2,400 |
+
+A check-in over HTTP grows with the file, since all of that travels both ways. A command pays about 10 ms to start.
+
+### The status page
+
+`cargo run --release --example crowded_depot DIR 20000 1000000` makes a depot with 20,012 members and a million conflicts. These are loaded times from `curl -w '%{time_total}'`. The aim is 100 ms.
+
+| Page | Median of 11, in ms | Slowest |
+|---|--:|--:|
+| Overview | 102 | 108 |
+| Vans | 87 | 106 |
+| Held work | 97 | 104 |
+| Conflicts | 100 | 115 |
+| Conflicts, with their counts | 128 | 145 |
+| Conflicts, by author and field | 116 | 138 |
+| One conflict | 91 | 102 |
+| `/metrics` | 95 | 139 |
+
+The first request after a start reads all 20,011 of tonight's commits, and took 358 ms. The first list of conflicts took 118 ms.
+The first count or filter by author, field or date reads every conflict, and took 2.7 s. Later ones read only those near a conflict that has changed.
+
+## The speed of each interface
+
+### The command line
+
+Whole commands on reference parcels of about 200 bytes, from `benches/scripts/time_program.sh ROWS`. These are
+ranges over three runs on 32 AMD EPYC cores that other work kept at a load of 40 to 60, with the files in the page cache.
+
+| Command | 10,000 keys | 5 million keys (1.14 GB) |
+|---|---|---|
+| `import`, rows in key order | 30 to 43 ms | 2.2 to 2.9 s |
+| `import`, shuffled | 33 to 41 ms | 3.4 to 4.2 s |
+| `export` | 14 to 21 ms | 0.7 to 1.1 s |
+| `export --format csv`, which reads twice | 16 to 27 ms | 1.9 to 2.6 s |
+| `scan` | 12 to 19 ms | 0.6 to 0.7 s |
+| `get` | 5 to 7 ms | 6 to 7 ms |
+| `put` | 10 to 12 ms | 10 to 35 ms |
+
+About 3 ms of each is the start of the process, so many single reads or saves are far quicker through the library.
+`scan` uses one core with `--reverse` or `-n`, or if its range has a conflict.
+
+### Python
+
+Medians of three runs on four cores of a busy AMD EPYC virtual machine, with records of about 200 bytes. Single runs often
+differ by a factor of two. Rust is built with mimalloc, as the program is; the package uses the system's allocator.
+
+```sh
+cargo build --release -p larchdb --example time_operations && python python/benchmarks/beside_rust.py 10000 5000000
+```
+
+| Operation | Rust, 10,000 keys | Python | Rust, 5,000,000 keys | Python |
+|---|---|---|---|---|
+| import a file | 32 ms | 22 ms | 3.7 s | 4.1 s |
+| update every key | 12 ms | 16 ms | 2.3 s | 3.1 s |
+| open | 170 µs | 220 µs | 170 µs | 230 µs |
+| get, first time | 0.38 µs | 0.59 µs | 3.2 µs | 3 µs |
+| get, cached | 0.32 µs | 0.51 µs | 0.87 µs | 1.3 µs |
+| get from a branch | 0.77 µs | 0.99 µs | 1.4 µs | 1.8 µs |
+| count a range | 0.26 µs | 0.51 µs | 0.83 µs | 1.3 µs |
+| scan 10 keys | 0.88 µs | 1.9 µs | 1.5 µs | 2.9 µs |
+| scan every key | 480 µs | 850 µs | 580 ms | 810 ms |
+| prove and check | 11 µs | 11 µs | 16 µs | 16 µs |
+| set one key | 1.5 ms | 2.1 ms | 1.5 ms | 2.6 ms |
+| transaction | 960 µs | 620 µs | 1.5 ms | 480 µs |
+| save 5,000 keys | 22 ms | 26 ms | 88 ms | 70 ms |
+| diff them | 1.9 ms | 2.7 ms | 27 ms | 16 ms |
+| commit them | 9.8 ms | 7.9 ms | 37 ms | 20 ms |
+| merge them | 48 ms | 32 ms | 190 ms | 130 ms |
+| history of a key | 10 µs | 21 µs | 13 µs | 22 µs |
+| status | 18 µs | 25 µs | 62 µs | 72 µs |
+| verify | 34 ms | 34 ms | 1.3 s | 1.3 s |
+| gc | 95 ms | 66 ms | 130 ms | 130 ms |
+| clone | 360 ms | 380 ms | 5.9 s | 4.5 s |
+| sync 1,000 keys | 81 ms | 90 ms | 140 ms | 110 ms |
+
+Short scans are the widest gap among reads: Python makes three objects for each item, and Rust makes none.
+
+### HTTP
+
+One million reference keys, on loopback, on a virtual machine with 32 AMD EPYC cores that was busy with other work
+(load average over 100), which slowed the disk's syncs most. Each figure is the median and range of three rounds, as
+elapsed time over operations, and includes the client.
+
+```sh
+cargo run --release -p larchdb --example time_http -- time-http
+```
+
+| Operation | At once | Rust API | HTTP |
+|---|---|---|---|
+| get | 1 | 2.6 µs (2.2 to 5.3) | 37 µs (35 to 43) |
+| scan 100 | 1 | 27 µs (19.9 to 39) | 218 µs (202 to 231) |
+| get | 16 | 1.9 µs (1.7 to 2.1) | 17.8 µs (15.6 to 22) |
+| scan 100 | 16 | 10.2 µs (9.3 to 11.0) | 74 µs (61 to 93) |
+| scan all | 1 | 155 ms (137 to 164) | 325 ms (283 to 341) |
+| scan all, reversed | 1 | 165 ms (142 to 177) | 784 ms (730 to 883) |
+| count | 1 | 1.0 µs (0.9 to 1.0) | 46 µs (37 to 46) |
+| proof | 1 | 3.5 µs (2.5 to 3.9) | 100 µs (76 to 108) |
+| log | 1 | 1.1 µs (1.1 to 1.2) | 286 µs (264 to 356) |
+| history | 1 | 8.7 µs (8.1 to 8.7) | 55 µs (53 to 66) |
+| status | 1 | 25 µs (25 to 27) | 114 µs (90 to 128) |
+| diff 10 | 1 | 10.9 µs (10.7 to 12.3) | 506 µs (336 to 560) |
+| conflicts 10 | 1 | 7.1 µs (6.9 to 7.3) | 350 µs (347 to 415) |
+| diff 100,000 | 1 | 221 ms (172 to 221) | 609 ms (443 to 701) |
+| conflicts 100,000 | 1 | 138 ms (128 to 160) | 302 ms (266 to 319) |
+| put | 1 | 4.9 ms (3.6 to 4.9) | 6.8 ms (5.4 to 7.1) |
+| put with If-Match | 1 | 4.3 ms (3.8 to 4.4) | 6.6 ms (6.6 to 7.1) |
+| put | 16 | 1.0 ms (1.0 to 1.2) | 1.1 ms (1.0 to 1.1) |
+| put with If-Match | 16 | 1.1 ms (0.9 to 1.1) | 1.2 ms (1.2 to 1.3) |
+| put and commit | 1 | 8.0 ms (8.0 to 13.5) | 10.4 ms (10.3 to 11.7) |
+| branch and merge | 1 | 10.1 ms (10.1 to 11.3) | 13.4 ms (13.3 to 14.7) |
+| branch and save 100 | 1 | 6.4 ms (5.3 to 641) | 11.0 ms (9.1 to 14.2) |
+| branch and save 1,000,000 | 1 | 948 ms (916 to 1,913) | 1,700 ms (1,644 to 1,845) |
+| put 64 MiB | 1 | 121 ms (118 to 191) | 255 ms (232 to 264) |
+| get 64 MiB | 1 | 15.0 ms (13.9 to 19.0) | 70 ms (67 to 87) |
+
+Small answers in lines pay for a second thread, which lets long ones stream.

@@ -43,7 +43,7 @@ A diff after the night would read two leaves for each edit, which is more than a
 | Find the coordinates of a feature by its first bytes, and scan them for numbers | 9%, 4% and -4% |
 
 Those are three nights each, of 100,000 edits to 5 million keys, on a heavily loaded machine. The second change also took building from 9.1 s to 5.1 s. It is sound because an index needs only a box
-that is wide enough: the search still parses. On an idle machine with 300 million keys, two nights added 7% and 1%. Two runs differ by more than the aim of 3%, so comparing them cannot show it. Counting samples within one run [can](../docs/evidence/crews-work.md#what-they-add-to-the-night).
+that is wide enough: the search still parses. On an idle machine with 300 million keys, two nights added 7% and 1%. Two runs differ by more than the aim of 3%, so comparing them cannot show it. Counting samples within one run [can](figures-of-earlier-builds.md#what-they-add-to-the-night).
 
 Boxes are widened to an eighth of their size, so that most moves of a vertex need no new entry.
 

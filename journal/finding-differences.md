@@ -68,3 +68,40 @@ or three more round trips for no fewer bytes. That is under 2 s at 600 ms, again
 Ten opaque edits cost 1.65, and short records 1.2 to 4.9: finding an edit takes 30 to 130 bytes whatever its size.
 Values travel whole, because the server never sees the old one. A sketch of tokens within a value might halve the 0.20;
 it was not tried.
+
+## What fetching a tree costs
+
+### Fetching trees
+
+Wire ratio is the bytes both ways, with framing but without TLS, over the keys and new values of the net change.
+These figures do not depend on the machine: `cargo run --release -p larch-transfer --example tree_costs 1000000 5000000`.
+Each cell is the wire ratio, with the round trips in brackets.
+
+| Keys | Edits | scattered | clustered | opaque | short |
+|---|---|---|---|---|---|
+| 1 million | 10 | 0.96 (4) | 0.61 (5) | 1.57 (4) | 4.91 (4) |
+| 1 million | 100 | 0.62 (4) | 0.39 (6) | 1.30 (4) | 2.30 (4) |
+| 1 million | 1,000 | 0.49 (5) | 0.34 (7) | 1.17 (5) | 1.99 (5) |
+| 1 million | 4,000 | 0.47 (5) | 0.33 (8) | 1.16 (5) | 1.53 (5) |
+| 1 million | 20,000 | 0.37 (5) | 0.32 (7) | 1.05 (5) | 1.17 (6) |
+| 5 million | 10 | 1.04 (4) | 0.71 (5) | 1.65 (4) | 4.89 (4) |
+| 5 million | 100 | 0.67 (4) | 0.40 (6) | 1.41 (5) | 3.05 (4) |
+| 5 million | 1,000 | 0.56 (5) | 0.34 (7) | 1.24 (5) | 2.32 (5) |
+| 5 million | 4,000 | 0.49 (5) | 0.34 (8) | 1.17 (5) | 2.07 (5) |
+| 5 million | 20,000 | 0.46 (6) | 0.33 (8) | 1.14 (6) | 1.52 (5) |
+
+A short record has about 25 bytes, which is less than it costs to find one. Round trips are about two for each level at
+most. Past some 50,000 edits they also include one for each full window of requests.
+
+A download that is cut every 200 KB at 2 Mbit/s, against an uncut one (`cargo test -p larch-transfer --test trees cuts_resume -- --nocapture`):
+
+| Download | Bytes |
+|---|---|
+| A 6 MB clone | 1.07 times |
+| The same, with mainline changing after every cut | 1.19 times |
+| One 6 MB value | 1.09 times |
+| A 3.7 MB reconciliation | 1.17 times |
+
+A clone over TLS on the loopback interface, durable on disk, with both ends on one idle 32-core AMD EPYC
+(`cargo run --release -p larch-transfer --example clone_speed 10000000`, nine runs), moves 267 to 282 MB of keys and
+values a second, at a wire ratio of 0.355. With both ends on the same four cores and 3 million keys it moves 117 to 142.

@@ -38,3 +38,30 @@ Those costs were measured with real processes, and the pace itself only by tests
 
 The crew model's `hear` brings a van a mainline without sealing. Its oracle books the saves to the start, and fails any save whose key has moved. It found nothing in 2,000 histories that all had the theme.
 The simulator's served vans follow in this way in about one seed in ten. Its first failure was its own: a save failed with the disk, and the next step brought the very same value.
+
+## Runs of real processes
+
+### Freshness by day, measured
+
+The aim is that a save [shows](../docs/design/sync.md#freshness-by-day) on a working colleague's branch in 10 s at the median, and 30 s at the 99th percentile.
+
+| Fleet | Commits a second | Median | 99th percentile | A crew's link and disk, each minute |
+|---|--:|--:|--:|---|
+| 30 full vans | 3 | 6.5 s | 12.5 s | 52 KB, 3.7 MB |
+| 30 devices | 23 | 6.9 s | 12.7 s | 21 KB, 1.0 MB |
+| 100 devices, on 32 cores, in three runs | 298 to 343 | 2.6 to 3.3 s | 10.8 to 11.1 s | 28 KB, 1.1 MB |
+
+`python -m benches.freshness` runs these as real processes over loopback, with one depot and under half a million keys. Each crew saves two keys about every six seconds, and other devices make the rest of the commits.
+The first two rows are single runs of two minutes, on three cores of a loaded machine. The last measured 40 s, when many crews had only just begun and could still seal at every pause, so its median is lower than a long day's.
+A depot that is short of processor is slower: on those three cores, 69 commits a second gave 15 s and 35 s.
+
+### Many small steps
+
+What a day costs [a van that stays linked](../docs/design/sync.md#a-van-that-stays-linked) was measured on 4 million keys, with a day of 0.4% of them (`python -m benches.freshness … steps 4000000`):
+
+| The day is taken in | Bytes moved for each edit | KB written |
+|---|--:|--:|
+| One step | 49 | 2.8 |
+| Four, as in a night | 49 | 3.8 |
+| Twenty, as in ten hours of resting | 50 | 6.6 |
+| 400 | 68 | 17.1 |

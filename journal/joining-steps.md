@@ -16,7 +16,7 @@ Only the first and last were built. Counting in commits makes every depot join t
 steps after at most three at each level.
 
 `benches/scripts/sync_in_turn.sh`, one van at a time, one run each on a busy machine, so only the bytes are firm. Before is 2d33c1c with the changes to
-reads that followed it, and after is a23024d. [The night](../docs/evidence/night.md) has the current figures.
+reads that followed it, and after is a23024d. [Another entry](three-long-links.md#nights-on-one-machine) has later figures.
 
 | Vans × edits | Bytes a van, down: before | After | Up: before | After | Both rounds, s: before | After |
 |---|--:|--:|--:|--:|--:|--:|

@@ -12,7 +12,7 @@ make every later figure worthless.
 | **A TCP relay that plays TCP's part** | No root; bytes move in 20 ms bursts | It is a model, so it has to be checked |
 
 We built the last as the shaper, and the second as its check (`benches/scripts/compare_with_kernel.py`;
-the table is in `docs/evidence/fleet-runner.md`). The model has a congestion window with slow start, CUBIC's
+the table is in `testing/fleet/README.md`). The model has a congestion window with slow start, CUBIC's
 response to loss and to idleness, resends that block what is behind them, a receive window, and 66 bytes of
 headers for each 1,448.
 

@@ -170,7 +170,7 @@ Vans have one core. There are 20 million keys.
 | **300 × 10,000, all on one depot** | 1 | 209 s | 212 s | 221 s | **1.05** | 30 s | 0.092 | 80 s, 537 MB | 202 s, 1.5 GB |
 | 30 × 50,000, depots 2 Mbit/s apart | 3 | 121 s | 130 s | 130 s | 1.30 | 42 s | 0.094 | 54 s, 561 MB | 130 s, 1.2 GB |
 
-The depots of the first two rows shared a machine, and ran at the same time. With 10,000 edits a van, those nights took 8 to 12 s more than their bytes need ([now less](../docs/evidence/depot-costs.md#the-start-and-end-of-a-night)): vans
+The depots of the first two rows shared a machine, and ran at the same time. With 10,000 edits a van, those nights took 8 to 12 s more than their bytes need ([now less](a-depots-timeline.md#the-start-and-end-of-a-night)): vans
 connect and upload, the depot makes its first step, and the last step is applied. That is why small fleets miss the aim of 1.15.
 
 ### Three links

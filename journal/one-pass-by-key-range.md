@@ -35,7 +35,7 @@ with three alternating runs of each build.
 On a depot the ranges first read 16 KB an edit, against 5.9. Its leaves were cached, but the gaps between them were not, so whole runs were read again. The cache is now asked about the leaves themselves.
 The depot then took 14.5 to 17.0 s, against 14.2 to 17.0: no gain. Half of that time is decoding commits, at about 500 MB/s of small reads.
 
-At [300 million keys](../docs/evidence/scale.md#what-a-night-costs-a-van), against 0.2, a van is about 1.35 times as fast, and 1.6 times on one step. A depot is slower: 34.5 to 40.7 s against 33.
+At [300 million keys](figures-of-earlier-builds.md#what-a-night-costs-a-van), against 0.2, a van is about 1.35 times as fast, and 1.6 times on one step. A depot is slower: 34.5 to 40.7 s against 33.
 Its two slow runs made the fewest steps and kept the fewest cores busy, so we suspect the new wait for larger steps. We have not timed that apart.
 On 25 million texts or outlines a depot spends 6 to 30% more processor, which we have not traced.
 

@@ -30,7 +30,7 @@ Larch 0.2 refuses the request, and the clone then goes on as before. An ability 
 
 ## What it gained
 
-[Depot costs](../docs/evidence/depot-costs.md#as-history-grows) has a depot with and without packs. With 20 edits to a commit and 63,000 commits, these are the live bytes of each,
+[Depot costs](#as-history-grows) has a depot with and without packs. With 20 edits to a commit and 63,000 commits, these are the live bytes of each,
 found by removing one table at a time and making a backup:
 
 | Part | Bytes |
@@ -86,3 +86,57 @@ trees of old conflicts now share one, which leaves 980 bytes a write and needs n
   Custody is the harder part. A depot that announces a mainline counts as a copy of all its commits, for other depots' word that two have them and for vans' receipts, and a depot of 0.2 cannot be told otherwise.
   Nor is recent history little: a night's commits rest on the last night's mainline, so merging them needs a whole day's index.
 - **Leaving out old values.** They are most of a packed commit. Each is the new value of an earlier commit, but finding it would make one read depend on a chain of others.
+
+## An aged depot, before format 3
+
+### As history grows
+
+```sh
+TMPDIR=/dev/shm benches/age 30000 300000 3000000
+```
+
+This ages one depot of 400,000 parcels and 2,000 vans, and times its daily work. Each commit edits 4 keys, each step takes 100 commits, and no old mainline is kept.
+Where there are two times, they are the median and the worst of three, each on a freshly opened replica. It was one run of 50 minutes, without link-time optimisation, on 4 cores
+that were shared with heavy other work, so the times are high and vary widely. A clone's two ends shared those cores. The store was in memory, so a disk would add its reads and syncs.
+
+| Commits | 30,000 | 300,000 | 3,000,000 | Aim |
+|---|--:|--:|--:|---|
+| A plain step, ms | 8 (10) | 18 (24) | 11 (13) | |
+| A step with a put-back, ms | 10 (10) | 27 (43) | 16 (16) | 50 |
+| `revert` of one of the first commits, ms | 14 (112) | 22 (169) | 17 (18) | 50 |
+| A commit made on the first mainline, by a van that has been away since, ms | 20 (24) | 29 (41) | 11 (71) | 50 |
+| The same, by an old copy of a van that has worked since, ms | 12 (14) | 43 (51) | 127 (143) | 50: missed |
+| `history KEY`, ms | 2 (2) | 5 (13) | 3 (3) | 50 |
+| A key as it stood on the first day, ms | 0.6 (0.7) | 1.8 (2.1) | 1.3 (1.3) | 5 |
+| `status`, ms | 6 (6) | 27 (30) | 41 (43) | 100 |
+| The figures of `/metrics` and the page: a server's first, ms | 41 | 92 | 180 | 100: missed |
+| The same afterwards, ms | 1 (1) | 14 (15) | 111 (122) | 100: missed |
+| `gc`, s | 0.5 | 1.1 | 3.9 | No growth: missed |
+| `verify`, s | 0.7 | 3.1 | 14 | |
+| A first `backup`, s | 0.9 | 5.1 | 19 | |
+| `backup --update` after 3,000 more commits | 0.3 s, 21 MB | 0.8 s, 21 MB | 3.6 s, 22 MB | |
+| Live bytes for each further commit | | 1,134 | 1,121 | |
+| Disk, with the data, MB | 150 | 479 | 3,854 | |
+| Files | 688 | 4,765 | 43,194 | |
+| A van's clone | 2.2 s, 32 MB | 3.5 s, 44 MB | 15 s, 163 MB | 42 bytes a commit: it takes 44 |
+| A depot's clone, s | 24 | 48 | 320 | 10 µs a commit: it takes 100 |
+| Peak memory, with both ends of the clones, MiB | 677 | 1,190 | 1,720 | |
+
+Three more sizes miss their aims:
+
+| What is kept | Bytes | Aim | From |
+|---|--:|--:|---|
+| On a depot, for a commit of 20 edits | 3,000 | 1,000 | `LARCH_EDITS=20`, at 63,000 commits |
+| On a van, for its own commit of one edit | 1,670 | 1,000 | `benches/age 500` |
+| For a write to a key that all 2,000 vans overwrite | 19,700 at first, and 980 once the commit is old enough to pack | 500 | Any run, over 10,000 writes |
+
+#### Ten years
+
+A fleet of 800 vans that sync only at night makes about 3 million commits in ten years, as in the last column, though far larger ones.
+A fleet that is linked all day and makes a million a day reaches 3.65 billion. Straight lines through the last two columns then give these, which no run has tested:
+
+| A depot's history | Its files | `gc` | `verify` | A new depot | A van's ledger |
+|--:|--:|--:|--:|--:|--:|
+| 4.1 TB | 52 million | 1 hour | 4 hours | 4 days | 160 GB |
+
+Steps, `revert`, `history` and reads by date show no growth. `status` would take tens of seconds.

@@ -95,3 +95,35 @@ Over loopback, with TLS and a real disk, one 1 GB parcel moves at 250 to 280 MB/
 
 Once the start of a piece was kept through a cut, a cut still lost the TLS record that was arriving. With links cut at two fifths of a day's commit, a hop cost up to 2.24 times one delta, and 1.83 from the van.
 A link's records now start at 2 KB, and are at most an eighth of what it has carried. That costs about 500 bytes once for each link, by arithmetic, and brought the van's hop to at most 1.12.
+
+## Simulated downloads
+
+### Shared downloads
+
+These downloads are simulated, with the real code and TLS over modelled links of 2 Mbit/s, so they do not depend on the machine.
+The model has no BBR, and gives no count of packets, and its links share a radio evenly at once, which real ones do not.
+Each row is a run of `cargo run --release -p larch-transfer --example parcel_nights -- NIGHT`. [The night](../docs/evidence/night.md) has figures from real processes.
+
+| Case | `NIGHT` | Worst van, s | The bytes need, s |
+|---|---|--:|--:|
+| Three links, 50 ms | `three,12,90,2,50,0,0,7` | 125 | 120 |
+| Three links, 600 ms, 1% loss | `three,12,90,2,600,0.01,0,7` | 132 | 120 |
+| A yard of 25, with 100 Mbit/s between them | `yard,25,30,2,50,0,0,7` | 7 | 5 |
+
+| One van of 12 is cut off for 30 s | `NIGHT` | It loses, s | Its neighbours | The next two |
+|---|---|--:|--:|--:|
+| 50 ms | `three,12,90,2,50,0,30,7` | 27 | 18 | 7 |
+| 600 ms, 1% loss | `three,12,90,2,600,0.01,30,7` | 29 | 15 | 9 |
+
+| One radio, a first night of 20 MB | `NIGHT` | Worst van's upload, over its download |
+|---|---|--:|
+| 50 ms | `radio,6,20,2,50,0,0,7` | 0.02 |
+| 600 ms | `radio,6,20,2,600,0,0,7` | 0.04 |
+| 600 ms, 1% loss | `radio,6,20,2,600,0.01,0,7` | 0.11 |
+| The same, for 170 MB | `radio,6,170,2,600,0.01,0,7` | 0.03 |
+
+On the kernel's TCP at 600 ms with 1% loss, a short first night costs more. The median van on one radio uploaded 8.8 MB, against 4.9 with no neighbours, for a download of 18 MB
+(`larch-fleet --kernel-links --one-radio --van-links 2 --paths 600:1 --vans 4 --depots 1 --keys 300000 --edits 25000 --workload opaque`, one run each on a busy machine).
+
+A download that is cut every 200 KB, and restarted each time, receives and sends 1.07 times its size, from 0.25 Mbit/s to 10 Gbit/s
+(`cargo test -p larch-transfer --test parcels cuts -- --nocapture`). That leaves out bytes that never arrived.

@@ -91,3 +91,84 @@ not an error.
 
 Cached reads were 1.7 times prolly-map, and 0.8 times on one thread at 10,000 keys. [Cached reads](cached-reads.md) goes on from
 there, and replaces the guide and the slot's address of the keys.
+
+## Beside other stores, at 42cb55ed
+
+#### Point reads
+
+| Uniform, thousands a second | Larch | DoltLite | prolly-map | LMDB | RocksDB | SQLite | Over the best versioned |
+|---|---|--:|--:|--:|--:|--:|--:|
+| Parcels | 245 (208 to 345) | 109 | 54 | 1,120 | 141 | 411 | 2.2 |
+| Random keys | 248 (242 to 335) | 104 | 46.9 | 973 | 154 | 400 | 2.4 |
+| Text | 203 (200 to 205) | 106 | 43.6 | 995 | 138 | 337 | **1.9** |
+| WKB | 281 (219 to 286) | 112 | 55.5 | 1,040 | 133 | 392 | 2.5 |
+| 20 bytes | 305 (303 to 311) | 101 | 67.1 | 1,100 | 146 | 452 | 3.0 |
+| 4 KB | 107 (93.7 to 116) | 91.1 | 4.47 | 902 | 156 | 96.3 | **1.2** |
+| Cambridge | 4,120 (3,750 to 4,130) | 968 | 3,430 | 3,070 | 483 | 774 | **1.2** |
+| *GeoJSON features* | 106 (105 to 109) | 89 | 31.6 | 1,030 | 142 | 372 | **1.2** |
+| *XML titles* | 98.6 (88.9 to 100) | 107 | 32.8 | 947 | 147 | 353 | **0.9** |
+
+| Skewed, thousands a second | Larch | DoltLite | prolly-map | LMDB | RocksDB | SQLite | Over LMDB |
+|---|---|--:|--:|--:|--:|--:|--:|
+| Parcels | 905 (821 to 1,070) | 192 | 85.7 | 1,460 | 209 | 443 | **0.62** |
+| Random keys | 964 (717 to 1,020) | 181 | 77.5 | 1,390 | 205 | 478 | **0.69** |
+| Text | 661 (655 to 717) | 192 | 81.3 | 1,180 | 203 | 409 | **0.56** |
+| WKB | 784 (644 to 813) | 154 | 95.3 | 1,420 | 227 | 444 | **0.55** |
+| 20 bytes | 749 (632 to 797) | 169 | 107 | 1,420 | 212 | 581 | **0.53** |
+| 4 KB | 372 (364 to 398) | 127 | 7.27 | 1,200 | 276 | 109 | **0.31** |
+| Cambridge | 4,400 (4,160 to 4,520) | 1,010 | 4,320 | 3,510 | 541 | 803 | 1.25 |
+| *GeoJSON features* | 361 (234 to 392) | 161 | 54.9 | 1,320 | 229 | 424 | **0.27** |
+| *XML titles* | 351 (340 to 355) | 219 | 55.1 | 1,340 | 222 | 428 | **0.26** |
+
+#### Scans
+
+| Million keys a second | Larch | DoltLite | prolly-map | LMDB | RocksDB | SQLite | Over the best versioned |
+|---|---|--:|--:|--:|--:|--:|--:|
+| Parcels | 12 (11.5 to 15.3) | 1.76 | 2.65 | 18.2 | 2.7 | 4.07 | 4.5 |
+| Random keys | 14.4 (12.7 to 14.6) | 1.74 | 2.21 | 15.5 | 2.47 | 3.58 | 6.5 |
+| Text | 5.92 (5.79 to 6.33) | 1.59 | 2.15 | 17.4 | 2.31 | 3.68 | 2.8 |
+| WKB | 14.6 (13.1 to 15.7) | 2.02 | 2.46 | 20.6 | 2.88 | 3.92 | 5.9 |
+| 20 bytes | 42.4 (38.6 to 44.8) | 3.59 | 7.91 | 60.5 | 4.69 | 6.34 | 5.4 |
+| 4 KB | 0.319 (0.298 to 0.367) | 0.259 | 0.15 | 13.2 | 0.316 | 1.51 | **1.2** |
+| Cambridge | 67.6 (61.3 to 72.9) | 5.4 | 54.6 | 49.3 | 1.63 | 4.98 | **1.2** |
+| *GeoJSON features* | 2.26 (2.02 to 2.54) | 0.968 | 1.1 | 8.44 | 1.34 | 2.89 | 2.05 |
+| *XML titles* | 1.92 (1.9 to 2.2) | 1.03 | 1.24 | 7.8 | 1.48 | 2.88 | **1.5** |
+
+#### Diffs
+
+The milliseconds to list one day's edits, which are a 250th of the keys. DoltLite is much quicker if the day only changes values, so both kinds are given.
+
+| | Updates only: Larch | DoltLite | prolly-map | Ratio | With inserts and deletions: Larch | DoltLite | prolly-map | Ratio |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Parcels | 19.3 | 85.1 | 151 | 4.4 | 18.9 | 463 | 778 | 24 |
+| Random keys | 17.1 | 91.7 | 179 | 5.4 | 18.3 | 430 | 342 | 19 |
+| Text | 30.4 | 235 | 165 | 5.4 | 38.8 | 259 | 1,040 | 6.7 |
+| WKB | 19.4 | 119 | 136 | 6.1 | 19.1 | 271 | 873 | 14 |
+| 20 bytes | 34.8 | 307 | 216 | 6.2 | 35.6 | 468 | 1,160 | 13 |
+| 4 KB | 0.781 | 9.06 | 58.5 | 12 | 1.02 | 231 | 112 | 110 |
+| *GeoJSON features* | 18.4 | 55.6 | 86.2 | 3.0 | 20.2 | 338 | 197 | 9.8 |
+| *XML titles* | 19.9 | 83 | 115 | 4.2 | 21.4 | 411 | 751 | 19 |
+
+#### On disk
+
+| MB, after the import | Larch | DoltLite | prolly-map | LMDB | RocksDB | SQLite | Under the best versioned |
+|---|---|--:|--:|--:|--:|--:|--:|
+| Parcels | 91 | 234 | 168 | 206 | 140 | 223 | **1.8** |
+| Random keys | 125 | 266 | 218 | 228 | 173 | 235 | **1.7** |
+| Text | 139 | 269 | 222 | 245 | 197 | 256 | **1.6** |
+| WKB | 163 | 225 | 207 | 198 | 156 | 211 | **1.3** |
+| 20 bytes | 76.3 | 236 | 111 | 159 | 87.2 | 162 | **1.5** |
+| 4 KB | 141 | 211 | 222 | 316 | 211 | 234 | **1.5** |
+| Cambridge | 2.94 | 5.97 | 2.57 | 6.2 | 6.47 | 6.79 | **0.9** |
+| *GeoJSON features* | 80.2 | 232 | 107 | 233 | 97.9 | 231 | **1.3** |
+| *XML titles* | 86.6 | 235 | 133 | 232 | 116 | 231 | **1.5** |
+
+#### Why Larch misses
+
+| Miss | Cause |
+|---|---|
+| Skewed reads | LMDB maps all its records, unpacked. Larch's cache holds a quarter, and each miss reads and checks a packed leaf |
+| Reads of text | Its leaves need a Huffman code to stay small, so a read that misses the cache decodes a part of one |
+| Reads and scans of 4 KB values and the held-out shapes | Their nodes are under zstd, so a miss of the cache unpacks a whole one. The [quicker packings](packing-prose.md) are much larger, or need a table that many nodes share. A 4 KB value is also never kept as a [hot key](../docs/design/storage.md#reading) |
+| Cambridge | It fits every cache, so each engine only searches memory. Larch keeps nothing that serves only such small data |
+| On disk | prolly-map compresses too, and its nodes are several times as large. Larch's are small so that an edit rewrites little |

@@ -48,7 +48,7 @@ Whole nights, by `larch-fleet --vans 6 --keys 500000 --edits 2000` (2.4% of the 
 | Off | 3.14, 3.16, 3.30 | 1.65, 1.59, 1.60 |
 | The default | 2.90, 3.22, 3.23 | 1.53, 1.60, 1.65 |
 
-The running bounds are kept even when the policy is off, so their cost is in neither comparison. [A count of samples](../docs/evidence/crews-work.md#what-they-add-to-the-night) includes it.
+The running bounds are kept even when the policy is off, so their cost is in neither comparison. [A count of samples](figures-of-earlier-builds.md#what-they-add-to-the-night) includes it.
 
 ## In the simulator
 

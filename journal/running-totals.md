@@ -13,4 +13,4 @@
 The notes are made in the background with tiers and packs, so a step pays nothing. They go after two days. Each names the last commit that it counts, so a lost note or an order that was started again costs only time.
 Each also has the earliest and latest time of its commits, and a stretch that a wrong clock has put outside the night is read commit by commit, as before.
 
-[Depot costs](../docs/evidence/depot-costs.md#as-history-grows) has the result. What is left follows the number of members.
+[Depot costs](packs-of-history.md#as-history-grows) has the result. What is left follows the number of members.

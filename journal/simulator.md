@@ -1,7 +1,7 @@
 # What the simulator found
 
 Sync had passed a handful of tests over real sockets. We did not know whether it survived faults, so we built a seeded
-simulator around the production code ([docs/design/simulator.md](../testing/simulator/README.md)). Of its first 200 seeds, 6 failed.
+simulator around the production code ([its guide](../testing/simulator/README.md)). Of its first 200 seeds, 6 failed.
 
 ## Design
 
@@ -121,3 +121,29 @@ Seeds 0 to 99,999 at `19733df`, on 16 threads of a shared AMD EPYC machine, took
 | Van, depot given an empty disk | 17,935, 9,164 | A van drops its own change | 4,816 |
 | Van revoked, depot retired | 27,616, 9,372 | Seeds in which a commit was lost for good | 3,255 |
 | Clock jump | 81,742 | Write-offs: of lost commits, in haste | 3,483, 1,393 |
+
+## Searches of fresh seeds
+
+Each row is of seeds that had guided no fix. The last row of the first table is of 0.3.0.
+
+### The simulator
+
+The aim is 10,000 [seeds](../testing/simulator/README.md) in which every night ends. **It is missed,** by one seed.
+
+```sh
+cargo run --release -p larch-simulator -- --from 22000000 --seeds 7000
+```
+
+| From seed | Seeds | Simulated hours | Failures |
+|--:|--:|--:|---|
+| 21000000 | 6,000 | 160 | None |
+| 22000000 | 7,000 | 191 | [One false alarm](bugs/N105-the-simulator-wanted-quiet-before-a-ruling.md) |
+| 31000000 | 10,000 | 272 | [One depot ends on another mainline](bugs/S160-what-the-releases-searches-found.md), not traced |
+
+Since that release, 10,000 more from seed 640000000 gave [13 reports](bugs/N723-the-simulator-misjudges-a-revoked-depots-word.md). None was of a lost value, or of a night that did not end.
+A second search, from 641000000, was stopped after at least 3,600 seeds. [One of its nights did not end](bugs/N725-a-commit-waited-for-nothing.md).
+
+Of 300 seeds of `--review` from 720000000, three are [false alarms](rejecting-a-span-of-saves.md#false-alarms-of-the-simulator).
+
+The first 80 seeds, and at least six each of `--custody`, `--outages`, `--devices` and `--review`, gave the same fingerprints on one core, on eight,
+and on three with the process stopped for three quarters of the time.

@@ -77,3 +77,38 @@ and making the log grow.
 **A save is still a tenth slower than 0.1's,** by 29 µs of processor. Since 0.1 each commit looks up three files by name, each append reads the
 last frame's header back, and each sync notes its position in `acknowledged`. Those keep a save from being acknowledged into files that are no longer the store's, so they stay.
 They are the likely cause, but were not timed one by one.
+
+## Beside other stores, at 1b5a9935
+
+How fast one replica saves, beside other engines. [Performance](../docs/evidence/performance.md) has reads and the peers' settings, and
+[The speed of each interface](figures-of-earlier-builds.md#the-speed-of-each-interface) has Python, HTTP and the command line.
+
+```sh
+cargo build --release --manifest-path benches/Cargo.toml
+taskset -c 0-3 benches/target/release/larch-bench writes larch DIR --shape text --keys 200000 --edits 0 --seconds 0.7    # or sqlite, rocksdb, doltlite
+```
+
+The figures are of 1b5a9935, on four cores of an AMD EPYC virtual machine that ran nothing else, on a shared host. Engines took turns, every save is durable when it
+returns, and every result is checked. A cell is the median of three runs. Bold marks a missed aim. Nothing was tuned to the shapes in italics.
+
+### Single saves
+
+Each save changes one key, among 200,000, or among 30,000 values of 4 KB. The cells are saves a second.
+
+| Shape | One writer: Larch | SQLite | Ratio | DoltLite | Ratio | 64 writers: Larch | RocksDB | Ratio |
+|---|---|--:|--:|--:|--:|---|--:|--:|
+| Parcels | 1,620 (1,580 to 1,620) | 4,090 | **0.40** | 2,240 | **0.7** | 13,700 (12,400 to 13,900) | 45,800 | **0.30** |
+| Text | 1,540 (1,370 to 1,540) | 4,010 | **0.38** | 2,130 | **0.7** | 10,800 (9,310 to 11,700) | 41,800 | **0.26** |
+| WKB | 1,420 (1,390 to 1,520) | 4,080 | **0.35** | 2,080 | **0.7** | 12,400 (10,900 to 14,100) | 38,900 | **0.32** |
+| 4 KB | 1,400 (1,390 to 1,420) | 3,160 | **0.44** | 35 | 39 | 12,100 (10,700 to 12,300) | 30,700 | **0.39** |
+| *GeoJSON features* | 1,470 (1,440 to 1,550) | 4,040 | **0.36** | 1,800 | **0.8** | 10,900 (9,930 to 11,400) | 40,100 | **0.27** |
+| *XML titles* | 1,210 (1,200 to 1,580) | 3,230 | **0.37** | 2,160 | **0.6** | 8,980 (7,460 to 11,800) | 42,900 | **0.21** |
+
+One writer is about as fast as in 0.2. **64 writers are 10 to 22% slower than in 0.2,** in the same runs.
+
+The aims are 1 against SQLite, 2 against DoltLite and 0.7 against RocksDB. The misses have two causes:
+
+- That build synced the disk twice for each save, which was most of one writer's time. Larch now [syncs once](../docs/design/storage.md#why-a-save-is-safe), and this table has not been measured again.
+- It answers only once the new root and its nodes are durable, so it builds, hashes and writes a path of the tree for each key. RocksDB only logs the edit.
+
+The journal has the details for [one writer](single-saves.md) and for [many](many-writers.md).

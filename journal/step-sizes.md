@@ -103,7 +103,7 @@ Hundreds of commits arrive in the first seconds, and decoding them competes with
 | A commit for each core, in order of arrival | Eight commits of 107,000 edits filled the thread pool's queue, and the leader's first merge ended 13 s after a follower's. With 300 commits of 10,000, steps came at 21,000 edits a second, and links ran dry for 1.5 s |
 | A large commit counts as several cores, and one that a step needs goes first | The first mainline reached all depots by 18 s, not 26 |
 | Also, decoding gets a quarter of the cores while a step is made (d1fbcc3) | With 400 commits, steps came at 70,000 edits a second and no link that we traced ran dry. With 800 they came at only 40,000: the merge had too little to take, steps stayed small, and small steps are slow |
-| Kept: that, but only while enough is decoded for the next step to grow | Not measured on separate machines: none could be had. The nights in `docs/evidence/capacity.md` ran before it |
+| Kept: that, but only while enough is decoded for the next step to grow | Not measured on separate machines: none could be had. The nights in `docs/evidence/night.md` ran before it |
 
 A forecast also needs correcting. A million small edits after 3,000 large ones put it 38 hours ahead, and the next night began with one huge step.
 Review found that, and no night had.

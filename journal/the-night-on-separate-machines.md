@@ -1,7 +1,7 @@
 # What separate machines showed
 
 On one machine every large night was bound by the processor, so nothing there said whether the links stay full. The current
-figures are in `docs/evidence/capacity.md`. These are the things that went wrong on the way to them.
+figures are in [the docs](../docs/evidence/night.md). These are the things that went wrong on the way to them.
 
 ## Sizing
 
@@ -140,7 +140,7 @@ For slow depots and the end of a split, see `slow-depots-and-splits.md`.
 
 ## Standing in with one machine
 
-After the work in `far-links.md` we could get no machines, so the same day's bytes went to 45 vans on one. The figures are in `docs/evidence/night.md`. They say that the links are now full. They say
+After the work in `far-links.md` we could get no machines, so the same day's bytes went to 45 vans on one. The figures are in [another entry](three-long-links.md#nights-on-one-machine). They say that the links are now full. They say
 nothing about 800 uploads at once, or about disks. It took three tries.
 
 - **The first ran out of memory.** The replicas were on a disk in memory that claimed all 126 GB. Each step of so dense a day rewrites the whole store, and a van with steps to apply collects only when its

@@ -32,7 +32,7 @@ The guard on held work is checked just before the decision, and not under its lo
 
 It took 2.2 s, all to count them by author, field and date. The page of 25 and the total need only the tree's ranks.
 Counting in the background was not built, since a depot would pay for it after every large step, whether or not anybody looked.
-Now the counts wait behind a link if over 10,000 conflicts are unread. [The first list](../docs/evidence/crews-work.md#the-status-page) then takes about as long as any other page.
+Now the counts wait behind a link if over 10,000 conflicts are unread. [The first list](figures-of-earlier-builds.md#the-status-page) then takes about as long as any other page.
 
 With 20,012 members, the overview, the vans, held work and the conflicts were looked at in Chromium, 1,280 and 390 pixels wide. Nothing overflowed or overlapped.
 One figure was wrong: a device's *To fetch* is a full van's, since a sighting does not say which a member is.

@@ -8,7 +8,7 @@ One machine of 32 cores holds about 45 vans at the links' full rate, or a few th
    where each must upload 3 MB before anything comes down. That run also starved, with five vans on two cores, so this one gives them three.
 2. Do 20,000 devices on 8 depots meet their targets beside the vans, also when a depot is lost at the peak?
 
-The figures that stand are in `docs/evidence/capacity.md`. Every night below is one run, on virtual machines whose speeds differ. The builds after 768b4df6 had no link-time optimisation.
+The figures that stand are in `docs/evidence/night.md` and `docs/evidence/devices.md`. Every night below is one run, on virtual machines whose speeds differ. The builds after 768b4df6 had no link-time optimisation.
 
 ## 800 vans on three lossy links
 
@@ -54,7 +54,7 @@ And its first copies took 13 minutes, at 12 µs of a depot's processor for each 
 **The question.** The checked nights above had small areas. Do 2,500 devices with 20,000 to a million keys each get through a night on one depot while 250 more join, and through the loss of that depot?
 They need about 110 GB of memory, so one machine cannot say. Thirteen small ones, with 64 cores in all, can.
 
-**Yes, for time.** All three nights passed the model, and `docs/evidence/capacity.md` has them. Losing the depot added 6 s, since the other one cuts a device's base from a mainline that it has kept.
+**Yes, for time.** All three nights passed the model, and `docs/evidence/devices.md` has them. Losing the depot added 6 s, since the other one cuts a device's base from a mainline that it has kept.
 The worst devices' bytes still miss their aim. And the night on which 250 joined cost the depot 2,114 s of processor, against 184 s for the next, which is 8 s for each newcomer where a first copy alone takes about 1.5.
 Each device also used five times its usual processor, so we suspect that news of each member wakes all 2,500 links. That is not traced.
 
@@ -64,3 +64,26 @@ Each device also used five times its usual processor, so we suspect that news of
 
 **1.23 with no fault, and 1.16 with the leader killed.** Both passed the model. The worst vans took 237 and 225 s, where they had taken 318 and 256, so both tails are gone, and the medians have not moved.
 The night with no fault is the slower, which is at least partly our mistake: its programs were started 3 to 4 s after the moment that it counts from. The start of a night is the likeliest place for the rest.
+
+## Projections from those nights
+
+### Planning for 2,000 vans and 400 GB
+
+Only the rates are measured, many of them in [nights of parcels with 0.1](nights-of-the-first-release.md#nights-of-parcels). The other columns are projected from them, for 10,000 edits a van.
+
+| | Measured | 800 vans, 2 billion keys, projected | 2,000 vans, projected |
+|---|---|---|---|
+| Download for each van | 16.3 bytes an edit; keys among 2 billion cost about 0.7 more | 136 MB | 340 MB |
+| The night on one 2 Mbit/s link | 239 KB/s, after the start | 10 minutes | 25 minutes |
+| A van's processor | 46 to 74 µs [a sparse edit](figures-of-earlier-builds.md#what-a-night-costs-a-van), and 12 to collect | up to about 200 s on its 4 cores, and then collection | 500 s |
+| A van's memory | 768 MB at most | up to 1.25 GiB, apart from the page cache | the same |
+| A van's disk | 78 bytes for each parcel of 200; 1.45 times that at rest, and 1.62 as a night ends | 155 GB fresh, 225 at rest and 250 at the peak | about 320 GB at the peak |
+| Read by a van each night | 1.2 reads of 5.7 KB an edit, and 5.2 KB to collect | 10 million reads; 87 GB in all | 24 million; 220 GB |
+| Written by a van each night | 3.4 KB an edit, and 2.3 to collect | 45 GB | 115 GB |
+| A depot's processor | 67 to 133 µs an edit; 8 cores merged the full fleet's day at 64,000 edits a second | about 2 minutes on 8 cores | 5 minutes |
+| A depot's link to its vans | 2 Mbit/s for each | 200 Mbit/s, with 8 depots | 500 Mbit/s |
+| Between depots | 22 bytes an edit into each | 180 MB into each | 450 MB |
+| A depot's disk | it keeps the founding import and every change | 300 GB, up to 450 GB of versions, and 1.2 GB a night | 3 GB a night |
+
+Every depot merges every commit, so more depots add links and safety but not merging speed. A 1 Gbit/s depot fills the links of
+about 450 vans. A day five times the usual takes five times as long, and a van that was away a month downloads 30 nights.

@@ -73,3 +73,62 @@ Any change of timing moves the count by several. Five of the 19 are one night of
 The yardstick is unchanged. It is strict in one place that we saw: a van is allowed its two neighbours' work, and in seed 7 it carried four commits. The manual lists what is left. The worst of it, a van that steps across a wipe and then
 takes plain steps of 33,519 and 21,553 bytes where others take 14,170 and 9,778, needs a step that draws on the van's own older mainline. That is not built. Nor is a step without a van's own small day:
 it would make the van wait for the depot to encode it, in order to save a few kilobytes.
+
+## Other weighings
+
+### Commits
+
+[The table of bad nights](../docs/evidence/night-costs.md) has what uploads and relays cost, on every shape of record. Two more cases are in
+`cargo test -p larchdb --test runner commits_cost_one_delta -- --show-output`. These are bytes on the link, TLS handshake included, from one run:
+
+| Case | One delta | On the link |
+|---|--:|--:|
+| A new depot, seeded from a van, after an import of 50,000 parcels and three days of edits | 93 KB for the days | 176 KB |
+| Two more keys for a value of 10 MB that the van has sent | | 1.8 KB |
+
+## What the simulator's nights cost
+
+#### In the simulator
+
+```sh
+cargo run --release -p larch-simulator -- --nights --seeds 100    # every night that costs over 1.5
+cargo run --release -p larch-simulator -- --nights --replay 18    # one seed's trace, with the bytes on each link
+```
+
+A seed picks a [shape of record](../testing/fleet/README.md#workloads) that is not held out, one to three depots, and four to six vans, which may form a ring. The fleet
+then works through four days and nights. Half of the fleets keep versions for only a day, which is about what fits on a van at full size.
+
+| What may happen | How |
+|---|---|
+| Absence | A van works on, but misses one or more nights |
+| Stranding | A van reaches only its neighbours, or no van reaches a depot at first |
+| Split | A depot loses the other depots, and then its vans |
+| One-way partition | A depot hears the others, and is not heard |
+| Failover | A depot is killed, and restarts later |
+| Short windows | A van is switched off and on, eight times in a row |
+| Bulk edit, wipe, revert | A depot or a van edits every record, or deletes half of them and reverts that the next day |
+| Collection | Every depot drops all its old versions in mid-night |
+
+A van's bytes are all that it received and all that it sent to depots. What it passes to a neighbour counts at the neighbour. Its direct bytes
+are one delta from its mainline to its branch, and one from there to the morning's mainline, with the sides of new conflicts. If a neighbour had
+no depot, that neighbour's own delta is added twice, for carrying it in and out. Reports number machines from 0, depots first.
+
+A day is only a few thousand edits, so what each step and commit costs on its own weighs far more here than in a real night.
+
+| Seeds | Vans' nights | Over 1.5 times direct | Median | Worst |
+|---|--:|--:|--:|--:|
+| 0 to 39, which guided the fixes | 735 | **19** | 1.18 | 1.95 |
+| 2,000 to 2,039, of which two did | 715 | **28** | 1.17 | 2.36 |
+| 4,000 to 4,039, which are fresh | 759 | **26** | 1.15 | 2.80 |
+
+The runs are of the change that landed as 9857f2c, before its last rebase. All converge. In so small a fleet a good night is already near 1.2, because a van's own day comes back inside the shared steps, and is a fifth of them.
+These take a night over:
+
+| What happens | What it costs | Seed and night |
+|---|---|---|
+| A van returns on the night of a wipe | It takes one step across the wipe, and so lacks the version that later steps draw on. Edits to wiped records come as whole values | 4,028, night 4 |
+| Its own bulk edit, or several days of its work, come back | A van asks for a step without them only once they are 256 KB | 24, night 4 |
+| A wipe or a bulk edit is merged after the crews' days | It opens hundreds of conflicts, whose bases are sent although the van had them that evening | 23, night 3 |
+| A depot is lost, or collects, during an upload | The commit is sent again | 33, night 4; 36, night 1 |
+| A van follows a forked chain that holds a wipe | The wipe's many edits make that chain look worth following, and part of it comes twice | 4,019, night 1 |
+| A van is the first of a ring to reach a depot | It carries the work of vans beyond its neighbours, for which direct makes no allowance | 7, night 4 |

@@ -53,7 +53,7 @@ On a heavily loaded Xeon, checking out a million features was 3.8, 1.6 and 2.7 t
 from GeoJSON. The aim was twice. Checking in 100 edits took 0.27 to 0.35 s there, against an aim of 0.2 s, and 0.10 to 0.14 s on a quiet machine.
 Between the two, SQLite's cache grew from 2 to 64 MiB, since a trace showed it overflowing five times with two syncs each. That was not timed by itself, and the load may explain most of the gain.
 
-[On four shared cores](../docs/evidence/crews-work.md#working-copies) the aim was missed. With 100,000 features at a load of 45, a checkout was 1.7 to 1.9 times as fast as ogr2ogr.
+[On four shared cores](figures-of-earlier-builds.md#working-copies) the aim was missed. With 100,000 features at a load of 45, a checkout was 1.7 to 1.9 times as fast as ogr2ogr.
 
 A check-in with no triggers took about three times as long as a checkout, since one core compared every row and built the layer again. Both now go in batches on all cores.
 The gain is small where it could be measured, and it has not been timed on idle cores. The two builds ran in turn, on four shared cores:

@@ -13,7 +13,7 @@ short of room ([C41](C41-third-copies-stop-a-vans-saves.md)), or to `--change-da
 **Test.** `work_comes_back_from_its_author_or_its_carrier_when_every_depot_is_restored`, in `crates/larchdb/tests/backups/the_last_copy_is_never_dropped.rs`. The script that showed the bug
 read `k=old` before the fix and `k=good` after it. The simulator's `ChangesAreKept` no longer takes two depots as an excuse.
 
-**Cost.** A van in any fleet now keeps what it kept with a lone depot: see [the disk that a van needs](../../docs/evidence/capacity.md#the-disk-that-a-van-needs).
+**Cost.** A van in any fleet now keeps what it kept with a lone depot: see [the disk that a van needs](../../docs/evidence/night.md#the-disk-that-a-van-needs).
 
 **The second part.** A van still took no copy of a depot's commit that a second depot already had, so restoring every depot lost it. [Vans now copy all of them](../vans-copy-every-depots-commits.md).
 The tests are `checks/tests/a-save-that-two-depots-had-is-on-a-van.sh` and `crates/larchdb/tests/backups/vans_copy_every_depots_commits.rs`.
