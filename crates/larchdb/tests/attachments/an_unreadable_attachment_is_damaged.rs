@@ -4,8 +4,8 @@
 use larch_store::{Disk, MemoryDisk};
 use larchdb::ErrorKind;
 
-use crate::support::photos::{PHOTO, attach, read, status};
-use crate::support::{Fleet, in_memory, noise, serve};
+use crate::support::photos::{PHOTO, attach, file_of, flip, has, read, status};
+use crate::support::{Fleet, eventually, home, in_memory, noise, serve};
 
 #[test]
 fn a_bad_sector_is_damage_and_is_mended_in_a_new_file() {
@@ -42,4 +42,17 @@ fn verify_reads_each_attachment_once_while_their_records_move() {
     };
     assert_eq!(second.verify_observed(Some(&hand_over)).unwrap().attachments.sound.count, 1);
     assert_eq!(status(&second).kept.count, 1);
+}
+
+#[test]
+fn a_served_van_gets_round_a_copy_whose_only_piece_is_damaged() {
+    let fleet = Fleet::with_keys(1);
+    let photo = home(&fleet.depot).attach("photo", &noise(1, 20_000)[..]).unwrap().0;
+    let (second, van) = (fleet.join("depot-2", larchdb::Role::Depot), fleet.van("van"));
+    let _second = serve(&second, &[&fleet.served.address]);
+    eventually("both depots have it", || has(&second, &photo));
+    flip(&file_of(&fleet.depot, &photo), 5000);
+    let _van = serve(&van, &[&fleet.served.address]);
+    assert!(van.wait(larchdb::Goal::Current, None).unwrap());
+    assert_eq!(read(&van, &photo, None).unwrap(), noise(1, 20_000));
 }
