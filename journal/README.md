@@ -19,6 +19,7 @@ Each entry is one design decision: the problem, the options that were tried, the
 - [How big a step of mainline is, and when a van applies it](step-sizes.md)
 - [Joining small steps](joining-steps.md)
 - [Mainline deltas, or the crews' own changes](mainline-deltas-or-crew-changes.md)
+- [Ticks for devices, and steps for vans](ticks-and-steps.md)
 - [Merging a step on all cores](merging-on-all-cores.md)
 - [One pass by key range](one-pass-by-key-range.md)
 - [One way to choose how mainline reaches a van](one-route-to-mainline.md)

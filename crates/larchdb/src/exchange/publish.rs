@@ -9,9 +9,10 @@ use super::direct::budget_against;
 use super::sections::step_blocks;
 use super::step::{Claim, Step, keep_step};
 use crate::Result;
-use crate::history::{Mainline, MainlineId, tables};
+use crate::history::{Mainline, MainlineId};
+use crate::replica::succession::Succession;
 use crate::replica::{LARGEST_STEP, Lock, current, retained};
-use crate::tables::{HEAD, NEXT};
+use crate::tables::HEAD;
 
 /// A depot that merged this many times while it was not serving publishes only the result.
 const MOST_UNPUBLISHED: u64 = 64;
@@ -22,7 +23,7 @@ impl Exchange {
     /// Publishes until the head vouches for mainline. Another process may be doing the same.
     pub fn publish_all(&self) -> Result<()> {
         while !self.is_published(&self.replica.session()?)? {
-            match self.publish_next() {
+            match self.publish_next(&[]) {
                 Err(crate::Error::Store(larch_store::Error::Changed { .. })) => {}
                 published => published?,
             }
@@ -36,7 +37,8 @@ impl Exchange {
         Ok(vouched == current(session)?.mainline.id() && head.is_none_or(|head| head.still_counts(&roster)))
     }
 
-    pub fn publish_next(&self) -> Result<()> {
+    /// Publishes one step, which passes over none of `stops`.
+    pub fn publish_next(&self, stops: &[MainlineId]) -> Result<()> {
         // A one-shot sync publishes too, and may run beside `serve`.
         let _turn = self.replica.lock(Lock::Publish)?;
         let (session, mut batch) = (self.replica.session()?, Batch::default());
@@ -47,10 +49,10 @@ impl Exchange {
             return Ok(());
         }
         self.replica.roster(&session)?.standing(&self.replica.identity(&session)?.certificate)?;
-        let next =
-            NEXT.get(&session, &from)?.map(|to| tables::RETAINED.get(&session, &to)).transpose()?.flatten();
-        let to =
-            next.filter(|next| newest.number - next.number < MOST_UNPUBLISHED).unwrap_or(newest).mainline;
+        let span = Succession::span(&session, from, stops)?;
+        let span = span.filter(|span| newest.number - span.end.number < MOST_UNPUBLISHED);
+        span.iter().for_each(|span| span.close(&mut batch));
+        let to = span.map_or(newest, |span| span.end).mainline;
         // A first copy of any size goes as trees, which is quicker on a LAN and can be seeded from a disk.
         let is_founding = |base: &Mainline| base.ledger.len() == 0 && to.version.contents.len() > SMALL_COPY;
         let base = retained(&session, from)?.filter(|base| from != to.id() && !is_founding(base));

@@ -6,12 +6,13 @@ use larch_trust::Refusal;
 
 use super::commits::{CommitState, Commits, Gate};
 use super::rescue::stand_ins::carry_reverts_over;
+use super::succession::{Stride, Succession};
 use super::unmergeable::Advance;
 use super::{HeadEdit, LARGEST_STEP, Lock, Replica, Snapshot, current, first_step, inbox, mainline};
 use crate::history::{
     BranchHead, CommitId, HeldCommit, Inbox, Indexed, MOST_PARENTS, Mainline, Retained, integrate, tables,
 };
-use crate::tables::{NEXT, OLD_IMAGES, REPLACED};
+use crate::tables::{OLD_IMAGES, REPLACED};
 use crate::{Error, Result};
 
 crate::tables::own_tables!();
@@ -88,7 +89,7 @@ impl Replica {
             Ok(step)
         };
         loop {
-            match self.advance_or_set_aside(&mut choose, integrate)? {
+            match self.advance_or_set_aside(Stride::Step, &mut choose, integrate)? {
                 Advance::Merged(0) => return Ok((commits, failure)),
                 Advance::Merged(more) => commits += more,
                 Advance::SetAside(error) => failure = failure.or(Some(error)),
@@ -141,12 +142,13 @@ impl Replica {
         &self,
         choose: impl FnOnce(&Session, Mainline) -> Result<Vec<HeldCommit>>,
     ) -> Result<usize> {
-        self.advance_mainline_with(choose, integrate)
+        self.advance_mainline_with(Stride::Step, choose, integrate)
     }
 
     /// The same, where `merge` does what [`integrate`] does.
     pub(crate) fn advance_mainline_with(
         &self,
+        stride: Stride,
         choose: impl FnOnce(&Session, Mainline) -> Result<Vec<HeldCommit>>,
         merge: impl FnOnce(&Session, Mainline, &[HeldCommit]) -> Result<(Mainline, Indexed)>,
     ) -> Result<usize> {
@@ -167,7 +169,7 @@ impl Replica {
         for id in forks.remade(&crate::history::Sight::new(&session, &commits), &commits)? {
             super::undo::withdraw_left_out(&session, &mut batch, id)?;
         }
-        NEXT.set(&mut batch, &old.mainline.id(), &new.id());
+        Succession::extend(&session, &mut batch, (old.mainline, new), stride)?;
         tables::RUNS.set(&mut batch, &!retained.number, &run);
         forks.store(&mut batch);
         if let Some(joins) = joins {

@@ -8,17 +8,20 @@ use larch_store::{Batch, Collected, Collection, Leeway, OnProgress, Session};
 use super::coverage::Pin;
 use super::members::calendar::{ALL_EXPIRED, Expired};
 use super::room::{Need, Space};
+use super::succession::Succession;
 use super::watch::passed;
 use super::{Lock, Replica, Settings, commit_if_any, current, undo};
 use crate::history::{Retained, exports, tables};
 use crate::limits::limits;
-use crate::tables::{APPLYING, BEFORE_LOSS, HEAD, LASTING, NEXT, OVERNIGHT};
+use crate::tables::{APPLYING, BEFORE_LOSS, HEAD, LASTING, OVERNIGHT};
 use crate::{Error, Result};
 
 /// About what one scattered edit costs while the version before it is kept: a leaf and its parent.
 pub const BYTES_PER_EDIT: u64 = 6000;
 /// A depot that has not published a step after this many seconds is not serving, and will publish many as one.
 const PUBLISHED_WITHIN: u64 = 3600;
+/// No van stops at a tick, so one is kept only for so many seconds, for the commits that devices make on it.
+const TICKS_KEPT_FOR: u64 = 600;
 
 /// The collections of a smaller store write too little to matter.
 const WEARS_A_DISK: u64 = 1 << 30;
@@ -151,16 +154,19 @@ impl Replica {
         for (position, (later, retained)) in all.iter().tuple_windows().enumerate() {
             let keys = retained.mainline.version.contents.len();
             cost = cost.saturating_add(later.edits.min(keys).saturating_mul(BYTES_PER_EDIT));
-            let is_wanted = !expired.contains(&later.arrived) && cost <= allowance && position < most;
+            let id = retained.mainline.id();
+            let is_old_tick =
+                calendar.has_run_out(later.arrived, TICKS_KEPT_FOR) && Succession::is_tick(&session, id)?;
+            let is_wanted =
+                !expired.contains(&later.arrived) && !is_old_tick && cost <= allowance && position < most;
             // Vans of other depots may stop at any of these, so each is published in its turn.
             let is_unpublished = published.as_ref().is_some_and(|head| retained.number >= head.number)
                 && !calendar.has_run_out(later.arrived, PUBLISHED_WITHIN);
-            let id = retained.mainline.id();
             let is_base =
                 bases.contains(&id) || applying.is_some_and(|it| it.starts_at(id) || it.draws_on(id));
             if !is_wanted && !is_unpublished && !is_base && retained.number != newest.number {
                 tables::RETAINED.remove(&mut batch, &id);
-                NEXT.remove(&mut batch, &id);
+                Succession::forget(&mut batch, id);
             }
         }
         commit_if_any(&session, batch)

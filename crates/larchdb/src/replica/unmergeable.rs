@@ -4,6 +4,7 @@ use larch_store::{Batch, Session};
 use serde::{Deserialize, Serialize};
 
 use super::Replica;
+use super::succession::Stride;
 use crate::history::{Arrears, HeldCommit, Indexed, Mainline};
 use crate::tables::{UNMERGEABLE, plain_record};
 use crate::{Error, Result};
@@ -40,6 +41,7 @@ impl Replica {
     /// or until its one commit can be set aside, or put off until older history has come.
     pub(crate) fn advance_or_set_aside(
         &self,
+        stride: Stride,
         mut choose: impl FnMut(&Session, Mainline) -> Result<Vec<HeldCommit>>,
         mut merge: impl FnMut(&Session, Mainline, &[HeldCommit]) -> Result<(Mainline, Indexed)>,
     ) -> Result<Advance> {
@@ -52,7 +54,7 @@ impl Replica {
                 tried.extend(commits.iter().map(|held| held.id));
                 Ok(commits)
             };
-            let error = match self.advance_mainline_with(fewer, &mut merge) {
+            let error = match self.advance_mainline_with(stride, fewer, &mut merge) {
                 Err(error) if !tried.is_empty() && error.may_spare_other_commits() => error,
                 outcome => return outcome.map(Advance::Merged),
             };

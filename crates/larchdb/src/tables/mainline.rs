@@ -18,8 +18,6 @@ schema! {
     MAINLINE = "mainline", () => Retained, Checked(MAINLINE_ASIDE), Fetch;
     /// Recent mainlines, the current one included.
     RETAINED = "retained/", MainlineId => Retained, Derived, SetAside;
-    /// On a depot: the mainline that followed each one.
-    NEXT = "next/", MainlineId => MainlineId, Derived;
     /// Mainlines that are kept because the next one lost much, and when each was replaced.
     BEFORE_LOSS = "before-loss/", MainlineId => u64, Derived;
     /// What mainline has gained since the last night began.
@@ -101,4 +99,10 @@ schema! {
     OLD_TWINS = "old-twin/", Pair => (), Derived;
     /// Such an image's commit, and one that has yet to be compared with it: its twin, or a withdrawal of that twin.
     OLD_IMAGES = "old-image-beside/", Pair => (), Derived;
+
+    [replica::succession]
+    /// On a depot: the mainline that followed each one, or the end of the step that passed over that.
+    NEXT = "next/", MainlineId => MainlineId, Derived;
+    /// The mainlines at which no step has had to end, each with how many commits the last such one held.
+    TICKS = "tick/", MainlineId => u64, Derived;
 }

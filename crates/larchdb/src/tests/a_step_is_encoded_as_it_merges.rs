@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use super::support::*;
 use crate::exchange::sections::step_blocks;
+use crate::replica::succession::Stride;
 use crate::replica::{next_step, retained};
 use crate::sync::Node;
 use crate::tables::HEAD;
@@ -30,7 +31,9 @@ fn step(node: &Node, meanwhile: impl FnOnce()) {
     let (depot, merge) =
         (node.replica(), |session: &_, old, commits: &_| node.merge_and_encode(session, old, commits));
     assert_eq!(
-        depot.advance_mainline_with(|session, old| next_step(session, old, u64::MAX), merge).unwrap(),
+        depot
+            .advance_mainline_with(Stride::Step, |session, old| next_step(session, old, u64::MAX), merge)
+            .unwrap(),
         2
     );
     assert_eq!(node.encodings.waiting(), 1);

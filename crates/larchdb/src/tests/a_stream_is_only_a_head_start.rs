@@ -12,6 +12,7 @@ use super::support::*;
 use crate::exchange::stream::{Stream, Voucher};
 use crate::history::tables::INBOX;
 use crate::limits::Limits;
+use crate::replica::succession::Stride;
 use crate::replica::{current, next_step};
 use crate::sync::Node;
 use crate::tables::{HEAD, STREAMED};
@@ -69,7 +70,9 @@ fn merged(depot: &Replica, crews: &[Replica]) -> Node {
     });
     let node = idle(depot);
     let merge = |session: &_, old, commits: &_| node.merge_and_encode(session, old, commits);
-    depot.advance_mainline_with(|session, old| next_step(session, old, u64::MAX), merge).unwrap();
+    depot
+        .advance_mainline_with(Stride::Step, |session, old| next_step(session, old, u64::MAX), merge)
+        .unwrap();
     eventually("the parts were cut", || node.streams.beyond(0).len() as u64 == PARTS);
     node
 }

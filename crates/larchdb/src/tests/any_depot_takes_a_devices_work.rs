@@ -104,7 +104,13 @@ fn a_ledger_is_rebuilt_without_the_depot_that_gave_it() {
     let served = serve(&second, &[]);
     let first = Rogue::connect(&fleet.depot, &served.address);
     let (ledgers, commits_after) = ([before.ledger.hash(), between.hash()], between.len());
-    let intent = Intent { from: before.id(), commits: vec![ids[0]], commits_after, ledgers };
+    let intent = Intent {
+        from: before.id(),
+        commits: vec![ids[0]],
+        commits_after,
+        ledgers,
+        stride: crate::replica::succession::Stride::Step,
+    };
     first.say(News { intents: vec![intent], ..News::default() });
     eventually("it is rebuilt", || LEDGERS.has(&second.session().unwrap(), &between.hash()).unwrap());
     drop(first);

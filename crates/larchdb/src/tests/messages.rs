@@ -17,6 +17,7 @@ use crate::exchange::safekeeping::Around;
 use crate::exchange::slices::{Ask, Cut, Cutter, Push, Shortcuts};
 use crate::exchange::stream::{Stream, Voucher};
 use crate::history::{HeldCommit, tables};
+use crate::replica::succession::Stride;
 use crate::replica::{current, held};
 use crate::sync::NoDelta;
 use crate::sync::Node;
@@ -103,6 +104,7 @@ pub fn samples(Thawed { depot, van, .. }: &Thawed, blocks: Vec<Bytes>) -> Vec<(&
             from,
             commits: vec![id],
             commits_after: 9,
+            stride: Stride::Step,
             ledgers: [commit.ledger, mainline.ledger.hash()],
         }],
         coming: Some(vec![head]),
@@ -236,7 +238,7 @@ pub fn samples(Thawed { depot, van, .. }: &Thawed, blocks: Vec<Bytes>) -> Vec<(&
             package(Cargo::Parcel { base: Some(Base::Replaced(change.before.roots())), parcel }),
         ),
         ("answer route", encode(&Directions { steps: vec![head], why_none: Vec::new() })),
-        ("answer plan", encode(&Some(vec![PlanStep { from, to, commits: vec![id] }]))),
+        ("answer plan", encode(&Some(vec![PlanStep { from, to, commits: vec![id], stride: Stride::Tick }]))),
         ("answer roots", encode(&(head, mainline.roots()))),
         ("answer settle", encode(&Ok::<_, Refusal>(Settled { news_sent: 300, commits_stuck: 0 }))),
         (

@@ -40,6 +40,7 @@ mod rule_5_compares_values;
 mod steps_apply_as_they_arrive;
 #[path = "../../tests/support/mod.rs"]
 pub(crate) mod support;
+mod ticks_are_not_steps;
 mod twins_cost_no_square;
 mod unknown_rules_wait;
 mod what_failed_is_not_tried_again;

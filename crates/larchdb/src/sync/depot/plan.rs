@@ -7,12 +7,12 @@ use larch_store::Session;
 
 use crate::history::{CommitId, Ledger, MainlineId, tables};
 use crate::replica::commits::Gate;
+use crate::replica::succession::{Stride, Succession};
 use crate::replica::{current, retained};
 use crate::sync::depot::Depot;
 use crate::sync::link::message::{Intent, PlanStep, Request, ask};
 use crate::sync::link::peer::{Peer, PeerState};
 use crate::sync::view::View;
-use crate::tables::NEXT;
 use crate::{Error, Result};
 
 const MOST_PLANNED_COMMITS: usize = 20_000;
@@ -133,6 +133,7 @@ impl Depot {
             from: ours.id(),
             to: head.claim.to,
             commits: difference.gained.clone(),
+            stride: Stride::Step,
         });
         Ok((Vec::from_iter(step), difference.gained))
     }
@@ -143,12 +144,18 @@ pub fn plan_from(session: &Session, mut from: MainlineId) -> Result<Option<Vec<P
     let Some(mut mainline) = retained(session, from)? else { return Ok(None) };
     let (mut plan, mut planned) = (Vec::new(), 0);
     while planned < MOST_PLANNED_COMMITS
-        && let Some(to) = NEXT.get(session, &from)?
+        && let Some(to) = Succession::next(session, from)?
         && let Some(next) = tables::RETAINED.get(session, &to)?
     {
         let commits = mainline.ledger.difference(session, next.mainline.ledger)?.gained;
         planned += commits.len();
-        plan.push(PlanStep { from, to, commits });
+        let is_whole_step = !Succession::is_tick(session, from)? && !Succession::is_tick(session, to)?;
+        plan.push(PlanStep {
+            from,
+            to,
+            commits,
+            stride: if is_whole_step { Stride::Step } else { Stride::Tick },
+        });
         (from, mainline) = (to, next.mainline);
     }
     Ok((!plan.is_empty()).then_some(plan))

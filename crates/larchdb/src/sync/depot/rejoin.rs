@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use crate::Result;
 use crate::history::{CommitId, Inbox};
 use crate::replica::first_step;
+use crate::replica::succession::Stride;
 use crate::sync::depot::Depot;
 use crate::sync::view::View;
 
@@ -46,7 +47,7 @@ impl Depot {
         tracing::debug!(edits, "commits that other depots merged apart are taken");
         self.make_room_for(edits).await;
         let merging = self.write(move |node| {
-            node.merge_step(|session, mainline| {
+            node.merge(Stride::Step, |session, mainline| {
                 Ok(first_step(
                     Inbox::sort(session, mainline.ledger, Vec::from_iter(commits.clone()))?.ready,
                     edits,

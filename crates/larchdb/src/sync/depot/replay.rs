@@ -7,16 +7,16 @@ use larch_store::Session;
 use crate::Role;
 use crate::exchange::ledgers::Recipe;
 use crate::history::{CommitId, HeldCommit, Inbox, Mainline, MainlineId};
+use crate::replica::succession::{Stride, Succession};
 use crate::sync::Node;
 use crate::sync::depot::Depot;
 use crate::sync::link::message::Intent;
 use crate::sync::link::peer::{Peer, Told};
 use crate::sync::view::View;
-use crate::tables::NEXT;
 use crate::{Error, Result};
 
 /// A depot that is further behind than this asks for a plan.
-const MOST_INTENTS: usize = 64;
+const MOST_INTENTS: usize = 256;
 
 /// Another depot's step.
 pub struct Replay {
@@ -24,6 +24,7 @@ pub struct Replay {
     /// Known only if that depot has finished it.
     to: Option<MainlineId>,
     commits: Vec<CommitId>,
+    stride: Stride,
     /// Whether it only leads to that depot's mainline, from one where that depot never was.
     pub is_leap: bool,
 }
@@ -35,13 +36,14 @@ impl Depot {
         session: &Session,
         mainline: Mainline,
         commits: &[HeldCommit],
+        stride: Stride,
     ) -> Result<()> {
         if commits.is_empty() {
             return Ok(());
         }
         // Write-offs make this differ from a plain sum.
         let after = mainline.ledger.with(session, commits)?;
-        let published = self.view().head.map_or(0, |head| head.claim.commits);
+        let published = self.view().published_commits();
         let mut intents = self.state.intents.lock();
         intents.retain(|it| it.commits_after > published && it.from != mainline.id());
         intents.push(Intent {
@@ -49,6 +51,7 @@ impl Depot {
             commits: itertools::sorted(commits.iter().map(|held| held.id)).collect(),
             commits_after: after.len(),
             ledgers: [mainline.ledger.hash(), after.hash()],
+            stride,
         });
         drop(intents);
         self.depots().iter().for_each(|depot| self.update_peer(depot, |_| ()));
@@ -95,30 +98,33 @@ impl Depot {
         let depots = self.linked(Role::Depot).into_iter();
         let steps = depots.filter_map(|depot| {
             let state = depot.state();
-            let finished = state.steps.plan.iter().map(|it| (it.from, Some(it.to), &it.commits));
-            let intended = state.steps.intents.iter().map(|it| (it.from, None, &it.commits));
-            let (from, to, commits) = finished.chain(intended).find(|it| is_ready(it.0, it.2))?;
+            let finished = state.steps.plan.iter().map(|it| (it.from, Some(it.to), &it.commits, it.stride));
+            let intended = state.steps.intents.iter().map(|it| (it.from, None, &it.commits, it.stride));
+            let (from, to, commits, stride) = finished.chain(intended).find(|it| is_ready(it.0, it.2))?;
             let is_leap = to.is_some() && !state.steps.merged_apart.is_empty();
-            let step = Replay { from, to, commits: commits.clone(), is_leap };
+            let step = Replay { from, to, commits: commits.clone(), stride, is_leap };
             Some((Reverse(state.commits_soon()), depot.name().to_owned(), step))
         });
         steps.min_by(|left, right| (left.0, &left.1).cmp(&(right.0, &right.1))).map(|(.., step)| step)
     }
 
-    pub(in crate::sync) async fn replay(&self, Replay { from, to, commits, .. }: Replay) -> Result<usize> {
+    pub(in crate::sync) async fn replay(
+        &self,
+        Replay { from, to, commits, stride, .. }: Replay,
+    ) -> Result<usize> {
         let planned = commits.len();
         tracing::debug!(?from, ?to, "another depot's step is replayed");
         self.make_room_for(self.view().edits_in(&commits)).await;
         let (merged, reached) = self
             .write(move |node| {
-                let merged = node.merge_step(|session, mainline| {
+                let merged = node.merge(stride, |session, mainline| {
                     Ok(if mainline.id() == from {
                         Inbox::sort(session, mainline.ledger, commits.clone())?.ready
                     } else {
                         Vec::new()
                     })
                 })?;
-                Ok((merged, NEXT.get(&node.replica.session()?, &from)?))
+                Ok((merged, Succession::next(&node.replica.session()?, from)?))
             })
             .await?;
         let went_astray = to.filter(|to| reached != Some(*to));

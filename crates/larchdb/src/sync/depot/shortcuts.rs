@@ -30,7 +30,9 @@ impl Depot {
         let (mut chain, mut at, mut start_commits) = (Chain::new(), view.mainline, view.commits);
         loop {
             let head = self
-                .until(None, |view| view.head.filter(|it| view.is_published() && it.claim.to != at))
+                .until(None, |view| {
+                    view.head.filter(|it| it.claim.commits >= start_commits && it.claim.to != at)
+                })
                 .await;
             let steps =
                 self.work(move |node| node.chain(&node.replica.session()?, at, head.claim.to)).await?;

@@ -11,7 +11,6 @@ use tokio::time::Instant;
 
 use crate::limits::limits;
 use crate::replica::LARGEST_STEP;
-use crate::sync::budget::Budget;
 
 /// A night starts with this many edits. A smaller step spends too many of its bytes on teaching the codec.
 pub const SMALLEST_STEP: u64 = 3_000;
@@ -37,10 +36,6 @@ const CAUTION: f64 = 0.8;
 const STEADY_WORK: Duration = Duration::from_secs(10);
 /// After vans have had nothing to take for this long, a new night starts.
 const IDLE: Duration = Duration::from_secs(10);
-/// Small steps beyond a night's worth come no closer than this, so that a trickle of commits all
-/// day does not make a mainline a second.
-const SMALL_STEP_EVERY: Duration = Duration::from_secs(3);
-const SMALL_STEP_BURST: u32 = 40;
 const MOST_AHEAD: usize = 256;
 /// How often a depot looks at how far its vans have come, while they are busy.
 pub const LOOK_AT_VANS_EVERY: Duration = Duration::from_millis(50);
@@ -57,7 +52,6 @@ struct Ahead {
 }
 
 pub struct Pacing {
-    pub small_steps: Budget,
     /// How many keys mainline has.
     pub keys: u64,
     last_step: u64,
@@ -82,7 +76,6 @@ impl Pacing {
         let now = Instant::now();
         let (merging_seconds, encoding_seconds, bytes) = Default::default();
         Pacing {
-            small_steps: Budget::new(SMALL_STEP_BURST, SMALL_STEP_EVERY),
             keys: 0,
             last_step: 0,
             largest_tonight: 0,
@@ -177,7 +170,7 @@ impl Pacing {
     /// Whether a leader may have a reason to leave `backlog` edits waiting for seconds.
     pub fn may_hold_back(&self, backlog: u64) -> bool {
         if backlog < SMALLEST_STEP {
-            self.small_steps.ready_at().max(self.gathered_at()) > Instant::now()
+            self.gathered_at() > Instant::now()
         } else {
             backlog < self.affordable()
         }
@@ -237,6 +230,17 @@ impl Pacing {
         let edits = if edits > LARGEST_STEP { 0 } else { edits };
         self.ahead.drain(..self.ahead.len().saturating_sub(MOST_AHEAD));
         self.ahead.push_back(self.forecast(commits, edits));
+    }
+
+    /// A step up to the mainline of `commits` is being published. If it was merged in ticks, this is the first word of it.
+    pub fn gathered(&mut self, commits: u64, edits: u64) {
+        if self.ahead.back().is_none_or(|last| last.commits < commits) {
+            self.merged(commits, edits, seconds(self.merging_seconds * edits as f64));
+        }
+    }
+
+    pub fn ticked(&mut self, edits: u64, took: Duration) {
+        self.merging_seconds = took.as_secs_f64() / edits.max(1) as f64;
     }
 
     /// The steps up to the mainline of `commits` are published, the last in so many `bytes`.
