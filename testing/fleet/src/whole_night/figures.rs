@@ -56,11 +56,13 @@ struct Costs {
     bytes_down: u64,
     /// When its mainline moved, and the share of the day's commits that it then had.
     steps: Vec<(f64, f64)>,
+    /// How full a van's links were in each second, downwards.
+    links_filled: Vec<f64>,
 }
 
 impl Costs {
     fn new(fleet: &Fleet, night: &Night, replica: Replica) -> Costs {
-        let Trace { moves, usage_when_current, usage, link_bytes } = &night.traces[&replica];
+        let Trace { moves, usage_when_current, usage, link_bytes, downloaded } = &night.traces[&replica];
         let edits = fleet.day_edits() as f64;
         let share =
             |commits: u64| commits.saturating_sub(night.evening.commits) as f64 / fleet.day_commits() as f64;
@@ -75,9 +77,16 @@ impl Costs {
             kb_written_per_edit: usage.written_bytes as f64 / 1e3 / edits,
             bytes_up: link_bytes[0],
             bytes_down: link_bytes[1],
+            links_filled: (std::iter::once(&0).chain(downloaded).tuple_windows())
+                .map(|(before, after)| seconds_on_full_links(after - before))
+                .collect(),
             steps: moves.iter().map(|(at, mainline)| (*at, share(mainline.commits))).collect(),
         }
     }
+}
+
+fn seconds_on_full_links(bytes: u64) -> f64 {
+    bytes as f64 * 8.0 / (LINKS_OF_A_VAN as f64 * VAN_RATE * 1e6)
 }
 
 impl Figures {
@@ -99,7 +108,7 @@ impl Figures {
             night_median: percentile(50),
             night_p99: percentile(99),
             night_worst: percentile(100),
-            links_floor: least_download as f64 * 8.0 / (LINKS_OF_A_VAN as f64 * VAN_RATE * 1e6),
+            links_floor: seconds_on_full_links(least_download),
             last_edit_in_mainline,
             share_merged_at_30_s: early.map(|(_, share)| *share).fold(0.0, f64::max),
             wire_ratio: [ratio(|van| van.bytes_up), ratio(|van| van.bytes_down)],
@@ -154,6 +163,7 @@ impl fmt::Display for Costs {
 impl fmt::Display for Figures {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         const STEPS_SHOWN: usize = 12;
+        const SPANS_SHOWN: usize = 30;
         let Figures { fleet, night_median, night_p99, night_worst, links_floor, .. } = self;
         let Fleet { crews, workload, age, .. } = fleet;
         let (edits, commits, keys) = (fleet.day_edits(), fleet.day_commits(), fleet.keys());
@@ -169,6 +179,16 @@ impl fmt::Display for Figures {
             let shown = steps.iter().rev().step_by(steps.len().div_ceil(STEPS_SHOWN).max(1)).rev();
             let shown = shown.map(|(at, share)| format!("{:.0}%@{at:.0}", share * 100.0)).join(" ");
             writeln!(f, "{name} had, at each second: {shown}")?;
+        }
+        if let Some(Costs { links_filled, .. }) = last_van {
+            let span = links_filled.len().div_ceil(SPANS_SHOWN).max(1);
+            let percent =
+                |seconds: &[f64]| (100.0 * seconds.iter().sum::<f64>() / seconds.len() as f64).round();
+            writeln!(
+                f,
+                "Its links were full, in % of each {span} s: {}",
+                links_filled.chunks(span).map(percent).join(" ")
+            )?;
         }
         let ([up, down], busy, lag) =
             (self.wire_ratio, self.carriers_busy * 100.0, self.worst_packet_lag * 1e3);

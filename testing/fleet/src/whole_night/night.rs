@@ -1,6 +1,6 @@
 //! Running one night, and noting what each server did.
 
-use std::{collections::BTreeMap, fs, time::Duration};
+use std::{collections::BTreeMap, convert::Infallible, fs, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
@@ -9,7 +9,7 @@ use rustix::process::Signal;
 use tokio::{
     sync::watch,
     task::JoinSet,
-    time::{Instant, sleep},
+    time::{Instant, interval_at, sleep},
 };
 
 use super::{
@@ -36,6 +36,8 @@ pub struct Trace {
     pub usage: Usage,
     /// Up and down, until the night ended.
     pub link_bytes: [u64; 2],
+    /// What a van's links had brought after each second.
+    pub downloaded: Vec<u64>,
 }
 
 /// What the watchers of all servers share.
@@ -73,7 +75,9 @@ impl Benchmark {
         let progress = Progress { opened: network.open(), whole, behind };
         let watchers =
             servers.iter_mut().map(|(replica, server, trace)| self.watch(*replica, server, trace, &progress));
+        let mut downloaded = BTreeMap::new();
         let has_ended = tokio::select! {
+            failed = self.count_downloads(&network, &mut downloaded) => match failed? {},
             watched = try_join_all(watchers) => watched.map(|_| true)?,
             Some(carried) = packets.join_next() => bail!("a link failed: {:?}", carried?),
             () = sleep(Duration::from_secs(self.night_limit)) => false,
@@ -81,6 +85,7 @@ impl Benchmark {
         let mut traces = BTreeMap::new();
         for (replica, server, mut trace) in servers {
             trace.link_bytes = network.bytes_of(replica)?;
+            trace.downloaded = downloaded.remove(&replica).unwrap_or_default();
             // The check then reads what a crash would leave, and not what a clean stop might still write.
             server.end(Signal::KILL).await?;
             traces.insert(replica, trace);
@@ -98,6 +103,20 @@ impl Benchmark {
             self.fleet.day_commits()
         );
         Ok(Night { evening, traces, worst_lag: network.worst_lag() })
+    }
+
+    async fn count_downloads(
+        &self,
+        network: &Network,
+        counts: &mut BTreeMap<Replica, Vec<u64>>,
+    ) -> Result<Infallible> {
+        let mut seconds = interval_at(Instant::now() + Duration::from_secs(1), Duration::from_secs(1));
+        loop {
+            seconds.tick().await;
+            for van in (0..self.fleet.vans).map(Replica::Van) {
+                counts.entry(van).or_default().push(network.bytes_of(van)?[1]);
+            }
+        }
     }
 
     fn start(&self, copies: &Copies, network: &Network, replica: Replica) -> Result<Server> {
