@@ -73,3 +73,12 @@ fn long_outlines_get_the_slowest_search_once() {
     let searched = BYTES_SEARCHED.take();
     assert!((length / 4..length + length / 8).contains(&searched), "{searched} of {length}");
 }
+
+#[test]
+fn many_random_ids_are_compressed_without_the_slowest_search() {
+    let mut random = Random::new(1);
+    let mut text = || (0..500).flat_map(|_| format!("{:016x}", random.bits()).into_bytes()).collect_vec();
+    let length = 250 * text().len();
+    assert!(send((0..250).map(|_| text())) < length * 51 / 100);
+    assert!(BYTES_SEARCHED.take() < length / 8);
+}
