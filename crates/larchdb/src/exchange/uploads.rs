@@ -56,7 +56,7 @@ impl Exchange {
     }
 
     pub fn note_upload(&self, session: &Session, id: CommitId, peer: &str, base: Base) -> Result<()> {
-        if matches!(base, Base::MadeOn | Base::Restoring { .. })
+        if matches!(base, Base::MadeOn | Base::Restoring { .. } | Base::Decoded)
             || earlier_base(session, id, peer)? == Some(base)
         {
             return Ok(());

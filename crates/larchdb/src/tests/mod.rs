@@ -20,6 +20,7 @@ mod ageing;
 mod any_depot_takes_a_devices_work;
 mod any_number_of_facts_travel;
 mod commits_are_decoded_as_they_arrive;
+mod depots_share_the_decoding;
 mod every_message_reads_back;
 mod false_commits_never_block_mainline;
 mod joins_cost_no_square;

@@ -31,6 +31,8 @@ pub enum Base {
         old: Option<MainlineId>,
         new: MainlineId,
     },
+    /// Values travel whole, in the fast codec. The receiver reads nothing of its own, and runs no model.
+    Decoded,
 }
 
 impl Base {
@@ -41,7 +43,7 @@ impl Base {
             Base::Other(id) => retained(session, id),
             Base::Restoring { old: Some(old), .. } if retained(session, old)?.is_none() => Ok(None),
             Base::Restoring { new, .. } => retained(session, new),
-            Base::Replaced(_) | Base::Nothing => Ok(Some(Mainline::default())),
+            Base::Replaced(_) | Base::Nothing | Base::Decoded => Ok(Some(Mainline::default())),
         }
     }
 
@@ -61,6 +63,17 @@ pub fn is_tiny(session: &Session, held: &HeldCommit) -> bool {
         room.is_some()
     };
     !held.commit.bulk && held.change.updates(session).all(&mut fits)
+}
+
+/// Whether the commit is a crew's day of ordinary records. A patch to a large value may be a tiny part of it.
+pub fn is_worth_decoding_for_others(session: &Session, held: &HeldCommit) -> bool {
+    const EDITS: std::ops::RangeInclusive<u64> = 256..=100_000;
+    const MEAN_WEIGHT: usize = 4 << 10;
+    let edits = held.commit.summary.edits;
+    let less = |room: usize, update: Result<Update>| room.checked_sub(update.ok()?.weight());
+    !held.commit.bulk
+        && EDITS.contains(&edits)
+        && held.change.updates(session).try_fold(edits as usize * MEAN_WEIGHT, less).is_some()
 }
 
 /// The mainline whose values the commit brings back, as a revert or a restore does. It is one from before a large loss,

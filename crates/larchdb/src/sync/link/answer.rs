@@ -27,6 +27,13 @@ impl Node {
             return Err(Error::Invalid("this is a device; ask a depot or a full van".into()));
         }
         Ok(match request {
+            Request::DecodedCommit { id } => {
+                let package = self.package(peer, id, Form::Decoded, false).await?;
+                if package.is_none() {
+                    self.withdraw_offer(peer, id).await?;
+                }
+                encode(&package)
+            }
             Request::Commit { id, whole, again, as_trees, was_cut } => {
                 let form = match (as_trees, whole, again) {
                     (true, ..) => Form::Trees,

@@ -102,6 +102,7 @@ pub struct PeerState {
     /// Whether it is a depot that has yet to take some commits of its mainline, and so is no copy of them.
     pub lacks_history: bool,
     pub conduct: Conduct,
+    pub slowness: crate::sync::commits::decoded::Slowness,
     pub steps: TheirSteps,
     pub source: Source,
     pub taker: Taker,
