@@ -48,6 +48,8 @@ pub async fn play(seed: u64) {
         fewest_streamed_edits: Limits::REAL.fewest_streamed_edits,
         small_streams: None,
         keys_per_parent: Limits::REAL.keys_per_parent,
+        least_writes_saved: 0,
+        undone_at_once: 1,
         small_van: 0,
         small_depot: 0,
         van_mainlines: random.pick(&[0, 1, 3]),

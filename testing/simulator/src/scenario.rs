@@ -166,7 +166,13 @@ pub async fn play(seed: u64) {
     let mut random = Random::new(seed);
     // In half of the seeds, depots pack nearly every commit, and a new one takes history in batches.
     if seed % 2 == 1 {
-        Limits { unpacked_commits: seed / 2 % 3, commits_packed_at_once: 2, ..Limits::REAL }.simulate();
+        Limits {
+            unpacked_commits: seed / 2 % 3,
+            commits_packed_at_once: 2,
+            undone_at_once: 2,
+            ..Limits::REAL
+        }
+        .simulate();
     }
     play_out(Plan::new(&mut random), random).await;
 }

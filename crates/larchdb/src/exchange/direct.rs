@@ -13,15 +13,14 @@ use super::publish::SMALL_COPY;
 use super::route::{Holdings, Route, STEP_OVERHEAD, Steps};
 use super::step::blend::{Bases, Second};
 use super::step::{Claim, Step, keep_step};
-use crate::Result;
-use crate::history::{CommitId, Ledger, Mainline, MainlineId, Version, rewind, tables};
+use crate::history::{CommitId, Ledger, Mainline, MainlineId, Version, rewind};
+use crate::limits::limits;
 use crate::replica::{BYTES_PER_EDIT, current, retained};
 use crate::tables::HEAD;
+use crate::{Error, Result};
 
 /// A van does not wait for a step that might save fewer bytes than this.
 const LEAST_SAVING: u64 = 2048;
-/// Each takes memory while a mainline is rebuilt. This is some weeks of a large fleet.
-const MOST_UNDONE_COMMITS: usize = 16_384;
 
 /// The most that a direct step may take in place of `bytes`. Stored steps are shared with other vans, so it must
 /// save a sixth. `None` if that is less than asking for it costs.
@@ -31,6 +30,9 @@ pub fn budget_against(bytes: u64) -> Option<u64> {
 
 /// The same for a van that has a `route`, and would wait for the step.
 pub fn budget_worth_a_wait(route: &Route) -> Option<u64> {
+    if route.wears_the_disk {
+        return Some(route.bytes);
+    }
     budget_against(route.bytes).filter(|budget| route.bytes - budget >= LEAST_SAVING)
 }
 
@@ -88,6 +90,7 @@ impl Exchange {
         let budget = match stored {
             None => Some(u64::MAX),
             // Rebuilding has cost more than encoding will, and a guess cannot see what picks save.
+            Some(route) if route.wears_the_disk => Some(route.bytes),
             Some(route) if is_rebuilt || bases.second.is_some() => budget_against(route.bytes),
             Some(route) => {
                 promising_budget(&session, (base.id(), base.ledger, Some(base.version)), target, route)?
@@ -126,18 +129,15 @@ impl Exchange {
         if !difference.written_off.is_empty() {
             return Ok(Err(NoDelta::NotRebuilt));
         }
-        let rewritten = ledger.edits_until(session, target.ledger)?.min(target.version.contents.len());
-        let room = self.replica.room().space()?.spare();
-        if difference.gained.len() > MOST_UNDONE_COMMITS || rewritten.saturating_mul(BYTES_PER_EDIT) > room {
+        let (undone, keys) = (difference.gained, target.version.contents.len());
+        let rounds = undone.len().div_ceil(limits().undone_at_once) as u64;
+        let rewritten = ledger.edits_until(session, target.ledger)?.min(keys.saturating_mul(rounds));
+        if rewritten.saturating_mul(BYTES_PER_EDIT) > self.replica.room().space()?.spare() {
             return Ok(Err(NoDelta::TooFarBack));
         }
-        let undone = difference.gained.iter().map(|id| tables::COMMITS.if_here(session, id));
-        let Some(undone) = undone.collect::<Result<Option<Vec<_>>>>()? else {
-            return Ok(Err(NoDelta::NotRebuilt));
-        };
         tracing::debug!(?id, commits = undone.len(), "a van's mainline is rebuilt");
         let rebuilt = match rewind(session, target, ledger, &undone) {
-            Err(crate::Error::HistoryToCome(_)) => return Ok(Err(NoDelta::NotRebuilt)),
+            Err(Error::MissingChange(_) | Error::HistoryToCome(_)) => return Ok(Err(NoDelta::NotRebuilt)),
             rebuilt => rebuilt?,
         };
         if rebuilt.id() != id {
@@ -185,7 +185,9 @@ fn promising_budget(
 ) -> Result<Option<u64>> {
     let Some(budget) = budget_worth_a_wait(route) else { return Ok(None) };
     // A route from another start says nothing of the bytes for each edit from this one.
-    if route.start() != Some(base) && ledger.edits_until(session, target.ledger)? <= route.edits() {
+    if route.wears_the_disk
+        || route.start() != Some(base) && ledger.edits_until(session, target.ledger)? <= route.edits()
+    {
         return Ok(Some(budget));
     }
     let guess = guess_bytes(session, (ledger, version), target, route)?;

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Exchange;
 use super::step::Claim;
+use crate::limits::limits;
 use crate::replica::BYTES_PER_EDIT;
 use crate::{Replica, Result};
 
@@ -32,6 +33,17 @@ impl Room {
     /// With the leaves that it rewrites, if its edits are scattered. Edits that lie together take far less.
     pub fn most_for(self, step: &Claim) -> u64 {
         Room::least_for(step).saturating_add(step.edits.saturating_mul(BYTES_PER_EDIT).min(self.stored))
+    }
+
+    /// Whether one step would fit in place of `steps`, and write far less. Each of them writes again most of the inner
+    /// nodes that the others do, and after some weeks most of the leaves too.
+    pub fn is_spared_by_joining<'a>(self, steps: impl Iterator<Item = &'a Claim> + Clone) -> bool {
+        let stored = self.stored.max(1) as f64;
+        let written = |edits: f64| stored * -(-edits * BYTES_PER_EDIT as f64 / stored).exp_m1();
+        let edits = steps.clone().map(|step| step.edits as f64);
+        let (apart, joined) = (edits.clone().map(written).sum::<f64>(), written(edits.sum()));
+        let room = steps.map(Room::least_for).fold(self.stored, u64::saturating_add);
+        apart >= 2.0 * joined && apart - joined >= limits().least_writes_saved as f64 && room <= self.free
     }
 
     /// By how much the step might not fit.

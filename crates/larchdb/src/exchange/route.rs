@@ -41,6 +41,8 @@ pub struct Holdings {
     pub room: Option<Room>,
     /// The names of steps that it could not apply. After any, it is given only plain ones.
     pub failed: Vec<Hash>,
+    /// Whether no other van is linked to it, so that it loses nothing by a step that only its depot has.
+    pub is_alone: bool,
 }
 
 /// Steps that join up.
@@ -53,6 +55,8 @@ pub struct Route {
     pub bytes: u64,
     /// Whether the van has room for every step, however its edits lie.
     pub surely_fits: bool,
+    /// Whether a direct step is worth making for the sake of the van's disk alone.
+    pub wears_the_disk: bool,
     /// Whether any of its deltas may have to be taken out of a volume.
     pub is_old: bool,
 }
@@ -155,7 +159,9 @@ impl Exchange {
             if at == to {
                 let mut steps = way_back().map(|(_, step)| step).collect_vec();
                 steps.reverse();
+                let is_spared = |room: Room| room.is_spared_by_joining(steps.iter().map(|step| &step.claim));
                 return Ok(Some(Route {
+                    wears_the_disk: holdings.is_alone && holdings.room.is_some_and(is_spared),
                     start: holdings.starts[rank],
                     allowed,
                     is_old: steps.first().is_some_and(|step| stored.may_be_bound(step)),

@@ -14,19 +14,27 @@ use super::sight::Listing;
 use super::version::write_in;
 use super::window::Window;
 use super::writes::Write;
-use super::{CommitId, HeldCommit, Ledger, Mainline, Sight, State, Writers};
+use super::{CommitId, HeldCommit, Ledger, Mainline, Sight, State, Version, Writers, held};
 use crate::Result;
+use crate::limits::limits;
 
 /// `later` without the commits in `undone`, which ascend and are all that `ledger` lacks of it.
 ///
 /// It takes each commit's word for the states that it replaced, so check the result's id.
-pub fn rewind(session: &Session, later: Mainline, ledger: Ledger, undone: &[HeldCommit]) -> Result<Mainline> {
+pub fn rewind(session: &Session, later: Mainline, ledger: Ledger, undone: &[CommitId]) -> Result<Mainline> {
+    // Only the lowest undone write to a key counts, so the lowest commits go last and overrule the rest.
+    let version = undone.rchunks(limits().undone_at_once).try_fold(later.version, |version, some| {
+        undo(session, version, ledger, &some.iter().map(|&id| held(session, id)).collect::<Result<Vec<_>>>()?)
+    })?;
+    Ok(Mainline { version, ledger })
+}
+
+fn undo(session: &Session, version: Version, ledger: Ledger, undone: &[HeldCommit]) -> Result<Version> {
     let sight = Sight::new(session, undone).within(ledger);
     let replay = Replay::new(&sight, ledger, &[], Default::default())?;
     let nobody = Writers::direct(&sight, Default::default())?;
     let settle = |_: &[Bytes], contests| earlier_states(&replay, contests);
-    let version = merge_writes(&sight, later.version, undone, &nobody, None, settle, write_in(session))?;
-    Ok(Mainline { version, ledger })
+    merge_writes(&sight, version, undone, &nobody, None, settle, write_in(session))
 }
 
 /// The first undone write to a key shows its earlier state, unless it missed a write that stays.

@@ -25,6 +25,12 @@ const MOST_REMEMBERED: usize = 1024;
 type Chain = Vec<(u64, Step)>;
 
 impl Depot {
+    pub(super) async fn until_vans_are_served(&self) {
+        while self.are_vans_busy() {
+            sleep(LOOK_AT_VANS_EVERY).await;
+        }
+    }
+
     pub(in crate::sync) async fn keep_adding_shortcuts(&self) -> Result<()> {
         let view = self.view();
         let (mut chain, mut at, mut start_commits) = (Chain::new(), view.mainline, view.commits);
@@ -48,9 +54,7 @@ impl Depot {
             chain.drain(..chain.len().saturating_sub(MOST_REMEMBERED));
             while let Some(run) = joinable(&chain, self.view().keys) {
                 // Vans that are linked now have the small steps, and need the depot's cores for the next ones.
-                while self.are_vans_busy() {
-                    sleep(LOOK_AT_VANS_EVERY).await;
-                }
+                self.until_vans_are_served().await;
                 let steps = chain[run.clone()].iter().map(|(_, step)| *step).collect::<Vec<_>>();
                 match self.write(move |node| node.join_steps(&steps)).await? {
                     Some(joined) => {

@@ -62,6 +62,7 @@ impl Follower {
         });
         let (held, likeliest, arrived) = listing.await?;
         let starts = last.into_iter().chain(held).chain(likeliest.clone()).unique_by(|id| id.0).collect_vec();
+        let is_alone = self.peers().iter().all(|peer| peer.state().distance.is_none());
         let ask_from = async |from| {
             let request = Request::Route {
                 from,
@@ -69,6 +70,7 @@ impl Follower {
                 own_work: own_work.clone(),
                 room: Some(room),
                 failed: setbacks.failed.clone(),
+                is_alone,
             };
             ask::<Directions>(&peer.caller, &request).await
         };
