@@ -42,6 +42,26 @@ impl Plan {
         }
     }
 
+    /// Takes note of the pieces that a van has asked of its depot.
+    pub fn expecting(&mut self, id: PeerId, turn: Turn, pieces: Vec<u32>) {
+        let (Some(van), Some(want)) = (self.peers.get(&id), self.wants.get_mut(&turn)) else { return };
+        let mut depots = self.peers.values().filter(|peer| peer.is_depot);
+        if want.watched.contains_key(&id) && depots.any(|depot| van.keeps_up_with(depot)) {
+            want.promised.add(pieces.into_iter().filter(|piece| want.layout.data().contains(piece)));
+        }
+    }
+
+    /// Queues word of a piece that was asked of a depot. Neighbours hear that it has come only some seconds later, and
+    /// one that has run out of its own share would by then have asked for the same.
+    pub(super) fn promise(&mut self, turn: Turn, piece: u32) {
+        let Some(want) = self.wants.get(&turn).filter(|_| self.relaying.is_likely()) else { return };
+        for (&id, van) in self.peers.iter_mut().filter(|(_, peer)| peer.share.is_some()) {
+            if let Some(&label) = van.watching.get(&want.parcel).filter(|_| !want.is_offered_by(id, piece)) {
+                van.expected.entry(label).or_default().push(piece);
+            }
+        }
+    }
+
     pub fn share(&mut self, id: PeerId, salt: Option<u64>) {
         self.peers.entry(id).and_modify(|peer| peer.share = salt);
     }
@@ -71,6 +91,11 @@ impl Plan {
         for peer in self.peers.values_mut() {
             for (label, pieces) in std::mem::take(&mut peer.news) {
                 haves(label, &pieces).for_each(|have| peer.tell(&have));
+            }
+            for (label, pieces) in std::mem::take(&mut peer.expected) {
+                pieces
+                    .chunks(MAX_RUNS)
+                    .for_each(|some| peer.tell(&Notice::Expecting { label, pieces: some.to_vec() }));
             }
         }
     }
