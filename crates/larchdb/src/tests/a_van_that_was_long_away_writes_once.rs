@@ -23,7 +23,7 @@ fn a_mainline_is_rebuilt_a_few_commits_at_a_time() {
     let mut mainlines = Vec::new();
     for night in 0..4 {
         for (crew, van) in vans.iter().enumerate() {
-            let written = [0, 1 + crew, 4 + night].map(|n| Edit::put(key(n), format!("{crew} on {night}")));
+            let written = [1 + crew, 4 + night].map(|n| Edit::put(key(n), format!("{crew} on {night}")));
             home(van).save(written.into_iter().chain([Edit::delete(key(10 + night + crew))])).unwrap();
         }
         for van in &vans {

@@ -14,6 +14,8 @@ const QUIET: Duration = Duration::from_secs(1);
 /// A step gathers ticks for this share of the time that the fleet has been busy. So links fill in a night's first
 /// second, and its steps then grow.
 const BUSY_SHARE: u32 = 3;
+/// Even a first step waits so long for commits that are on their way.
+const SHORTEST_GATHERING: Duration = Duration::from_secs(1);
 /// Less than a van waits for its commit to merge before it tries another depot.
 const LONGEST_GATHERING: Duration = Duration::from_secs(10);
 /// How much later than its leader a depot would end a step by its own clock.
@@ -26,6 +28,13 @@ const SMALL_STEP_BURST: u32 = 40;
 pub enum Place {
     Leader,
     Follower,
+}
+
+/// Whether more commits are on their way into mainline.
+#[derive(Clone, Copy, PartialEq)]
+pub enum More {
+    Coming,
+    None,
 }
 
 pub struct Cadence {
@@ -66,9 +75,10 @@ impl Cadence {
     }
 
     /// When the ticks that are waiting should become a step.
-    pub fn step_due(&mut self, place: Place) -> Instant {
+    pub fn step_due(&mut self, place: Place, more: More) -> Instant {
         let since = *self.gathering_since.get_or_insert_with(Instant::now);
-        let gathered = since + LONGEST_GATHERING.min((since - self.busy_since) / BUSY_SHARE);
+        let least = if more == More::Coming { SHORTEST_GATHERING } else { Duration::ZERO };
+        let gathered = since + ((since - self.busy_since) / BUSY_SHARE).clamp(least, LONGEST_GATHERING);
         let due =
             gathered.min(self.quiet_at()).max(self.small_steps.ready_at().min(since + SMALL_STEP_EVERY));
         if place == Place::Leader { due } else { due + LEADER_GOES_FIRST }
@@ -97,7 +107,7 @@ mod tests {
                 cadence.merged(Instant::now());
                 is_gathering = true;
             }
-            if is_gathering && cadence.step_due(Place::Leader) <= Instant::now() {
+            if is_gathering && cadence.step_due(Place::Leader, More::None) <= Instant::now() {
                 cadence.begin_step();
                 cadence.count_small_step();
                 is_gathering = false;

@@ -7,7 +7,7 @@ use crate::exchange::step::Claim;
 use crate::history::MainlineId;
 use crate::limits::limits;
 use crate::sync::depot::Depot;
-use crate::sync::depot::cadence::Place;
+use crate::sync::depot::cadence::{More, Place};
 use crate::sync::depot::pacing::SMALLEST_STEP;
 use crate::sync::view::View;
 
@@ -61,7 +61,8 @@ impl Depot {
             return None;
         }
         let place = if self.depots_before(view).is_empty() { Place::Leader } else { Place::Follower };
-        let due = self.state.cadence.lock().step_due(place);
+        let more = if self.claims.lock().is_empty() && view.backlog == 0 { More::None } else { More::Coming };
+        let due = self.state.cadence.lock().step_due(place, more);
         Some(due.max(self.state.pacing.lock().gathered_at()))
     }
 

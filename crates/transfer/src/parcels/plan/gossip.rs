@@ -7,14 +7,18 @@ use roaring::RoaringBitmap;
 use tokio::time::Instant;
 
 use super::peer::Peer;
+use super::want::Want;
 use super::{PeerId, Plan, Turn};
-use crate::parcels::Parcel;
 use crate::parcels::message::{MAX_RUNS, Notice};
+use crate::parcels::{PIECE, Parcel};
 
 /// The most parcels that one peer may watch.
 const MAX_WATCHED: usize = 4096;
 /// With more vans than this, as at a depot, those that take no share are asked only about a parcel with no source.
 const FEW_VANS: usize = 8;
+
+/// Neighbours ask for all of a smaller parcel before any word could reach them.
+const SMALLEST_PROMISED: u64 = 4 * PIECE as u64;
 
 /// A holder that lacks its parcel may be about to write it, which it would tell nobody.
 const ASK_HOLDER_AGAIN: Duration = Duration::from_secs(2);
@@ -54,7 +58,8 @@ impl Plan {
     /// Queues word of a piece that was asked of a depot. Neighbours hear that it has come only some seconds later, and
     /// one that has run out of its own share would by then have asked for the same.
     pub(super) fn promise(&mut self, turn: Turn, piece: u32) {
-        let Some(want) = self.wants.get(&turn).filter(|_| self.relaying.is_likely()) else { return };
+        let is_worth_it = |want: &&Want| self.relaying.is_likely() && want.parcel.bytes >= SMALLEST_PROMISED;
+        let Some(want) = self.wants.get(&turn).filter(is_worth_it) else { return };
         for (&id, van) in self.peers.iter_mut().filter(|(_, peer)| peer.share.is_some()) {
             if let Some(&label) = van.watching.get(&want.parcel).filter(|_| !want.is_offered_by(id, piece)) {
                 van.expected.entry(label).or_default().push(piece);
