@@ -47,7 +47,10 @@ impl Depot {
                 self.update_peer(&leader, |state| state.conduct.pass_over(Instant::now()));
                 break;
             }
-            let is_idle = !pulse.beat().await && self.work(Depot::could_be_merging).await?;
+            let (before, is_carrying) = (self.view().mainline, pulse.beat().await);
+            // Between ticks some commit is nearly always waiting for the next.
+            let has_ticked = self.view().mainline != before && self.view().ticking_since.is_some();
+            let is_idle = !is_carrying && !has_ticked && self.work(Depot::could_be_merging).await?;
             // So a leader must be twice as slow as this depot to lose by it.
             patience.note(Instant::now(), if is_idle { Sign::Idle } else { Sign::Traffic });
         }
