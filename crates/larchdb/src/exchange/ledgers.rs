@@ -2,8 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use itertools::Itertools;
 use larch_store::{Batch, Session};
-use larch_tree::{Hash, KeyRange};
+use larch_tree::{Edit, Hash, KeyRange};
 
 use super::Exchange;
 use crate::Result;
@@ -15,6 +16,27 @@ pub struct Recipe {
     pub from: Hash,
     pub commits: Vec<CommitId>,
     pub to: Hash,
+}
+
+/// A van skips ticks, but has the mainlines around each. A tick's ledger is likeliest the earlier one's with the lowest
+/// commits of the step, either with or without those that came late from an old mainline.
+fn ledger_of_a_tick(session: &Session, root: Hash, length: u64) -> Result<Option<Ledger>> {
+    const MOST_ADDED: u64 = 4096;
+    let kept: Vec<_> = tables::RETAINED.all(session).map_ok(|(_, it)| it.mainline.ledger).try_collect()?;
+    let mut pairs = kept.into_iter().sorted_by_key(Ledger::len).tuple_windows();
+    let around = pairs.find(|(earlier, later)| earlier.len() < length && length < later.len());
+    let Some((earlier, later)) = around.filter(|(earlier, _)| length - earlier.len() <= MOST_ADDED) else {
+        return Ok(None);
+    };
+    let next_height = earlier.next_height(session, &[])?.to_be_bytes();
+    for range in [KeyRange::from(next_height..), KeyRange::ALL] {
+        let added = earlier.0.diff(session, later.0, range).take((length - earlier.len()) as usize);
+        let guess = Ledger(earlier.0.apply(session, added.map_ok(Edit::from))?);
+        if guess.hash() == root {
+            return Ok(Some(guess));
+        }
+    }
+    Ok(None)
 }
 
 impl Exchange {
@@ -64,7 +86,7 @@ impl Exchange {
         Ok(Some((session, ledger)))
     }
 
-    /// The commit's ledger, which has `length` entries, if it is here or is just the lower part of mainline's.
+    /// The commit's ledger, which has `length` entries, if it is here or can be guessed from mainline's.
     pub fn ledger_for(&self, session: &Session, commit: &Commit, length: u64) -> Result<Option<Ledger>> {
         if let Some(kept) = self.ledger_in(session, commit.ledger)? {
             return Ok(Some(kept));
@@ -72,7 +94,10 @@ impl Exchange {
         let (own, lower) =
             (current(session)?.mainline.ledger.0, KeyRange::from(..commit.height.to_be_bytes()));
         let part = (own.count(session, lower.clone())? == length).then(|| own.slice(session, &lower.into()));
-        Ok(part.transpose()?.map(Ledger).filter(|it| it.hash() == commit.ledger))
+        match part.transpose()?.map(Ledger).filter(|it| it.hash() == commit.ledger) {
+            None if !self.replica.duties().keeps_history => ledger_of_a_tick(session, commit.ledger, length),
+            found => Ok(found),
+        }
     }
 
     fn ledger_in(&self, session: &Session, root: Hash) -> Result<Option<Ledger>> {
