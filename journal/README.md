@@ -19,6 +19,9 @@ Each entry is one design decision: the problem, the options that were tried, the
 - [How big a step of mainline is, and when a van applies it](step-sizes.md)
 - [Joining small steps](joining-steps.md)
 - [Mainline deltas, or the crews' own changes](mainline-deltas-or-crew-changes.md)
+- [Where a night's links stand idle](where-links-stand-idle.md)
+- [Depots share the decoding](sharing-the-decoding.md)
+- [A route that counts a van's disk](a-route-that-counts-the-disk.md)
 - [Ticks for devices, and steps for vans](ticks-and-steps.md)
 - [Merging a step on all cores](merging-on-all-cores.md)
 - [One pass by key range](one-pass-by-key-range.md)

@@ -25,6 +25,16 @@ Commits that wait for a lost parent are left out of the choice. Otherwise one la
 
 A head that is not on this depot's chain also ends its step. Depots compare only heads, so two that had parted would otherwise learn of it up to 10 s late.
 
+## What the simulator found
+
+- **First steps came too soon.** Two of four weighed nights cost a van 1.54 times one direct delta, against a limit of 1.5, because a step ended while commits were still being fetched. A step now waits a second for those, as it did before ticks.
+- **A van's copies of a depot's commits each cost a fetch of a ledger,** since they name ticks that the van has skipped. A `sync` with a busy depot at 600 ms spent 6 s on them. We first guessed that such a ledger is a prefix of mainline's,
+  but the van's own late commit lies in the middle. The van now adds the step's lowest commits to the ledger before it, with and without the late ones. With many authors that guess fails, and it fetches as before.
+
+By reading, a follower would also have passed over a ticking leader, since some commit always waits for the next tick. A tick now counts as the leader's work.
+
+**The price:** a device on a tick cannot use a van that skipped it, and a busy depot's devices are nearly always on one.
+
 ## What it gains by itself
 
 In simulated time, with two depots and a crew that commits four times a second for 40 s (`tests/ticks_are_not_steps.rs`), both depots are never more than two commits behind.

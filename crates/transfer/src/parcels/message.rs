@@ -41,8 +41,6 @@ pub enum Notice {
     Pushing(Parcel),
     /// One of those, or none if it could not be read.
     Pushed { parcel: Parcel, piece: u32, bytes: Option<Bytes> },
-    /// I have asked my depot for these pieces, of the parcel that you called `label`.
-    Expecting { label: u64, pieces: Vec<u32> },
 }
 
 pub fn encode(message: &impl Serialize) -> Bytes {
@@ -65,7 +63,6 @@ mod tests {
         assert_eq!(Request { parcel, piece: 5 }.skipping(7), [&named[..], &[5, 7]].concat());
         assert_eq!(encode(&Notice::Watch { parcel, label: 6 }), [&[0], &named[..], &[6]].concat());
         assert_eq!(encode(&Notice::Have { label: 6, runs: vec![2..4, 8..9] }), [1, 6, 2, 2, 4, 8, 9][..]);
-        assert_eq!(encode(&Notice::Expecting { label: 6, pieces: vec![2, 8] }), [5, 6, 2, 2, 8][..]);
         assert_eq!(encode(&Notice::Share(Some(9))), [2, 1, 9][..]);
         assert_eq!(encode(&Notice::Pushing(parcel)), [&[3], &named[..]].concat());
         let pushed = Notice::Pushed { parcel, piece: 1, bytes: Some("!".into()) };

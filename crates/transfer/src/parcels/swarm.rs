@@ -113,7 +113,6 @@ impl Swarm {
         match notice {
             Notice::Share(salt) => self.step(|plan| plan.share(id, salt)),
             Notice::Have { label, runs } => self.step(|plan| plan.have(id, label, runs)),
-            Notice::Expecting { label, pieces } => self.step(|plan| plan.expecting(id, label, pieces)),
             Notice::Pushing(parcel) => {
                 self.step(|plan| _ = plan.pushed_by(id).map(|pushed| *pushed = Pushed::of(parcel)));
             }

@@ -13,7 +13,7 @@ use super::peer::{Ask, Peer};
 use super::want::Want;
 use super::{Job, PeerId, Plan, Turn};
 use crate::parcels::PIECE;
-use crate::parcels::pace::window;
+use crate::parcels::pace::{crawls_beside, window};
 
 /// The horizon in windows, and its least and greatest number of pieces.
 const HORIZON_WINDOWS: usize = 24;
@@ -37,7 +37,6 @@ enum Preference {
 
 /// The pieces of data that a depot is not asked for.
 enum Leave {
-    /// Or has asked of its own depot.
     WhatAnyVanHas,
     WhatAllVansHave,
     Nothing,
@@ -98,7 +97,7 @@ impl Plan {
                 let offers = self.prompt_offers(peer, want);
                 let relayed = offers.iter().copied().union();
                 let mut left = match leave {
-                    Leave::WhatAnyVanHas => want.promised.all() | &relayed,
+                    Leave::WhatAnyVanHas => relayed.clone(),
                     Leave::WhatAllVansHave => offers.into_iter().intersection(),
                     Leave::Nothing => RoaringBitmap::new(),
                 };
@@ -125,7 +124,10 @@ impl Plan {
 
     /// What each van has that could supply it in good time, in place of `depot`.
     fn prompt_offers<'a>(&self, depot: &Peer, want: &'a Want) -> Vec<&'a RoaringBitmap> {
-        let is_source = |id| self.peers.get(id).is_some_and(|van| van.keeps_up_with(depot));
+        let keeps_up = |van: &Peer| {
+            depot.is_depot && van.is_van() && !van.is_benched() && !crawls_beside(&van.caller, &depot.caller)
+        };
+        let is_source = |id| self.peers.get(id).is_some_and(keeps_up);
         want.offers.iter().filter(|(id, _)| is_source(*id)).map(|(_, offer)| offer).collect()
     }
 
@@ -202,9 +204,6 @@ impl Plan {
             pushed,
             cancelled,
         });
-        if peer.is_depot {
-            self.promise(turn, piece);
-        }
         true
     }
 }

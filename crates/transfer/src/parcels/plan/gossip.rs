@@ -7,18 +7,14 @@ use roaring::RoaringBitmap;
 use tokio::time::Instant;
 
 use super::peer::Peer;
-use super::want::Want;
 use super::{PeerId, Plan, Turn};
+use crate::parcels::Parcel;
 use crate::parcels::message::{MAX_RUNS, Notice};
-use crate::parcels::{PIECE, Parcel};
 
 /// The most parcels that one peer may watch.
 const MAX_WATCHED: usize = 4096;
 /// With more vans than this, as at a depot, those that take no share are asked only about a parcel with no source.
 const FEW_VANS: usize = 8;
-
-/// Neighbours ask for all of a smaller parcel before any word could reach them.
-const SMALLEST_PROMISED: u64 = 4 * PIECE as u64;
 
 /// A holder that lacks its parcel may be about to write it, which it would tell nobody.
 const ASK_HOLDER_AGAIN: Duration = Duration::from_secs(2);
@@ -43,27 +39,6 @@ impl Plan {
             runs.into_iter().for_each(|run| want.offer(id, run));
             peer.offering.insert(turn);
             self.ask_more(id);
-        }
-    }
-
-    /// Takes note of the pieces that a van has asked of its depot.
-    pub fn expecting(&mut self, id: PeerId, turn: Turn, pieces: Vec<u32>) {
-        let (Some(van), Some(want)) = (self.peers.get(&id), self.wants.get_mut(&turn)) else { return };
-        let mut depots = self.peers.values().filter(|peer| peer.is_depot);
-        if want.watched.contains_key(&id) && depots.any(|depot| van.keeps_up_with(depot)) {
-            want.promised.add(pieces.into_iter().filter(|piece| want.layout.data().contains(piece)));
-        }
-    }
-
-    /// Queues word of a piece that was asked of a depot. Neighbours hear that it has come only some seconds later, and
-    /// one that has run out of its own share would by then have asked for the same.
-    pub(super) fn promise(&mut self, turn: Turn, piece: u32) {
-        let is_worth_it = |want: &&Want| self.relaying.is_likely() && want.parcel.bytes >= SMALLEST_PROMISED;
-        let Some(want) = self.wants.get(&turn).filter(is_worth_it) else { return };
-        for (&id, van) in self.peers.iter_mut().filter(|(_, peer)| peer.share.is_some()) {
-            if let Some(&label) = van.watching.get(&want.parcel).filter(|_| !want.is_offered_by(id, piece)) {
-                van.expected.entry(label).or_default().push(piece);
-            }
         }
     }
 
@@ -96,11 +71,6 @@ impl Plan {
         for peer in self.peers.values_mut() {
             for (label, pieces) in std::mem::take(&mut peer.news) {
                 haves(label, &pieces).for_each(|have| peer.tell(&have));
-            }
-            for (label, pieces) in std::mem::take(&mut peer.expected) {
-                pieces
-                    .chunks(MAX_RUNS)
-                    .for_each(|some| peer.tell(&Notice::Expecting { label, pieces: some.to_vec() }));
             }
         }
     }

@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 use super::Turn;
 use crate::parcels::message::{Notice, Request, encode};
-use crate::parcels::pace::{SLACK, crawls_beside, window};
+use crate::parcels::pace::{SLACK, window};
 use crate::parcels::push::Pushed;
 use crate::parcels::{PIECES, Parcel};
 
@@ -50,8 +50,6 @@ pub struct Peer {
     pub watching: BTreeMap<Parcel, u64>,
     /// What it has yet to be told, by label.
     pub news: BTreeMap<u64, RoaringBitmap>,
-    /// And the pieces that have been asked of a depot since it was last told.
-    pub expected: BTreeMap<u64, Vec<u32>>,
     /// The salt that it announced, and the one that we did.
     pub share: Option<u64>,
     pub our_share: Option<u64>,
@@ -88,7 +86,6 @@ impl Peer {
             rest: Duration::ZERO,
             watching: BTreeMap::new(),
             news: BTreeMap::new(),
-            expected: BTreeMap::new(),
             share: None,
             our_share: None,
         }
@@ -96,11 +93,6 @@ impl Peer {
 
     pub fn is_van(&self) -> bool {
         self.name.is_some() && !self.is_depot
-    }
-
-    /// Whether it is a van that could supply a piece in good time, in place of `depot`.
-    pub fn keeps_up_with(&self, depot: &Peer) -> bool {
-        depot.is_depot && self.is_van() && !self.is_benched() && !crawls_beside(&self.caller, &depot.caller)
     }
 
     pub fn has_room(&self, likely_rate: u64, share: usize) -> bool {

@@ -27,7 +27,6 @@ impl Plan {
         self.tidy();
         self.send_news();
         self.release_overdue();
-        self.wants.values_mut().for_each(|want| want.promised.forget_old());
         self.look_for_sources();
         for id in self.peers.keys().copied().collect::<Vec<_>>() {
             self.ask_more(id);

@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use roaring::RoaringBitmap;
@@ -24,7 +23,6 @@ pub struct Want {
     pub offers: BTreeMap<PeerId, RoaringBitmap>,
     /// Peers that were sent a `Watch`, and when.
     pub watched: BTreeMap<PeerId, Instant>,
-    pub promised: Promised,
     pub held: RoaringBitmap,
     /// Pieces to ask for.
     pub open: RoaringBitmap,
@@ -48,34 +46,6 @@ pub struct Want {
     pub is_seeded: bool,
 }
 
-/// The pieces that neighbours have lately asked of their depots.
-#[derive(Default)]
-pub struct Promised {
-    /// Those of the present term, and of the one before.
-    terms: [RoaringBitmap; 2],
-    begun: Option<Instant>,
-}
-
-impl Promised {
-    /// About how long an answer takes on a far, lossy link.
-    const TERM: Duration = Duration::from_secs(4);
-
-    pub fn add(&mut self, pieces: impl Iterator<Item = u32>) {
-        self.terms[0].extend(pieces);
-    }
-
-    pub fn forget_old(&mut self) {
-        if self.begun.is_none_or(|begun| begun.elapsed() >= Self::TERM) {
-            (self.terms, self.begun) =
-                ([RoaringBitmap::new(), std::mem::take(&mut self.terms[0])], Some(Instant::now()));
-        }
-    }
-
-    pub fn all(&self) -> RoaringBitmap {
-        &self.terms[0] | &self.terms[1]
-    }
-}
-
 /// A piece on its way from the link to the disk.
 pub struct Arrival {
     pub piece: u32,
@@ -97,7 +67,6 @@ impl Want {
             holders: BTreeSet::new(),
             offers: BTreeMap::new(),
             watched: BTreeMap::new(),
-            promised: Promised::default(),
             held: RoaringBitmap::new(),
             open: RoaringBitmap::new(),
             checking: RoaringBitmap::new(),
