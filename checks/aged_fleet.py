@@ -34,8 +34,8 @@ class AgedFleet:
         self.numbers = itertools.count()
         self.old_keys = [row["key"] for row in first.must("scan", "--limit", str(OLD_KEYS_TRACED))]
         self.old_history = self.history(first)
-        self.backups = {self.depots[1]: self.back_up(self.depots[1])}
         self.connect()
+        self.backups = {self.depots[1]: self.back_up(self.depots[1])}
 
     def reopen(self, depot: Replica) -> None:
         depot.must("members", "--confirm")
@@ -72,8 +72,8 @@ class AgedFleet:
         self.stage.record.note("fault", lost.name, fault="destroyed")
         with self.timing("a new depot is cloned"):
             self.depots[0] = self.stage.join(survivor, "depot-3")
-        self.backups[self.depots[0]] = self.back_up(self.depots[0])
         self.connect()
+        self.backups[self.depots[0]] = self.back_up(self.depots[0])
 
     @contextmanager
     def timing(self, what: str) -> Iterator[None]:
@@ -105,6 +105,8 @@ class AgedFleet:
         )
 
     def back_up(self, depot: Replica) -> tuple[Path, float]:
+        with self.timing(f"{depot.name} has all of history"):
+            eventually(lambda: depot.must("status")[0]["history_to_come"] == 0)
         path, made = self.stage.directory / f"{depot.name}.backup", self.stage.record.now()
         depot.must("backup", str(path))
         return path, made
@@ -120,9 +122,14 @@ def run(stage: Stage) -> None:
     fleet = AgedFleet(stage, Path(os.environ["LARCH_KEEP"]))
     fleet.night_with("a depot replaced", fleet.replace_first_depot)
     fleet.night_with("every depot restored", fleet.restore_all)
-    # A depot's clone ends only once it has every commit of mainline, each checked against its id.
+    # A new depot's sync takes every commit of mainline, each checked against its id.
     for number, depot in enumerate(fleet.depots, 4):
-        shutil.rmtree(stage.join(depot, f"depot-{number}").directory)
+        new = stage.join(depot, f"depot-{number}")
+        new.must("sync", f"127.0.0.1:{depot.port}", "--except-local")
+        stage.record.claim(
+            f"{depot.name} has every commit", new.must("status")[0]["history_to_come"], equals=0
+        )
+        shutil.rmtree(new.directory)
 
 
 if __name__ == "__main__":

@@ -134,6 +134,7 @@ Each entry is one design decision: the problem, the options that were tried, the
 - [A replica knows which dates it can vouch for](a-replica-knows-which-dates-it-can-vouch-for.md)
 - [Packs of history](packs-of-history.md)
 - [Serving before history](serving-before-history.md)
+- [What still grows with age](what-still-grows.md)
 - [Thinning old steps](thinning-old-steps.md)
 - [Reading by date](reading-by-date.md)
 - [The order and dates of a log](the-order-of-a-log.md)

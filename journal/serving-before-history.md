@@ -84,4 +84,10 @@ but in an old fleet that never rested it had not come after three minutes. So it
 Custody had changed meanwhile: vans now copy every depot's own commits, and a depot's `sync` counts what its peer has not confirmed. A depot in arrears tells a van
 that it lacks such a commit, which leaves the copy awaited, and tells another depot that it lacks its arrears, whatever that one asked.
 
-A van's receipt still counts a commit as delivered if mainline has it. The source held that commit when the clone was made, which is all that a receipt ever said.
+The sample of 24 seeds passed, and 6 of the next 300 failed, for two reasons.
+
+- **I had let a receipt count a commit as delivered if mainline had it,** since the source held it when the clone was made. But the source may be down for good, and the van about to be wiped.
+  Such a depot now vouches only for the commits that a question lists, and the van asks again with those that it guards.
+- **A replay that was put off had used up its plan.** If the other depot's mainline then stood still, the commit never merged. Plans are now made again when an awaited commit comes.
+
+A refusal for want of history first had the exit code of an absent key. A script would have read it as "no such key".

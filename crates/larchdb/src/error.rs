@@ -206,7 +206,6 @@ impl Error {
             | Error::NotRetained(_)
             | Error::UnknownDate(_)
             | Error::MissingChange(_)
-            | Error::HistoryToCome(_)
             | Error::MainlineBehind(_)
             | Error::WrittenOff(_) => ErrorKind::NotFound,
             Error::Exists { .. } | Error::LastCopy { .. } | Error::Invalid(_) => ErrorKind::Invalid,
@@ -226,6 +225,7 @@ impl Error {
             | Error::OtherProtocol { .. }
             | Error::PeerPaused
             | Error::Net(_)
+            | Error::HistoryToCome(_)
             | Error::Transfer(_) => ErrorKind::Peer,
             Error::EditsLost(_)
             | Error::BackupLacks { .. }

@@ -97,6 +97,16 @@ in_parts!(
     depots_merge_rightly_before_they_have_their_history,
     0..24, playing(run_arrears, "--arrears"), all_of(&MUST_HAPPEN_IN_ARREARS), a b c
 );
+
+/// A replay was put off and never taken up again, and a wait succeeded on a commit that had yet to come.
+#[test]
+fn seeds_that_once_failed_in_arrears_pass() {
+    for seed in [145, 184, 200, 237, 324, 350] {
+        let outcome = run_arrears(seed, Verbosity::Silent);
+        assert_eq!(outcome.violation, None, "see `larch-sim --arrears --replay {seed}`");
+    }
+}
+
 in_parts!(
     a_night_ends_while_a_sound_route_is_left,
     0..48, playing(run_outage, "--outages"), all_of(&MUST_HAPPEN_IN_OUTAGES), a b c d e f

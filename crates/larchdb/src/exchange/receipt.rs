@@ -55,6 +55,12 @@ pub enum Finding {
     Lacks,
     /// The depot never had the van's mainline, so it needs the commits listed.
     UnknownMainline,
+    /// As `HasAll`, from a depot that has history to come. It holds the listed commits, but perhaps not those of the
+    /// mainline that the question names.
+    HasAllListed {
+        mainline: MainlineId,
+        commits: u64,
+    },
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -93,6 +99,14 @@ impl Exchange {
         Ok(Question { nonce, mainline: mainline.map(|it| it.id()), commits, wants_newest })
     }
 
+    /// The merged commits of which this van may have the last copy.
+    pub fn guarded_commits(&self) -> Result<Vec<CommitId>> {
+        let session = self.replica.session()?;
+        let safe = crate::replica::on_two_depots(&session, &*self.replica.roster(&session)?)?;
+        let if_guarded = |id| Ok((!safe.has_merged(&session, id)?).then_some(id));
+        self.merged_commits_held()?.into_iter().map(if_guarded).flatten_ok().collect()
+    }
+
     /// The commits of `question` that this depot lacks. `None` if it never had the mainline.
     pub fn lacking(&self, question: &Question) -> Result<Option<Vec<CommitId>>> {
         let session = self.replica.session()?;
@@ -101,7 +115,8 @@ impl Exchange {
         }
         let (commits, mut lacking) = (Commits::read(&session)?, Vec::new());
         for &id in &question.commits {
-            if !commits.state(id)?.is_admitted() {
+            let state = commits.state(id)?;
+            if !state.is_admitted() || !state.is_here() && Arrears::exist(&session)? {
                 lacking.push(id);
             }
         }

@@ -165,6 +165,7 @@ impl Replica {
         let retained = self.retain(&session, &mut batch, old.mainline, new)?;
         self.install(&session, &mut batch, &retained)?;
         carry_reverts_over(&session, &mut batch, new.ledger, &commits)?;
+        super::packing::share_wide_conflicts(&session, &mut batch, &commits)?;
         super::old_images::note(&session, &mut batch, new.ledger, &commits)?;
         for id in forks.remade(&crate::history::Sight::new(&session, &commits), &commits)? {
             super::undo::withdraw_left_out(&session, &mut batch, id)?;

@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 
+use itertools::Itertools;
 use larch_store::{Batch, Session};
-use larch_tree::{Hash, KeyRange, Tree};
+use larch_tree::{Hash, KeyRange, Kind, Tree};
 
 use super::commits::{CommitState, Commits};
 use super::rescue::unless_damaged;
@@ -41,6 +42,20 @@ pub(super) fn pack_some(depot: &Replica) -> Result<bool> {
     PACKING.set(&mut batch, &(), &packing);
     session.commit(batch)?;
     Ok(true)
+}
+
+/// Has `batch` keep just one copy of each wide conflict that several commits of a `step` settle.
+pub(super) fn share_wide_conflicts(session: &Session, batch: &mut Batch, step: &[HeldCommit]) -> Result<()> {
+    let is_wide = |held: &&HeldCommit| {
+        held.change.before.conflicts.root().is_some_and(|root| root.kind == Kind::KeysWithLargeValues)
+    };
+    let wide = step.iter().filter(is_wide).collect_vec();
+    let copies = wide.iter().counts_by(|held| held.change.before.conflicts.hash());
+    let mut conflicts = SharedConflicts::default();
+    for held in wide.into_iter().filter(|held| copies[&held.change.before.conflicts.hash()] > 1) {
+        unless_damaged(conflicts.share(session, batch, held.clone()))?;
+    }
+    Ok(())
 }
 
 /// All the commits that settle one conflict have it as their old state, and each has brought its own copy.

@@ -127,7 +127,7 @@ fn keys_to_list(session: &Session, id: CommitId, summary: &Summary) -> Result<Op
         Some(Deleted::These(list)) => return Ok(Some(list.keys().collect())),
         Some(_) => {}
     }
-    let held = if summary.edits <= MOST_EDITS_LISTED { COMMITS.get(session, &id)? } else { None };
+    let held = if summary.edits <= MOST_EDITS_LISTED { COMMITS.if_here(session, &id)? } else { None };
     let Some(held) = held.filter(|held| !held.commit.bulk) else { return Ok(None) };
     if Stint::of(&held.commit)?.has_returned_any() {
         return Ok(None);

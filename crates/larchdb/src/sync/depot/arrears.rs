@@ -57,6 +57,22 @@ impl Depot {
         }
     }
 
+    /// A replay that was put off has used up its plan, and the other depot's mainline may never move again.
+    pub(super) async fn plan_again_as_history_comes(&self) -> Result<()> {
+        let mut awaited = BTreeSet::new();
+        loop {
+            let now = self
+                .until(None, |view| (view.awaited_history != awaited).then(|| view.awaited_history.clone()))
+                .await;
+            if !awaited.is_subset(&now) {
+                self.depots()
+                    .iter()
+                    .for_each(|depot| self.update_peer(depot, |state| state.steps.plan_again()));
+            }
+            awaited = now;
+        }
+    }
+
     /// Gives it back when it may be asked for again.
     async fn ask_every_depot_for(&self, id: CommitId) -> Result<CommitId> {
         let mut outcome = Ok(());

@@ -33,6 +33,13 @@ pub struct TheirSteps {
 }
 
 impl TheirSteps {
+    /// Has the way to its mainline worked out afresh.
+    pub(super) fn plan_again(&mut self) {
+        self.planned = None;
+    }
+}
+
+impl TheirSteps {
     /// The steps that it has taken, and then those that it has begun, which may be some of the same.
     pub(super) fn commits_by_step(&self) -> impl Iterator<Item = &[CommitId]> {
         let taken = self.plan.iter().map(|step| &step.commits[..]);

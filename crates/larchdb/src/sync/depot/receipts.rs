@@ -22,7 +22,7 @@ impl Depot {
     }
 
     async fn look_into(&self, peer: &Peer, question: &Arc<Question>) -> Result<Finding> {
-        let deadline = Instant::now() + HELD_FOR;
+        let (deadline, lacks_history) = (Instant::now() + HELD_FOR, self.view().lacks_history);
         loop {
             let (asked, before) = (question.clone(), self.view().mainline);
             let Some(lacking) = self.work(move |node| node.lacking(&asked)).await? else {
@@ -48,6 +48,10 @@ impl Depot {
         let view = self.view();
         let (mainline, commits) =
             view.head.map_or((view.mainline, view.commits), |head| (head.claim.to, head.claim.commits));
-        Ok(Finding::HasAll { mainline, commits })
+        Ok(if lacks_history && question.mainline.is_some() {
+            Finding::HasAllListed { mainline, commits }
+        } else {
+            Finding::HasAll { mainline, commits }
+        })
     }
 }

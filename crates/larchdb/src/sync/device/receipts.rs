@@ -71,7 +71,7 @@ impl Device {
                 let question = Question { nonce, mainline, commits: [].into(), wants_newest: false };
                 let answer = self.inquire(van, &question).await?;
                 return Ok(
-                    mainline.filter(|_| matches!(answer, Some((Finding::HasAll { .. }, it)) if it == depot))
+                    mainline.filter(|_| matches!(answer, Some((Finding::HasAll { .. } | Finding::HasAllListed { .. }, it)) if it == depot))
                 );
             } else if !is_level || Instant::now() >= deadline {
                 return Ok(None);
@@ -90,7 +90,7 @@ impl Device {
         };
         drop(standing);
         let mut finding = self.inquire(van, &question).await?;
-        if matches!(finding, Some((Finding::UnknownMainline, _))) {
+        if matches!(finding, Some((Finding::UnknownMainline | Finding::HasAllListed { .. }, _))) {
             // Of that mainline a device has only its own commits, so only those can depend on it.
             let standing = self.standing().await?;
             (question.mainline, question.commits) = (None, self.work(move |_| standing.all_sent()).await?);

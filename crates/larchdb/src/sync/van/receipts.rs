@@ -87,12 +87,21 @@ impl Van {
         for naming in [Naming::ById, Naming::FromOldest, Naming::InPart, Naming::InFull] {
             let wants_newest = goal == Goal::Current && naming != Naming::InPart;
             let question = self.work(move |node| node.question(wants_newest, naming)).await?;
-            let request = Request::Receipt { question: question.clone(), hops: UNREACHED };
-            let Some(receipt) = ask::<Option<Receipt>>(&peer.caller, &request).await? else { break };
-            let (finding, depot) = receipt.check(&question, &self.view().roster)?;
+            let Some((mut finding, mut depot)) = self.inquire(peer, &question).await? else { break };
+            if let Finding::HasAllListed { .. } = finding {
+                let mut fuller = question.clone();
+                fuller.commits.extend(self.work(|node| node.guarded_commits()).await?);
+                if fuller.commits != question.commits {
+                    if peer.is_depot() {
+                        self.offer_everything(peer).await?;
+                    }
+                    let Some(answer) = self.inquire(peer, &fuller).await? else { break };
+                    (finding, depot) = answer;
+                }
+            }
             match finding {
                 Finding::HasAll { .. } if naming == Naming::InPart => {}
-                Finding::HasAll { mainline, commits } => {
+                Finding::HasAll { mainline, commits } | Finding::HasAllListed { mainline, commits } => {
                     // So `status` agrees with the wait.
                     self.state
                         .underway
@@ -123,6 +132,16 @@ impl Van {
             }
         }
         Ok(false)
+    }
+
+    async fn inquire(
+        &self,
+        peer: &Peer,
+        question: &Question,
+    ) -> Result<Option<(Finding, crate::replica::Holder)>> {
+        let request = Request::Receipt { question: question.clone(), hops: UNREACHED };
+        let receipt = ask::<Option<Receipt>>(&peer.caller, &request).await?;
+        Ok(receipt.map(|it| it.check(question, &self.view().roster)).transpose()?)
     }
 
     /// False if this van jumps over `mainline`, which has that many commits, or is long in getting there.

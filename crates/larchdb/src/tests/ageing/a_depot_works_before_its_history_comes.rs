@@ -75,6 +75,7 @@ fn it_refuses_what_needs_history_counts_as_no_copy_and_takes_the_rest_through_po
         main_of(&new).history(format!("{MISTAKE}/1")).map(drop),
     ];
     assert!(outcomes.iter().all(|it| matches!(it, Err(Error::HistoryToCome(_)))), "{outcomes:?}");
+    assert!(outcomes.iter().all(|it| it.as_ref().is_err_and(|it| it.kind() == crate::ErrorKind::Peer)));
     let refusal = new.back_up("/backup").map(drop).unwrap_err().to_string();
     assert!(refusal.contains("has yet to take"), "{refusal}");
     assert_eq!([mirrored(&source), mirrored(&new)], [0, 0]);

@@ -194,7 +194,6 @@ fn print_the_costs_of_age() {
         rows.push(("`gc`", format!("{:.0} ms", milliseconds(|| _ = depot.gc().unwrap()))));
         let again = (0..REPEATS).map(|_| milliseconds(|| _ = depot.gc().unwrap()));
         rows.push(("`gc` again, with nothing new", spread(again)));
-        rows.push(("`status`", spread((0..REPEATS).map(|_| milliseconds(|| _ = open().status().unwrap())))));
         let now = (depot.status().unwrap().mainline_commits, live_size(&depot));
         rows.push((
             "Live bytes for each commit since the last column",

@@ -337,6 +337,16 @@ fn old_commits_that_settled_one_conflict_keep_one_copy_of_it() {
     let ager = Ager::new(&depot, shape, 0);
     // The second starts on the mainline that has the first one's conflict.
     [64, 128].into_iter().for_each(|commits| ager.age(&depot, commits, || ()));
+    // Each has a copy of its own, as it would if they had merged in different steps.
+    let (session, mut batch) = (depot.session().unwrap(), Batch::default());
+    for (_, mut held) in UNPACKED.all(&session).map(Result::unwrap) {
+        let conflicts = held.change.before.conflicts.range(&session, KeyRange::ALL);
+        held.change.before.conflicts =
+            Tree::EMPTY.apply(&session, conflicts.map_ok(|(key, value)| Edit::put(key, value))).unwrap();
+        crate::replica::commits::Commits::mend(&mut batch, &held);
+    }
+    session.commit(batch).unwrap();
+    drop(session);
     let copies = || {
         let session = depot.session().unwrap();
         let roots = UNPACKED.all(&session).filter_map(|it| it.unwrap().1.change.before.conflicts.root());
@@ -383,4 +393,21 @@ fn comparing_a_depot_with_its_backup_reads_only_the_packs_that_differ() {
     let only_in =
         |one, other| crate::tables::COMMITS.only_in(one, other).unwrap().try_collect::<_, Vec<_>, _>();
     assert_eq!((only_in(&now, &then).unwrap(), only_in(&then, &now).unwrap()), (new, Vec::new()));
+}
+
+#[test]
+fn the_commits_of_a_step_that_settle_one_wide_conflict_keep_one_copy_of_it() {
+    NO_PACKS.simulate();
+    let depot = in_memory(&MemoryDisk::new());
+    let shape = Shape { has_hot_key: true, edits_per_commit: 1, ..Shape::new(240, 2, 40) };
+    Ager::new(&depot, shape, 0).age(&depot, 600, || ());
+    let session = depot.session().unwrap();
+    let roots = UNPACKED.all(&session).filter_map(|it| it.unwrap().1.change.before.conflicts.root());
+    let wide = roots.filter(|root| root.kind == larch_tree::Kind::KeysWithLargeValues).collect_vec();
+    let copies = wide.iter().map(|root| root.place.0).unique().count();
+    assert!(wide.len() > 200 && copies <= wide.len() / 20, "{copies} for {}", wide.len());
+    drop(session);
+    let before = history(&depot).unwrap();
+    depot.gc().unwrap();
+    assert_eq!((history(&depot).unwrap(), depot.verify().unwrap().damaged), (before, Vec::new()));
 }
