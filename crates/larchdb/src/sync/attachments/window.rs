@@ -21,6 +21,8 @@ const ROUND_TRIPS: f64 = 3.0;
 const SLACK: Duration = Duration::from_millis(100);
 /// The best of so many rates counts, so that a lost packet does not shrink it.
 const SAMPLES: usize = 32;
+/// But only for ten round trips and this long. One lucky piece would otherwise keep half a minute queued on a thin link.
+const SAMPLE_LASTS: Duration = Duration::from_secs(2);
 /// Edits are arriving while more than this comes between two looks.
 const TRICKLE: u64 = 8 << 10;
 const LOOK_EVERY: Duration = Duration::from_millis(500);
@@ -42,8 +44,8 @@ struct State {
     queued: u64,
     under_way: usize,
     arrived: u64,
-    /// In pieces a second.
-    rates: VecDeque<f64>,
+    /// In pieces a second, with when each was measured.
+    rates: VecDeque<(Instant, f64)>,
     /// When the link's other cargo was last looked at, how much had come, and whether it was coming.
     edits: Option<(Instant, u64, bool)>,
 }
@@ -75,15 +77,24 @@ impl Slot<'_> {
     fn arrive(self) {
         let (mut state, (began, arrived)) = (self.window.state.lock(), self.began);
         state.arrived += 1;
+        // A lone piece on an idle link says little, and a short one may pass in no time.
+        if state.arrived - arrived < FEWEST as u64 {
+            return;
+        }
         let rate = (state.arrived - arrived) as f64 / began.elapsed().as_secs_f64().max(1e-6);
-        state.rates.push_front(rate);
+        state.rates.push_front((Instant::now(), rate));
         state.rates.truncate(SAMPLES);
     }
 }
 
-fn size(rate: f64, round_trip: Duration) -> usize {
-    let covered = rate * (ROUND_TRIPS * round_trip.as_secs_f64() + SLACK.as_secs_f64());
-    (covered as usize).saturating_add(FEWEST).min(MOST)
+impl State {
+    /// At first it grows by only a piece for each that arrives.
+    fn size(&self, round_trip: Duration) -> usize {
+        let is_fresh = |at: Instant| self.rates[0].0 - at <= SAMPLE_LASTS + 10 * round_trip;
+        let rate = self.rates.iter().filter(|it| is_fresh(it.0)).map(|it| it.1).fold(0.0, f64::max);
+        let covered = rate * (ROUND_TRIPS * round_trip.as_secs_f64() + SLACK.as_secs_f64());
+        ((covered as u64).min(self.arrived).min(MOST as u64) as usize + FEWEST).min(MOST)
+    }
 }
 
 impl Window {
@@ -104,9 +115,7 @@ impl Window {
             let has_room = self.has_room.notified();
             {
                 let mut state = self.state.lock();
-                if state.queue.first() == Some(&place.1)
-                    && state.under_way < size(state.rates.iter().copied().fold(0.0, f64::max), round_trip)
-                {
+                if state.queue.first() == Some(&place.1) && state.under_way < state.size(round_trip) {
                     state.under_way += 1;
                     return Slot { window: self, began: (Instant::now(), state.arrived) };
                 }
