@@ -68,12 +68,14 @@ async fn converge(world: &Shared, healed: Instant, owed: &mut BTreeSet<CommitId>
 async fn go_quiet(world: &Shared, owed: &mut BTreeSet<CommitId>) {
     while let Some(detail) = stays_busy(world).await {
         let world = &mut *world.borrow_mut();
-        let owed_a_ruling = world.owes_ruling;
+        let (owed_a_ruling, rulings) = (world.owes_ruling, trace::count("operator: rules"));
         if world.look(owed).is_some() {
             return;
         }
         // Members refuse a thief's victim until the operator rules, so the quiet is counted from then.
-        if !owed_a_ruling || world.owes_ruling {
+        // The victim may have learned that it is shut out only after the fleet seemed settled.
+        let has_ruled = owed_a_ruling && !world.owes_ruling || trace::count("operator: rules") > rulings;
+        if !has_ruled {
             return trace::violate(Violation { check: Check::GoesQuiet, detail });
         }
     }
