@@ -35,11 +35,24 @@ The wait for the next trial used to start afresh after a move, and now keeps dou
 Remembering the depot that answered last, and starting there, would never bring a member home. So a member remembers the silent ones, and dials them without waiting for them.
 Dialling all eight at once would cost eight handshakes for each member of a crowd.
 
+## Results
+
+[The design page](../docs/design/failover.md#figures) has the figures. They are single runs under heavy load, of a test build against a release build, so differences under 5 s mean nothing.
+The build also had pushed slices and runs of commits, and no part was switched off to measure it alone. The logs show which rule acted:
+
+| Night | What acted |
+|---|---|
+| A slow disk, at 8, 30 and 300 ms | All 22 members of that depot left on its own word. No member's patience ran out. `/health` gave 200 at 8 ms once they had gone, and 503 at the others |
+| Three depots lost | Pings. The other five depots passed over all three, and six devices left silent depots |
+| The next night | Only the dialling. No member had a trial |
+| Split off, then lost | Members moved 5 to 8 s after the loss. Their new depots then needed 10 s more to regain the lost depots' commits, which was not traced |
+
 ## What went wrong on the way
 
 - Repeating a slow probe at once broke the simulator's rule that an idle depot tests its disk every 2 s. It is now repeated only while the replica is changing.
 - The first rule took four readings in a row, 0.7 s apart. An idle depot probes every 2 s, so two slow syncs were enough, and simulated fleets with uneven disks sent their vans round for ever. It now counts probes.
 - A member that left a silent depot by a trial never dialled it, so did not know it for silent. The simulator's next night took 9 s against 6.5.
+- The simulator's nights first began with refused dials, which put up to 4.5 s of a member's pause into each, against an allowance of 2 s. Dials now hang until the radios come on.
 - Quicker redials let a simulated depot start, give a receipt and be restored within 100 ms, between two looks of the checker of waits. That checker is now told of every start.
 
 ## Not done
@@ -52,4 +65,5 @@ Dialling all eight at once would cost eight handshakes for each member of a crow
 
 One attachment held a link's window until its last piece had started, and uploads went in the order of their making. The smallest now has the window, and a round of uploads
 ends early when new attachments appear. What had arrived of a large one stays, so that costs one drained window, at most every 10 s.
+A new photo still waited 18 s at first, because an early sample of the rate had queued over ten pieces on a link that carried one a second. Samples now expire, and the window starts slowly.
 With over 512 attachments owed, a large one still holds up the later pages.

@@ -247,6 +247,21 @@ fn a_depot_whose_is_disk_down_is_unhealthy_and_tells_its_vans() {
 }
 
 #[test]
+fn a_lost_depot_does_not_delay_the_next_dial_of_one_that_refused() {
+    let (_, second, van, _, _dir) = evening();
+    simulate(async {
+        let (node, sound, radio_on) =
+            (running(&van), running(&second), Instant::now() + Duration::from_secs(6));
+        let linked = node.keep_linked(2, async |number| match number {
+            0 => std::future::pending().await,
+            _ if Instant::now() < radio_on => Err(crate::Error::Peer("refused".into())),
+            _ => Ok(link_to(&van, &sound)),
+        });
+        within(6 + 7, linked, || !node.peer_statuses().is_empty()).await;
+    });
+}
+
+#[test]
 fn lost_depots_delay_a_first_dial_by_seconds_and_a_later_one_hardly_at_all() {
     let (_, second, van, _, _dir) = evening();
     simulate(async {
@@ -265,5 +280,26 @@ fn lost_depots_delay_a_first_dial_by_seconds_and_a_later_one_hardly_at_all() {
         opened.lock()[0].close();
         within(2, &mut linked, || opened.lock().len() == 2 && !node.peer_statuses().is_empty()).await;
         assert_eq!(dials.load(Relaxed), 8, "the preferred depots are still tried");
+    });
+}
+
+#[test]
+fn small_attachments_overtake_a_large_one() {
+    let fleet = Fleet::with_keys(10);
+    let (van, depot) = (fleet.van("van-1"), fleet.depot);
+    drop(fleet.served);
+    let attach = |key: &str, bytes| home(&van).attach(key, &noise(key.len(), bytes)[..]).unwrap().0;
+    let is_home = |reference| depot.attachments().is_here(&reference).unwrap();
+    // The link needs two minutes for the video.
+    van.set_link_rate("256kbit".parse().unwrap()).unwrap();
+    let (video, photo) = (attach("a video", 4 << 20), attach("photo", 40_000));
+    simulate(async {
+        let (node, served) = (running(&van), running(&depot));
+        let mut linked = std::pin::pin!(node.keep_linked(1, async |_| Ok(link_to(&van, &served))));
+        within(25, &mut linked, || is_home(photo)).await;
+        let later = attach("a later photo", 40_000);
+        within(35, &mut linked, || is_home(later)).await;
+        assert!(!is_home(video));
+        within(150, linked, || is_home(video)).await;
     });
 }

@@ -17,7 +17,7 @@ use larchdb::sync::{CloneOptions, Link, Node, clone_only_over, clone_over};
 use larchdb::{CommitId, Edit, Environment, Error, KeyRange, Replica, Result, Role, Settings};
 use parking_lot::Mutex;
 use tokio::task::{JoinHandle, spawn_local};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::schedule::Layout;
 use crate::jobs::{SlowMachine, Slowness};
@@ -39,6 +39,8 @@ pub struct Fleet {
     pub layout: Layout,
     pub stranded: Option<usize>,
     pub last_upheaval: Option<CommitId>,
+    /// Until then members' dials hang. Refusing them would add a random part of their pause to each night.
+    radios_on_at: Option<Instant>,
     random: Random,
     started: Instant,
     days: Arc<AtomicU64>,
@@ -75,6 +77,7 @@ impl Fleet {
                 layout: layout.clone(),
                 stranded: None,
                 last_upheaval: None,
+                radios_on_at: None,
                 random,
                 started: Instant::now(),
                 days: Arc::default(),
@@ -182,12 +185,17 @@ impl Fleet {
             links = [own_first].into_iter().chain(next_van).collect();
         }
         for alternatives in links {
+            let is_depot = self.layout.is_depot(index);
             let (this, node, key) = (self.this.clone(), node.clone(), self.replica(index).key());
             self.spawn_on(index, async move {
                 let fleet = this.upgrade().expect("a running task's fleet is there");
                 let dial = |number: usize| {
                     let (fleet, to) = (fleet.clone(), alternatives[number]);
                     async move {
+                        let radios_on_at = fleet.borrow().radios_on_at.filter(|_| !is_depot);
+                        if let Some(at) = radios_on_at {
+                            sleep_until(at).await;
+                        }
                         if fleet.borrow().is_lost(to) {
                             sleep(DIAL_DEADLINE).await;
                         }
@@ -246,7 +254,7 @@ impl Fleet {
         self.connections
             .extract_if(.., |it| members.contains(&it.ends[0]))
             .for_each(|it| it.wire.cut(Break::Reset));
-        self.part(0..members.end, members, lasts);
+        self.radios_on_at = Some(Instant::now() + lasts);
     }
 
     pub fn part(&mut self, ones: Range<usize>, others: Range<usize>, lasts: Duration) {

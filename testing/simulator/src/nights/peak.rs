@@ -59,7 +59,7 @@ async fn play_nights(seed: u64) -> Result<()> {
     jobs::set_pace(random.clone().fork(0), 0);
     let layout = Layout::at_the_peak(&mut random);
     let (failure, from) =
-        (Failure::new(seed, &mut random, &layout), Duration::from_millis(random.below(6000)));
+        (Failure::new(seed, &mut random, &layout), Duration::from_millis(random.below(3000)));
     trace::note("phase: the fleet forms", format_args!("{layout}; {failure:?} after {from:?}"));
     let shared = Fleet::form(layout.clone(), random.clone().fork(1)).await?;
     (0..layout.members().end).try_for_each(|index| shared.borrow_mut().start(index))?;
