@@ -60,23 +60,23 @@ def test_the_sound_record_passes() -> None:
     assert judge(list(sound().values())) == {}
 
 
-@pytest.mark.parametrize(
-    ("rule", "doctor"),
-    [
-        (chains.reads_are_what_their_saves_made, showing("end", LAST | {SHARED: "4"})),
-        (chains.reads_are_what_their_saves_made, showing("end", LAST | {SHARED: "124"})),
-        (chains.reads_are_what_their_saves_made, showing("end", LAST | {OWN: "1"})),
-        (chains.reads_are_what_their_saves_made, showing("own", {"tablet": "1", SHARED: "1"})),
-        (chains.reads_are_what_their_saves_made, showing("own", FIRST | {"van": "9"})),
-        (chains.reads_have_what_their_saves_replaced, showing("merged", {"van": "2", SHARED: "2"})),
-        (chains.reads_never_go_back, showing("again", FIRST)),
-        (chains.reads_never_go_back, showing("own", {})),
-        (chains.current_replicas_have_what_the_depots_had, showing("current", {"tablet": "4", SHARED: "4"})),
-        (chains.no_save_is_lost, showing("end", SECOND)),
-        (chains.no_save_is_lost, destroying_the_tablet),
-        (chains.history_has_every_save, lambda events: events["history"].got.update(saves=["4"])),
-    ],
-)
+DOCTORINGS: list[tuple[Callable[..., object], Callable[[Events], object]]] = [
+    (chains.reads_are_what_their_saves_made, showing("end", LAST | {SHARED: "4"})),
+    (chains.reads_are_what_their_saves_made, showing("end", LAST | {SHARED: "124"})),
+    (chains.reads_are_what_their_saves_made, showing("end", LAST | {OWN: "1"})),
+    (chains.reads_are_what_their_saves_made, showing("own", {"tablet": "1", SHARED: "1"})),
+    (chains.reads_are_what_their_saves_made, showing("own", FIRST | {"van": "9"})),
+    (chains.reads_have_what_their_saves_replaced, showing("merged", {"van": "2", SHARED: "2"})),
+    (chains.reads_never_go_back, showing("again", FIRST)),
+    (chains.reads_never_go_back, showing("own", {})),
+    (chains.current_replicas_have_what_the_depots_had, showing("current", {"tablet": "4", SHARED: "4"})),
+    (chains.no_save_is_lost, showing("end", SECOND)),
+    (chains.no_save_is_lost, destroying_the_tablet),
+    (chains.history_has_every_save, lambda events: events["history"].got.update(saves=["4"])),
+]
+
+
+@pytest.mark.parametrize(("rule", "doctor"), DOCTORINGS)
 def test_a_doctored_record_is_refused(
     rule: Callable[..., object], doctor: Callable[[Events], object]
 ) -> None:

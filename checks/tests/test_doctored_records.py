@@ -19,6 +19,7 @@ from checks.tests.events import (
     swap,
     wait,
 )
+from checks.tests.test_doctored_chains import DOCTORINGS as OF_CHAINS
 from checks.tests.test_doctored_features import DOCTORINGS as OF_FEATURES
 from checks.tests.test_doctored_turmoils import DOCTORINGS
 
@@ -312,6 +313,7 @@ def test_a_doctored_record_is_refused(case: str) -> None:
 
 def test_every_rule_is_shown_to_fail() -> None:
     shown = {rule for rule, *_ in [*CASES.values(), *DOCTORINGS, *OF_FEATURES]}
+    shown |= {rule.__name__ for rule, _ in OF_CHAINS}
     assert shown == {rule.__name__ for rule in RULES}
 
 
