@@ -31,5 +31,9 @@ once it compiled. **Moving a write changes behaviour, so it needs the tests.**
 
 ## What is left
 
+The tables of mainlines, their dates, ledgers and steps are listed under `Unowned`, and anybody can write them. Their code was being
+redesigned at the time. The dates need only a folder: `arrivals`, `inherited_dates`, `old_places` and `totals` under `dates`. The steps
+need their records' types to move down, since `exchange` defines and writes them, and `replica` removes them.
+
 Private methods on `Table` can be added only within its crate. When `larchdb` is split, the macro must wrap the table in a type
 of the owner's own instead. The schema still names types from every layer.
