@@ -22,3 +22,17 @@ Finished replies now wait instead, and each that leaves starts one more. The bou
 ## Result
 
 With time paused, so that the codecs cost nothing, a test clones 300,000 parcels in under 46 bytes each at 50 Mbit/s, and in over 54 at 2 Gbit/s.
+
+These are three runs each of `clone_speed KEYS KIND 50`, with both ends on the same eight cores of a machine whose load was 30 to 80. The link was full throughout, so time follows the bytes.
+The last three columns were measured earlier, on large blocks.
+
+| Bytes a record | Keys | Now | `Fast` | `Strong` | SQLite with `zstd -19` |
+|---|--:|---|--:|--:|--:|
+| Parcels | 2 million | 47, 47, 54 | 67 | 38 | 61 |
+| WKB | 600,000 | 72, 66, 71 | 119 | 29 | 75 |
+| GeoJSON features | 1 million | 78, 82, 77 | 111 | 35 | 79 |
+| Text | 800,000 | 81, 80, 80 | 80 | 55 | 72 |
+
+On twelve cores, parcels took 48, 50 and 42. So the aims are missed: 0.65 of SQLite for parcels, and under 1 for every shape.
+Each end believed that it had six cores to spare, and they were the same six, so a depot and a van of their own should do better. **Text gained nothing, and we did not find out why.**
+Replies of under a megabyte may be too short for the model to learn prose, or the receiver's ration may be too tight.

@@ -26,10 +26,11 @@ A quicker packing would make the store larger. So an aim of 70 µs is out of rea
 A device took 37.6 s of processor to encode 22 MB of outlines of 15,000 points, which 2 Mbit/s carries in 14.6 s. Values of over 32 KiB bypass the model, so every rival method gave zstd's slowest search the same bytes.
 That search gains so much on digits that the quick ones counted as unable to judge, and all the rivals ran.
 
-A block of over 1 MiB that is mostly such values now lets the quick searches choose one method. The delta grew by 43 bytes of 3.5 million.
+A block of over 1 MiB that is mostly such values now lets the quick searches choose one method. The same outlines then took 18.2 s, and 23.0 on a machine with five times as much work as cores. The bytes stayed within 0.01%.
 Leaving the slow search out altogether was the other option. It was not taken, since a step's bytes go to 800 vans.
 
 ## The founding import
 
 One thread fed the tree's writer, and had about 0.3 of the 0.47 µs that a row took at full size. A quarter of that was three joins with streams of deletions, which are empty on an empty branch, and another quarter was unpacking sorted rows.
 A first import now skips the joins and unpacks on a second thread, and `larch` enlarges its input pipe. For 6 million rows, the samples of the main thread, which also reads the input, fell from 2,760 and 2,940 to 1,770 and 1,790.
+The time of a whole import was not measured on an idle machine, and on a busy one no gain showed. So the aim of half the time is not shown.

@@ -45,9 +45,17 @@ The system's allocator has a seventh of the samples. It stays, for [the reason](
 
 ## Result
 
-Milliseconds of processor for `branch[key] = value` among 200,000 parcels, a fifth of them to 20 hot keys. Each is one run of 1,000 saves on a very busy machine.
+Milliseconds of processor for `branch[key] = value` among 200,000 parcels, a fifth of them to 20 hot keys. Each figure is one run of 1,000 saves, the builds taking turns, on a shared machine of 32 cores.
+"All" also has [the new writer](a-pass-within-the-cache.md), as the mirror's row does.
 
-| | A depot | A van, which also logs its saves |
-|---|--:|--:|
-| Two syncs | 1.18 | 1.77 |
-| The mirror | 0.79 | 1.06 |
+| Load | Build | A depot | A van, which also logs its saves |
+|--:|---|--:|--:|
+| 105 | Two syncs | 1.18 | 1.77 |
+| | The mirror | 0.79 | 1.06 |
+| 160 | Two syncs | 1.67, 1.50, 1.43 | 2.11, 1.95, 1.77 |
+| | All | 0.91, 1.00, 0.88 | 1.36, 1.16, 1.34 |
+| 30 | Two syncs | 1.16 | 1.34 |
+| | All | 0.41 | 0.56 |
+
+Saving from a second thread, which needs no helper, took a tenth to a third less than from the main one. That stands in for the first of the two later changes. The second was not measured by itself.
+The aim of 0.33 ms is not met. Nothing was timed on an idle machine.
