@@ -49,18 +49,25 @@ class Chains:
         """If the depots lose a device's mainline, nothing proves what its saves had seen."""
         return self.lost_a_depot and save.replica.startswith("tablet")
 
+    def replaced_through(self, absent: set[str], key: str, shown: set[str]) -> set[str]:
+        """What these saves had replaced. A device's save may merge before one that it replaced."""
+        earlier = {side for it in absent for side in self.saves[it].sent["replaces"][key]}
+        return earlier | self.replaced_through(earlier - shown, key, shown) if earlier else earlier
+
     def due(self, read: Event) -> tuple[dict[str, set[str]], dict[str, set[str]]]:
         """The sides that each key must have, and those that it may have."""
         must: dict[str, set[str]] = {}
         may: dict[str, set[str]] = {}
-        for name in sorted(self.shown_by(read), key=int):
+        shown = self.shown_by(read)
+        for name in sorted(shown, key=int):
             save = self.saves[name]
             for key, is_put in save.sent["rows"].items():
                 if not is_shared(key):
                     must[key], may[key] = ({name}, {name}) if is_put else (set(), set())
                     continue
                 replaced = set(save.sent["replaces"][key])
-                must[key] = must.get(key, set()) - replaced | {name}
+                beneath = self.replaced_through((replaced & self.saves.keys()) - shown, key, shown)
+                must[key] = must.get(key, set()) - replaced - beneath | {name}
                 may[key] = may.get(key, set()) - (set() if self.may_lack_proof(save) else replaced) | {name}
         return must, may
 
