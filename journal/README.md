@@ -186,6 +186,7 @@ Each entry is one design decision: the problem, the options that were tried, the
 - [Checking a fleet whose hosts do not talk](fleet-model.md)
 - [Checking the promises from outside](promise-check.md)
 - [Checks that are too loose](checks-that-are-too-loose.md)
+- [Checking small commits from outside](small-commits-from-outside.md)
 - [Every feature under the random faults](every-feature-under-the-faults.md)
 - [Figures of earlier builds](figures-of-earlier-builds.md)
 - [Measuring the peers fairly](measuring-peers.md)
