@@ -90,4 +90,6 @@ The sample of 24 seeds passed, and 6 of the next 300 failed, for two reasons.
   Such a depot now vouches only for the commits that a question lists, and the van asks again with those that it guards.
 - **A replay that was put off had used up its plan.** If the other depot's mainline then stood still, the commit never merged. Plans are now made again when an awaited commit comes.
 
+After those fixes, one of 400 seeds showed a third: a depot with nothing ready to merge slept until its inbox or mainline changed, and the arrival of old history changes neither.
+
 A refusal for want of history first had the exit code of an absent key. A script would have read it as "no such key".

@@ -11,7 +11,7 @@ A write that settles a conflict has the whole conflict as its old state, under i
 |---|--:|--:|--:|
 | Once the commit is old | 334 | 1,266 | 916 |
 | While it is among the newest 16,384 | 718 | 2,376 | 15,732 |
-| The same, now that a step's commits share their copies | 563 | 181 | not measured |
+| The same, now that a step's commits share their copies | 563 | 181 | 113 |
 
 Old commits already shared one copy, so the growth was bounded. The same sharing now runs as a step merges, where the commits are in hand and nothing need be searched for.
 Commits of different steps share only once they are old. Linking each arrival to mainline's own copy would share more, but every way of receiving a commit would have to do it.

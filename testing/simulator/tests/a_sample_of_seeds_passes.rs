@@ -101,7 +101,7 @@ in_parts!(
 /// A replay was put off and never taken up again, and a wait succeeded on a commit that had yet to come.
 #[test]
 fn seeds_that_once_failed_in_arrears_pass() {
-    for seed in [145, 184, 200, 237, 324] {
+    for seed in [145, 184, 200, 237, 324, 369] {
         let outcome = run_arrears(seed, Verbosity::Silent);
         assert_eq!(outcome.violation, None, "see `larch-sim --arrears --replay {seed}`");
     }

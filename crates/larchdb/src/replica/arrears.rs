@@ -19,7 +19,7 @@ pub struct HistoryToCome {
 }
 
 impl HistoryToCome {
-    pub(super) fn read(session: &Session) -> Result<Option<HistoryToCome>> {
+    pub(crate) fn read(session: &Session) -> Result<Option<HistoryToCome>> {
         Ok(ARREARS.get(session, &())?.map(|it| HistoryToCome { commits: it.lacking.len(), of: it.total }))
     }
 }
