@@ -39,6 +39,7 @@ mod rogue_vans_hold_nobody_up;
 mod rule_12_keeps_rival_splits_open;
 mod rule_1_meets_older_releases;
 mod rule_5_compares_values;
+mod small_commits_come_in_batches;
 mod steps_apply_as_they_arrive;
 #[path = "../../tests/support/mod.rs"]
 pub(crate) mod support;

@@ -15,7 +15,7 @@ use crate::sync::{Link, Node, Synced};
 use crate::tables::{COMMITS, RESENT_TIP};
 use crate::{Edit, Goal, Replica, Result, ReviewPolicy, Role, Settings};
 
-fn stay_linked(from: &Node, to: &Node) {
+pub fn stay_linked(from: &Node, to: &Node) {
     let (from, to) = (from.clone(), to.clone());
     tokio::spawn(async move { from.converse(link_to(from.replica(), &to)).await });
 }
@@ -46,7 +46,7 @@ fn sync_slowly(van: &Replica, depot: &Replica, meanwhile: impl FnMut() + Send + 
     })
 }
 
-async fn holds_within(seconds: u32, holds: impl Fn() -> bool) -> bool {
+pub async fn holds_within(seconds: u32, holds: impl Fn() -> bool) -> bool {
     for _ in (0..seconds).take_while(|_| !holds()) {
         sleep(Duration::from_secs(1)).await;
     }

@@ -6,19 +6,25 @@ use std::time::Duration;
 use larch_store::{Batch, Session};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::history::{CommitId, HeldCommit};
+use crate::limits::limits;
 use crate::replica::commits::Gate;
 use crate::replica::coverage::SureSight;
 use crate::replica::room::Share;
 use crate::sync::Node;
+use crate::sync::link::peer::Peer;
+use crate::sync::view::View;
 use crate::{Error, Replica, Result};
 
 /// The least time from one batch to the next. A commit that comes to an idle replica does not wait.
 const BATCH_EVERY: Duration = Duration::from_millis(40);
 /// So many commits are worth a sync of their own.
 const FULL_BATCH: usize = 256;
+
+/// A full inbox that mainline takes nothing from for so long may be waiting for the very commits that are kept out.
+const STUCK_AFTER: Duration = Duration::from_secs(20);
 
 /// Commits that have been admitted and checked, and are stored together or not at all.
 #[derive(Default)]
@@ -42,6 +48,22 @@ pub struct Intake {
 }
 
 impl Node {
+    /// Storing a commit is cheaper than merging it, so a depot that took all it was offered would fill its memory.
+    /// What other depots send is never kept out, since every depot must merge it.
+    pub(in crate::sync) async fn until_inbox_has_room(&self, sender: &Peer) {
+        let has_room = |view: &View| {
+            let unable = view.holds.len() + view.unmergeable.len() + view.strays;
+            view.inbox.len().saturating_sub(unable) < limits().commits_to_merge
+        };
+        while !sender.is_depot() && self.replica.duties().merges && !has_room(&self.view()) {
+            let mainline = self.view().mainline;
+            let moving = self.until(None, |view| (view.mainline != mainline).then_some(()));
+            if timeout(STUCK_AFTER, moving).await.is_err() {
+                return;
+            }
+        }
+    }
+
     /// Returns once the commits are durable, and the view shows them.
     pub(in crate::sync) async fn take_in(&self, arrival: Arrival) -> Result<()> {
         if arrival.commits.is_empty() {

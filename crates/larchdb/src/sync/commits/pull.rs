@@ -65,6 +65,7 @@ impl Node {
                 end(&here, &[]);
                 continue;
             }
+            self.until_inbox_has_room(peer).await;
             let claim = self.claim(peer, &mut left).await;
             let fetched = tokio::select! { biased;
                 fetched = self.fetch_run(peer, &claim.commits) => fetched,

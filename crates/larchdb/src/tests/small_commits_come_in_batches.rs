@@ -1,0 +1,83 @@
+//! Small commits share their writes and their bytes, and a depot that is far behind leaves them with their senders.
+
+use std::sync::Arc;
+
+use itertools::Itertools;
+
+use super::no_wait_lasts_for_ever::simulate;
+use super::support::*;
+use super::work_finds_its_way_home::{holds_within, stay_linked};
+use crate::history::CommitId;
+use crate::sync::Node;
+use crate::tables::COMMITS;
+use crate::{Edit, Limits, Replica};
+
+/// It takes commits, and merges none.
+fn idle(replica: &Replica) -> Node {
+    Node::new(replica, Arc::new(drop)).unwrap()
+}
+
+fn commit_each(van: &Replica, keys: std::ops::Range<usize>) -> Vec<CommitId> {
+    keys.map(|at| commit_edit(&home(van), Edit::put(key(at), "surveyed"))).collect()
+}
+
+fn holds_all(depot: &Replica, commits: &[CommitId]) -> bool {
+    commits.iter().all(|id| COMMITS.has(&depot.session().unwrap(), id).unwrap())
+}
+
+#[test]
+fn the_commits_of_many_links_share_their_writes() {
+    const VANS: usize = 12;
+    let fleet = Fleet::with_keys(100);
+    let vans = (0..VANS).map(|at| fleet.van(&format!("van-{at}"))).collect_vec();
+    drop(fleet.served);
+    simulate(async {
+        let (depot, nodes) = (idle(&fleet.depot), vans.iter().map(idle).collect_vec());
+        nodes.iter().for_each(|van| stay_linked(van, &depot));
+        assert!(holds_within(30, || depot.peer_statuses().len() == VANS).await);
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        let commits =
+            vans.iter().enumerate().flat_map(|(at, van)| commit_each(van, 5 * at..5 * at + 5)).collect_vec();
+        let before = fleet.depot.store().sequence().unwrap();
+        for van in nodes {
+            tokio::spawn(async move { van.run().await });
+        }
+        assert!(holds_within(30, || holds_all(&fleet.depot, &commits)).await);
+        let writes = fleet.depot.store().sequence().unwrap() - before;
+        assert!(writes <= VANS as u64 / 2, "{writes} writes");
+    });
+}
+
+#[test]
+fn a_commit_in_a_run_costs_little_more_than_its_signature_and_its_offer() {
+    const COMMITS: usize = 100;
+    let fleet = Fleet::with_keys(2 * COMMITS);
+    let [at_once, one_by_one] = ["van-1", "van-2"].map(|name| fleet.van(name));
+    home(&at_once).save((COMMITS..2 * COMMITS).map(|at| Edit::put(key(at), "surveyed"))).unwrap();
+    commit_each(&one_by_one, 0..COMMITS);
+    let [as_one, as_many] = [at_once, one_by_one].map(|van| fleet.sync(&van).traffic.sent);
+    assert!(as_many < as_one + 130 * COMMITS as u64, "{as_many} bytes, against {as_one} as one commit");
+}
+
+#[test]
+fn a_full_inbox_takes_no_more_until_it_has_merged_or_is_stuck() {
+    for is_stuck in [false, true] {
+        let fleet = Fleet::with_keys(100);
+        let [first, second] = ["van-1", "van-2"].map(|name| fleet.van(name));
+        let (early, late) = (commit_each(&first, 0..10), commit_each(&second, 10..12));
+        drop(fleet.served);
+        simulate(async {
+            Limits { commits_to_merge: 10, ..Limits::REAL }.simulate();
+            let depot = idle(&fleet.depot);
+            stay_linked(&idle(&first), &depot);
+            assert!(holds_within(5, || holds_all(&fleet.depot, &early)).await);
+            stay_linked(&idle(&second), &depot);
+            assert!(!holds_within(5, || holds_all(&fleet.depot, &late)).await);
+            if !is_stuck {
+                tokio::spawn(async move { depot.run().await });
+            }
+            assert!(holds_within(if is_stuck { 30 } else { 5 }, || holds_all(&fleet.depot, &late)).await);
+            Limits::REAL.simulate();
+        });
+    }
+}
