@@ -57,7 +57,9 @@ Each entry is one design decision: the problem, the options that were tried, the
 - [A rush of small commits](a-rush-of-commits.md)
 - [Devices: replicas of some ranges](devices.md)
 - [Freshness by day](freshness-by-day.md)
+- [Ledgers from recipes](ledgers-from-recipes.md)
 - [One id for a device's commit](one-id-for-a-commit.md)
+- [Small commits in runs and batches](runs-and-batches.md)
 - [Pushing slices to devices](pushing-slices.md)
 - [Sharing first copies](sharing-first-copies.md)
 
