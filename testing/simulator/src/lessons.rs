@@ -15,6 +15,8 @@ use crate::wire::Break;
 use crate::world::{Shared, World};
 use crate::{Verbosity, on_a_new_thread, simulate, trace};
 
+const TOO_MANY_FOR_A_RUN: u64 = 70;
+
 /// Machines are numbered from the founder, depots first.
 pub fn fleet(depots: u64, vans: u64, serving_vans_in_four: u64) -> Plan {
     Plan { depots, vans, serving_vans_in_four, imported_keys: 3, ..Plan::default() }
@@ -58,6 +60,15 @@ impl World {
         self.work(index, Task::Commit);
     }
 
+    /// The same, with so many more keys. With [`TOO_MANY_FOR_A_RUN`], the commit travels alone.
+    fn commit_with(&mut self, index: usize, key: &str, value: &str, more: u64) {
+        let replica = self.machines[index].replica.clone().unwrap();
+        let keys = (0..more).map(|number| format!("{value}/{number}")).chain([key.into()]);
+        let edits = keys.map(|key| Edit::put(key, value.to_owned())).collect();
+        self.save(index, replica.default_branch(), edits).unwrap();
+        self.work(index, Task::Commit);
+    }
+
     fn collect_a_day_later(&mut self, index: usize) {
         self.machines[index].clock_error.store(24 * 3600, Relaxed);
         let replica = self.machines[index].replica.clone().unwrap();
@@ -76,11 +87,17 @@ impl World {
 fn a_commit_that_a_peer_once_failed_to_send_is_asked_for_again() {
     rehearse(
         || fleet(1, 1, 4),
-        0..4,
+        0..24,
         "fails at fetching a commit",
-        async |world, operations| {
+        async |world, variation| {
+            let (more, operations) =
+                if variation < 4 { (0, variation) } else { (TOO_MANY_FOR_A_RUN, variation - 4) };
             then(world, 5.0, |_| ()).await;
-            then(world, 0.0, |it| it.commit(1, "key", "value")).await;
+            then(world, 0.0, |it| it.commit_with(1, "key", "value", more)).await;
+            // A large commit is packed before anybody asks, so the disk must fail then and again at the request.
+            for _ in 0..if more > 0 { 200 } else { 0 } {
+                then(world, 0.005, |it| it.fail_disk_after(1, operations)).await;
+            }
             then(world, 5.0, |it| it.fail_disk_after(1, operations)).await;
         },
     );
@@ -199,12 +216,14 @@ fn a_restored_depot_gets_a_commit_back_through_a_relay() {
 fn depots_agree_when_a_commit_in_the_middle_of_a_chain_is_written_off_and_turns_up() {
     rehearse(
         || fleet(2, 1, 0),
-        0..40,
+        0..64,
         "written off",
-        async |world, operations| {
+        async |world, variation| {
+            let (more, operations) =
+                if variation < 40 { (0, variation) } else { (TOO_MANY_FOR_A_RUN, variation - 40) };
             then(world, 10.0, |_| ()).await;
             for (key, value) in [("key", "first"), ("other", "middle"), ("key", "last")] {
-                then(world, 0.0, |it| it.commit(2, key, value)).await;
+                then(world, 0.0, |it| it.commit_with(2, key, value, more)).await;
             }
             then(world, 0.0, |it| (it.stop(1, Break::Reset), it.sync(2, 0))).await;
             then(world, 5.0, |it| it.fail_disk_after(2, operations)).await;

@@ -22,8 +22,18 @@ impl Node {
         if let Some(found) = self.kept_ledger(commit)? {
             return Ok(found);
         }
+        self.next_ledger(peer, commit, length, &mut *peer.last_ledger.lock().await).await
+    }
+
+    /// The same, for a caller that holds the link's [`LastLedger`].
+    pub(super) async fn next_ledger(
+        &self,
+        peer: &Peer,
+        commit: &Commit,
+        length: u64,
+        last: &mut Option<Hash>,
+    ) -> Result<(Session, Ledger)> {
         self.rebuild_ledger(commit.ledger).await?;
-        let mut last = peer.last_ledger.lock().await;
         if let Some(found) = self.kept_ledger(commit)? {
             return Ok(found);
         }

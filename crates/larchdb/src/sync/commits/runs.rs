@@ -190,13 +190,17 @@ impl Node {
         });
         let Some(Read { mut arrival, unplaced, mut failed }) = reading.await? else { return Ok(None) };
         drop(turn);
-        for (held, length) in unplaced {
-            match self.ledger_named_by(peer, &held.commit, length).await {
-                Ok((session, ledger)) => {
-                    arrival.commits.push(HeldCommit { ledger, ..held });
-                    arrival.sessions.push(session);
+        if !unplaced.is_empty() {
+            // One run's ledgers are close to each other, and far from those of the other runs under way.
+            let mut last = peer.last_ledger.lock().await;
+            for (held, length) in unplaced {
+                match self.next_ledger(peer, &held.commit, length, &mut last).await {
+                    Ok((session, ledger)) => {
+                        arrival.commits.push(HeldCommit { ledger, ..held });
+                        arrival.sessions.push(session);
+                    }
+                    Err(_) => failed.push(held.id),
                 }
-                Err(_) => failed.push(held.id),
             }
         }
         self.take_in(arrival).await.map(|()| Some(failed))
