@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::Exchange;
 use super::direct::budget_against;
 use super::route::Route;
+use super::runs::Small;
 use super::step::Step;
 use super::step::blend::Second;
 use crate::history::{BranchHead, CommitId, HeldCommit, Mainline, MainlineId, tables};
@@ -53,7 +54,10 @@ impl Exchange {
         let mut bytes = 0;
         for held in &pending {
             if tables::INBOX.has(session, &held.id)? {
-                bytes += PACKED.get(session, &held.id)?.map_or(0, |packed| packed.parcel.bytes);
+                bytes += match PACKED.get(session, &held.id)? {
+                    Some(packed) => packed.parcel.bytes,
+                    None => Small::read(session, held)?.map_or(0, |small| small.likely_bytes()),
+                };
             }
         }
         let commits = pending.iter().map(|held| held.id).take(MOST_OWN_COMMITS).collect();

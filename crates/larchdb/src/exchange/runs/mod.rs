@@ -68,6 +68,11 @@ pub struct Small {
 }
 
 impl Small {
+    /// About what its values cost in a run, which nobody records. It goes by the bytes that each write changes.
+    pub fn likely_bytes(&self) -> u64 {
+        self.writes[0].iter().map(|write| write.changed_bytes() as u64).sum()
+    }
+
     /// `None` if the commit must travel alone.
     pub fn read(nodes: &dyn Nodes, held: &HeldCommit) -> Result<Option<Small>> {
         if !may_be_small(&held.commit) {

@@ -81,6 +81,14 @@ impl Write {
         Ok(if writes.is_empty() { [Tree::EMPTY; 2] } else { [tree(0)?, tree(1)?] })
     }
 
+    /// The new value's length, less the start and the end that it shares with the old one.
+    pub fn changed_bytes(&self) -> usize {
+        let [old, new] = self.values.each_ref().map(|value| value.as_deref().unwrap_or_default());
+        let start = izip!(old, new).take_while(|(old, new)| old == new).count();
+        let ends = izip!(old[start..].iter().rev(), new[start..].iter().rev());
+        new.len() - start - ends.take_while(|(old, new)| old == new).count()
+    }
+
     pub fn into_update(self) -> Option<Update> {
         let Write { key, values: [old, new] } = self;
         (old != new).then(|| Update { key, old: State::Settled(old), new: State::Settled(new) })
