@@ -18,6 +18,8 @@ use crate::{Error, Result};
 
 /// About what one scattered edit costs while the version before it is kept: a leaf and its parent.
 pub const BYTES_PER_EDIT: u64 = 6000;
+/// In seconds: how long a linked van may take to fetch its copy of a commit that mainline has gained.
+const COPIES_TAKE: u64 = 600;
 /// A depot that has not published a step after this many seconds is not serving, and will publish many as one.
 const PUBLISHED_WITHIN: u64 = 3600;
 /// No van stops at a tick, so one is kept only for so many seconds, for the commits that devices make on it.
@@ -96,8 +98,7 @@ impl Replica {
         let Settings { version_days, change_days } = settings;
         let has_spare_room = !is_full && space.has_usual_room();
         self.forget_losses(if has_spare_room { past(change_days) } else { ALL_EXPIRED })?;
-        let keeps_evening = has_spare_room && version_days > 0;
-        self.drop_mainlines(past(version_days), self.version_allowance(space), keeps_evening)?;
+        self.drop_mainlines(past(version_days), self.version_allowance(space), has_spare_room)?;
         let pinned = if is_full { 0 } else { space.room_for_pins() };
         Pin::trim(&self.session()?, &past(PINNED_DAYS), space.stored, pinned)?;
         let is_tight = is_full || space.is_nearly_full();
@@ -134,7 +135,7 @@ impl Replica {
         commit_if_any(&session, batch)
     }
 
-    fn drop_mainlines(&self, expired: Expired, allowance: u64, keeps_evening: bool) -> Result<()> {
+    fn drop_mainlines(&self, expired: Expired, allowance: u64, has_spare_room: bool) -> Result<()> {
         let _turn = self.lock(Lock::Mainline)?;
         let (session, mut batch) = (self.session()?, Batch::default());
         let (newest, calendar) = (current(&session)?, self.calendar(&session)?);
@@ -148,7 +149,11 @@ impl Replica {
         let mut bases = BEFORE_LOSS.keys(&session)?;
         bases.extend(published.as_ref().map(|head| head.mainline.id()));
         let applying = APPLYING.get(&session, &())?.map(|step| step.claim);
+        let keeps_evening = has_spare_room && expired != ALL_EXPIRED;
         bases.extend(OVERNIGHT.get(&session, &())?.filter(|_| keeps_evening).map(|night| night.evening));
+        // An awaited copy comes as references into the mainlines around it. Without those, its values come a second time.
+        let first_awaited =
+            if has_spare_room { self.holdings().wanted(&session)?.first().copied() } else { None };
         let mut cost = 0u64;
         // A mainline's age counts from when the next replaced it, and that step is what keeping it costs.
         for (position, (later, retained)) in all.iter().tuple_windows().enumerate() {
@@ -162,8 +167,13 @@ impl Replica {
             // Vans of other depots may stop at any of these, so each is published in its turn.
             let is_unpublished = published.as_ref().is_some_and(|head| retained.number >= head.number)
                 && !calendar.has_run_out(later.arrived, PUBLISHED_WITHIN);
-            let is_base =
-                bases.contains(&id) || applying.is_some_and(|it| it.starts_at(id) || it.draws_on(id));
+            let awaited = first_awaited.filter(|_| !calendar.has_run_out(later.arrived, COPIES_TAKE));
+            // A ledger that cannot be read must not stop a collection.
+            let is_for_a_copy =
+                awaited.is_some_and(|it| later.mainline.ledger.has_merged(&session, it).unwrap_or(false));
+            let is_base = bases.contains(&id)
+                || is_for_a_copy
+                || applying.is_some_and(|it| it.starts_at(id) || it.draws_on(id));
             if !is_wanted && !is_unpublished && !is_base && retained.number != newest.number {
                 tables::RETAINED.remove(&mut batch, &id);
                 Succession::forget(&mut batch, id);
