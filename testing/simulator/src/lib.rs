@@ -1,7 +1,7 @@
 //! A seeded simulator that runs Larch's own storage, merging and sync code for a small fleet.
 //!
 //! Only the disks, the clocks, the randomness and the wires are simulated. A seed decides the fleet,
-//! the crews' work and the faults, and replays exactly. `docs/design/simulator.md` lists the checks.
+//! the crews' work and the faults, and replays exactly. `README.md` lists the checks.
 
 mod arrears;
 mod audit;

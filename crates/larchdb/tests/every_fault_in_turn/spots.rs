@@ -1,4 +1,4 @@
-//! A byte in each part of a replica's files. docs/design/storage.md gives their layout.
+//! A byte in each part of a replica's files. `crates/store/README.md` gives their layout.
 
 use std::path::PathBuf;
 
