@@ -8,7 +8,7 @@ use larch_tree::{Edit, Hash, KeyRange};
 
 use super::Exchange;
 use crate::Result;
-use crate::history::{Commit, CommitId, KeptLedger, Ledger, tables};
+use crate::history::{Commit, CommitId, HeldCommit, KeptLedger, Ledger, tables};
 use crate::replica::{commit_if_any, current};
 
 /// The ledger `to` is the ledger `from` with these commits merged.
@@ -37,6 +37,30 @@ fn ledger_of_a_tick(session: &Session, root: Hash, length: u64) -> Result<Option
         }
     }
     Ok(None)
+}
+
+/// The commit's ledger of that `length`, if it is `nearest` with the lowest of the `unmerged` commits. That is usual for
+/// a backlog that one depot merged as it was made. Those that `nearest` lists are taken out of `unmerged`.
+pub fn ledger_from_earlier_commits(
+    session: &Session,
+    (commit, length): (&Commit, u64),
+    nearest: Ledger,
+    unmerged: &mut BTreeMap<CommitId, HeldCommit>,
+) -> Result<Option<Ledger>> {
+    let lower = unmerged.keys().copied().take_while(|id| id.height < commit.height).collect_vec();
+    let mut added = Vec::new();
+    for id in lower {
+        if nearest.lists(session, id)? {
+            unmerged.remove(&id);
+        } else if nearest.len() + (added.len() as u64) < length {
+            added.push(unmerged[&id].clone());
+        } else {
+            break;
+        }
+    }
+    let has_its_length = nearest.len() + added.len() as u64 == length;
+    let guess = has_its_length.then(|| nearest.with(session, &added)).transpose()?;
+    Ok(guess.filter(|it| it.hash() == commit.ledger))
 }
 
 impl Exchange {

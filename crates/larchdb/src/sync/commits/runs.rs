@@ -193,8 +193,10 @@ impl Node {
         if !unplaced.is_empty() {
             // One run's ledgers are close to each other, and far from those of the other runs under way.
             let mut last = peer.last_ledger.lock().await;
+            let all = arrival.commits.iter().chain(unplaced.iter().map(|(held, _)| held));
+            let mut along = BTreeMap::from_iter(all.map(|held| (held.id, held.clone())));
             for (held, length) in unplaced {
-                match self.next_ledger(peer, &held.commit, length, &mut last).await {
+                match self.next_ledger(peer, &held.commit, length, &mut last, &mut along).await {
                     Ok((session, ledger)) => {
                         arrival.commits.push(HeldCommit { ledger, ..held });
                         arrival.sessions.push(session);
