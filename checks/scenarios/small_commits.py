@@ -50,6 +50,9 @@ class Day(Plot):
 
 
 class Reviewer(Operator):
+    def _deliver(self, replica: Replica) -> None:
+        Http(replica).wait(self.chance.choice(["delivered", "current"]), 5, self.fleet.depots[0])
+
     def collect(self, replica: Replica) -> None:
         command(replica, "gc")
 

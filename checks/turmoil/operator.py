@@ -180,8 +180,11 @@ class Operator:
             return replica is self.fleet.doomed
         if self.chance.random() < 0.6:
             with self.fleet.tolerating(replica):
-                Crew(self.fleet, replica, 0, self.chance).wait(timeout=5)
+                self._deliver(replica)
         return True
+
+    def _deliver(self, replica: Replica) -> None:
+        Crew(self.fleet, replica, 0, self.chance).wait(timeout=5)
 
     def restore(self, replica: Replica) -> None:
         copies = self.fleet.posts[replica].copies
