@@ -24,7 +24,7 @@ All were older than the changes under test.
 | After a wipe was rejected its commit stayed held, and the next proposal withdrew good saves | 5 of 240 random slips among good saves | Fixed |
 | A van's read gave up if the damaged piece of an attachment was answered first | One run of `attachments`, and then every run with a file of one piece | Fixed |
 | A van could not serve a device whose mainline it had skipped | `small-commits-on-bad-disks`, and then 2 of 5 tries with a van that syncs nightly | See [devices](../docs/reference/devices.md#sync-with-a-van) |
-| A van that keeps no versions downloaded a depot's bulk edit twice, if it collected before it had taken its copy | `steps` measured 1.575 against its limit of 1.4. The copy took 483,724 bytes after a collection, and 1,429 with none | The limit is unchanged |
+| A van that keeps no versions downloaded a depot's bulk edit twice, if it collected before it had taken its copy | `steps` measured 1.575 against its limit of 1.4. The copy took 483,724 bytes after a collection, and 1,429 with none | Fixed. The limit is unchanged |
 | The turmoils did not know rule 16 | One run of `turmoil-of-machines` | [A narrow allowance](checks-changed-with-the-fixes.md#a-revert-that-leaves-a-lots-other-side) |
 
 ## What held
