@@ -49,3 +49,18 @@ at most 320 commits a second, so **with small commits the far carrier can be the
 - **20,000 small commits did not end in about 80 s,** after which the run was stopped. The far carrier's window explains only about 16 s of that. The logs were not kept, so run this first.
 
 Preparing the full size took 1,203 s for the import, on 12 cores, and 420 s for the replicas and 100 crews. Every crew's `clone --seed` checks the whole base, so 800 crews may take most of an hour.
+
+## After the cheaper writer, ticks and batches
+
+49bbd794 and fdb7e827 ran alternately, three times each, on 32 idle cores. The night was a quarter of the day: `larch-night --crews 50 --edits 40000 --keys-per-edit 50 --workload lean`,
+so 2 million edits to 100 million keys, which is five times as dense as the real one. It had one depot and three vans, and every check passed.
+
+| | 49bbd794 | fdb7e827 |
+|---|---|---|
+| The worst van, s. Its bytes need 46 | 62.3, 61.6, 63.3 | 61.4, 61.6, 62.7 |
+| The last edit is in mainline, s | 23.8, 21.3, 23.1 | 21.7, 21.4, 21.0 |
+| The depot's processor for an edit, µs | 135, 123, 131 | 117, 114, 119 |
+| A van's reads for an edit, KB | 1.3 to 1.5 | 1.5 to 1.9 |
+
+**The night is no shorter.** The depot saves a tenth of its processor, and the vans read more, for a reason that has not been traced. With one depot, sharing the decoding plays no part.
+The 15 s over the floor are on the links: a far van loses about 10 s at the start, and links between vans run at about 90%.

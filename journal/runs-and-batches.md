@@ -78,4 +78,6 @@ It gives way after 20 s without a merge, since the inbox may be waiting for one 
 - I expected the path of commits to be most of a depot's cost. Once it was an eighth, steps and slices were left, and the targets of 3 ms and 1 ms depend on those.
 - The test that damages runs found an older hole. The digest of a commit's saves covers their order and not their numbers, so a relay could shift them and give a replica other trees for the same commit.
   It showed in every second run, and I had landed the test after one.
+- A depot that was catching up fetched each commit's ledger with a round trip of its own. Runs that took turns compared distant ledgers, and took too many bytes. One run at a time was then slower than a leader that made seven ledgers a second, so a sync never ended.
+  Such a ledger is nearly always the one before with the run's earlier commits, so the follower now tries that first, and checks the root. Both simulator tests pass with it. It was not timed.
 - A link remembered every commit that it had ever offered, which between depots is a million a day.
