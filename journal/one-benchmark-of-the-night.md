@@ -52,7 +52,7 @@ Preparing the full size took 1,203 s for the import, on 12 cores, and 420 s for 
 
 ## After the cheaper writer, ticks and batches
 
-49bbd794 and fdb7e827 ran alternately, three times each, on 32 idle cores. The night was a quarter of the day: `larch-night --crews 50 --edits 40000 --keys-per-edit 50 --workload lean`,
+49bbd794 and fdb7e827 ran alternately, three times each, on 32 idle cores. The night was a quarter of the day: `larch-night --crews 50 --edits 40000 --keys-per-edit 50 --workload lean --van-limits cores --check-keys 1000000 --night-limit 200`,
 so 2 million edits to 100 million keys, which is five times as dense as the real one. It had one depot and three vans, and every check passed.
 
 | | 49bbd794 | fdb7e827 |

@@ -43,14 +43,17 @@ The other 16 are three lists of ids: the offer, the request, and the ledger's en
 
 A van's sync of 200 small office commits fell from 185 KB to 116 (`copies_of_office_work.sh 200000`).
 
-**A rush from vans.** `benches/rush.py`, three alternating runs. These have runs and batches together, with other work of the same day.
+**A rush from vans.** `benches/rush.py` with its 40 vans of 200 commits, three alternating runs on 32 otherwise idle cores. 9a919ff5 has runs and batches together, with ticks and the cheaper writer.
 
-| | 49bbd794 | Runs and batches |
+| | 49bbd794 | 9a919ff5 |
 |---|---|---|
-| One depot, ms a commit | 1.55, 1.68, 1.68 | 0.43, 0.51, 0.43 |
-| Its commits a second | 541, 1,089, 1,100 | 2,810, 4,671, 3,122 |
-| The first of four depots, ms a commit | 2.15, 2.15, 2.24 | 0.54, 0.47, 0.54 |
-| Their commits a second | 348, 343, 457 | 2,061, 1,372, 2,066 |
+| One depot, ms a commit | 2.31, 2.60, 2.44 | 0.35, 0.37, 0.40 |
+| Its commits a second | 2,462, 2,405, 2,531 | 9,084, 8,869, 8,397 |
+| The first of four depots, ms a commit | 2.16, 2.29, 2.31 | 0.37, 0.37, 0.39 |
+| Their commits a second | 1,851, 1,784, 1,798 | 7,612, 7,261, 6,760 |
+
+The medians rose 3.6 and 4.0 times. The later build takes about a second and two merges, so this shows no sustained rate.
+Under a load of 200 to 450, 05ceac82 took in 2,810 to 4,671 a second with one depot and 1,372 to 2,066 with four, where 49bbd794 took in 541 to 1,100 and 343 to 457.
 
 **Linked devices.** `larch-crowd --keys 400000 --devices 600 --rates 150 --commit`, one run each, side by side. Both builds push slices, and neither has ticks.
 
