@@ -44,3 +44,9 @@ Only the layouts of the records stay, in `replica/migration/replaced_saves.rs`.
 A commit of one save grows by 4 bytes. A day of 2,000 scattered edits among 20,000 keys uploads in 33,371 bytes as one save.
 As 2,000 saves in random order, with a corrected typo before one in ten, it takes 38,657, which is 16% more (`a_day_of_single_saves_adds_under_a_quarter_to_its_upload`).
 The time of a save, which now also extends two small trees, has not been measured.
+
+## Saves take room
+
+The check `full-disk` failed in three of nine runs: after the manual's steps, a van with a 24 MB disk still could not save 1 MB from standard input. There were two causes.
+The estimate of what dropping a copy would free counted only the commit's change. Here the replaced values were most of it, so 13 MB of copies looked negligible and never gave way.
+And a save from standard input could not be repeated, so it failed and only made room for the next try. The estimate now samples the saves too, and the program keeps the first 8 MiB of its input.

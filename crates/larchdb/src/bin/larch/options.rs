@@ -2,7 +2,7 @@
 
 use std::ffi::{OsStr, OsString};
 use std::fs::File;
-use std::io::{self, Read};
+use std::io::Read;
 use std::path::Path;
 
 use anyhow::{Context as _, Result};
@@ -12,6 +12,7 @@ use larchdb::{Branch, Bytes, Hash, KeyRange};
 
 use crate::exit::invalid;
 use crate::named::Named;
+use crate::standard_input::{self, StandardInput};
 
 #[derive(Args, Default)]
 pub struct Revision {
@@ -150,20 +151,28 @@ pub fn open(path: &Path) -> Result<(Box<dyn Read>, Option<u64>)> {
         // Through a pipe of the usual 64 KiB, a quick writer and this reader mostly wait for each other.
         // SAFETY: the call takes no pointer, and fails harmlessly on anything but a pipe.
         unsafe { libc::fcntl(libc::STDIN_FILENO, libc::F_SETPIPE_SZ, 1 << 20) };
-        return Ok((Box::new(Named::new(io::stdin().lock(), "standard input".as_ref())), None));
+        return Ok((Box::new(Named::new(StandardInput::default(), "standard input".as_ref())), None));
     }
     let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
     let length = file.metadata().ok().filter(|about| about.is_file()).map(|about| about.len());
     Ok((Box::new(Named::new(file, path)), length))
 }
 
-/// Runs a `job` that reads `path` into the replica. If that fills the disk it makes room, and reads a file again.
+/// Runs a `job` that reads `path` into the replica. If that fills the disk it makes room, and reads a file or a short
+/// standard input again.
 pub fn reading_with_room<T>(
     replica: &larchdb::Replica,
     path: &Path,
-    job: impl FnMut() -> Result<T>,
+    mut job: impl FnMut() -> Result<T>,
 ) -> Result<T> {
-    if path != "-" && path.is_file() { replica.with_room(job) } else { replica.with_room_next_time(job) }
+    if path != "-" {
+        return if path.is_file() { replica.with_room(job) } else { replica.with_room_next_time(job) };
+    }
+    let while_repeatable = || match job() {
+        Err(error) if !standard_input::is_repeatable() => Ok(Err(error)),
+        outcome => outcome.map(Ok),
+    };
+    replica.with_room_next_time(|| replica.with_room(while_repeatable)?)
 }
 
 /// All of a file that holds `what`, which can have `limit` bytes.

@@ -12,6 +12,8 @@ use crate::replica::rescue::unless_damaged;
 use crate::tables::COMMITS;
 
 const SAMPLES: u64 = 16;
+/// A few replaced values among many small saves can be most of a commit.
+const SAMPLES_OF_SAVES: u64 = 256;
 /// Its record, which is stored twice, and the nodes that only its ledger has.
 const BYTES_PER_COMMIT: u64 = 1024;
 const KEYS_PER_LEAF: u64 = 32;
@@ -20,13 +22,20 @@ const KEYS_PER_LEAF: u64 = 32;
 pub(super) fn bytes_of(session: &Session, id: CommitId) -> Result<u64> {
     let Some(mut held) = COMMITS.get(session, &id)? else { return Ok(0) };
     let (mainline, is_bulk) = (current(session)?.mainline.version.contents, held.commit.bulk);
-    let trees = held.change.trees_mut().map(|tree| unshared_bytes(session, *tree, mainline, is_bulk));
-    Ok(BYTES_PER_COMMIT + unless_damaged(trees.sum())?.unwrap_or(0))
+    let trees =
+        held.change.trees_mut().map(|tree| unshared_bytes(session, (*tree, SAMPLES), mainline, is_bulk));
+    let saves = unshared_bytes(session, (held.saves.log, SAMPLES_OF_SAVES), Tree::EMPTY, false);
+    Ok(BYTES_PER_COMMIT + unless_damaged(trees.chain([saves]).sum())?.unwrap_or(0))
 }
 
 /// A bulk commit's trees are whole versions, which share leaves. Any other shares only large values.
-fn unshared_bytes(session: &Session, tree: Tree, mainline: Tree, is_bulk: bool) -> Result<u64> {
-    let ranks = Vec::from_iter((0..tree.len()).step_by(tree.len().div_ceil(SAMPLES).max(1) as usize));
+fn unshared_bytes(
+    session: &Session,
+    (tree, samples): (Tree, u64),
+    mainline: Tree,
+    is_bulk: bool,
+) -> Result<u64> {
+    let ranks = Vec::from_iter((0..tree.len()).step_by(tree.len().div_ceil(samples).max(1) as usize));
     let mut sampled = 0;
     for ((key, value), rank) in tree.select_entries(session, &ranks)?.into_iter().zip(&ranks) {
         let is_shared = match &value {
