@@ -6,4 +6,6 @@ pub mod trees;
 
 pub use error::{Error, Result};
 pub use parcels::{Fetch, Flaw, PIECES, Parcel, Shelf, Swarm};
-pub use trees::{FindTree, TREES, TreeServer, expire_pins, fetch_tree, forget_fetches, repair};
+pub use trees::{
+    FindTree, TREES, TreeServer, expire_pins, fetch_tree, forget_fetches, forget_served, repair,
+};

@@ -27,7 +27,7 @@ mod walk;
 mod wire;
 
 pub use fetch::fetch_tree;
-pub use pins::{expire_pins, forget_fetches};
+pub use pins::{expire_pins, forget_fetches, forget_served};
 pub use repair::repair;
 pub use server::{FindTree, TreeServer};
 

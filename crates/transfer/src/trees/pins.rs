@@ -60,8 +60,17 @@ pub fn expire_pins(store: &Store, now: u64) -> Result<()> {
 /// Gives up what fetches have kept here, to make room. One that is under way loses nothing, and saves its place again.
 /// False if they had kept nothing.
 pub fn forget_fetches(store: &Store) -> Result<bool> {
+    forget_all(store, FETCHED)
+}
+
+/// Ends the pins of trees that peers have asked for, as if they had expired. False if there were none.
+pub fn forget_served(store: &Store) -> Result<bool> {
+    forget_all(store, SERVED)
+}
+
+fn forget_all(store: &Store, prefix: &[u8]) -> Result<bool> {
     let (session, mut batch) = (store.session()?, Batch::default());
-    for pin in session.scan(FETCHED) {
+    for pin in session.scan(prefix) {
         batch.remove(pin?.0);
     }
     let has_any = !batch.is_empty();

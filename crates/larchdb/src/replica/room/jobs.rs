@@ -204,6 +204,8 @@ impl DiskBudget<'_> {
                 self.0.despite_full_disk(|| {
                     let mut batch = Batch::default();
                     ROOM_DUE.set(&mut batch, &(), &due);
+                    // A commit that went to a depot as trees stays pinned for hours, so dropping it would free nothing.
+                    larch_transfer::forget_served(self.0.store())?;
                     holdings.give_up(&chosen, batch)
                 })?;
             }
