@@ -51,4 +51,5 @@ The check `full-disk` failed in three of nine runs: after the manual's steps, a 
 The estimate of what dropping a copy would free counted only the commit's change. Here the replaced values were most of it, so 13 MB of copies looked negligible and never gave way.
 And a save from standard input could not be repeated, so it failed and only made room for the next try. The estimate now samples the saves too, and the program keeps the first 8 MiB of its input.
 That alone still failed four runs of ten. Listing the van's records showed why: it had dropped its copy, but the pin of the transfer that had delivered it kept 16 MB of saves for six hours.
-Those pins now end when copies give way. One case remains: a van that is full of its own delivered saves may lack the room to take the mainline that would release them.
+Those pins now end when copies give way. Four of twelve runs still failed, all in one way: the van had delivered its saves, but lacked the room to take the mainline that would release them.
+A one-off sync now tries that again with the room that is kept for collection. A served van does not.

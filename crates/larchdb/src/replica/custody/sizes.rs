@@ -6,7 +6,7 @@ use larch_store::Session;
 use larch_tree::{KeyRange, Tree, Value};
 
 use crate::Result;
-use crate::history::CommitId;
+use crate::history::{CommitId, HeldCommit};
 use crate::replica::current;
 use crate::replica::rescue::unless_damaged;
 use crate::tables::COMMITS;
@@ -22,10 +22,29 @@ const KEYS_PER_LEAF: u64 = 32;
 pub(super) fn bytes_of(session: &Session, id: CommitId) -> Result<u64> {
     let Some(mut held) = COMMITS.get(session, &id)? else { return Ok(0) };
     let (mainline, is_bulk) = (current(session)?.mainline.version.contents, held.commit.bulk);
+    let saves = bytes_of_saves(session, &held);
     let trees =
         held.change.trees_mut().map(|tree| unshared_bytes(session, (*tree, SAMPLES), mainline, is_bulk));
-    let saves = unshared_bytes(session, (held.saves.log, SAMPLES_OF_SAVES), Tree::EMPTY, false);
     Ok(BYTES_PER_COMMIT + unless_damaged(trees.chain([saves]).sum())?.unwrap_or(0))
+}
+
+impl super::Holdings<'_> {
+    /// Whether commits that mainline lacks carry so many replaced values that dropping them would free real room.
+    pub(crate) fn has_large_unmerged_saves(self) -> bool {
+        let measure = || -> Result<u64> {
+            let session = self.0.session()?;
+            let of_commit = |id| match COMMITS.get(&session, &id)? {
+                Some(held) => bytes_of_saves(&session, &held),
+                None => Ok(0),
+            };
+            crate::tables::INBOX.keys(&session)?.into_iter().map(of_commit).sum()
+        };
+        measure().is_ok_and(|bytes| bytes > crate::limits::limits().negligible_copies)
+    }
+}
+
+fn bytes_of_saves(session: &Session, held: &HeldCommit) -> Result<u64> {
+    unshared_bytes(session, (held.saves.log, SAMPLES_OF_SAVES), Tree::EMPTY, false)
 }
 
 /// A bulk commit's trees are whole versions, which share leaves. Any other shares only large values.
