@@ -37,7 +37,24 @@ Dialling all eight at once would cost eight handshakes for each member of a crow
 
 ## Results
 
-[The design page](../docs/design/failover.md#figures) has the figures. They are single runs under heavy load, of a test build against a release build, so differences under 5 s mean nothing.
+Seconds until the last van or device has the whole day. Every replica is a real process behind a link of 2 Mbit/s, and every read is checked.
+These are single runs of small fleets, on a 32-core machine with a load of 240 to 390, where a night with no fault took 7 to 16 s.
+
+| Fault | Depots, vans, devices | At `49bbd794` | With these rules | May cost |
+|---|---|--:|--:|---|
+| Each disk call of the leader takes 30 ms more | 3, 6, 60 | 117 | 9 | 15 s |
+| The same with 8 ms, and with 300 ms | 3, 6, 60 | | 12, 8 | 15 s |
+| Three depots are lost after 4 s | 8, 8, 16 | 36 | 15 | 10 s |
+| They are still down the next night | 8, 8, 16 | 25 | 6 | 2 s |
+| They are split off for 15 s, and then lost | 8, 8, 16 | 49 | 34 | 10 s more than the split |
+
+[`larch-sim --peak`](../testing/simulator/README.md#failures-at-the-peak) holds random faults to the last column. The fleet runner does so with real processes:
+
+```sh
+larch-fleet --vans 18 --depots 3 --nights 3 --faults none,slow-disk,lose-region --random-slowness --limit-lost-time
+```
+
+The runs set a test build against a release build, so differences under 5 s mean nothing.
 The build also had pushed slices and runs of commits, and no part was switched off to measure it alone. The logs show which rule acted:
 
 | Night | What acted |
