@@ -159,7 +159,7 @@ pub struct Resolve {
     all: bool,
     #[command(flatten)]
     filter: Filter,
-    /// Keep this side, as `larch conflicts` numbers them. For one key only: the numbers follow the values
+    /// Keep this side of one key, as `larch conflicts` numbers them
     #[arg(long, value_name = "N", group = "choice", conflicts_with_all = MANY, conflicts_with = "author")]
     side: Option<NonZeroUsize>,
     /// Keep the side that was saved last. A conflict stays open if that cannot be told

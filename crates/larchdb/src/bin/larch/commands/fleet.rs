@@ -135,10 +135,12 @@ pub fn invite(
 
 #[derive(Args)]
 pub struct Members {
-    /// On a restored depot: say that every stolen replica is listed as revoked, so that it may serve its peers
+    /// On a restored depot: confirm that the list shows every stolen replica as revoked. The depot then
+    /// serves its peers again
     #[arg(long)]
     confirm: bool,
-    /// On a depot: say that a thief made the purges and policies that `status` names, with a key that is now out
+    /// On a depot: treat the purges and policies that `status` names as a thief's. First repeat any that were
+    /// yours
     #[arg(long)]
     dismiss: bool,
 }

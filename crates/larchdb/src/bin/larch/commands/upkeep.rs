@@ -42,7 +42,7 @@ pub struct Settings {
     /// Days that earlier mainlines stay readable
     #[arg(long, value_name = "DAYS")]
     version_days: Option<u32>,
-    /// Days that deltas are kept. 0 also gives up undo, and a van's changes that depots have
+    /// Days that deltas are kept. 0 also gives up undo, and a van's copies of commits that two depots have
     #[arg(long, value_name = "DAYS")]
     change_days: Option<u32>,
     /// On a depot, for the whole fleet: merge edits to different fields of a JSON object with no conflict
