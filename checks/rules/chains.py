@@ -5,6 +5,7 @@ So the heads in a read tell which saves it has, and those give every other key a
 """
 
 from collections.abc import Iterator, Mapping
+from functools import cache
 from itertools import pairwise
 
 from checks.record import Event
@@ -35,6 +36,7 @@ class Chains:
         self.saves = {str(save.sent["id"]): save for save in saves}
         self.reads = of_kind(record, "chain read")
         self.lost_a_depot = any(it.replica.startswith("depot") for it in of_kind(record, "restore"))
+        self._rows_of = cache(self._rows_in_range)
 
     def chain(self, area: str, head: str | None) -> Iterator[str]:
         """A writer's saves in the area, from this one back to its first."""
@@ -55,21 +57,32 @@ class Chains:
         return earlier | self.replaced_through(earlier - shown, key, shown) if earlier else earlier
 
     def due(self, read: Event) -> tuple[dict[str, set[str]], dict[str, set[str]]]:
-        """The sides that each key must have, and those that it may have."""
+        """The sides that each key in the read's range must have, and those that it may have."""
         must: dict[str, set[str]] = {}
         may: dict[str, set[str]] = {}
+        last_saves: dict[str, str | None] = {}
         shown = self.shown_by(read)
         for name in sorted(shown, key=int):
+            own, shared = self._rows_of(name, read.sent["prefix"])
+            last_saves |= own
             save = self.saves[name]
-            for key, is_put in save.sent["rows"].items():
-                if not is_shared(key):
-                    must[key], may[key] = ({name}, {name}) if is_put else (set(), set())
-                    continue
+            for key in shared:
                 replaced = set(save.sent["replaces"][key])
-                beneath = self.replaced_through((replaced & self.saves.keys()) - shown, key, shown)
+                absent = {it for it in replaced if it not in shown and it in self.saves}
+                beneath = self.replaced_through(absent, key, shown) if absent else absent
                 must[key] = must.get(key, set()) - replaced - beneath | {name}
                 may[key] = may.get(key, set()) - (set() if self.may_lack_proof(save) else replaced) | {name}
+        for key, last in last_saves.items():
+            must[key] = may[key] = {last} if last else set()
         return must, may
+
+    def _rows_in_range(self, name: str, prefix: str) -> tuple[dict[str, str | None], list[str]]:
+        """What a save left in the keys that only its writer has, and the shared keys that it wrote."""
+        rows = {
+            key: is_put for key, is_put in self.saves[name].sent["rows"].items() if key.startswith(prefix)
+        }
+        own = {key: name if is_put else None for key, is_put in rows.items() if not is_shared(key)}
+        return own, [key for key in rows if is_shared(key)]
 
 
 def reads_are_what_their_saves_made(record: Record) -> Iterator[str]:
