@@ -52,6 +52,7 @@ RULES: list[Rule] = [
     features.wipes_wait_for_a_decision,
     features.attachments_read_as_they_were_attached,
     features.attachments_last_until_they_are_purged,
+    features.only_a_revoked_key_is_refused_an_attachment,
     features.land_is_covered_once,
     features.splits_stand_until_a_crew_chooses,
     land.strips_are_covered_once,

@@ -46,7 +46,10 @@ def attachments_read_as_they_were_attached(record: Record) -> Iterator[str]:
 
 
 def attachments_last_until_they_are_purged(record: Record) -> Iterator[str]:
-    """A fetch that `is_last_word` is a depot's, in a fleet that has healed."""
+    """A fetch that `is_last_word` is a depot's, in a fleet that has healed.
+
+    Any other may find the file out of reach. It may call it absent only if the key has yet to come.
+    """
     whereabouts = Whereabouts(record)
     attached = {it.sent["attaches"]: it for it in possible(record, "write") if "attaches" in it.sent}
     purges = grouped(possible(record, "purge"), lambda event: event.sent["key"])
@@ -57,10 +60,26 @@ def attachments_last_until_they_are_purged(record: Record) -> Iterator[str]:
                 is_known = is_on_same_disk(purge, fetch) or (is_last_word and whereabouts.is_safe(purge))
                 if purge.ok and purge.end < fetch.start and is_known:
                     yield f"{key} was purged at {purge.end:.2f}, and is read by {fetch}"
-        elif is_last_word and key in attached:
-            may_be_purged = any(purge.start < fetch.end for purge in purges[key])
-            if whereabouts.is_safe(attached[key]) and not may_be_purged:
+        elif key in attached and not any(purge.start < fetch.end for purge in purges[key]):
+            attach = attached[key]
+            has_the_key = whereabouts.surely_had(fetch, attach)
+            is_called_absent = fetch.got["answer"] == "not_found" and (
+                has_the_key or "has no key" not in fetch.got["message"]
+            )
+            if whereabouts.is_safe(attach) and (is_last_word or is_called_absent):
                 yield f"{key} was never purged, and is missing in {fetch}"
+
+
+def only_a_revoked_key_is_refused_an_attachment(record: Record) -> Iterator[str]:
+    """A `rekey` revokes the old key a moment before the new one is in place."""
+    whereabouts = Whereabouts(record)
+    revocations = [it for it in of_kind(record, "fault") if it.got["fault"] in ("revoke", "rekey")]
+    for fetch in [it for it in of_kind(record, "fetch") if it.got["answer"] == "refused"]:
+        if not any(
+            it.replica == fetch.replica and it.start < fetch.end < whereabouts.checkpoint_after(it.start)
+            for it in revocations
+        ):
+            yield f"{fetch.replica} was a member, and was refused in {fetch}"
 
 
 def land_is_covered_once(record: Record) -> Iterator[str]:

@@ -29,7 +29,11 @@ def farm(*fields: str) -> Json:
 
 def sound() -> Events:
     end = {"district": ["A"], "slip": ["W"], "photo": ["7"], "secret": ["9"]}
-    found, purged = {"answer": "ok", "digest": "x"}, {"answer": "not_found", "digest": "y"}
+    found, purged = (
+        {"answer": "ok", "digest": "x"},
+        {"answer": "not_found", "digest": "y", "message": "it was purged"},
+    )
+    no_key = {"answer": "not_found", "message": "crew/van-2 has no key"}
     return {
         "fill": event("write", 1, "depot-1", puts=puts("district", "A")),
         "good edit": event("write", 1.9, "van-1", puts=puts("slip", "W")),
@@ -37,6 +41,9 @@ def sound() -> Events:
         "held": event("read", 3, "van-2", {"registers": {}, "mixed": {}}, at="main", floor=0),
         "reject": event("withdraw", 4, "depot-1", of=2, decides=["slip"]),
         "attach": event("write", 5, "van-1", puts=puts("photo", "7"), attaches="photo", digest="x"),
+        "early": event("fetch", 5.6, "van-2", dict(no_key), key="photo", is_last_word=False),
+        "revoke": event("fault", 5.7, "van-3", {"fault": "revoke"}),
+        "shut out": event("fetch", 5.8, "van-3", {"answer": "refused"}, key="photo", is_last_word=False),
         "secret": event("write", 6, "van-1", puts=puts("secret", "9"), attaches="secret", digest="y"),
         "purge": event("purge", 7, "depot-1", key="secret"),
         "purged here": event("fetch", 8, "depot-1", dict(purged), key="secret", is_last_word=False),
@@ -69,8 +76,12 @@ DOCTORINGS: list[tuple[str, Doctor]] = [
     ("attachments_read_as_they_were_attached", getting("fetch", digest="y")),
     ("attachments_last_until_they_are_purged", getting("fetch", answer="peer")),
     ("attachments_last_until_they_are_purged", declining("purge")),
+    ("attachments_last_until_they_are_purged", getting("early", message="it was purged")),
+    ("attachments_last_until_they_are_purged", lambda events: vars(events["early"]).update(replica="van-1")),
     ("attachments_last_until_they_are_purged", getting("purged here", answer="ok")),
     ("attachments_last_until_they_are_purged", getting("purged there", answer="ok")),
+    ("only_a_revoked_key_is_refused_an_attachment", getting("early", answer="refused")),
+    ("only_a_revoked_key_is_refused_an_attachment", getting("revoke", fault="kill")),
     ("land_is_covered_once", getting("survey", **lot(m=2, n=2))),
     ("land_is_covered_once", getting("survey", **lot(m=1))),
     ("land_is_covered_once", getting("survey", **lot(whole=True, m=2))),
