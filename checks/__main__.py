@@ -6,13 +6,28 @@ import os
 import shutil
 import sys
 import tempfile
-from concurrent.futures import ProcessPoolExecutor
+from collections.abc import Sequence
+from concurrent.futures import FIRST_COMPLETED, Future, ProcessPoolExecutor, wait
 from pathlib import Path
 
 from checks.harness.clients import FACES
 from checks.harness.stage import Options
 from checks.run import play, report
-from checks.scenarios import CORES_FOR_A_TURMOIL, CROWDED, ONLY_BY_NAME, SCENARIOS, TURMOILS
+from checks.scenarios import ONLY_BY_NAME, SCENARIOS, cores_for
+
+
+def _play_side_by_side(names: Sequence[str], directory: Path, options: Options) -> list[bool]:
+    """Starts each scenario as soon as it has the cores, the largest first."""
+    cores = len(os.sched_getaffinity(0))
+    runs: dict[Future[bool], float] = {}
+    with ProcessPoolExecutor(len(names), max_tasks_per_child=1) as pool:
+        for name in sorted(names, key=cores_for, reverse=True):
+            while (busy := [run for run in runs if not run.done()]) and (
+                sum(runs[run] for run in busy) + cores_for(name) > cores
+            ):
+                wait(busy, return_when=FIRST_COMPLETED)
+            runs[pool.submit(play, name, directory / name, options)] = cores_for(name)
+    return [run.result() for run in runs]
 
 
 def main() -> int:
@@ -51,16 +66,7 @@ def main() -> int:
         parser.error("the Python package is missing: run `pip install .`")
     directory = (arguments.keep or Path(tempfile.mkdtemp(prefix="larch-checks-"))).resolve()
     names = arguments.scenarios or [name for name in SCENARIOS if name not in ONLY_BY_NAME]
-    kept: list[bool] = []
-    for group, at_once in (
-        ([name for name in names if name not in (*CROWDED, *TURMOILS)], len(names)),
-        ([name for name in names if name in TURMOILS], len(os.sched_getaffinity(0)) // CORES_FOR_A_TURMOIL),
-    ):
-        with ProcessPoolExecutor(max(1, at_once), max_tasks_per_child=1) as pool:
-            together = [pool.submit(play, name, directory / name, options) for name in group]
-            kept += [run.result() for run in together]
-    kept += [play(name, directory / name, options) for name in names if name in CROWDED]
-    if not all(kept):
+    if not all(_play_side_by_side(names, directory, options)):
         print(f"Seed {options.seed} broke a promise. The evidence is in {directory}")
         return 1
     if not arguments.keep:

@@ -83,13 +83,12 @@ TURMOILS: dict[str, Callable[[Stage], None]] = {
     "small-commits-and-restored-depots": small_commits.run_restoring_depots,
     "small-commits-on-bad-disks": small_commits.run_on_bad_disks,
 }
-"""As many of these run at once as have `CORES_FOR_A_TURMOIL` each."""
 
-CORES_FOR_A_TURMOIL = 6
 SCENARIOS |= TURMOILS
 
 ONLY_BY_NAME = (
     "custody-on-bad-disks",
+    "rush",
     "turmoil-of-depots-and-devices",
     "turmoil-of-slips",
     "turmoil-of-features",
@@ -101,4 +100,11 @@ ONLY_BY_NAME = (
 """Timing is not seeded, so a scenario joins the usual ones only once it has passed many runs in a row."""
 
 CROWDED = ("fleet", "transfers", "steps", "many-vans")
-"""These run alone. Their load lasts as long as they do, so sharing the cores multiplies their work."""
+"""Their load lasts as long as they do, so too few cores multiply their work."""
+
+
+def cores_for(name: str) -> float:
+    """About how many cores a scenario keeps busy. Most spend their time waiting."""
+    if name in CROWDED:
+        return 8
+    return 2 if name in (*TURMOILS, "rush") else 0.5
