@@ -5,7 +5,7 @@ of the copies. That caused most of V201 to V217, and each patch bred another bug
 
 ## The rule
 
-**A commit keeps one id, and a device leaves its mainline only if every depot lacks it.** The commit then merges on a [footing](../docs/design/history.md#footings), under rule 8.
+**A commit keeps one id, and a device leaves its mainline only if every depot lacks it.** The commit then merges on a [footing](../docs/design/restores.md#footings), under rule 8.
 
 ## Rivals
 

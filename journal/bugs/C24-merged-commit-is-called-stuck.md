@@ -11,5 +11,5 @@ merged the day. `sync` exited with 11, and said that the day was built on work t
 
 **Test.** `a_sync_does_not_call_a_commit_stuck_that_the_other_side_of_a_split_has_merged`, in `crates/larchdb/tests/backups/the_last_copy_is_never_dropped.rs`. It failed before the fix.
 
-**Cost.** One comparison of ledgers, in a sync that would otherwise exit with 11. A van that [reports the split](../../docs/design/failover.md#commits-that-the-depots-have-lost)
+**Cost.** One comparison of ledgers, in a sync that would otherwise exit with 11. A van that [reports the split](../../docs/design/restores.md#commits-that-the-depots-have-lost)
 still exits with 11, for the commit that reports it.
