@@ -1,10 +1,10 @@
 //! Proofs of one key, which also show whether it is in conflict.
 
 use bytes::Bytes;
+use larch_records::encoding::{decode, digest, encode};
 use larch_tree::Error::BadProof;
 use larch_tree::Hash;
 
-use crate::encoding::{decode, digest, encode};
 use crate::{Error, Result, Snapshot};
 
 /// A proof of the contents alone starts with the length of a node, which is never zero.

@@ -178,7 +178,7 @@ impl BranchHead {
         debug_assert!(!self.has_saves());
         let sight = Sight::new(session, fresh).within(mainline.ledger);
         let pending = beyond(&sight, mainline, &[&self.tips, tips].concat(), &[])?;
-        crate::work::note(pending.len());
+        larch_records::work::note(pending.len());
         let (version, applied) = if mainline == self.mainline {
             (self.sealed, beyond(&sight, mainline, &self.tips, &[])?)
         } else {

@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use larch_records::encoding::digest;
+use larch_records::limits::limits;
+use larch_records::streams::batches;
 use larch_tree::{Coverage, Hash, KeyRange, Nodes, Tree, Value};
 
 use super::{Counts, Tally, Update, Version};
 use crate::Result;
-use crate::encoding::digest;
-use crate::limits::limits;
-use crate::streams::batches;
 
 /// Cutting a run of keys out of a tree holds the nodes at both its ends in memory.
 const MOST_RUNS_CUT_OUT: usize = 1000;

@@ -1,10 +1,10 @@
 //! Commits: signed changes that name everything their author had seen.
 
-use std::fmt;
-use std::str::FromStr;
-
 use bytes::Bytes;
 use itertools::Itertools;
+use larch_records::encoding::digest;
+use larch_records::streams::join;
+use larch_records::{CommitId, names};
 use larch_tree::{Hash, KeyRange, Nodes, Tree};
 use larch_trust::{Certificate, FleetId, Identity, Refusal, Role, Signature};
 use serde::{Deserialize, Serialize};
@@ -12,68 +12,12 @@ use serde::{Deserialize, Serialize};
 use super::{
     Change, Counts, Footing, Ledger, MainlineId, Mark, Purpose, Rules, Saves, Stored, Summary, Update,
 };
-use crate::encoding::digest;
-use crate::streams::join;
-use crate::{Error, Result, names};
+use crate::{Error, Result};
 
 /// The longest commit message, in bytes.
 pub const MAX_MESSAGE: usize = 4096;
 /// Counts the commits that it writes off too.
 pub const MOST_PARENTS: usize = 4096;
-
-/// The name of a commit, shown as `17-9f3a…`. A commit is higher than every commit that it saw,
-/// so ids sort in an order that history agrees with.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct CommitId {
-    /// One more than the height of the highest commit that this one saw.
-    pub height: u32,
-    /// Covers the commit's change, author, message and ancestry.
-    pub hash: Hash,
-}
-
-impl CommitId {
-    pub(crate) fn to_bytes(self) -> Vec<u8> {
-        [&self.height.to_be_bytes()[..], &self.hash.0].concat()
-    }
-
-    pub(crate) fn from_bytes(bytes: &[u8]) -> Result<CommitId> {
-        crate::work::note_listed();
-        let parts =
-            bytes.split_first_chunk().and_then(|(height, hash)| Some((*height, hash.try_into().ok()?)));
-        let (height, hash) = parts.ok_or_else(|| Error::Malformed("commit id".into()))?;
-        Ok(CommitId { height: u32::from_be_bytes(height), hash: Hash(hash) })
-    }
-
-    /// The id with the first 12 digits of its hash, which is enough to name it as a revision.
-    pub fn short(&self) -> String {
-        format!("{}-{}", self.height, hex::encode(&self.hash.0[..6]))
-    }
-}
-
-impl fmt::Display for CommitId {
-    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        write!(out, "{}-{}", self.height, self.hash)
-    }
-}
-
-impl fmt::Debug for CommitId {
-    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        out.write_str(&self.short())
-    }
-}
-
-impl FromStr for CommitId {
-    type Err = Error;
-
-    fn from_str(text: &str) -> Result<CommitId> {
-        let parse = |(height, hash): (&str, &str)| {
-            Some(CommitId { height: height.parse().ok()?, hash: hash.parse().ok()? })
-        };
-        text.split_once('-')
-            .and_then(parse)
-            .ok_or_else(|| Error::Invalid(format!("{text:?} is not a full commit id")))
-    }
-}
 
 /// The part of a commit that its id covers.
 #[derive(Clone, Debug, PartialEq)]

@@ -3,12 +3,13 @@
 
 use bytes::Bytes;
 use itertools::{Either, Itertools};
+use larch_records::encoding::{decode, digest, encode};
+use larch_records::work;
 use larch_tree::{Hash, MAX_VALUE, Nodes, Tree};
 use serde::{Deserialize, Serialize};
 
 use super::{Side, Sides, State};
-use crate::encoding::{decode, digest, encode};
-use crate::{Error, Result, work};
+use crate::{Error, Result};
 
 pub const LONGEST_INLINE: usize = 4096;
 /// Starts an entry that holds only the names of its parts. No conflict has that few sides.

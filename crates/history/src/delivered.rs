@@ -6,13 +6,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use itertools::Itertools;
+use larch_records::names;
 
 use super::contest::Contest;
 use super::reader::KeyReader;
 use super::settle::Act;
 use super::sight::Answers;
 use super::{CommitId, Ledger, Mark, Purpose, Sight, Writers, is_on_a_depot, tables};
-use crate::{Result, names};
+use crate::Result;
 
 type ByKey = BTreeMap<Bytes, Vec<CommitId>>;
 

@@ -4,6 +4,7 @@ use std::ops::Bound;
 
 use bytes::Bytes;
 use itertools::{Either, Itertools};
+use larch_records::streams::batches;
 use larch_store::Session;
 use larch_tree::KeyRange;
 
@@ -11,7 +12,6 @@ use super::index::keys_written;
 use super::past::Past;
 use super::{Footing, Ledger, Mainline, Sight, Version};
 use crate::Result;
-use crate::streams::batches;
 
 /// About what a key's writers take in memory, with the commits that are read to settle it.
 const WEIGHT_PER_KEY: usize = 1024;

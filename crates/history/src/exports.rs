@@ -12,6 +12,8 @@ use std::ops::Bound;
 use bytes::Bytes;
 use itertools::Itertools;
 use larch_formats::{ExportId, short_hash};
+use larch_records::encoding::encode;
+use larch_records::streams::join;
 use larch_store::{Batch, Session};
 use larch_tree::{Edit, Hash, KeyRange, Tree};
 use serde::{Deserialize, Serialize};
@@ -19,8 +21,6 @@ use serde::{Deserialize, Serialize};
 use super::imports::Imports;
 use super::{BranchHead, CommitId, Ledger, Stored, Summary, Update, held, tables};
 use crate::Result;
-use crate::encoding::encode;
-use crate::streams::join;
 use crate::tables::{BASELINES, BULK, EXPORTS};
 
 crate::tables::own_tables!();

@@ -13,6 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use itertools::Itertools;
+use larch_records::work;
 use larch_store::{Batch, Session};
 use larch_tree::Hash;
 use serde::{Deserialize, Serialize};
@@ -22,8 +23,8 @@ use super::reader::KeyReader;
 use super::sight::{Answers, Listing};
 use super::twins::Twins;
 use super::{CommitId, HeldCommit, Ledger, Mark, Sight, Stint, Word, plain_record};
-use crate::tables::{COMMITS_ASIDE, DOUBTERS, FORKS_INDEXED, MAINLINE, SUSPECTS, TWIN_NAMES, TWINS, Table};
-use crate::{Error, Result, work};
+use crate::tables::{COMMITS_ASIDE, DOUBTERS, FORKS_INDEXED, MAINLINE, SUSPECTS, TWIN_NAMES, TWINS};
+use crate::{Error, Result};
 
 crate::tables::own_tables!();
 
@@ -283,12 +284,7 @@ impl Forks {
     }
 
     /// The commits that `table` pairs with `id`.
-    fn look_up(
-        &self,
-        session: &Session,
-        table: Table<Pair, (), TableOwner>,
-        id: CommitId,
-    ) -> Result<Vec<CommitId>> {
+    fn look_up(&self, session: &Session, table: OwnedTable<Pair, ()>, id: CommitId) -> Result<Vec<CommitId>> {
         if self.stored == 0 {
             return Ok(Vec::new());
         }

@@ -5,6 +5,8 @@
 
 use bytes::Bytes;
 use itertools::{Either, Itertools};
+use larch_records::encoding::encode;
+use larch_records::streams::batches;
 use larch_store::Session;
 use larch_tree::{Hash, KeyRange, Tree};
 use serde::{Deserialize, Serialize};
@@ -16,8 +18,6 @@ use super::{
     BranchHead, Change, CommitId, Ledger, Mark, Sight, State, Update, Version, is_on_a_depot, plain_record,
 };
 use crate::Result;
-use crate::encoding::encode;
-use crate::streams::batches;
 
 /// A mark that would name more than this restates the whole record.
 const MOST_PATH_BYTES: usize = 16 << 10;
@@ -136,7 +136,8 @@ impl Guesses {
 
     /// `marks`, with one for each of them that `saves` edit as a record. It names the fields that they leave as they
     /// seemed, though `mainline` has them otherwise. A depot finds any others that were guessed wrongly.
-    pub(crate) fn mark_restated(mut self, mainline: Version, saves: Change, mut marks: Tree) -> Result<Tree> {
+    #[doc(hidden)]
+    pub fn mark_restated(mut self, mainline: Version, saves: Change, mut marks: Tree) -> Result<Tree> {
         // A further edit of such a record merges as the first one does.
         self.edits.clear();
         let is_record = |state: &State| state.values().all(|it| it.as_deref().is_some_and(may_be_object));

@@ -5,11 +5,11 @@ use larch_tree::Hash;
 
 use super::{KeptLedger, Ledger};
 use crate::Result;
-use crate::tables::{Table, Writable};
+use crate::tables::Writable;
 
 pub struct KeptLedgers {
     /// Those that are not abridged, as all of a van's are.
-    pub whole: Table<Hash, KeptLedger, Writable>,
+    pub whole: Writable<Hash, KeptLedger>,
 }
 
 impl KeptLedgers {
@@ -25,7 +25,7 @@ impl KeptLedgers {
     }
 
     /// In no order. One that a late commit has named may come twice.
-    #[cfg(test)]
+    #[cfg(feature = "testing")]
     pub fn all<'a>(
         &self,
         session: &'a Session,

@@ -1,4 +1,7 @@
 //! Versions, commits, branches and the rules that merge them. Nothing here locks or commits.
+//!
+//! This crate is a part of `larchdb`, which has the interface for programs.
+#![allow(missing_docs, reason = "most of what is public here is only for the crates above")]
 
 pub(crate) mod arrears;
 mod branch;
@@ -12,6 +15,7 @@ pub mod deletions;
 mod delivered;
 mod earlier;
 pub mod exports;
+mod field_counts;
 mod footing;
 pub(crate) mod forks;
 mod format_1;
@@ -46,6 +50,7 @@ mod state;
 mod stints;
 mod summary;
 pub mod superseded;
+pub mod tables;
 mod taking_back;
 mod twins;
 mod version;
@@ -57,19 +62,21 @@ mod writes;
 pub use arrears::Arrears;
 pub use branch::BranchHead;
 pub use change::{Change, Measured};
-pub use commit::{Commit, CommitId, HeldCommit, MAX_MESSAGE, MOST_PARENTS};
+pub use commit::{Commit, HeldCommit, MAX_MESSAGE, MOST_PARENTS};
 pub use earlier::earlier_version;
+pub use field_counts::FieldCounts;
 pub use footing::Footing;
-pub use forks::ForkEntries;
-pub use forks::{Forks, ForksIndexed, Pair};
+pub use forks::{ForkEntries, Forks, ForksIndexed, Pair};
 pub use former_states::FormerStates;
 pub use guesses::{Guesses, Withdrawals};
 pub use index::{Run, Writers};
 pub use integrate::{Inbox, Indexed, integrate, integrate_with};
 pub use kept_ledgers::KeptLedgers;
-pub use ledger::LedgerName;
-pub use ledger::{KeptLedger, Ledger};
-pub use mainline::{Mainline, MainlineId, Retained};
+pub use larch_records::{CommitId, MainlineId};
+use larch_records::{Error, Result};
+use larch_tree::MAX_KEY;
+pub use ledger::{KeptLedger, Ledger, LedgerName};
+pub use mainline::{Mainline, Retained};
 pub use marks::Mark;
 pub use provisional::ProvisionalKeys;
 pub use purpose::{Purpose, Reason, Work};
@@ -77,7 +84,7 @@ pub use records::{held, is_on_a_depot};
 pub use retraction::{Correction, EditCounts, MOST_RETRACTED, Retraction, SaveSpan, Slip, SlipKind, Undone};
 pub use rewind::rewind;
 pub use rules::{KeysHeld, Rules};
-#[cfg(test)]
+#[cfg(feature = "testing")]
 pub use rules::{Rule, SettledSides};
 pub use saves::Saves;
 pub use settle::{Sameness, may_be_object, with_edit};
@@ -87,9 +94,8 @@ pub use slim_joins::SlimJoins;
 pub use state::{Side, Sides, State};
 pub use stints::{MOST_WORDS, Stint, Word};
 pub use summary::{Counts, Summary, Tally};
+use tables::{Stored, plain_record};
 pub use taking_back::Draft;
 pub use version::{Edits, Update, Version};
 pub use withdrawing::{Withdrawal, Withdrawing};
 pub use writes::batches_of_writes;
-
-pub(crate) use crate::tables::{self, Stored, plain_record};

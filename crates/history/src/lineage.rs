@@ -116,14 +116,13 @@ impl Known {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Replica;
-    use crate::history::held;
+    use crate::held;
 
     /// A set of ancestors for each of 6,000 commits would have 18 million members.
     #[test]
     fn a_long_line_of_commits_takes_one_run_each() {
         let dir = tempfile::tempdir().unwrap();
-        let depot = Replica::init(dir.path().join("depot"), "depot-1").unwrap();
+        let depot = larchdb::Replica::init(dir.path().join("depot"), "depot-1").unwrap();
         let main = depot.branch("main").unwrap();
         main.put("k", "v").unwrap();
         let (first, session) = (main.commit("").unwrap().unwrap(), depot.session().unwrap());

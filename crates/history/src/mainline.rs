@@ -1,34 +1,10 @@
 //! A mainline: a version, and the ledger of the commits that make it.
 
-use std::fmt;
-
+use larch_records::MainlineId;
 use larch_tree::{Hash, Tree};
 use serde::{Deserialize, Serialize};
 
 use super::{Ledger, Stored, Version};
-use crate::encoding::digest;
-
-/// The name of a mainline. It covers roots alone, so depots that merged the same commits agree on it.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct MainlineId(pub Hash);
-
-impl MainlineId {
-    pub(crate) fn of(roots: &[Hash; 4]) -> MainlineId {
-        MainlineId(digest("larch mainline", roots))
-    }
-}
-
-impl fmt::Display for MainlineId {
-    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        self.0.fmt(out)
-    }
-}
-
-impl fmt::Debug for MainlineId {
-    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        out.write_str(&hex::encode(&self.0.0[..6]))
-    }
-}
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Mainline {

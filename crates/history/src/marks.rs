@@ -3,12 +3,12 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
+use larch_records::encoding::{decode, encode};
 use larch_tree::{Edit, KeyRange, Nodes, Tree};
 use serde::{Deserialize, Serialize};
 
 use super::CommitId;
 use crate::Result;
-use crate::encoding::{decode, encode};
 
 /// What a commit says of a key besides its change. An ordinary write has no mark, and so costs nothing for them.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -29,16 +29,19 @@ pub enum Mark {
 
 impl Mark {
     /// Every depot reads a mark that makes no sense as a join, which can lose nothing.
-    pub(crate) fn read(bytes: &[u8]) -> Mark {
+    #[doc(hidden)]
+    pub fn read(bytes: &[u8]) -> Mark {
         decode(bytes).unwrap_or(Mark::Join)
     }
 
-    pub(crate) fn of(nodes: &dyn Nodes, marks: Tree, key: &[u8]) -> Result<Option<Mark>> {
+    #[doc(hidden)]
+    pub fn of(nodes: &dyn Nodes, marks: Tree, key: &[u8]) -> Result<Option<Mark>> {
         Ok(marks.get(nodes, key)?.map(|mark| Mark::read(&mark)))
     }
 
     /// The commits that any of `marks` names.
-    pub(crate) fn all_targets(nodes: &dyn Nodes, marks: Tree) -> Result<BTreeSet<CommitId>> {
+    #[doc(hidden)]
+    pub fn all_targets(nodes: &dyn Nodes, marks: Tree) -> Result<BTreeSet<CommitId>> {
         let mut targets = BTreeSet::new();
         for entry in marks.range(nodes, KeyRange::ALL) {
             targets.extend(Mark::read(&entry?.1).targets());
@@ -56,7 +59,8 @@ impl Mark {
     }
 
     /// `marks` with more, whose keys ascend.
-    pub(crate) fn add(
+    #[doc(hidden)]
+    pub fn add(
         nodes: &dyn Nodes,
         marks: Tree,
         more: impl IntoIterator<Item = (Bytes, Mark)>,
@@ -76,7 +80,8 @@ impl Mark {
     }
 
     /// Whether the key's other writes decide what it leaves, so that the commit's new state need not be the result.
-    pub(crate) fn depends_on_others(&self) -> bool {
+    #[doc(hidden)]
+    pub fn depends_on_others(&self) -> bool {
         !matches!(self, Mark::Restate(_))
     }
 

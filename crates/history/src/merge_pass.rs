@@ -1,10 +1,12 @@
 //! The one pass that merges commits into a version. Ranges of keys are settled on all cores, while the
 //! tree's writer takes those that are done.
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use itertools::Itertools;
+use larch_records::streams::{BATCH_WEIGHT, map_if_shared};
 use larch_tree::Edit;
 
 use super::contest::Contest;
@@ -12,7 +14,6 @@ use super::version::WriteContents;
 use super::writes::{Part, batches_of_writes};
 use super::{HeldCommit, Run, Sight, State, Version, Writers};
 use crate::Result;
-use crate::streams::{BATCH_WEIGHT, map_if_shared};
 
 /// A conflict can hold far more than the writes that were read for it. A batch's parts share this weight,
 /// and whatever is left of one is settled only as the writer takes it.

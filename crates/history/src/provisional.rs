@@ -45,7 +45,8 @@ struct Written {
 
 impl ProvisionalKeys {
     /// `known` may be any branch's record, or an empty one. `overtaken_saves` are in no commit yet.
-    pub(crate) fn of(
+    #[doc(hidden)]
+    pub fn of(
         sight: &Sight,
         head: &BranchHead,
         known: Withdrawals,
@@ -74,7 +75,8 @@ impl ProvisionalKeys {
     }
 
     /// Just the `keys` of that tree.
-    pub(crate) fn listed(session: &Session, keys: Tree) -> ProvisionalKeys {
+    #[doc(hidden)]
+    pub fn listed(session: &Session, keys: Tree) -> ProvisionalKeys {
         ProvisionalKeys {
             session: session.clone(),
             withdrawn: Guesses::none(session),
@@ -135,7 +137,8 @@ impl ProvisionalKeys {
     }
 
     /// The same, for an iterator that outlives this. `session` is the one that it was made from.
-    pub(crate) fn keys_in<'a>(&self, session: &'a Session, range: KeyRange) -> Keys<'a> {
+    #[doc(hidden)]
+    pub fn keys_in<'a>(&self, session: &'a Session, range: KeyRange) -> Keys<'a> {
         let pieces = self.pieces.iter().filter(|key| range.contains(key)).cloned().collect_vec();
         let others: [Keys; 2] =
             [Box::new(self.withdrawn.keys_in(session, range.clone())), Box::new(pieces.into_iter().map(Ok))];
@@ -144,7 +147,7 @@ impl ProvisionalKeys {
 }
 
 /// Each key of the ascending `lists` once, ascending.
-pub(crate) fn union<'a>(lists: Vec<Keys<'a>>) -> Keys<'a> {
+pub fn union<'a>(lists: Vec<Keys<'a>>) -> Keys<'a> {
     let merged = lists.into_iter().kmerge_by(|low, high| low.as_ref().ok() < high.as_ref().ok());
     Box::new(merged.dedup_by(|one, next| matches!((one, next), (Ok(one), Ok(next)) if one == next)))
 }

@@ -7,12 +7,12 @@ use std::fmt;
 
 use bytes::Bytes;
 use itertools::Itertools;
+use larch_records::encoding::{decode, decode_start, encode};
 use serde::{Deserialize, Serialize};
 
 use super::rules::Rule;
 use super::{Commit, CommitId, Retraction, Rules, Stint, Summary, Undone};
 use crate::Result;
-use crate::encoding::{decode, decode_start, encode};
 
 const REVERT: &str = "Revert ";
 const CANCEL: &str = "Cancel the withdrawals among ";

@@ -63,7 +63,8 @@ impl SaveSpan {
         (self.first..=self.last).contains(&save)
     }
 
-    pub(crate) fn joined(self, other: SaveSpan) -> SaveSpan {
+    #[doc(hidden)]
+    pub fn joined(self, other: SaveSpan) -> SaveSpan {
         SaveSpan { first: self.first.min(other.first), last: self.last.max(other.last) }
     }
 }

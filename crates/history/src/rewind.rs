@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use itertools::Itertools;
+use larch_records::limits::limits;
 use larch_store::Session;
 
 use super::contest::Contest;
@@ -16,7 +17,6 @@ use super::window::Window;
 use super::writes::Write;
 use super::{CommitId, HeldCommit, Ledger, Mainline, Sight, State, Version, Writers, held};
 use crate::Result;
-use crate::limits::limits;
 
 /// `later` without the commits in `undone`, which ascend and are all that `ledger` lacks of it.
 ///

@@ -4,10 +4,10 @@
 //! whose rules it does not know, but never merges it.
 
 use bytes::Bytes;
+use larch_records::encoding::{decode, encode};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::encoding::{decode, encode};
 use crate::{Error, Result};
 
 /// Every rule that this release can merge by. A tag is never used for another rule.

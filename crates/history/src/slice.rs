@@ -4,12 +4,12 @@
 //! only the keys that it holds. Its ledger lists only the device's own commits, after one entry that holds a [`Slice`].
 
 use bytes::Bytes;
+use larch_records::encoding::{decode, encode};
 use larch_store::Session;
 use larch_tree::{Coverage, Edit, Hash, KeyRange, Nodes, Tree};
 use serde::{Deserialize, Serialize};
 
 use super::{CommitId, HeldCommit, Ledger, Mainline, MainlineId, Version, conflict_entry};
-use crate::encoding::{decode, encode};
 use crate::tables::SCOPE;
 use crate::{Error, Result};
 

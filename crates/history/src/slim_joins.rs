@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use larch_records::encoding::{decode, encode};
 use larch_store::Session;
 use larch_tree::{Edit, Hash, Tree};
 use parking_lot::Mutex;
@@ -13,7 +14,6 @@ use super::reader::KeyReader;
 use super::settle::Act;
 use super::{CommitId, State, Stored, tables};
 use crate::Result;
-use crate::encoding::{decode, encode};
 
 /// A conflict with fewer sides is as quick to read as its slim form.
 const FEWEST_SIDES: usize = 16;

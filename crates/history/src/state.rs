@@ -9,6 +9,7 @@ use itertools::Either;
 use serde::{Deserialize, Serialize};
 
 use super::CommitId;
+use super::superseded::{Lineage, parent_of};
 
 /// One of the values that a conflicted key could take.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,7 +24,13 @@ pub struct Side {
 }
 
 impl Side {
-    pub(crate) fn by(value: Option<Bytes>, author: &str, commit: CommitId) -> Side {
+    /// If `key` is one of lineage, what this side did to its parent, such as "7 was split into 7E and 7W".
+    pub fn in_words(&self, key: &[u8]) -> Option<String> {
+        parent_of(key).map(|parent| Lineage::read(self.value.as_ref()).in_words(parent))
+    }
+
+    #[doc(hidden)]
+    pub fn by(value: Option<Bytes>, author: &str, commit: CommitId) -> Side {
         Side { value, authors: vec![author.into()], commits: vec![commit.short()] }
     }
 }
@@ -110,7 +117,8 @@ impl State {
     }
 
     /// The state's sides. A settled value is one side, credited to `author`.
-    pub(crate) fn sides(&self, author: Option<&str>) -> Vec<Side> {
+    #[doc(hidden)]
+    pub fn sides(&self, author: Option<&str>) -> Vec<Side> {
         match self {
             State::Settled(value) => {
                 let authors = author.map(String::from).into_iter().collect();
@@ -121,7 +129,8 @@ impl State {
     }
 
     /// The same state with `change` made to each value. Distinct values must stay distinct.
-    pub(crate) fn with_values(self, change: impl Fn(Bytes) -> Bytes) -> State {
+    #[doc(hidden)]
+    pub fn with_values(self, change: impl Fn(Bytes) -> Bytes) -> State {
         match self {
             State::Settled(value) => State::Settled(value.map(change)),
             State::Conflict(conflict) => {
@@ -134,14 +143,16 @@ impl State {
     }
 
     /// The distinct values, ascending.
-    pub(crate) fn values(&self) -> impl Iterator<Item = &Option<Bytes>> {
+    #[doc(hidden)]
+    pub fn values(&self) -> impl Iterator<Item = &Option<Bytes>> {
         match self {
             State::Settled(value) => Either::Left(std::iter::once(value)),
             State::Conflict(sides) => Either::Right(sides.iter().map(|side| &side.value)),
         }
     }
 
-    pub(crate) fn holds(&self, value: &Option<Bytes>) -> bool {
+    #[doc(hidden)]
+    pub fn holds(&self, value: &Option<Bytes>) -> bool {
         match self {
             State::Settled(own) => own == value,
             State::Conflict(sides) => sides.binary_search_by(|side| side.value.cmp(value)).is_ok(),
@@ -149,12 +160,14 @@ impl State {
     }
 
     /// Whether the two have the same values, whoever wrote them.
-    pub(crate) fn reads_like(&self, other: &State) -> bool {
+    #[doc(hidden)]
+    pub fn reads_like(&self, other: &State) -> bool {
         self.values().eq(other.values())
     }
 
     /// This state with `value` as one more side, unless it has that value already.
-    pub(crate) fn joined(self, value: &Option<Bytes>, author: &str) -> State {
+    #[doc(hidden)]
+    pub fn joined(self, value: &Option<Bytes>, author: &str) -> State {
         if self.holds(value) {
             return self;
         }
@@ -163,14 +176,16 @@ impl State {
     }
 
     /// This state without the sides that have the ascending `values`. It keeps its base.
-    pub(crate) fn without(&self, values: &[&Option<Bytes>]) -> State {
+    #[doc(hidden)]
+    pub fn without(&self, values: &[&Option<Bytes>]) -> State {
         let State::Conflict(sides) = self else { return self.clone() };
         let rest = sides.iter().filter(|side| values.binary_search(&&side.value).is_err());
         State::from_sides(rest.cloned()).with_base(self.base())
     }
 
     /// The base of a conflict that grows out of this state.
-    pub(crate) fn base(&self) -> Option<Option<Bytes>> {
+    #[doc(hidden)]
+    pub fn base(&self) -> Option<Option<Bytes>> {
         match self {
             State::Settled(value) => Some(value.clone()),
             State::Conflict(sides) => sides.base().cloned(),
@@ -178,7 +193,8 @@ impl State {
     }
 
     /// This state with that base, if it is a conflict.
-    pub(crate) fn with_base(self, base: Option<Option<Bytes>>) -> State {
+    #[doc(hidden)]
+    pub fn with_base(self, base: Option<Option<Bytes>>) -> State {
         match self {
             State::Conflict(sides) => State::Conflict(Sides { base: base.map(Box::new), ..sides }),
             settled => settled,
@@ -198,14 +214,16 @@ impl State {
     }
 
     /// This state with each side of a conflict relabelled. The values must stay.
-    pub(crate) fn try_map_sides<E>(self, map: impl FnMut(Side) -> Result<Side, E>) -> Result<State, E> {
+    #[doc(hidden)]
+    pub fn try_map_sides<E>(self, map: impl FnMut(Side) -> Result<Side, E>) -> Result<State, E> {
         let State::Conflict(sides) = self else { return Ok(self) };
         let (sides, base) = PlainSides::from(sides);
         Ok(State::Conflict((sides.into_iter().map(map).collect::<Result<Vec<_>, E>>()?, base).into()))
     }
 
     /// The one canonical state with these sides, whatever their order. It has no base.
-    pub(crate) fn from_sides(sides: impl IntoIterator<Item = Side>) -> State {
+    #[doc(hidden)]
+    pub fn from_sides(sides: impl IntoIterator<Item = Side>) -> State {
         let mut by_value: BTreeMap<Option<Bytes>, Side> = BTreeMap::new();
         for Side { value, authors, commits } in sides {
             let side = by_value.entry(value.clone()).or_insert(Side { value, ..Side::default() });
@@ -227,7 +245,8 @@ impl State {
     }
 
     /// Roughly the memory that the state takes.
-    pub(crate) fn weight(&self) -> usize {
+    #[doc(hidden)]
+    pub fn weight(&self) -> usize {
         let weigh = |value: &Option<Bytes>| 64 + value.as_ref().map_or(0, Bytes::len);
         match self {
             State::Settled(value) => weigh(value),

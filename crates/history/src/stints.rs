@@ -6,6 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
+use larch_records::encoding::digest;
+use larch_records::streams::batches;
 use larch_tree::{Hash, Nodes};
 use serde::{Deserialize, Serialize};
 
@@ -14,8 +16,6 @@ use super::rules::Rule;
 use super::settle::returns_a_field;
 use super::{BranchHead, Commit, CommitId, Update, Version, plain_record};
 use crate::Result;
-use crate::encoding::digest;
-use crate::streams::batches;
 
 plain_record!(Stint, Word);
 
@@ -26,7 +26,7 @@ pub const MOST_WORDS: usize = 512;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Stint {
-    pub(crate) id: [u8; 8],
+    pub id: [u8; 8],
     /// The keys in which a save took some field back to what the stint began with. `None` is every key.
     returned: Option<BTreeSet<Fingerprint>>,
     pub words: BTreeMap<CommitId, Word>,

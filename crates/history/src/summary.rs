@@ -3,10 +3,10 @@
 use std::borrow::Cow;
 
 use bytes::Bytes;
+use larch_records::encoding::{decode_start, encode};
 use serde::{Deserialize, Serialize};
 
 use super::{MAX_MESSAGE, Update};
-use crate::encoding::{decode_start, encode};
 use crate::{Error, Result};
 
 /// What every replica knows about a commit in mainline.
@@ -85,7 +85,8 @@ impl Summary {
     }
 
     /// Whether Larch 0.1 made the commit.
-    pub(crate) fn is_format_1(&self) -> bool {
+    #[doc(hidden)]
+    pub fn is_format_1(&self) -> bool {
         self.tally.is_none()
     }
 
@@ -94,7 +95,8 @@ impl Summary {
     }
 
     /// Refuses a message that could not be stored as it is.
-    pub(crate) fn check_message(message: &str) -> Result<()> {
+    #[doc(hidden)]
+    pub fn check_message(message: &str) -> Result<()> {
         if message.len() > MAX_MESSAGE {
             return Err(Error::Invalid(format!("a commit message may have at most {MAX_MESSAGE} bytes")));
         }
@@ -114,7 +116,8 @@ impl Summary {
     }
 
     /// How many bytes [`imports`](Summary::imports) may have beside `message`.
-    pub(crate) fn room_for_imports(message: &str) -> usize {
+    #[doc(hidden)]
+    pub fn room_for_imports(message: &str) -> usize {
         MAX_MESSAGE.saturating_sub(message.len() + IMPORTS_MARK.len())
     }
 

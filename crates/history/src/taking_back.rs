@@ -4,6 +4,7 @@ use std::cell::OnceCell;
 
 use bytes::Bytes;
 use itertools::Itertools;
+use larch_records::streams::batches;
 use larch_store::Session;
 use larch_tree::Tree;
 
@@ -18,7 +19,6 @@ use super::{
     BranchHead, Change, CommitId, FormerStates, HeldCommit, Mark, Sight, State, Update, Version, Writers,
     view,
 };
-use crate::streams::batches;
 use crate::{Error, Result};
 
 /// A key that has had a value many times is put back to one of the last few, or not at all. Each try settles all of

@@ -3,6 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
+use larch_records::encoding::digest;
+use larch_records::work;
 use larch_tree::Hash;
 
 use super::forks::header;
@@ -11,8 +13,7 @@ use super::reader::KeyReader;
 use super::settle::Kind;
 use super::sight::Listing;
 use super::{CommitId, Ledger, Sight, Stint};
-use crate::encoding::digest;
-use crate::{Result, work};
+use crate::Result;
 
 /// An image may be restored every day, so a write is compared only with the twins that may have taken its key back.
 #[derive(Default)]

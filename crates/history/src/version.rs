@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use itertools::{EitherOrBoth, Itertools};
+use larch_records::streams::join;
 use larch_tree::{Difference, Edit, Hash, KeyRange, Nodes, Tree};
 use serde::{Deserialize, Serialize};
 
 use super::{State, conflict_entry};
 use crate::Result;
-use crate::streams::join;
 
 /// Conflicts are written whenever this much has gathered, while the contents' writer has work in hand.
 const CONFLICTS_PER_WRITE: usize = 4 << 20;
@@ -62,7 +62,8 @@ pub struct Update {
 }
 
 impl Update {
-    pub(crate) fn weight(&self) -> usize {
+    #[doc(hidden)]
+    pub fn weight(&self) -> usize {
         self.key.len() + self.old.weight() + self.new.weight()
     }
 }

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use itertools::Itertools;
+use larch_records::work;
 use larch_tree::Hash;
 
 use super::contest::Contest;
@@ -17,7 +18,7 @@ use super::settle::{Act, Case, Kind, join_hidden_withdrawals, restate_wrong_gues
 use super::sight::Listing;
 use super::superseded::Risk;
 use super::{CommitId, HeldCommit, Ledger, Purpose, Sight, State, format_1};
-use crate::{Result, work};
+use crate::Result;
 
 const MOST_READ_ON_SUSPICION: usize = 4;
 

@@ -2,13 +2,13 @@
 
 use bytes::Bytes;
 use itertools::Itertools;
+use larch_records::encoding::encode;
 use larch_store::Session;
 use larch_tree::{Edit, KeyRange, Tree};
 use larch_trust::Role;
 
 use super::{CommitId, Draft, HeldCommit, Mark, Purpose, Work};
 use crate::Result;
-use crate::encoding::encode;
 
 /// Which of a commit's writes are meant.
 #[derive(Clone, Copy, PartialEq)]

@@ -5,12 +5,12 @@ use std::ops::Bound;
 
 use bytes::Bytes;
 use itertools::{Either, EitherOrBoth, Itertools};
+use larch_records::streams::{BATCH_WEIGHT, join, map_if_shared};
 use larch_tree::{KeyRange, Nodes};
 use rayon::prelude::*;
 
 use super::{CommitId, HeldCommit, Update};
 use crate::Result;
-use crate::streams::{BATCH_WEIGHT, join, map_if_shared};
 
 /// A part is one thread's task. Less work than one part stays on the caller's thread.
 const WRITES_PER_PART: usize = 256;

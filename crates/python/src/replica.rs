@@ -175,7 +175,7 @@ impl Replica {
     }
 
     fn branches(&self, py: Python) -> Result<Vec<String>> {
-        self.read(py, larchdb::Replica::branches)
+        self.read(py, |replica| replica.branches())
     }
 
     fn tag(&self, py: Python, name: String, revision: String) -> Result<Snapshot> {
@@ -187,7 +187,7 @@ impl Replica {
     }
 
     fn tags(&self, py: Python) -> Result<Vec<String>> {
-        self.read(py, larchdb::Replica::tags)
+        self.read(py, |replica| replica.tags())
     }
 
     fn changes(&self, py: Python, commit: &str, keys: Keys) -> Result<Stream> {
@@ -291,8 +291,11 @@ impl Replica {
     fn invite(&self, py: Python, name: String, role: &str, rekey: bool) -> Result<String> {
         let role = [Role::Van, Role::Depot].into_iter().find(|it| it.to_string() == role);
         let role = role.ok_or_else(|| invalid("a role is 'van' or 'depot'"))?;
-        let invite = if rekey { larchdb::Replica::invite_keeping_old_key } else { larchdb::Replica::invite };
-        self.run(py, move |replica| Ok(invite(&replica, &name, role)?.to_string()))
+        self.run(py, move |replica| {
+            let invitation =
+                if rekey { replica.invite_keeping_old_key(&name, role) } else { replica.invite(&name, role) };
+            Ok(invitation?.to_string())
+        })
     }
 
     fn invite_limited(
@@ -399,7 +402,7 @@ impl Replica {
     }
 
     fn membership<'py>(&self, py: Python<'py>) -> Result<Bound<'py, PyAny>> {
-        let it = self.read(py, larchdb::Replica::membership)?;
+        let it = self.read(py, |replica| replica.membership())?;
         let key = it.recovery_key.map(|key| key.to_string());
         let barred = it.barred.into_iter().map(|it| (it.id.to_string(), it.author));
         let barred = std::collections::BTreeMap::from_iter(barred);

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use larch_tree::Hash;
 use larch_trust::Refusal;
 
-use crate::history::CommitId;
+use crate::CommitId;
 
 /// The result of any Larch operation.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -40,7 +40,7 @@ pub enum Error {
     #[error("this replica holds only some ranges of keys, and not {0}")]
     NotHeld(String),
     #[error("attachment {id} is not here, and no peer in reach has it: {reason}")]
-    Unavailable { id: crate::AttachmentId, reason: String },
+    Unavailable { id: larch_attachments::Id, reason: String },
     #[error(
         "the volume of attachments is away, so no file is stored or read, and purged files stay on it; all else is \
         done. Mount it, and try again. If it is gone for good, run `mkdir -p {}`",
@@ -48,7 +48,7 @@ pub enum Error {
     )]
     VolumeAway { marker: PathBuf },
     #[error("attachment {id} was purged by {by}, so its bytes are gone for good")]
-    Purged { id: crate::AttachmentId, by: String },
+    Purged { id: larch_attachments::Id, by: String },
     #[error("no {kind} is called {name:?}")]
     NotFound { kind: &'static str, name: String },
     #[error("a {kind} called {name:?} already exists")]
@@ -155,7 +155,8 @@ pub enum ErrorKind {
 
 impl Error {
     /// Whether this replica's own nodes are damaged or unreadable. What a peer sent may be malformed, but is never that.
-    pub(crate) fn is_on_this_disk(&self) -> bool {
+    #[doc(hidden)]
+    pub fn is_on_this_disk(&self) -> bool {
         match self {
             Error::Shared(error) => error.is_on_this_disk(),
             Error::Store(error) => error.is_unreadable(),
@@ -163,8 +164,31 @@ impl Error {
         }
     }
 
+    #[doc(hidden)]
+    pub fn is_full_disk(&self) -> bool {
+        match self {
+            Error::Shared(error) => error.is_full_disk(),
+            Error::Transfer(larch_transfer::Error::Shelf(error)) | Error::Io(error) => is_full(error),
+            error => matches!(error, Error::Store(larch_store::Error::Full)),
+        }
+    }
+
+    /// Whether an operation of the disk failed, which the same work may get past next time.
+    #[doc(hidden)]
+    pub fn is_failing_disk(&self) -> bool {
+        self.kind() == ErrorKind::Disk && !self.is_full_disk()
+    }
+
+    #[doc(hidden)]
+    pub fn is_own_fault(&self) -> bool {
+        // Edits do not depend on that volume, so nobody who waits for them is failed.
+        let is_store = !matches!(self, Error::VolumeAway { .. });
+        self.is_on_this_disk() || self.kind() == ErrorKind::Disk && is_store
+    }
+
     /// The commit whose absence this is, if it is one that a depot has yet to take.
-    pub(crate) fn history_to_come(&self) -> Option<CommitId> {
+    #[doc(hidden)]
+    pub fn history_to_come(&self) -> Option<CommitId> {
         match self {
             Error::Shared(error) => error.history_to_come(),
             Error::HistoryToCome(id) => Some(*id),
@@ -249,6 +273,17 @@ impl Error {
             Error::Store(_) | Error::Io(_) => ErrorKind::Disk,
         }
     }
+}
+
+impl AsRef<dyn std::error::Error> for Error {
+    fn as_ref(&self) -> &(dyn std::error::Error + 'static) {
+        self
+    }
+}
+
+/// Whether a file system has refused a write for want of room.
+pub fn is_full(error: &std::io::Error) -> bool {
+    matches!(error.kind(), std::io::ErrorKind::StorageFull | std::io::ErrorKind::QuotaExceeded)
 }
 
 type Boxed = Box<dyn std::error::Error + Send + Sync>;

@@ -34,6 +34,7 @@ impl Read<'_> {
 }
 
 /// Declares a struct with numbered fields, or an enum with numbered variants that have them.
+#[macro_export]
 macro_rules! tagged {
     ($(#[$meta:meta])* pub struct $name:ident {
         $($(#[$doc:meta])* $number:literal => $field:ident: $kind:ty,)*
@@ -91,4 +92,3 @@ macro_rules! tagged {
         }
     };
 }
-pub(crate) use tagged;

@@ -195,7 +195,7 @@ fn a_paused_van_moves_nothing_and_its_wait_ends_once_it_resumes() {
         then(world, 30.0, |_| ()).await;
         assert!(!wait.at_most(Duration::ZERO).unwrap());
         assert_eq!((commits(), van().snapshot("main").unwrap().get("office").unwrap()), (before, None));
-        despite_power_cuts(world, VAN, Replica::resume);
+        despite_power_cuts(world, VAN, |van| van.resume());
         let mut starts = trace::count("machine: starts");
         for _ in 0..1200 {
             // A power cut may strike only now, at the van's next write, and ends the process that waits.

@@ -122,7 +122,8 @@ struct ProductLog;
 
 impl Subscriber for ProductLog {
     fn enabled(&self, metadata: &Metadata) -> bool {
-        metadata.is_event() && metadata.target().starts_with("larchdb")
+        let crates = ["larchdb", "larch_sync", "larch_core", "larch_history", "larch_records"];
+        metadata.is_event() && crates.iter().any(|name| metadata.target().starts_with(name))
     }
 
     fn event(&self, event: &Event) {

@@ -6,12 +6,12 @@ use bytes::Bytes;
 use itertools::Itertools;
 use larch_formats::fit::{Overlay, Shape};
 use larch_formats::{Sorted, Sorter};
+use larch_history::BranchHead;
 
 use super::outcome::{Judge, Outcome};
 use super::past::{Past, Writer};
 use super::rows::{Row, batches, in_parts, keys_of, rows_of};
 use crate::Result;
-use crate::history::BranchHead;
 
 /// So many records on each side of a key show what its table is like.
 const NEIGHBOURS: usize = 64;

@@ -4,16 +4,16 @@ use std::io::Write;
 
 use larch_formats::feature::{Record, system};
 use larch_formats::{ExportId, Format, LeftOut, WriteOptions, short_hash};
+use larch_history::exports::{Shown, view_of};
+use larch_history::imports::Imports;
+use larch_records::encoding::encode;
+use larch_records::names;
 use larch_tree::{Edit, Tree};
 
 use super::geopackage::Spool;
 use super::rows::NAMED_KEYS;
 use super::{ExportOptions, Exported, Selection, layouts, origins};
-use crate::encoding::encode;
-use crate::history::exports::{Shown, view_of};
-use crate::history::imports::Imports;
-use crate::history::tables;
-use crate::{Bounds, Found, Replica, Result, Snapshot, names};
+use crate::{Bounds, Found, Replica, Result, Snapshot, tables};
 
 impl Replica {
     /// Writes a range of `revision` to `out`. Each row has a stamp of what it showed, so that importing the

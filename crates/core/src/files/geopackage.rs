@@ -63,7 +63,7 @@ pub fn check_may_be_opened(path: &Path) -> crate::Result<()> {
 }
 
 /// A temporary GeoPackage, in a folder that takes SQLite's other files with it.
-pub(crate) struct Spool {
+pub struct Spool {
     pub path: std::path::PathBuf,
     _folder: TempDir,
     _in_use: File,

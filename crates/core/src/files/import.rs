@@ -4,6 +4,9 @@ use bytes::Bytes;
 use itertools::{Either, EitherOrBoth, Itertools};
 use larch_formats::fit::{Overlay, Shape};
 use larch_formats::{Capacity, Import, Marks, Sorted, Sorter};
+use larch_history::exports::Shown;
+use larch_history::imports::Imports;
+use larch_records::streams::join;
 use larch_store::Session;
 use larch_tree::{Edit, KeyRange, Tree};
 
@@ -13,11 +16,8 @@ use super::rows::{Row, batches, read_ahead, rows_of};
 use super::strays::Strays;
 use super::tally::Tally;
 use super::{IfStale, ImportOptions, Imported, layouts, origins, respelt_ids};
-use crate::history::exports::Shown;
-use crate::history::imports::Imports;
 use crate::replica::room::Need;
 use crate::replica::{Effect, HeadEdit};
-use crate::streams::join;
 use crate::{Branch, Error, Result};
 
 impl Branch {

@@ -10,8 +10,7 @@ use larch_tree::KeyRange;
 use serde::{Deserialize, Serialize};
 
 use crate::Result;
-use crate::history::plain_record;
-use crate::tables::LAYOUTS;
+use crate::tables::{LAYOUTS, plain_record};
 
 crate::tables::own_tables!();
 
@@ -35,7 +34,7 @@ pub fn keep(
     replaces: Option<&KeyRange>,
 ) -> Result<()> {
     let kept = Kept { span, rows, layout };
-    if kept.layout == Layout::default() || crate::encoding::encode(&kept).len() > MOST_BYTES {
+    if kept.layout == Layout::default() || larch_records::encoding::encode(&kept).len() > MOST_BYTES {
         return Ok(());
     }
     let all: Vec<_> = LAYOUTS.all(session).try_collect()?;

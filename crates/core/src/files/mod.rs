@@ -3,7 +3,7 @@
 
 mod batch;
 mod export;
-pub(crate) mod geopackage;
+pub mod geopackage;
 mod import;
 pub(crate) mod layouts;
 mod origins;
@@ -15,7 +15,7 @@ mod selection;
 mod strays;
 mod successors;
 mod tally;
-pub(crate) mod working_copy;
+pub mod working_copy;
 
 use std::fmt;
 
@@ -31,7 +31,7 @@ pub use working_copy::{CheckedIn, CheckinOptions, checkin, checkout};
 
 #[cfg(doc)]
 use crate::Branch;
-use crate::rows::Row;
+use crate::row::Row;
 use crate::{Error, Result, Snapshot};
 
 /// How to save a file. The default saves the edits that it can prove, and deletes no key that the file merely lacks.

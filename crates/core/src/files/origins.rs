@@ -5,15 +5,14 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use itertools::Itertools;
 use larch_formats::{Capacity, ExportId, short_hash};
+use larch_history::BranchHead;
+use larch_history::exports::{Shown, view_of};
+use larch_history::imports::{HeardImports, Imports, Notice, Receipts};
 use larch_store::Session;
 use larch_tree::KeyRange;
 
 use super::past::each_commit_to_search;
-use crate::history::exports::{Shown, view_of};
-use crate::history::imports::HeardImports;
-use crate::history::imports::{Imports, Notice, Receipts};
-use crate::history::{BranchHead, tables};
-use crate::{Branch, Replica, Result};
+use crate::{Branch, Replica, Result, tables};
 
 pub type Origins = BTreeMap<ExportId, Origin>;
 
@@ -100,11 +99,11 @@ fn among_versions(
 
 #[cfg(test)]
 mod tests {
+    use larch_history::CommitId;
     use larch_tree::Edit;
 
     use super::*;
     use crate::files::{ExportOptions, Format, ReadOptions, read};
-    use crate::history::CommitId;
 
     #[test]
     fn word_of_an_import_is_found_under_any_number_of_commits() {

@@ -9,19 +9,18 @@ use larch_formats::fit::{
     Edits, Merged, Overlay, Receipt, Respelt, Shape, WholeValues, is_respellable_id, merge,
 };
 use larch_formats::{Capacity, ExportId, SidesDigest, Stamp};
+use larch_history::Version;
+use larch_history::exports::Shown;
+use larch_history::superseded::parent_of;
 use larch_store::Session;
 use larch_tree::KeyRange;
 
-use super::IfStale;
 use super::origins::{Origin, Origins};
 use super::past::{Past, Writer};
-use super::respelt_ids;
 use super::rows::Row;
 use super::selection::digest_of_sides;
 use super::strays::Strays;
-use crate::history::Version;
-use crate::history::exports::Shown;
-use crate::history::superseded::parent_of;
+use super::{IfStale, respelt_ids};
 use crate::replica::Guessed;
 use crate::{Result, State};
 

@@ -6,17 +6,16 @@ use std::ops::Bound;
 
 use bytes::Bytes;
 use itertools::Itertools;
+use larch_history::deletions::{KnownDeletions, most_deleted};
+use larch_history::exports::Shown;
+use larch_history::{
+    BranchHead, Change, CommitId, Mainline, Mark, Sight, Slice, Summary, Update, Version, Writers, held,
+};
 use larch_store::Session;
 use larch_tree::{Coverage, KeyRange};
 
 use super::origins::Origins;
-use crate::history::deletions::{KnownDeletions, most_deleted};
-use crate::history::exports::Shown;
-use crate::history::{
-    BranchHead, Change, CommitId, Mainline, Mark, Sight, Slice, Summary, Update, Version, Writers, held,
-    tables,
-};
-use crate::{Result, State};
+use crate::{Result, State, tables};
 
 /// Reading one difference costs about as much as looking up this many neighbouring keys.
 const KEYS_PER_DIFFERENCE: usize = 16;
@@ -229,8 +228,10 @@ fn mainlines_up_to(session: &Session, mut last: Mainline) -> Result<Vec<Mainline
 
 #[cfg(test)]
 mod tests {
+    use larch_records::work;
+
+    use crate::Replica;
     use crate::files::{ReadOptions, read};
-    use crate::{Replica, work};
 
     #[test]
     fn an_import_lists_no_more_commits_as_the_fleet_ages() {

@@ -5,11 +5,11 @@ use std::sync::mpsc::sync_channel;
 use bytes::Bytes;
 use itertools::{Either, Itertools};
 use larch_formats::{Marks, Sorted};
+use larch_records::streams::batches_of;
 use larch_tree::Edit;
 use rayon::prelude::*;
 
 use crate::Result;
-use crate::streams::batches_of;
 
 const BATCH_ROWS: usize = 4096;
 const BATCH_BYTES: usize = 8 << 20;

@@ -3,10 +3,10 @@
 use bytes::Bytes;
 use itertools::{Either, Itertools};
 use larch_formats::{Entry, GUESSED, SidesDigest, Source, short_hash};
+use larch_history::superseded::{Lineage, lineage_key, parent_of};
+use larch_records::encoding::encode;
 use larch_tree::{Hash, KeyRange};
 
-use crate::encoding::encode;
-use crate::history::superseded::{Lineage, lineage_key, parent_of};
 use crate::{Bounds, Found, Query, Replica, Result, Snapshot};
 
 /// A range of one version, which all cores can read at once through [`larch_formats::fold_parts`].

@@ -5,10 +5,10 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use larch_formats::fit::Shape;
 use larch_formats::{EntryDigest, Import, Row, STAMP, Stamp};
+use larch_history::superseded::{MOST_BYTES, too_large};
 use larch_tree::Edit;
 
 use super::origins::{self, Origins};
-use crate::history::superseded::{MOST_BYTES, too_large};
 use crate::{Branch, Error, Result, Snapshot};
 
 /// [`Branch::supersede`], with the records of a file that has been [read](super::read). They take their types and

@@ -7,14 +7,14 @@ use bytes::Bytes;
 use itertools::Itertools;
 use larch_formats::fit::Respelt;
 use larch_formats::{ExportId, Sorter};
+use larch_history::superseded::parent_of;
+use larch_records::encoding::encode;
 use larch_tree::Edit;
 
 use super::outcome::{Doubt, Outcome};
 use super::respelt_ids::RespeltIds;
 use super::rows::{EXAMPLES, Keys, Row};
 use super::{Counts, IfStale, ImportOptions};
-use crate::encoding::encode;
-use crate::history::superseded::parent_of;
 use crate::replica::Effect;
 use crate::{Error, Result};
 

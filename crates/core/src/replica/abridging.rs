@@ -4,13 +4,13 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
+use larch_history::{Arrears, KeptLedger, Ledger};
+use larch_records::limits::limits;
 use larch_store::{Batch, Session};
 
 use super::rescue::unless_damaged;
 use super::{Lock, Replica, current};
 use crate::Result;
-use crate::history::{Arrears, KeptLedger, Ledger};
-use crate::limits::limits;
 use crate::tables::{ABRIDGED, ABRIDGED_UP_TO, PACKING, WHOLE_LEDGERS, WHOLE_PACKED_LEDGERS};
 
 crate::tables::own_tables!();

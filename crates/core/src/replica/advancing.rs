@@ -1,5 +1,8 @@
 //! Advancing mainline. The owners of commits, custody and rescue are each told from here.
 
+use larch_history::{
+    BranchHead, CommitId, HeldCommit, Inbox, Indexed, MOST_PARENTS, Mainline, Retained, integrate,
+};
 use larch_store::{Batch, OnProgress, Progress, Session, Stage};
 use larch_tree::Tree;
 use larch_trust::Refusal;
@@ -9,11 +12,8 @@ use super::rescue::stand_ins::carry_reverts_over;
 use super::succession::{Stride, Succession};
 use super::unmergeable::Advance;
 use super::{HeadEdit, LARGEST_STEP, Lock, Replica, Snapshot, current, first_step, inbox, mainline};
-use crate::history::{
-    BranchHead, CommitId, HeldCommit, Inbox, Indexed, MOST_PARENTS, Mainline, Retained, integrate, tables,
-};
 use crate::tables::{OLD_IMAGES, REPLACED};
-use crate::{Error, Result};
+use crate::{Error, Result, tables};
 
 crate::tables::own_tables!();
 
@@ -43,7 +43,8 @@ impl Replica {
     }
 
     /// The same, but it only gives the reason if some commit had to be set aside.
-    pub(crate) fn integrate_the_rest(&self, on_progress: OnProgress) -> Result<(Integrated, Option<Error>)> {
+    #[doc(hidden)]
+    pub fn integrate_the_rest(&self, on_progress: OnProgress) -> Result<(Integrated, Option<Error>)> {
         self.require_depot()?;
         self.retry_unmergeable(|_| true)?;
         self.seal_default_branch()?;
@@ -67,7 +68,8 @@ impl Replica {
     }
 
     /// The same where a van waits. As on a link, it is answered without a branch that a user holds.
-    pub(crate) fn integrate_for_a_van(&self) -> Result<()> {
+    #[doc(hidden)]
+    pub fn integrate_for_a_van(&self) -> Result<()> {
         if super::Lock::Branch(self.default_branch()).take_from_the_dying(self.store())?.is_some() {
             return self.integrate_the_rest(None).map(drop);
         }
@@ -138,7 +140,8 @@ impl Replica {
     }
 
     /// Merges the commits that `choose` picks as one step, and says how many there were.
-    pub(crate) fn advance_mainline(
+    #[doc(hidden)]
+    pub fn advance_mainline(
         &self,
         choose: impl FnOnce(&Session, Mainline) -> Result<Vec<HeldCommit>>,
     ) -> Result<usize> {
@@ -146,7 +149,8 @@ impl Replica {
     }
 
     /// The same, where `merge` does what [`integrate`] does.
-    pub(crate) fn advance_mainline_with(
+    #[doc(hidden)]
+    pub fn advance_mainline_with(
         &self,
         stride: Stride,
         choose: impl FnOnce(&Session, Mainline) -> Result<Vec<HeldCommit>>,
@@ -167,7 +171,7 @@ impl Replica {
         carry_reverts_over(&session, &mut batch, new.ledger, &commits)?;
         super::packing::share_wide_conflicts(&session, &mut batch, &commits)?;
         super::old_images::note(&session, &mut batch, new.ledger, &commits)?;
-        for id in forks.remade(&crate::history::Sight::new(&session, &commits), &commits)? {
+        for id in forks.remade(&larch_history::Sight::new(&session, &commits), &commits)? {
             super::undo::withdraw_left_out(&session, &mut batch, id)?;
         }
         Succession::extend(&session, &mut batch, (old.mainline, new), stride)?;
@@ -185,7 +189,8 @@ impl Replica {
     }
 
     /// Makes `new`, which covers the current mainline, the current one, with all that follows from that.
-    pub(crate) fn install(&self, session: &Session, batch: &mut Batch, new: &Retained) -> Result<()> {
+    #[doc(hidden)]
+    pub fn install(&self, session: &Session, batch: &mut Batch, new: &Retained) -> Result<()> {
         let moved = mainline::move_to(session, batch, new)?;
         Gate::open(self, session)?.follow(batch, &moved)?;
         self.review().follow(session, batch, &moved)?;
@@ -209,7 +214,7 @@ fn still_to_write_off(depot: &Replica, session: &Session, lost: &[CommitId]) -> 
         }
         match commits.state(id)? {
             _ if barred.iter().any(|it| it.id == id) => due.push(id),
-            CommitState::Merged { is_here: false } if crate::history::Arrears::exist(session)? => {
+            CommitState::Merged { is_here: false } if larch_history::Arrears::exist(session)? => {
                 return refuse(
                     "is in mainline, and has yet to come; link this depot to one that has all of history",
                 );

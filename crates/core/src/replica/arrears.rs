@@ -1,11 +1,11 @@
 //! How a depot works on while some of its history has yet to come: it puts off just the commits that need any of that.
 
 use itertools::Itertools;
+use larch_history::{Arrears, CommitId};
+use larch_records::limits::limits;
 use larch_store::{Batch, Session};
 
 use super::{Lock, Replica, current, inbox};
-use crate::history::{Arrears, CommitId};
-use crate::limits::limits;
 use crate::tables::{ARREARS, COMMITS, JOINING};
 use crate::{Error, Result};
 
@@ -19,7 +19,8 @@ pub struct HistoryToCome {
 }
 
 impl HistoryToCome {
-    pub(crate) fn read(session: &Session) -> Result<Option<HistoryToCome>> {
+    #[doc(hidden)]
+    pub fn read(session: &Session) -> Result<Option<HistoryToCome>> {
         Ok(ARREARS.get(session, &())?.map(|it| HistoryToCome { commits: it.lacking.len(), of: it.total }))
     }
 }
@@ -32,7 +33,8 @@ impl Replica {
     }
 
     /// Whether this is a depot that is no copy of its mainline's commits. A clone that will leave some for later counts too.
-    pub(crate) fn lacks_history(&self, session: &Session) -> Result<bool> {
+    #[doc(hidden)]
+    pub fn lacks_history(&self, session: &Session) -> Result<bool> {
         Ok(self.duties().keeps_history
             && (Arrears::exist(session)?
                 || JOINING.has(session, &())?
@@ -40,7 +42,8 @@ impl Replica {
     }
 
     /// Takes those of `ascending` off the list of arrears that are here or were never merged, and gives those that stay.
-    pub(crate) fn still_in_arrears(&self, ascending: Vec<CommitId>) -> Result<Vec<CommitId>> {
+    #[doc(hidden)]
+    pub fn still_in_arrears(&self, ascending: Vec<CommitId>) -> Result<Vec<CommitId>> {
         let _turn = self.lock(Lock::Packs)?;
         let (session, mut batch) = (self.session()?, Batch::default());
         let keys = ascending.iter().map(|id| id.to_bytes().into()).collect_vec();
@@ -59,7 +62,8 @@ impl Replica {
     }
 
     /// For a list of arrears that is damaged. Every commit is then looked for once more.
-    pub(crate) fn list_arrears_afresh(&self) -> Result<()> {
+    #[doc(hidden)]
+    pub fn list_arrears_afresh(&self) -> Result<()> {
         let _turn = self.lock(Lock::Packs)?;
         let (session, mut batch) = (self.session()?, Batch::default());
         Arrears::list_all(&session, &mut batch, current(&session)?.mainline.ledger)?;

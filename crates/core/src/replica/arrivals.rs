@@ -7,14 +7,14 @@ use std::ops::{Bound, RangeInclusive};
 
 use bytes::Bytes;
 use itertools::Itertools;
+use larch_history::{CommitId, Ledger, MainlineId, Retained};
 use larch_store::{Batch, Session};
 use larch_tree::{Edit, KeyRange, Tree};
 use serde::{Deserialize, Serialize};
 
 use super::{Lock, Replica, current};
 use crate::Result;
-use crate::history::{CommitId, Ledger, MainlineId, Retained, Stored, plain_record};
-use crate::tables::{ARRIVALS, NEXT_FORGOTTEN, ORDER, ORDERS_ASIDE, UNDATED_UNTIL};
+use crate::tables::{ARRIVALS, NEXT_FORGOTTEN, ORDER, ORDERS_ASIDE, Stored, UNDATED_UNTIL, plain_record};
 
 /// A new replica's first mainline brings every commit at once.
 const COMMITS_PER_WRITE: usize = 1 << 16;

@@ -6,11 +6,11 @@
 
 use bytes::Bytes;
 use itertools::Itertools;
+use larch_history::{BranchHead, Change, Guesses, Mainline, Sight, Slice, Stint, Update, Version, held};
 use larch_store::Session;
 
 use super::HeadEdit;
 use super::save_times::SaveTimes;
-use crate::history::{BranchHead, Change, Guesses, Mainline, Sight, Slice, Stint, Update, Version, held};
 use crate::{Error, Result};
 
 /// Each step rewrites the saves and the pending edits, and sealing does so again. More than this wait for the seal.

@@ -4,6 +4,9 @@ use std::fmt;
 
 use bytes::Bytes;
 use itertools::EitherOrBoth;
+use larch_history::{CommitId, Version};
+use larch_records::names;
+use larch_records::streams::join;
 use larch_store::Session;
 use larch_tree::{Edit, KeyRange, Tree};
 
@@ -11,9 +14,7 @@ use super::group::Save;
 use super::guard::Terms;
 use super::room::Need;
 use super::{Caller, HeadEdit, Interface, Replica, Snapshot};
-use crate::history::{CommitId, Version, tables};
-use crate::streams::join;
-use crate::{Error, Result, names};
+use crate::{Error, Result, tables};
 
 /// A save of this size takes a few milliseconds.
 const MOST_EDITS_AT_ONCE: usize = 16;
@@ -26,7 +27,8 @@ const MOST_BYTES_AT_ONCE: usize = 256 << 10;
 /// writes, and may hold the others' writes to other keys. A save with a guard gets a version of its own.
 #[derive(Clone)]
 pub struct Branch {
-    pub(crate) replica: Replica,
+    #[doc(hidden)]
+    pub replica: Replica,
     pub(super) name: String,
     pub(super) terms: Terms,
 }
@@ -149,7 +151,8 @@ impl Branch {
         self.replica.with_room(|| self.update(&mut change))
     }
 
-    pub(crate) fn update(&self, change: impl FnOnce(&mut HeadEdit) -> Result<()>) -> Result<Snapshot> {
+    #[doc(hidden)]
+    pub fn update(&self, change: impl FnOnce(&mut HeadEdit) -> Result<()>) -> Result<Snapshot> {
         let mut edit = self.begin()?;
         let before = edit.head.working;
         change(&mut edit)?;

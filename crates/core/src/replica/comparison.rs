@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
+use larch_history::Update;
 use larch_tree::{KeyRange, Link, Node, Nodes, Place};
 
 use super::Snapshot;
 use super::conflicts::Dating;
 use crate::Result;
-use crate::history::Update;
 
 /// Two versions of one replica. Unlike [`Snapshot::diff`], it allows each to come from a handle of its own.
 pub struct Comparison {

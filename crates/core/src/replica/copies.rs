@@ -5,20 +5,20 @@
 //! replace nothing, and at worst they show as conflicts.
 //!
 //! A disk image has its original's place, and learns only from a commit that it did not make. Its work needs no care
-//! here, since depots compare the two by [rule 4](crate::history::Stint).
+//! here, since depots compare the two by [rule 4](larch_history::Stint).
 
 use std::sync::atomic::Ordering::{Acquire, Release};
 
+use larch_history::{BranchHead, CommitId, Word};
+use larch_records::encoding::digest;
 use larch_store::{Batch, Session};
 use serde::{Deserialize, Serialize};
 
 use super::rescue::unless_damaged;
 use super::stints::{OpenStint, UntoldWords};
 use super::{HeadEdit, Replica, current, held, undo};
-use crate::encoding::digest;
-use crate::history::{BranchHead, CommitId, Word, plain_record, tables};
-use crate::tables::{DOUBTED, LIFE, REPLACED};
-use crate::{Error, Result};
+use crate::tables::{DOUBTED, LIFE, REPLACED, plain_record};
+use crate::{Error, Result, tables};
 
 crate::tables::own_tables!();
 
@@ -120,13 +120,15 @@ impl Replica {
     }
 
     /// Refuses a read that would have to write to a backup, since no update would then take that.
-    pub(crate) fn require_no_backup(&self, refusal: impl FnOnce() -> Error) -> Result<()> {
+    #[doc(hidden)]
+    pub fn require_no_backup(&self, refusal: impl FnOnce() -> Error) -> Result<()> {
         if is_backup(&self.session()?)? { Err(refusal()) } else { Ok(()) }
     }
 
     /// [`notice_copy`](Replica::notice_copy), once for each opening, if a quick look gives cause. Only writers call
     /// it, so reading a copy changes nothing in it.
-    pub(crate) fn notice_copy_once(&self) -> Result<()> {
+    #[doc(hidden)]
+    pub fn notice_copy_once(&self) -> Result<()> {
         if self.0.has_looked_for_copy.load(Acquire) {
             return Ok(());
         }
@@ -139,7 +141,8 @@ impl Replica {
 
     /// Starts a new life if this replica is in another place than before, or has received a commit of this
     /// life that it did not make.
-    pub(crate) fn notice_copy(&self) -> Result<()> {
+    #[doc(hidden)]
+    pub fn notice_copy(&self) -> Result<()> {
         self.upgrade_if_due()?;
         loop {
             match self.despite_full_disk(|| self.try_to_notice_copy()) {

@@ -1,10 +1,10 @@
 //! A scan that lends its entries, in either direction, and tells which keys are in conflict.
 
 use bytes::Bytes;
+use larch_history::Version;
 use larch_tree::{KeyRange, Nodes, Range};
 
 use crate::Result;
-use crate::history::Version;
 
 /// An entry that a [`Cursor`] lends until its next step.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

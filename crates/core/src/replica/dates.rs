@@ -3,6 +3,9 @@
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use itertools::Itertools;
+use larch_history::{
+    BranchHead, Ledger, Mainline, MainlineId, Retained, Slice, Whole, earlier_version, held, is_on_a_depot,
+};
 use larch_store::{Batch, Session};
 use larch_tree::KeyRange;
 
@@ -11,9 +14,6 @@ use super::coverage::Bounds;
 use super::timeline::Timeline;
 use super::{Snapshot, current, retained};
 use crate::dates::parse_moment;
-use crate::history::{
-    BranchHead, Ledger, Mainline, MainlineId, Retained, Slice, Whole, earlier_version, held, is_on_a_depot,
-};
 use crate::tables::{ARRIVAL_LEDGERS, ARRIVAL_MICROS, ARRIVALS, IDENTITY, LEDGERS, PACKED_LEDGERS, RETAINED};
 use crate::{Error, Result};
 

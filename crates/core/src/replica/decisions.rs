@@ -1,11 +1,11 @@
 //! Signing and reading the fleet's decisions. They are [facts](Fact), so they travel with those about members.
 
+use larch_records::encoding::{decode, encode};
 use larch_store::Session;
 use larch_trust::{Act, Audience, Fact, Identity, Kind, Roster, Topic, Weight};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::encoding::{decode, encode};
 use crate::{Replica, Result};
 
 /// Decisions that a depot is signing. They are stored together or not at all.

@@ -1,20 +1,22 @@
 //! Sealing the default branch's saves, and keeping it up with mainline.
 
+use larch_history::{BranchHead, CommitId};
 use larch_store::Session;
 
 use super::{HeadEdit, Replica, Snapshot, current};
-use crate::Result;
-use crate::history::{BranchHead, CommitId, tables};
+use crate::{Result, tables};
 
 impl Replica {
     /// Whether the crew has done anything on the default branch, whose head is `home`, that is not yet ready to be sent.
-    pub(crate) fn has_loose_ends(&self, session: &Session, home: &BranchHead) -> Result<bool> {
+    #[doc(hidden)]
+    pub fn has_loose_ends(&self, session: &Session, home: &BranchHead) -> Result<bool> {
         Ok(home.has_saves()
             || tables::SAVE_TIMES.has(session, &self.default_branch().into())?
             || super::stints::UntoldWords::exist(session)?)
     }
 
-    pub(crate) fn seal_default_branch(&self) -> Result<Option<CommitId>> {
+    #[doc(hidden)]
+    pub fn seal_default_branch(&self) -> Result<Option<CommitId>> {
         self.notice_copy()?;
         let session = self.session()?;
         let home = tables::BRANCHES.get(&session, &self.default_branch().into())?;

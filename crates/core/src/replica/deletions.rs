@@ -1,8 +1,9 @@
 //! When a full replica brings its record of deleted keys up to date.
 
+use larch_history::deletions::Deletions;
+
 use super::{Replica, current};
 use crate::Result;
-use crate::history::deletions::Deletions;
 use crate::tables::SCOPE;
 
 /// About the most that a night's deletions write.

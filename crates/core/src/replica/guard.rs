@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
+use larch_history::Version;
 use larch_tree::{Hash, KeyRange};
 
 use super::locks::InTransaction;
 use super::{Branch, Caller, HeadEdit, Interface, Snapshot};
-use crate::history::Version;
 use crate::{Error, Result};
 
 /// The terms that a caller has set for its saves.
@@ -87,7 +87,8 @@ impl Branch {
         self.called_by(Caller::local(&self.replica, interface))
     }
 
-    pub(crate) fn called_by(&self, caller: Caller) -> Branch {
+    #[doc(hidden)]
+    pub fn called_by(&self, caller: Caller) -> Branch {
         self.with_terms(Terms { caller, ..self.terms.clone() })
     }
 

@@ -4,6 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Acquire;
 
 use itertools::Itertools;
+use larch_history::imports::Imports;
+use larch_history::{
+    BranchHead, Change, CommitId, Draft, Guesses, HeldCommit, MOST_PARENTS, MOST_WORDS, Mainline, Measured,
+    Purpose, Reason, Retraction, Rules, Sight, State, Stint, Summary, Undone, Version, Withdrawals, Word,
+    held,
+};
 use larch_store::{Appended, Batch, Session};
 use larch_tree::Tree;
 
@@ -16,15 +22,9 @@ use super::stints::{OpenStint, UntoldWords};
 use super::superseding::{Settled, with_rulings};
 use super::watch::passed::Leaving;
 use super::{Lock, Locked, Policy, Replica, Snapshot, current, undo};
-use crate::history::imports::Imports;
-use crate::history::{
-    BranchHead, Change, CommitId, Draft, Guesses, HeldCommit, MOST_PARENTS, MOST_WORDS, Mainline, Measured,
-    Purpose, Reason, Retraction, Rules, Sight, State, Stint, Summary, Undone, Version, Withdrawals, Word,
-    held, tables,
-};
 use crate::replica::commits::Commits;
 use crate::tables::{FORMER_STATES, SAVE_TIMES, STINT_STARTS, WITHDRAWALS};
-use crate::{Access, Error, Result};
+use crate::{Access, Error, Result, tables};
 
 crate::tables::own_tables!();
 

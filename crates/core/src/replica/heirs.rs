@@ -7,15 +7,14 @@
 use std::collections::BTreeSet;
 
 use itertools::Itertools;
+use larch_records::encoding::digest;
 use larch_store::{Batch, Session};
 use larch_trust::PublicKey;
 use serde::{Deserialize, Serialize};
 
 use super::lapses::Lapse;
 use super::{Lock, commit_if_any};
-use crate::encoding::digest;
-use crate::history::plain_record;
-use crate::tables::{ANCESTRY, HEIR_LAPSES, HEIRS};
+use crate::tables::{ANCESTRY, HEIR_LAPSES, HEIRS, plain_record};
 use crate::{Replica, Result};
 
 crate::tables::own_tables!();
@@ -106,7 +105,8 @@ impl Replica {
     }
 
     /// Keeps other depots' lapses too, for heirs that never link to their sources.
-    pub(crate) fn hear_heir_lapses(&self, heard: &BTreeSet<HeirLapse>) -> Result<()> {
+    #[doc(hidden)]
+    pub fn hear_heir_lapses(&self, heard: &BTreeSet<HeirLapse>) -> Result<()> {
         let (session, mut batch) = (self.session()?, Batch::default());
         heard.difference(&HeirLapse::all(&session)?).for_each(|lapse| lapse.store(&mut batch));
         commit_if_any(&session, batch)

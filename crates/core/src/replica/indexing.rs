@@ -1,8 +1,9 @@
 //! When a depot works on its index of writers, its packs, its old ledgers and its running totals.
 
+use larch_history::index::{self, Urgency};
+
 use super::{Lock, Replica};
 use crate::Result;
-use crate::history::index::{self, Urgency};
 
 /// About the most that a round writes.
 const BYTES_PER_ROUND: u64 = 32 << 20;

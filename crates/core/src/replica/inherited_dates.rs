@@ -5,6 +5,9 @@
 use std::collections::BTreeMap;
 
 use itertools::Itertools;
+use larch_history::{CommitId, Ledger, Mainline};
+use larch_records::limits::limits;
+use larch_records::tagged;
 use larch_store::{Batch, Session};
 use larch_tree::{Edit, Hash, KeyRange, Tree};
 use larch_trust::PublicKey;
@@ -15,12 +18,10 @@ use super::heirs::{Ancestry, Heir};
 use super::lapses::{self, Lapse};
 use super::timeline::Timeline;
 use super::{Lock, current};
-use crate::history::{CommitId, Ledger, Mainline, Stored, plain_record};
-use crate::limits::limits;
 use crate::tables::{
-    ARRIVAL_LEDGERS, ARRIVAL_MICROS, ARRIVALS, COPIED_ARRIVALS, COPIED_PLACES, ORDER, TOTALS,
+    ARRIVAL_LEDGERS, ARRIVAL_MICROS, ARRIVALS, COPIED_ARRIVALS, COPIED_PLACES, ORDER, Stored, TOTALS,
+    plain_record,
 };
-use crate::tagged::tagged;
 use crate::{Error, Replica, Result};
 
 crate::tables::own_tables!();

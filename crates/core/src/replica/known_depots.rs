@@ -7,8 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Replica;
 use crate::Result;
-use crate::history::plain_record;
-use crate::tables::{HAS_MET_A_DEPOT, KNOWN_DEPOTS, SILENT_ADDRESSES};
+use crate::tables::{HAS_MET_A_DEPOT, KNOWN_DEPOTS, SILENT_ADDRESSES, plain_record};
 
 crate::tables::own_tables!();
 
@@ -79,7 +78,8 @@ impl SilentAddresses {
 }
 
 impl Replica {
-    pub(crate) fn update_known_depots(&self, update: impl FnOnce(&mut KnownDepots)) -> Result<()> {
+    #[doc(hidden)]
+    pub fn update_known_depots(&self, update: impl FnOnce(&mut KnownDepots)) -> Result<()> {
         self.update_record(KNOWN_DEPOTS.writable(), update).map(drop)
     }
 }

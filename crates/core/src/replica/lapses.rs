@@ -6,6 +6,7 @@
 use std::ops::Range;
 
 use itertools::Itertools;
+use larch_history::Ledger;
 use larch_store::{Batch, Session};
 
 use super::arrivals::Order;
@@ -14,7 +15,6 @@ use super::heirs::{self, Ancestry};
 use super::steps::step::Step;
 use super::timeline::date_of;
 use super::{Lock, current};
-use crate::history::Ledger;
 use crate::tables::{BACKED_UP_AT, LAPSE_UNPLACED, LAPSES};
 use crate::{Error, Replica, Result, minute_in_utc};
 
@@ -126,7 +126,8 @@ impl Replica {
     }
 
     /// Whether a peer's `head`, which it has had since `taken`, shows a gap in this depot's dates that it has yet to find.
-    pub(crate) fn unplaced_loss(&self, head: &Step, taken: Option<u64>) -> Result<Option<LostBy>> {
+    #[doc(hidden)]
+    pub fn unplaced_loss(&self, head: &Step, taken: Option<u64>) -> Result<Option<LostBy>> {
         let session = self.session()?;
         let is_unexplained = |taken| all(&session).map(|all| !all.iter().any(|it| touches(it, taken)));
         let lost_by = match taken {
@@ -144,7 +145,8 @@ impl Replica {
 
     /// Finds a disk image's lapse from the ledger of a mainline that it `lost`. The image started after each of those
     /// commits was sealed, and before it took any other.
-    pub(crate) fn place_lapse(&self, lost: Ledger, lost_by: LostBy) -> Result<()> {
+    #[doc(hidden)]
+    pub fn place_lapse(&self, lost: Ledger, lost_by: LostBy) -> Result<()> {
         let (session, mut batch) = (self.session()?, Batch::default());
         let order = Order::read(&session)?;
         let difference = current(&session)?.mainline.ledger.difference(&session, lost)?;
@@ -168,7 +170,8 @@ impl Replica {
     }
 
     /// With no ledger to go by, the time at which a peer had `taken` the lost mainline has to serve.
-    pub(crate) fn place_lapse_around(&self, taken: u64, lost_by: LostBy) -> Result<()> {
+    #[doc(hidden)]
+    pub fn place_lapse_around(&self, taken: u64, lost_by: LostBy) -> Result<()> {
         let _turn = self.lock(Lock::Members)?;
         let (session, mut batch) = (self.session()?, Batch::default());
         note_around(&session, &mut batch, taken, self.image_started_by(lost_by))?;

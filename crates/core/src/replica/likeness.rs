@@ -1,11 +1,11 @@
 //! Contents that no depot vouches for, which a clone compares mainline with so that it fetches only what differs.
 
+use larch_history::Version;
 use larch_store::{Batch, Session};
 use larch_tree::Tree;
 use serde::{Deserialize, Serialize};
 
 use crate::Result;
-use crate::history::Version;
 use crate::tables::{LIKENESS, Stored};
 
 crate::tables::own_tables!();

@@ -8,8 +8,7 @@ use larch_store::{Batch, Session};
 use serde::{Deserialize, Serialize};
 
 use super::{Lock, Replica};
-use crate::history::plain_record;
-use crate::tables::{LINKS, Table};
+use crate::tables::{LINKS, plain_record};
 use crate::{Error, Result};
 
 crate::tables::own_tables!();
@@ -74,7 +73,8 @@ impl fmt::Display for LinkRate {
 }
 
 impl LinkSettings {
-    pub(crate) fn read(session: &Session) -> Result<LinkSettings> {
+    #[doc(hidden)]
+    pub fn read(session: &Session) -> Result<LinkSettings> {
         Ok(LINKS.get(session, &())?.unwrap_or_default())
     }
 }
@@ -125,9 +125,10 @@ impl Replica {
     }
 
     /// Changes a small record that several processes write, and gives its new value.
-    pub(crate) fn update_record<T>(
+    #[doc(hidden)]
+    pub fn update_record<T>(
         &self,
-        table: Table<(), T, crate::tables::Writable>,
+        table: crate::tables::Writable<(), T>,
         update: impl FnOnce(&mut T),
     ) -> Result<T>
     where

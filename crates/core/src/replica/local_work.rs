@@ -2,20 +2,12 @@
 
 use std::collections::BTreeSet;
 
+use larch_history::{Change, held};
+use larch_records::LocalWork;
 use larch_store::Session;
 
 use super::current;
-use crate::Result;
-use crate::history::{Change, held, tables};
-
-/// A local branch or tag with edits that have not been merged into the default branch.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct LocalWork {
-    /// The branch or tag.
-    pub name: String,
-    /// Those edits, less any that an earlier entry counts.
-    pub edits: u64,
-}
+use crate::{Result, tables};
 
 pub fn local_work(session: &Session, default_branch: &str) -> Result<Vec<LocalWork>> {
     let ledger = current(session)?.mainline.ledger;

@@ -157,7 +157,8 @@ impl Drop for InTransaction {
 }
 
 impl Replica {
-    pub(crate) fn lock(&self, lock: Lock) -> Result<Locked> {
+    #[doc(hidden)]
+    pub fn lock(&self, lock: Lock) -> Result<Locked> {
         self.upgrade_if_due()?;
         lock.take(self.store())
     }
@@ -190,7 +191,8 @@ impl Replica {
     }
 
     /// Refuses work that waits for other threads, which may in turn wait for this one's transaction.
-    pub(crate) fn require_no_transaction(&self, work: &str) -> Result<()> {
+    #[doc(hidden)]
+    pub fn require_no_transaction(&self, work: &str) -> Result<()> {
         if self.is_in_transaction() {
             return Err(Error::Invalid(format!("this thread is in a transaction; {work} after it")));
         }

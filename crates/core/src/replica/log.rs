@@ -6,6 +6,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use itertools::{Either, EitherOrBoth, Itertools};
+use larch_history::past::{self, Past};
+use larch_history::saves::SaveInfo;
+use larch_history::{Change, CommitId, HeldCommit, Ledger, MainlineId, Mark, Sight, Summary, Update, held};
+use larch_records::streams::{batches, join};
 use larch_store::Session;
 use larch_tree::KeyRange;
 use serde::{Deserialize, Serialize};
@@ -16,13 +20,7 @@ use super::review::Repeated;
 use super::revision::require_commit;
 use super::timeline::Timeline;
 use super::{Replica, Snapshot, current};
-use crate::history::past::{self, Past};
-use crate::history::saves::SaveInfo;
-use crate::history::{
-    Change, CommitId, HeldCommit, Ledger, MainlineId, Mark, Sight, Summary, Update, held, tables,
-};
-use crate::streams::{batches, join};
-use crate::{Error, Result};
+use crate::{Error, Result, tables};
 
 /// About what a key's writers take in memory.
 const SEARCH_WEIGHT: usize = 1024;
@@ -246,7 +244,8 @@ impl Snapshot {
     }
 
     /// The same, with `None` for each commit that was read and is of another time.
-    pub(crate) fn sift_log(
+    #[doc(hidden)]
+    pub fn sift_log(
         &self,
         times: Range<u64>,
         after: Option<CommitId>,

@@ -1,10 +1,10 @@
 //! Which mainlines came just before a large loss. They are kept, so that data that comes back need not travel again.
 
+use larch_history::Mainline;
 use larch_store::{Batch, Session};
 
-use crate::Result;
-use crate::history::{Mainline, tables};
 use crate::tables::BEFORE_LOSS;
+use crate::{Result, tables};
 
 /// Fewer records than this are quicker to send again than they are worth keeping.
 const FEWEST_LOST: u64 = 1000;

@@ -1,13 +1,13 @@
 //! This replica's mainline and its recent ones. What else follows from a move is in [`advancing`](super::advancing).
 
+use larch_history::{BranchHead, CommitId, HeldCommit, Inbox, KeptLedger, Mainline, Retained};
 use larch_store::{Batch, Session};
 
 use super::Replica;
 use super::arrivals::Order;
 use super::coverage::is_only_about_footings;
-use crate::Result;
-use crate::history::{BranchHead, CommitId, HeldCommit, Inbox, KeptLedger, Mainline, Retained, tables};
 use crate::tables::LAST_NUMBER;
+use crate::{Result, tables};
 
 crate::tables::own_tables!();
 
@@ -82,7 +82,8 @@ pub(super) fn move_to(session: &Session, batch: &mut Batch, new: &Retained) -> R
 
 impl Replica {
     /// Keeps `new`, which was made from `base`, among the recent mainlines.
-    pub(crate) fn retain(
+    #[doc(hidden)]
+    pub fn retain(
         &self,
         session: &Session,
         batch: &mut Batch,
@@ -100,7 +101,8 @@ impl Replica {
     }
 
     /// The tags that keep mainlines from which a write-off took values.
-    pub(crate) fn write_off_tags(&self) -> Result<Vec<String>> {
+    #[doc(hidden)]
+    pub fn write_off_tags(&self) -> Result<Vec<String>> {
         let session = self.session()?;
         tables::TAGS.starting_with(&session, WRITE_OFF_TAG.as_bytes()).map(|item| Ok(item?.0)).collect()
     }

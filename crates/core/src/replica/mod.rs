@@ -3,78 +3,79 @@
 pub(crate) mod abridging;
 pub(crate) mod advancing;
 mod arrears;
-pub(crate) mod arrivals;
-pub(crate) mod attachments;
+pub mod arrivals;
+pub mod attachments;
 pub(crate) mod backup;
 mod beneath;
 mod branch;
-pub(crate) mod commits;
+pub mod commits;
 mod comparison;
-pub(crate) mod conflicts;
-pub(crate) mod copies;
-pub(crate) mod coverage;
+pub mod conflicts;
+pub mod copies;
+pub mod coverage;
 mod cursor;
-pub(crate) mod custody;
+pub mod custody;
 mod dates;
 mod decisions;
 mod default_branch;
-pub(crate) mod deletions;
+pub mod deletions;
 mod duties;
 mod folder;
 mod group;
 mod guard;
 pub(crate) mod head_edit;
-pub(crate) mod heirs;
-pub(crate) mod indexes;
-pub(crate) mod indexing;
-pub(crate) mod inherited_dates;
+pub mod heirs;
+pub mod indexes;
+pub mod indexing;
+pub mod inherited_dates;
 mod key_history;
 pub(crate) mod known_depots;
-pub(crate) mod lapses;
-pub(crate) mod likeness;
+pub mod lapses;
+pub mod likeness;
 pub(crate) mod links;
 mod local_work;
 mod locks;
 mod log;
 mod losses;
 pub(crate) mod mainline;
-pub(crate) mod members;
+pub mod members;
 mod merging;
-pub(crate) mod migration;
+pub mod migration;
 pub(crate) mod namesakes;
-pub(crate) mod old_images;
-pub(crate) mod old_places;
+pub mod old_images;
+pub mod old_places;
 pub(crate) mod open_saves;
 pub(crate) mod overnight;
-pub(crate) mod packing;
-pub(crate) mod policy;
-pub(crate) mod recounts;
+pub mod packing;
+pub mod policy;
+pub mod recounts;
 pub(crate) mod refs;
-pub(crate) mod rescue;
+pub mod rescue;
 mod retention;
-pub(crate) mod review;
+pub mod review;
 mod revision;
-pub(crate) mod room;
+pub mod room;
 pub(crate) mod save_times;
 mod sealing;
 pub(crate) mod settings;
 mod snapshot;
 mod status;
-pub(crate) mod steps;
+pub mod steps;
 pub(crate) mod stints;
-pub(crate) mod succession;
+pub mod stored_key;
+pub mod succession;
 mod superseding;
-pub(crate) mod timeline;
-pub(crate) mod totals;
+pub mod timeline;
+pub mod totals;
 mod transaction;
 mod transfers;
 mod unconfirmed;
 pub(crate) mod underway;
-pub(crate) mod undo;
-pub(crate) mod unmergeable;
+pub mod undo;
+pub mod unmergeable;
 mod upkeep;
 pub(crate) mod wait;
-pub(crate) mod watch;
+pub mod watch;
 
 use std::path::{Path, PathBuf, absolute};
 use std::sync::Arc;
@@ -90,58 +91,49 @@ pub use comparison::Comparison;
 pub use conflicts::{Choice, ConflictFilter, ConflictSummary, StoredConflict};
 pub use coverage::{Access, Scope};
 pub use cursor::{Cursor, Lent};
-pub use custody::MissingCopies;
-pub(crate) use custody::on_two_depots;
-pub use folder::FolderId;
-pub(crate) use folder::require_owner;
-pub(crate) use head_edit::HeadEdit;
+pub use custody::{MissingCopies, on_two_depots};
+pub use folder::{FolderId, require_owner};
+pub use head_edit::HeadEdit;
 pub use key_history::{KeyHistory, KeyWrite, Writes};
-pub(crate) use known_depots::{KnownDepots, SilentAddresses};
+pub use known_depots::{KnownDepots, SilentAddresses};
+pub use larch_history::held;
+use larch_history::{BranchHead, Retained};
+use larch_records::names;
+pub use larch_records::{LocalWork, Unconfirmed};
 use larch_store::{Batch, Options, Session, Store};
 use larch_trust::{FleetId, Identity, Role, SecretKey};
-pub(crate) use links::is_address;
-pub use links::{LinkRate, LinkSettings};
-pub use local_work::LocalWork;
-pub(crate) use locks::{Lock, Locked};
+pub use links::{LinkRate, LinkSettings, is_address};
+pub use locks::{Lock, Locked};
 pub use log::{CommitView, LogEntry};
-pub(crate) use losses::{before_losses, is_large_for};
-pub(crate) use mainline::{LARGEST_STEP, current, first_step, inbox, next_step};
-pub use members::{Member, Membership, Recovered};
-pub(crate) use members::{Recovery, inherit_recovery};
+pub use losses::{before_losses, is_large_for};
+pub use mainline::{LARGEST_STEP, current, first_step, inbox, next_step};
+pub use members::{Member, Membership, Recovered, Recovery, inherit_recovery};
 pub(crate) use merging::{Effect, Guessed};
 pub use merging::{Reverted, Reverting};
-pub(crate) use migration::migrated;
+pub use migration::migrated;
 pub use overnight::Overnight;
 pub(crate) use policy::Policy;
-pub(crate) use retention::{BYTES_PER_EDIT, days};
+pub use retention::{BYTES_PER_EDIT, days};
 pub use review::{
     Division, FieldCounts, HeldWork, Hold, HoldReason, PolicyChange, Rejected, Rejecting, Review,
     ReviewPolicy, TakenBack,
 };
-pub(crate) use revision::{base_for, retained};
+pub use revision::{base_for, retained};
 pub use settings::Settings;
 pub use snapshot::{Conflict, Origin, Snapshot};
 pub use status::{Status, Waiting};
 pub use superseding::Land;
 pub use transaction::Transaction;
-pub(crate) use transfers::{LinkReport, OwnWork, Reporter};
-pub use transfers::{Remaining, Transfers, Whereabouts};
-pub use unconfirmed::Unconfirmed;
-pub(crate) use underway::Underway;
-pub use underway::{Ahead, Holder};
-pub(crate) use undo::Caller;
-pub use undo::Interface;
+pub use transfers::{LinkReport, OwnWork, Remaining, Reporter, Transfers, Whereabouts};
+pub use underway::{Ahead, Holder, Underway};
+pub use undo::{Caller, Interface};
 pub use upkeep::Verified;
-pub use wait::{Goal, Wait};
-pub(crate) use wait::{Receipted, Tickets};
+pub(crate) use wait::Receipted;
+pub use wait::{Goal, Tickets, Wait};
 pub use watch::{Changed, Watch};
 
-pub(crate) use crate::history::held;
-use crate::history::{BranchHead, Retained, plain_record, tables};
 use crate::tables::{IDENTITY, UNFINISHED_BACKUP};
-use crate::{Environment, Error, Result, names, threads};
-
-plain_record!(Identity);
+use crate::{Environment, Error, Result, tables, threads};
 
 /// One copy of a fleet's data, in a directory. Any number of threads and processes may use it at once.
 #[derive(Clone)]
@@ -170,13 +162,10 @@ struct Shared {
 }
 
 impl Replica {
-    /// Founds a fleet, with a new replica in `dir` as its first depot. The fleet's recovery key is written to a
-    /// new file beside `dir`, which [`membership`](Replica::membership) names. Move that off the machine.
     pub fn init(dir: impl AsRef<Path>, name: &str) -> Result<Replica> {
         Replica::init_with_key_beside(&absolute(dir)?, name)
     }
 
-    /// [`init`](Replica::init), on another disk and clock, and with no recovery key.
     pub fn init_in(environment: Environment, dir: &Path, name: &str) -> Result<Replica> {
         threads::require(threads::FOR_LOCAL_WORK)?;
         let key = SecretKey::from_seed((environment.random)());
@@ -200,17 +189,14 @@ impl Replica {
         Ok(replica)
     }
 
-    /// Opens the replica in `dir`, whether or not it is being served. Only the user who owns its files may.
     pub fn open(dir: impl AsRef<Path>) -> Result<Replica> {
         Replica::open_in(Environment::default(), &absolute(dir)?)
     }
 
-    /// [`open`](Replica::open), on another disk and clock.
     pub fn open_in(environment: Environment, dir: &Path) -> Result<Replica> {
         Replica::open_sized(environment, dir, None)
     }
 
-    /// [`open`](Replica::open), with room for this many bytes of decoded nodes. The default is 256 MiB, and 32 on a device.
     pub fn open_with_cache(dir: impl AsRef<Path>, cache_bytes: u64) -> Result<Replica> {
         Replica::open_sized(
             Environment::default(),
@@ -219,8 +205,6 @@ impl Replica {
         )
     }
 
-    /// [`open`](Replica::open), for a caller that will only read. A write to a backup that an earlier release made
-    /// then fails, where it would have upgraded that backup.
     pub fn open_to_read(dir: impl AsRef<Path>) -> Result<Replica> {
         Replica::open_for(true, Environment::default(), &absolute(dir)?, None)
     }
@@ -268,17 +252,13 @@ impl Replica {
         // A replica must open for repair whatever is damaged.
         rescue::unless_damaged(replica.take_back_edits_if_able())?;
         if let Some(lost) = rescue::unless_damaged(replica.lost_edits())?.flatten() {
-            tracing::warn!(target: "larchdb::replica::rescue", "{lost}");
+            tracing::warn!(target: "larch_core::replica::rescue", "{lost}");
         }
         Ok(replica)
     }
 
-    pub(crate) fn assemble(
-        environment: Environment,
-        dir: &Path,
-        store: Store,
-        identity: Identity,
-    ) -> Replica {
+    #[doc(hidden)]
+    pub fn assemble(environment: Environment, dir: &Path, store: Store, identity: Identity) -> Replica {
         let home_branch = names::home_branch(&identity.certificate);
         let roster = members::RosterCache::new(identity.certificate.fleet());
         Replica(Arc::new(Shared {
@@ -300,7 +280,8 @@ impl Replica {
     }
 
     /// Adds the records that make the replica usable, with its home branch at its mainline.
-    pub(crate) fn declare_ready(&self, session: &Session, batch: &mut Batch) -> Result<()> {
+    #[doc(hidden)]
+    pub fn declare_ready(&self, session: &Session, batch: &mut Batch) -> Result<()> {
         let Retained { mainline, .. } = current(session)?;
         IDENTITY.expect_unchanged(batch, session, &())?;
         members::store_identity(batch, &self.0.identity);
@@ -343,11 +324,13 @@ impl Replica {
         Review(self)
     }
 
-    pub(crate) fn duties(&self) -> duties::Duties {
+    #[doc(hidden)]
+    pub fn duties(&self) -> duties::Duties {
         duties::Duties::of(self.role())
     }
 
-    pub(crate) fn is_depot(&self) -> bool {
+    #[doc(hidden)]
+    pub fn is_depot(&self) -> bool {
         self.role() == Role::Depot
     }
 
@@ -356,24 +339,29 @@ impl Replica {
         self.0.identity.certificate.key()
     }
 
-    pub(crate) fn store(&self) -> &Store {
+    #[doc(hidden)]
+    pub fn store(&self) -> &Store {
         &self.0.store
     }
 
-    pub(crate) fn session(&self) -> Result<Session> {
+    #[doc(hidden)]
+    pub fn session(&self) -> Result<Session> {
         Ok(self.0.store.session()?)
     }
 
-    pub(crate) fn environment(&self) -> &Environment {
+    #[doc(hidden)]
+    pub fn environment(&self) -> &Environment {
         &self.0.environment
     }
 
-    pub(crate) fn now(&self) -> u64 {
+    #[doc(hidden)]
+    pub fn now(&self) -> u64 {
         (self.0.environment.clock)()
     }
 
     /// The key, with the newest certificate.
-    pub(crate) fn identity(&self, session: &Session) -> Result<Identity> {
+    #[doc(hidden)]
+    pub fn identity(&self, session: &Session) -> Result<Identity> {
         Ok(IDENTITY.get(session, &())?.unwrap_or_else(|| self.0.identity.clone()))
     }
 }
@@ -385,7 +373,7 @@ fn require_blank(session: &Session, refusal: impl Fn() -> Error) -> Result<()> {
     Ok(())
 }
 
-pub(crate) fn commit_if_any(session: &Session, batch: Batch) -> Result<()> {
+pub fn commit_if_any(session: &Session, batch: Batch) -> Result<()> {
     if batch.is_empty() { Ok(()) } else { Ok(session.commit(batch)?) }
 }
 

@@ -1,13 +1,13 @@
 //! Every replica of Larch 0.1 has life 0, so only the key tells a [copy's](super::copies) commits from those of a
 //! replica that had the name before.
 
+use larch_history::CommitId;
 use larch_store::{Batch, Session};
 use larch_trust::PublicKey;
 
 use super::copies::life;
 use super::{Replica, commit_if_any};
 use crate::Result;
-use crate::history::CommitId;
 use crate::tables::{BRANCHES, BY_NAMESAKE, COMMITS, NEXT_KEY};
 
 crate::tables::own_tables!();
@@ -31,7 +31,8 @@ impl Replica {
     }
 
     /// The commits that will make this van take itself for a copy, unless it hears who signed them.
-    pub(crate) fn perhaps_by_namesake(&self) -> Result<Vec<CommitId>> {
+    #[doc(hidden)]
+    pub fn perhaps_by_namesake(&self) -> Result<Vec<CommitId>> {
         let session = self.session()?;
         let (0, Some(home)) = (life(&session)?, BRANCHES.get(&session, &self.default_branch().into())?)
         else {
@@ -40,7 +41,8 @@ impl Replica {
         Ok(self.commits_elsewhere(&session, &home, 0)?.into_iter().map(|(id, _)| id).collect())
     }
 
-    pub(crate) fn hear_of_signer(&self, id: CommitId, signer: PublicKey) -> Result<()> {
+    #[doc(hidden)]
+    pub fn hear_of_signer(&self, id: CommitId, signer: PublicKey) -> Result<()> {
         let (session, mut batch) = (self.session()?, Batch::default());
         if self.never_had(&session, signer)? {
             BY_NAMESAKE.set(&mut batch, &id, &());

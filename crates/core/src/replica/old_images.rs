@@ -6,15 +6,15 @@
 
 use bytes::Bytes;
 use itertools::Itertools;
+use larch_history::{
+    CommitId, HeldCommit, Ledger, Mark, Purpose, Sameness, Sight, State, Stint, Summary, Update, held,
+    with_edit,
+};
+use larch_records::streams::batches;
 use larch_store::{Batch, Session};
 
 use super::HeadEdit;
 use crate::Result;
-use crate::history::{
-    CommitId, HeldCommit, Ledger, Mark, Purpose, Sameness, Sight, State, Stint, Summary, Update, held,
-    with_edit,
-};
-use crate::streams::batches;
 use crate::tables::{INBOX, OLD_IMAGES, OLD_TWINS};
 
 crate::tables::own_tables!();
@@ -101,7 +101,7 @@ fn note_comparison(session: &Session, batch: &mut Batch, image: CommitId, other:
 
 impl HeadEdit<'_> {
     /// Gives each key that still shows a doubted write of a noted commit the value that it replaced, as another side.
-    pub(crate) fn keep_sides_against_old_images(&mut self) -> Result<()> {
+    pub fn keep_sides_against_old_images(&mut self) -> Result<()> {
         let (session, ledger) = (self.session.clone(), self.head.mainline.ledger);
         // Each commit of a merge uncovers the writes of the one before it.
         for (image, other) in OLD_IMAGES.keys(&session)?.into_iter().rev() {

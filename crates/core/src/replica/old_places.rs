@@ -2,6 +2,8 @@
 //!
 //! Its log then lists them by height. A small fleet's vans forget nothing.
 
+use larch_history::Ledger;
+use larch_records::limits::limits;
 use larch_store::{Batch, Session};
 use larch_tree::Tree;
 use serde::{Deserialize, Serialize};
@@ -9,9 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::arrivals::Order;
 use super::{Lock, Replica, current, days};
 use crate::Result;
-use crate::history::{Ledger, Stored};
-use crate::limits::limits;
-use crate::tables::{ARRIVALS, NEXT_FORGOTTEN, ORDER, ORDERS_ASIDE, UNDATED_UNTIL};
+use crate::tables::{ARRIVALS, NEXT_FORGOTTEN, ORDER, ORDERS_ASIDE, Stored, UNDATED_UNTIL};
 
 const DAYS_REMEMBERED: u32 = 7;
 

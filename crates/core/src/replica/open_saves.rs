@@ -7,15 +7,15 @@
 
 use bytes::Bytes;
 use itertools::Itertools;
+use larch_history::saves::{CarriesSaves, Extent, Heading, Saves, Stretch};
+use larch_history::{BranchHead, Change, HeldCommit, Version};
 use larch_store::{Batch, Session};
 use larch_tree::{KeyRange, Tree};
 use serde::{Deserialize, Serialize};
 
 use super::rescue::unless_damaged;
 use super::{HeadEdit, current};
-use crate::history::saves::{CarriesSaves, Extent, Heading, Saves, Stretch};
-use crate::history::{BranchHead, Change, HeldCommit, Stored, Version};
-use crate::tables::OPEN_SAVES;
+use crate::tables::{OPEN_SAVES, Stored};
 use crate::{Access, Result, Role};
 
 crate::tables::own_tables!();
@@ -122,7 +122,7 @@ impl HeadEdit<'_> {
         let (mut writes, mut count) = (Vec::new(), 0);
         for keys in each {
             let touched =
-                crate::history::saves::touched(session, Change { before: so_far.after, after }, keys)?;
+                larch_history::saves::touched(session, Change { before: so_far.after, after }, keys)?;
             writes.extend(keys.iter().zip(&touched).filter(|it| *it.1).map(|it| (it.0.clone(), count)));
             count += u32::from(touched.contains(&true));
         }

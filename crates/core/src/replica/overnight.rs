@@ -1,12 +1,12 @@
 //! What mainline has gained since the evening. The version of that time is kept, however much the night changes.
 
+use larch_history::{Mainline, MainlineId, Retained};
 use larch_store::{Batch, Session};
 use larch_tree::Hash;
 use serde::{Deserialize, Serialize};
 
 use super::recounts::{self, StepRecounts};
 use super::retained;
-use crate::history::{Mainline, MainlineId, Retained};
 use crate::tables::{LEDGERS, OVERNIGHT, plain_record};
 use crate::{Error, FieldCounts, Result};
 
@@ -35,7 +35,8 @@ pub struct Overnight {
     /// How many of those are deletions.
     pub deleted: u64,
     /// The root of the evening's ledger, which is kept even if its version is not.
-    pub(crate) ledger: Hash,
+    #[doc(hidden)]
+    pub ledger: Hash,
 }
 plain_record!(Overnight);
 

@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 
 use itertools::Itertools;
+use larch_history::HeldCommit;
+use larch_history::packs::{Additions, is_due, next_to_pack};
 use larch_store::{Batch, Session};
 use larch_tree::{Hash, KeyRange, Kind, Tree};
 
@@ -10,8 +12,6 @@ use super::commits::{CommitState, Commits};
 use super::rescue::unless_damaged;
 use super::{Lock, Replica};
 use crate::Result;
-use crate::history::HeldCommit;
-use crate::history::packs::{Additions, is_due, next_to_pack};
 use crate::tables::{PACKING, UNPACKED};
 
 crate::tables::own_tables!();

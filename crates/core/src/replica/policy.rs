@@ -1,5 +1,6 @@
 //! Whether the fleet merges records by field.
 
+use larch_history::Sameness;
 use larch_store::{Batch, Session};
 use larch_trust::{Audience, Kind, Roster, Topic, strictest};
 use serde::{Deserialize, Serialize};
@@ -8,8 +9,7 @@ use super::Replica;
 use super::decisions::{Decider, doubted_values, open_values};
 use super::migration::editions::MergingEdition;
 use crate::Result;
-use crate::history::{Sameness, plain_record};
-use crate::tables::MERGING_POLICY;
+use crate::tables::{MERGING_POLICY, plain_record};
 
 crate::tables::own_tables!();
 

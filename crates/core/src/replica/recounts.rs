@@ -6,13 +6,13 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use itertools::Itertools;
+use larch_history::{CommitId, Correction, EditCounts, Ledger, Summary, Undone};
 use larch_store::{Batch, Session};
 use serde::{Deserialize, Serialize};
 
 use super::arrivals::Order;
 use super::days;
-use crate::history::{CommitId, Correction, EditCounts, Ledger, Summary, Undone, plain_record};
-use crate::tables::RECOUNTS;
+use crate::tables::{RECOUNTS, plain_record};
 use crate::{FieldCounts, Result};
 
 crate::tables::own_tables!();

@@ -1,5 +1,8 @@
 //! Making, listing and deleting branches and tags.
 
+use larch_history::BranchHead;
+use larch_history::imports::Imports;
+use larch_records::names;
 use larch_store::{Batch, Session};
 
 use super::revision::{find_commit, find_mainline};
@@ -7,9 +10,7 @@ use super::save_times::SaveTimes;
 use super::stints::OpenStint;
 use super::watch::passed;
 use super::{Branch, HeadEdit, Lock, Replica, Snapshot, undo};
-use crate::history::imports::Imports;
-use crate::history::{BranchHead, tables};
-use crate::{Error, Result, names};
+use crate::{Error, Result, tables};
 
 crate::tables::own_tables!();
 

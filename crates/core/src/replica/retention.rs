@@ -3,6 +3,8 @@
 use std::cmp::Reverse;
 
 use itertools::Itertools;
+use larch_history::{Retained, exports};
+use larch_records::limits::limits;
 use larch_store::{Batch, Collected, Collection, Leeway, OnProgress, Session};
 
 use super::coverage::Pin;
@@ -11,10 +13,8 @@ use super::room::{Need, Space};
 use super::succession::Succession;
 use super::watch::passed;
 use super::{Lock, Replica, Settings, commit_if_any, current, undo};
-use crate::history::{Retained, exports, tables};
-use crate::limits::limits;
 use crate::tables::{APPLYING, BEFORE_LOSS, HEAD, LASTING, OVERNIGHT};
-use crate::{Error, Result};
+use crate::{Error, Result, tables};
 
 /// About what one scattered edit costs while the version before it is kept: a leaf and its parent.
 pub const BYTES_PER_EDIT: u64 = 6000;
@@ -48,7 +48,8 @@ impl Replica {
     }
 
     /// [`gc`](Replica::gc), when nobody has asked for the room.
-    pub(crate) fn gc_unasked(&self) -> Result<Collected> {
+    #[doc(hidden)]
+    pub fn gc_unasked(&self) -> Result<Collected> {
         self.gc_with(self.usual_leeway()?, None)
     }
 
@@ -89,7 +90,8 @@ impl Replica {
         Ok(kept()? != before)
     }
 
-    pub(crate) fn drop_old_history(&self, is_full: bool) -> Result<()> {
+    #[doc(hidden)]
+    pub fn drop_old_history(&self, is_full: bool) -> Result<()> {
         passed::forget(self)?;
         super::rescue::unless_damaged(self.collect_scans())?;
         let (settings, space) = (self.settings()?, self.room().space()?);

@@ -3,14 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
+use larch_history::{BranchHead, CommitId, Mainline, MainlineId, Slice, Summary, held};
+use larch_records::names;
 use larch_store::Session;
 use larch_tree::KeyRange;
 
 use super::dates::Dated;
 use super::watch::passed;
 use super::{Replica, Snapshot, current, overnight};
-use crate::history::{BranchHead, CommitId, Mainline, MainlineId, Slice, Summary, held, tables};
-use crate::{Error, Result, names};
+use crate::{Error, Result, tables};
 
 const SHORTEST_PREFIX: usize = 4;
 

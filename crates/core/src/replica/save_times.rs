@@ -1,5 +1,6 @@
 //! When a branch's saves were made, so that a commit sealed days later still has their dates.
 
+use larch_history::{Change, CommitId, HeldCommit, Summary, held};
 use larch_store::{Batch, Session};
 use serde::{Deserialize, Serialize};
 
@@ -7,8 +8,7 @@ use super::arrivals::Order;
 use super::rescue::unless_damaged;
 use super::{HeadEdit, days};
 use crate::Result;
-use crate::history::{Change, CommitId, HeldCommit, Summary, held, plain_record};
-use crate::tables::{SAVE_TIMES, SEALED_IN_FLEET};
+use crate::tables::{SAVE_TIMES, SEALED_IN_FLEET, plain_record};
 
 crate::tables::own_tables!();
 

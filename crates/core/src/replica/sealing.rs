@@ -1,12 +1,12 @@
 //! Sealing saves on a full disk, so that they can be sent.
 
 use itertools::Itertools;
+use larch_history::Change;
 use larch_store::{BorrowedRoom, Session};
 
 use super::steps::parcels::{give_way_if_full, is_sparing_downloads};
-use crate::history::{Change, tables};
 use crate::replica::{HeadEdit, Locked};
-use crate::{Replica, Result};
+use crate::{Replica, Result, tables};
 
 /// Writers top the reserve up by less than this.
 const AMPLE_ROOM: u64 = 16 << 20;
@@ -22,7 +22,8 @@ pub(crate) struct RoomToSeal {
 
 impl Replica {
     /// Seals the default branch's saves, under its lock, however little room there is.
-    pub(crate) fn seal_on_full_disk(&self, turn: &Locked) -> Result<()> {
+    #[doc(hidden)]
+    pub fn seal_on_full_disk(&self, turn: &Locked) -> Result<()> {
         self.seal_branch_on_full_disk(turn, self.default_branch())
     }
 

@@ -5,8 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Replica;
 use crate::Result;
-use crate::history::plain_record;
-use crate::tables::SETTINGS;
+use crate::tables::{SETTINGS, plain_record};
 
 crate::tables::own_tables!();
 

@@ -6,6 +6,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use itertools::Itertools;
+use larch_history::provisional::MainlineNews;
+use larch_history::{
+    BranchHead, Change, CommitId, Guesses, MainlineId, ProvisionalKeys, Sides, Sight, State, Update, Version,
+    Withdrawals,
+};
 use larch_store::Session;
 use larch_tree::{Coverage, Hash, KeyRange, Tree};
 
@@ -14,11 +19,6 @@ use super::conflicts::Dating;
 use super::coverage::Bounds;
 use super::rescue::unsure::Unsure;
 use super::watch::resume::Shown;
-use crate::history::provisional::MainlineNews;
-use crate::history::{
-    BranchHead, Change, CommitId, Guesses, MainlineId, ProvisionalKeys, Sides, Sight, State, Update, Version,
-    Withdrawals,
-};
 use crate::{Branch, Result, tables};
 
 /// A version that never changes, whatever is saved or collected meanwhile. It keeps its data on
@@ -109,15 +109,18 @@ impl Snapshot {
         Snapshot { unsure: None, ..self.clone() }
     }
 
-    pub(crate) fn nodes(&self) -> &Session {
+    #[doc(hidden)]
+    pub fn nodes(&self) -> &Session {
         &self.session
     }
 
-    pub(crate) fn head(&self) -> &BranchHead {
+    #[doc(hidden)]
+    pub fn head(&self) -> &BranchHead {
         &self.head
     }
 
-    pub(crate) fn version(&self) -> Version {
+    #[doc(hidden)]
+    pub fn version(&self) -> Version {
         self.head.working
     }
 

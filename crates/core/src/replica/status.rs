@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use larch_history::{BranchHead, Change, CommitId, Inbox, MainlineId, Slice};
 use larch_store::Usage;
 use larch_trust::{FleetId, Role};
 
@@ -11,7 +12,6 @@ use super::{
     current, inbox,
 };
 use crate::Result;
-use crate::history::{BranchHead, Change, CommitId, Inbox, MainlineId, Slice};
 use crate::replica::steps::no_delta::TreeComparisons;
 
 /// A summary of a replica.
@@ -122,7 +122,7 @@ impl Replica {
         senders.retain(|_, name| roster.called(name).any(|member| !member.revoked));
         senders.extend(inbox.iter().map(|entry| (entry.id, self.name().into())));
         let failed: BTreeMap<_, _> = crate::tables::UNMERGEABLE.all(&session).collect::<Result<_>>()?;
-        let put_off = crate::history::Arrears::awaited(&session)?;
+        let put_off = larch_history::Arrears::awaited(&session)?;
         let waiting = waiting.into_iter().filter(|_| self.duties().merges).map(|(held, needs)| {
             let coming = needs.iter().filter_map(|id| Some((*id, senders.get(id)?.clone()))).collect();
             Ok(Waiting {

@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use itertools::Itertools;
+use larch_history::{BranchHead, Change, CommitId, Stint, Version, Word};
 use larch_store::{Batch, Session};
 
 use super::rescue::unless_damaged;
 use crate::Result;
-use crate::history::{BranchHead, Change, CommitId, Stint, Version, Word};
 use crate::tables::{SAVE_TIMES, STINTS, UNMERGED, UNTOLD_WORDS};
 
 crate::tables::own_tables!();

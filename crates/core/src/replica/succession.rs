@@ -1,11 +1,11 @@
 //! The order of a depot's mainlines, and which of them are *ticks*: small merges that a step may pass over.
 
+use larch_history::{Mainline, MainlineId, Retained};
 use larch_store::{Batch, Session};
 use serde::{Deserialize, Serialize};
 
-use crate::Result;
-use crate::history::{Mainline, MainlineId, Retained, tables};
 use crate::tables::{BEFORE_LOSS, NEXT, TICKS};
+use crate::{Result, tables};
 
 crate::tables::own_tables!();
 

@@ -5,16 +5,16 @@ use std::ops::Bound;
 
 use bytes::Bytes;
 use itertools::Itertools;
+use larch_history::past::Past;
+use larch_history::superseded::{
+    Entries, Lineage, Ruling, Succession, is_rather, lineage_key, parent_of, was_also_deleted,
+};
+use larch_history::{Change, Sight, State, Version, Writers, is_on_a_depot};
 use larch_store::Session;
 use larch_tree::{Difference, KeyRange, Tree};
 use rayon::prelude::*;
 
 use super::{Branch, HeadEdit, Snapshot};
-use crate::history::past::Past;
-use crate::history::superseded::{
-    Entries, Lineage, Ruling, Succession, is_rather, lineage_key, parent_of, was_also_deleted,
-};
-use crate::history::{Change, Sight, State, Version, Writers, is_on_a_depot};
 use crate::{Error, Result};
 
 const KEYS_PER_PART: u64 = 1 << 16;

@@ -7,8 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::arrivals::Order;
 use super::lapses;
-use crate::history::plain_record;
-use crate::tables::{ARRIVALS, JOINED_WITH, TIMELINE};
+use crate::tables::{ARRIVALS, JOINED_WITH, TIMELINE, plain_record};
 use crate::{Error, Result};
 
 crate::tables::own_tables!();

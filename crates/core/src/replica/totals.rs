@@ -6,6 +6,9 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use itertools::{Itertools, izip};
+use larch_history::{CommitId, Ledger, Summary};
+use larch_records::encoding::{decode, encode};
+use larch_records::limits::limits;
 use larch_store::{Batch, Session};
 use larch_tree::{Edit, KeyRange, Tree};
 use serde::de::DeserializeOwned;
@@ -14,10 +17,7 @@ use serde::{Deserialize, Serialize};
 use super::arrivals::{Arrival, Order};
 use super::timeline::Timeline;
 use super::{Lock, Replica, current, days};
-use crate::encoding::{decode, encode};
-use crate::history::{CommitId, Ledger, Stored, Summary};
-use crate::limits::limits;
-use crate::tables::{ARRIVALS, TOTALS};
+use crate::tables::{ARRIVALS, Stored, TOTALS};
 use crate::{FieldCounts, Result};
 
 /// Longer than any night.

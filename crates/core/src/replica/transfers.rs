@@ -8,14 +8,14 @@ use std::fs::{File, TryLockError};
 use std::io::Read;
 use std::os::unix::fs::FileExt;
 
+use larch_history::{Change, CommitId, Inbox};
+use larch_records::encoding::{decode_start, encode};
 use larch_store::{ParentOnly, Session};
 use larch_trust::Role;
 use serde::{Deserialize, Serialize};
 
 use super::{Replica, Underway, current, inbox};
-use crate::Result;
-use crate::encoding::{decode_start, encode};
-use crate::history::{Change, CommitId, Inbox, tables};
+use crate::{Result, tables};
 
 const REPORT: &str = "links";
 

@@ -3,14 +3,14 @@
 
 use std::collections::BTreeMap;
 
+use larch_history::{CommitId, Slice};
 use larch_store::{Batch, Session};
 use larch_trust::Role;
 use serde::{Deserialize, Serialize};
 
 use super::current;
-use crate::Result;
-use crate::history::{CommitId, Slice, plain_record, tables};
-use crate::tables::UNDERWAY;
+use crate::tables::{UNDERWAY, plain_record};
+use crate::{Result, tables};
 
 crate::tables::own_tables!();
 

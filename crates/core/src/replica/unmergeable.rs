@@ -1,11 +1,11 @@
 //! Commits that this depot cannot merge, for lack of room or for damage. They wait, so that all others can go on.
 
+use larch_history::{Arrears, HeldCommit, Indexed, Mainline};
 use larch_store::{Batch, Session};
 use serde::{Deserialize, Serialize};
 
 use super::Replica;
 use super::succession::Stride;
-use crate::history::{Arrears, HeldCommit, Indexed, Mainline};
 use crate::tables::{UNMERGEABLE, plain_record};
 use crate::{Error, Result};
 
@@ -39,7 +39,8 @@ impl Unmergeable {
 impl Replica {
     /// [`advance_mainline_with`](Replica::advance_mainline_with), where a step that fails is halved until it merges,
     /// or until its one commit can be set aside, or put off until older history has come.
-    pub(crate) fn advance_or_set_aside(
+    #[doc(hidden)]
+    pub fn advance_or_set_aside(
         &self,
         stride: Stride,
         mut choose: impl FnMut(&Session, Mainline) -> Result<Vec<HeldCommit>>,
@@ -55,7 +56,7 @@ impl Replica {
                 Ok(commits)
             };
             let error = match self.advance_mainline_with(stride, fewer, &mut merge) {
-                Err(error) if !tried.is_empty() && error.may_spare_other_commits() => error,
+                Err(error) if !tried.is_empty() && may_spare_other_commits(&error) => error,
                 outcome => return outcome.map(Advance::Merged),
             };
             // What the try wrote is garbage.
@@ -90,7 +91,8 @@ impl Replica {
     }
 
     /// Lets the next step try again those that are `due`.
-    pub(crate) fn retry_unmergeable(&self, is_due: impl Fn(&Unmergeable) -> bool) -> Result<()> {
+    #[doc(hidden)]
+    pub fn retry_unmergeable(&self, is_due: impl Fn(&Unmergeable) -> bool) -> Result<()> {
         let (session, mut batch, mut is_any) = (self.session()?, Batch::default(), false);
         for item in UNMERGEABLE.all(&session) {
             let (id, record) = item?;
@@ -103,12 +105,10 @@ impl Replica {
     }
 }
 
-impl Error {
-    fn may_spare_other_commits(&self) -> bool {
-        match self {
-            Error::Shared(error) => error.may_spare_other_commits(),
-            Error::MissingChange(_) | Error::HistoryToCome(_) => true,
-            error => error.is_full_disk() || error.is_on_this_disk(),
-        }
+fn may_spare_other_commits(error: &Error) -> bool {
+    match error {
+        Error::Shared(error) => may_spare_other_commits(error),
+        Error::MissingChange(_) | Error::HistoryToCome(_) => true,
+        error => error.is_full_disk() || error.is_on_this_disk(),
     }
 }

@@ -95,15 +95,12 @@ impl Replica {
         !damaged.is_empty() && self.drop_damaged_remains(damaged).unwrap_or(false)
     }
 
-    /// Makes the replica in `dir` open again after it has lost the file `head`, or the end of its log.
-    /// Nothing may have it open. If commits were lost, it is then like one restored from an older copy.
     pub fn salvage(dir: impl AsRef<Path>) -> Result<Salvaged> {
         super::require_owner(dir.as_ref())?;
         crate::threads::require(crate::threads::FOR_LOCAL_WORK)?;
         Replica::salvage_in(Environment::default(), &absolute(dir)?)
     }
 
-    /// [`salvage`](Replica::salvage), on another disk and clock.
     pub fn salvage_in(environment: Environment, dir: &Path) -> Result<Salvaged> {
         let on_loss = |later| {
             let mut batch = copies::becoming_a_copy();

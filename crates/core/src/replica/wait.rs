@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 use std::str::FromStr;
 use std::time::{Duration, Instant};
 
+use larch_history::{CommitId, Mainline, MainlineId};
 use larch_store::Session;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -16,9 +17,8 @@ use serde::{Deserialize, Serialize};
 use super::review::HeardHolds;
 use super::transfers::OwnWork;
 use super::{Replica, Unconfirmed, current, retained};
-use crate::history::{CommitId, Mainline, MainlineId, plain_record, tables};
-use crate::tables::{FUTILE_WAIT, RECEIPTED, TICKETS};
-use crate::{Error, Result};
+use crate::tables::{FUTILE_WAIT, RECEIPTED, TICKETS, plain_record};
+use crate::{Error, Result, tables};
 
 crate::tables::own_tables!();
 
@@ -130,7 +130,7 @@ impl Wait {
 
     /// What would be lost with this disk, now that the wait has ended.
     pub fn unconfirmed(&self) -> Result<Unconfirmed> {
-        let rest = Unconfirmed::read(&self.replica)?;
+        let rest = self.replica.unconfirmed()?;
         Ok(Unconfirmed { has_newer_saves: self.has_newer_work()?, ..rest })
     }
 
@@ -220,7 +220,8 @@ impl Replica {
     /// Closes the tickets up to `ticket`, given a receipt for `delivered` from a depot whose mainline was `depots`.
     /// False if another receipt is needed: the goal is not reached, or the crew has worked on meanwhile.
     /// `owed` has the crew's commits at a moment after the ticket was taken, if those had all its saves.
-    pub(crate) fn close_wait(
+    #[doc(hidden)]
+    pub fn close_wait(
         &self,
         goal: Goal,
         ticket: u64,

@@ -2,20 +2,10 @@
 
 use larch_attachments::{Id, Purge};
 
-use super::{Key, Table, plain_record, schema};
+use super::{Opaque, plain_record, schema};
 use crate::replica::attachments::{Holding, PurgeSums, Summary, Uncommitted, Want};
 
-plain_record!(Holding, Purge, PurgeSums, Summary, Uncommitted, Want, Vec<Id>);
-
-impl Key for Id {
-    fn to_name(&self) -> Vec<u8> {
-        self.0.into()
-    }
-
-    fn from_name(name: &[u8]) -> Option<Id> {
-        name.try_into().ok().map(Id)
-    }
-}
+plain_record!(Holding, PurgeSums, Summary, Uncommitted, Want);
 
 schema! {
     [replica::attachments]
@@ -37,9 +27,9 @@ schema! {
     PURGE_SUMS = "attachments/purge-sums", () => PurgeSums, Derived;
     ATTACHMENT_SUMMARY = "attachments/summary", () => Summary, Derived;
 
-    [bundle::attachments]
+    [above]
     /// On a depot: the last that other depots' bundles brought, or vans' replies asked about. Its own bundles say who has them.
-    ATTACHMENTS_BY_BUNDLE = "attachments/by-bundle", () => Vec<Id>, Derived;
+    ATTACHMENTS_BY_BUNDLE = "attachments/by-bundle", () => Opaque, Derived;
     /// On a depot: some that the last depot to reply lacked. Its next bundle carries them.
-    ATTACHMENTS_TO_HAND_OVER = "attachments/to-hand-over", () => Vec<Id>, Derived;
+    ATTACHMENTS_TO_HAND_OVER = "attachments/to-hand-over", () => Opaque, Derived;
 }

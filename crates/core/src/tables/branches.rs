@@ -1,15 +1,13 @@
 //! Branches by name, with their saves and what can be undone.
 
+use larch_history::{BranchHead, CommitId, FormerStates, Stint, Withdrawals, Word};
 use larch_tree::Hash;
 
-use super::{Table, schema};
-use crate::history::{BranchHead, CommitId, FormerStates, Stint, Withdrawals, Word};
-use crate::replica::migration::{self, TableOwner as Migration};
-use crate::replica::{open_saves, save_times, undo};
+use super::schema;
+use crate::replica::{migration, open_saves, save_times, undo};
 
 schema! {
     [replica::head_edit]
-    BRANCHES = "branch/", String => BranchHead, Checked(HEADS_ASIDE), Rescue;
     /// For each branch that has many pending commits. A record that is stale or missing costs only time.
     FORMER_STATES = "former/", String => FormerStates, Derived, Drop;
     /// For each branch that has pending commits. A record that is stale or missing costs only time.
@@ -63,12 +61,14 @@ schema! {
 }
 
 /// [`MOVES`] as format 1 laid it out, which only migration reads.
-pub const MOVES_OF_FORMAT_1: Table<undo::Place, migration::save_times::Move, Migration> = Table::new("undo/");
+pub const MOVES_OF_FORMAT_1: migration::OwnedTable<undo::Place, migration::save_times::Move> =
+    migration::OwnedTable::named("undo/");
 
 // Tables of Larch 0.2, which migration empties.
 /// The commits of a copy's unsent merges. They are still on its default branch, but out of the inbox.
-pub const DOUBTED_MERGES: Table<CommitId, (), Migration> = Table::new("doubted-merge/");
+pub const DOUBTED_MERGES: migration::OwnedTable<CommitId, ()> =
+    migration::OwnedTable::named("doubted-merge/");
 /// Commits that a disk image made of its old saves, before it knew what it was.
-pub const STALE_COMMITS: Table<CommitId, (), Migration> = Table::new("stale/");
+pub const STALE_COMMITS: migration::OwnedTable<CommitId, ()> = migration::OwnedTable::named("stale/");
 /// Set if the default branch has undone a merge since its last commit.
-pub const UNDID_A_MERGE: Table<(), (), Migration> = Table::new("undid-merge");
+pub const UNDID_A_MERGE: migration::OwnedTable<(), ()> = migration::OwnedTable::named("undid-merge");

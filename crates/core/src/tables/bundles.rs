@@ -1,15 +1,11 @@
 //! What earlier rounds of bundles have shown.
 
-use super::{Table, schema};
-use crate::bundle::BulkBase;
-use crate::history::MainlineId;
+use super::{Opaque, schema};
 
 schema! {
-    [bundle::bulk_base]
+    [above]
     /// The mainline to write bulk commits against, after a recipient has lacked the usual one.
-    BULK_BASE = "bulk-base", () => BulkBase, Derived;
-
-    [bundle::overlay]
+    BULK_BASE = "bulk-base", () => Opaque, Derived;
     /// On a van: the last mainline that an overlay did not fit.
-    MISFIT_AT = "misfit-at", () => MainlineId, Derived;
+    MISFIT_AT = "misfit-at", () => Opaque, Derived;
 }

@@ -2,8 +2,9 @@
 //!
 //! Larch 0.2 may have left a record named `short-for`, which nothing reads.
 
-use super::{Table, schema};
-use crate::history::{CommitId, KeptLedger};
+use larch_history::{CommitId, KeptLedger};
+
+use super::{Opaque, schema};
 use crate::replica::{custody, room, undo};
 
 schema! {
@@ -31,10 +32,6 @@ schema! {
     /// The commits here that have not yet been seen in mainline.
     UNFILED = "unfiled/", CommitId => (), Derived;
 
-    [bundle::offers]
-    /// On a van: where each van stood that has answered its bundles.
-    NEIGHBOURS = "neighbour/", String => crate::bundle::Neighbour, Derived;
-
     [replica::room]
     /// The free bytes that the disk should reach once the copies that were last dropped have been collected.
     ROOM_DUE = "room-due", () => u64, Derived;
@@ -47,4 +44,8 @@ schema! {
     /// That commit, if it has been sent again since, with no answer.
     RESENT_TIP = "resent-tip", () => undo::Tip, Derived;
     BUNDLED_TIP = "bundled-tip", () => undo::Tip, Derived;
+
+    [above]
+    /// On a van: where each van stood that has answered its bundles.
+    NEIGHBOURS = "neighbour/", String => Opaque, Derived;
 }

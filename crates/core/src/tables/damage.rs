@@ -1,20 +1,15 @@
 //! What a rescue has set aside or given up.
 
 use bytes::Bytes;
-use larch_store::Scrub;
+use larch_history::{BranchHead, CommitId, MainlineId, Retained};
 use larch_tree::Hash;
-use larch_trust::{Fact, Identity};
+use larch_trust::Fact;
 
-use super::{Table, schema};
-use crate::exchange::step;
-use crate::history::{BranchHead, CommitId, HeldCommit, MainlineId, Retained};
+use super::{Opaque, schema};
+use crate::replica::steps::step;
 use crate::replica::{arrivals, rescue};
 
 schema! {
-    [replica::unmergeable]
-    /// On a depot: the commits that it has failed to merge, until they are tried again.
-    UNMERGEABLE = "unmergeable/", crate::CommitId => crate::replica::unmergeable::Unmergeable, Derived;
-
     [replica::rescue]
     /// Where saves were given up to damage, until someone has been told.
     LOST = "lost/", String => rescue::Lost, Standing;
@@ -26,18 +21,10 @@ schema! {
     EDITS_ASIDE = "aside/edits/", Hash => rescue::set_aside::Edits, Aside;
     /// The ids of those that have not come back. These stay for good, since a backup may still have the edits.
     LOSSES = "edits-lost/", Hash => (), Standing;
-    /// Commits that could not be read, and that no branch needs. Here `arrived` is when each was set aside.
-    COMMITS_ASIDE = "aside/commit/", CommitId => HeldCommit, Aside;
-    /// Those of them that were bound for mainline.
-    INBOX_ASIDE = "aside/inbox/", CommitId => (), Aside;
-    /// Branches as salvage found them after a commit that was lost, until they have been taken back.
-    HEADS_ASIDE = "aside/head/", String => BranchHead, Aside;
     /// The same for `TAGS`, and the four below for `MAINLINE`, `HEAD`, `FACTS` and `IDENTITY`.
     TAGS_ASIDE = "aside/tag/", String => BranchHead, Aside;
-    MAINLINE_ASIDE = "aside/mainline", () => Retained, Aside;
     HEAD_STEP_ASIDE = "aside/step", () => step::Step, Aside;
     FACTS_ASIDE = "aside/fact/", u64 => Fact, Aside;
-    IDENTITY_ASIDE = "aside/identity", () => Identity, Aside;
     /// Purges that salvage found there.
     PURGES_ASIDE = "aside/purge/", larch_attachments::Id => larch_attachments::Purge, Aside;
     /// By the name of a record that waits for its reads to succeed. The store knows this prefix.
@@ -53,11 +40,11 @@ schema! {
     /// Commits whose edits are in others too, and that are withdrawn once the default branch has them.
     REPLACED = "replaced/", CommitId => rescue::Replaced, Standing, SetAside;
 
-    [tables::Unowned]
+    [unowned]
     /// Orders of commits that could not be read, by the last arrival in each.
     ORDERS_ASIDE = "aside/order/", u64 => arrivals::Order, Aside;
 
-    [exchange::scrub]
+    [above]
     /// How far the search for damage has got.
-    SCRUB = "scrub", () => Scrub, Derived;
+    SCRUB = "scrub", () => Opaque, Derived;
 }

@@ -1,16 +1,13 @@
 //! Partial replicas, and what a full one keeps for them.
 
+use larch_history::{CommitId, KeptLedger};
 use larch_tree::Hash;
 
-use super::{Table, schema};
-use crate::history::imports::HeardImports;
-use crate::history::{CommitId, KeptLedger};
-use crate::replica::coverage::{Access, Hitch, Pin, Sought, StandIn, SureSight, TwinEntry, Wanted};
+use super::{Opaque, schema};
+use crate::replica::coverage::{Access, Hitch, Pin, Sought, StandIn, SureSight, TwinEntry};
 
 schema! {
     [replica::coverage]
-    /// The ranges that this replica is to hold. Only a device has it, from the start of its clone.
-    SCOPE = "scope", () => Wanted, DeviceStanding;
     /// On a restored device: its commits that a slice listed and its server could not give, with its ledger before that.
     UNRETURNED = "unreturned/", CommitId => KeptLedger, DeviceDerived, Drop;
     /// On a device that is to become a full van.
@@ -32,19 +29,13 @@ schema! {
     /// On a depot: what devices have said of their commits that wait here for a ledger.
     SURE_SIGHTS = "sure-sight/", CommitId => SureSight, Derived;
 
-    [history::imports]
-    /// On a device: what other members' commits say of the files that they imported.
-    HEARD_IMPORTS = "heard-imports/", CommitId => HeardImports, DeviceStanding;
-
-    [sync::device]
-    /// On a device: the last wait to be current that it cannot end, since it reaches only a van.
-    FUTILE_WAIT = "futile-wait", () => u64, DeviceDerived;
-
-    [bundle::ledgers]
-    /// On a depot: those that another depot's last bundle asked for, by its name.
-    ASKED_LEDGERS = "asked-ledgers/", String => crate::bundle::ledgers::Asked, Derived;
-
     [replica::members]
     /// Of the invitations that have any, by the hash of their secret.
     INVITED_LIMITS = "invited-limits/", Hash => Access, Grant;
+
+    [above]
+    /// On a device: the last wait to be current that it cannot end, since it reaches only a van.
+    FUTILE_WAIT = "futile-wait", () => u64, DeviceDerived;
+    /// On a depot: those that another depot's last bundle asked for, by its name.
+    ASKED_LEDGERS = "asked-ledgers/", String => Opaque, Derived;
 }

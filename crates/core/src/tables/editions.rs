@@ -1,7 +1,8 @@
 //! The numbered policies of earlier releases. The upgrade turns them into decisions, and empties all but the first two.
 
-use super::{Table, schema};
-use crate::history::CommitId;
+use larch_history::CommitId;
+
+use super::schema;
 use crate::replica::ReviewPolicy;
 use crate::replica::migration::editions::{MergingEdition, ReviewEdition, SignedMergingEdition};
 

@@ -1,6 +1,6 @@
 //! Indexes of places and fields. They are local, and never travel.
 
-use super::{Table, schema};
+use super::schema;
 use crate::replica::indexes::{Built, Wanted};
 
 schema! {

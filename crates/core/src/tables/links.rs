@@ -1,7 +1,6 @@
 //! Links, and what they have seen of other members.
 
-use super::{Table, schema};
-use crate::exchange::sightings;
+use super::{Opaque, schema};
 use crate::replica::{KnownDepots, LinkSettings, Receipted, Tickets, Underway};
 
 schema! {
@@ -27,25 +26,23 @@ schema! {
     /// What the last receipt for a wait covered.
     RECEIPTED = "receipted-commits", () => Receipted, Derived;
 
-    [exchange::sightings]
+    [above]
     /// How each member stood when it was last linked.
-    SIGHTINGS = "sighting/", String => sightings::Sighting, Derived;
+    SIGHTINGS = "sighting/", String => Opaque, Derived;
     /// Changes with every write of those, so that a server reads them again only after another process has written.
-    SIGHTINGS_EDITION = "sightings-edition", () => larch_tree::Hash, Derived;
+    SIGHTINGS_EDITION = "sightings-edition", () => Opaque, Derived;
     /// On a depot: what each member last offered, so that a cut upload is remembered.
-    OFFERED = "last-offers/", String => sightings::Offered, Derived;
+    OFFERED = "last-offers/", String => Opaque, Derived;
     /// On a depot: each van's last bundle, which may show that those offers are gone.
-    BUNDLED = "last-bundle/", String => sightings::Bundled, Derived;
+    BUNDLED = "last-bundle/", String => Opaque, Derived;
     /// On a depot: when it last applied a bundle of each van's.
-    BUNDLE_TIMES = "last-bundle-time/", String => sightings::BundleTime, Derived;
+    BUNDLE_TIMES = "last-bundle-time/", String => Opaque, Derived;
     /// The version of Larch that each member ran when it was last linked.
-    VERSIONS = "last-version/", String => sightings::LarchVersion, Derived;
+    VERSIONS = "last-version/", String => Opaque, Derived;
     /// The members that were devices when they were last linked.
     SEEN_AS_DEVICES = "last-was-device/", String => (), Derived;
-
-    [exchange::calls]
     /// On a depot: each member's last call to each depot, by the depot's name, a space and the member's.
-    CALL_REPORTS = "call-report/", String => crate::exchange::calls::CallReport, Derived;
+    CALL_REPORTS = "call-report/", String => Opaque, Derived;
     /// How far each depot's reports are known.
-    REPORTERS = "call-reporter/", String => crate::exchange::calls::Reporter, Derived;
+    REPORTERS = "call-reporter/", String => Opaque, Derived;
 }

@@ -1,23 +1,13 @@
 //! Mainlines, their ledgers, and the order and index of their commits.
 
+use larch_history::{MainlineId, Pair};
 use larch_tree::Hash;
 
-use super::{Table, schema};
-use crate::history::index::{Tier, TierMerge};
-use crate::history::{
-    CommitId, ForksIndexed, KeptLedger, KeptLedgers, MainlineId, Pair, Retained, Run, SlimJoins,
-};
+use super::schema;
 use crate::replica::{arrivals, heirs, inherited_dates, old_places, overnight, timeline, totals};
 
-/// Ledgers by root. They outlive their mainlines, because late commits name them.
-pub const LEDGERS: KeptLedgers = KeptLedgers { whole: WHOLE_LEDGERS };
-
 schema! {
-    [tables::Unowned]
-    /// The replica's current mainline.
-    MAINLINE = "mainline", () => Retained, Checked(MAINLINE_ASIDE), Fetch;
-    /// Recent mainlines, the current one included.
-    RETAINED = "retained/", MainlineId => Retained, Derived, SetAside;
+    [unowned]
     /// Mainlines that are kept because the next one lost much, and when each was replaced.
     BEFORE_LOSS = "before-loss/", MainlineId => u64, Derived;
     /// What mainline has gained since the last night began.
@@ -36,11 +26,6 @@ schema! {
     NEXT_FORGOTTEN = "next-forgotten", () => old_places::Milestone, Derived, Drop;
     /// No commit that has lost its place there came later than this.
     UNDATED_UNTIL = "undated-until", () => u64, Derived;
-    /// Read them through [`LEDGERS`].
-    WHOLE_LEDGERS = "ledger/", Hash => KeptLedger, Derived, Drop;
-    /// A depot's index of who wrote each key, under the complement of the mainline's number so
-    /// that the newest comes first.
-    RUNS = "run/", u64 => Run, Derived, Drop;
 
     [replica::lapses]
     /// On a disk image that has found what it is, but not yet which time it lost.
@@ -69,30 +54,6 @@ schema! {
     COPIED_ARRIVALS = "copied-arrival/", u64 => inherited_dates::ArrivalRecord, Derived;
     /// During a depot's clone: which commits those brought, so far.
     COPIED_PLACES = "copied-places", () => inherited_dates::CopiedPlaces, Derived, Drop;
-
-    [history::index]
-    /// The same for the commits that Larch 0.2 cloned a depot with, under the first of each run.
-    CLONED_RUNS = "cloned-run/", CommitId => Run, Derived, Drop;
-    /// The index of older commits, under the root of the ledger that each tier starts from.
-    TIERS = "tier/", Hash => Tier, Derived, Drop;
-    /// Tiers that are being made from several.
-    TIER_MERGES = "tier-merge/", Hash => TierMerge, Derived, Drop;
-
-    [replica::advancing]
-    /// What each write added to a wide conflict. A record that is missing costs only time.
-    SLIM_JOINS = "slim-joins", () => SlimJoins, Derived, Drop;
-
-    [history::forks]
-    /// On a depot: each commit that another gives a word on, with that other.
-    DOUBTERS = "doubter/", Pair => (), Derived;
-    /// The same pairs the other way round.
-    SUSPECTS = "suspect/", Pair => (), Derived;
-    /// The commits that share a stint, under a name for it.
-    TWINS = "twins/", (Hash, CommitId) => (), Derived;
-    /// The same, by commit.
-    TWIN_NAMES = "twin-name/", CommitId => Hash, Derived;
-    /// The ledger for which those four are complete. A record that is stale or missing costs only time.
-    FORKS_INDEXED = "forks-indexed", () => ForksIndexed, Derived;
 
     [replica::old_images]
     /// On a depot: a merged commit, and one of the same saves that a disk image on Larch 0.2 may have made.

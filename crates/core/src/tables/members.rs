@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use larch_tree::Hash;
 use larch_trust::{Fact, FactId};
 
-use super::{Table, schema};
+use super::schema;
 use crate::replica::members::{
     doubted, invitations, keepsake, limits, membership, recovery, revocation_record,
 };
@@ -48,5 +48,5 @@ schema! {
 
     [replica::namesakes]
     /// On a van of Larch 0.1: merged commits that the van which it replaced has signed.
-    BY_NAMESAKE = "by-namesake/", crate::history::CommitId => (), Derived;
+    BY_NAMESAKE = "by-namesake/", larch_history::CommitId => (), Derived;
 }

@@ -17,13 +17,14 @@ mod indexes;
 mod links;
 mod mainline;
 mod members;
-mod nature;
+mod of_history;
 mod packs;
 mod replaced_saves;
 mod replica;
 mod review;
 mod steps;
-mod table;
+
+pub use larch_history::tables::*;
 
 pub use self::attachments::*;
 pub use self::branches::*;
@@ -38,47 +39,18 @@ pub use self::indexes::*;
 pub use self::links::*;
 pub use self::mainline::*;
 pub use self::members::*;
-use self::nature::Nature;
+pub use self::of_history::{
+    BRANCHES, BULK, COMMITS_ASIDE, FOOTINGS, HEADS_ASIDE, HOLDS, IDENTITY, IDENTITY_ASIDE, INBOX,
+    INBOX_ASIDE, MAINLINE, MAINLINE_ASIDE, PACKING, RETAINED, SCOPE, SLIM_JOINS, UNMERGEABLE, UNPACKED,
+};
 pub use self::packs::*;
 pub use self::replaced_saves::*;
 pub use self::replica::*;
 pub use self::review::*;
 pub use self::steps::*;
-pub use self::table::{Key, Stored, Table, Writable};
-pub(crate) use self::table::{own_tables, plain_record};
 
-/// What becomes of a record with a damaged tree, once no peer has mended it. Tables that hold no trees need no
-/// policy, since the store keeps the records themselves twice.
-#[derive(Clone, Copy, PartialEq)]
-pub enum IfDamaged {
-    /// It stays, and is reported until some peer has the node. This is the default.
-    Fetch,
-    /// What can be read of it is kept, and the rest is made again or set aside: see [`rescue`].
-    Rescue,
-    /// Work could not go on past it, so it moves to a table under `aside/`.
-    SetAside,
-    /// If a read failed it stays, and only work that needs it fails. If a checksum failed it is removed.
-    Wait,
-    /// It is removed. It holds nothing of its own, so that costs only time.
-    Drop,
-}
-
-impl IfDamaged {
-    /// Whether the replica can do without the record.
-    pub fn is_spare(self) -> bool {
-        !matches!(self, IfDamaged::Fetch | IfDamaged::Rescue)
-    }
-}
-
-/// What the schema says of one table.
-#[derive(Clone, Copy)]
-struct Declared {
-    name: &'static str,
-    nature: Nature,
-    if_damaged: IfDamaged,
-}
-
-const AREAS: &[&[Declared]] = &[
+pub const TABLES: &[&[Declared]] = &[
+    larch_history::tables::TABLES,
     attachments::TABLES,
     branches::TABLES,
     bundles::TABLES,
@@ -110,7 +82,7 @@ pub const LASTING: &[&str] = &[
 ];
 
 fn tables() -> impl Iterator<Item = Declared> + Clone {
-    AREAS.iter().copied().flatten().copied()
+    TABLES.iter().copied().flatten().copied()
 }
 
 fn table_of(record: &[u8]) -> Option<Declared> {
@@ -137,34 +109,16 @@ pub fn forget_device(session: &larch_store::Session, batch: &mut larch_store::Ba
     Ok(())
 }
 
-/// A line `[module]` names the owner of the tables below it, which says [`own_tables!`].
-///
-/// Each other line is `TABLE = "name", Key => Value, Nature;`. A table that holds trees may add its [`IfDamaged`].
-macro_rules! schema {
-    (@policy) => { super::IfDamaged::Fetch };
-    (@policy $policy:ident) => { super::IfDamaged::$policy };
-    (@owner [tables::Unowned]) => { super::Writable };
-    (@owner [$($module:ident)::+]) => { crate::$($module)::+::TableOwner };
-    ($([$($module:ident)::+] $(
-        $(#[$doc:meta])*
-        $table:ident = $name:literal, $key:ty => $value:ty, $nature:ident $(($aside:ident))? $(, $policy:ident)?;
-    )+)+) => {
-        $(schema!(@tables [$($module)::+] $($(#[$doc])* $table = $name, $key => $value;)+);)+
-        pub(super) const TABLES: &[super::Declared] = &[$($(super::Declared {
-            name: $name,
-            nature: super::Nature::$nature $((super::$aside.prefix()))?.for_table($name),
-            if_damaged: schema!(@policy $($policy)?),
-        }),+),+];
-    };
-    (@tables $owner:tt $($(#[$doc:meta])* $table:ident = $name:literal, $key:ty => $value:ty;)+) => {
-        $($(#[$doc])* pub const $table: Table<$key, $value, schema!(@owner $owner)> = Table::new($name);)+
-    };
-}
-use schema;
-
 #[test]
 fn no_table_shows_the_records_of_another() {
     for (name, other) in itertools::Itertools::tuple_combinations(tables().map(|table| table.name)) {
         assert!(!name.starts_with(other) && !other.starts_with(name), "{name} and {other}");
     }
+}
+
+#[test]
+fn a_restore_knows_every_grant() {
+    let grants = tables().filter(|it| it.nature == Nature::Grant).map(|it| it.name);
+    let voided = [INVITED_LIMITS.prefix(), INVITATIONS.prefix(), INVITED_SOURCE.prefix()];
+    assert!(grants.eq(voided), "void the new one in `distrust_restored_state`, and list it here");
 }

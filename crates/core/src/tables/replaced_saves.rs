@@ -1,7 +1,8 @@
 //! What a van kept beside its slips before commits carried their saves. The upgrade empties them all.
 
-use super::{Table, schema};
-use crate::history::CommitId;
+use larch_history::CommitId;
+
+use super::schema;
 use crate::replica::migration::replaced_saves::{KeptSaves, Layers};
 
 schema! {

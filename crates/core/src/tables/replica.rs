@@ -1,17 +1,11 @@
 //! This replica: who it is, its settings, and how it joins.
 
 use larch_tree::Hash;
-use larch_trust::Identity;
 
-use super::{Table, schema};
-use crate::exchange::{joining, step};
+use super::{Opaque, schema};
 use crate::replica::{Policy, Settings, copies};
 
 schema! {
-    [replica::members]
-    /// Written last by `init` and `clone`, so a replica without it answers no reads.
-    IDENTITY = "identity", () => Identity, Checked(IDENTITY_ASIDE);
-
     [replica::backup]
     /// In a backup, until it has been verified. It does not open meanwhile.
     UNFINISHED_BACKUP = "unfinished-backup", () => (), Derived;
@@ -44,15 +38,15 @@ schema! {
     /// Whether records merge by field, by the decisions among the facts.
     MERGING_POLICY = "merging-in-force", () => Policy, Standing;
 
-    [exchange::joining]
+    [above]
     /// The key of a clone that is under way.
-    JOINING = "joining", () => joining::Joining, Derived;
+    JOINING = "joining", () => Opaque, Derived;
     /// A mainline of this fleet for a clone to start from.
-    SEED = "seed", () => joining::Seed, Derived, Drop;
+    SEED = "seed", () => Opaque, Derived, Drop;
     /// A depot's word for that mainline.
-    SEED_STEP = "vouched-seed", () => step::Step, Derived;
+    SEED_STEP = "vouched-seed", () => Opaque, Derived;
     /// A digest of the invitation that a finished clone used.
     JOINED_WITH = "joined-with", () => Hash, Derived;
     /// The key that is replacing this replica's.
-    NEXT_KEY = "rekeying", () => joining::NextKey, Standing;
+    NEXT_KEY = "rekeying", () => Opaque, Standing;
 }

@@ -1,9 +1,9 @@
 //! Review before mainline. Which commits are held is part of their state, in [`commits`](super::commits).
 
 use bytes::Bytes;
+use larch_history::CommitId;
 
-use super::{Table, schema};
-use crate::history::CommitId;
+use super::schema;
 use crate::replica::review::{Days, FreshStarts, HeardHolds, Notices, ReviewPolicy, Vouched};
 
 schema! {

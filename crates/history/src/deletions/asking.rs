@@ -6,17 +6,16 @@
 use std::collections::BTreeMap;
 
 use itertools::Itertools;
+use larch_records::encoding::encode;
 use larch_store::{Batch, Session};
 use larch_tree::{Coverage, Edit, Hash, KeyRange, Tree};
 use serde::{Deserialize, Serialize};
 
 use super::list::{KeyList, MOST_LIST_BYTES, MOST_LISTED, deleted_keys};
 use super::{Deleted, Deletions, Learnt, with_keys};
-use crate::encoding::encode;
-use crate::history::past::Past;
-use crate::history::{Change, CommitId, Ledger, Mainline, MainlineId, Sight};
+use crate::past::Past;
 use crate::tables::{DELETIONS, LEDGERS, RETAINED};
-use crate::{Error, Result};
+use crate::{Change, CommitId, Error, Ledger, Mainline, MainlineId, Result, Sight};
 
 const MOST_ASKED: usize = 1000;
 

@@ -2,13 +2,12 @@
 
 use bytes::Bytes;
 use itertools::Itertools;
+use larch_records::encoding::{decode, encode};
 use larch_store::Session;
 use larch_tree::{Coverage, KeyRange};
 use serde::{Deserialize, Serialize};
 
-use crate::encoding::{decode, encode};
-use crate::history::{Change, CommitId, Summary};
-use crate::{MAX_KEY, Result};
+use crate::{Change, CommitId, MAX_KEY, Result, Summary};
 
 /// A wipe costs a link almost nothing, and a list of all its keys could take the night.
 pub const MOST_LISTED: usize = 100_000;

@@ -11,6 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use itertools::Itertools;
+use larch_records::encoding::{decode, encode};
 use larch_store::{Batch, Session};
 use larch_tree::{Coverage, Edit, KeyRange, Tree};
 use serde::{Deserialize, Serialize};
@@ -21,7 +22,6 @@ use self::list::{KeyList, MOST_LISTED};
 pub use self::slices::{DeletionNews, SliceDeletions};
 use super::{CommitId, Ledger, Stored, Summary};
 use crate::Result;
-use crate::encoding::{decode, encode};
 use crate::tables::{COMMITS, DELETIONS};
 
 crate::tables::own_tables!();

@@ -9,9 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use super::list::deleted_keys;
 use super::{Deletions, KeyList, KnownDeletions, MOST_LISTED, with_keys};
-use crate::Result;
-use crate::history::{CommitId, Ledger, Stored, Summary};
-use crate::tables::{COMMITS, SLICE_DELETIONS};
+use crate::tables::{COMMITS, SLICE_DELETIONS, Stored};
+use crate::{CommitId, Ledger, Result, Summary};
 
 /// What a device has been told.
 #[derive(Clone, Default, Serialize, Deserialize)]

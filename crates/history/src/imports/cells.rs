@@ -6,14 +6,13 @@
 use bytes::Bytes;
 use itertools::Itertools;
 use larch_formats::fit::Receipt;
+use larch_records::encoding::decode;
+use larch_records::streams::batches;
 use larch_store::Session;
 use larch_tree::Tree;
 
-use crate::encoding::decode;
-use crate::history::{BranchHead, Update};
-use crate::streams::batches;
 use crate::tables::IMPORTS;
-use crate::{Error, Result};
+use crate::{BranchHead, Error, Result, Update};
 
 /// The receipts of every branch, since a merge or a cherry-pick can bring its work to any other.
 pub struct ImportedCells<'a> {

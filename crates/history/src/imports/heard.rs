@@ -3,10 +3,9 @@
 use larch_store::{Batch, Session};
 use serde::{Deserialize, Serialize};
 
-use crate::Result;
-use crate::history::imports::Notice;
-use crate::history::{CommitId, Ledger, Slice, plain_record};
-use crate::tables::HEARD_IMPORTS;
+use crate::imports::Notice;
+use crate::tables::{HEARD_IMPORTS, plain_record};
+use crate::{CommitId, Ledger, Result, Slice};
 
 plain_record!(HeardImports);
 

@@ -15,13 +15,13 @@ pub use heard::HeardImports;
 use itertools::Itertools;
 use larch_formats::ExportId;
 use larch_formats::fit::Receipt;
+use larch_records::encoding::decode;
 use larch_store::{Batch, Session};
 use larch_tree::{Edit, KeyRange, Tree};
 pub use notices::{Named, Notice, Waiting};
 use serde::{Deserialize, Serialize};
 
 use crate::Result;
-use crate::encoding::decode;
 use crate::tables::{BRANCHES, IMPORTS, NOTICES, Stored};
 
 crate::tables::own_tables!();

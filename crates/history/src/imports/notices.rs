@@ -8,14 +8,14 @@ use std::fmt::Display;
 
 use itertools::{Either, Itertools};
 use larch_formats::{ExportId, short_hash};
+use larch_records::encoding::{decode_start, encode};
 use larch_store::Session;
 use larch_tree::{KeyRange, Tree};
 use serde::{Deserialize, Serialize};
 
 use super::sketch::{MOST_FILTERED, Sketch};
-use crate::Result;
-use crate::encoding::{decode_start, encode};
-use crate::history::{Summary, plain_record};
+use crate::tables::plain_record;
+use crate::{Result, Summary};
 
 /// Every van receives and keeps each notice, so one for more keys has only a sketch of them.
 const MOST_KEYS: u64 = 64;
@@ -109,7 +109,7 @@ impl Notice {
         Notice::all_in(summary).next().is_some()
     }
 
-    /// Those that a commit carries. Any other word is [of its deletions](crate::history::deletions), or of a later release.
+    /// Those that a commit carries. Any other word is [of its deletions](crate::deletions), or of a later release.
     pub fn all_in(summary: &Summary) -> impl Iterator<Item = Notice> {
         let words = summary.imports.iter().flat_map(|text| text.split(' '));
         words.filter_map(|word| Notice::from_bytes(&hex::decode(word).ok()?))

@@ -4,9 +4,8 @@ use std::collections::BTreeSet;
 
 use itertools::Itertools;
 
-use crate::Result;
-use crate::history::sight::Listing;
-use crate::history::{CommitId, Ledger, Sight};
+use crate::sight::Listing;
+use crate::{CommitId, Ledger, Result, Sight};
 
 /// The `listed` commits, and those that `merged` has merged and any of the `old` ledgers has not.
 #[derive(Clone, Default)]

@@ -4,17 +4,16 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use itertools::{Either, Itertools};
+use larch_records::limits::limits;
 use larch_store::{Batch, Session};
 use larch_tree::Edit;
 
 use super::lists::{By, WITH_A_PURPOSE, short};
 use super::{Tier, Tiers};
-use crate::Result;
-use crate::history::packs::{Outline, read_each};
-use crate::history::writes::batches_of_writes;
-use crate::history::{CommitId, HeldCommit, Ledger, Purpose};
-use crate::limits::limits;
+use crate::packs::{Outline, read_each};
 use crate::tables::{CLONED_RUNS, MAINLINE, RETAINED, RUNS, TIERS};
+use crate::writes::batches_of_writes;
+use crate::{CommitId, HeldCommit, Ledger, Purpose, Result};
 
 /// A search pays about as much for one more run as for listing this many commits.
 const COMMITS_PER_RUN: u64 = 16;

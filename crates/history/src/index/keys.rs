@@ -5,8 +5,7 @@ use itertools::Itertools;
 use larch_tree::KeyRange;
 
 use super::CommitSet;
-use crate::Result;
-use crate::history::{CommitId, Ledger, Sight, held};
+use crate::{CommitId, Ledger, Result, Sight, held};
 
 /// Reading one commit costs about as much as passing over this many keys of a tier.
 const KEYS_PER_COMMIT: u64 = 256;

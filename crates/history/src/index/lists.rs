@@ -4,11 +4,10 @@ use std::ops::Bound;
 
 use bytes::Bytes;
 use itertools::Itertools;
+use larch_records::limits::limits;
 use larch_tree::{Edit, Hash, KeyRange, Nodes, Tree};
 
-use crate::Result;
-use crate::history::CommitId;
-use crate::limits::limits;
+use crate::{CommitId, Result};
 
 /// The start of a commit's id: its height, and three bytes of its hash. The tier's ledger has the rest.
 pub type ShortId = [u8; 7];

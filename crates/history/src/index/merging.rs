@@ -5,6 +5,8 @@ use std::ops::Bound;
 
 use bytes::Bytes;
 use itertools::Itertools;
+use larch_records::encoding::digest;
+use larch_records::limits::limits;
 use larch_store::{Batch, Session};
 use larch_tree::{Edit, Hash, KeyRange, Tree};
 use serde::{Deserialize, Serialize};
@@ -12,10 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::lists::By;
 use super::{Tier, Tiers};
 use crate::Result;
-use crate::encoding::digest;
-use crate::history::Stored;
-use crate::limits::limits;
-use crate::tables::{TIER_MERGES, TIERS};
+use crate::tables::{Stored, TIER_MERGES, TIERS};
 
 /// Tiers of one size are merged when there are so many.
 const FAN_IN: u64 = 4;

@@ -8,9 +8,9 @@ use larch_store::Session;
 use larch_tree::{Edit, KeyRange, Nodes, Tree};
 use serde::{Deserialize, Serialize};
 
-use crate::history::writes::Write;
-use crate::history::{CommitId, Stored, tables};
-use crate::{Error, Result};
+use crate::tables::Stored;
+use crate::writes::Write;
+use crate::{CommitId, Error, Result, tables};
 
 /// So many fit in an entry of a leaf.
 const WRITES_PER_PAGE: usize = 256;
@@ -31,14 +31,14 @@ impl Stored for Run {
     }
 }
 
-pub(in crate::history) type Fingerprint = [u8; 4];
+pub(crate) type Fingerprint = [u8; 4];
 
-pub(in crate::history) fn fingerprint(key: &[u8]) -> Fingerprint {
+pub(crate) fn fingerprint(key: &[u8]) -> Fingerprint {
     (xxhash_rust::xxh3::xxh3_64(key) as u32).to_le_bytes()
 }
 
 impl Run {
-    pub(in crate::history) fn new(commits: Vec<CommitId>) -> Run {
+    pub(crate) fn new(commits: Vec<CommitId>) -> Run {
         Run { commits, pages: Tree::EMPTY }
     }
 
@@ -58,8 +58,8 @@ impl Run {
         self.commits.len().next_power_of_two().ilog2().div_ceil(8) as usize
     }
 
-    /// The pages for a [`Part`](crate::history::writes::Part).
-    pub(in crate::history) fn pages_of(&self, mut writes: &[Write]) -> Vec<Edit> {
+    /// The pages for a [`Part`](crate::writes::Part).
+    pub(crate) fn pages_of(&self, mut writes: &[Write]) -> Vec<Edit> {
         let (mut pages, width) = (Vec::new(), self.position_width());
         while let Some(last) = writes.iter().take(WRITES_PER_PAGE).next_back() {
             let page;
@@ -71,11 +71,7 @@ impl Run {
         pages
     }
 
-    pub(in crate::history) fn extend(
-        &mut self,
-        nodes: &dyn Nodes,
-        pages: impl Iterator<Item = Edit>,
-    ) -> Result<()> {
+    pub(crate) fn extend(&mut self, nodes: &dyn Nodes, pages: impl Iterator<Item = Edit>) -> Result<()> {
         self.pages = self.pages.apply(nodes, pages.map(Ok))?;
         Ok(())
     }

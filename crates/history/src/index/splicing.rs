@@ -5,9 +5,8 @@ use std::collections::VecDeque;
 use larch_store::{Batch, Session};
 
 use super::{Tier, Tiers};
-use crate::Result;
-use crate::history::Ledger;
 use crate::tables::TIERS;
+use crate::{Ledger, Result};
 
 /// A chain of tiers that has two sources.
 pub struct Splice {

@@ -4,16 +4,16 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use itertools::Itertools;
+use larch_records::work;
 use larch_store::Session;
 use larch_tree::{Hash, Tree};
 use serde::{Deserialize, Serialize};
 
 use super::CommitSet;
 use super::lists::{By, Lists, ShortId, WITH_A_PURPOSE, short};
-use crate::history::sight::Answers;
-use crate::history::{CommitId, Ledger, Purpose, Sight, Stored};
-use crate::tables::TIERS;
-use crate::{Result, work};
+use crate::sight::Answers;
+use crate::tables::{Stored, TIERS};
+use crate::{CommitId, Ledger, Purpose, Result, Sight};
 
 /// Has every commit that `end` has merged and its start has not. It is stored under the root of its start.
 #[derive(Clone, Default, Serialize, Deserialize)]

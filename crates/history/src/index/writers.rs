@@ -4,14 +4,14 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use itertools::izip;
+use larch_records::work;
 use larch_tree::{Nodes, Tree};
 
 use super::lists::By;
 use super::run::Sought;
 use super::tiers::Search;
 use super::{CommitSet, Run};
-use crate::history::{Change, CommitId, HeldCommit, Sight, tables};
-use crate::{Error, Result, work};
+use crate::{Change, CommitId, Error, HeldCommit, Result, Sight, tables};
 
 /// As much of a commit as tells which keys it writes.
 struct Searchable {

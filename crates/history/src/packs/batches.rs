@@ -5,6 +5,7 @@ use std::ops::Bound;
 
 use bytes::Bytes;
 use itertools::Itertools;
+use larch_records::encoding::{decode, encode};
 use larch_store::{Batch, Session};
 use larch_tree::{Edit, Hash, KeyRange};
 use larch_trust::Certificate;
@@ -13,10 +14,8 @@ use serde::{Deserialize, Serialize};
 
 use super::form::{self, Signer, signer_of};
 use super::{Additions, COMMITS_PER_TASK, Outline, read_each};
-use crate::encoding::{decode, encode};
-use crate::history::{CommitId, Footing, HeldCommit, KeptLedger, Ledger, Purpose};
 use crate::tables::{COMMITS, LEDGERS, MAINLINE, PACKED_LEDGERS, SIGNERS};
-use crate::{Error, Result};
+use crate::{CommitId, Error, Footing, HeldCommit, KeptLedger, Ledger, Purpose, Result};
 
 /// A message takes no more commits once it has so many bytes, or has looked at so many.
 const ENOUGH_BYTES: usize = 8 << 20;

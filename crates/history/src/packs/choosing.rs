@@ -3,14 +3,13 @@
 use std::ops::Bound;
 
 use itertools::Itertools;
+use larch_records::limits::limits;
 use larch_store::Session;
 use larch_tree::{KeyRange, Tree};
 use serde::{Deserialize, Serialize};
 
-use crate::Result;
-use crate::history::{CommitId, Ledger, Stored};
-use crate::limits::limits;
-use crate::tables::{COMMITS, MAINLINE, PACKING};
+use crate::tables::{COMMITS, MAINLINE, PACKING, Stored};
+use crate::{CommitId, Ledger, Result};
 
 const CANDIDATE_GOALS: usize = 8;
 

@@ -2,14 +2,13 @@
 
 use bytes::Bytes;
 use itertools::{EitherOrBoth, Itertools};
+use larch_records::encoding::{decode, digest, encode};
 use larch_store::{Record, Session, packed_data, packed_entries};
 use larch_tree::{Edit, Hash};
 use larch_trust::{Certificate, Signature};
 use serde::{Deserialize, Serialize};
 
-use crate::encoding::{decode, digest, encode};
-use crate::history::{Change, Commit, CommitId, HeldCommit, Ledger, Saves, Version};
-use crate::{Error, Result};
+use crate::{Change, Commit, CommitId, Error, HeldCommit, Ledger, Result, Saves, Version};
 
 /// A short name for a certificate.
 pub type Signer = u64;

@@ -10,6 +10,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use itertools::{EitherOrBoth, Itertools};
+use larch_records::limits::limits;
+use larch_records::streams::join;
 use larch_store::{Batch, Session};
 use larch_tree::Tree;
 use larch_trust::Certificate;
@@ -19,17 +21,13 @@ pub use self::batches::{Checked, OldCommits};
 pub use self::choosing::{Packing, is_due, next_to_pack};
 use self::form::{Signer, signer_of};
 pub use self::outlines::{Outline, read_each};
-use super::{Arrears, CommitId, HeldCommit, KeptLedger, Stored, plain_record};
+use super::{Arrears, CommitId, HeldCommit, KeptLedger, Stored};
 use crate::Result;
-use crate::limits::limits;
-use crate::streams::join;
 use crate::tables::{LEDGERS, MAINLINE, PACKED_LEDGERS, SIGNERS, UNPACKED};
 
 crate::tables::own_tables!();
 
 const COMMITS_PER_TASK: usize = 128;
-
-plain_record!(Certificate);
 
 /// The record of a [`Pack`](larch_store::Pack).
 #[derive(Clone, Serialize, Deserialize)]

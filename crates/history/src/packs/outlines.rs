@@ -4,14 +4,13 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use itertools::Itertools;
+use larch_records::encoding::encode;
+use larch_records::streams::map_if_shared;
 use larch_store::Session;
 
 use super::{COMMITS_PER_TASK, form, unpacked};
-use crate::Result;
-use crate::encoding::encode;
-use crate::history::{Commit, CommitId, HeldCommit};
-use crate::streams::map_if_shared;
 use crate::tables::{COMMITS, SIGNERS};
+use crate::{Commit, CommitId, HeldCommit, Result};
 
 /// A commit as it is stored.
 pub enum Outline {

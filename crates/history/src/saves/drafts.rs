@@ -8,14 +8,13 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use itertools::Itertools;
+use larch_records::encoding::{decode, encode};
 use larch_tree::{Hash, KeyRange, Nodes};
 use serde::{Deserialize, Serialize};
 
 use super::Saves;
 use super::rows::{Kind, malformed};
-use crate::Result;
-use crate::encoding::{decode, encode};
-use crate::history::State;
+use crate::{Result, State};
 
 /// The rest of a longer key is hashed, since an entry's name has the same limit as a key.
 const LONGEST_PLAIN_KEY: usize = 200;

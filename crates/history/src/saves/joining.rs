@@ -2,15 +2,14 @@
 
 use bytes::Bytes;
 use itertools::Itertools;
+use larch_records::encoding::decode;
+use larch_records::streams::batches;
 use larch_tree::{KeyRange, Nodes};
 
 use super::drafts::parts_of;
 use super::rows::weight_of_key;
 use super::{Extent, Heading, Part, Row, Saves};
-use crate::Result;
-use crate::encoding::decode;
-use crate::history::{Change, Update};
-use crate::streams::batches;
+use crate::{Change, Result, Update};
 
 /// Some consecutive saves, and the change that they made. Any of their trees may be damaged.
 #[derive(Clone, Copy)]

@@ -7,8 +7,10 @@ mod joining;
 pub mod reading;
 mod recording;
 mod rows;
+#[cfg(feature = "testing")]
+pub mod samples;
 #[cfg(test)]
-pub(crate) mod tests;
+mod tests;
 
 use bytes::Bytes;
 use itertools::Itertools;

@@ -2,14 +2,13 @@
 
 use bytes::Bytes;
 use itertools::Itertools;
+use larch_records::streams::join;
 use larch_tree::{KeyRange, Nodes};
 use serde::Serialize;
 
 use super::rows::malformed;
 use super::{Heading, Note, Saves};
-use crate::Result;
-use crate::history::{Change, Counts, State, Update};
-use crate::streams::join;
+use crate::{Change, Counts, Result, State, Update};
 
 /// One of the saves that a commit is made of.
 #[derive(Clone, Debug, PartialEq, Serialize)]

@@ -4,15 +4,14 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use itertools::{Itertools, izip};
+use larch_records::encoding::{decode, encode};
+use larch_records::streams::batches;
 use larch_tree::{KeyRange, Nodes};
 
 use super::drafts::parts_of;
 use super::rows::{edited, touched, weight_of_key};
 use super::{Heading, Part, Row, Saves};
-use crate::Result;
-use crate::encoding::{decode, encode};
-use crate::history::{Change, Version};
-use crate::streams::batches;
+use crate::{Change, Result, Version};
 
 /// A save of no more keys than this lists them, however few came before it.
 const MOST_ALWAYS_LISTED: usize = if cfg!(test) { 4 } else { 256 };

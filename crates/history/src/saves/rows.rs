@@ -4,14 +4,13 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use itertools::Itertools;
+use larch_records::encoding::{decode, digest, encode};
+use larch_records::streams::batches;
 use larch_tree::{Edit, Hash, KeyRange, Nodes, Tree};
 
 use super::drafts::state_of;
 use super::{Heading, Note, Part, Saves};
-use crate::encoding::{decode, digest, encode};
-use crate::history::{Change, MAX_MESSAGE};
-use crate::streams::batches;
-use crate::{Error, Result};
+use crate::{Change, Error, MAX_MESSAGE, Result};
 
 /// The longest name of a person, in bytes.
 const MAX_PERSON: usize = 256;

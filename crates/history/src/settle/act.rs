@@ -5,11 +5,11 @@ use larch_tree::Hash;
 
 use super::LandMove;
 use super::fields::{Sameness, is_too_wide, may_be_object};
-use crate::history::forks::Doubt;
-use crate::history::rules::{
+use crate::forks::Doubt;
+use crate::rules::{
     CurrentSides, EqualValues, LastingDoubts, OwnBases, SettledSides, SoundRecords, UndisputedFields,
 };
-use crate::history::{CommitId, HeldCommit, Mark, Side, State, Update};
+use crate::{CommitId, HeldCommit, Mark, Side, State, Update};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
@@ -77,7 +77,7 @@ impl Act {
         // Without the rule, that mark makes no sense.
         let (mark, restated) = match mark {
             Some(Mark::Restate(_)) if !keeps_records_sound => (Some(Mark::Join), Vec::new()),
-            Some(Mark::Cut(..)) if !held.commit.rules.has::<crate::history::Retraction>() => {
+            Some(Mark::Cut(..)) if !held.commit.rules.has::<crate::Retraction>() => {
                 (Some(Mark::Join), Vec::new())
             }
             Some(Mark::Restate(paths)) => (None, paths),

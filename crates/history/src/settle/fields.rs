@@ -8,7 +8,7 @@ use itertools::Itertools;
 use larch_formats::json::{Object, count_members, meaning};
 use larch_tree::Hash;
 
-use crate::history::{State, Update};
+use crate::{State, Update};
 
 /// Deeper objects merge whole, which bounds the work on any value.
 const MOST_DEPTH: usize = 8;
@@ -38,7 +38,7 @@ impl Part {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Sameness {
     ByText,
-    /// Under [rule 5](crate::history::rules::EqualValues).
+    /// Under [rule 5](crate::rules::EqualValues).
     ByValue,
 }
 

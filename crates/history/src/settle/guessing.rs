@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use itertools::Itertools;
+use larch_records::work;
 use larch_tree::Hash;
 
 use super::{Act, Case, guessed_fields};
-use crate::history::{CommitId, Sight, State, Update};
-use crate::{Result, work};
+use crate::{CommitId, Result, Sight, State, Update};
 
 /// Has each edit of a guessed record also write the fields that its branch showed wrongly, given what it had seen.
 /// `acts` ascend, and come after `start`.

@@ -4,9 +4,8 @@
 //! it is a write of its own, and the withdrawal would change nothing. Under rule 14 the value that it showed is a side.
 
 use super::{Act, Kind};
-use crate::Result;
-use crate::history::saves::CarriesSaves;
-use crate::history::{Sight, State};
+use crate::saves::CarriesSaves;
+use crate::{Result, Sight, State};
 
 /// Has each such act join its value to the `state` that `acts` make without that. False if there is none.
 pub fn join_hidden_withdrawals(sight: &Sight, acts: &mut [Act], state: &State) -> Result<bool> {

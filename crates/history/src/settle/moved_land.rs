@@ -1,4 +1,4 @@
-//! [Rule 16](crate::history::rules::MovedLand): a write that gives a key other land conflicts with each edit of the
+//! [Rule 16](crate::rules::MovedLand): a write that gives a key other land conflicts with each edit of the
 //! land that was there, if neither had seen the other. So does one that hands the land on, with a deletion.
 
 use std::collections::BTreeSet;
@@ -9,8 +9,7 @@ use itertools::Itertools;
 use super::fields::{members, name_of_value};
 use super::replacing::Judge;
 use super::{Act, Case, Kind};
-use crate::Result;
-use crate::history::{Side, State};
+use crate::{Result, Side, State};
 
 /// What a write does with its key's land.
 #[derive(Clone, Debug, PartialEq)]

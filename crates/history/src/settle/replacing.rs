@@ -5,11 +5,12 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::ops::Range;
 
 use itertools::Itertools;
+use larch_records::work;
 
 use super::fields::{Part, Parts};
 use super::{Case, Claim, Kind};
-use crate::history::forks::Doubt;
-use crate::{Result, work};
+use crate::Result;
+use crate::forks::Doubt;
 
 /// Whose knowledge a question is answered with: one act's, or with `None` all that the case has.
 type Viewer = Option<usize>;

@@ -10,8 +10,7 @@ use super::moved_land::{dispute_deletion, dispute_displaced_edits};
 use super::replacing::Judge;
 use super::undisputed::{Removed, beneath_removals};
 use super::{Case, Claim, Verdict};
-use crate::Result;
-use crate::history::{Side, State};
+use crate::{Result, Side, State};
 
 /// `cells` has the latest claims at each field, ascending.
 pub fn verdict(

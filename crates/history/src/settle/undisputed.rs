@@ -1,4 +1,4 @@
-//! What lay beneath a deletion, for [rule 11](crate::history::rules::UndisputedFields).
+//! What lay beneath a deletion, for [rule 11](crate::rules::UndisputedFields).
 
 use std::collections::BTreeSet;
 

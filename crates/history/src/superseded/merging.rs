@@ -4,11 +4,10 @@ use bytes::Bytes;
 use itertools::Itertools;
 
 use super::{lineage_key, parent_of};
-use crate::Result;
-use crate::history::reader::KeyReader;
-use crate::history::rules::{MovedLand, Successions};
-use crate::history::settle::{Act, Kind, LandMove};
-use crate::history::{CommitId, HeldCommit, Sight, State, Stint};
+use crate::reader::KeyReader;
+use crate::rules::{MovedLand, Successions};
+use crate::settle::{Act, Kind, LandMove};
+use crate::{CommitId, HeldCommit, Result, Sight, State, Stint};
 
 /// A write that may lose or double land, depending on the key's other writes.
 #[derive(Clone, Copy)]
@@ -45,7 +44,7 @@ impl Risk {
     }
 
     /// What `act` counts as, given all the key's `writers`.
-    pub(in crate::history) fn judge(self, reader: &KeyReader, act: Act, writers: &[CommitId]) -> Result<Act> {
+    pub(crate) fn judge(self, reader: &KeyReader, act: Act, writers: &[CommitId]) -> Result<Act> {
         let sight = reader.sight;
         let others = writers.iter().filter(|id| **id != act.id);
         let seen = others.map(|&id| sight.saw(act.id, id).map(|saw| saw.then_some(id)));

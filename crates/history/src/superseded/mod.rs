@@ -14,12 +14,12 @@ use itertools::Itertools;
 pub use larch_formats::LINEAGE_SUFFIX;
 use larch_formats::feature::{Record, is_same_geometry};
 use larch_geometry::Place;
+use larch_records::encoding::digest;
 use larch_tree::Coverage;
 pub use merging::{Risk, land_move, was_also_deleted};
 pub use ruling::Ruling;
 use serde::{Deserialize, Serialize};
 
-use crate::encoding::digest;
 use crate::{Error, Result};
 
 /// Every parent's record holds the whole change.

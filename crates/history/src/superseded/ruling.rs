@@ -7,9 +7,8 @@ use itertools::Itertools;
 
 use super::family::Family;
 use super::{Lineage, Succession, is_rather, is_same_land, lineage_key};
-use crate::history::State;
-use crate::history::settle::is_a_disputed_deletion;
-use crate::{Error, Result};
+use crate::settle::is_a_disputed_deletion;
+use crate::{Error, Result, State};
 
 /// The writes that follow from resolving some lineages. It reads keys through `state`, and then through its own writes.
 pub struct Ruling<F> {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use hyper::HeaderMap;
 use hyper::header::USER_AGENT;
+use larch_core::replica::Caller;
 
 use super::conditions::{Conditions, tag_of};
 use super::connections::Seat;
@@ -14,7 +15,6 @@ use super::query::Query;
 use super::server::Shared;
 use super::token::Access;
 use super::upload::Upload;
-use crate::replica::Caller;
 use crate::{Branch, Error, Interface, Replica, Snapshot};
 
 pub struct Call {

@@ -36,7 +36,6 @@ mod routes;
 mod row_conditions;
 mod server;
 mod spools;
-mod stored;
 mod tls;
 mod token;
 mod turns;

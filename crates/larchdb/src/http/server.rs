@@ -4,7 +4,10 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use larch_core::replica::conflicts::ConflictIndex;
+use larch_core::threads;
 use larch_store::ParentOnly;
+use larch_sync::{descriptors, ports};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::{Handle, Runtime};
 use tokio::sync::{Notify, Semaphore, watch};
@@ -15,9 +18,8 @@ use tokio_rustls::TlsAcceptor;
 use super::connections::{Connections, MOST_CONNECTIONS, Seat, THREADS_EACH};
 use super::room::Room;
 use super::{TlsFiles, Token, api, conversation, metrics, upload};
-use crate::replica::conflicts::ConflictIndex;
 use crate::sync::{Event, Node};
-use crate::{Error, Result, descriptors, ports, threads};
+use crate::{Error, Result};
 
 /// Only then does the allocator take back what their replies used.
 const IDLE_THREADS_END_AFTER: Duration = Duration::from_millis(20);

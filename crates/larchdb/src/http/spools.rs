@@ -3,10 +3,10 @@
 use std::sync::{Arc, Weak};
 
 use hyper::StatusCode;
+use larch_core::replica::Replica;
 use parking_lot::Mutex;
 
 use super::problem::{Outcome, Problem};
-use crate::Replica;
 
 /// The temporary files of all requests.
 #[derive(Default)]

@@ -3,7 +3,8 @@
 use std::fs;
 use std::io::{ErrorKind, Write};
 
-use crate::replica::members::restoring::TOKEN_FILE as FILE;
+use larch_core::replica::members::restoring::TOKEN_FILE as FILE;
+
 use crate::{Error, Replica, Result};
 
 const FULL: &str = "larch_";

@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 
+use larch_core::dates::date_in_utc;
+
 use super::{Row, side_row, sides_row, value_row};
-use crate::dates::date_in_utc;
 use crate::{Conflict, ConflictSummary, Error, Result, StoredConflict};
 
 /// An open conflict, with nothing but its sides' values and authors.

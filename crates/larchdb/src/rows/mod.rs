@@ -5,16 +5,15 @@ mod conflicts;
 mod indexes;
 mod links;
 mod review;
-mod row;
+
+pub use conflicts::{Detail, conflict_row, conflict_summary_row, listed_conflict_row, write_sides};
+pub use indexes::{index_row, subject_row};
+pub use larch_core::row::Row;
+use larch_formats::json::{FieldChange, changed_fields};
+pub use review::{fate_row, held_row, policy_row, rejected_row, reverted_row};
 
 pub use self::attachments::{attachment_row, attachments_row, fetched_row};
 pub use self::links::{link_settings_row, transfers_row};
-pub use conflicts::{Detail, conflict_row, conflict_summary_row, listed_conflict_row, write_sides};
-pub use indexes::{index_row, subject_row};
-use larch_formats::json::{FieldChange, changed_fields};
-pub use review::{fate_row, held_row, policy_row, rejected_row, reverted_row};
-pub use row::Row;
-
 use crate::{Bytes, KeyWrite, LocalWork, LogEntry, Replica, Side, Snapshot, State, Status, Update, Waiting};
 
 /// Who a replica is.

@@ -3,6 +3,10 @@
 use std::collections::BTreeSet;
 use std::io::Read;
 
+use larch_core::replica::commits::{Admission, Gate, Place};
+use larch_core::replica::members::hold::held_off_by;
+use larch_core::replica::{Holder, Lock, Underway, current, held, inbox, retained};
+use larch_history::{CommitId, HeldCommit, Mainline, MainlineId};
 use larch_store::{Batch, Session};
 use larch_trust::{Certificate, Fact, Refusal, Role, Roster};
 
@@ -16,11 +20,7 @@ use super::safekeeping::Safekept;
 use super::stream::Reader;
 use crate::exchange::sightings::note_bundle;
 use crate::exchange::{Exchange, sections};
-use crate::history::{CommitId, HeldCommit, Mainline, MainlineId, tables};
-use crate::replica::commits::{Admission, Gate, Place};
-use crate::replica::members::hold::held_off_by;
-use crate::replica::{Holder, Lock, Underway, current, held, inbox, retained};
-use crate::{Error, Replica, Result};
+use crate::{Error, Replica, Result, tables};
 
 /// What [`Replica::apply_bundle`] did.
 #[derive(Clone, Debug)]
@@ -257,7 +257,7 @@ impl Replica {
         let admission = listed.is_none().then(|| Fact::Admitted(maker.clone()));
         self.learn(header.facts.iter().cloned().chain(admission).collect())?;
         self.renew(listed.unwrap_or(maker))?;
-        let editions = crate::replica::migration::editions::BundledEditions {
+        let editions = larch_core::replica::migration::editions::BundledEditions {
             merging: header.merging_edition,
             signed_merging: header.outlook.merging_edition,
             review: header.outlook.review_edition.as_ref(),

@@ -5,27 +5,25 @@ use std::io::{Read, Write};
 
 use itertools::Itertools;
 use larch_attachments::{Id, Label, Purge};
+use larch_core::replica::attachments::{Offered, Place, PurgeSums, Source};
+use larch_core::replica::commits::Gate;
+use larch_core::replica::current;
+use larch_core::replica::custody::InCommon;
+use larch_core::replica::members::doubted::Doubted;
+use larch_history::CommitId;
+use larch_records::encoding::{decode, encode};
+use larch_records::tagged;
 use larch_store::Session;
 use larch_trust::{Certificate, PublicKey, Role};
 
 use super::contents::mainline_or_nothing;
 use super::facts::count_decisions_left;
-use super::header::Bundle;
-use super::header::Header;
+use super::header::{Bundle, Header};
 use super::outlook::Outlook;
 use super::stream::{Reader, Writer};
 use super::write::Scope;
-use crate::encoding::{decode, encode};
-use crate::history::CommitId;
-use crate::history::tables::INBOX;
-use crate::replica::attachments::{Attachments, Offered, Place, PurgeSums, Source};
-use crate::replica::commits::Gate;
-use crate::replica::current;
-use crate::replica::custody::InCommon;
-use crate::replica::members::doubted::Doubted;
-use crate::tables::{ATTACHMENTS_BY_BUNDLE, ATTACHMENTS_TO_HAND_OVER, PURGES};
-use crate::tagged::tagged;
-use crate::{Error, Replica, Result, Unconfirmed};
+use crate::tables::{ATTACHMENTS_BY_BUNDLE, ATTACHMENTS_TO_HAND_OVER, INBOX, PURGES};
+use crate::{Attachments, Error, Replica, Result, Unconfirmed};
 
 crate::tables::own_tables!();
 
@@ -226,7 +224,7 @@ pub fn left_after_reply(
 ) -> Result<Unconfirmed> {
     // A server that stops after this look has taken no work that the rest misses.
     let (outlook, is_served) = (&header.outlook, depot.attachments().is_served()?);
-    let (mut left, mut lacked, nothing) = (Unconfirmed::read(depot)?, Vec::new(), Luggage::default());
+    let (mut left, mut lacked, nothing) = (depot.unconfirmed()?, Vec::new(), Luggage::default());
     let reply = outlook.attachments.as_ref().unwrap_or(&nothing);
     let kept = reply.keepers.iter().filter(|it| it.1.contains(&maker.key())).map(|it| &it.0);
     let confirmed = BTreeSet::from_iter(kept.chain(&reply.files));

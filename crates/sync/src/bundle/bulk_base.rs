@@ -5,15 +5,15 @@
 
 use std::collections::BTreeSet;
 
+use larch_core::replica::current;
+use larch_core::replica::custody::InCommon;
+use larch_history::{CommitId, MainlineId};
 use larch_store::{Batch, Session};
 use serde::{Deserialize, Serialize};
 
 use super::contents::{for_anyone, mainline_or_nothing};
 use super::header::Header;
-use crate::history::{CommitId, MainlineId, plain_record};
-use crate::replica::current;
-use crate::replica::custody::InCommon;
-use crate::tables::{BULK, BULK_BASE};
+use crate::tables::{BULK, BULK_BASE, plain_record};
 use crate::{Replica, Result};
 
 crate::tables::own_tables!();

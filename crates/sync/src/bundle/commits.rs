@@ -4,6 +4,9 @@ use std::collections::BTreeSet;
 use std::io::{Read, Write};
 
 use itertools::Itertools;
+use larch_core::replica::{current, retained};
+use larch_history::{Change, Commit, CommitId, HeldCommit, Ledger, Saves, Version};
+use larch_records::encoding::{decode, encode};
 use larch_store::Session;
 use larch_tree::{Edit, KeyRange, Tree};
 use larch_trust::Signature;
@@ -13,12 +16,9 @@ use super::apply::wrong_base;
 use super::header::Header;
 use super::runs::next_run;
 use super::stream::{Reader, Writer};
-use crate::encoding::{decode, encode};
 use crate::exchange::packing::{blocks_of, saves, unpack};
 use crate::exchange::sections::{self, blocks_between};
-use crate::history::{Change, Commit, CommitId, HeldCommit, Ledger, Saves, Version, tables};
-use crate::replica::{current, retained};
-use crate::{Error, Replica, Result};
+use crate::{Error, Replica, Result, tables};
 
 #[derive(Default)]
 pub struct Carried {

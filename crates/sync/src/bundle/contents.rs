@@ -3,6 +3,10 @@
 use std::collections::BTreeSet;
 
 use itertools::Itertools;
+use larch_core::replica::commits::Gate;
+use larch_core::replica::custody::InCommon;
+use larch_core::replica::{current, held, retained};
+use larch_history::{CommitId, HeldCommit, Ledger, Mainline, MainlineId};
 use larch_store::Session;
 use larch_tree::Hash;
 use larch_trust::Role;
@@ -14,12 +18,8 @@ use super::offers;
 use super::safekeeping::Safekept;
 use super::write::Scope;
 use crate::exchange::Exchange;
-use crate::history::{CommitId, HeldCommit, Ledger, Mainline, MainlineId, tables};
-use crate::replica::commits::Gate;
-use crate::replica::custody::InCommon;
-use crate::replica::{current, held, retained};
 use crate::tables::DEPOTS_AT;
-use crate::{Replica, Result};
+use crate::{Replica, Result, tables};
 
 /// A bundle's contents, before they are encoded.
 #[derive(Default)]

@@ -8,6 +8,14 @@ use std::collections::BTreeSet;
 use std::io::{Read, Write};
 
 use itertools::Itertools;
+use larch_core::replica::coverage::{
+    DeviceStanding, Hitch, SliceArrival, Wanted, note_to_resend, share_originals, to_resend,
+};
+use larch_core::replica::review::HeardHolds;
+use larch_core::replica::{Holder, Lock, Underway, current};
+use larch_history::{Commit, CommitId, HeldCommit, Ledger, Mainline, Slice, Version};
+use larch_records::encoding::{decode, decode_start, encode};
+use larch_records::tagged;
 use larch_store::{Batch, Session};
 use larch_trust::{PublicKey, Role, Roster};
 
@@ -20,7 +28,6 @@ use super::outlook::Outlook;
 use super::runs::next_run;
 use super::stream::{DEVICES_FORMAT, Reader, Writer};
 use super::write::Scope;
-use crate::encoding::{decode, decode_start, encode};
 use crate::exchange::Exchange;
 use crate::exchange::packing::{blocks_of, unpack};
 use crate::exchange::sections::{self, blocks_between};
@@ -28,14 +35,7 @@ use crate::exchange::slices::{
     Answer, Ask, Cut, Cutter, Held, Homecoming, Offer, Placed, Placer, Returned, Seen, Shortcuts, Witness,
     is_lacking, sought_among,
 };
-use crate::history::{Commit, CommitId, HeldCommit, Ledger, Mainline, Slice, Version};
-use crate::replica::coverage::{
-    DeviceStanding, Hitch, SliceArrival, Wanted, note_to_resend, share_originals, to_resend,
-};
-use crate::replica::review::HeardHolds;
-use crate::replica::{Holder, Lock, Underway, current};
 use crate::tables::{COMMITS, HITCH, INBOX};
-use crate::tagged::tagged;
 use crate::{Error, Replica, Result};
 
 const ANOTHER_ROUND: &str =

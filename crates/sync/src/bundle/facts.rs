@@ -2,12 +2,12 @@
 
 use std::collections::BTreeSet;
 
+use larch_core::replica::review::FreshStarts;
+use larch_history::CommitId;
+use larch_records::encoding::encode;
 use larch_trust::{Fact, Roster};
 
 use super::header::{Bundle, Header};
-use crate::encoding::encode;
-use crate::history::CommitId;
-use crate::replica::review::FreshStarts;
 use crate::{Access, Replica, Result};
 
 /// For adoptions of commits that the bundle does not carry.

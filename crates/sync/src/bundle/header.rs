@@ -3,6 +3,9 @@
 use std::collections::BTreeSet;
 use std::io::Read;
 
+use larch_core::replica::migration::editions::MergingEdition;
+use larch_history::{Mainline, MainlineId};
+use larch_records::encoding::decode_start;
 use larch_tree::Hash;
 use larch_trust::{Certificate, Fact, FactId, FleetId, PublicKey, Refusal, Role, Roster, void_answers};
 use serde::{Deserialize, Serialize};
@@ -12,10 +15,7 @@ use super::outlook::Outlook;
 use super::stream::Reader;
 use super::trail::Trail;
 use crate::Result;
-use crate::encoding::decode_start;
 use crate::exchange::step::Step;
-use crate::history::{Mainline, MainlineId};
-use crate::replica::migration::editions::MergingEdition;
 
 /// After it come the commits, each with the blocks of its ledger and of its change, then each leg's blocks,
 /// and then the commits that a van is to keep safe.

@@ -2,16 +2,16 @@
 
 use bytes::Bytes;
 use itertools::Itertools;
+use larch_core::replica::commit_if_any;
+use larch_core::replica::coverage::{Finding, LedgerSearch};
+use larch_history::Ledger;
 use larch_store::Batch;
 use larch_tree::{Edit, Hash, KeyRange};
 use larch_trust::{Certificate, Role};
 use serde::{Deserialize, Serialize};
 
 use super::header::Bundle;
-use crate::history::{Ledger, plain_record};
-use crate::replica::commit_if_any;
-use crate::replica::coverage::{Finding, LedgerSearch};
-use crate::tables::ASKED_LEDGERS;
+use crate::tables::{ASKED_LEDGERS, plain_record};
 use crate::{Error, Result};
 
 crate::tables::own_tables!();

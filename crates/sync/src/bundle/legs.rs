@@ -2,6 +2,9 @@
 
 use bytes::Bytes;
 use itertools::{Either, Itertools};
+use larch_core::replica::steps::stored::StoredSteps;
+use larch_core::replica::{current, retained};
+use larch_history::{Mainline, MainlineId};
 use larch_store::Session;
 
 use super::header::{Bundle, Leg};
@@ -9,9 +12,6 @@ use super::overlay::{self, ANY_START};
 use crate::exchange::route::{Holdings, Steps};
 use crate::exchange::step::Step;
 use crate::exchange::{Exchange, sections};
-use crate::history::{Mainline, MainlineId};
-use crate::replica::steps::stored::StoredSteps;
-use crate::replica::{current, retained};
 use crate::tables::HEAD;
 use crate::{Error, Result};
 

@@ -9,6 +9,11 @@ use std::cmp::Reverse;
 use std::io::{Read, Write};
 
 use itertools::Itertools;
+use larch_core::replica::steps::stored::StoredSteps;
+use larch_core::replica::{LARGEST_STEP, commit_if_any, current, days, retained};
+use larch_history::{Mainline, MainlineId, Retained};
+use larch_records::encoding::encode;
+use larch_records::limits::limits;
 use larch_store::{Batch, Session};
 use larch_trust::Roster;
 use serde::{Deserialize, Serialize};
@@ -17,14 +22,9 @@ use super::header::{Bundle, Header, Leg};
 use super::legs::{blocks_of, way_from};
 use super::overlay::{self, ANY_START};
 use super::stream::{Reader, Writer};
-use crate::encoding::encode;
 use crate::exchange::step::Step;
 use crate::exchange::{Exchange, sections};
-use crate::history::{Mainline, MainlineId, Retained, plain_record};
-use crate::limits::limits;
-use crate::replica::steps::stored::StoredSteps;
-use crate::replica::{LARGEST_STEP, commit_if_any, current, days, retained};
-use crate::tables::{HEAD, NEIGHBOURS, RETAINED};
+use crate::tables::{HEAD, NEIGHBOURS, RETAINED, plain_record};
 use crate::{Replica, Result};
 
 crate::tables::own_tables!();

@@ -1,14 +1,14 @@
 //! A bundle from a disk image that runs Larch 0.2, with a merge that its original may have undone. Only the bundle
 //! shows that, since the merged commits are the very ones that the original would have sent.
 
+use larch_core::replica::old_images::note_undone_merge;
+use larch_core::replica::{commit_if_any, current};
+use larch_history::{CommitId, HeldCommit, Sight, held};
+use larch_records::names::is_shared;
 use larch_store::{Batch, Session};
 use serde::Deserialize;
 
-use crate::Result;
-use crate::history::{CommitId, HeldCommit, Sight, held, tables};
-use crate::names::is_shared;
-use crate::replica::old_images::note_undone_merge;
-use crate::replica::{commit_if_any, current};
+use crate::{Result, tables};
 
 /// Tells the commits that the bundle's maker has made from those that another copy of it has.
 #[derive(Clone, Deserialize)]

@@ -3,6 +3,14 @@
 use std::collections::BTreeSet;
 
 use itertools::Itertools;
+use larch_core::replica::commits::Gate;
+use larch_core::replica::coverage::LedgerSearch;
+use larch_core::replica::custody::{Hops, InCommon, Mirrored};
+use larch_core::replica::migration::editions::{ReviewEdition, SignedMergingEdition};
+use larch_core::replica::review::{FreshStarts, HeardHolds};
+use larch_core::replica::{current, inbox, retained};
+use larch_history::{CommitId, Ledger, MainlineId};
+use larch_records::tagged;
 use larch_store::Session;
 use larch_tree::Hash;
 use larch_trust::{Certificate, Role};
@@ -13,16 +21,8 @@ use super::ledgers::LedgerNews;
 use super::offers::left_behind_by;
 use crate::exchange::safekeeping::Around;
 use crate::exchange::slices::Ask;
-use crate::history::{CommitId, Ledger, MainlineId, tables};
-use crate::replica::commits::Gate;
-use crate::replica::coverage::LedgerSearch;
-use crate::replica::custody::{Hops, InCommon, Mirrored};
-use crate::replica::migration::editions::{ReviewEdition, SignedMergingEdition};
-use crate::replica::review::{FreshStarts, HeardHolds};
-use crate::replica::{current, inbox, retained};
 use crate::tables::DEPOTS_AT;
-use crate::tagged::tagged;
-use crate::{Replica, Result};
+use crate::{Replica, Result, tables};
 
 tagged! {
     #[derive(Clone, Debug, Default)]

@@ -6,13 +6,13 @@
 
 use bytes::Bytes;
 use itertools::Itertools;
+use larch_core::replica::current;
+use larch_history::{Mainline, MainlineId};
 use larch_store::{Batch, Session};
 use larch_tree::{Difference, Edit, Hash, KeyRange, Tree};
 
 use super::header::Leg;
 use crate::exchange::sections::{self, Reader, Section};
-use crate::history::{Mainline, MainlineId};
-use crate::replica::current;
 use crate::tables::{MISFIT_AT, RETAINED};
 use crate::{Replica, Result};
 

@@ -5,14 +5,14 @@
 
 use std::io::{Read, Write};
 
+use larch_history::HeldCommit;
+use larch_records::encoding::{decode, encode};
 use larch_store::Session;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::stream::{Reader, Writer};
-use crate::encoding::{decode, encode};
 use crate::exchange::runs::{Common, Run};
-use crate::history::HeldCommit;
 use crate::{Error, Replica, Result};
 
 /// Takes the commits of the next run off the start of `left`, unless the first must go alone.

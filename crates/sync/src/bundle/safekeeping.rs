@@ -4,20 +4,20 @@ use std::collections::BTreeSet;
 use std::io::{Read, Write};
 
 use itertools::Itertools;
+use larch_core::replica::commits::Gate;
+use larch_core::replica::custody::{DepotNames, InCommon, is_too_large};
+use larch_core::replica::{current, on_two_depots, retained};
+use larch_history::{Commit, HeldCommit, Ledger, Mainline};
+use larch_records::encoding::{decode, encode};
+use larch_records::limits::limits;
 use larch_store::{Batch, Session};
 
 use super::header::{Bundle, Header, Leg};
 use super::stream::{Reader, Writer};
-use crate::encoding::{decode, encode};
 use crate::exchange::references::{references, resolve_references};
 use crate::exchange::safekeeping::{Around, merged_commit};
 use crate::exchange::sections::{self, blocks_between};
-use crate::history::{Commit, HeldCommit, Ledger, Mainline, tables};
-use crate::limits::limits;
-use crate::replica::commits::Gate;
-use crate::replica::custody::{DepotNames, InCommon, is_too_large};
-use crate::replica::{current, on_two_depots, retained};
-use crate::{Replica, Result};
+use crate::{Replica, Result, tables};
 
 /// The ends of a bundle's only leg.
 fn only_leg(legs: &[Leg]) -> Option<Around> {

@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::path::Path;
 
+use larch_history::Mainline;
 use larch_store::Session;
 use larch_trust::{Fact, FleetId, Roster};
 
@@ -10,7 +11,6 @@ use super::header::{Header, Leg};
 use super::stream::Reader;
 use crate::exchange::sections;
 use crate::exchange::step::Step;
-use crate::history::Mainline;
 use crate::{Error, Result};
 
 /// A bundle that has been found fit to seed from.

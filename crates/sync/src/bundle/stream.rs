@@ -12,10 +12,10 @@
 use std::io::{ErrorKind, Read, Write};
 
 use bytes::{Bytes, BytesMut};
+use larch_records::encoding::{decode, encode};
 use larch_tree::{Hash, MAX_VALUE};
 use larch_trust::{Certificate, Identity};
 
-use crate::encoding::{decode, encode};
 use crate::{Error, Result};
 
 const MAGIC: &[u8; 13] = b"larch bundle\n";

@@ -6,6 +6,8 @@
 use std::collections::BTreeSet;
 
 use itertools::Itertools;
+use larch_core::replica::{current, retained};
+use larch_history::{CommitId, Ledger};
 use larch_store::Session;
 use larch_tree::Hash;
 use serde::{Deserialize, Serialize};
@@ -16,8 +18,6 @@ use crate::exchange::Exchange;
 use crate::exchange::direct::Base;
 use crate::exchange::no_delta::NoDelta;
 use crate::exchange::route::{Holdings, Steps};
-use crate::history::{CommitId, Ledger};
-use crate::replica::{current, retained};
 use crate::tables::{COMMITS, LEDGERS, OVERNIGHT};
 
 /// A trail goes back to the van's last evening, within these bounds. A commit takes 6 bytes.

@@ -3,6 +3,11 @@
 use std::io::Write;
 
 use itertools::Itertools;
+use larch_core::replica::members::hold::held_off_by;
+use larch_core::replica::steps::stored::StoredSteps;
+use larch_core::replica::{Lock, current};
+use larch_history::MainlineId;
+use larch_records::encoding::encode;
 use larch_trust::{Certificate, Role};
 
 use super::attachments::{Luggage, finish_writing};
@@ -14,15 +19,8 @@ use super::outlook::Outlook;
 use super::stream::{FORMAT, Writer};
 use super::trail::{Trail, add_step_across_a_fork};
 use super::{devices, legs, offers, overlay};
-use crate::encoding::encode;
-use crate::exchange::{
-    Exchange,
-    route::{likeliest_starts, newest_first},
-};
-use crate::history::MainlineId;
-use crate::replica::members::hold::held_off_by;
-use crate::replica::steps::stored::StoredSteps;
-use crate::replica::{Lock, current};
+use crate::exchange::Exchange;
+use crate::exchange::route::{likeliest_starts, newest_first};
 use crate::{Replica, Result};
 
 /// How many of its mainlines a bundle names, for the sake of a reply.
@@ -56,7 +54,7 @@ impl Replica {
         out: impl Write,
     ) -> Result<Bundle> {
         // Another depot would take the maker for a copy of all its mainline.
-        crate::history::Arrears::refuse_any(&self.session()?)?;
+        larch_history::Arrears::refuse_any(&self.session()?)?;
         if !matches!(scope, Scope::Commits | Scope::Reply(_)) {
             self.scope().require_full("give mainline in a bundle")?;
         }
@@ -91,7 +89,7 @@ impl Replica {
         let session =
             self.despite_full_disk(|| self.session_for_sending(|_| !matches!(scope, Scope::Whole)))?;
         if !matches!(scope, Scope::Whole) {
-            crate::replica::undo::Tip::note_bundled(self);
+            larch_core::replica::undo::Tip::note_bundled(self);
         }
         if is_device {
             return devices::write_request(self, session, attachment_bytes, out);

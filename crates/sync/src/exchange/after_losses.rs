@@ -5,15 +5,15 @@
 
 use bytes::Bytes;
 use itertools::{Itertools, izip};
+use larch_core::replica::{before_losses, is_large_for};
 use larch_delta::Effort;
+use larch_history::Mainline;
 use larch_store::Session;
 use larch_tree::{KeyRange, Tree, Value};
 
 use super::conflict_blocks::patches;
 use super::step::blend::{Bases, EDITS_PER_PICK};
 use crate::Result;
-use crate::history::Mainline;
-use crate::replica::{before_losses, is_large_for};
 
 const SAMPLES: u64 = 256;
 
@@ -87,8 +87,9 @@ pub fn is_same(left: &Option<Value>, right: &Value) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use larch_core::replica::current;
+
     use super::*;
-    use crate::replica::current;
     use crate::{Edit, Replica};
 
     const ROWS: u64 = 1200;

@@ -3,39 +3,23 @@
 //! Blocks come in key order, so each run of them gives a whole tree that is new up to some key and old beyond.
 //! That is saved with its position in the parcel. A stalled link then holds no memory, and a restart redoes little.
 
+use larch_core::replica::retained;
+use larch_core::replica::steps::forget_partial_step;
+use larch_core::replica::steps::partial::Applying;
+use larch_history::Retained;
 use larch_store::Batch;
 use larch_transfer::Parcel;
-use larch_tree::Tree;
-use serde::{Deserialize, Serialize};
 
 use super::Exchange;
 use super::sections::{Reader, checked};
+use super::step::Step;
 use super::step::blend::Bases;
-use super::step::{Claim, Step};
 use super::stream::taking::Streamed;
-use crate::history::{Mainline, Retained, Stored};
-use crate::replica::retained;
-use crate::replica::steps::forget_partial_step;
 use crate::tables::{APPLYING, BLEND, STREAMED};
 use crate::{Error, Result};
 
 /// A run of blocks ends once it is this long, which is some seconds of work.
 pub const LONGEST_RUN: u64 = 8 << 20;
-
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Applying {
-    pub claim: Claim,
-    /// Where in the parcel the next block starts.
-    pub position: u64,
-    #[serde(skip)]
-    pub so_far: Mainline,
-}
-
-impl Stored for Applying {
-    fn trees(&mut self) -> Vec<&mut Tree> {
-        self.so_far.trees_mut().collect()
-    }
-}
 
 /// What came of looking at the bytes that have arrived.
 #[derive(PartialEq)]

@@ -1,14 +1,14 @@
 //! Storing a mainline that a depot vouches for, and moving there.
 
+use larch_core::replica::steps::forget_partial_step;
+use larch_core::replica::{Lock, current};
+use larch_history::Mainline;
 use larch_store::Batch;
 
 use super::Exchange;
 use super::step::{Step, keep_step};
-use crate::Result;
-use crate::history::{Mainline, tables};
-use crate::replica::steps::forget_partial_step;
-use crate::replica::{Lock, current};
 use crate::tables::{HEAD, IDENTITY};
+use crate::{Result, tables};
 
 impl Exchange {
     /// Keeps `new`, which the caller's session holds, and moves mainline there unless that would lose a commit.
@@ -41,6 +41,6 @@ impl Exchange {
         if current(&session)?.mainline.id() == head.claim.to {
             HEAD.set(&mut batch, &(), head);
         }
-        crate::replica::commit_if_any(&session, batch)
+        larch_core::replica::commit_if_any(&session, batch)
     }
 }

@@ -6,12 +6,12 @@
 use std::collections::BTreeMap;
 
 use itertools::Itertools;
+use larch_core::replica::commit_if_any;
+use larch_history::{CommitId, MainlineId};
 use larch_store::{Batch, Session};
 use serde::{Deserialize, Serialize};
 
-use crate::history::{CommitId, MainlineId, plain_record};
-use crate::replica::commit_if_any;
-use crate::tables::{BUNDLE_TIMES, CALL_REPORTS, REPORTERS, SIGHTINGS};
+use crate::tables::{BUNDLE_TIMES, CALL_REPORTS, REPORTERS, SIGHTINGS, plain_record};
 use crate::{Replica, Result};
 
 crate::tables::own_tables!();
@@ -265,8 +265,9 @@ impl Replica {
 
 #[cfg(test)]
 mod tests {
+    use larch_records::encoding::encode;
+
     use super::*;
-    use crate::encoding::encode;
     use crate::tests::support::Fleet;
 
     /// Gives the bytes that travelled.

@@ -1,14 +1,14 @@
 //! Merging what has arrived into the default branch: mainline, and a restored van's own later commits.
 
+use larch_core::replica::commits::Commits;
+use larch_core::replica::copies::life;
+use larch_core::replica::{HeadEdit, Locked, base_for, current, held};
+use larch_history::{BranchHead, CommitId, Mainline, Rules, Stint, Summary};
 use larch_store::{Batch, Session};
 use larch_tree::Tree;
 
 use super::Exchange;
-use crate::history::{BranchHead, CommitId, Mainline, Rules, Stint, Summary, tables};
-use crate::replica::commits::Commits;
-use crate::replica::copies::life;
-use crate::replica::{HeadEdit, Locked, base_for, current, held};
-use crate::{Error, Result};
+use crate::{Error, Result, tables};
 
 const REPORT: &str = "Report a mainline that no depot in reach has";
 

@@ -3,6 +3,9 @@
 use std::cell::Cell;
 
 use itertools::Itertools;
+use larch_core::replica::{BYTES_PER_EDIT, current, retained};
+use larch_history::{CommitId, Ledger, Mainline, MainlineId, Version, rewind};
+use larch_records::limits::limits;
 use larch_store::{Batch, Session};
 use larch_tree::KeyRange;
 
@@ -13,9 +16,6 @@ use super::publish::SMALL_COPY;
 use super::route::{Holdings, Route, STEP_OVERHEAD, Steps};
 use super::step::blend::{Bases, Second};
 use super::step::{Claim, Step, keep_step};
-use crate::history::{CommitId, Ledger, Mainline, MainlineId, Version, rewind};
-use crate::limits::limits;
-use crate::replica::{BYTES_PER_EDIT, current, retained};
 use crate::tables::HEAD;
 use crate::{Error, Result};
 

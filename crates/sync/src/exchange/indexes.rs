@@ -1,16 +1,17 @@
 //! What a depot has learned from all of its commits. A new depot that has a copy can merge before it has the commits.
 
 use itertools::Itertools;
+use larch_core::replica::commits::Commits;
+use larch_core::replica::{Lock, current};
+use larch_history::index::{Tier, Tiers};
+use larch_history::{Arrears, CommitId, Footing, ForkEntries, Ledger, LedgerName};
+use larch_records::tagged;
 use larch_store::{Batch, Session};
 use larch_tree::Hash;
 
 use super::Exchange;
 use crate::Result;
-use crate::history::index::{Tier, Tiers};
-use crate::history::{Arrears, CommitId, Footing, ForkEntries, Ledger, LedgerName, Stored};
-use crate::replica::commits::Commits;
-use crate::replica::{Lock, current};
-use crate::tagged::tagged;
+use crate::tables::Stored;
 
 tagged! {
     pub struct Indexes {

@@ -1,11 +1,11 @@
 //! One step that does the work of several.
 
+use larch_core::replica::retained;
 use larch_store::Batch;
 
 use super::Exchange;
 use super::step::Step;
 use crate::Result;
-use crate::replica::retained;
 use crate::tables::BEFORE_LOSS;
 
 impl Exchange {

@@ -3,24 +3,27 @@
 use std::path::{Path, PathBuf};
 
 use itertools::{EitherOrBoth, Itertools};
+use larch_core::replica::commits::Commits;
+use larch_core::replica::coverage::Wanted;
+use larch_core::replica::inherited_dates::forget_copied_dates;
+use larch_core::replica::{
+    Lock, Locked, Recovery, Replica as Core, current, inherit_recovery, likeness, migrated,
+};
+use larch_history::{Arrears, CommitId, Forks, Mainline, index};
+use larch_records::encoding::digest;
+use larch_records::names;
+use larch_records::streams::join;
 use larch_store::{Batch, Session, Store};
 use larch_tree::{Coverage, Edit, KeyRange, Tree};
 use larch_trust::{Certificate, Fact, Identity, Invitation, SecretKey};
 use serde::{Deserialize, Serialize};
 
 use super::step::Step;
-use crate::encoding::digest;
-use crate::history::{Arrears, CommitId, Forks, Mainline, Stored, index, plain_record, tables};
-use crate::replica::commits::Commits;
-use crate::replica::coverage::Wanted;
-use crate::replica::inherited_dates::forget_copied_dates;
-use crate::replica::likeness;
-use crate::replica::{Lock, Locked, Recovery, current, inherit_recovery, migrated};
-use crate::streams::join;
 use crate::tables::{
-    BEFORE_LOSS, HEAD, IDENTITY, JOINED_WITH, JOINING, LIKENESS, NEXT_KEY, SEED, SEED_STEP, STEPS, WIDENING,
+    BEFORE_LOSS, HEAD, IDENTITY, JOINED_WITH, JOINING, LIKENESS, NEXT_KEY, SEED, SEED_STEP, STEPS, Stored,
+    WIDENING, plain_record,
 };
-use crate::{Environment, Error, Hash, Replica, Result, bundle, names};
+use crate::{Environment, Error, Hash, Replica, Result, bundle, tables};
 
 crate::tables::own_tables!();
 
@@ -89,7 +92,7 @@ impl Cloning {
         let (session, mut batch) = (store.session()?, Batch::default());
         if let Some(identity) = IDENTITY.get(&session, &())? {
             if JOINED_WITH.get(&session, &())? == Some(digest_of(invitation)) {
-                return Ok(Begun::Finished(Replica::assemble(environment, dir, store, identity)));
+                return Ok(Begun::Finished(Replica(Core::assemble(environment, dir, store, identity))));
             }
             return Err(larch_store::Error::Exists(dir.into()).into());
         }
@@ -145,7 +148,8 @@ impl Cloning {
             )));
         }
         let identity = Identity { key: self.key(), certificate };
-        let replica = Replica::assemble(self.environment.clone(), &self.dir, self.store.clone(), identity);
+        let replica =
+            Replica(Core::assemble(self.environment.clone(), &self.dir, self.store.clone(), identity));
         replica.learn(facts)?;
         plant_seed(&replica)?;
         Ok(replica)
@@ -169,10 +173,10 @@ pub fn finish_clone(replica: &Replica, invitation: &Invitation) -> Result<()> {
         forget_copied_dates(&session, &mut batch)?;
         Forks::index_all(&session, &mut batch, ledger)?;
     } else {
-        crate::replica::old_places::forget_all_places(&session, &mut batch)?;
+        larch_core::replica::old_places::forget_all_places(&session, &mut batch)?;
     }
     // However many steps the copy took, none of them is news.
-    crate::replica::timeline::Timeline::note_clone(&session, &mut batch)?;
+    larch_core::replica::timeline::Timeline::note_clone(&session, &mut batch)?;
     tables::OVERNIGHT.remove(&mut batch, &());
     JOINING.remove(&mut batch, &());
     likeness::forget(&mut batch);
@@ -217,8 +221,8 @@ fn open_or_create(
     seed: Option<&Path>,
     sizes: larch_store::Options,
 ) -> Result<(Store, Option<Step>)> {
-    crate::replica::require_owner(dir)?;
-    crate::threads::require(crate::threads::FOR_LOCAL_WORK)?;
+    larch_core::replica::require_owner(dir)?;
+    larch_core::threads::require(larch_core::threads::FOR_LOCAL_WORK)?;
     let disk = environment.disk.clone();
     Ok(match (Store::open_with(disk.clone(), dir, sizes), seed) {
         (Err(larch_store::Error::NotAStore(_)), None) => (Store::create_with(disk, dir, sizes)?, None),

@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
+use larch_core::replica::{commit_if_any, current};
+use larch_history::{Commit, CommitId, HeldCommit, KeptLedger, Ledger};
 use larch_store::{Batch, Session};
 use larch_tree::{Edit, Hash, KeyRange};
 
 use super::Exchange;
-use crate::Result;
-use crate::history::{Commit, CommitId, HeldCommit, KeptLedger, Ledger, tables};
-use crate::replica::{commit_if_any, current};
+use crate::{Result, tables};
 
 /// The ledger `to` is the ledger `from` with these commits merged.
 pub struct Recipe {

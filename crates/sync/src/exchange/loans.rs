@@ -2,17 +2,17 @@
 
 use std::collections::BTreeMap;
 
+use larch_core::replica::held;
+use larch_core::replica::steps::LENT_FOR;
+use larch_history::{CommitId, HeldCommit, Retained};
 use larch_store::{Batch, Session};
 use larch_tree::{Hash, Tree};
 use parking_lot::Mutex;
 
 use super::Exchange;
 use super::step::Step;
-use crate::history::{CommitId, HeldCommit, Retained, Stored, tables};
-use crate::replica::held;
-use crate::replica::steps::LENT_FOR;
-use crate::tables::{HEAD, LENT};
-use crate::{Error, Result};
+use crate::tables::{HEAD, LENT, Stored};
+use crate::{Error, Result, tables};
 
 const MOST_LENT_ROOTS: usize = 1 << 16;
 

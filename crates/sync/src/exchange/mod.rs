@@ -36,10 +36,10 @@ pub mod step;
 pub mod stream;
 pub mod uploads;
 
+pub use larch_core::replica::steps::{no_delta, parcels};
 use larch_transfer::Shelf;
 use parking_lot::Mutex;
 
-pub use crate::replica::steps::{no_delta, parcels};
 use crate::{Replica, Result};
 
 /// A replica, with the shelf where it keeps encoded changes.
@@ -54,7 +54,7 @@ pub struct Exchange {
 impl Exchange {
     pub(crate) fn open(replica: &Replica) -> Result<Exchange> {
         // Whatever writes looks again, and damage must not keep out the link that could mend it.
-        crate::replica::rescue::unless_damaged(replica.notice_copy_once())?;
+        larch_core::replica::rescue::unless_damaged(replica.notice_copy_once())?;
         replica.recall_revocations()?;
         let shelf = parcels::open_shelf(replica)?;
         Ok(Exchange {

@@ -4,13 +4,13 @@
 
 use std::ops::Bound;
 
+use larch_history::{Change, Ledger, Mainline, Summary, Update, Version};
 use larch_store::Session;
 use larch_tree::KeyRange;
 
 use super::route::Route;
 use super::step::Step;
-use crate::Result;
-use crate::history::{Change, Ledger, Mainline, Summary, Update, Version, tables};
+use crate::{Result, tables};
 
 /// Enough to tell a share to within a twentieth.
 const SAMPLES: u64 = 256;

@@ -1,13 +1,13 @@
 //! Which commits a replica gives to its peers.
 
+use larch_core::replica::commits::{CommitState, Commits};
+use larch_core::replica::{current, retained};
+use larch_history::{CommitId, HeldCommit, MainlineId};
+use larch_records::limits::limits;
 use larch_store::Session;
 
 use super::Exchange;
-use crate::Result;
-use crate::history::{CommitId, HeldCommit, MainlineId, tables};
-use crate::limits::limits;
-use crate::replica::commits::{CommitState, Commits};
-use crate::replica::{current, retained};
+use crate::{Result, tables};
 
 /// The most mainlines that one question may name.
 pub const MOST_ASKED: usize = 64;

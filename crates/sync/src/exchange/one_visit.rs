@@ -6,12 +6,15 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::sync_channel;
 
 use bytes::Bytes;
 use itertools::{Itertools, izip};
 use larch_delta::{Effort, encode_ranked};
+use larch_history::{Edits, HeldCommit, Indexed, Mainline, integrate_with};
+use larch_records::limits::limits;
 use larch_store::Session;
 use larch_transfer::{Parcel, Shelf};
 use larch_tree::{Difference, Edit, Hash, Nodes, RangeOfEdits, Tree, Value};
@@ -22,8 +25,6 @@ use super::neighbours::Neighbours;
 use super::sections::{step_blocks_around, unnumbered_blocks};
 use super::stream::making::Streamer;
 use crate::Result;
-use crate::history::{Edits, HeldCommit, Indexed, Mainline, integrate_with};
-use crate::limits::limits;
 
 /// A smaller step is not worth a thread, and its leaves are likely to be cached still.
 const FEWEST_EDITS: u64 = 8192;

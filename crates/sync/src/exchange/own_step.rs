@@ -1,6 +1,8 @@
 //! A van need not download what it has uploaded. It works a step out, or asks for one that draws on its commits.
 
 use itertools::Itertools;
+use larch_core::replica::{held, retained};
+use larch_history::{BranchHead, CommitId, HeldCommit, Mainline, MainlineId};
 use larch_store::Session;
 use serde::{Deserialize, Serialize};
 
@@ -10,10 +12,8 @@ use super::route::Route;
 use super::runs::Small;
 use super::step::Step;
 use super::step::blend::Second;
-use crate::history::{BranchHead, CommitId, HeldCommit, Mainline, MainlineId, tables};
-use crate::replica::{held, retained};
 use crate::tables::PACKED;
-use crate::{Error, Result};
+use crate::{Error, Result, tables};
 
 const MOST_OWN_COMMITS: usize = 1024;
 

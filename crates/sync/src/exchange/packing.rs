@@ -15,7 +15,11 @@ mod two_legs;
 
 use bytes::Bytes;
 use itertools::Itertools;
+use larch_core::replica::commits::Gate;
+use larch_core::replica::retained;
 use larch_delta::Effort;
+use larch_history::{Change, Commit, CommitId, Counts, HeldCommit, Mainline, Saves, State, Update, Version};
+use larch_records::streams::batches;
 use larch_store::{Batch, Session};
 use larch_transfer::Parcel;
 use larch_tree::{Difference, Edit, KeyRange, Nodes, Tree};
@@ -26,14 +30,8 @@ use self::two_legs::Start;
 use super::Exchange;
 use super::parcels::Packed;
 use super::sections::{self, Reader, Section};
-use crate::history::{
-    Change, Commit, CommitId, Counts, HeldCommit, Mainline, Saves, State, Update, Version, tables,
-};
-use crate::replica::commits::Gate;
-use crate::replica::retained;
-use crate::streams::batches;
 use crate::tables::PACKED;
-use crate::{Error, Result};
+use crate::{Error, Result, tables};
 
 /// The section of a commit's edits. A step has the edits to the contents under the same number.
 const EDITS: u8 = 1;

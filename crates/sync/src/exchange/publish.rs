@@ -1,5 +1,8 @@
 //! Turning a depot's mainlines into signed, stored steps.
 
+use larch_core::replica::succession::Succession;
+use larch_core::replica::{LARGEST_STEP, Lock, current, retained};
+use larch_history::{Mainline, MainlineId};
 use larch_store::{Batch, Session};
 use larch_transfer::Parcel;
 
@@ -9,9 +12,6 @@ use super::direct::budget_against;
 use super::sections::step_blocks;
 use super::step::{Claim, Step, keep_step};
 use crate::Result;
-use crate::history::{Mainline, MainlineId};
-use crate::replica::succession::Succession;
-use crate::replica::{LARGEST_STEP, Lock, current, retained};
 use crate::tables::HEAD;
 
 /// A depot that merged this many times while it was not serving publishes only the result.

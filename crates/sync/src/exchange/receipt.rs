@@ -6,18 +6,18 @@
 use std::collections::BTreeSet;
 
 use itertools::Itertools;
+use larch_core::replica::commits::{CommitState, Commits};
+use larch_core::replica::steps::stored::StoredSteps;
+use larch_core::replica::{Holder, OwnWork, current};
+use larch_history::{Arrears, CommitId, Mainline, MainlineId};
+use larch_records::encoding::encode;
 use larch_store::Session;
 use larch_trust::{PublicKey, Refusal, Roster, Signature};
 use serde::{Deserialize, Serialize};
 
 use super::Exchange;
 use super::step::{check_depots_word, steps_from};
-use crate::Result;
-use crate::encoding::encode;
-use crate::history::{Arrears, CommitId, Mainline, MainlineId, tables};
-use crate::replica::commits::{CommitState, Commits};
-use crate::replica::steps::stored::StoredSteps;
-use crate::replica::{Holder, OwnWork, current};
+use crate::{Result, tables};
 
 const MOST_ARREARS_NAMED: usize = 4096;
 const SIGNED_AS: &str = "larch receipt";
@@ -102,7 +102,7 @@ impl Exchange {
     /// The merged commits of which this van may have the last copy.
     pub fn guarded_commits(&self) -> Result<Vec<CommitId>> {
         let session = self.replica.session()?;
-        let safe = crate::replica::on_two_depots(&session, &*self.replica.roster(&session)?)?;
+        let safe = larch_core::replica::on_two_depots(&session, &*self.replica.roster(&session)?)?;
         let if_guarded = |id| Ok((!safe.has_merged(&session, id)?).then_some(id));
         self.merged_commits_held()?.into_iter().map(if_guarded).flatten_ok().collect()
     }

@@ -2,13 +2,13 @@
 
 use bytes::Bytes;
 use itertools::Itertools;
+use larch_history::{Change, Commit, HeldCommit, Mainline, Saves};
 use larch_store::Session;
 use larch_tree::{Difference, Edit, KeyRange, Tree};
 
 use super::packing::{read_selection, saves, selection};
 use super::sections::{self, Reader, Section};
 use crate::Result;
-use crate::history::{Change, Commit, HeldCommit, Mainline, Saves};
 
 /// The versions that a commit's old and new states are picked from. When the commit is much of the step they hold
 /// only the step's keys, among which a rank costs next to nothing.

@@ -1,12 +1,12 @@
 //! What steps and parcels take of a disk.
 
+use larch_core::replica::BYTES_PER_EDIT;
+use larch_records::limits::limits;
 use larch_transfer::Parcel;
 use serde::{Deserialize, Serialize};
 
 use super::Exchange;
 use super::step::Claim;
-use crate::limits::limits;
-use crate::replica::BYTES_PER_EDIT;
 use crate::{Replica, Result};
 
 type Block = larch_transfer::Result<bytes::Bytes>;

@@ -4,6 +4,9 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
+use larch_core::replica::steps::stored::StoredSteps;
+use larch_core::replica::{current, retained};
+use larch_history::MainlineId;
 use larch_store::Session;
 use larch_tree::Hash;
 use larch_trust::Roster;
@@ -12,11 +15,8 @@ use super::Exchange;
 pub use super::own_step::OwnWork;
 use super::room::Room;
 use super::step::Step;
-use crate::Result;
-use crate::history::{MainlineId, tables};
-use crate::replica::steps::stored::StoredSteps;
-use crate::replica::{current, retained};
 use crate::tables::{BEFORE_LOSS, HEAD, PACKED, STEPS};
+use crate::{Result, tables};
 
 const MOST_STARTS: usize = 64;
 /// Bounds what one request can cost the replica that answers it.

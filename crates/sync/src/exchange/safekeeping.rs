@@ -4,16 +4,16 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use itertools::Itertools;
+use larch_core::replica::{commit_if_any, current, retained};
+use larch_history::{Change, Commit, CommitId, HeldCommit, Mainline, MainlineId, Retained, Saves};
+use larch_records::limits::limits;
 use larch_store::{Batch, Session};
 use larch_tree::Tree;
 use serde::{Deserialize, Serialize};
 
 use super::references::resolve_references;
 use super::sections::Reader;
-use crate::history::{Change, Commit, CommitId, HeldCommit, Mainline, MainlineId, Retained, Saves, tables};
-use crate::limits::limits;
-use crate::replica::{commit_if_any, current, retained};
-use crate::{Error, Replica, Result};
+use crate::{Error, Replica, Result, tables};
 
 /// A mainline that lacks a commit, and a later one that has it.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -51,7 +51,7 @@ pub fn to_ask_for(van: &Replica, asked: &BTreeSet<CommitId>) -> Result<Vec<(Comm
     let (mut wanted, mut needless) = (Vec::new(), Batch::default());
     for id in unkept.into_iter().filter(|id| !asked.contains(id)) {
         if tables::COMMITS.has(session, &id)? || !newest.mainline.ledger.has_merged(session, id)? {
-            crate::replica::custody::stop_awaiting_copy(session, &mut needless, id)?;
+            larch_core::replica::custody::stop_awaiting_copy(session, &mut needless, id)?;
             continue;
         }
         wanted.push((id, around(session, &mainlines, id)?));

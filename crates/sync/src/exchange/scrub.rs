@@ -1,16 +1,13 @@
 //! Reading through the disk a little at a time, to find damage before anything needs the data.
 
-use larch_store::{Batch, Damage, Scrub};
+use larch_store::{Batch, Damage};
 
 use super::Exchange;
 use super::parcels::set_aside_damaged_parcels;
 use crate::Result;
-use crate::history::plain_record;
 use crate::tables::SCRUB;
 
 crate::tables::own_tables!();
-
-plain_record!(Scrub);
 
 /// At one call a minute that is 92 GB a day, so a van's disk is read through about twice a week.
 const SCRUB_BYTES: u64 = 64 << 20;

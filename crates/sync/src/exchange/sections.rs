@@ -4,12 +4,12 @@ use std::iter::Peekable;
 
 use bytes::Bytes;
 use itertools::Itertools;
+use larch_core::replica::LARGEST_STEP;
 use larch_delta::Effort;
+use larch_history::{Mainline, MainlineId};
 use larch_tree::{Difference, KeyRange, Nodes, Tree};
 
 use super::conflict_blocks;
-use crate::history::{Mainline, MainlineId};
-use crate::replica::LARGEST_STEP;
 use crate::{Error, Result};
 
 /// The number of a step's section for the keys and values. The ledger's comes before it.

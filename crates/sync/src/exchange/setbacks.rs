@@ -1,11 +1,12 @@
 //! What has failed to take a van on from its mainline, so that it is not tried again unchanged.
 
+use larch_history::MainlineId;
 use larch_tree::Hash;
 use serde::{Deserialize, Serialize};
 
 use super::room::Room;
 use super::step::Claim;
-use crate::history::{MainlineId, plain_record};
+use crate::tables::plain_record;
 
 plain_record!(Setbacks);
 
@@ -86,12 +87,5 @@ impl Shortage {
     pub fn needed(self) -> u64 {
         let estimate = self.step.map_or(self.room.stored, |step| self.room.most_for(&step));
         estimate.max(self.room.free.saturating_add(self.room.free / 4))
-    }
-}
-
-impl Claim {
-    /// The same whichever depot signs the step.
-    pub fn name(&self) -> Hash {
-        crate::encoding::digest("larch step claim", self)
     }
 }

@@ -3,18 +3,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
+use larch_core::replica::arrivals::Order;
+use larch_core::replica::commit_if_any;
+use larch_history::{CommitId, Ledger, MainlineId};
+use larch_records::encoding::digest;
 use larch_store::{Batch, Session};
 use larch_tree::Hash;
 use serde::{Deserialize, Serialize};
 
-use crate::encoding::digest;
-use crate::history::{CommitId, Ledger, MainlineId, plain_record, tables};
-use crate::replica::arrivals::Order;
-use crate::replica::commit_if_any;
 use crate::tables::{
-    BUNDLE_TIMES, BUNDLED, OFFERED, SEEN_AS_DEVICES, SIGHTINGS, SIGHTINGS_EDITION, VERSIONS,
+    BUNDLE_TIMES, BUNDLED, OFFERED, SEEN_AS_DEVICES, SIGHTINGS, SIGHTINGS_EDITION, VERSIONS, plain_record,
 };
-use crate::{Replica, Result};
+use crate::{Replica, Result, tables};
 
 crate::tables::own_tables!();
 

@@ -1,5 +1,5 @@
-//! Steps as they are made and applied. The replica [stores](crate::replica::steps) them.
+//! Steps as they are made and applied. The replica [stores](larch_core::replica::steps) them.
 
 pub mod blend;
 
-pub use crate::replica::steps::step::*;
+pub use larch_core::replica::steps::step::*;

@@ -1,28 +1,18 @@
 //! Sending a commit against the same base each time, so that a cut upload resumes although mainline moves.
 
+use larch_core::replica::retained;
+use larch_core::replica::steps::uploads::Upload;
+use larch_history::{CommitId, HeldCommit, MainlineId};
 use larch_store::{Batch, Session};
 use larch_tree::Hash;
-use serde::{Deserialize, Serialize};
 
 use super::Exchange;
 use super::packing::{Base, restored_from};
 use crate::Result;
-use crate::history::{CommitId, HeldCommit, MainlineId, plain_record};
-use crate::replica::retained;
 use crate::tables::UPLOADS;
 
-plain_record!(Upload);
-
-/// The base that a peer was last given for a commit, where that was a matter of choice.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Upload {
-    pub id: CommitId,
-    pub base: Base,
-    pub begun: u64,
-}
-
 fn name(id: CommitId, peer: &str) -> Hash {
-    crate::encoding::digest("larch upload", &(id, peer))
+    larch_records::encoding::digest("larch upload", &(id, peer))
 }
 
 pub fn earlier_base(session: &Session, id: CommitId, peer: &str) -> Result<Option<Base>> {

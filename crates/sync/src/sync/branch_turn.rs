@@ -6,12 +6,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use larch_core::replica::{Lock, Locked};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
 
 use crate::Result;
-use crate::replica::{Lock, Locked};
 use crate::sync::Node;
 
 /// Once the branch has been out of reach for this long, peers are answered without it.

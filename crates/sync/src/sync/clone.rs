@@ -3,11 +3,11 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use larch_core::replica::coverage::{Wanted, store_options};
 use larch_net::Link;
 use larch_trust::{Certificate, Invitation, Refusal, SecretKey};
 
 use crate::exchange::joining::{Begun, Cloning, finish_clone, widen_from_seed};
-use crate::replica::coverage::{Wanted, store_options};
 use crate::sync::link::message::{Notice, PROTOCOL, Request, Welcome, ask};
 use crate::sync::waiting::answers::unless_unanswered;
 use crate::sync::{Event, Node, Observer};
@@ -148,7 +148,7 @@ pub(super) async fn join(
 
 /// A depot of an earlier protocol cannot read the request to join, and only its hello says why.
 fn other_protocol(link: &mut Link) -> Option<Error> {
-    match crate::encoding::decode(&futures::FutureExt::now_or_never(link.incoming.recv())??.body) {
+    match larch_records::encoding::decode(&futures::FutureExt::now_or_never(link.incoming.recv())??.body) {
         Ok(Notice::Hello(theirs, _)) if theirs != PROTOCOL => {
             Some(Error::OtherProtocol { theirs, ours: PROTOCOL })
         }

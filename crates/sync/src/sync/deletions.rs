@@ -3,13 +3,13 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
+use larch_core::replica::current;
+use larch_core::replica::deletions::fold_deletions;
+use larch_history::deletions::{Lists, ListsWanted};
 use tokio::time::sleep;
 
 use super::Node;
 use crate::Result;
-use crate::history::deletions::{Lists, ListsWanted};
-use crate::replica::current;
-use crate::replica::deletions::fold_deletions;
 use crate::sync::link::message::{Request, ask};
 use crate::sync::link::peer::Peer;
 use crate::sync::view::View;

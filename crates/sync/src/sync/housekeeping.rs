@@ -4,17 +4,17 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use itertools::Itertools;
+use larch_core::replica::indexing::count_on_a_van;
+use larch_core::replica::room::Space;
+use larch_core::replica::steps::binding::bind_old_steps;
+use larch_core::replica::{BYTES_PER_EDIT, current};
+use larch_history::MainlineId;
+use larch_records::limits::limits;
 use tokio::time::{Instant, sleep};
 
-use crate::Result;
-use crate::history::{MainlineId, tables};
-use crate::limits::limits;
-use crate::replica::indexing::count_on_a_van;
-use crate::replica::room::Space;
-use crate::replica::steps::binding::bind_old_steps;
-use crate::replica::{BYTES_PER_EDIT, current};
 use crate::sync::Node;
 use crate::sync::role::Acting;
+use crate::{Result, tables};
 
 const LOOK_EVERY: Duration = Duration::from_secs(10);
 /// History is dropped as it ages, whether or not anything is written.

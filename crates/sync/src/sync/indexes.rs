@@ -5,10 +5,10 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use larch_core::replica::indexes::{Effort, note_failure};
 use tokio::time::sleep;
 
 use super::Node;
-use crate::replica::indexes::{Effort, note_failure};
 
 const LOOK_EVERY: Duration = Duration::from_secs(2);
 /// A failure may come at the end of a long scan.

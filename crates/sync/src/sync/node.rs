@@ -5,8 +5,9 @@ use std::convert::Infallible;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use futures::future::{join_all, pending};
-use futures::{FutureExt, future::BoxFuture};
+use futures::FutureExt;
+use futures::future::{BoxFuture, join_all, pending};
+use larch_history::CommitId;
 use larch_store::Session;
 use larch_transfer::{Swarm, TreeServer};
 use parking_lot::Mutex;
@@ -15,7 +16,6 @@ use tokio::time::sleep;
 
 use crate::exchange::Exchange;
 use crate::exchange::loans::{self, LentCommits};
-use crate::history::CommitId;
 use crate::sync::branch_turn::BranchTurns;
 use crate::sync::commits::claims::Source;
 use crate::sync::commits::coders::Coders;
@@ -217,7 +217,8 @@ impl Node {
     }
 
     /// Reports a failure, and tells those who wait on the node. Damage starts a search for it, and a repair.
-    pub(crate) fn note_failure(&self, task: &'static str, error: Error) {
+    #[doc(hidden)]
+    pub fn note_failure(&self, task: &'static str, error: Error) {
         self.report_failure(task, &error);
         // Other tasks fail for one peer's sake, which is no reason to fail another's sync.
         if error.is_own_fault() || [MERGING, PUBLISHING].contains(&task) {
@@ -364,7 +365,8 @@ impl Node {
         }
     }
 
-    pub(crate) fn report(&self, event: Event) {
+    #[doc(hidden)]
+    pub fn report(&self, event: Event) {
         (self.observer)(event);
     }
 

@@ -5,17 +5,18 @@ use std::panic::resume_unwind;
 use std::thread::JoinHandle;
 
 use bytes::{Bytes, BytesMut};
+use larch_core::replica::coverage::Screen;
 use larch_net::Link;
+use larch_records::encoding::{decode_start, encode};
+use larch_records::names;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
-use crate::encoding::{decode_start, encode};
-use crate::replica::coverage::Screen;
 use crate::sync::Node;
 use crate::sync::link::message::{Request, ask};
 use crate::sync::link::peer::Peer;
-use crate::{CommitId, Error, KeyHistory, KeyWrite, LogEntry, Result, State, Update, names};
+use crate::{CommitId, Error, KeyHistory, KeyWrite, LogEntry, Result, State, Update};
 
 /// A page ends once its writes weigh this much. A write that weighs more travels apart.
 const PAGE_BYTES: usize = 4 << 20;

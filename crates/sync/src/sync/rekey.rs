@@ -35,7 +35,7 @@ pub async fn rekey_over(
         // The new key is listed only after the old one has vouched for it, or a depot could revoke it as an heir.
         let is_of_others = |fact: &Fact| fact.subject().is_none_or(|it| it.key() != key.public());
         replica.learn(welcome.facts.into_iter().filter(is_of_others).collect())?;
-        replica = replica.take_identity(Identity { key, certificate: welcome.certificate })?;
+        replica = Replica(replica.take_identity(Identity { key, certificate: welcome.certificate })?);
     }
     Node::brief(&replica, Arc::new(drop))?.exchange(link).await?;
     Ok(replica)

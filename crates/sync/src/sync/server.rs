@@ -73,8 +73,9 @@ impl Replica {
             observer(event);
         });
         let thread = std::thread::Builder::new().name("larch-serve".into()).spawn(move || {
-            let runtime =
-                crate::threads::start_runtime(tokio::runtime::Builder::new_multi_thread().worker_threads(2))?;
+            let runtime = larch_core::threads::start_runtime(
+                tokio::runtime::Builder::new_multi_thread().worker_threads(2),
+            )?;
             let until_stopped = async {
                 if options.listen.is_none() {
                     _ = started.send(None);

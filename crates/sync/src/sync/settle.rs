@@ -1,10 +1,10 @@
 //! One whole exchange with one peer: what both ends of `sync` do in either role.
 
+use larch_history::MainlineId;
 use larch_net::{Link, Traffic};
 use larch_trust::Refusal;
 
 use crate::Result;
-use crate::history::MainlineId;
 use crate::sync::Node;
 use crate::sync::link::message::{Request, Settled, ask};
 use crate::sync::link::peer::Peer;

@@ -4,10 +4,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use larch_core::replica::Locked;
 use tokio::time::{Instant, timeout};
 
 use crate::Result;
-use crate::replica::Locked;
 use crate::sync::Node;
 use crate::sync::budget::Budget;
 use crate::sync::view::View;

@@ -5,24 +5,24 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 
 use itertools::Itertools;
+use larch_core::replica::attachments::{Signals, Summary};
+use larch_core::replica::commits::Gate;
+use larch_core::replica::custody::Mirrored;
+use larch_core::replica::heirs::HeirLapse;
+use larch_core::replica::members::keepsake::Keepsake;
+use larch_core::replica::rescue::unless_damaged;
+use larch_core::replica::review::{FreshStarts, HeardHolds, Hold};
+use larch_core::replica::succession::Succession;
+use larch_core::replica::{KnownDepots, LinkSettings, Tickets, Underway, current, held};
+use larch_history::{CommitId, Ledger, Mainline, MainlineId, Slice};
 use larch_store::Session;
 use larch_tree::Hash;
 use larch_trust::Roster;
 
 use crate::exchange::runs;
-use crate::history::{CommitId, Ledger, Mainline, MainlineId, Slice, tables};
-use crate::replica::attachments::{Signals, Summary};
-use crate::replica::commits::Gate;
-use crate::replica::custody::Mirrored;
-use crate::replica::heirs::HeirLapse;
-use crate::replica::members::keepsake::Keepsake;
-use crate::replica::rescue::unless_damaged;
-use crate::replica::review::{FreshStarts, HeardHolds, Hold};
-use crate::replica::succession::Succession;
-use crate::replica::{KnownDepots, LinkSettings, Tickets, Underway, current, held};
 use crate::sync::step::Step;
 use crate::tables::{HAS_MET_A_DEPOT, HEAD, INDEXES_WANTED, SOUGHT_LEDGERS};
-use crate::{Replica, Result};
+use crate::{Replica, Result, tables};
 
 /// It holds names and counts and no trees, so it keeps nothing from being collected.
 #[derive(Clone)]
@@ -68,7 +68,7 @@ pub struct View {
     pub history_to_come: Option<crate::HistoryToCome>,
     pub mirrored: Option<Mirrored>,
     /// On a van, the commits that depots were last heard to lack.
-    pub sought: crate::replica::custody::Hops,
+    pub sought: larch_core::replica::custody::Hops,
     /// On a depot, who was last sending each commit that others wait for.
     pub senders: BTreeMap<CommitId, String>,
     pub roster: Arc<Roster>,
@@ -171,7 +171,7 @@ impl View {
             fresh_starts: FreshStarts::read(&session)?,
             lacks_history: replica.lacks_history(&session)?,
             history_to_come: crate::HistoryToCome::read(&session)?,
-            awaited_history: crate::history::Arrears::awaited(&session)?.into_values().collect(),
+            awaited_history: larch_history::Arrears::awaited(&session)?.into_values().collect(),
             mirrored: Mirrored::read(&session, &roster)?,
             senders: Underway::senders(&session)?,
             sought: replica.sought(&session)?,

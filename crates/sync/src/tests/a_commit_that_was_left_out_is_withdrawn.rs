@@ -1,10 +1,10 @@
 //! `undo` makes a refused commit again without its save, though a depot may have taken it unknown to the van.
 
+use larch_core::replica::undo::Tip;
 use larch_store::Batch;
 
 use super::support::{Fleet, home};
 use crate::Result;
-use crate::replica::undo::Tip;
 use crate::tables::BUNDLED_TIP;
 
 #[test]

@@ -1,11 +1,11 @@
 //! No signature covers a peer's word that a commit has lost its ledger, so any commit can arrive without one.
 
+use larch_core::replica::commits::Gate;
+use larch_history::{HeldCommit, Ledger, held};
 use larch_store::Batch;
 
 use super::support::*;
 use crate::bundle::Scope;
-use crate::history::{HeldCommit, Ledger, held};
-use crate::replica::commits::Gate;
 use crate::{Edit, Replica, Role};
 
 /// A van edits on a mainline that only the first depot has had. The second gets that commit without its ledger.

@@ -3,6 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use larch_core::replica::current;
+use larch_history::Ledger;
+use larch_history::deletions::KnownDeletions;
 use larch_workload::Random;
 use tokio::time::sleep;
 
@@ -10,9 +13,6 @@ use super::a_stream_is_only_a_head_start::{link, until};
 use super::no_wait_lasts_for_ever::{link_to, running, simulate};
 use super::support::*;
 use crate::exchange::slices::{RecentCommits, is_of_own_mainline};
-use crate::history::Ledger;
-use crate::history::deletions::KnownDeletions;
-use crate::replica::current;
 use crate::sync::{CloneOptions, Node, Traffic};
 use crate::{Access, Coverage, Edit, Goal, KeyRange, Replica, Role};
 

@@ -1,12 +1,12 @@
 //! Each write to a key records the sides that it replaced, so the history of a key that a fleet disputes is huge.
 
 use itertools::Itertools;
+use larch_core::replica::commits::Commits;
+use larch_core::replica::{current, held};
+use larch_history::{Change, HeldCommit};
 use larch_store::Batch;
 
 use super::support::{Fleet, commit_edit, home, main_of};
-use crate::history::{Change, HeldCommit};
-use crate::replica::commits::Commits;
-use crate::replica::{current, held};
 use crate::{Edit, Replica, State, Update};
 
 const CREWS: usize = 800;

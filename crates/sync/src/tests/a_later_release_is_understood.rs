@@ -1,11 +1,12 @@
 //! A peer that sends fields, notices and requests of a later release stays connected, and the rest of what it says counts.
 
+use larch_records::encoding::{decode, encode};
+
 use super::messages::{hello, pending_commit};
 use super::rogue::Rogue;
 use super::support::frozen::thaw;
 use super::support::serve;
 use crate::Bytes;
-use crate::encoding::{decode, encode};
 use crate::sync::link::message::{COMMITS, CONTROL, News, Notice, PROTOCOL, Request, Settled, ask, tell};
 
 const UNUSED_CHANNEL: u8 = larch_net::CHANNELS - 1;

@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use larch_core::replica::{current, retained};
+use larch_history::{State, Update};
 use larch_store::Batch;
 use larch_tree::Difference;
 
@@ -10,8 +12,6 @@ use super::support::*;
 use crate::exchange::parcels::Packed;
 use crate::exchange::runs;
 use crate::exchange::sections::{self, Section, step_blocks};
-use crate::history::{State, Update};
-use crate::replica::{current, retained};
 use crate::sync::Node;
 use crate::tables::{HEAD, PACKED};
 use crate::{Edit, Replica};

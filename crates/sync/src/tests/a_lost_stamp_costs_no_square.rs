@@ -1,10 +1,11 @@
 //! Finding a bare stamp of another crew's branch, or finding that it is lost, costs no more than one rebuild.
 
+use larch_records::work;
 use larch_tree::Edit;
 
 use super::support::*;
 use crate::bundle::Scope;
-use crate::{ErrorKind, Replica, work};
+use crate::{ErrorKind, Replica};
 
 fn by_bundle(from: &Replica, to: &Replica) {
     let mut bundle = Vec::new();

@@ -1,10 +1,11 @@
 //! A depot judges an ordinary day from its running totals, and reads no more of history than with no policy.
 
+use larch_records::work;
 use larch_tree::Edit;
 
 use super::support::*;
+use crate::ReviewPolicy;
 use crate::bundle::Scope;
-use crate::{ReviewPolicy, work};
 
 #[test]
 fn the_default_policy_holds_no_ordinary_day_and_reads_no_more_history() {

@@ -1,6 +1,9 @@
 //! A run decodes to just the commits that went in, against any base, and a damaged one never gives another commit.
 
 use itertools::Itertools;
+use larch_core::replica::{current, held};
+use larch_history::{HeldCommit, Version};
+use larch_records::encoding::{decode, encode};
 use larch_store::Session;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -8,10 +11,7 @@ use rand_chacha::ChaCha8Rng;
 use super::mutated_input_gives_errors::mutate;
 use super::rogue::forge;
 use super::support::{Fleet, commit_edit, home, key, main_of};
-use crate::encoding::{decode, encode};
 use crate::exchange::runs::{Common, Effort, Gathering, Run, Small};
-use crate::history::{HeldCommit, Version};
-use crate::replica::{current, held};
 use crate::{Edit, Replica, Result};
 
 const KEYS: usize = 40;

@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
+use larch_core::replica::succession::Stride;
+use larch_core::replica::{next_step, retained};
+
 use super::support::*;
 use crate::exchange::sections::step_blocks;
-use crate::replica::succession::Stride;
-use crate::replica::{next_step, retained};
 use crate::sync::Node;
 use crate::tables::HEAD;
 use crate::{Edit, Replica};

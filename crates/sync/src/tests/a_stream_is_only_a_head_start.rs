@@ -3,6 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use larch_core::replica::succession::Stride;
+use larch_core::replica::{current, next_step};
+use larch_records::limits::Limits;
 use larch_transfer::parcels::PART;
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
@@ -10,12 +13,8 @@ use tokio::time::{sleep, timeout};
 use super::no_wait_lasts_for_ever::{link_to, running, simulate};
 use super::support::*;
 use crate::exchange::stream::{Stream, Voucher};
-use crate::history::tables::INBOX;
-use crate::limits::Limits;
-use crate::replica::succession::Stride;
-use crate::replica::{current, next_step};
 use crate::sync::Node;
-use crate::tables::{HEAD, STREAMED};
+use crate::tables::{HEAD, INBOX, STREAMED};
 use crate::{Edit, Error, Replica, Role};
 
 const CREWS: usize = 6;

@@ -1,11 +1,11 @@
 //! A sync waits for what was on offer when it began, and fails only for what is its own.
 
+use larch_records::encoding::{decode, encode};
 use larch_trust::Refusal;
 use tokio::task::JoinHandle;
 
 use super::rogue::Rogue;
 use super::support::*;
-use crate::encoding::{decode, encode};
 use crate::sync::Event;
 use crate::sync::link::message::{News, Notice, Package, Request, Settled, ask};
 use crate::tables::HEAD;

@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
+use larch_core::replica::current;
+use larch_records::limits::Limits;
 use tokio::time::sleep;
 
 use super::a_stream_is_only_a_head_start::{is_level, link, until};
 use super::no_wait_lasts_for_ever::{running, simulate};
 use super::support::*;
-use crate::limits::Limits;
-use crate::replica::current;
 use crate::sync::{CloneOptions, Node};
 use crate::{Access, Edit, Goal, KeyRange, Replica};
 

@@ -1,14 +1,14 @@
 //! However much a branch has merged, its next commit is one that a depot takes.
 
 use itertools::Itertools;
+use larch_core::replica::commits::Commits;
+use larch_core::replica::{HeadEdit, current};
+use larch_history::{BranchHead, CommitId, MOST_PARENTS, Summary};
 use larch_store::Batch;
 use larch_tree::Tree;
 
 use super::support::*;
 use crate::bundle::Scope;
-use crate::history::{BranchHead, CommitId, MOST_PARENTS, Summary};
-use crate::replica::commits::Commits;
-use crate::replica::{HeadEdit, current};
 use crate::{Edit, Replica};
 
 /// Merges so many local branches of one commit each into the crew's. That is far quicker all at once.

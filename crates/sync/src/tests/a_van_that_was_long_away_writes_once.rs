@@ -1,5 +1,8 @@
 //! A depot rebuilds a mainline from any number of commits, and makes one step of many for a van's disk.
 
+use larch_core::replica::current;
+use larch_history::{Mainline, rewind};
+use larch_records::limits::Limits;
 use larch_store::MemoryDisk;
 
 use super::support::*;
@@ -7,9 +10,6 @@ use crate::exchange::Exchange;
 use crate::exchange::direct::Base;
 use crate::exchange::room::Room;
 use crate::exchange::route::Holdings;
-use crate::history::{Mainline, rewind};
-use crate::limits::Limits;
-use crate::replica::current;
 use crate::{Edit, Replica};
 
 fn mainline(depot: &Replica) -> Mainline {

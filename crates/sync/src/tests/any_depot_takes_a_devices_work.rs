@@ -1,10 +1,10 @@
 //! A depot stores a device's commit though it lacks the ledger that the commit names, and the device need not come back.
 
+use larch_core::replica::current;
+use larch_history::CommitId;
+
 use super::rogue::Rogue;
 use super::support::*;
-use crate::history::CommitId;
-use crate::replica::current;
-
 use crate::sync::CloneOptions;
 use crate::sync::link::message::{Intent, News};
 use crate::tables::{INBOX, LEDGERS, SURE_SIGHTS};
@@ -67,10 +67,10 @@ fn it_gets_no_footing_however_long_a_split_lasts() {
     // A depot that hears of the commits from another knows nothing of what they had seen.
     let (session, mut batch) = (second.session().unwrap(), larch_store::Batch::default());
     for id in INBOX.keys(&session).unwrap() {
-        let held = crate::replica::held(&session, id).unwrap();
-        crate::replica::commits::Commits::store(
+        let held = larch_core::replica::held(&session, id).unwrap();
+        larch_core::replica::commits::Commits::store(
             &mut batch,
-            &crate::history::HeldCommit { arrived: 0, ..held },
+            &larch_history::HeldCommit { arrived: 0, ..held },
         );
         SURE_SIGHTS.forged().remove(&mut batch, &id);
     }
@@ -109,7 +109,7 @@ fn a_ledger_is_rebuilt_without_the_depot_that_gave_it() {
         commits: vec![ids[0]],
         commits_after,
         ledgers,
-        stride: crate::replica::succession::Stride::Step,
+        stride: larch_core::replica::succession::Stride::Step,
     };
     first.say(News { intents: vec![intent], ..News::default() });
     eventually("it is rebuilt", || LEDGERS.has(&second.session().unwrap(), &between.hash()).unwrap());

@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use itertools::Itertools;
+use larch_core::replica::current;
+use larch_history::{Change, HeldCommit, Version, held};
 use larch_store::Session;
 
 use super::support::*;
 use crate::exchange::packing::{Base, HeadStart, unpack, unpack_rest};
 use crate::exchange::sections::Reader;
-use crate::history::{Change, HeldCommit, Version, held};
-use crate::replica::current;
 use crate::sync::Node;
 use crate::{Edit, Replica, Result};
 

@@ -1,9 +1,10 @@
 //! The samples that other tests mutate cover the whole protocol.
 
+use larch_records::encoding::{decode, encode};
+
 use super::messages::samples;
 use super::support::frozen::thaw;
 use crate::Bytes;
-use crate::encoding::{decode, encode};
 use crate::sync::link::message::{Notice, Request};
 
 #[test]

@@ -1,14 +1,14 @@
 //! A member may write any keys, but nothing that it signs may stop a depot from merging other crews' work.
 
+use larch_history::{Change, HeldCommit, Ledger};
 use larch_store::Session;
 use larch_tree::Tree;
 
 use super::rogue::forge;
 use super::support::*;
 use crate::bundle::{Bundle, Scope};
-use crate::history::{Change, HeldCommit, Ledger, tables};
 use crate::sync::Event;
-use crate::{Bytes, CommitId, Edit, Hash, MAX_VALUE, Replica, Result, Side, State, Tally};
+use crate::{Bytes, CommitId, Edit, Hash, MAX_VALUE, Replica, Result, Side, State, Tally, tables};
 
 fn with(session: &Session, tree: Tree, key: &str, value: &'static str) -> Result<Tree> {
     Ok(tree.apply(session, [Ok(Edit::put(key.to_owned(), value))])?)
@@ -44,10 +44,10 @@ fn still_merges(fleet: &Fleet, honest: &Replica) {
 
 /// Makes the change whole versions, as a bulk commit's is, and spoils the new one.
 fn bulk(
-    spoil: impl FnOnce(&Session, &mut crate::history::Version) -> Result<()>,
+    spoil: impl FnOnce(&Session, &mut larch_history::Version) -> Result<()>,
 ) -> impl FnOnce(&Session, &mut HeldCommit) -> Result<()> {
     |session, held| {
-        let before = crate::replica::current(session)?.mainline.version;
+        let before = larch_core::replica::current(session)?.mainline.version;
         let mut after = before.write(session, [Ok(Edit::put(key(1), "forged"))].into_iter())?;
         spoil(session, &mut after)?;
         (held.commit.bulk, held.change) = (true, Change { before, after });
@@ -140,7 +140,7 @@ fn conflicts_that_outgrow_the_largest_value_when_joined_still_merge() {
             let value = |side| format!("{:4096}", format!("{} {side}", van.name())).into();
             let states = [Ok((key(1).into(), conflict_of((0..sides).map(value))))];
             // The strong codec would take most of a minute over these.
-            let before = crate::replica::current(session)?.mainline.version;
+            let before = larch_core::replica::current(session)?.mainline.version;
             held.change = Change { before, after: before.apply(session, states.into_iter())? };
             held.commit.bulk = true;
             Ok(())
@@ -157,7 +157,7 @@ fn conflicts_that_outgrow_the_largest_value_when_joined_still_merge() {
     let merged = fleet.depot.integrate().unwrap().main;
     assert_eq!(merged.conflict_count(), 0);
     assert!(
-        crate::replica::current(&fleet.depot.session().unwrap())
+        larch_core::replica::current(&fleet.depot.session().unwrap())
             .unwrap()
             .mainline
             .version
@@ -179,7 +179,7 @@ fn a_conflict_with_a_huge_label_still_travels_in_a_step() {
             commits: Vec::new(),
         };
         let state = State::from_sides([side("a", "\u{1}".repeat(12 << 20)), side("b", "van-1".into())]);
-        let before = crate::replica::current(session)?.mainline.version;
+        let before = larch_core::replica::current(session)?.mainline.version;
         let after = before.apply(session, [Ok((key(1).into(), state))].into_iter())?;
         (held.change, held.commit.bulk) = (Change { before, after }, true);
         // A commit of format 1 keeps the authors that it names.

@@ -1,10 +1,11 @@
 //! One more join to a conflict costs in step with its sides, and not their square.
 
+use larch_records::work;
 use larch_store::MemoryDisk;
 
 use super::support::*;
-use crate::history::tables::SLIM_JOINS;
-use crate::{Replica, work};
+use crate::Replica;
+use crate::tables::SLIM_JOINS;
 
 /// Adds a side to the key `totals`, as a clashing import or pick does.
 fn join(depot: &Replica, value: String) {

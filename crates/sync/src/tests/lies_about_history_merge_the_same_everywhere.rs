@@ -1,6 +1,12 @@
 //! A depot cannot check what a commit says that it had seen or replaced. Depots must agree all the same.
 
 use itertools::Itertools;
+use larch_core::replica::commits::Commits;
+use larch_core::replica::{current, held};
+use larch_history::{
+    BranchHead, Change, Commit, Footing, HeldCommit, Inbox, Ledger, Mainline, Mark, Rules, SettledSides,
+    Stint, Word, earlier_version, index,
+};
 use larch_store::{Batch, MemoryDisk};
 use larch_tree::{KeyRange, Tree};
 use rand::seq::IndexedRandom;
@@ -8,12 +14,6 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::support::{home, in_memory};
-use crate::history::{
-    BranchHead, Change, Commit, Footing, HeldCommit, Inbox, Ledger, Mainline, Mark, Rules, SettledSides,
-    Stint, Word, earlier_version, index,
-};
-use crate::replica::commits::Commits;
-use crate::replica::{current, held};
 use crate::tables::INBOX;
 use crate::{Replica, Side, State, Update};
 

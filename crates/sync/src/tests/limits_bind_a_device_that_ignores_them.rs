@@ -1,17 +1,17 @@
 //! Promise 10: its peers hold a limited member to its ranges, whatever it asks or sends.
 
+use larch_core::replica::coverage::Wanted;
+use larch_core::replica::current;
+use larch_history::Mark;
 use larch_store::Batch;
 use larch_tree::Tree;
 
 use super::rogue::{Rogue, forge};
 use super::support::*;
-use crate::history::{Mark, tables};
-use crate::replica::coverage::Wanted;
-use crate::replica::current;
 use crate::sync::CloneOptions;
 use crate::sync::commits::runs::{Bases, Order};
 use crate::sync::link::message::{Request, ask};
-use crate::{Access, Coverage, Edit, Error, ErrorKind, KeyRange, Refusal, Replica, Role};
+use crate::{Access, Coverage, Edit, Error, ErrorKind, KeyRange, Refusal, Replica, Role, tables};
 
 fn county() -> Coverage {
     KeyRange::from(key(10)..key(20)).into()
@@ -135,9 +135,9 @@ fn a_reader_follows_mainline_and_writes_nothing() {
         Ok(())
     });
     let (session, mut batch) = (van.session().unwrap(), Batch::default());
-    let mut held = crate::replica::held(&session, id).unwrap();
+    let mut held = larch_core::replica::held(&session, id).unwrap();
     held.signature = held.commit.sign(&identity);
-    crate::replica::commits::Commits::store(&mut batch, &held);
+    larch_core::replica::commits::Commits::store(&mut batch, &held);
     session.commit(batch).unwrap();
     let refusal = van.sync(&fleet.served.address).unwrap_err();
     assert!(matches!(refusal, Error::Refused(Refusal::ReadOnly { .. })), "{refusal}");

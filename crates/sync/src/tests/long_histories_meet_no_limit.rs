@@ -1,5 +1,6 @@
 //! Nothing that grows with the fleet's history runs into a fixed limit.
 
+use larch_records::work;
 use larch_store::Batch;
 use larch_transfer::Parcel;
 
@@ -8,7 +9,7 @@ use super::support::*;
 use crate::exchange::parcels::{Packed, drop_old_parcels};
 use crate::sync::link::message::News;
 use crate::tables::PACKED;
-use crate::{CommitId, Hash, Role, work};
+use crate::{CommitId, Hash, Role};
 
 fn made_up(height: u32) -> CommitId {
     CommitId { height, hash: Hash::of(&height.to_be_bytes()) }

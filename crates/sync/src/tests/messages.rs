@@ -3,29 +3,27 @@
 use std::sync::Arc;
 
 use itertools::Itertools;
+use larch_core::replica::succession::Stride;
+use larch_core::replica::{current, held};
+use larch_history::HeldCommit;
+use larch_records::encoding::{decode, encode};
 use larch_trust::{Fact, Refusal, Ruling};
 
 use super::support::frozen::Thawed;
 use super::support::{key, main_of};
-use crate::encoding::{decode, encode};
 use crate::exchange::Exchange;
-use crate::exchange::packing::Base;
-use crate::exchange::packing::blocks_of;
+use crate::exchange::packing::{Base, blocks_of};
 use crate::exchange::receipt::Finding;
 use crate::exchange::runs::{Common, Run};
 use crate::exchange::safekeeping::Around;
 use crate::exchange::slices::{Ask, Cut, Cutter, Push, Shortcuts};
 use crate::exchange::stream::{Stream, Voucher};
-use crate::history::{HeldCommit, tables};
-use crate::replica::succession::Stride;
-use crate::replica::{current, held};
-use crate::sync::NoDelta;
-use crate::sync::Node;
 use crate::sync::commits::runs::{Bases, Consignment, Order};
 use crate::sync::link::directions::Directions;
 use crate::sync::link::message::*;
+use crate::sync::{NoDelta, Node};
 use crate::tables::HEAD;
-use crate::{Bytes, Replica};
+use crate::{Bytes, Replica, tables};
 
 /// The commit that the stored van has made and no depot has.
 pub fn pending_commit(van: &Replica) -> HeldCommit {
@@ -259,7 +257,7 @@ pub fn samples(Thawed { depot, van, .. }: &Thawed, blocks: Vec<Bytes>) -> Vec<(&
 
 /// A stored one, since the stored fleet has no recovery key to make one with.
 fn ruling() -> Ruling {
-    let line = include_str!("../../tests/fixtures/messages/ruling.hex").trim();
+    let line = include_str!("../../../larchdb/tests/fixtures/messages/ruling.hex").trim();
     let Notice::Ruling(ruling) = decode(&hex::decode(line).unwrap()).unwrap() else {
         panic!("it is no ruling")
     };

@@ -41,7 +41,7 @@ mod rule_1_meets_older_releases;
 mod rule_5_compares_values;
 mod small_commits_come_in_batches;
 mod steps_apply_as_they_arrive;
-#[path = "../../tests/support/mod.rs"]
+#[path = "../../../larchdb/tests/support/mod.rs"]
 pub(crate) mod support;
 mod ticks_are_not_steps;
 mod twins_cost_no_square;

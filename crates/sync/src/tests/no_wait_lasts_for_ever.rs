@@ -2,15 +2,16 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use larch_records::encoding::encode;
 use larch_store::MemoryDisk;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::messages::hello;
 use super::support::*;
-use crate::encoding::encode;
 use crate::sync::link::message::{Hello, News, Notice, PROTOCOL, tell};
 use crate::sync::{CloneOptions, Event, Link, Node, ServeOptions, clone_over};
 use crate::tables::HEAD;

@@ -1,11 +1,11 @@
 //! A peer that speaks another protocol is told this replica's, and the operator is told why they cannot sync.
 
 use itertools::Itertools;
+use larch_records::encoding::encode;
 
 use super::support::frozen::thaw;
 use super::support::serve;
 use crate::Role;
-use crate::encoding::encode;
 use crate::sync::link::message::{CONTROL, PROTOCOL, Request};
 
 #[test]

@@ -1,9 +1,10 @@
 //! A key that keeps returning to its earlier values costs in step with its writes, and not their square.
 
+use larch_records::work;
 use larch_store::MemoryDisk;
 
 use super::support::*;
-use crate::{Edit, work};
+use crate::Edit;
 
 /// The work of the last few commits, and of merging them all, must grow no faster than the number of commits.
 fn grows_in_step(merges_fields: bool, value: impl Fn(usize) -> String + Sync) {

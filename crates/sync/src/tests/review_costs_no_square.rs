@@ -1,8 +1,10 @@
 //! A depot's work on held, undone or reverted commits grows in step with them.
 
+use larch_records::work;
+
 use super::support::*;
 use crate::bundle::Scope;
-use crate::{Edit, PolicyChange, Replica, work};
+use crate::{Edit, PolicyChange, Replica};
 
 const KEYS_IN_A_SAVE: usize = 10;
 

@@ -1,15 +1,15 @@
 //! A member van that signs and says whatever a test wants.
 
+use larch_core::replica::commits::Commits;
+use larch_core::replica::held;
+use larch_history::{Change, Commit, CommitId, HeldCommit};
 use larch_net::{Incoming, Link, dial};
+use larch_records::encoding::encode;
 use larch_store::{Batch, Session};
 
 use super::support::home;
-use crate::encoding::encode;
-use crate::history::{Change, Commit, CommitId, HeldCommit, tables};
-use crate::replica::commits::Commits;
-use crate::replica::held;
 use crate::sync::link::message::{Hello, News, Notice, PROTOCOL, tell};
-use crate::{Replica, Result};
+use crate::{Replica, Result, tables};
 
 /// Seals the van's saves, and puts in that commit's place one that `alter` has changed.
 pub fn forge(van: &Replica, alter: impl FnOnce(&Session, &mut HeldCommit) -> Result<()>) -> CommitId {
@@ -27,7 +27,7 @@ pub fn forge(van: &Replica, alter: impl FnOnce(&Session, &mut HeldCommit) -> Res
 
     let name = van.default_branch().to_owned();
     let mainline = tables::BRANCHES.get(&session, &name).unwrap().unwrap().mainline;
-    tables::BRANCHES.forged().set(&mut batch, &name, &crate::history::BranchHead::at(mainline));
+    tables::BRANCHES.forged().set(&mut batch, &name, &larch_history::BranchHead::at(mainline));
     Commits::discard(&mut batch, honest);
     Commits::store(&mut batch, &held);
     Commits::share(&mut batch, held.id);

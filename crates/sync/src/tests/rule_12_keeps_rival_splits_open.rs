@@ -1,10 +1,11 @@
 //! Larch 0.2 resolves a lineage like any key, and leaves the pieces of every side.
 
+use larch_history::Rules;
+use larch_history::superseded::lineage_key;
+
 use super::rogue::forge;
 use super::support::*;
 use crate::bundle::Scope;
-use crate::history::Rules;
-use crate::history::superseded::lineage_key;
 use crate::{Choice, KeyRange, Land, Replica, State};
 
 fn send_without_rules(fleet: &Fleet, van: &Replica) {
@@ -32,7 +33,7 @@ fn a_resolution_by_0_2_counts_only_against_splits_from_before_the_rule() {
         }
         fleet.sync(&old);
         let side = home(&old).snapshot().unwrap().get(lineage_key("7")).unwrap();
-        let resolve = |edit: &mut crate::replica::HeadEdit| {
+        let resolve = |edit: &mut larch_core::replica::HeadEdit| {
             let settled = [Ok((lineage_key("7"), State::Settled(side.clone())))];
             edit.head.working.apply(&edit.session, settled.into_iter()).and_then(|version| edit.save(version))
         };

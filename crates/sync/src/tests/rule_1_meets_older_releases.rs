@@ -1,9 +1,10 @@
 //! Commits from before rule 1 keep their meaning beside newer ones.
 
+use larch_history::Rules;
+
 use super::rogue::forge;
 use super::support::*;
 use crate::bundle::Scope;
-use crate::history::Rules;
 use crate::{Bytes, Replica, State};
 
 fn feature(kind: &str, at: u8, owner: &str) -> String {

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use itertools::Itertools;
+use larch_history::Rules;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -11,7 +12,6 @@ use serde_json::Value;
 use super::rogue::forge;
 use super::support::*;
 use crate::bundle::{Bundle, Scope};
-use crate::history::Rules;
 use crate::{Replica, Role};
 
 fn fleet_with<const N: usize>(value: &str) -> (Fleet, [Replica; N]) {

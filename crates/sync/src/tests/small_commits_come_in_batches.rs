@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use itertools::Itertools;
+use larch_history::CommitId;
 
 use super::no_wait_lasts_for_ever::simulate;
 use super::support::*;
 use super::work_finds_its_way_home::{holds_within, stay_linked};
-use crate::history::CommitId;
 use crate::sync::Node;
 use crate::tables::COMMITS;
 use crate::{Edit, Limits, Replica};

@@ -5,9 +5,8 @@ use std::net::{Shutdown, TcpListener, TcpStream};
 use std::thread::{JoinHandle, spawn};
 
 use super::support::*;
-use crate::history::tables;
 use crate::tables::{APPLYING, STEPS};
-use crate::{Edit, Hash, Replica};
+use crate::{Edit, Hash, Replica, tables};
 
 const STEP_BYTES: u64 = 3_200_000;
 

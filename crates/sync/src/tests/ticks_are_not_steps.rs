@@ -3,10 +3,14 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use itertools::Itertools;
+use larch_core::replica::succession::Stride;
+use larch_core::replica::{current, next_step};
+use larch_history::{MainlineId, integrate};
 use larch_store::MemoryDisk;
 use tokio::time::sleep;
 
@@ -14,12 +18,9 @@ use super::a_stream_is_only_a_head_start::{is_level, link, until};
 use super::no_wait_lasts_for_ever::{running, simulate};
 use super::support::*;
 use crate::exchange::Exchange;
-use crate::history::{MainlineId, integrate, tables};
-use crate::replica::succession::Stride;
-use crate::replica::{current, next_step};
 use crate::sync::{CloneOptions, clone_over};
 use crate::tables::STEPS;
-use crate::{Edit, Environment, Goal, Replica, Role};
+use crate::{Edit, Environment, Goal, Replica, Role, tables};
 
 struct Day {
     depots: [Replica; 2],

@@ -1,11 +1,12 @@
 //! Comparing the commits of one stint does not cost the square of their number.
 
+use larch_records::work;
 use larch_store::MemoryDisk;
 
 use super::support::*;
 use crate::bundle::Scope;
 use crate::tables::TWINS;
-use crate::{Edit, Environment, Replica, work};
+use crate::{Edit, Environment, Replica};
 
 #[test]
 fn a_constant_source_of_randomness_makes_no_twins() {

@@ -1,14 +1,14 @@
 //! A commit of a later release is kept and passed on whole, and is never merged by rules that it did not name.
 
+use larch_core::replica::current;
+use larch_history::{Change, Rule, Rules, held};
 use larch_tree::Tree;
 use serde::{Deserialize, Serialize};
 
 use super::rogue::forge;
 use super::support::*;
 use crate::bundle::Scope;
-use crate::history::{Change, Rule, Rules, held, tables};
-use crate::replica::current;
-use crate::{CommitId, Edit, KeyRange, Replica, Role};
+use crate::{CommitId, Edit, KeyRange, Replica, Role, tables};
 
 #[derive(Serialize, Deserialize)]
 struct Later(String);

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use larch_core::replica::Underway;
 use larch_store::MemoryDisk;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::sleep;
@@ -10,7 +11,6 @@ use tokio::time::sleep;
 use super::no_wait_lasts_for_ever::{link_to, running, simulate};
 use super::support::*;
 use crate::bundle::Scope;
-use crate::replica::Underway;
 use crate::sync::{Link, Node, Synced};
 use crate::tables::{COMMITS, RESENT_TIP};
 use crate::{Edit, Goal, Replica, Result, ReviewPolicy, Role, Settings};

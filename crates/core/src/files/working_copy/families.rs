@@ -5,9 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use larch_formats::fit::Place;
 use larch_geopackage::{Edit, Stashed};
+use larch_history::superseded::{Entries, Lineage, Succession, is_same_land, lineage_key};
 
 use super::plan::Plan;
-use crate::history::superseded::{Entries, Lineage, Succession, is_same_land, lineage_key};
 use crate::replica::Effect;
 use crate::{Error, Result, Snapshot, State};
 

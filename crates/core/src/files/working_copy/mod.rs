@@ -15,6 +15,8 @@ use bytes::Bytes;
 use itertools::Itertools;
 use larch_formats::LeftOut;
 use larch_geopackage::{Conflict, Extent, Refreshed, Side, Staleness, Stashed, Token, WorkingCopy, guard};
+use larch_history::imports::Imports;
+use larch_history::superseded::{Lineage, parent_of};
 use larch_tree::{Coverage, Edit, KeyRange};
 use plan::Plan;
 use receipts::{Copies, Tokens};
@@ -22,9 +24,7 @@ use standing::origin;
 
 use super::rows::{Keys, NAMED_KEYS};
 use super::{Exported, Selection, layouts};
-use crate::history::imports::Imports;
-use crate::history::superseded::{Lineage, parent_of};
-use crate::rows::Row;
+use crate::row::Row;
 use crate::{Branch, Error, Replica, Result, Sides, Snapshot};
 
 crate::tables::own_tables!();
@@ -116,7 +116,7 @@ pub fn checkout(
 }
 
 /// Makes a working copy of an empty file, which will have the given name.
-pub(crate) fn fill(
+pub fn fill(
     branch: &Branch,
     file: (&Path, Option<&str>),
     extent: &Extent,
@@ -156,13 +156,13 @@ pub fn checkin(
 
 /// How a file comes to be checked in.
 #[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Arrival {
+pub enum Arrival {
     InPlace,
     /// Its sender learns of the check-in only if the answer arrives.
     Uploaded,
 }
 
-pub(crate) fn save_and_refresh(
+pub fn save_and_refresh(
     branch: &Branch,
     (path, arrival): (&Path, Arrival),
     options: CheckinOptions,

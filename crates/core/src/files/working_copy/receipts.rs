@@ -6,13 +6,12 @@ use itertools::Itertools;
 use larch_formats::fit::Receipt;
 use larch_formats::short_hash;
 use larch_geopackage::{Edit, Edits, Stashed, Token, WorkingCopy};
+use larch_history::imports::{HeardImports, Imports, Notice, Receipts};
+use larch_history::{Ledger, held};
+use larch_records::encoding::encode;
 use larch_store::{Batch, Session};
 use serde::{Deserialize, Serialize};
 
-use crate::encoding::encode;
-use crate::history::imports::HeardImports;
-use crate::history::imports::{Imports, Notice, Receipts};
-use crate::history::{Ledger, held};
 use crate::replica::watch::resume::origin_in;
 use crate::tables::{CHECKINS, plain_record};
 use crate::{Error, Result, Snapshot, State};

@@ -2,12 +2,13 @@
 
 use itertools::Itertools;
 use larch_geopackage::Origin;
+use larch_history::imports::{Imports, Notice};
+use larch_history::{CommitId, Slice, Summary, held};
+use larch_records::names;
 use serde::{Deserialize, Serialize};
 
-use crate::history::imports::{Imports, Notice};
-use crate::history::{CommitId, Slice, Summary, held, tables};
 use crate::replica::watch::resume::origin_in;
-use crate::{Branch, Result, Snapshot, names};
+use crate::{Branch, Result, Snapshot, tables};
 
 #[derive(Serialize, Deserialize)]
 pub struct Standing {

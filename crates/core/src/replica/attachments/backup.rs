@@ -1,6 +1,7 @@
 //! Giving a backup the files of the attachments that its records list.
 
-use larch_attachments::{Error::Damaged, Id};
+use larch_attachments::Error::Damaged;
+use larch_attachments::Id;
 use larch_store::Session;
 
 use super::{Attachments, Holding, Place, Summary};

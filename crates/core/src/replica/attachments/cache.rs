@@ -1,6 +1,7 @@
 //! The attachments that may be dropped, and the room that all of them may take.
 
-use std::io::{self, ErrorKind::StorageFull};
+use std::io::ErrorKind::StorageFull;
+use std::io::{self};
 
 use itertools::Itertools;
 use larch_attachments::{Id, Reference};
@@ -11,13 +12,6 @@ use crate::{Error, Result};
 
 const DEFAULT_LIMIT: u64 = 2_000_000_000;
 const DEFAULT_ON_A_DEVICE: u64 = 200_000_000;
-
-impl AttachmentCount {
-    /// Every file takes at least a block, so a limit on bytes also bounds the number of tiny ones.
-    pub(crate) fn room_in_cache(self) -> u64 {
-        self.bytes.max(self.count.saturating_mul(4096))
-    }
-}
 
 impl Attachments<'_> {
     /// The most bytes that the cache keeps. The default is 2 GB, and 200 MB on a device.
@@ -33,7 +27,8 @@ impl Attachments<'_> {
     }
 
     /// The newest stays, so that one which is larger than the cache can be read.
-    pub(crate) fn trim_cache(self) -> Result<()> {
+    #[doc(hidden)]
+    pub fn trim_cache(self) -> Result<()> {
         let limit = self.cache_limit()?;
         self.drop_cached(|_, left| left.room_in_cache() <= limit, 1)
     }
@@ -101,7 +96,8 @@ impl Attachments<'_> {
         Ok(free)
     }
 
-    pub(crate) fn cached_bytes_among(self, references: &[Reference]) -> Result<u64> {
+    #[doc(hidden)]
+    pub fn cached_bytes_among(self, references: &[Reference]) -> Result<u64> {
         let session = self.0.session()?;
         references
             .iter()
@@ -110,7 +106,8 @@ impl Attachments<'_> {
     }
 
     /// Keeps these in the cache for longest.
-    pub(crate) fn renew(self, ids: &[Id]) -> Result<()> {
+    #[doc(hidden)]
+    pub fn renew(self, ids: &[Id]) -> Result<()> {
         self.edit(|register| {
             for &id in ids.iter().unique() {
                 let used = register.next_use();

@@ -38,7 +38,8 @@ impl Attachments<'_> {
         self.sweep(false)?;
         let (identity, random) = (self.0.identity(&self.0.session()?)?, (self.0.environment().random)());
         // A simulated source of randomness may repeat itself.
-        let nonce = crate::encoding::digest("larch attachment nonce", &(random, self.0.store().sequence()?));
+        let nonce =
+            larch_records::encoding::digest("larch attachment nonce", &(random, self.0.store().sequence()?));
         let signing = (&identity, key.clone(), std::array::from_fn(|at| nonce.0[at]));
         let mut room = 0;
         let staged = self.folder().stage(signing, source, |bytes| -> Result<()> {
@@ -63,7 +64,8 @@ impl Attachments<'_> {
     }
 
     /// Answers `sender`, a member in good standing, who wants this replica to keep an attachment.
-    pub(crate) fn consider(self, label: Label, sender: &Certificate) -> Result<Offered> {
+    #[doc(hidden)]
+    pub fn consider(self, label: Label, sender: &Certificate) -> Result<Offered> {
         self.recall_purges()?;
         self.require_allowed(&label, sender)?;
         let Reference { id, bytes, .. } = label.reference();
@@ -124,7 +126,8 @@ impl Attachments<'_> {
     }
 
     /// Begins to take one that this replica has asked for.
-    pub(crate) fn expect(self, label: Label) -> Result<Arriving> {
+    #[doc(hidden)]
+    pub fn expect(self, label: Label) -> Result<Arriving> {
         label.check(self.0.fleet())?;
         self.require_unpurged(&self.0.session()?, label.id())?;
         self.begin(label, Source::Fetched, None)
@@ -155,7 +158,8 @@ impl Attachments<'_> {
 
     /// Puts a file that was set aside back in place, if it reads well after all. It may be the only copy, and the fault
     /// a loose cable's.
-    pub(crate) fn take_back(self, id: Id) -> Result<bool> {
+    #[doc(hidden)]
+    pub fn take_back(self, id: Id) -> Result<bool> {
         if !DAMAGED_ATTACHMENTS.has(&self.0.session()?, &id)? {
             return Ok(false);
         }

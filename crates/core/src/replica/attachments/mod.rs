@@ -20,6 +20,7 @@ use std::io::Read;
 
 use bytes::Bytes;
 use larch_attachments::{Folder, Id, Label, Pieces, Reader, Reference};
+pub use larch_records::AttachmentCount;
 use larch_store::Session;
 use larch_tree::MAX_KEY;
 
@@ -28,7 +29,7 @@ pub use self::intake::{Arriving, Offered};
 pub use self::naming::{Uncommitted, release_named};
 pub use self::purges::PurgeSums;
 pub use self::register::{Signals, Summary};
-pub use self::status::{AttachmentCount, AttachmentStatus};
+pub use self::status::AttachmentStatus;
 pub use self::upkeep::VerifiedAttachments;
 use self::volume::Volume;
 pub use self::wants::Want;
@@ -117,15 +118,17 @@ impl Snapshot {
 
 /// Refuses a limited member an attachment to a key outside its ranges.
 pub fn require_access(member: &larch_trust::Certificate, key: &Bytes) -> Result<()> {
-    Ok(Access::require_readable(member, &crate::history::coverage_of([key]))?)
+    Ok(Access::require_readable(member, &larch_history::coverage_of([key]))?)
 }
 
 impl Attachments<'_> {
-    pub(crate) fn folder(self) -> Folder {
+    #[doc(hidden)]
+    pub fn folder(self) -> Folder {
         Folder::new(self.0.environment().disk.clone(), self.0.dir().join(FOLDER))
     }
 
-    pub(crate) fn require_unpurged(self, session: &Session, id: Id) -> Result<()> {
+    #[doc(hidden)]
+    pub fn require_unpurged(self, session: &Session, id: Id) -> Result<()> {
         PURGES
             .get(session, &id)?
             .map_or(Ok(()), |purge| Err(Error::Purged { id, by: purge.by.name().into() }))
@@ -142,7 +145,8 @@ impl Attachments<'_> {
         Ok(!self.is_purged(reference)? && self.folder().has(reference.id)?)
     }
 
-    pub(crate) fn has_folder(self) -> bool {
+    #[doc(hidden)]
+    pub fn has_folder(self) -> bool {
         self.0.environment().disk.identity(self.folder().root()).is_ok()
     }
 
@@ -175,12 +179,14 @@ impl Attachments<'_> {
     }
 
     /// Its label and pieces, if its file is here. One whose label is damaged is set aside.
-    pub(crate) fn open_labelled(self, id: Id) -> Result<Option<(Label, Pieces)>> {
+    #[doc(hidden)]
+    pub fn open_labelled(self, id: Id) -> Result<Option<(Label, Pieces)>> {
         self.folder().open_labelled(id).map_err(|error| self.noting_damage(id, error))
     }
 
     /// The same, for passing the label on, which needs its signature to be sound too.
-    pub(crate) fn open_to_send(self, id: Id) -> Result<Option<(Label, Pieces)>> {
+    #[doc(hidden)]
+    pub fn open_to_send(self, id: Id) -> Result<Option<(Label, Pieces)>> {
         match self.open_labelled(id)? {
             Some(_) if Doubted::withholds(&self.0.session()?, id)? => Ok(None),
             Some((label, _)) if label.check(self.0.fleet()).is_err() => {
@@ -191,7 +197,8 @@ impl Attachments<'_> {
     }
 
     /// Sets the file aside if `error` says that it is damaged.
-    pub(crate) fn noting_damage(self, id: Id, error: larch_attachments::Error) -> Error {
+    #[doc(hidden)]
+    pub fn noting_damage(self, id: Id, error: larch_attachments::Error) -> Error {
         if matches!(error, larch_attachments::Error::Damaged(_))
             && let Err(error) = self.edit(|register| register.set_aside(id))
         {

@@ -5,12 +5,12 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use larch_attachments::{Id, Reference};
+use larch_history::HeldCommit;
 use larch_store::{Batch, Session};
 use serde::{Deserialize, Serialize};
 
 use super::{Attachments, Source};
 use crate::Result;
-use crate::history::HeldCommit;
 use crate::replica::days;
 use crate::replica::local_work::local_work;
 use crate::replica::open_saves::OpenSaves;
@@ -49,7 +49,8 @@ pub fn release_named(
 
 impl Attachments<'_> {
     /// Those that have reached no depot, and that neither a commit of the crew's branch nor a save on it names.
-    pub(crate) fn unnamed(self) -> Result<BTreeSet<Id>> {
+    #[doc(hidden)]
+    pub fn unnamed(self) -> Result<BTreeSet<Id>> {
         let (session, mut unnamed) = (self.0.session()?, BTreeSet::new());
         let branch = std::cell::LazyCell::new(|| self.0.snapshot(self.0.default_branch()).ok());
         let saves = OpenSaves::of(&session, &self.0.default_branch().into())?;

@@ -9,12 +9,12 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use itertools::Itertools;
 use larch_attachments::{Id, Purge, Reference};
+use larch_records::encoding::{decode_start, encode};
 use larch_store::{Access, Batch, Session};
 use serde::{Deserialize, Serialize};
 
 use super::register::Register;
 use super::{Attachments, Volume};
-use crate::encoding::{decode_start, encode};
 use crate::replica::members::doubted::Doubted;
 use crate::replica::{Lock, commit_if_any};
 use crate::tables::{PURGE_SUMS, PURGES, UNREMOVED_ATTACHMENTS};
@@ -65,7 +65,8 @@ impl Attachments<'_> {
 
     /// Carries out those that a depot in good standing has signed. One replaces a signature that is no longer good.
     /// A depot keeps the others for its operator.
-    pub(crate) fn hear_purges(self, mut purges: Vec<Purge>) -> Result<()> {
+    #[doc(hidden)]
+    pub fn hear_purges(self, mut purges: Vec<Purge>) -> Result<()> {
         let session = self.0.session()?;
         let roster = self.0.roster(&session)?;
         purges.retain(|it| {
@@ -110,7 +111,8 @@ impl Attachments<'_> {
     }
 
     /// On a van: the purges whose signers are out of the fleet. No peer obeys those, so it asks a depot about them.
-    pub(crate) fn doubtful_purges(self) -> Result<Vec<Id>> {
+    #[doc(hidden)]
+    pub fn doubtful_purges(self) -> Result<Vec<Id>> {
         if self.0.duties().judges_members {
             return Ok(Vec::new());
         }
@@ -120,14 +122,16 @@ impl Attachments<'_> {
     }
 
     /// On a depot: those whose purges its operator has called a thief's.
-    pub(crate) fn dismissed_among(self, ids: impl Iterator<Item = Id>) -> Result<BTreeSet<Id>> {
+    #[doc(hidden)]
+    pub fn dismissed_among(self, ids: impl Iterator<Item = Id>) -> Result<BTreeSet<Id>> {
         let session = self.0.session()?;
         ids.map(|id| Ok(Doubted::is_dismissed(&session, id)?.then_some(id))).flatten_ok().collect()
     }
 
     /// Forgets the purges of `kept`, which a depot has just said that it keeps, if their signer was revoked. A key that was
     /// only replaced was no thief's, unless an operator has `dismissed` the purge. Otherwise the depot has forgotten it.
-    pub(crate) fn forget_void_purges(self, kept: &BTreeSet<Id>, dismissed: &BTreeSet<Id>) -> Result<()> {
+    #[doc(hidden)]
+    pub fn forget_void_purges(self, kept: &BTreeSet<Id>, dismissed: &BTreeSet<Id>) -> Result<()> {
         self.edit(|register| {
             let (roster, mut sums) = (self.0.roster(&register.session)?, PurgeSums::read(&register.session)?);
             let is_void = |it: Purge| match dismissed.contains(&it.id) {
@@ -146,7 +150,8 @@ impl Attachments<'_> {
     }
 
     /// A purge must go on spreading once its signer has been lost and revoked, so a depot then signs it itself.
-    pub(crate) fn purge_to_tell(self, session: &Session, id: Id) -> Result<Option<Purge>> {
+    #[doc(hidden)]
+    pub fn purge_to_tell(self, session: &Session, id: Id) -> Result<Option<Purge>> {
         let Some(purge) = PURGES.get(session, &id)? else { return Ok(None) };
         Ok(Some(match self.0.roster(session)?.vet(&purge.by) {
             Ok(()) => purge,
@@ -155,7 +160,8 @@ impl Attachments<'_> {
     }
 
     /// The purged ids in one of the groups of [`PurgeSums`].
-    pub(crate) fn purged_in(self, session: &Session, group: u8) -> Result<Vec<Id>> {
+    #[doc(hidden)]
+    pub fn purged_in(self, session: &Session, group: u8) -> Result<Vec<Id>> {
         let mut first = Id([0; 16]);
         first.0[0] = group.saturating_mul((256 / GROUPS) as u8);
         let ids = PURGES.from(session, &first).map_ok(|(id, _)| id);
@@ -163,7 +169,8 @@ impl Attachments<'_> {
     }
 
     /// Once in each process, before a depot gives out or takes any bytes: carries out what a restore has forgotten.
-    pub(crate) fn recall_purges(self) -> Result<()> {
+    #[doc(hidden)]
+    pub fn recall_purges(self) -> Result<()> {
         if !self.0.duties().judges_members || self.0.0.has_recalled_purges.load(Relaxed) {
             return Ok(());
         }

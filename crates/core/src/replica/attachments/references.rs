@@ -5,12 +5,11 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use itertools::{Either, Itertools};
 use larch_attachments::{Id, Label, Reference};
+use larch_history::{CommitId, Sight};
 
 use super::{Attachments, Place};
-use crate::history::tables::INBOX;
-use crate::history::{CommitId, Sight};
 use crate::replica::current;
-use crate::tables::{BARRED, COMMITS, PURGES};
+use crate::tables::{BARRED, COMMITS, INBOX, PURGES};
 use crate::{Error, KeyRange, Result, Snapshot, State};
 
 /// A member sends its attachments soon after their commits, so the search need not grow with history.

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::{AttachmentCount, Attachments, Holding, Place, Source, Volume};
 use crate::replica::{Lock, commit_if_any};
 use crate::tables::{
-    ATTACHMENT_SUMMARY, CACHED_ATTACHMENTS, DAMAGED_ATTACHMENTS, KEPT_ATTACHMENTS, OWED_ATTACHMENTS, Table,
+    ATTACHMENT_SUMMARY, CACHED_ATTACHMENTS, DAMAGED_ATTACHMENTS, KEPT_ATTACHMENTS, OWED_ATTACHMENTS,
     UNCOMMITTED_ATTACHMENTS,
 };
 use crate::{Replica, Result};
@@ -63,7 +63,7 @@ impl Place {
     /// Those whose files may not be dropped.
     pub const HELD: [Place; 2] = [Place::Owed, Place::Kept];
 
-    pub fn table(self) -> Table<Id, Holding, super::TableOwner> {
+    pub fn table(self) -> super::OwnedTable<Id, Holding> {
         match self {
             Place::Owed => OWED_ATTACHMENTS,
             Place::Kept => KEPT_ATTACHMENTS,
@@ -91,7 +91,8 @@ pub struct Register<'a> {
 }
 
 impl Attachments<'_> {
-    pub(crate) fn edit<T>(self, change: impl FnOnce(&mut Register) -> Result<T>) -> Result<T> {
+    #[doc(hidden)]
+    pub fn edit<T>(self, change: impl FnOnce(&mut Register) -> Result<T>) -> Result<T> {
         let _turn = self.0.lock(Lock::Attachments)?;
         let session = self.0.session()?;
         let (before, depots) = (Summary::read(&session)?, self.depots(&session)?);
@@ -106,18 +107,15 @@ impl Attachments<'_> {
         commit_if_any(&session, batch).map(|()| outcome)
     }
 
-    pub(crate) fn depots(self, session: &Session) -> Result<BTreeSet<PublicKey>> {
+    #[doc(hidden)]
+    pub fn depots(self, session: &Session) -> Result<BTreeSet<PublicKey>> {
         Ok(self.0.roster(session)?.depots().map(|it| it.key()).collect())
     }
 
     /// Up to `count` records of some places, from the first id after `after`. One that moves between those places
     /// while a caller goes through the pages is still given once.
-    pub(crate) fn page(
-        self,
-        places: &[Place],
-        after: Option<Id>,
-        count: usize,
-    ) -> Result<Vec<(Id, Holding)>> {
+    #[doc(hidden)]
+    pub fn page(self, places: &[Place], after: Option<Id>, count: usize) -> Result<Vec<(Id, Holding)>> {
         let (session, mut page) = (self.0.session()?, Vec::new());
         for place in places {
             let records = place.table().from(&session, &after.unwrap_or(Id([0; 16])));
@@ -129,7 +127,8 @@ impl Attachments<'_> {
     }
 
     /// The depots that have it, as far as this depot knows. None unless it keeps the file itself.
-    pub(crate) fn keepers(self, session: &Session, id: Id) -> Result<BTreeSet<PublicKey>> {
+    #[doc(hidden)]
+    pub fn keepers(self, session: &Session, id: Id) -> Result<BTreeSet<PublicKey>> {
         Ok(match Holding::find(session, id)? {
             Some((Place::Owed | Place::Kept, holding)) if self.folder().has(id)? => {
                 holding.depots.into_iter().chain([self.0.key()]).collect()
@@ -141,7 +140,8 @@ impl Attachments<'_> {
 
 impl Attachments<'_> {
     /// Those of `ids` whose files are in place. The others are listed for mending.
-    pub(crate) fn whole_among(self, ids: Vec<Id>) -> Result<Vec<Id>> {
+    #[doc(hidden)]
+    pub fn whole_among(self, ids: Vec<Id>) -> Result<Vec<Id>> {
         let (folder, mut whole) = (self.folder(), Vec::new());
         for id in ids {
             if folder.has(id)? { whole.push(id) } else { self.edit(|register| register.note_if_missing(id))? }
@@ -150,11 +150,8 @@ impl Attachments<'_> {
     }
 
     /// Records a depot's word of who keeps each. If it was asked as a `partner`, it speaks only for itself.
-    pub(crate) fn note_keepers(
-        self,
-        word: &[(Id, BTreeSet<PublicKey>)],
-        partner: Option<PublicKey>,
-    ) -> Result<()> {
+    #[doc(hidden)]
+    pub fn note_keepers(self, word: &[(Id, BTreeSet<PublicKey>)], partner: Option<PublicKey>) -> Result<()> {
         let namesakes = partner.map(|it| self.namesakes(it)).transpose()?.unwrap_or_default();
         self.edit(|register| {
             word.iter().try_for_each(|(id, keepers)| {
@@ -170,7 +167,8 @@ impl Attachments<'_> {
     }
 
     /// A depot's key, and any other of its name. A depot that has replaced another speaks for the lost disk too.
-    pub(crate) fn namesakes(self, depot: PublicKey) -> Result<BTreeSet<PublicKey>> {
+    #[doc(hidden)]
+    pub fn namesakes(self, depot: PublicKey) -> Result<BTreeSet<PublicKey>> {
         let roster = self.0.roster(&self.0.session()?)?;
         let name = roster.member(&depot).map(|it| it.certificate.name());
         Ok(roster.depots().filter(|it| Some(it.name()) == name).map(|it| it.key()).chain([depot]).collect())

@@ -3,31 +3,12 @@
 use std::collections::BTreeSet;
 
 use larch_attachments::Id;
+use larch_records::AttachmentCount;
 use larch_store::Session;
-use serde::{Deserialize, Serialize};
 
 use super::{Attachments, Holding, Place, Source, Summary};
 use crate::Result;
 use crate::tables::{DAMAGED_ATTACHMENTS, OWED_ATTACHMENTS};
-
-/// Some attachments.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct AttachmentCount {
-    /// How many.
-    pub count: u64,
-    /// Their size in all.
-    pub bytes: u64,
-}
-
-impl AttachmentCount {
-    pub(crate) fn add(&mut self, bytes: u64) {
-        (self.count, self.bytes) = (self.count + 1, self.bytes + bytes);
-    }
-
-    pub(super) fn take(&mut self, bytes: u64) {
-        (self.count, self.bytes) = (self.count.saturating_sub(1), self.bytes.saturating_sub(bytes));
-    }
-}
 
 /// How a replica's attachments stand, when it last heard from a depot. None is in two of the counts.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -53,8 +34,8 @@ pub struct AttachmentStatus {
 
 impl Attachments<'_> {
     /// The room left for them, unless they share the store's disk.
-    #[cfg(feature = "http")]
-    pub(crate) fn room_on_own_volume(self) -> Result<Option<u64>> {
+    #[doc(hidden)]
+    pub fn room_on_own_volume(self) -> Result<Option<u64>> {
         let (room, folder) = (self.0.room(), self.folder());
         (!room.is_shared_with(folder.root())).then(|| room.for_attachments(folder.root())).transpose()
     }
@@ -93,7 +74,8 @@ impl Attachments<'_> {
     }
 
     /// Records how a try to pass them on ended. A depot answered for all of them after so many `waits` had begun.
-    pub(crate) fn note_try(self, waits: u64, obstacle: Option<String>) -> Result<()> {
+    #[doc(hidden)]
+    pub fn note_try(self, waits: u64, obstacle: Option<String>) -> Result<()> {
         self.0.despite_full_disk(|| {
             self.edit(|register| {
                 register.summary.asked_after_waits = register.summary.asked_after_waits.max(waits);

@@ -1,7 +1,8 @@
 //! Keeping the files and their records true to each other: tidying, verifying and backing up.
 
 use itertools::Itertools;
-use larch_attachments::{Error::Damaged, Id};
+use larch_attachments::Error::Damaged;
+use larch_attachments::Id;
 use larch_store::{OnProgress, Progress, Stage, is_bad_sector};
 
 use super::{AttachmentCount, Attachments, Holding, Place, Source, Summary};
@@ -26,7 +27,8 @@ pub struct VerifiedAttachments {
 
 impl Attachments<'_> {
     /// Calls `visit` for the records of some places, a page at a time, so that no session stays open for long.
-    pub(crate) fn each_page(
+    #[doc(hidden)]
+    pub fn each_page(
         self,
         places: &[Place],
         mut visit: impl FnMut(&[(Id, Holding)]) -> Result<()>,
@@ -61,7 +63,8 @@ impl Attachments<'_> {
     }
 
     /// Takes in files that have no record, as after a crash, or after a restore that left their volume as it was.
-    pub(crate) fn tidy(self) -> Result<()> {
+    #[doc(hidden)]
+    pub fn tidy(self) -> Result<()> {
         self.recall_purges()?;
         self.mark_if_able();
         self.require_volume()?;
@@ -132,7 +135,8 @@ impl Attachments<'_> {
     }
 
     /// On a depot: takes those of these files that are sound out of its cache for good, since they may be the last copies.
-    pub(crate) fn keep_cached(self, ids: impl IntoIterator<Item = Id>) -> Result<()> {
+    #[doc(hidden)]
+    pub fn keep_cached(self, ids: impl IntoIterator<Item = Id>) -> Result<()> {
         for id in ids {
             if self.is_sound(id, drop)? == Some(true) {
                 let keep = |it: &mut Holding| it.source = it.source.max(Source::Taken);
@@ -143,7 +147,8 @@ impl Attachments<'_> {
     }
 
     /// Reads a file through, and sets it aside if it is damaged.
-    pub(crate) fn rehash(self, id: Id) -> Result<()> {
+    #[doc(hidden)]
+    pub fn rehash(self, id: Id) -> Result<()> {
         if self.is_sound(id, drop)? != Some(true) {
             self.edit(|register| register.set_aside(id))?;
         }
@@ -198,7 +203,8 @@ impl Attachments<'_> {
     }
 
     /// Rehashes those whose turn it is in this hour, so that rot is found while the other copy is still sound.
-    pub(crate) fn scrub(self) -> Result<()> {
+    #[doc(hidden)]
+    pub fn scrub(self) -> Result<()> {
         if self.is_volume_away()? {
             return Ok(());
         }
@@ -233,7 +239,8 @@ impl Attachments<'_> {
 #[test]
 fn a_month_of_scrubbing_finds_all_damage() {
     use std::sync::Arc;
-    use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+    use std::sync::atomic::AtomicU64;
+    use std::sync::atomic::Ordering::Relaxed;
 
     let (disk, now) = (larch_store::MemoryDisk::new(), Arc::new(AtomicU64::new(1 << 30)));
     let time = now.clone();

@@ -44,7 +44,8 @@ impl Attachments<'_> {
     }
 
     /// Whether the volume is not mounted, or a purge waits for a folder that has been moved or deleted.
-    pub(crate) fn is_volume_away(self) -> Result<bool> {
+    #[doc(hidden)]
+    pub fn is_volume_away(self) -> Result<bool> {
         Ok(match self.volume()? {
             Volume::Present => false,
             Volume::Deleted => self.do_purges_wait()?,
@@ -52,7 +53,8 @@ impl Attachments<'_> {
         })
     }
 
-    pub(crate) fn do_purges_wait(self) -> Result<bool> {
+    #[doc(hidden)]
+    pub fn do_purges_wait(self) -> Result<bool> {
         Ok(UNREMOVED_ATTACHMENTS.all(&self.0.session()?).next().is_some())
     }
 
@@ -61,7 +63,8 @@ impl Attachments<'_> {
     }
 
     /// Fails if the volume is away. Otherwise it finishes the purges that came while it was.
-    pub(crate) fn require_volume(self) -> Result<()> {
+    #[doc(hidden)]
+    pub fn require_volume(self) -> Result<()> {
         if self.is_volume_away()? {
             return Err(self.away());
         }

@@ -37,7 +37,8 @@ impl Attachments<'_> {
     }
 
     /// Waits until the server has fetched them, or has ended. `progress` is told how many bytes have come.
-    pub(crate) fn fetch_by_server(self, wanted: &[Reference], progress: &dyn Fn(u64)) -> Result<()> {
+    #[doc(hidden)]
+    pub fn fetch_by_server(self, wanted: &[Reference], progress: &dyn Fn(u64)) -> Result<()> {
         self.edit(|register| {
             for &reference in wanted {
                 let want = Want { reference, received: 0, failure: None };
@@ -74,7 +75,8 @@ impl Attachments<'_> {
     }
 
     /// What readers wait for.
-    pub(crate) fn wanted(self) -> Result<Vec<Reference>> {
+    #[doc(hidden)]
+    pub fn wanted(self) -> Result<Vec<Reference>> {
         let session = self.0.session()?;
         WANTED_ATTACHMENTS
             .all(&session)
@@ -82,16 +84,19 @@ impl Attachments<'_> {
             .collect()
     }
 
-    pub(crate) fn damaged(self) -> Result<Vec<Id>> {
+    #[doc(hidden)]
+    pub fn damaged(self) -> Result<Vec<Id>> {
         DAMAGED_ATTACHMENTS.keys(&self.0.session()?)
     }
 
-    pub(crate) fn note_received(self, id: Id, received: u64) -> Result<()> {
+    #[doc(hidden)]
+    pub fn note_received(self, id: Id, received: u64) -> Result<()> {
         self.change_want(id, |want| Some(Want { received, ..want }))
     }
 
     /// A reader finds out for itself that one is purged.
-    pub(crate) fn end_want(self, id: Id, outcome: &Result<()>) -> Result<()> {
+    #[doc(hidden)]
+    pub fn end_want(self, id: Id, outcome: &Result<()>) -> Result<()> {
         let failure =
             outcome.as_ref().err().filter(|it| !matches!(it, Error::Purged { .. })).map(Failure::of);
         let end = |want| failure.clone().map(|failure| Want { failure: Some(failure), ..want });

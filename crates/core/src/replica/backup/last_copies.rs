@@ -3,11 +3,11 @@
 use std::collections::BTreeSet;
 
 use itertools::Itertools;
+use larch_history::CommitId;
+use larch_records::encoding::encode;
 use larch_store::Session;
 
 use super::marks::Mark;
-use crate::encoding::encode;
-use crate::history::CommitId;
 use crate::replica::attachments::{Holding, Place};
 use crate::replica::current;
 use crate::replica::rescue::unless_damaged;

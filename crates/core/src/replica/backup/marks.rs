@@ -4,10 +4,10 @@
 //! So each run gives its backup a mark, which the replica stores after that moment. A rollback takes the mark away too.
 //! Old marks stay, since a copy of an earlier backup may still have one.
 
+use larch_records::encoding::digest;
 use larch_store::{Batch, Session};
 use larch_tree::Hash;
 
-use crate::encoding::digest;
 use crate::replica::current;
 use crate::tables::{BACKED_UP_AT, BACKUP_MARK, MARKS_OF_BACKUPS};
 use crate::{Replica, Result};

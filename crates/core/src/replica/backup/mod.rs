@@ -34,38 +34,16 @@ struct Copied {
 }
 
 impl Replica {
-    /// Commits every branch's saves, and copies this replica into `dir`, which must be new or empty, while work
-    /// goes on. The copy is verified. It has this replica's key: it is for taking this one's place, not for
-    /// running beside it.
-    ///
-    /// If some attachments cannot be read, the copy has all else, and the error is [`Error::BackupLacks`].
     pub fn back_up_anywhere(&self, dir: impl AsRef<Path>) -> Result<Replica> {
         let _turn = self.lock_backup(dir.as_ref())?;
         self.require_whole(self.copy_afresh(dir.as_ref())?)
     }
 
-    /// Brings the backup in `dir` up to date. It copies only what is new, or has rotted in the backup. If it fails or
-    /// is cut short, the earlier backup is still whole. Where there is no backup yet, it does what
-    /// [`back_up`](Replica::back_up) does.
-    ///
-    /// It refuses another replica's backup, one that has been written to, and one with work that this replica has lost.
-    ///
-    /// ```
-    /// # let dir = tempfile::tempdir()?;
-    /// # let replica = larchdb::Replica::init(dir.path().join("depot"), "depot-1")?;
-    /// let nightly = dir.path().join("nightly");
-    /// replica.update_backup(&nightly)?;
-    /// replica.branch("main")?.put("parcel/1", "orchard")?;
-    /// let backup = replica.update_backup(&nightly)?;
-    /// assert!(backup.snapshot("main")?.get("parcel/1")?.is_some());
-    /// # Ok::<(), Box<dyn std::error::Error>>(())
-    /// ```
     pub fn update_backup(&self, dir: impl AsRef<Path>) -> Result<Replica> {
         self.require_private(dir.as_ref())?;
         self.update_backup_anywhere(dir)
     }
 
-    /// The same, even on a file system that lets other users read the copy's secret key.
     pub fn update_backup_anywhere(&self, dir: impl AsRef<Path>) -> Result<Replica> {
         let dir = dir.as_ref();
         let _turn = self.lock_backup(dir)?;

@@ -7,11 +7,10 @@ use std::time::Duration;
 use itertools::Itertools;
 use larch_store::Session;
 
-use crate::history::tables;
 use crate::replica::stints::UntoldWords;
 use crate::replica::undo::unsent_commits;
 use crate::replica::{HeadEdit, Lock, Locked, Replica};
-use crate::{ErrorKind, Result};
+use crate::{ErrorKind, Result, tables};
 
 /// How long a backup keeps other branches' writers waiting, while it waits for one more branch.
 const PATIENCE: Duration = Duration::from_secs(1);

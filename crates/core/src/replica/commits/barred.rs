@@ -3,11 +3,11 @@
 use std::collections::BTreeSet;
 
 use itertools::Itertools;
+use larch_history::CommitId;
 use larch_store::Batch;
 use larch_trust::PublicKey;
 
 use super::{Author, CommitState, Commits, Gate};
-use crate::history::CommitId;
 use crate::replica::review::{SignedHold, Vouched, approve};
 use crate::replica::{Lock, commit_if_any};
 use crate::tables::{ACCEPTED, BARRED};

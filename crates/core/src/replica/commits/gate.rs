@@ -3,12 +3,12 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use larch_history::{Commit, CommitId, HeldCommit, Inbox, held};
 use larch_store::{Batch, Session};
 use larch_trust::{Certificate, PublicKey, Role, Roster};
 
 use super::admission::{self, Admission, Bar, Facts, Needs, Place};
 use super::{CommitState, Commits};
-use crate::history::{Commit, CommitId, HeldCommit, Inbox, held};
 use crate::replica::commit_if_any;
 use crate::replica::coverage::with_its_ledger;
 use crate::replica::mainline::Move;

@@ -9,15 +9,15 @@ mod barred;
 mod gate;
 mod transitions;
 
+use larch_history::{CommitId, Ledger};
 use larch_store::Session;
 
-pub(crate) use self::admission::{Admission, Place};
+pub use self::admission::{Admission, Place};
 pub use self::barred::Barred;
-pub(crate) use self::gate::Gate;
-pub(crate) use self::transitions::{Author, TableOwner};
+pub use self::gate::Gate;
+pub(crate) use self::transitions::{Author, OwnedTable};
 use super::current;
 use crate::Result;
-use crate::history::{CommitId, Ledger};
 use crate::tables::{BARRED, COMMITS, HOLDS, INBOX};
 
 /// Where a commit stands at one replica. `is_here` says whether the replica holds its change.

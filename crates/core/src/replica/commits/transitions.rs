@@ -2,14 +2,17 @@
 
 use std::collections::BTreeMap;
 
+use larch_history::{CommitId, Footing, HeldCommit, KeptLedger, Purpose};
+use larch_records::names;
 use larch_store::{Batch, Session};
 use larch_trust::PublicKey;
 
 use super::Commits;
-use crate::history::{CommitId, Footing, HeldCommit, KeptLedger, Purpose, plain_record};
+use crate::Result;
 use crate::replica::review::Hold;
-use crate::tables::{ACCEPTED, BARRED, BULK, COMMITS, FOOTINGS, HOLDS, INBOX, LEDGERS, REJECTIONS, UNPACKED};
-use crate::{Result, names};
+use crate::tables::{
+    ACCEPTED, BARRED, BULK, COMMITS, FOOTINGS, HOLDS, INBOX, LEDGERS, REJECTIONS, UNPACKED, plain_record,
+};
 
 crate::tables::own_tables!();
 
@@ -17,7 +20,7 @@ crate::tables::own_tables!();
 #[derive(Clone, serde::Serialize, serde::Deserialize)]
 pub struct Author(pub(super) String);
 
-plain_record!(Author, PublicKey);
+plain_record!(Author);
 
 impl Commits<'_> {
     /// Larch 0.3 stores a footing and holds it back, but does not list it under the commit that it is for.

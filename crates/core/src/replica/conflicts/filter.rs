@@ -2,10 +2,10 @@
 
 use std::ops::Bound;
 
+use larch_history::is_on_a_depot;
 use larch_tree::KeyRange;
 
 use super::StoredConflict;
-use crate::history::is_on_a_depot;
 use crate::{Error, Result, Snapshot};
 
 /// Which conflicts to list, count or resolve. A conflict must pass every test that is set.
@@ -113,7 +113,8 @@ impl Snapshot {
     }
 
     /// The same, with `None` for each conflict that does not pass.
-    pub(crate) fn sift_conflicts<'a>(
+    #[doc(hidden)]
+    pub fn sift_conflicts<'a>(
         &'a self,
         filter: &ConflictFilter,
     ) -> impl Iterator<Item = Result<Option<StoredConflict<'a>>>> + Send + use<'a> {

@@ -41,7 +41,8 @@ impl Snapshot {
     }
 
     /// Where the conflicts of `range` stand among all of this version's.
-    pub(crate) fn conflict_ranks(&self, range: &KeyRange) -> Result<Range<u64>> {
+    #[doc(hidden)]
+    pub fn conflict_ranks(&self, range: &KeyRange) -> Result<Range<u64>> {
         self.bounds.require_range(range)?;
         let count = |range| self.version().conflicts.count(self.nodes(), range);
         let end = count(KeyRange { start: Bound::Unbounded, end: range.end.clone() })?;
@@ -117,7 +118,6 @@ impl ConflictIndex {
     }
 
     /// How many conflicts a search of those ranks would have to read.
-    #[cfg(feature = "http")]
     pub fn unread(&self, version: &Snapshot, ranks: &Range<u64>) -> Result<u64> {
         let unread = subtrees(version)?.into_iter().filter(|it| !self.parts.contains_key(&it.1.hash));
         Ok(unread.filter(|it| has_some_of(it, ranks)).map(|(_, link)| link.count).sum())

@@ -8,8 +8,6 @@ mod stored;
 
 pub(super) use dating::Dating;
 pub use filter::ConflictFilter;
-#[cfg(feature = "http")]
-pub(crate) use index::ConflictIndex;
-pub use index::ConflictSummary;
+pub use index::{ConflictIndex, ConflictSummary};
 pub use resolving::Choice;
 pub use stored::StoredConflict;

@@ -3,11 +3,11 @@
 use bytes::Bytes;
 use itertools::Itertools;
 use larch_formats::json::FieldChoice;
+use larch_history::State;
 use larch_tree::KeyRange;
 
 use super::filter::is_in_field;
 use super::{ConflictFilter, StoredConflict};
-use crate::history::State;
 use crate::replica::Policy;
 use crate::replica::superseding::{Settled, range_to_resolve, with_rulings};
 use crate::{Branch, Result, Snapshot};

@@ -6,11 +6,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use itertools::Itertools;
 use larch_formats::json::disputed_fields;
+use larch_history::conflict_entry::{SideValue, Unloaded};
+use larch_history::superseded::parent_of;
 use larch_tree::{KeyRange, Tree};
 
 use super::dating::Dating;
-use crate::history::conflict_entry::{SideValue, Unloaded};
-use crate::history::superseded::{Lineage, parent_of};
 use crate::{Conflict, Error, Result, Side, Snapshot, State};
 
 /// An open conflict whose long values are read only when they are asked for.
@@ -132,18 +132,12 @@ impl<'a> StoredConflict<'a> {
         }
     }
 
-    pub(crate) fn value_of(&self, position: usize) -> Result<Option<Bytes>> {
+    #[doc(hidden)]
+    pub fn value_of(&self, position: usize) -> Result<Option<Bytes>> {
         self.load(&self.entry.sides[position].1)
     }
 
     fn load(&self, value: &SideValue) -> Result<Option<Bytes>> {
         value.clone().load(self.version.nodes(), self.version.version().long_sides)
-    }
-}
-
-impl Side {
-    /// If `key` is one of lineage, what this side did to its parent, such as "7 was split into 7E and 7W".
-    pub fn in_words(&self, key: &[u8]) -> Option<String> {
-        parent_of(key).map(|parent| Lineage::read(self.value.as_ref()).in_words(parent))
     }
 }

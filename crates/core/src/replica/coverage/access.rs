@@ -1,11 +1,12 @@
 //! What a member's certificate lets it read and write.
 
 use bytes::Bytes;
+use larch_history::{BranchHead, HeldCommit, first_outside};
 use larch_tree::{Coverage, Nodes};
 use larch_trust::{Certificate, KeySpan, Refusal, Restriction};
 use serde::{Deserialize, Serialize};
 
-use crate::history::{BranchHead, HeldCommit, first_outside, plain_record};
+use crate::tables::plain_record;
 use crate::{Error, Result};
 
 /// They are in its certificate, which goes in every greeting and every commit.
@@ -23,7 +24,8 @@ pub struct Access {
 plain_record!(Access);
 
 impl Access {
-    pub(crate) fn of(member: &Certificate) -> Access {
+    #[doc(hidden)]
+    pub fn of(member: &Certificate) -> Access {
         let span = |(start, end): KeySpan| (Bytes::from(start), end.map(Bytes::from));
         let limits = member.restrictions().iter().filter_map(Restriction::ranges);
         let limits = limits.map(|spans| Coverage::from(Vec::from_iter(spans.into_iter().map(span))));
@@ -70,7 +72,8 @@ impl Access {
         Ok(())
     }
 
-    pub(crate) fn require_readable(member: &Certificate, keys: &Coverage) -> Result<(), Refusal> {
+    #[doc(hidden)]
+    pub fn require_readable(member: &Certificate, keys: &Coverage) -> Result<(), Refusal> {
         match Access::of(member).only {
             Some(only) if !only.covers(keys) => Err(Refusal::OutsideRanges { name: member.name().into() }),
             _ => Ok(()),
@@ -114,7 +117,8 @@ impl Access {
     }
 
     /// Refuses a commit that writes a key which its author may not.
-    pub(crate) fn require_allowed(nodes: &dyn Nodes, held: &HeldCommit) -> Result<()> {
+    #[doc(hidden)]
+    pub fn require_allowed(nodes: &dyn Nodes, held: &HeldCommit) -> Result<()> {
         Access::objection(nodes, &held.commit.certificate, held)?
             .map_or(Ok(()), |refusal| Err(refusal.into()))
     }

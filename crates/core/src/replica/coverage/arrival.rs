@@ -3,13 +3,12 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use larch_history::deletions::{DeletionNews, SliceDeletions};
+use larch_history::imports::{HeardImports, Notice};
+use larch_history::{CommitId, HeldCommit, KeptLedger, Ledger, Mainline, Slice, Version};
 use larch_store::{Batch, Session};
 use larch_tree::{Coverage, Hash};
 
-use crate::history::deletions::{DeletionNews, SliceDeletions};
-use crate::history::imports::HeardImports;
-use crate::history::imports::Notice;
-use crate::history::{CommitId, HeldCommit, KeptLedger, Ledger, Mainline, Slice, Version};
 use crate::replica::commits::Commits;
 use crate::replica::{Lock, current};
 use crate::tables::{BEFORE_LOSS, COMMITS, OVERNIGHT, RETAINED, UNRETURNED};

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use itertools::Either;
+use larch_history::{BranchHead, Slice, key_not_held};
 use larch_store::Session;
 use larch_tree::{Coverage, KeyRange};
 
-use crate::history::{BranchHead, Slice, key_not_held};
 use crate::{Error, Result};
 
 /// The keys that one version holds. On a full replica that is all of them, and no check fails.

@@ -1,15 +1,15 @@
-//! Making [footings](crate::history::Footing), on a depot.
+//! Making [footings](larch_history::Footing), on a depot.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
+use larch_history::{
+    BranchHead, Commit, CommitId, Footing, HeldCommit, Ledger, MOST_PARENTS, Mainline, Rules, Stint, Summary,
+};
 use larch_store::{Batch, Session};
 use larch_tree::Tree;
 
 use super::{LedgerSearch, SureSight};
-use crate::history::{
-    BranchHead, Commit, CommitId, Footing, HeldCommit, Ledger, MOST_PARENTS, Mainline, Rules, Stint, Summary,
-};
 use crate::replica::advancing::LONGEST_LOST_CHAIN;
 use crate::replica::commits::{Commits, Gate};
 use crate::replica::copies::life;

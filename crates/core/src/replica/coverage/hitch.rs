@@ -4,8 +4,7 @@ use itertools::Itertools;
 use larch_store::{Batch, Session};
 use serde::{Deserialize, Serialize};
 
-use crate::history::plain_record;
-use crate::tables::HITCH;
+use crate::tables::{HITCH, plain_record};
 use crate::{Replica, Result, Whereabouts};
 
 plain_record!(Hitch);

@@ -1,4 +1,4 @@
-//! Devices: replicas that hold only some ranges of keys. [`Slice`](crate::history::Slice) says how they are stored.
+//! Devices: replicas that hold only some ranges of keys. [`Slice`](larch_history::Slice) says how they are stored.
 
 mod access;
 mod arrival;
@@ -17,29 +17,28 @@ pub(super) mod twin;
 mod widening;
 
 pub use self::access::Access;
-pub(crate) use self::arrival::{SliceArrival, store_returned};
+pub use self::arrival::{SliceArrival, store_returned};
 pub(crate) use self::bounds::Bounds;
-pub(crate) use self::footings::{
-    awaits_only_footings, footing_for, has_footing, is_only_about_footings, make_up_for_footings, stray,
-    with_its_ledger,
-};
-pub(crate) use self::hitch::Hitch;
-pub(crate) use self::pins::{Pin, Pinned};
-pub(crate) use self::resending::{note_to_resend, to_resend};
-pub use self::scope::Scope;
-pub(crate) use self::scope::Wanted;
-pub(crate) use self::screen::Screen;
-pub(crate) use self::search::{Fate, Finding, LedgerSearch, Sought};
-pub(crate) use self::stand_ins::{StandIn, share_originals};
-pub(crate) use self::standing::DeviceStanding;
-pub(crate) use self::sure_sight::SureSight;
+pub use self::footings::{awaits_only_footings, footing_for, has_footing, make_up_for_footings, stray};
+pub(crate) use self::footings::{is_only_about_footings, with_its_ledger};
+pub use self::hitch::Hitch;
+pub use self::pins::{Pin, Pinned};
+pub use self::resending::{note_to_resend, to_resend};
+pub use self::scope::{Scope, Wanted};
+pub use self::screen::Screen;
+pub(crate) use self::search::Sought;
+pub use self::search::{Fate, Finding, LedgerSearch};
+pub(crate) use self::stand_ins::StandIn;
+pub use self::stand_ins::share_originals;
+pub use self::standing::DeviceStanding;
+pub use self::sure_sight::SureSight;
 pub(crate) use self::twin::TwinEntry;
-pub(crate) use self::widening::{Completion, next_part};
+pub use self::widening::{Completion, next_part};
 
 crate::tables::own_tables!();
 
 /// A device may have only 256 MB for Larch.
-pub(crate) fn store_options(is_device: bool) -> larch_store::Options {
+pub fn store_options(is_device: bool) -> larch_store::Options {
     let usual = larch_store::Options::default();
     larch_store::Options { cache_bytes: if is_device { 32 << 20 } else { usual.cache_bytes }, ..usual }
 }

@@ -3,17 +3,17 @@
 use std::cmp::Reverse;
 
 use itertools::Itertools;
+use larch_history::{Mainline, MainlineId};
+use larch_records::encoding::encode;
 use larch_store::{Batch, Session};
 use larch_tree::{Coverage, Tree};
 use larch_trust::PublicKey;
 use serde::{Deserialize, Serialize};
 
 use crate::Result;
-use crate::encoding::encode;
-use crate::history::{Mainline, MainlineId, Stored};
 use crate::replica::members::calendar::Expired;
 use crate::replica::{commit_if_any, current};
-use crate::tables::{RETAINED, SLICE_PINS};
+use crate::tables::{RETAINED, SLICE_PINS, Stored};
 
 /// They are written again with each slice.
 const MOST_BYTES_OF_RANGES: usize = 64 << 10;

@@ -2,8 +2,9 @@
 
 use std::collections::BTreeSet;
 
+use larch_history::CommitId;
+
 use super::DeviceStanding;
-use crate::history::CommitId;
 use crate::{Replica, Result};
 
 /// Each van's word replaces the last one's. No member has this name.

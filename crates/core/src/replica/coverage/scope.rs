@@ -1,12 +1,12 @@
 //! The ranges that a device has been told to hold.
 
+use larch_history::{Mainline, Slice};
 use larch_store::Batch;
 use larch_tree::{Coverage, MAX_KEY};
 use serde::{Deserialize, Serialize};
 
-use crate::history::{Mainline, Slice, plain_record};
 use crate::replica::{Lock, current, migration};
-use crate::tables::{SCOPE, WIDENING};
+use crate::tables::{SCOPE, WIDENING, plain_record};
 use crate::{Access, Error, Replica, Result};
 
 /// Each costs its server a few nodes at every sync.
@@ -121,7 +121,8 @@ impl Scope {
     }
 
     /// Makes an unfinished clone a device, if it is to hold `only` some keys. One that resumes must be of the same kind.
-    pub(crate) fn begin(&self, only: Option<Coverage>, widens: bool) -> Result<()> {
+    #[doc(hidden)]
+    pub fn begin(&self, only: Option<Coverage>, widens: bool) -> Result<()> {
         let (session, mut batch) = (self.0.session()?, Batch::default());
         let begun = |how| {
             Error::Invalid(format!(
@@ -147,7 +148,8 @@ impl Scope {
     }
 
     /// Refuses a device something that only a full replica can do.
-    pub(crate) fn require_full(&self, to: &str) -> Result<()> {
+    #[doc(hidden)]
+    pub fn require_full(&self, to: &str) -> Result<()> {
         if self.is_partial()? {
             return Err(Error::Invalid(format!("a device cannot {to}; sync it with a depot or a full van")));
         }

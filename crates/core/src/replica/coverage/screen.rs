@@ -4,12 +4,12 @@
 
 use bytes::Bytes;
 use itertools::Itertools;
+use larch_history::superseded::{Lineage, parent_of};
+use larch_history::{State, Summary, Update, Version, first_outside};
 use larch_store::Session;
 use larch_tree::{Coverage, KeyRange};
 use larch_trust::Certificate;
 
-use crate::history::superseded::{Lineage, parent_of};
-use crate::history::{State, Summary, Update, Version, first_outside};
 use crate::tables::COMMITS;
 use crate::{Access, KeyWrite, Result};
 

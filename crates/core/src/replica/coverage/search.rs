@@ -5,15 +5,15 @@
 
 use std::collections::BTreeSet;
 
+use larch_history::{KeptLedger, Ledger};
 use larch_store::{Batch, Session};
 use larch_tree::Hash;
 use larch_trust::PublicKey;
 use serde::{Deserialize, Serialize};
 
-use crate::history::{KeptLedger, Ledger, plain_record};
 use crate::replica::members::calendar::Expired;
 use crate::replica::{commit_if_any, current};
-use crate::tables::{LEDGERS, SOUGHT_LEDGERS};
+use crate::tables::{LEDGERS, SOUGHT_LEDGERS, plain_record};
 use crate::{Replica, Result};
 
 plain_record!(Sought);

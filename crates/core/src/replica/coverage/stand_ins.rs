@@ -4,13 +4,13 @@
 
 use std::collections::BTreeSet;
 
+use larch_history::{CommitId, Ledger};
 use larch_store::{Batch, Session};
 use serde::{Deserialize, Serialize};
 
-use crate::history::{CommitId, Ledger, plain_record};
 use crate::replica::commits::Commits;
 use crate::replica::{commit_if_any, current};
-use crate::tables::{COMMITS, INBOX, STAND_INS};
+use crate::tables::{COMMITS, INBOX, STAND_INS, plain_record};
 use crate::{Replica, Result};
 
 /// The commit that holds an original's edits again. There is none if none had to be repeated.

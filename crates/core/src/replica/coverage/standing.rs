@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 
 use itertools::Itertools;
+use larch_history::{BranchHead, CommitId, Mainline, Slice, Version, held};
 use larch_store::Session;
 use larch_tree::Coverage;
 
-use crate::history::{BranchHead, CommitId, Mainline, Slice, Version, held};
 use crate::replica::current;
 use crate::tables::{BRANCHES, COMMITS, INBOX, SCOPE, UNRETURNED};
 use crate::{Error, Result};
@@ -48,7 +48,7 @@ impl DeviceStanding {
         let seed = crate::replica::likeness::read(&session)?;
         let lacks_a_trail = Slice::trail(&session, mainline.ledger)?.len() == 1;
         let has_unreturned = UNRETURNED.all(&session).next().is_some();
-        let told = crate::history::deletions::SliceDeletions::read(&session)?.complete;
+        let told = larch_history::deletions::SliceDeletions::read(&session)?.complete;
         Ok(DeviceStanding {
             untold: slice.as_ref().map(|it| it.coverage.without(&told)).unwrap_or_default(),
             session,

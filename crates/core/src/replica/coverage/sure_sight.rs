@@ -1,16 +1,16 @@
 //! What a device can prove that a commit had seen, when a depot lacks the commit's ledger.
 //!
 //! The depot keeps this beside the commit, so that the device need never come back: if the ledger turns out to be
-//! lost, the commit's [footing](crate::history::Footing) is made from it.
+//! lost, the commit's [footing](larch_history::Footing) is made from it.
 
+use larch_history::{CommitId, HeldCommit, Ledger};
 use larch_store::{Batch, Session};
 use larch_tree::Hash;
 use serde::{Deserialize, Serialize};
 
 use super::{LedgerSearch, stray};
 use crate::Result;
-use crate::history::{CommitId, HeldCommit, Ledger, plain_record};
-use crate::tables::SURE_SIGHTS;
+use crate::tables::{SURE_SIGHTS, plain_record};
 
 plain_record!(SureSight);
 

@@ -4,14 +4,14 @@
 
 use bytes::Bytes;
 use itertools::Itertools;
+use larch_history::{CommitId, Ledger, Slice};
 use larch_store::{Batch, Damage, Session};
 use larch_tree::{Edit, KeyRange, Nodes, Tree};
 use serde::{Deserialize, Serialize};
 
-use crate::history::{CommitId, Ledger, Slice, plain_record};
 use crate::replica::current;
 use crate::replica::rescue::unless_damaged;
-use crate::tables::{LEDGER_ENTRIES, LEDGER_TWIN, SCOPE};
+use crate::tables::{LEDGER_ENTRIES, LEDGER_TWIN, SCOPE, plain_record};
 use crate::{Replica, Result};
 
 plain_record!(TwinEntry);

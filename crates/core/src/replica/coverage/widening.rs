@@ -5,10 +5,10 @@
 use std::collections::BTreeSet;
 use std::ops::Bound;
 
+use larch_history::{BranchHead, CommitId, Ledger, Mainline, Slice};
 use larch_store::{Batch, Session};
 use larch_tree::{Coverage, Hash, KeyRange, Nodes, Tree};
 
-use crate::history::{BranchHead, CommitId, Ledger, Mainline, Slice};
 use crate::replica::arrivals::Order;
 use crate::replica::commits::Commits;
 use crate::replica::{HeadEdit, Lock, Locked, commit_if_any, current, migration};
@@ -69,7 +69,7 @@ impl Completion<'_> {
         {
             Commits::store(
                 &mut batch,
-                &crate::history::HeldCommit { ledger: ledger.unwrap_or_default(), ..held },
+                &larch_history::HeldCommit { ledger: ledger.unwrap_or_default(), ..held },
             );
         }
         commit_if_any(&session, batch)

@@ -3,6 +3,8 @@
 use std::collections::BTreeSet;
 
 use itertools::Itertools;
+use larch_history::CommitId;
+use larch_records::limits::limits;
 use larch_store::{Batch, Session};
 use larch_tree::Hash;
 
@@ -11,13 +13,11 @@ use super::missing::{note_given_up, stop_awaiting};
 use super::on_two_depots;
 use super::sizes::bytes_of;
 use super::sought::lacked_by_depots;
-use crate::Result;
-use crate::history::{CommitId, tables};
-use crate::limits::limits;
 use crate::replica::commits::Commits;
 use crate::replica::room::{Holding, Use};
 use crate::replica::{Lock, commit_if_any, current, days, undo};
 use crate::tables::{BARRED, OVERNIGHT, STINT_STARTS, TALLY};
+use crate::{Result, tables};
 
 /// Of the commits of deleted branches, a van keeps one edit for so many keys however old they are.
 /// With its old value, that is a thirtieth of the data.

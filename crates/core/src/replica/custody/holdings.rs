@@ -4,6 +4,8 @@
 //! to have merged, and from then on is only part of a [`Tally`].
 
 use itertools::Either;
+use larch_history::CommitId;
+use larch_records::limits::limits;
 use larch_store::{Batch, Session};
 use larch_tree::Hash;
 use serde::{Deserialize, Serialize};
@@ -11,10 +13,8 @@ use serde::{Deserialize, Serialize};
 use super::on_two_depots;
 use super::sizes::bytes_of;
 use crate::Result;
-use crate::history::{CommitId, plain_record};
-use crate::limits::limits;
 use crate::replica::{Lock, Replica, commit_if_any, current};
-use crate::tables::{BARRED, COMMITS, TALLY, UNFILED};
+use crate::tables::{BARRED, COMMITS, TALLY, UNFILED, plain_record};
 
 /// A van looks at all of its copies, to drop the ledgers that none names, once it has had a new mainline for so many.
 const COPIES_PER_MAINLINE: u64 = 4;
@@ -83,7 +83,8 @@ pub(super) enum Look {
 pub struct Holdings<'a>(pub(super) &'a Replica);
 
 impl Replica {
-    pub(crate) fn holdings(&self) -> Holdings<'_> {
+    #[doc(hidden)]
+    pub fn holdings(&self) -> Holdings<'_> {
         Holdings(self)
     }
 }

@@ -1,17 +1,17 @@
 //! What two depots have: how a depot knows it, and the signed word by which any van does.
 
+use larch_history::{KeptLedger, Ledger, MainlineId};
+use larch_records::encoding::encode;
 use larch_store::{Batch, Session};
 use larch_tree::{Hash, Tree};
 use larch_trust::{Certificate, PublicKey, Roster, Signature};
 use serde::{Deserialize, Serialize};
 
 use super::missing::note_given_up;
-use crate::Result;
-use crate::encoding::encode;
-use crate::history::{KeptLedger, Ledger, MainlineId, Stored, plain_record, tables};
 use crate::replica::steps::step::check_depots_word;
 use crate::replica::{Replica, commit_if_any, current};
-use crate::tables::{DEPOTS_AT, MIRRORED, MIRRORED_WORD};
+use crate::tables::{DEPOTS_AT, MIRRORED, MIRRORED_WORD, Stored, plain_record};
+use crate::{Result, tables};
 
 const SIGNED_AS: &str = "larch mirrored mainline";
 
@@ -91,7 +91,8 @@ impl InCommon {
 
 impl Replica {
     /// On a depot, notes what it has in common with `depot`. That may be less than before, if the other was restored.
-    pub(crate) fn note_in_common(&self, depot: &Certificate, common: InCommon) -> Result<()> {
+    #[doc(hidden)]
+    pub fn note_in_common(&self, depot: &Certificate, common: InCommon) -> Result<()> {
         let (session, mut batch) = (self.session()?, Batch::default());
         if DEPOTS_AT.get(&session, &depot.name().into())?.as_ref() != Some(&common) {
             DEPOTS_AT.set(&mut batch, &depot.name().into(), &common);
@@ -118,7 +119,8 @@ impl Replica {
     }
 
     /// On a van, keeps `word` if it is true, is about a mainline that is here, and says more than the last.
-    pub(crate) fn note_mirrored(&self, word: Mirrored) -> Result<()> {
+    #[doc(hidden)]
+    pub fn note_mirrored(&self, word: Mirrored) -> Result<()> {
         let (session, mut batch) = (self.session()?, Batch::default());
         let roster = self.roster(&session)?;
         if let Some(kept) = tables::RETAINED.get(&session, &word.mainline)?

@@ -1,14 +1,16 @@
 //! The copies that a van should have and has not: those that it awaits, and those that it has given up.
 
+use larch_history::{CommitId, Ledger, Summary};
 use larch_store::{Batch, Session};
 use larch_trust::Roster;
 use serde::{Deserialize, Serialize};
 
 use super::Holdings;
 use crate::Result;
-use crate::history::{CommitId, Ledger, Summary, plain_record};
 use crate::replica::{Replica, commit_if_any};
-use crate::tables::{ASKED_UP_TO, COMMITS, GIVEN_UP, IDENTITY, LEFT_TO_DEPOTS, TOO_LARGE, UNKEPT};
+use crate::tables::{
+    ASKED_UP_TO, COMMITS, GIVEN_UP, IDENTITY, LEFT_TO_DEPOTS, TOO_LARGE, UNKEPT, plain_record,
+};
 
 plain_record!(GivenUp);
 
@@ -51,7 +53,7 @@ impl DepotNames<'_> {
 
     /// Whether `commit` was made on a depot, so that no van has it as its author or its carrier.
     pub fn have_made(&self, commit: &Summary) -> bool {
-        commit.branch == crate::names::MAIN || self.0.contains(&&commit.author[..])
+        commit.branch == larch_records::names::MAIN || self.0.contains(&&commit.author[..])
     }
 }
 

@@ -2,11 +2,11 @@
 
 use std::ops::Bound::Included;
 
+use larch_history::{CommitId, HeldCommit};
 use larch_store::Session;
 use larch_tree::{KeyRange, Tree, Value};
 
 use crate::Result;
-use crate::history::{CommitId, HeldCommit};
 use crate::replica::current;
 use crate::replica::rescue::unless_damaged;
 use crate::tables::COMMITS;
@@ -30,7 +30,7 @@ pub(super) fn bytes_of(session: &Session, id: CommitId) -> Result<u64> {
 
 impl super::Holdings<'_> {
     /// Whether commits that mainline lacks carry so many replaced values that dropping them would free real room.
-    pub(crate) fn has_large_unmerged_saves(self) -> bool {
+    pub fn has_large_unmerged_saves(self) -> bool {
         let measure = || -> Result<u64> {
             let session = self.0.session()?;
             let of_commit = |id| match COMMITS.get(&session, &id)? {
@@ -39,7 +39,7 @@ impl super::Holdings<'_> {
             };
             crate::tables::INBOX.keys(&session)?.into_iter().map(of_commit).sum()
         };
-        measure().is_ok_and(|bytes| bytes > crate::limits::limits().negligible_copies)
+        measure().is_ok_and(|bytes| bytes > larch_records::limits::limits().negligible_copies)
     }
 }
 

@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
+use larch_history::{CommitId, MainlineId};
 use larch_store::{Batch, Session};
 use serde::{Deserialize, Serialize};
 
 use crate::Result;
-use crate::history::{CommitId, MainlineId, plain_record};
 use crate::replica::{Replica, commit_if_any, days};
-use crate::tables::SOUGHT;
+use crate::tables::{SOUGHT, plain_record};
 
 /// Vans echo one another, so a commit that has been found is forgotten only because its word grows too remote.
 const MOST_HOPS: u8 = 6;
@@ -37,12 +37,8 @@ pub(super) fn lacked_by_depots(session: &Session) -> Result<BTreeSet<CommitId>> 
 
 impl Replica {
     /// Replaces whatever `source` said before.
-    pub(crate) fn note_sought(
-        &self,
-        source: &str,
-        mut commits: Hops,
-        in_common: Option<MainlineId>,
-    ) -> Result<()> {
+    #[doc(hidden)]
+    pub fn note_sought(&self, source: &str, mut commits: Hops, in_common: Option<MainlineId>) -> Result<()> {
         let (session, mut batch, source) = (self.session()?, Batch::default(), source.to_owned());
         commits.retain(|_, hops| *hops < MOST_HOPS);
         let old = SOUGHT.get(&session, &source)?;
@@ -57,12 +53,14 @@ impl Replica {
     }
 
     /// What each replica last said, if that was lately.
-    pub(crate) fn sought_by_each(&self, session: &Session) -> Result<Vec<Sought>> {
+    #[doc(hidden)]
+    pub fn sought_by_each(&self, session: &Session) -> Result<Vec<Sought>> {
         let all = SOUGHT.all(session).map(|item| Ok(item?.1)).collect::<Result<Vec<_>>>()?;
         Ok(all.into_iter().filter(|it| self.believes(it)).collect())
     }
 
-    pub(crate) fn sought(&self, session: &Session) -> Result<Hops> {
+    #[doc(hidden)]
+    pub fn sought(&self, session: &Session) -> Result<Hops> {
         let mut all = Hops::new();
         for (id, hops) in self.sought_by_each(session)?.into_iter().flat_map(|it| it.commits) {
             all.entry(id).and_modify(|least| *least = hops.min(*least)).or_insert(hops);

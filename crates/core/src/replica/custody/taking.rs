@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
+use larch_history::CommitId;
 use larch_store::{Batch, Session};
 
 use super::Holdings;
-use crate::history::CommitId;
 use crate::replica::{commit_if_any, current};
 use crate::tables::{TOO_LARGE, UNKEPT};
 use crate::{Error, Result};

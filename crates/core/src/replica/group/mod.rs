@@ -9,14 +9,14 @@ use std::panic::resume_unwind;
 use std::sync::{Arc, mpsc};
 
 use itertools::Itertools;
+use larch_history::imports::ImportedCells;
+use larch_history::superseded::parent_of;
+use larch_history::{State, Update};
 use parking_lot::Mutex;
 pub use rounds::Save;
 use rounds::{Outcome, Rewriters};
 
 use super::{Branch, HeadEdit, Snapshot};
-use crate::history::imports::ImportedCells;
-use crate::history::superseded::parent_of;
-use crate::history::{State, Update};
 use crate::{Error, Result};
 
 struct Waiter {

@@ -8,11 +8,11 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::OnceLock;
 
 use itertools::Itertools;
+use larch_history::{Edits, State};
 use larch_tree::{Edit, Tree};
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use crate::Result;
-use crate::history::{Edits, State};
 use crate::replica::{Branch, HeadEdit, Snapshot, undo};
 
 /// Undo keeps the keys of a round in one record.

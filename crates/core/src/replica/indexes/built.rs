@@ -7,6 +7,7 @@
 use std::path::Path;
 
 use bytes::Bytes;
+use larch_history::BranchHead;
 use larch_index::{Run, RunWriter, Subject, survey};
 use larch_store::Session;
 use larch_tree::{Coverage, Difference, Edit, Hash, Tree};
@@ -14,7 +15,6 @@ use serde::{Deserialize, Serialize};
 
 use super::scan::Scan;
 use super::{Progress, Wanted};
-use crate::history::BranchHead;
 use crate::tables::Stored;
 use crate::{Result, Snapshot};
 

@@ -275,8 +275,8 @@ impl Found {
     }
 
     /// Looks only a little way ahead, and keeps no value for later.
-    #[cfg(feature = "http")]
-    pub(crate) fn sparing_memory(self) -> Found {
+    #[doc(hidden)]
+    pub fn sparing_memory(self) -> Found {
         Found { spares_memory: true, ..self }
     }
 

@@ -6,18 +6,19 @@ mod scan;
 mod strays;
 
 use std::io;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 pub use built::Built;
 pub use finding::{Found, Match, Unindexed};
 use itertools::Itertools;
+use larch_history::BranchHead;
 use larch_index::Subject;
 use larch_store::{Batch, Session};
 use larch_tree::{Coverage, KeyRange};
 use serde::{Deserialize, Serialize};
 
 use super::{Lock, Replica, Snapshot, current};
-use crate::history::BranchHead;
 use crate::tables::{BRANCHES, INDEXES_BUILT, INDEXES_WANTED, plain_record};
 use crate::{Error, Result};
 
@@ -53,7 +54,7 @@ pub struct Index {
 
 /// How much work an update may do.
 #[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Effort {
+pub enum Effort {
     /// It reads only what has changed.
     Following,
     /// It scans, for an index that is lost or has gathered too many strays.
@@ -127,7 +128,8 @@ impl Indexes<'_> {
         self.update_with(Effort::Rebuilding, &|_| Ok(()))
     }
 
-    pub(crate) fn update_with(self, effort: Effort, progress: Progress) -> Result<()> {
+    #[doc(hidden)]
+    pub fn update_with(self, effort: Effort, progress: Progress) -> Result<()> {
         let all: Vec<_> = INDEXES_WANTED.all(&self.0.session()?).try_collect()?;
         if all.is_empty() || self.0.store().is_read_only() {
             return Ok(());
@@ -250,6 +252,6 @@ fn commit_unless_overtaken(session: &Session, batch: Batch) -> Result<()> {
 }
 
 /// An index only saves time, so other work goes on without it.
-pub(crate) fn note_failure(error: &Error) {
+pub fn note_failure(error: &Error) {
     tracing::warn!(%error, "cannot bring an index up to date, so searches are slower");
 }

@@ -2,6 +2,7 @@
 //! reads nothing.
 
 use bytes::Bytes;
+use larch_history::Mainline;
 use larch_index::{Rect, RunWriter};
 use larch_store::{Batch, Session};
 use larch_tree::Difference;
@@ -9,7 +10,6 @@ use parking_lot::Mutex;
 
 use super::{Built, Indexes, built_name, commit_unless_overtaken, note_failure};
 use crate::Result;
-use crate::history::Mainline;
 use crate::tables::INDEXES_BUILT;
 
 /// These take about 100 MB. A step with more is left to a later update.
@@ -26,7 +26,8 @@ pub struct Strays<'a> {
 
 impl<'a> Indexes<'a> {
     /// For edits to the second of these mainlines, whose old values come from the first.
-    pub(crate) fn strays_from(self, session: &'a Session, mainlines: [Mainline; 2]) -> Strays<'a> {
+    #[doc(hidden)]
+    pub fn strays_from(self, session: &'a Session, mainlines: [Mainline; 2]) -> Strays<'a> {
         let covers = |built: &Built| {
             mainlines.iter().all(|it| built.covers(session, it.version.contents).unwrap_or(false))
         };

@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use itertools::Itertools;
+use larch_history::past::{self, Past};
+use larch_history::{CommitId, Ledger, Sight, State};
 use larch_store::Session;
 
 use crate::Result;
-use crate::history::past::{self, Past};
-use crate::history::{CommitId, Ledger, Sight, State};
 use crate::replica::arrivals::{Order, Place};
 use crate::replica::dates::ledger_of_arrival;
 use crate::replica::timeline::Timeline;

@@ -7,6 +7,9 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use itertools::Itertools;
+use larch_history::{
+    CommitId, Mainline, Mark, Sight, Slice, State, Update, Writers, held, is_on_a_depot, past,
+};
 use larch_store::Session;
 use serde::{Deserialize, Serialize};
 
@@ -14,9 +17,6 @@ use self::merges::{After, Merges};
 use super::conflicts::Dating;
 use super::log::Log;
 use super::{LogEntry, Snapshot};
-use crate::history::{
-    CommitId, Mainline, Mark, Sight, Slice, State, Update, Writers, held, is_on_a_depot, past,
-};
 use crate::{Error, Result};
 
 /// The first search is small, so that the newest writes come at once. Each is four times the one before.
@@ -58,7 +58,8 @@ impl KeyWrite {
 
 impl KeyHistory {
     /// All of `writes`, unless they are too many for memory.
-    pub(crate) fn gather(writes: impl Iterator<Item = Result<KeyWrite>>) -> Result<Vec<KeyWrite>> {
+    #[doc(hidden)]
+    pub fn gather(writes: impl Iterator<Item = Result<KeyWrite>>) -> Result<Vec<KeyWrite>> {
         let mut weight = 0;
         let within_bounds = writes.map(|write| {
             weight += write.as_ref().map_or(0, KeyWrite::weight);
@@ -144,7 +145,8 @@ impl Writes<'_> {
     }
 
     /// Searches the next commits, and says which was the last of them. `None` once it has reached the end of the log.
-    pub(crate) fn search(&mut self) -> Result<Option<CommitId>> {
+    #[doc(hidden)]
+    pub fn search(&mut self) -> Result<Option<CommitId>> {
         let sight = Sight::new(self.session, &[]).within(self.mainline.ledger);
         if let Some(rest) = self.all_the_rest(&sight)? {
             self.found = rest.into_iter().map(|id| (id, true)).collect_vec().into_iter();
@@ -176,7 +178,8 @@ impl Writes<'_> {
     }
 
     /// The next write among the commits that have been searched.
-    pub(crate) fn next_found(&mut self) -> Result<Option<KeyWrite>> {
+    #[doc(hidden)]
+    pub fn next_found(&mut self) -> Result<Option<KeyWrite>> {
         while let Some((id, is_here)) = self.found.next() {
             if !is_here {
                 self.commits_not_here += 1;
@@ -188,7 +191,8 @@ impl Writes<'_> {
     }
 
     /// One commit's write, as it would come in its turn, without reading all those before it.
-    pub(crate) fn by_commit(mut self, id: CommitId) -> Result<Option<KeyWrite>> {
+    #[doc(hidden)]
+    pub fn by_commit(mut self, id: CommitId) -> Result<Option<KeyWrite>> {
         match self.next_write()? {
             Some(newest) if newest.entry.id == id => Ok(Some(newest)),
             _ => self.write_by(id),

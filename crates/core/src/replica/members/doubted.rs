@@ -6,16 +6,15 @@
 
 use itertools::Itertools;
 use larch_attachments::Id;
+use larch_records::tagged;
 use larch_store::{Batch, Session};
 use larch_trust::{Audience, Certificate, Kind, Roster};
 use serde::{Deserialize, Serialize};
 
-use crate::history::plain_record;
 use crate::replica::decisions::Decider;
 use crate::replica::review::Clause;
 use crate::replica::{Lock, Policy, commit_if_any};
-use crate::tables::{DOUBTED_WORDS, PURGES, SOURCE_WENT_BACK, WENT_BACK};
-use crate::tagged::tagged;
+use crate::tables::{DOUBTED_WORDS, PURGES, SOURCE_WENT_BACK, WENT_BACK, plain_record};
 use crate::{Replica, Result, ReviewPolicy};
 
 plain_record!(Doubted);

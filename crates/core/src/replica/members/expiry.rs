@@ -25,7 +25,8 @@ impl Replica {
     }
 
     /// The time to judge a peer's certificate by. A van judges none.
-    pub(crate) fn time_for_expiry(&self, own: &Certificate, peers_clock: Option<u64>) -> Option<u64> {
+    #[doc(hidden)]
+    pub fn time_for_expiry(&self, own: &Certificate, peers_clock: Option<u64>) -> Option<u64> {
         let now = self.now();
         // A clock that is behind shuts nobody out.
         let is_ahead = Calendar::of_depot(now, 0, own.issued()).is_doubted();
@@ -34,7 +35,8 @@ impl Replica {
     }
 
     /// A fresh certificate for a member whose own is getting old, if this is a depot.
-    pub(crate) fn renew(&self, old: &Certificate) -> Result<Option<Certificate>> {
+    #[doc(hidden)]
+    pub fn renew(&self, old: &Certificate) -> Result<Option<Certificate>> {
         if !self.duties().judges_members {
             return Ok(None);
         }
@@ -68,7 +70,8 @@ impl Replica {
     }
 
     /// Takes `certificate` as this replica's own, if it is a later one for the same key and on the same terms.
-    pub(crate) fn adopt_certificate(&self, certificate: Certificate) -> Result<()> {
+    #[doc(hidden)]
+    pub fn adopt_certificate(&self, certificate: Certificate) -> Result<()> {
         let _turn = self.lock(Lock::Members)?;
         let (session, mut batch) = (self.session()?, Batch::default());
         let Some(Identity { key, certificate: old }) = IDENTITY.get(&session, &())? else { return Ok(()) };

@@ -89,7 +89,7 @@ fn an_old_revocation_comes_to_cover_its_name() {
 #[test]
 fn so_it_does_on_a_depot_that_missed_that_upgrade() {
     let (dir, now) = (tempfile::tempdir().unwrap(), 1_800_000_000);
-    let stored = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/replaced-van-under-0.1/d1");
+    let stored = concat!(env!("CARGO_MANIFEST_DIR"), "/../larchdb/tests/fixtures/replaced-van-under-0.1/d1");
     assert!(
         std::process::Command::new("cp").args(["-r", stored]).arg(dir.path()).status().unwrap().success()
     );

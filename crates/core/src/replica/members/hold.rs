@@ -30,7 +30,8 @@ impl Replica {
         Ok(self.session()?.commit(batch)?)
     }
 
-    pub(crate) fn is_held(&self, session: &Session) -> Result<bool> {
+    #[doc(hidden)]
+    pub fn is_held(&self, session: &Session) -> Result<bool> {
         HOLD.has(session, &())
     }
 }

@@ -1,5 +1,6 @@
 //! Invitations: making, redeeming and voiding them.
 
+use larch_records::encoding::digest;
 use larch_store::{Batch, Session};
 use larch_tree::Hash;
 use larch_trust::{Certificate, Fact, Invitation, PublicKey, Refusal, Role, Roster};
@@ -7,12 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use super::keys_called;
 use super::limits::{Source, narrowest};
-use crate::Access;
-use crate::encoding::digest;
-use crate::history::plain_record;
 use crate::replica::{Lock, days};
-use crate::tables::{INVITATIONS, INVITED_LIMITS, INVITED_SOURCE};
-use crate::{Error, Replica, Result};
+use crate::tables::{INVITATIONS, INVITED_LIMITS, INVITED_SOURCE, plain_record};
+use crate::{Access, Error, Replica, Result};
 
 plain_record!(Invited);
 /// An invitation that was mislaid must not let a stranger in for ever.
@@ -130,7 +128,8 @@ impl Replica {
 
     /// Admits the holder of `key`. Asking again with the same key gives the same answer, so that a
     /// clone that was cut can resume. A member that replaces its key shows its `old` certificate.
-    pub(crate) fn redeem(
+    #[doc(hidden)]
+    pub fn redeem(
         &self,
         secret: &[u8; 32],
         key: PublicKey,

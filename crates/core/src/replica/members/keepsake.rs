@@ -3,16 +3,16 @@
 //! Peers are then still bringing the mainlines that the restore lost, and a step does not say when it was signed. So the
 //! depot gives each peer a note of where it has been since, which the peer shows at its next call.
 
+use larch_history::MainlineId;
+use larch_records::encoding::encode;
 use larch_store::{Batch, Session};
 use larch_trust::{PublicKey, Signature};
 use serde::{Deserialize, Serialize};
 
-use crate::encoding::encode;
-use crate::history::{MainlineId, plain_record};
 use crate::replica::arrivals::Order;
 use crate::replica::copies::life;
 use crate::replica::{Lock, current};
-use crate::tables::{KEEPSAKES, WENT_BACK};
+use crate::tables::{KEEPSAKES, WENT_BACK, plain_record};
 use crate::{Replica, Result};
 
 plain_record!(Keepsake);
@@ -51,18 +51,21 @@ impl Keepsake {
 }
 
 impl Replica {
-    pub(crate) fn keep_for(&self, depot: PublicKey, keepsake: Keepsake) -> Result<()> {
+    #[doc(hidden)]
+    pub fn keep_for(&self, depot: PublicKey, keepsake: Keepsake) -> Result<()> {
         let mut batch = Batch::default();
         KEEPSAKES.set(&mut batch, &depot.to_string(), &keepsake);
         Ok(self.session()?.commit(batch)?)
     }
 
-    pub(crate) fn kept_for(&self, depot: PublicKey) -> Result<Option<Keepsake>> {
+    #[doc(hidden)]
+    pub fn kept_for(&self, depot: PublicKey) -> Result<Option<Keepsake>> {
         KEEPSAKES.get(&self.session()?, &depot.to_string())
     }
 
     /// Looks whether this depot has lost a mainline that it had after the last restore that it knows of.
-    pub(crate) fn notice_lost_keepsake(&self, Keepsake(visited, signature): Keepsake) -> Result<()> {
+    #[doc(hidden)]
+    pub fn notice_lost_keepsake(&self, Keepsake(visited, signature): Keepsake) -> Result<()> {
         let (_turn, mut batch) = (self.lock(Lock::Members)?, Batch::default());
         let (session, now) = (self.session()?, self.now());
         let known = WENT_BACK.get(&session, &())?;

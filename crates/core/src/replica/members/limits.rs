@@ -4,7 +4,7 @@ use larch_trust::{Certificate, Refusal};
 use serde::{Deserialize, Serialize};
 
 use crate::Access;
-use crate::history::plain_record;
+use crate::tables::plain_record;
 
 plain_record!(Source);
 

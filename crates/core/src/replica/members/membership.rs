@@ -7,10 +7,9 @@ use larch_store::{Batch, Session};
 use larch_trust::{Certificate, PublicKey, Rank, Refusal, Roster};
 use serde::{Deserialize, Serialize};
 
-use crate::history::plain_record;
 use crate::replica::commit_if_any;
 use crate::replica::commits::{Barred, Gate};
-use crate::tables::{KEY_FILE, RESTORED, SAID_RETIRED, TURNED_AWAY, WENT_BACK};
+use crate::tables::{KEY_FILE, RESTORED, SAID_RETIRED, TURNED_AWAY, WENT_BACK, plain_record};
 use crate::{Error, Replica, Result};
 
 plain_record!(TurnedAway);
@@ -127,7 +126,8 @@ impl Replica {
     }
 
     /// Why this replica is shut out, and whether it doubts its clock.
-    pub(crate) fn own_standing(&self, session: &Session) -> Result<(Option<String>, bool)> {
+    #[doc(hidden)]
+    pub fn own_standing(&self, session: &Session) -> Result<(Option<String>, bool)> {
         let own = self.identity(session)?.certificate;
         let way_back = match (self.duties().judges_members, WENT_BACK.has(session, &())?) {
             (false, _) => "",
@@ -150,7 +150,8 @@ impl Replica {
     }
 
     /// Remembers that the member `by` refused this replica for what its certificate is.
-    pub(crate) fn note_refusal(&self, by: &Certificate, refusal: &Refusal) -> Result<()> {
+    #[doc(hidden)]
+    pub fn note_refusal(&self, by: &Certificate, refusal: &Refusal) -> Result<()> {
         use Refusal::{Expired, IssuerRevoked, Revoked};
         let is_ours = matches!(refusal, Revoked { name } | Expired { name } | IssuerRevoked { name, .. } if name == self.name());
         let (session, mut batch) = (self.session()?, Batch::default());
@@ -166,7 +167,8 @@ impl Replica {
     }
 
     /// Remembers a member's word that this replica's key has retired itself.
-    pub(crate) fn note_retirement(&self) -> Result<()> {
+    #[doc(hidden)]
+    pub fn note_retirement(&self) -> Result<()> {
         let (session, mut batch) = (self.session()?, Batch::default());
         if self.duties().judges_members && !SAID_RETIRED.has(&session, &self.key().to_string())? {
             SAID_RETIRED.set(&mut batch, &self.key().to_string(), &());
@@ -188,7 +190,8 @@ impl Replica {
 
     /// The member `by` has admitted this replica, and told it all that it knows of the members. A van speaks only
     /// for itself, since it may not have heard what another peer has.
-    pub(crate) fn note_admission(&self, by: &Certificate) -> Result<()> {
+    #[doc(hidden)]
+    pub fn note_admission(&self, by: &Certificate) -> Result<()> {
         let (session, mut batch) = (self.session()?, Batch::default());
         let is_by_depot = by.require_depot().is_ok();
         if TURNED_AWAY.get(&session, &())?.is_some_and(|it| is_by_depot || it.by.key() == by.key()) {

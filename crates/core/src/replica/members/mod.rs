@@ -1,18 +1,18 @@
 //! Who belongs to the fleet: the stored roster, and revocation.
 
 pub(crate) mod calendar;
-pub(crate) mod doubted;
+pub mod doubted;
 mod expiry;
 mod from_format_1;
-pub(crate) mod hold;
+pub mod hold;
 pub(crate) mod invitations;
-pub(crate) mod keepsake;
+pub mod keepsake;
 pub(crate) mod limits;
 pub(crate) mod membership;
 mod private_files;
 pub(crate) mod recovery;
 mod rekey;
-pub(crate) mod restoring;
+pub mod restoring;
 pub(crate) mod revocation_record;
 
 use std::collections::BTreeSet;
@@ -27,7 +27,6 @@ use parking_lot::Mutex;
 pub use recovery::{Recovered, Recovery, inherit_recovery};
 
 use super::Replica;
-use crate::history::plain_record;
 use crate::replica::commits::Gate;
 use crate::replica::decisions::Decider;
 use crate::replica::review::{Clause, ReviewPolicy};
@@ -41,8 +40,6 @@ crate::tables::own_tables!();
 pub(super) fn store_identity(batch: &mut Batch, identity: &larch_trust::Identity) {
     crate::tables::IDENTITY.set(batch, &(), identity);
 }
-
-plain_record!(Fact, BTreeSet<FactId>);
 
 fn keys_called(roster: &Roster, name_or_key: &str) -> impl Iterator<Item = PublicKey> {
     let with_that_key = name_or_key.parse().ok().and_then(|key| roster.member(&key));
@@ -191,7 +188,8 @@ impl Replica {
 
     /// Refuses a member that has given this replica its facts, if it is revoked, or is the heir to a revoked name.
     /// A depot lists it, and so revokes an heir.
-    pub(crate) fn vet(&self, member: &Certificate) -> Result<()> {
+    #[doc(hidden)]
+    pub fn vet(&self, member: &Certificate) -> Result<()> {
         let roster = self.roster(&self.session()?)?;
         if self.duties().judges_members
             && (roster.member(&member.key()).is_none() || roster.vet(member).is_err())
@@ -201,12 +199,14 @@ impl Replica {
         Ok(self.roster(&self.session()?)?.vet(member)?)
     }
 
-    pub(crate) fn roster(&self, session: &Session) -> Result<Arc<Roster>> {
+    #[doc(hidden)]
+    pub fn roster(&self, session: &Session) -> Result<Arc<Roster>> {
         self.0.roster.read(session)
     }
 
     /// Verifies and keeps facts from a peer. A van keeps only those that vans need.
-    pub(crate) fn learn(&self, mut facts: Vec<Fact>) -> Result<()> {
+    #[doc(hidden)]
+    pub fn learn(&self, mut facts: Vec<Fact>) -> Result<()> {
         facts.retain(|fact| self.duties().judges_members || fact.for_vans());
         if facts.is_empty() {
             return Ok(());

@@ -10,8 +10,6 @@ use crate::{Error, Replica, Result};
 const MODE_PROBE: &str = "mode-probe";
 
 impl Replica {
-    /// [`back_up_anywhere`](Replica::back_up_anywhere), but it refuses a file system such as exFAT or NTFS that would
-    /// let other users read the copy's secret key.
     pub fn back_up(&self, dir: impl AsRef<Path>) -> Result<Replica> {
         self.require_private(dir.as_ref())?;
         self.back_up_anywhere(dir)

@@ -4,18 +4,17 @@ use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
-use std::path::{Path, PathBuf, absolute};
+use std::path::{Path, absolute};
 
 use larch_store::{Batch, Session};
 use larch_trust::{Fact, PublicKey, RecoveryKey, Roster};
 use serde::{Deserialize, Serialize};
 
 use super::keys_called;
-use crate::history::plain_record;
-use crate::tables::{FACTS, KEY_FILE, RECOVERY};
+use crate::tables::{FACTS, KEY_FILE, RECOVERY, plain_record};
 use crate::{Environment, Error, Replica, Result};
 
-plain_record!(Recovery, PathBuf);
+plain_record!(Recovery);
 
 /// Whose rulings this replica heeds. A new replica takes it from the depot that invited it.
 #[derive(Clone, Serialize, Deserialize)]
@@ -48,7 +47,6 @@ pub struct Recovered {
 }
 
 impl Replica {
-    /// Founds a fleet, and writes the secret of its recovery key to the new file `key_file`.
     pub fn init_with_recovery_key(
         dir: impl AsRef<Path>,
         name: &str,
@@ -175,7 +173,8 @@ impl Replica {
         }
     }
 
-    pub(crate) fn recovery(&self) -> Result<Recovery> {
+    #[doc(hidden)]
+    pub fn recovery(&self) -> Result<Recovery> {
         let session = self.session()?;
         Recovery::read(&session, &*self.roster(&session)?)
     }

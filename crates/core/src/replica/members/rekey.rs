@@ -2,20 +2,17 @@
 
 use std::collections::BTreeSet;
 
+use larch_history::held;
 use larch_store::Session;
 use larch_trust::{Certificate, Fact, Identity, Roster, SecretKey};
 
-use crate::history::{held, tables};
 use crate::replica::commits::Commits;
 use crate::replica::coverage::{DeviceStanding, Wanted};
 use crate::replica::{HeadEdit, Lock, Locked, current};
 use crate::tables::{IDENTITY, SCOPE, TURNED_AWAY};
-use crate::{Access, Error, Replica, Result};
+use crate::{Access, Error, Replica, Result, tables};
 
 impl Replica {
-    /// Gives a depot a new key on its own authority, and retires the old one. Everything else stays, and unsent
-    /// work still merges. It must not be served meanwhile. A van, or a revoked depot, needs
-    /// [`rekey_from`](Replica::rekey_from).
     pub fn rekey(&self) -> Result<Replica> {
         let _alone = self.lock_for_rekey()?;
         self.recall_revocations()?;
@@ -35,13 +32,15 @@ impl Replica {
     }
 
     /// A server would go on proving the old key.
-    pub(crate) fn lock_for_rekey(&self) -> Result<Locked> {
+    #[doc(hidden)]
+    pub fn lock_for_rekey(&self) -> Result<Locked> {
         let served = || Error::Invalid(format!("{} is being served; stop that first", self.dir().display()));
         Lock::Serve.take_from_the_dying(self.store())?.ok_or_else(served)
     }
 
     /// In one batch: takes the new key, has it adopt the unsent commits, and has the old key retire itself.
-    pub(crate) fn take_identity(&self, new: Identity) -> Result<Replica> {
+    #[doc(hidden)]
+    pub fn take_identity(&self, new: Identity) -> Result<Replica> {
         // No commit may be signed with the old key once they are listed. Waiting for several branches could deadlock,
         // so each is tried only for as long as a save may take.
         let lock = |branch: String| {

@@ -93,7 +93,8 @@ impl Replica {
     }
 
     /// Looks whether this depot signed `step`, which has been checked, for a mainline that it knows nothing of.
-    pub(crate) fn notice_lost_step(&self, step: &Step) -> Result<()> {
+    #[doc(hidden)]
+    pub fn notice_lost_step(&self, step: &Step) -> Result<()> {
         let session = self.session()?;
         let (commits, order) = (current(&session)?.mainline.ledger.len(), Order::read(&session)?);
         let went_back = WENT_BACK.get(&session, &())?;

@@ -11,16 +11,15 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Release};
 
 use itertools::Itertools;
+use larch_records::encoding::{decode_start, digest, encode};
 use larch_store::{Access, Batch, Session};
 use larch_trust::{Certificate, Fact, FactId, PublicKey, Roster};
 use serde::{Deserialize, Serialize};
 
-use crate::encoding::{decode_start, digest, encode};
-use crate::history::plain_record;
 use crate::replica::copies::{is_fresh_restore, life};
 use crate::replica::rescue::unless_damaged;
 use crate::replica::{Lock, commit_if_any};
-use crate::tables::{HOLD, IDENTITY, RECORDED_RULINGS, REVOCATION_RECORD};
+use crate::tables::{HOLD, IDENTITY, RECORDED_RULINGS, REVOCATION_RECORD, plain_record};
 use crate::{Replica, Result};
 
 plain_record!(KeptRecord, RecordedRulings);
@@ -144,7 +143,8 @@ impl Recalled {
 impl Replica {
     /// Brings a depot and its record level, and starts a hold if the depot cannot rely on the record.
     /// It comes before any peer is judged.
-    pub(crate) fn recall_revocations(&self) -> Result<()> {
+    #[doc(hidden)]
+    pub fn recall_revocations(&self) -> Result<()> {
         if !self.duties().judges_members
             || self.store().is_read_only()
             || !IDENTITY.has(&self.session()?, &())?
@@ -236,7 +236,8 @@ impl Replica {
     }
 
     /// The roster, with what a restored depot has yet to take back from its records. It changes nothing.
-    pub(crate) fn roster_once_recalled(&self) -> Result<Arc<Roster>> {
+    #[doc(hidden)]
+    pub fn roster_once_recalled(&self) -> Result<Arc<Roster>> {
         let session = self.session()?;
         let mut roster = self.roster(&session)?;
         if !self.0.has_recalled.load(Acquire) && REVOCATION_RECORD.has(&session, &())? {
@@ -293,7 +294,8 @@ impl Replica {
 
     /// For a new replica, so that a copy of a depot that has never served knows which file its original keeps.
     /// The replica is whole without it, and a failure only makes such a copy wait for its members to be confirmed.
-    pub(crate) fn start_record(&self) {
+    #[doc(hidden)]
+    pub fn start_record(&self) {
         if let Err(error) = self.recall_revocations() {
             tracing::warn!(%error, "the record of revocations could not be started");
         }

@@ -2,14 +2,14 @@
 
 use bytes::Bytes;
 use itertools::Itertools;
+use larch_history::{Change, CommitId, Side, State, Update, Version};
+use larch_records::streams::batches;
 use larch_tree::{Difference, Edit, KeyRange};
 
 use super::restating::Restated;
 use crate::Result;
-use crate::history::{Change, CommitId, Side, State, Update, Version};
 use crate::replica::superseding::{Settled, with_rulings};
 use crate::replica::{Branch, HeadEdit, Policy, Snapshot};
-use crate::streams::batches;
 
 /// What a write does to the values that its key has.
 pub enum Effect {

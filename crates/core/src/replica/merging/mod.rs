@@ -8,14 +8,15 @@ mod taking_back;
 
 use itertools::Itertools;
 pub use joining::Effect;
+use larch_history::{BranchHead, Change, Mainline, Version};
+use larch_records::names;
 use larch_store::Session;
 pub use restating::Guessed;
 pub use reverting::{Reverted, Reverting};
 
 use super::revision::{Revision, base_for};
 use super::{BYTES_PER_EDIT, Branch, HeadEdit, Snapshot, current};
-use crate::history::{BranchHead, Change, Mainline, Version, tables};
-use crate::{Error, Result, names};
+use crate::{Error, Result, tables};
 
 impl Branch {
     /// Merges `revision` into this branch. It always finishes: keys that the two changed differently

@@ -5,14 +5,14 @@
 
 use bytes::Bytes;
 use itertools::Itertools;
+use larch_history::imports::ImportedCells;
+use larch_history::{Change, CommitId, Guesses, Mark, Measured, Update, Version, may_be_object};
+use larch_records::streams::batches;
 use larch_store::Session;
 use larch_tree::Tree;
 
 use crate::Result;
-use crate::history::imports::ImportedCells;
-use crate::history::{Change, CommitId, Guesses, Mark, Measured, Update, Version, may_be_object};
 use crate::replica::{HeadEdit, Policy, undo};
-use crate::streams::batches;
 
 const MESSAGE: &str = "Provisional values that were saved as they stood";
 

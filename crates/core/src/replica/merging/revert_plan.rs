@@ -3,15 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
+use larch_history::superseded::parent_of;
+use larch_history::{Change, CommitId, HeldCommit, Mark, Purpose, Reason, Withdrawal, Withdrawing, Work};
+use larch_records::streams::join;
 use larch_store::Session;
 use larch_tree::{KeyRange, Tree};
 use larch_trust::Role;
 
-use crate::history::superseded::parent_of;
-use crate::history::{Change, CommitId, HeldCommit, Mark, Purpose, Reason, Withdrawal, Withdrawing, Work};
 use crate::replica::review::{Effect, Load};
 use crate::replica::{HeadEdit, superseding, undo};
-use crate::streams::join;
 use crate::{Error, Result};
 
 pub(super) struct RevertPlan {
@@ -109,7 +109,7 @@ impl HeadEdit<'_> {
                     (None, _) => Effect::Adds,
                     _ => Effect::Overwrites,
                 };
-                if reason.covers(effect) {
+                if effect.counts_for(*reason) {
                     returning.insert(slip);
                     load = load.plus(effect.into());
                     break;

@@ -1,9 +1,9 @@
 //! Reverting work that is chosen by its author, its dates and its keys.
 
 use itertools::Itertools;
+use larch_history::{CommitId, HeldCommit, Purpose, Summary};
 use larch_tree::KeyRange;
 
-use crate::history::{CommitId, HeldCommit, Purpose, Summary};
 use crate::replica::arrivals::Order;
 use crate::replica::{Branch, HeadEdit, Snapshot, current};
 use crate::{Error, Result};

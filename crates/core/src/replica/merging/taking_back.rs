@@ -1,10 +1,10 @@
 //! Taking work back, by withdrawing the writes that made it.
 
+use larch_history::{Change, CommitId, HeldCommit, Purpose, Reason, Withdrawal, Withdrawing};
 use larch_tree::{KeyRange, Tree};
 
-use crate::history::{Change, CommitId, HeldCommit, Purpose, Reason, Withdrawal, Withdrawing, tables};
 use crate::replica::{Branch, HeadEdit, Snapshot, current};
-use crate::{Error, Result};
+use crate::{Error, Result, tables};
 
 impl Branch {
     /// Withdraws the writes of `commit`, in a commit of its own. Each key becomes what it would be without

@@ -3,11 +3,11 @@
 use std::cmp::Reverse;
 
 use itertools::Itertools;
+use larch_history::Retained;
 use larch_store::{Batch, Session};
 
-use crate::Result;
-use crate::history::{Retained, tables};
 use crate::replica::arrivals::Order;
+use crate::{Result, tables};
 
 pub fn date_retained_mainlines(session: &Session, batch: &mut Batch) -> Result<()> {
     let Some(mut oldest) = tables::MAINLINE.get(session, &())? else { return Ok(()) };

@@ -1,11 +1,11 @@
 //! Larch 0.2 had a copy correct its own commits, and kept notes of those that it had yet to correct. They become
 //! [words](Word) of the default branch's next commit.
 
+use larch_history::{CommitId, Word};
+use larch_records::names::home_branch;
 use larch_store::{Batch, Session};
 
 use crate::Result;
-use crate::history::{CommitId, Word};
-use crate::names::home_branch;
 use crate::replica::commits::Commits;
 use crate::replica::current;
 use crate::replica::rescue::unless_damaged;

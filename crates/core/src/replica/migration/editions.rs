@@ -3,12 +3,11 @@
 //! A depot signs its editions as inherited decisions. Those keep their numbers, so depots agree in whatever order they
 //! are upgraded, and an old backup or bundle brings back no policy that has been replaced.
 
+use larch_records::encoding::encode;
 use larch_store::{Batch, Session};
 use larch_trust::{Audience, Certificate, Kind, PublicKey, Role, Signature};
 use serde::{Deserialize, Serialize};
 
-use crate::encoding::encode;
-use crate::history::plain_record;
 use crate::replica::decisions::Decider;
 use crate::replica::members::doubted::Doubted;
 use crate::replica::members::{RosterCache, keep_facts};
@@ -17,7 +16,7 @@ use crate::replica::review::{Clause, SignedHold};
 use crate::replica::{Lock, commit_if_any};
 use crate::tables::{
     FORMER_POLICIES, HELD_UNDER, HOLDS, IDENTITY, MERGING_EDITION, OVERTAKEN_EDITIONS, REVIEW_EDITION,
-    SIGNED_MERGING_EDITION,
+    SIGNED_MERGING_EDITION, plain_record,
 };
 use crate::{Replica, Result, ReviewPolicy};
 

@@ -5,17 +5,17 @@
 
 mod arrivals;
 mod doubts;
-pub(crate) mod editions;
+pub mod editions;
 mod progress;
 pub(crate) mod replaced_saves;
 pub(crate) mod save_times;
 
 use std::sync::atomic::Ordering::{Acquire, Release};
 
+use larch_history::Rules;
 use larch_store::{Batch, Session, Store};
 
 use self::progress::Progress;
-use crate::history::Rules;
 use crate::replica::Lock;
 use crate::replica::commits::Commits;
 use crate::replica::rescue::unless_damaged;

@@ -4,18 +4,18 @@
 //! cannot take them, so what the van kept beside one goes under tags, which stay until the crew deletes them.
 
 use itertools::Itertools;
+use larch_history::saves::{Extent, Saves, Stretch};
+use larch_history::{BranchHead, Change, Version, is_on_a_depot};
 use larch_store::{Batch, Session};
 use larch_tree::Tree;
 use serde::{Deserialize, Serialize};
 
 use crate::Result;
-use crate::history::saves::{Extent, Saves, Stretch};
-use crate::history::{BranchHead, Change, Stored, Version, is_on_a_depot};
 use crate::replica::open_saves::OpenSaves;
 use crate::replica::rescue::unless_damaged;
 use crate::replica::undo;
 use crate::tables::{
-    BRANCHES, KEPT_SAVES, OPEN_SAVES, OWN_DAY, REPLACED_SAVES, RETURNED_SAVES, SAVE_TIMES, TAGS,
+    BRANCHES, KEPT_SAVES, OPEN_SAVES, OWN_DAY, REPLACED_SAVES, RETURNED_SAVES, SAVE_TIMES, Stored, TAGS,
 };
 
 const TAG_PREFIX: &str = "replaced-by-";
@@ -132,13 +132,13 @@ mod tests {
     use super::*;
     use crate::Edit;
     use crate::tables::MOVES;
-    use crate::tests::support::Fleet;
+    use crate::test_van::TestVan;
 
     /// What the next commit lists for one key, if the upgrade finds the moves from `oldest` on.
     fn listed_after_upgrade(oldest: u64, is_trimmed: bool) -> Result<(Vec<Option<Vec<u8>>>, bool)> {
-        let fleet = Fleet::with_keys(1);
-        let van = fleet.van("van");
-        let (name, branch) = (van.default_branch().to_owned(), van.branch(van.default_branch())?);
+        let test = TestVan::new();
+        let van = &test.replica;
+        let (name, branch) = (van.default_branch().to_owned(), &test.home);
         for value in ["first", "second", "third"] {
             branch.save([Edit::put("lot", value), Edit::put(value, value)])?;
         }

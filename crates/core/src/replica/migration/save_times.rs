@@ -1,13 +1,13 @@
 //! 0.1 knew when a save was made only from the log for undo.
 
+use larch_history::Change;
 use larch_store::{Batch, Session};
 use larch_tree::Tree;
 use serde::{Deserialize, Serialize};
 
-use crate::Result;
-use crate::history::{Change, Stored, tables};
 use crate::replica::save_times::SaveTimes;
-use crate::tables::{HELD_BY, MOVES_OF_FORMAT_1};
+use crate::tables::{HELD_BY, MOVES_OF_FORMAT_1, Stored};
+use crate::{Result, tables};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Move {

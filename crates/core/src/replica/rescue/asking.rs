@@ -3,19 +3,20 @@
 //! Unlike a repair, it reads nothing else. It is done once, since a depot searches all that it keeps for each node.
 
 use bytes::Bytes;
+use larch_history::{Change, Version};
 use larch_store::{Batch, Damage};
 use larch_tree::Tree;
 
 use super::ranges::damage_in;
 use super::unless_damaged;
-use crate::history::{Change, Version, tables};
 use crate::replica::current;
 use crate::tables::{COMMITS_ASIDE, EDITS_ASIDE, UNASKED};
-use crate::{Replica, Result};
+use crate::{Replica, Result, tables};
 
 impl Replica {
     /// What cannot be read of the edits and commits that are set aside, unless a depot has been asked for it.
-    pub(crate) fn unasked_damage(&self) -> Result<Vec<Damage>> {
+    #[doc(hidden)]
+    pub fn unasked_damage(&self) -> Result<Vec<Damage>> {
         let (session, mut damaged) = (self.session()?, Vec::new());
         if !UNASKED.has(&session, &())? {
             return Ok(damaged);
@@ -46,7 +47,8 @@ impl Replica {
         Ok(damaged)
     }
 
-    pub(crate) fn note_asked_for_set_aside(&self) -> Result<()> {
+    #[doc(hidden)]
+    pub fn note_asked_for_set_aside(&self) -> Result<()> {
         let mut batch = Batch::default();
         UNASKED.remove(&mut batch, &());
         Ok(self.session()?.commit(batch)?)

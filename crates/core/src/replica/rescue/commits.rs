@@ -7,6 +7,11 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use itertools::Itertools;
+use larch_history::{
+    BranchHead, Change, CommitId, HeldCommit, Mainline, Mark, Purpose, Saves, State, Update, Version,
+};
+use larch_records::encoding::digest;
+use larch_records::streams::batches;
 use larch_store::{Batch, Session};
 use larch_tree::{Edit, KeyRange, Tree};
 use serde::{Deserialize, Serialize};
@@ -14,16 +19,12 @@ use serde::{Deserialize, Serialize};
 use super::ranges::{Gap, around, readable_ledger, unreadable};
 use super::stand_ins::{Arrived, union};
 use super::{Losses, unless_damaged, updates_in, with_updates};
-use crate::encoding::digest;
-use crate::history::{
-    BranchHead, Change, CommitId, HeldCommit, Mainline, Mark, Purpose, Saves, State, Stored, Update, Version,
-    tables,
-};
 use crate::replica::commits::{Commits, Gate};
 use crate::replica::{HeadEdit, Lock, commit_if_any, held, retained, undo};
-use crate::streams::batches;
-use crate::tables::{COMMITS_ASIDE, EDITS_ASIDE, INBOX_ASIDE, REPLACED, REPLACED_ASIDE, UNREAD_COMMITS};
-use crate::{Error, Replica, Result};
+use crate::tables::{
+    COMMITS_ASIDE, EDITS_ASIDE, INBOX_ASIDE, REPLACED, REPLACED_ASIDE, Stored, UNREAD_COMMITS,
+};
+use crate::{Error, Replica, Result, tables};
 
 /// The keys on which saves have taken a commit's place. It need not have written them all. A key that was saved again as
 /// a join has the [`token`] of that value, and the commit is needed there for as long as the branch shows it.
@@ -199,7 +200,7 @@ impl HeadEdit<'_> {
     }
 
     /// Withdraws each commit that has been saved again, and that has reached the branch all the same.
-    pub(crate) fn withdraw_replaced(&mut self) -> Result<()> {
+    pub fn withdraw_replaced(&mut self) -> Result<()> {
         let (session, mut due) = (self.session.clone(), Vec::new());
         for item in REPLACED.all(&session) {
             let (id, Replaced { keys }) = item?;

@@ -20,6 +20,7 @@ use std::ops::Bound;
 
 use commits::{keys_of, pending_on_others, sort_commits};
 use itertools::Itertools;
+use larch_history::{BranchHead, Change, HeldCommit, Update, Version};
 use larch_store::{Batch, Session};
 use larch_tree::{KeyRange, Tree};
 pub(super) use ranges::unreadable;
@@ -30,9 +31,8 @@ use unsure::Unsure;
 pub(crate) use self::commits::{Replaced, Unread};
 pub(crate) use self::spare::UnreadRecord;
 use super::{HeadEdit, Replica, commit_if_any, undo};
-use crate::history::{BranchHead, Change, HeldCommit, Update, Version, plain_record, tables};
-use crate::tables::{COMMITS_ASIDE, LOST, REPLACED, UNASKED, UNREAD_COMMITS};
-use crate::{Error, Result};
+use crate::tables::{COMMITS_ASIDE, LOST, REPLACED, UNASKED, UNREAD_COMMITS, plain_record};
+use crate::{Error, Result, tables};
 
 crate::tables::own_tables!();
 
@@ -47,7 +47,7 @@ pub enum Losses {
 pub struct Lost(Vec<Gap>);
 plain_record!(Lost);
 
-pub(crate) fn unless_damaged<T>(outcome: Result<T>) -> Result<Option<T>> {
+pub fn unless_damaged<T>(outcome: Result<T>) -> Result<Option<T>> {
     match outcome {
         Err(error) if error.is_on_this_disk() => Ok(None),
         outcome => outcome.map(Some),
@@ -56,7 +56,8 @@ pub(crate) fn unless_damaged<T>(outcome: Result<T>) -> Result<Option<T>> {
 
 impl Replica {
     /// Makes every branch readable again, as far as it can be. Damage to mainline is an error.
-    pub(crate) fn rescue_every_branch(&self) -> Result<()> {
+    #[doc(hidden)]
+    pub fn rescue_every_branch(&self) -> Result<()> {
         self.rescue()?;
         let branches = tables::BRANCHES.keys(&self.session()?)?;
         let mut local = branches.iter().filter(|name| *name != self.default_branch());
@@ -64,11 +65,13 @@ impl Replica {
     }
 
     /// The same for the work that is bound for mainline, which is all that sending needs.
-    pub(crate) fn rescue(&self) -> Result<()> {
+    #[doc(hidden)]
+    pub fn rescue(&self) -> Result<()> {
         self.rescue_with(Losses::Allowed)
     }
 
-    pub(crate) fn rescue_with(&self, losses: Losses) -> Result<()> {
+    #[doc(hidden)]
+    pub fn rescue_with(&self, losses: Losses) -> Result<()> {
         self.mend_unsent_from_within()?;
         self.take_back_set_aside()?;
         self.rebuild_commits(losses)?;
@@ -76,7 +79,8 @@ impl Replica {
     }
 
     /// Names the saves that damage has cost and that nobody has been told of, as an error.
-    pub(crate) fn lost_edits(&self) -> Result<Option<Error>> {
+    #[doc(hidden)]
+    pub fn lost_edits(&self) -> Result<Option<Error>> {
         let describe = |(branch, Lost(gaps))| format!("on {branch}, to {}", gaps.iter().join(", and to "));
         let all: Vec<_> = LOST.all(&self.session()?).map_ok(describe).try_collect()?;
         Ok((!all.is_empty()).then(|| Error::EditsLost(all.join("; "))))

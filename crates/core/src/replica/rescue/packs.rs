@@ -9,16 +9,18 @@ use std::ops::Bound;
 
 use bytes::Bytes;
 use itertools::Itertools;
+use larch_history::packs::PackRecord;
+use larch_history::{CommitId, KeptLedger, Ledger};
 use larch_store::{Batch, Damage, Pack, Record, Session};
 use larch_tree::{Hash, KeyRange, Tree};
 use serde::{Deserialize, Serialize};
 
 use super::ranges::readable_ledger;
 use super::unless_damaged;
-use crate::history::packs::PackRecord;
-use crate::history::{CommitId, KeptLedger, Ledger, plain_record};
 use crate::replica::{Lock, commit_if_any, current};
-use crate::tables::{ABRIDGED, COMMITS, LEDGERS, PACK_LOSSES, PACKED_LEDGERS, PACKS, PACKS_ASIDE};
+use crate::tables::{
+    ABRIDGED, COMMITS, LEDGERS, PACK_LOSSES, PACKED_LEDGERS, PACKS, PACKS_ASIDE, plain_record,
+};
 use crate::{Replica, Result};
 
 /// What a tree that is set aside held.
@@ -91,7 +93,8 @@ fn take_back_ledger(session: &Session, batch: &mut Batch, root: Hash, aside: Opt
 
 impl Replica {
     /// Takes the packs that have `damaged` nodes out of use, but for what can be read of them.
-    pub(crate) fn set_damaged_packs_aside(&self, damaged: &[Damage]) -> Result<()> {
+    #[doc(hidden)]
+    pub fn set_damaged_packs_aside(&self, damaged: &[Damage]) -> Result<()> {
         let in_packs = damaged.iter().filter(|it| PACKS.key_in(&it.record).is_some());
         for root in BTreeSet::from_iter(in_packs.map(|it| it.root.hash())) {
             let _turn = self.lock(Lock::Packs)?;
@@ -115,7 +118,8 @@ impl Replica {
     }
 
     /// The commits of mainline that damage has taken from packs, and the roots of the ledgers that it has.
-    pub(crate) fn lost_from_packs(&self) -> Result<(Vec<CommitId>, Vec<Hash>)> {
+    #[doc(hidden)]
+    pub fn lost_from_packs(&self) -> Result<(Vec<CommitId>, Vec<Hash>)> {
         let (session, mut commits, mut ledgers) = (self.session()?, Vec::new(), Vec::new());
         for item in PACK_LOSSES.all(&session) {
             match item? {
@@ -128,7 +132,8 @@ impl Replica {
     }
 
     /// Takes what can be read again of the trees that are set aside, and drops those that have nothing more to give.
-    pub(crate) fn take_back_packs(&self) -> Result<()> {
+    #[doc(hidden)]
+    pub fn take_back_packs(&self) -> Result<()> {
         for root in PACK_LOSSES.keys(&self.session()?)? {
             let _turn = self.lock(Lock::Packs)?;
             let (session, mut batch) = (self.session()?, Batch::default());

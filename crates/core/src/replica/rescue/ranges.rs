@@ -4,14 +4,14 @@ use std::fmt;
 use std::ops::Bound;
 
 use bytes::Bytes;
+use larch_history::{Change, Ledger, Mainline, Version};
 use larch_store::{Damage, Session};
 use larch_tree::{KeyRange, Kind, Link, Nodes, Tree};
 use serde::{Deserialize, Serialize};
 
 use super::{unless_damaged, with_updates};
-use crate::Result;
-use crate::history::{Change, Ledger, Mainline, Version, tables};
 use crate::replica::{current, retained};
+use crate::{Result, tables};
 
 /// The keys above `after`, up to and including `through`. An end that is `None` is open.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

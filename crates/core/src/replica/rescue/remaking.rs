@@ -7,16 +7,16 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use itertools::Itertools;
+use larch_history::{BranchHead, Change, HeldCommit, Ledger, Mainline, State, Version, integrate};
 use larch_store::{Damage, Session};
 use larch_tree::{Hash, Link, Node, Nodes, Place};
 use parking_lot::Mutex;
 
 use super::ranges::{Gap, around, unreadable};
 use super::{unless_damaged, updates_in, with_updates};
-use crate::history::{BranchHead, Change, HeldCommit, Ledger, Mainline, State, Version, integrate, tables};
 use crate::replica::dates::ledger_made_from;
 use crate::replica::{current, held, retained};
-use crate::{Replica, Result};
+use crate::{Replica, Result, tables};
 
 const ARRIVALS_BACK: [u64; 6] = [1, 8, 64, 512, 4096, 32_768];
 
@@ -157,7 +157,8 @@ impl Sieve<'_> {
 
 impl Replica {
     /// Mends those of the `damaged` nodes that need no peer, the least costly way first, and says how many they were.
-    pub(crate) fn mend_alone(&self, damaged: &[Damage]) -> Result<usize> {
+    #[doc(hidden)]
+    pub fn mend_alone(&self, damaged: &[Damage]) -> Result<usize> {
         match self.store().mend_from_within(damaged)? {
             0 if !damaged.is_empty() => match crate::replica::coverage::twin::mend(self, damaged)? {
                 0 => self.remake(damaged),

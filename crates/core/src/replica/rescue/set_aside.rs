@@ -1,6 +1,8 @@
 //! Work that could not be read, kept in case it can be later: a read error may pass, and a peer may mend a node.
 
 use itertools::Itertools;
+use larch_history::{BranchHead, Change, CommitId, MainlineId, Update, Version};
+use larch_records::encoding::digest;
 use larch_store::{Batch, Session};
 use larch_tree::{Hash, Tree};
 use serde::{Deserialize, Serialize};
@@ -9,14 +11,13 @@ use super::ranges::{Gap, around, readable_version, unreadable};
 use super::stand_ins::Arrived;
 use super::unsure::Left;
 use super::{Lost, unless_damaged, with_updates};
-use crate::encoding::digest;
-use crate::history::{BranchHead, Change, CommitId, MainlineId, Stored, Update, Version, tables};
 use crate::replica::{HeadEdit, Lock, commit_if_any, copies, current, days};
 use crate::tables::{
     ARRIVALS, COMMITS_ASIDE, EDITS_ASIDE, HEADS_ASIDE, INBOX_ASIDE, LEFT_BY_RESCUE, LOSSES, LOST,
-    ORDERS_ASIDE, REPLACED_ASIDE, RETAINED_ASIDE, TAGS_ASIDE, UNASKED, UNREAD_COMMITS, UNSURE, WENT_BACK,
+    ORDERS_ASIDE, REPLACED_ASIDE, RETAINED_ASIDE, Stored, TAGS_ASIDE, UNASKED, UNREAD_COMMITS, UNSURE,
+    WENT_BACK,
 };
-use crate::{Replica, Result};
+use crate::{Replica, Result, tables};
 
 /// Edits keep two whole versions, which cost more with each night.
 const KEPT_DAYS: u32 = 45;
@@ -229,17 +230,20 @@ impl Replica {
     }
 
     /// Whether sound work of the default branch has yet to come back, as on a full disk.
-    pub(crate) fn has_readable_edits_aside(&self, session: &Session) -> Result<bool> {
+    #[doc(hidden)]
+    pub fn has_readable_edits_aside(&self, session: &Session) -> Result<bool> {
         let own = EDITS_ASIDE.all(session).filter_ok(|(_, edits)| edits.branch == self.default_branch());
         own.map(|item| item?.1.is_readable(session)).process_results(|mut all| all.any(|it| it))
     }
 
-    pub(crate) fn has_edits_aside(&self) -> Result<bool> {
+    #[doc(hidden)]
+    pub fn has_edits_aside(&self) -> Result<bool> {
         Ok(EDITS_ASIDE.all(&self.session()?).next().is_some())
     }
 
     /// Brings back whatever was set aside and can be read now.
-    pub(crate) fn take_back_set_aside(&self) -> Result<()> {
+    #[doc(hidden)]
+    pub fn take_back_set_aside(&self) -> Result<()> {
         self.take_back_later()?;
         let session = self.session()?;
         for item in EDITS_ASIDE.all(&session) {

@@ -5,6 +5,7 @@
 use std::collections::BTreeSet;
 
 use itertools::Itertools;
+use larch_history::{CommitId, Retained};
 use larch_store::{Batch, Damage, Record, Session};
 use larch_tree::{Link, Tree};
 use serde::{Deserialize, Serialize};
@@ -12,15 +13,14 @@ use serde::{Deserialize, Serialize};
 use super::commits::pending_on_others;
 use super::packs::Loss;
 use super::unless_damaged;
-use crate::history::{CommitId, Retained, Stored, tables};
 use crate::replica::arrivals::Order;
 use crate::replica::members::calendar::{Expired, NONE_EXPIRED};
 use crate::replica::watch::passed;
 use crate::replica::{Lock, commit_if_any, held};
 use crate::tables::{
-    IfDamaged, ORDER, PASSED, REPLACED, REPLACED_ASIDE, RETAINED_ASIDE, UNREAD_RECORDS, if_damaged,
+    IfDamaged, ORDER, PASSED, REPLACED, REPLACED_ASIDE, RETAINED_ASIDE, Stored, UNREAD_RECORDS, if_damaged,
 };
-use crate::{Replica, Result};
+use crate::{Replica, Result, tables};
 
 /// Says that reads of a record's nodes failed. The record stays in its table, which keeps it up to date.
 #[derive(Clone, Serialize, Deserialize)]
@@ -41,7 +41,8 @@ impl Stored for UnreadRecord {
 
 impl Replica {
     /// It is for `damaged` nodes that no peer has. Those that any other record needs stay, with all that reaches them.
-    pub(crate) fn drop_damaged_spares(&self, damaged: &[Damage]) -> Result<()> {
+    #[doc(hidden)]
+    pub fn drop_damaged_spares(&self, damaged: &[Damage]) -> Result<()> {
         let deleted = unless_damaged(self.holdings().deleted())?.unwrap_or_default();
         self.drop_spares_among(damaged, &deleted, |_| true)?;
         self.take_back_recipes()

@@ -11,16 +11,16 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use itertools::Itertools;
+use larch_history::{Change, CommitId, HeldCommit, Ledger, Mark, Purpose, State, Update, with_edit};
+use larch_records::streams::batches;
 use larch_store::{Batch, Session};
 use larch_tree::{Edit, KeyRange, Tree};
 
 use super::commits::pending_on_others;
 use super::{Replaced, unless_damaged};
-use crate::Result;
-use crate::history::{Change, CommitId, HeldCommit, Ledger, Mark, Purpose, State, Update, tables, with_edit};
 use crate::replica::{HeadEdit, held, undo};
-use crate::streams::batches;
 use crate::tables::{COMMITS_ASIDE, REPLACED};
+use crate::{Result, tables};
 
 fn heights_named(purpose: &Purpose) -> impl Iterator<Item = u32> {
     purpose.originals().iter().map(|id| id.height)

@@ -7,14 +7,14 @@
 use std::sync::Arc;
 
 use itertools::Itertools;
+use larch_history::Version;
 use larch_store::{Batch, Session};
 use larch_tree::{KeyRange, Tree};
 use serde::{Deserialize, Serialize};
 
 use super::ranges::Gap;
 use super::{Lost, unless_damaged};
-use crate::history::{Stored, Version};
-use crate::tables::{LEFT_BY_RESCUE, UNSURE};
+use crate::tables::{LEFT_BY_RESCUE, Stored, UNSURE};
 use crate::{Error, Result};
 
 /// The version that a branch was left with. A key that differs from it has been entered again.

@@ -3,16 +3,16 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
+use larch_history::Version;
 use larch_store::{Damage, Session};
 use larch_tree::{Link, Node, Nodes, Place, Tree};
 use parking_lot::Mutex;
 
 use super::ranges::unreadable;
 use super::unless_damaged;
-use crate::history::{Version, tables};
 use crate::replica::held;
 use crate::replica::open_saves::OpenSaves;
-use crate::{Replica, Result};
+use crate::{Replica, Result, tables};
 
 /// Reads nodes, and notes those that it cannot.
 struct Noting<'a>(&'a Session, Mutex<Vec<Link>>);

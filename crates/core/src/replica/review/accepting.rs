@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use itertools::Itertools;
+use larch_history::{CommitId, HeldCommit, Sight};
 use larch_store::{Batch, Session};
 
 use super::evidence::Evidence;
@@ -10,7 +11,6 @@ use super::holding::Reviewer;
 use super::rejecting::{rejections_over, with_followers};
 use super::rejections::Rejection;
 use super::{FreshStarts, Review};
-use crate::history::{CommitId, HeldCommit, Sight};
 use crate::replica::commit_if_any;
 use crate::replica::commits::{CommitState, Commits};
 use crate::tables::APPROVED;

@@ -2,12 +2,13 @@
 
 use std::collections::BTreeSet;
 
+use larch_records::names;
 use larch_trust::{Audience, Weight};
 
 use super::{Clause, ReviewPolicy, Reviewer};
 use crate::replica::decisions::Decider;
 use crate::replica::migration::editions::ReviewEdition;
-use crate::{Error, Replica, Result, names};
+use crate::{Error, Replica, Result};
 
 /// Every member stores the decision to hold each.
 const MOST_MEMBERS: usize = 1000;

@@ -1,12 +1,12 @@
 //! The policy on review as signed decisions. Each limit and each held member is a topic of its own.
 
+use larch_records::encoding::{decode, encode};
 use larch_store::{Batch, Session};
 use larch_trust::{Kind, Roster, Topic, Weight, strictest};
 use serde::{Deserialize, Serialize};
 
 use super::ReviewPolicy;
 use crate::Result;
-use crate::encoding::{decode, encode};
 use crate::replica::decisions::{doubted_values, open_values};
 use crate::replica::migration::editions::ReviewEdition;
 use crate::tables::REVIEW_POLICY;

@@ -3,14 +3,14 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
+use larch_history::{Ledger, Purpose, Summary};
 use larch_store::{Batch, Session};
 use serde::{Deserialize, Serialize};
 
 use super::limits::Load;
 use crate::Result;
-use crate::history::{Ledger, Purpose, Summary, plain_record};
 use crate::replica::days;
-use crate::tables::{COMMITS, DAYS};
+use crate::tables::{COMMITS, DAYS, plain_record};
 
 plain_record!(Days);
 

@@ -5,18 +5,18 @@ use std::ops::Bound;
 
 use bytes::Bytes;
 use itertools::{EitherOrBoth, Itertools};
+use larch_history::saves::{KeySaves, SaveLog};
+use larch_history::superseded::{lineage_key, parent_of};
+use larch_history::{CommitId, HeldCommit, SaveSpan, Slip, SlipKind, State, Update};
+use larch_records::streams::join;
 use larch_tree::{Hash, KeyRange};
 
 use super::evidence::{Evidence, Write};
-use super::limits::{Effect, Load, Totals};
+use super::limits::{Effect, Load, Totals, slip_kind};
 use super::proposing::{Fate, Proposal, SaveProfile, propose, span_of};
 use super::rejections::Unheard;
 use super::splits::{childless_lineage, is_superseded};
 use super::{FieldCounts, HoldReason, ReviewPolicy};
-use crate::history::saves::{KeySaves, SaveLog};
-use crate::history::superseded::{lineage_key, parent_of};
-use crate::history::{CommitId, HeldCommit, SaveSpan, Slip, SlipKind, State, Update};
-use crate::streams::join;
 use crate::{Error, Result};
 
 /// How a rejection divides one commit.
@@ -112,7 +112,7 @@ impl<'a> Divider<'a> {
     }
 
     fn kind(&self) -> Option<SlipKind> {
-        self.reason.slip_kind()
+        slip_kind(self.reason)
     }
 
     /// The proposed span, if withdrawing it might cost good values. Work that `continues` a rejected slip needs no
@@ -133,7 +133,7 @@ impl<'a> Divider<'a> {
 
     fn proposal(&mut self) -> Result<Vec<Fate>> {
         let Some(kind) = self.kind() else {
-            let fate = if self.reason.covers(Effect::Adds) { Fate::Goes } else { Fate::Stays };
+            let fate = if Effect::Adds.counts_for(self.reason) { Fate::Goes } else { Fate::Stays };
             return Ok(vec![fate; self.log.count() as usize]);
         };
         let saves = self.profiles(self.reason)?;
@@ -170,7 +170,7 @@ impl<'a> Divider<'a> {
         let policy = ReviewPolicy::in_force(self.evidence.sight.session)?;
         let rest = left.iter().fold(Load::default(), |sum, it| sum.plus(*it));
         let passed = policy.passed_limit(Totals::default(), rest, self.evidence.keys_before(self.held));
-        let Some((reason, kind)) = passed.zip(passed.and_then(HoldReason::slip_kind)) else {
+        let Some((reason, kind)) = passed.zip(passed.and_then(slip_kind)) else {
             return Ok(false);
         };
         let mut saves = self.profiles(reason)?;
@@ -187,15 +187,15 @@ impl<'a> Divider<'a> {
     fn profiles(&mut self, reason: HoldReason) -> Result<Vec<SaveProfile>> {
         let empty = self.log.saves().map_ok(|it| SaveProfile { time: it.time, ..SaveProfile::default() });
         let mut saves: Vec<_> = empty.try_collect()?;
-        let is_wipe = reason.slip_kind() == Some(SlipKind::Deletions);
+        let is_wipe = slip_kind(reason) == Some(SlipKind::Deletions);
         let (mut deleted, counts) = (HashSet::new(), self.held.commit.summary.counts());
         let may_move = counts.added > 1 && counts.added >= counts.deleted / 16;
         let mut swept = BTreeMap::<usize, [Bytes; 2]>::new();
         for write in self.writes(KeyRange::ALL) {
             let write = write?;
-            let is_held = !write.cancels_out() && reason.covers(write.net.effect);
+            let is_held = !write.cancels_out() && write.net.effect.counts_for(reason);
             for (at, &(number, effect)) in write.steps.iter().enumerate() {
-                let (save, is_of_kind) = (&mut saves[number as usize], reason.covers(effect));
+                let (save, is_of_kind) = (&mut saves[number as usize], effect.counts_for(reason));
                 let next = write.steps.get(at + 1).map(|it| it.0 as usize);
                 save.load = save.load.plus(effect.into());
                 let is_repaired = write.cancels_out() && write.net.old.value().is_some();
@@ -249,7 +249,7 @@ impl<'a> Divider<'a> {
             if self.first_to_go(&write)?.is_some() {
                 return Ok(());
             }
-            if self.reason.covers(write.net.effect)
+            if write.net.effect.counts_for(self.reason)
                 && !self.evidence.beside_slips(self.held, &write.net, self.unheard)?.is_let_through
             {
                 let last = &mut widened[write.steps[write.steps.len() - 1].0 as usize];
@@ -318,7 +318,7 @@ impl<'a> Divider<'a> {
             Fate::LosesHeldKindAndCopies if effect == Effect::Adds => self.is_copy(write, save)?,
             Fate::LosesHeldKindAndNewKeys if effect == Effect::Adds => true,
             _ => {
-                self.reason.covers(effect)
+                effect.counts_for(self.reason)
                     && !(self.writes_lineage(key, save)?
                         && is_superseded(self.evidence.sight.session, self.held, key)?)
             }

@@ -5,13 +5,13 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use itertools::Itertools;
+use larch_history::{CommitId, HeldCommit, Mark, Update};
 use larch_store::Session;
 use larch_tree::{Hash, Tree};
 
 use super::Division;
 use super::days::date_of;
 use crate::Result;
-use crate::history::{CommitId, HeldCommit, Mark, Update};
 use crate::tables::COMMITS;
 
 /// Fewer new keys may have the values of deleted ones by chance.

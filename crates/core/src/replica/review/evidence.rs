@@ -4,6 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use itertools::Itertools;
+use larch_history::{CommitId, HeldCommit, KeysHeld, Mainline, Mark, Sight, State, Update};
+use larch_records::encoding::{decode, digest, encode};
 use larch_tree::{Hash, KeyRange};
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -13,8 +15,6 @@ use super::days::{Day, date_of};
 use super::limits::Effect;
 use super::runs::KnownRuns;
 use crate::Result;
-use crate::encoding::{decode, digest, encode};
-use crate::history::{CommitId, HeldCommit, KeysHeld, Mainline, Mark, Sight, State, Update};
 
 /// A smaller commit is read again more cheaply than it is remembered.
 const FEWEST_EDITS_REMEMBERED: u64 = 64;
@@ -62,7 +62,7 @@ pub struct Write {
 
 impl Write {
     pub fn new(Update { key, old, new }: Update, mark: Option<Mark>) -> Write {
-        crate::work::note(1);
+        larch_records::work::note(1);
         let effect = match (old.value(), new.value()) {
             (Some(_), None) => Effect::Deletes,
             // Withdrawing a deletion undoes somebody's work, which a new key does not.

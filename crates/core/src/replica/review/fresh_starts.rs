@@ -5,12 +5,12 @@
 use std::collections::BTreeSet;
 
 use itertools::Itertools;
+use larch_history::CommitId;
 use larch_store::{Batch, Session};
 use serde::{Deserialize, Serialize};
 
-use crate::history::{CommitId, plain_record};
 use crate::replica::{Lock, commit_if_any};
-use crate::tables::FRESH_STARTS;
+use crate::tables::{FRESH_STARTS, plain_record};
 use crate::{Replica, Result};
 
 plain_record!(FreshStarts);

@@ -4,6 +4,7 @@ use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
+use larch_history::{CommitId, HeldCommit, Inbox, Sight};
 use larch_store::Session;
 use larch_trust::Role;
 
@@ -14,7 +15,6 @@ use super::rejections::Rejection;
 use super::signed_holds::{Attention, Relief, relief_along};
 use super::totals::Counting;
 use super::{Hold, ReviewPolicy, Vouched};
-use crate::history::{CommitId, HeldCommit, Inbox, Sight};
 use crate::replica::commits::Commits;
 use crate::replica::current;
 use crate::tables::{ACCEPTED, APPROVED, INBOX};
@@ -259,7 +259,7 @@ impl<'a> Reviewer<'a> {
             // A footing's ledger was never any depot's.
             let counts = (trusts_vans || held.commit.certificate.role() == Role::Depot)
                 && !self.policy.members.contains(held.author())
-                && !held.commit.rules.has::<crate::history::Footing>();
+                && !held.commit.rules.has::<larch_history::Footing>();
             if counts && compared.insert(held.commit.ledger) {
                 ledgers.push(ledger.difference(sight.session, held.ledger)?.gained);
             }

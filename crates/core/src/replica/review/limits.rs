@@ -1,11 +1,10 @@
 //! Which work a policy holds. Nothing here reads a disk or a clock.
 
 use std::collections::BTreeSet;
-use std::fmt;
 
+use larch_history::{SlipKind, Summary};
+use larch_records::HoldReason;
 use serde::{Deserialize, Serialize};
-
-use crate::history::{SlipKind, Summary};
 
 /// In a large store, a whole district is a small share of the keys. So no share excuses more deletions than this, or
 /// than ten times the policy's number if that is higher.
@@ -32,77 +31,11 @@ impl Default for ReviewPolicy {
     }
 }
 
-/// Why a commit is held.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[non_exhaustive]
-pub enum HoldReason {
-    /// The policy names its author, or its author's new key has brought back a written-off commit of a revoked one.
-    Member,
-    /// It brings its author's deletions of that day to so many. With 0, they may be the rest of a rejected wipe.
-    Deletes(u64),
-    /// It brings the keys that its author has deleted, overwritten or withdrawn that day to so many. With 0, its edits
-    /// may be the rest of a rejected slip.
-    Edits(u64),
-    /// It writes keys again whose earlier writes were rejected, and its author had not heard of that.
-    FollowsRejected,
-}
-
-impl HoldReason {
-    // These are no variants of their own, since vans of every release must be able to read a reason.
-    pub(super) const REST_OF_DELETES: HoldReason = HoldReason::Deletes(0);
-    pub(super) const REST_OF_EDITS: HoldReason = HoldReason::Edits(0);
-
-    /// `member`, `deletes`, `edits` or `follows_rejected`.
-    pub fn name(self) -> &'static str {
-        match self {
-            HoldReason::Member => "member",
-            HoldReason::Deletes(_) => "deletes",
-            HoldReason::Edits(_) => "edits",
-            HoldReason::FollowsRejected => "follows_rejected",
-        }
-    }
-
-    pub(super) fn slip_kind(self) -> Option<SlipKind> {
-        match self {
-            HoldReason::Deletes(_) => Some(SlipKind::Deletions),
-            HoldReason::Edits(_) => Some(SlipKind::Edits),
-            HoldReason::Member | HoldReason::FollowsRejected => None,
-        }
-    }
-
-    /// Whether a write with that effect is part of what is held against the commit.
-    pub(crate) fn covers(self, effect: Effect) -> bool {
-        self.covers_some(effect.into())
-    }
-
-    pub(super) fn covers_some(self, load: Load) -> bool {
-        match self {
-            HoldReason::Member => load != Load::default(),
-            HoldReason::Deletes(_) => load.deleted > 0,
-            HoldReason::Edits(_) => load.replaced() > 0,
-            HoldReason::FollowsRejected => false,
-        }
-    }
-}
-
-impl fmt::Display for HoldReason {
-    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        match *self {
-            HoldReason::REST_OF_DELETES => write!(out, "its deletions may be the rest of a rejected wipe"),
-            HoldReason::REST_OF_EDITS => write!(out, "its edits may be the rest of a rejected slip"),
-            HoldReason::Member => write!(
-                out,
-                "the fleet's policy holds all of that member's work, or some that its revoked key made was written off"
-            ),
-            HoldReason::Deletes(total) => {
-                write!(out, "it brings the day's deletions to {total}, which is over the fleet's limit")
-            }
-            HoldReason::Edits(total) => write!(
-                out,
-                "it brings the keys deleted or changed that day to {total}, which is over the fleet's limit"
-            ),
-            HoldReason::FollowsRejected => write!(out, "it builds on edits that have been rejected"),
-        }
+pub(super) fn slip_kind(reason: HoldReason) -> Option<SlipKind> {
+    match reason {
+        HoldReason::Deletes(_) => Some(SlipKind::Deletions),
+        HoldReason::Edits(_) => Some(SlipKind::Edits),
+        _ => None,
     }
 }
 
@@ -122,6 +55,13 @@ pub struct Load {
     pub overwritten: u64,
 }
 
+impl Effect {
+    /// Whether a write with this effect is part of what is held against its commit.
+    pub(crate) fn counts_for(self, reason: HoldReason) -> bool {
+        Load::from(self).counts_for(reason)
+    }
+}
+
 impl From<Effect> for Load {
     fn from(effect: Effect) -> Load {
         let count = |kind| u64::from(effect == kind);
@@ -134,6 +74,14 @@ impl From<Effect> for Load {
 }
 
 impl Load {
+    pub(super) fn counts_for(self, reason: HoldReason) -> bool {
+        match slip_kind(reason) {
+            Some(SlipKind::Deletions) => self.deleted > 0,
+            Some(SlipKind::Edits) => self.replaced() > 0,
+            None => reason == HoldReason::Member && self != Load::default(),
+        }
+    }
+
     /// By its summary. That is exact for a commit with no marks, unless Larch 0.1 made it.
     pub fn of(Summary { edits, tally, .. }: &Summary) -> Load {
         let (added, deleted) = tally.map_or((0, *edits), |it| (it.added, it.deleted));

@@ -28,12 +28,13 @@ mod totals;
 mod vouching;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fmt;
 
 use itertools::Itertools;
+pub use larch_history::FieldCounts;
+use larch_history::{CommitId, HeldCommit, Summary, held};
+pub use larch_records::{Hold, HoldReason};
 use larch_store::{Batch, Session};
 use larch_tree::KeyRange;
-use serde::{Deserialize, Serialize};
 
 pub(crate) use self::accepting::approve;
 pub use self::choosing::PolicyChange;
@@ -41,46 +42,25 @@ pub(crate) use self::clauses::Clause;
 pub(crate) use self::days::Days;
 pub use self::dividing::Division;
 pub(crate) use self::evidence::Findings;
-pub use self::fields::FieldCounts;
-pub(crate) use self::fresh_starts::FreshStarts;
+pub use self::fresh_starts::FreshStarts;
 pub(crate) use self::holding::{Reviewer, Verdict};
+pub use self::limits::ReviewPolicy;
 pub(crate) use self::limits::{Effect, Load};
-pub use self::limits::{HoldReason, ReviewPolicy};
 pub(crate) use self::picking::Repeated;
 use self::rejecting::rejections_over;
 pub use self::rejecting::{Rejected, Rejecting};
 use self::rejections::RejectedWrites;
 pub(crate) use self::signed_holds::SignedHold;
-pub use self::telling::TakenBack;
-pub(crate) use self::telling::{HeardHolds, Notices};
+pub use self::telling::{HeardHolds, Notices, TakenBack};
 pub(crate) use self::vouching::Vouched;
 use super::arrivals::Order;
 use super::mainline::Move;
-use crate::history::{CommitId, HeldCommit, Summary, held, plain_record};
-use crate::tables::{APPROVED, HOLDS, INBOX};
+use crate::tables::{APPROVED, HOLDS, INBOX, plain_record};
 use crate::{Error, Replica, Result};
 
 crate::tables::own_tables!();
 
-plain_record!(Hold, ReviewPolicy);
-
-/// A commit that a depot keeps out of mainline until an operator decides.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Hold {
-    /// The commit.
-    pub commit: CommitId,
-    /// Who made it.
-    pub author: String,
-    /// Why it is held.
-    pub reason: HoldReason,
-}
-
-impl fmt::Display for Hold {
-    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        let Hold { commit, author, reason } = self;
-        write!(out, "commit {} by {author} is held for review, because {reason}", commit.short())
-    }
-}
+plain_record!(ReviewPolicy);
 
 /// A held commit, with what an operator needs to judge it.
 #[derive(Clone, Debug)]
@@ -153,7 +133,8 @@ impl Review<'_> {
     }
 
     /// Those of a commit's `updates` that no operator has rejected.
-    pub(crate) fn unrejected<T>(
+    #[doc(hidden)]
+    pub fn unrejected<T>(
         self,
         commit: CommitId,
         updates: impl Iterator<Item = Result<crate::Update>>,

@@ -5,11 +5,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use larch_history::CommitId;
 use larch_tree::Hash;
 
 use super::HoldReason;
 use super::limits::{Effect, Load};
-use crate::history::CommitId;
 
 /// One commit's write to the key.
 #[derive(Clone)]

@@ -2,13 +2,13 @@
 
 use bytes::Bytes;
 use itertools::Itertools;
+use larch_history::saves::SaveLog;
+use larch_history::{Change, CommitId, HeldCommit, Ledger, Mark, Purpose, Reason, Update, Version};
+use larch_records::streams::join;
 use larch_store::Session;
 use larch_tree::{KeyRange, Tree};
 
-use crate::history::saves::SaveLog;
-use crate::history::{Change, CommitId, HeldCommit, Ledger, Mark, Purpose, Reason, Update, Version};
 use crate::replica::HeadEdit;
-use crate::streams::join;
 use crate::tables::COMMITS;
 use crate::{Error, Result};
 

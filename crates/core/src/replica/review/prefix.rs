@@ -77,7 +77,7 @@ impl Limits<'_> {
             for (position, Waiting { date, entry, .. }) in
                 run[..=at].iter().enumerate().skip(judged.max(start))
             {
-                let limit = self.fault(&tally, *date).filter(|reason| reason.covers_some(entry.open));
+                let limit = self.fault(&tally, *date).filter(|reason| entry.open.counts_for(*reason));
                 // A later date's work gets a decision of its own, unless it can merge only along with the first commit.
                 let reason = limit.or(entry.doubt.filter(|_| judged <= start || *date == run[start].date));
                 split.reasons.extend(reason.map(|reason| (position, reason)));

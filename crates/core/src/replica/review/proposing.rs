@@ -7,9 +7,9 @@
 use std::ops::Range;
 
 use itertools::Itertools;
+use larch_history::{SaveSpan, SlipKind};
 
 use super::limits::Load;
-use crate::history::{SaveSpan, SlipKind};
 
 /// In seconds.
 const LONGEST_PAUSE: u64 = 600;

@@ -3,6 +3,11 @@
 use std::collections::BTreeSet;
 
 use itertools::Itertools;
+use larch_history::{
+    BranchHead, Change, CommitId, HeldCommit, Inbox, MOST_PARENTS, MOST_RETRACTED, Mark, Measured, Purpose,
+    Reason, Retraction, Rules, SaveSpan, Slip, Stint, Summary, Undone, Work, held,
+};
+use larch_records::streams::BATCH_WEIGHT;
 use larch_store::{Batch, Session};
 use larch_tree::{KeyRange, Tree};
 
@@ -14,15 +19,10 @@ use super::holding::{Reviewer, Verdict};
 use super::limits::Effect;
 use super::rejections::{Rejection, Unheard};
 use super::splits::is_superseded;
-use crate::history::{
-    BranchHead, Change, CommitId, HeldCommit, Inbox, MOST_PARENTS, MOST_RETRACTED, Mark, Measured, Purpose,
-    Reason, Retraction, Rules, SaveSpan, Slip, Stint, Summary, Undone, Work, held,
-};
 use crate::replica::commits::Commits;
 use crate::replica::copies::life;
 use crate::replica::save_times::SaveTimes;
 use crate::replica::{Lock, Policy};
-use crate::streams::BATCH_WEIGHT;
 use crate::tables::INBOX;
 use crate::{Error, Replica, Result};
 
@@ -181,7 +181,7 @@ fn is_rejected(evidence: &Evidence, held: &HeldCommit, range: KeyRange) -> Resul
         let (key, effect) = (&write.key, write.effect);
         if evidence.is_rejected(held.id, key, &unheard)? {
             has_some = true;
-        } else if unheard.iter().filter_map(|it| it.rest).any(|it| it.covers(effect))
+        } else if unheard.iter().filter_map(|it| it.rest).any(|it| effect.counts_for(it))
             && !is_superseded(evidence.sight.session, held, key)?
             && !evidence.beside_slips(held, &write, &unheard)?.is_apart
         {

@@ -4,13 +4,13 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use itertools::Itertools;
+use larch_history::{CommitId, HeldCommit, Mark, Retraction, Slip, SlipKind, Update};
 use larch_tree::{KeyRange, Tree};
 
 use super::evidence::{Evidence, Write};
 use super::limits::Effect;
 use super::{FieldCounts, HoldReason};
 use crate::Result;
-use crate::history::{CommitId, HeldCommit, Mark, Retraction, Slip, SlipKind, Update};
 
 #[derive(Clone)]
 pub struct Rejection {
@@ -187,7 +187,7 @@ impl Evidence<'_> {
 
 impl super::Review<'_> {
     /// How many of each held commit's edits have been rejected.
-    pub(crate) fn rejected_counts(self, holds: &[super::Hold]) -> Result<Vec<FieldCounts>> {
+    pub fn rejected_counts(self, holds: &[super::Hold]) -> Result<Vec<FieldCounts>> {
         let session = self.0.session()?;
         let evidence = &super::Reviewer::new(self.0, &session)?.evidence;
         let found: Vec<_> =

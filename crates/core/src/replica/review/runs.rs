@@ -3,6 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
+use larch_history::{CommitId, HeldCommit, Mark, State, Writers, batches_of_writes};
+use larch_records::encoding::digest;
 use larch_tree::Hash;
 use parking_lot::Mutex;
 
@@ -14,8 +16,6 @@ use super::net::{self, Entries, Link};
 use super::rejections::{Rejection, Unheard};
 use super::splits::is_superseded;
 use crate::Result;
-use crate::encoding::digest;
-use crate::history::{CommitId, HeldCommit, Mark, State, Writers, batches_of_writes};
 
 /// Each crew's waiting run as it was last read. It only grows while it is held, and is judged again at every step.
 #[derive(Default)]
@@ -104,7 +104,8 @@ impl Evidence<'_> {
         let beside = self.beside_slips(held, &write, if is_rejected { &[] } else { unheard })?;
         let effect = if is_spared || beside.is_let_through { Effect::Adds } else { write.effect };
         let follows = self.follows_rejected(held, &write, unheard.iter().map(|it| it.rejection))?;
-        let rest = unheard.iter().filter_map(|it| it.rest).find(|it| !beside.is_apart && it.covers(effect));
+        let rest =
+            unheard.iter().filter_map(|it| it.rest).find(|it| !beside.is_apart && effect.counts_for(*it));
         let name = |state: &State| digest("larch review state", &state.values().collect_vec());
         Ok(Link {
             commit: held.id,

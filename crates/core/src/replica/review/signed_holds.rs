@@ -6,6 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
+use larch_history::{CommitId, HeldCommit};
+use larch_records::encoding::{decode, encode};
 use larch_store::Session;
 use larch_trust::{Audience, Kind, Roster, Topic, Weight};
 use serde::{Deserialize, Serialize};
@@ -15,8 +17,6 @@ use super::limits::Load;
 use super::net::{ByDate, Entry};
 use super::rejections::Rejection;
 use super::{Hold, HoldReason, PolicyChange, ReviewPolicy, Verdict};
-use crate::encoding::{decode, encode};
-use crate::history::{CommitId, HeldCommit};
 use crate::replica::commits::Commits;
 use crate::replica::days;
 use crate::replica::decisions::{Decider, open_values};
@@ -182,7 +182,7 @@ impl Evidence<'_> {
                 _ => None,
             })?;
             // An operator must have something left to reject.
-            let reason = Some(reason).filter(|it| it.covers_some(entries[&commit].open))?;
+            let reason = Some(reason).filter(|it| entries[&commit].open.counts_for(*it))?;
             let is_known = is_let_through(&signed) || signed.contains(&SignedHold::Overtaken);
             let attention = if is_known { Attention::Given } else { Attention::Needed };
             Some((Hold { commit, author: own[at].author().into(), reason }, attention))

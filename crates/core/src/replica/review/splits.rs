@@ -2,11 +2,11 @@
 
 use bytes::Bytes;
 use itertools::Itertools;
+use larch_history::HeldCommit;
+use larch_history::superseded::{Lineage, lineage_key};
 use larch_store::Session;
 
 use crate::Result;
-use crate::history::HeldCommit;
-use crate::history::superseded::{Lineage, lineage_key};
 
 /// The lineage key of `key`, if the commit splits or joins that record, and whether it leaves any of the children.
 fn succession(session: &Session, held: &HeldCommit, key: &[u8]) -> Result<Option<(Bytes, bool)>> {

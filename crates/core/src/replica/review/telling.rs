@@ -3,14 +3,15 @@
 use std::collections::BTreeMap;
 
 use itertools::Itertools;
+use larch_history::{CommitId, Ledger, Purpose, Reason};
+use larch_records::names;
 use larch_store::{Batch, Session};
 use serde::{Deserialize, Serialize};
 
 use super::Hold;
-use crate::history::{CommitId, Ledger, Purpose, Reason, plain_record};
 use crate::replica::{commit_if_any, days};
-use crate::tables::{BRANCHES, HEARD_HOLDS, INBOX, TAKEN_BACK};
-use crate::{Replica, Result, names};
+use crate::tables::{BRANCHES, HEARD_HOLDS, INBOX, TAKEN_BACK, plain_record};
+use crate::{Replica, Result};
 
 plain_record!(HeardHolds, Notices);
 
@@ -78,7 +79,8 @@ pub struct TakenBack {
 }
 
 impl TakenBack {
-    pub(crate) fn is_recent(&self, now: u64) -> bool {
+    #[doc(hidden)]
+    pub fn is_recent(&self, now: u64) -> bool {
         now.saturating_sub(self.heard) < days(NOTICE_DAYS)
     }
 }

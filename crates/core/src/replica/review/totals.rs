@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
+use larch_history::{CommitId, HeldCommit};
 
 use super::days::{Days, date_of};
 use super::evidence::Evidence;
@@ -11,7 +12,6 @@ use super::net::ByDate;
 use super::rejections::Rejection;
 use super::{FreshStarts, ReviewPolicy};
 use crate::Result;
-use crate::history::{CommitId, HeldCommit};
 use crate::replica::arrivals::Order;
 use crate::replica::commits::Commits;
 use crate::tables::APPROVED;

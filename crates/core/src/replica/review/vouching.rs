@@ -7,14 +7,14 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use itertools::Itertools;
+use larch_history::{CommitId, Ledger};
 use larch_store::{Batch, Session};
 use larch_tree::{Edit, KeyRange, Tree};
 use larch_trust::{PublicKey, Roster};
 use serde::{Deserialize, Serialize};
 
 use crate::Result;
-use crate::history::{CommitId, Ledger, Stored};
-use crate::tables::VOUCHED;
+use crate::tables::{Stored, VOUCHED};
 
 /// The commits by which one of a depot's ledgers went beyond this depot's.
 #[derive(Clone, Serialize, Deserialize)]

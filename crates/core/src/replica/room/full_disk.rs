@@ -1,25 +1,10 @@
 //! Work that must go on when the disk is full.
 
 use std::error::Error as StdError;
-use std::io::ErrorKind;
+
+use larch_records::error::is_full;
 
 use crate::{Error, Replica, Result};
-
-impl Error {
-    pub(crate) fn is_full_disk(&self) -> bool {
-        match self {
-            Error::Shared(error) => error.is_full_disk(),
-            Error::Transfer(larch_transfer::Error::Shelf(error)) | Error::Io(error) => is_full(error),
-            error => matches!(error, Error::Store(larch_store::Error::Full)),
-        }
-    }
-}
-
-impl AsRef<dyn StdError> for Error {
-    fn as_ref(&self) -> &(dyn StdError + 'static) {
-        self
-    }
-}
 
 fn is_from_full_disk(error: &(dyn StdError + 'static)) -> bool {
     match (error.downcast_ref::<Error>(), error.downcast_ref()) {
@@ -30,10 +15,6 @@ fn is_from_full_disk(error: &(dyn StdError + 'static)) -> bool {
         (_, Some(larch_formats::Error::Spill(error))) => is_full(error),
         _ => error.source().is_some_and(is_from_full_disk),
     }
-}
-
-fn is_full(error: &std::io::Error) -> bool {
-    matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
 }
 
 impl Replica {
@@ -65,7 +46,8 @@ impl Replica {
     }
 
     /// Runs `job`, and if the disk is full runs it again with the room that is kept for collection.
-    pub(crate) fn despite_full_disk<T>(&self, job: impl Fn() -> Result<T>) -> Result<T> {
+    #[doc(hidden)]
+    pub fn despite_full_disk<T>(&self, job: impl Fn() -> Result<T>) -> Result<T> {
         match job() {
             Err(error) if error.is_full_disk() => {
                 let _room = self.store().borrow_reserve()?;

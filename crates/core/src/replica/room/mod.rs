@@ -43,7 +43,8 @@ impl Accounts {
 pub struct DiskBudget<'a>(&'a Replica);
 
 impl Replica {
-    pub(crate) fn room(&self) -> DiskBudget<'_> {
+    #[doc(hidden)]
+    pub fn room(&self) -> DiskBudget<'_> {
         DiskBudget(self)
     }
 }

@@ -8,8 +8,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use larch_store::{Access, Lock};
-use larch_store::{ByteLocks, Disk};
+use larch_store::{Access, ByteLocks, Disk, Lock};
 use parking_lot::Mutex;
 
 /// Others see a total in whole units, so small jobs make no system call.

@@ -1,16 +1,17 @@
 //! Each author's share of this disk. A depot keeps for good whatever it merges, so no one van may fill it.
 
 use std::collections::BTreeMap;
-use std::io::{self, ErrorKind::StorageFull};
+use std::io::ErrorKind::StorageFull;
+use std::io::{self};
 
+use larch_history::{Commit, CommitId, HeldCommit};
 use larch_store::Batch;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::{DiskBudget, Reservation};
-use crate::history::{Commit, CommitId, HeldCommit, plain_record};
 use crate::replica::days;
-use crate::tables::AUTHORS_DAYS;
+use crate::tables::{AUTHORS_DAYS, plain_record};
 use crate::{Error, Replica, Result};
 
 /// A commit's bytes are stored as its delta, its change, part of mainline and part of a step.

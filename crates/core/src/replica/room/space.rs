@@ -1,6 +1,6 @@
 //! One look at a disk, and what each kind of use may take of it.
 
-use crate::limits::limits;
+use larch_records::limits::limits;
 
 /// With this much to spare, a job starts without a closer look. It is ample for the largest value.
 pub const AMPLE: u64 = 256 << 20;

@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
+use larch_history::MainlineId;
+use larch_records::limits::limits;
 use larch_store::Batch;
 use larch_transfer::Shelf;
 
 use super::step::{KeptStep, Step};
 use super::volumes::{self, Volume, start_of};
-use crate::history::MainlineId;
-use crate::limits::limits;
 use crate::replica::Lock;
 use crate::tables::{PACKED, STEPS};
 use crate::{Replica, Result};

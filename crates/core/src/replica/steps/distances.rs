@@ -2,12 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use larch_history::MainlineId;
 use larch_store::Session;
 
 use super::step::steps_from;
 use super::volumes::Volume;
 use crate::Result;
-use crate::history::MainlineId;
 
 pub struct Distances<'a> {
     session: &'a Session,

@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use itertools::{Either, Itertools};
+use larch_records::limits::limits;
 use larch_store::{Batch, Session};
 use larch_transfer::{Parcel, Shelf};
 use larch_tree::Hash;
@@ -11,7 +12,6 @@ use larch_tree::Hash;
 use super::binding::LARGEST_BOUND;
 use super::parcels::LEAST_LIFETIME;
 use super::volumes::Volume;
-use crate::limits::limits;
 use crate::replica::current;
 use crate::replica::members::calendar::{ALL_EXPIRED, Expired};
 use crate::replica::rescue::unless_damaged;

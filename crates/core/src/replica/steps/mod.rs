@@ -5,14 +5,17 @@ pub mod distances;
 mod keeping;
 pub mod no_delta;
 pub mod parcels;
+pub mod partial;
 pub mod step;
 pub mod stored;
+pub mod uploads;
 pub mod volumes;
 
 use larch_store::Batch;
+pub use partial::forget_partial_step;
 
 use super::commit_if_any;
-use crate::tables::{APPLYING, BLEND, LENT, STREAMED};
+use crate::tables::LENT;
 use crate::{Replica, Result};
 
 crate::tables::own_tables!();
@@ -20,12 +23,6 @@ crate::tables::own_tables!();
 /// How long a mainline is lent to a peer, in seconds. It need only last until the largest tree's transfer starts, which
 /// has a pin of its own.
 pub const LENT_FOR: u64 = 600;
-
-pub fn forget_partial_step(batch: &mut Batch) {
-    APPLYING.remove(batch, &());
-    BLEND.remove(batch, &());
-    STREAMED.remove(batch, &());
-}
 
 fn end_loans(replica: &Replica) -> Result<()> {
     let (session, mut batch) = (replica.session()?, Batch::default());

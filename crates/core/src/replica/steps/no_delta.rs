@@ -6,8 +6,7 @@ use std::fmt;
 use larch_store::{Batch, Session};
 use serde::{Deserialize, Serialize};
 
-use crate::history::plain_record;
-use crate::tables::COMPARISONS;
+use crate::tables::{COMPARISONS, plain_record};
 use crate::{Replica, Result};
 
 plain_record!(TreeComparisons);
@@ -85,7 +84,7 @@ impl TreeComparisons {
         COMPARISONS.get(session, &())
     }
 
-    pub(crate) fn note(replica: &Replica, peer: &str, reason: NoDelta) -> Result<()> {
+    pub fn note(replica: &Replica, peer: &str, reason: NoDelta) -> Result<()> {
         tracing::warn!(peer, reason = reason.name(), "mainline comes by comparing trees, because {reason}");
         let (session, mut batch) = (replica.session()?, Batch::default());
         let mut counts = TreeComparisons::read(&session)?.map(|it| it.counts).unwrap_or_default();

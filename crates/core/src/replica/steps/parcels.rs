@@ -12,12 +12,11 @@ use super::binding::bind_old_steps;
 use super::forget_partial_step;
 use super::keeping::{Verdicts, judge_steps, keeps_old_steps};
 use super::volumes::Volume;
-use crate::history::{plain_record, tables};
 use crate::replica::members::calendar::Expired;
 use crate::replica::room::Space;
 use crate::replica::{Lock, commit_if_any, days};
-use crate::tables::{APPLYING, HEAD, PACKED, STEPS, STRAY_BYTES, STRAYS, STREAMED, UPLOADS};
-use crate::{Replica, Result};
+use crate::tables::{APPLYING, HEAD, PACKED, STEPS, STRAY_BYTES, STRAYS, STREAMED, UPLOADS, plain_record};
+use crate::{Replica, Result, tables};
 
 plain_record!(Packed);
 

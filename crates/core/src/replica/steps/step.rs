@@ -1,14 +1,15 @@
 //! A step: a depot's signed word that one mainline led to another, and the delta between them.
 
 use itertools::Itertools;
+use larch_history::MainlineId;
+use larch_records::encoding::{digest, encode};
 use larch_store::{Batch, Session};
 use larch_transfer::Parcel;
+use larch_tree::Hash;
 use larch_trust::{Certificate, Identity, PublicKey, Refusal, Roster, Signature};
 use serde::{Deserialize, Serialize};
 
-use crate::encoding::{digest, encode};
-use crate::history::{MainlineId, plain_record};
-use crate::tables::STEPS;
+use crate::tables::{STEPS, plain_record};
 
 /// How many bytes of a mainline's id a step that draws on two gives to each.
 pub const HALF: usize = 16;
@@ -82,7 +83,7 @@ impl Step {
 }
 
 fn depot_with(roster: &Roster, key: PublicKey) -> Result<&Certificate, Refusal> {
-    let unknown = || Refusal::NotOwner { name: key.to_string(), branch: crate::names::MAIN.into() };
+    let unknown = || Refusal::NotOwner { name: key.to_string(), branch: larch_records::names::MAIN.into() };
     let depot = roster.member(&key).ok_or_else(unknown)?.certificate;
     depot.require_depot()?;
     Ok(depot)
@@ -99,4 +100,24 @@ pub fn check_depots_word<'a>(
     let signer = depot_with(roster, signer)?;
     roster.standing(signer)?;
     signer.verify(purpose, message, signature).map(|()| signer)
+}
+
+impl Claim {
+    pub fn starts_at(&self, id: MainlineId) -> bool {
+        self.from.0.0[..HALF] == id.0.0[..HALF]
+    }
+
+    pub fn draws_on(&self, id: MainlineId) -> bool {
+        self.from.0.0[HALF..] == id.0.0[..HALF]
+    }
+
+    /// Whether a replica can take the step from `start`, if it also has the mainlines in `held`.
+    pub fn is_open(&self, start: MainlineId, held: impl IntoIterator<Item = MainlineId>) -> bool {
+        self.from == start || self.starts_at(start) && held.into_iter().any(|id| self.draws_on(id))
+    }
+
+    /// The same whichever depot signs the step.
+    pub fn name(&self) -> Hash {
+        larch_records::encoding::digest("larch step claim", self)
+    }
 }

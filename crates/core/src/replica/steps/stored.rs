@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use itertools::Itertools;
+use larch_history::MainlineId;
 use larch_store::Session;
 use larch_transfer::Shelf;
 
 use super::step::{Step, steps_from};
 use super::volumes::{self, Bound, Start, Volume, start_of};
 use crate::Result;
-use crate::history::MainlineId;
 
 /// A search moves on through history, so it needs few volumes at a time.
 const MOST_OPEN: usize = 8;

@@ -6,6 +6,8 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use itertools::Itertools;
+use larch_history::MainlineId;
+use larch_records::encoding::{decode, encode};
 use larch_store::{Batch, Session};
 use larch_transfer::parcels::Blocks;
 use larch_transfer::{Parcel, Shelf};
@@ -13,9 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::step::Step;
 use crate::Result;
-use crate::encoding::{decode, encode};
-use crate::history::{MainlineId, plain_record};
-use crate::tables::VOLUMES;
+use crate::tables::{VOLUMES, plain_record};
 
 crate::tables::own_tables!();
 plain_record!(Volume);

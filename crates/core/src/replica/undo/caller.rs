@@ -7,11 +7,11 @@ use std::path::Path;
 use std::sync::LazyLock;
 
 use itertools::Itertools;
+use larch_records::encoding::digest;
 use rustix::process::getuid;
 use serde::{Deserialize, Deserializer, Serialize};
 
 use super::Move;
-use crate::encoding::digest;
 use crate::replica::{HeadEdit, Snapshot};
 use crate::tables::MOVES;
 use crate::{Error, Replica, Result};
@@ -157,7 +157,8 @@ fn may_mean_another_save(edit: &HeadEdit, last: &Caller) -> Result<bool> {
 #[cfg(test)]
 mod tests {
     use std::sync::Arc;
-    use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+    use std::sync::atomic::AtomicU64;
+    use std::sync::atomic::Ordering::Relaxed;
 
     use super::*;
     use crate::Environment;

@@ -3,11 +3,11 @@
 use std::collections::BTreeSet;
 
 use itertools::Itertools;
+use larch_history::{Change, CommitId, State, Update, held};
+use larch_records::streams::batches;
 
-use crate::history::{Change, CommitId, State, Update, held, tables};
 use crate::replica::{HeadEdit, current};
-use crate::streams::batches;
-use crate::{Error, Result};
+use crate::{Error, Result, tables};
 
 /// Fails if the move may have been a merge: the head from before it is not known, and saving the old values
 /// would erase the merged work. A move is a save if it brought no value that a merge could have brought.
@@ -81,10 +81,11 @@ fn held_elsewhere(edit: &HeadEdit, branch: &str) -> Result<BTreeSet<CommitId>> {
 
 #[cfg(test)]
 mod tests {
+    use larch_history::Change;
+
     use super::super::{Form, MOVES, Move};
-    use crate::history::{Change, tables};
     use crate::replica::{HeadEdit, current};
-    use crate::{Branch, Replica};
+    use crate::{Branch, Replica, tables};
 
     /// Merges as 0.1 did, and gives all the branch's moves the form that they had then.
     fn merge_as_format_1(replica: &Replica, branch: &Branch, source: &str) {

@@ -7,20 +7,18 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use itertools::Itertools;
+use larch_history::{BranchHead, Change, CommitId, Mainline, MainlineId, Mark, Version, Word};
 use larch_store::{Batch, Session};
 use larch_tree::{KeyRange, Tree};
 use serde::{Deserialize, Serialize};
 
 use super::{Form, Place, append, clear, prefix};
-use crate::history::{
-    BranchHead, Change, CommitId, Mainline, MainlineId, Mark, Stored, Version, Word, tables,
-};
 use crate::replica::commits::{Commits, Gate};
 use crate::replica::members::calendar::{Expired, NONE_EXPIRED};
 use crate::replica::stints::UntoldWords;
 use crate::replica::{HeadEdit, commit_if_any, current, held};
-use crate::tables::MERGES;
-use crate::{Error, Replica, Result};
+use crate::tables::{MERGES, Stored};
+use crate::{Error, Replica, Result, tables};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Merge {
@@ -214,7 +212,8 @@ pub fn bar_merges(batch: &mut Batch, session: &Session, branch: &str) -> Result<
 impl Replica {
     /// A session to send commits from. The merges that brought any that `is_sent` can no longer be undone, and an
     /// earlier refusal of one no longer counts.
-    pub(crate) fn session_for_sending(&self, is_sent: impl Fn(&CommitId) -> bool) -> Result<Session> {
+    #[doc(hidden)]
+    pub fn session_for_sending(&self, is_sent: impl Fn(&CommitId) -> bool) -> Result<Session> {
         loop {
             let (session, mut batch) = (self.session()?, Batch::default());
             for item in MERGES.starting_with(&session, &prefix(self.default_branch())) {

@@ -11,6 +11,8 @@ mod trim;
 
 pub use caller::{Caller, Interface};
 use itertools::Itertools;
+use larch_history::{BranchHead, Change, CommitId, Update, Version};
+use larch_records::streams::batches;
 use larch_store::{Batch, Session};
 use larch_tree::Tree;
 pub use merges::{bar_merges, commits_of_earlier_heads, unsent_commits};
@@ -21,9 +23,7 @@ pub use shared::save_shared;
 pub use trim::trim;
 
 use super::{Branch, HeadEdit, Policy, Snapshot, current};
-use crate::history::{BranchHead, Change, CommitId, Stored, Update, Version};
-use crate::streams::batches;
-use crate::tables::{HELD_BY, MOVES, RESTATED_BY, Table};
+use crate::tables::{HELD_BY, MOVES, RESTATED_BY, Stored};
 use crate::{Error, Result};
 
 crate::tables::own_tables!();
@@ -186,7 +186,7 @@ impl Branch {
 impl HeadEdit<'_> {
     /// For a branch that has taken on commits which another copy of the replica made. The log has no moves for
     /// them, so undoing an older save would withdraw their work too, or repeat an undo that they hold.
-    pub(crate) fn stop_undo(&mut self) -> Result<()> {
+    pub fn stop_undo(&mut self) -> Result<()> {
         forget_after_seal(self)
     }
 
@@ -338,7 +338,7 @@ pub fn forget_after_seal(edit: &mut HeadEdit) -> Result<()> {
 }
 
 fn clear(
-    table: Table<Place, impl Stored, TableOwner>,
+    table: OwnedTable<Place, impl Stored>,
     batch: &mut Batch,
     session: &Session,
     branch: &str,

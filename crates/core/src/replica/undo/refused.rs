@@ -7,24 +7,24 @@
 use std::time::{Duration, Instant};
 
 use itertools::Itertools;
+use larch_history::saves::CarriesSaves;
+use larch_history::{BranchHead, Change, CommitId, HeldCommit, Mark, Measured, Stint, Update, Word, held};
+use larch_records::streams::batches;
 use larch_store::{Batch, Session};
 use larch_tree::{Edit, Tree};
 
-use crate::history::saves::CarriesSaves;
-use crate::history::{BranchHead, Change, CommitId, HeldCommit, Mark, Measured, Stint, Update, Word, held};
 use crate::replica::commits::Commits;
 use crate::replica::rescue::Replaced;
 use crate::replica::underway::Underway;
 use crate::replica::{HeadEdit, commit_if_any};
-use crate::streams::batches;
-use crate::tables::{BRANCHES, BUNDLED_TIP, REFUSED_TIP, RESENT_TIP, TAGS, Table};
+use crate::tables::{BRANCHES, BUNDLED_TIP, REFUSED_TIP, RESENT_TIP, TAGS};
 use crate::{Replica, Result};
 
 /// A depot with no room for fewer bytes than this holds up every crew, so leaving such a commit out would not help.
 const LEAST_BYTES: usize = 256 << 10;
 const ANSWER_TAKES: Duration = Duration::from_secs(30);
 
-crate::history::plain_record!(Tip);
+crate::tables::plain_record!(Tip);
 
 /// The newest commit of a van's default branch, at some moment.
 #[derive(Clone, Copy, PartialEq, serde::Serialize, serde::Deserialize)]
@@ -42,7 +42,7 @@ impl Tip {
     }
 
     /// Nothing is lost without the note, so it fails no sending.
-    fn note(van: &Replica, table: Table<(), Tip, super::TableOwner>, is_an_answer: bool) {
+    fn note(van: &Replica, table: super::OwnedTable<(), Tip>, is_an_answer: bool) {
         let note = || {
             let (session, mut batch) = (van.session()?, Batch::default());
             if let Some(head) = BRANCHES.get(&session, &van.default_branch().into())?
@@ -122,7 +122,7 @@ pub(super) fn leave_out(edit: &mut HeadEdit, id: CommitId, save: Change) -> Resu
     // It keeps the stint, since an image of the disk may hold the same saves.
     let (mut commit, mut stint) = (old.commit.clone(), stint.with_every_key());
     stint.words.insert(id, Word::Unmerged);
-    if stint.words.len() > crate::history::MOST_WORDS {
+    if stint.words.len() > larch_history::MOST_WORDS {
         return Ok(None);
     }
     let shown = save.updates(&session).map_ok(|update| (update.key, update.old));
@@ -204,17 +204,17 @@ fn rest_of(session: &Session, held: &HeldCommit, save: Change) -> Result<Option<
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::tests::support::{Fleet, home};
+    use crate::test_van::TestVan;
 
     /// Whether undo leaves a refused commit out, after `meanwhile`.
     fn is_left_out(meanwhile: fn(&Replica)) -> Result<bool> {
-        let fleet = Fleet::with_keys(1);
-        let van = fleet.van("van");
-        home(&van).put("k", vec![b'x'; LEAST_BYTES])?;
-        let id = home(&van).commit("")?.expect("there was a save");
-        Tip::note_refused(&van);
-        meanwhile(&van);
-        let after = home(&van).undo()?;
+        let test = TestVan::new();
+        let van = &test.replica;
+        test.home.put("k", vec![b'x'; LEAST_BYTES])?;
+        let id = test.home.commit("")?.expect("there was a save");
+        Tip::note_refused(van);
+        meanwhile(van);
+        let after = test.home.undo()?;
         Ok(!after.head.pending(&van.session()?, &[])?.contains(&id))
     }
 

@@ -1,11 +1,11 @@
 //! The log of moves as a second copy of a branch's saves.
 
+use larch_history::{Change, CommitId};
 use larch_store::Session;
 
 use super::shared::part_of;
 use super::{Form, Move, prefix};
 use crate::Result;
-use crate::history::{Change, CommitId};
 use crate::replica::rescue::unless_damaged;
 use crate::tables::{HELD_BY, MOVES};
 

@@ -2,11 +2,11 @@
 
 use bytes::Bytes;
 use itertools::Itertools;
+use larch_history::{Change, Version};
 use larch_store::Session;
 
 use super::{Caller, Form, Move, append_for};
 use crate::Result;
-use crate::history::{Change, Version};
 use crate::replica::HeadEdit;
 
 /// The ascending keys of each save, oldest first. No two saves have a key in common.

@@ -5,12 +5,12 @@
 
 use bytes::Bytes;
 use itertools::Itertools;
+use larch_history::superseded::{Lineage, parent_of};
+use larch_history::{Change, CommitId, Update};
 use larch_tree::KeyRange;
 
 use super::{Move, Place, refusal, undo_save};
 use crate::Result;
-use crate::history::superseded::{Lineage, parent_of};
-use crate::history::{Change, CommitId, Update};
 use crate::replica::HeadEdit;
 use crate::replica::superseding::{record_revert, withdrawn_by};
 

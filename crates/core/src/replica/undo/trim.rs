@@ -1,9 +1,9 @@
 //! Keeping the log of moves small.
 
+use larch_history::Change;
 use larch_store::{Batch, Session};
 
 use super::{Move, Place, merges, prefix};
-use crate::history::Change;
 use crate::replica::current;
 use crate::replica::members::calendar::{ALL_EXPIRED, Expired};
 use crate::replica::rescue::unless_damaged;

@@ -8,11 +8,11 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use itertools::{EitherOrBoth, Itertools};
+use larch_history::provisional::union;
 use larch_tree::{Coverage, KeyRange};
 
 use self::resume::Shown;
 use super::{Replica, Snapshot};
-use crate::history::provisional::union;
 use crate::{Result, Update};
 
 crate::tables::own_tables!();

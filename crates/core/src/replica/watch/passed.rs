@@ -5,15 +5,15 @@
 
 use bytes::Bytes;
 use itertools::Itertools;
+use larch_history::{BranchHead, Version};
 use larch_store::{Batch, Session};
 use larch_tree::{Hash, Tree};
 use serde::{Deserialize, Serialize};
 
-use crate::history::{BranchHead, Stored, Version, plain_record, tables};
 use crate::replica::rescue::unreadable;
 use crate::replica::{HeadEdit, commit_if_any, current, undo};
-use crate::tables::{CREW_CURSORS, MOVES, PASSED};
-use crate::{Replica, Result, Snapshot};
+use crate::tables::{CREW_CURSORS, MOVES, PASSED, Stored, plain_record};
+use crate::{Replica, Result, Snapshot, tables};
 
 /// The log is copied whenever it has gained this many moves, which is half of what it holds. So few records are
 /// quick to drop, even on a full disk.

@@ -7,15 +7,15 @@
 use std::sync::Arc;
 
 use itertools::Itertools;
+use larch_history::{BranchHead, Change, CommitId, Mainline, MainlineId, ProvisionalKeys, Version};
 use larch_store::Session;
 use larch_tree::Hash;
 
 use super::{passed, scans};
-use crate::history::{BranchHead, Change, CommitId, Mainline, MainlineId, ProvisionalKeys, Version, tables};
 use crate::proof::stamp_of;
 use crate::replica::revision::{find_commit, retained};
 use crate::replica::{Replica, Snapshot, dates, undo};
-use crate::{Error, ErrorKind, Result};
+use crate::{Error, ErrorKind, Result, tables};
 
 /// Needs no escaping in a URL or a shell.
 const SEPARATOR: &str = ".";

@@ -6,16 +6,16 @@
 use std::collections::BTreeSet;
 
 use itertools::Itertools;
+use larch_history::ProvisionalKeys;
+use larch_history::provisional::union;
 use larch_store::{Batch, Session};
 use larch_tree::{Edit, Hash, KeyRange, Tree};
 use serde::{Deserialize, Serialize};
 
-use crate::history::provisional::union;
-use crate::history::{ProvisionalKeys, Stored, plain_record, tables};
 use crate::proof::stamp_of;
 use crate::replica::commit_if_any;
-use crate::tables::{SCAN_CURSORS, SCANNED_MARKS};
-use crate::{Error, Replica, Result, Snapshot};
+use crate::tables::{SCAN_CURSORS, SCANNED_MARKS, Stored, plain_record};
+use crate::{Error, Replica, Result, Snapshot, tables};
 
 /// A collection does not copy out the keys of a bulk change.
 const MOST_KEPT_KEYS: usize = 1 << 16;
@@ -118,21 +118,22 @@ fn marked_cursors(session: &Session, stamp: Hash) -> Result<Vec<String>> {
 #[cfg(test)]
 mod tests {
     use crate::tables::SCANNED_MARKS;
-    use crate::tests::support::{Fleet, commit_edit, home, key};
-    use crate::{Edit, KeyRange, Result, Settings};
+    use crate::test_van::{TestVan, key};
+    use crate::{KeyRange, Result, Settings};
 
     #[test]
     fn a_watch_from_a_scans_stamp_says_that_a_guess_is_confirmed() -> Result<()> {
-        let fleet = Fleet::with_keys(1);
-        let van = fleet.van("van");
+        let test = TestVan::new();
+        let van = &test.replica;
         van.set_settings(&Settings { version_days: 0, change_days: 0 })?;
-        let slip = commit_edit(&home(&van), Edit::put(key(0), "slip"));
-        fleet.sync(&van);
-        home(&van).revert(&slip.to_string())?;
+        test.home.put(key(0), "slip")?;
+        let slip = test.home.commit("")?.expect("there was a save");
+        test.sync();
+        test.home.revert(&slip.to_string())?;
         let scanned = van.snapshot(van.default_branch())?;
         assert!(scanned.is_provisional(key(0))?);
         van.note_scan(&scanned);
-        fleet.sync(&van);
+        test.sync();
         let confirmed = van.snapshot(van.default_branch())?;
         assert_eq!(confirmed.stamp(), scanned.stamp());
         van.note_scan(&confirmed);
@@ -144,8 +145,8 @@ mod tests {
             assert!(first_move(confirmed.watch_cursor())?.is_none());
             van.gc()?;
         }
-        home(&van).put(key(0), "later")?;
-        fleet.sync(&van);
+        test.home.put(key(0), "later")?;
+        test.sync();
         van.gc()?;
         van.gc()?;
         assert_eq!(SCANNED_MARKS.keys(&van.session()?)?, [], "no watch can resume from that stamp");

@@ -4,6 +4,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use hyper::StatusCode;
 use hyper::header::{ETAG, HeaderName};
+use larch_core::replica::stored_key::StoredKey;
 
 use super::{read_from, saved};
 use crate::http::call::Call;
@@ -11,7 +12,6 @@ use crate::http::conditions::tag_of;
 use crate::http::problem::{Outcome, Problem, TASK};
 use crate::http::reply::{self, OCTETS, Reply};
 use crate::http::room::PIECE_BYTES;
-use crate::http::stored::StoredKey;
 use crate::rows::{Row, marked, provisional, state_row};
 use crate::{Edit, Error, Hash, Snapshot};
 

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use itertools::Itertools;
+use larch_records::encoding::digest;
 use maud::{Markup, html};
 
 use super::forms::{self, Seal};
@@ -12,7 +13,6 @@ use super::search::{Found, PER_PAGE, Search};
 use super::sides::{MOST_SIDES, Sides};
 use super::words::{count, number, sentence};
 use super::{Facts, deadline, frame, text};
-use crate::encoding::digest;
 use crate::http::call::Call;
 use crate::http::conditions::tag_of;
 use crate::http::problem::{Outcome, Problem};

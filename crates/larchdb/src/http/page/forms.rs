@@ -12,12 +12,11 @@ use maud::{Markup, html};
 use parking_lot::Mutex;
 
 use crate::Hash;
-use crate::http::Token;
 use crate::http::call::Call;
 use crate::http::problem::{Outcome, Problem};
 use crate::http::query::{Kind, Parameter, Query};
-use crate::http::reply;
 use crate::http::token::Access;
+use crate::http::{Token, reply};
 
 const MOST_NOTICES: usize = 100;
 

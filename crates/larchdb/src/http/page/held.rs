@@ -3,6 +3,7 @@
 use std::ops::Bound;
 
 use itertools::Itertools;
+use larch_records::encoding::digest;
 use maud::{Markup, html};
 
 use super::fields::{Comparison, Record};
@@ -10,7 +11,6 @@ use super::forms::{self, Seal};
 use super::text::{self, Room};
 use super::words::{count, minute, number, sentence};
 use super::{Facts, deadline, frame, link, members, pages};
-use crate::encoding::digest;
 use crate::http::call::Call;
 use crate::http::problem::{Outcome, Problem};
 use crate::http::query::Query;

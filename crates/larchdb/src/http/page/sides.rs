@@ -4,13 +4,13 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use itertools::Itertools;
+use larch_history::superseded::Lineage;
 use maud::{Markup, html};
 
 use super::fields::{Comparison, Record};
 use super::outlines::{Drawing, Shape};
 use super::text::{self, Room};
 use super::words::{count, minute};
-use crate::history::superseded::Lineage;
 use crate::{Result, StoredConflict};
 
 /// The style sheet has a colour for each.

@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, HashMap};
 
 use bytes::Bytes;
+use larch_history::Version;
+use larch_history::conflict_entry::{SideValue, long_name, sides_in};
 use larch_tree::{Difference, Edit, Hash, KeyRange, Nodes, Tree};
 use serde::{Deserialize, Serialize};
 
 use super::malformed;
 use crate::Result;
-use crate::history::Version;
-use crate::history::conflict_entry::{SideValue, long_name, sides_in};
 
 /// Which contents hold the value.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -3,13 +3,13 @@
 use bytes::Bytes;
 use itertools::{Itertools, izip};
 use larch_delta::Effort;
+use larch_history::conflict_entry::LONGEST_INLINE;
 use larch_tree::{Difference, Nodes, Tree};
 
 use super::copies::Contents;
 use super::outline::Known;
 use super::{Room, malformed};
 use crate::Result;
-use crate::history::conflict_entry::LONGEST_INLINE;
 
 /// A delta against each of the [`trees`]. A key goes as its deletion from the first that has it, and is spelled otherwise.
 pub type Keys = [Vec<Bytes>; 4];

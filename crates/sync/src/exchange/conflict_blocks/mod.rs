@@ -19,15 +19,15 @@ use copies::{Contents, Copies, Original};
 use itertools::{Itertools, izip};
 use keys::Keys;
 use larch_delta::Effort;
+use larch_history::conflict_entry::{LONGEST_INLINE, sides_in};
+use larch_history::{Mainline, Version};
+use larch_records::encoding::{decode, decode_start, encode};
+use larch_records::streams::{BATCH_WEIGHT, batches, map_in_windows};
 use larch_tree::{Difference, Edit, Hash, KeyRange, MAX_VALUE, Nodes, Tree, Value};
 use outline::{Item, Known, Sent, Source};
 use serde::{Deserialize, Serialize};
 use writers::Writers;
 
-use crate::encoding::{decode, decode_start, encode};
-use crate::history::conflict_entry::{LONGEST_INLINE, sides_in};
-use crate::history::{Mainline, Version};
-use crate::streams::{BATCH_WEIGHT, batches, map_in_windows};
 use crate::{Error, Result};
 
 /// A block covers at most about this many keys, and this many bytes of entries.

@@ -3,12 +3,12 @@
 use std::collections::HashMap;
 
 use bytes::Bytes;
+use larch_history::conflict_entry::{BASE, Entry, SideValue, sides_in};
+use larch_records::encoding::encode;
 use larch_tree::{Hash, MAX_VALUE};
 use serde::{Deserialize, Serialize};
 
 use super::copies::Original;
-use crate::encoding::encode;
-use crate::history::conflict_entry::{BASE, Entry, SideValue, sides_in};
 
 #[derive(Serialize, Deserialize)]
 pub enum Item {

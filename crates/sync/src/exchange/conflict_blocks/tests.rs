@@ -1,5 +1,6 @@
 #![allow(clippy::unwrap_used)]
 
+use larch_history::{CommitId, Ledger, Side, State};
 use larch_tree::MemoryNodes;
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
@@ -7,7 +8,6 @@ use rand_chacha::ChaCha8Rng;
 use super::patches::key_of;
 use super::*;
 use crate::exchange::sections::{Reader, step_blocks};
-use crate::history::{CommitId, Ledger, Side, State};
 
 fn commit(number: u8) -> CommitId {
     CommitId { height: 8 + u32::from(number), hash: Hash::of(&[number]) }

@@ -4,13 +4,13 @@ use std::collections::{BTreeSet, HashMap};
 use std::ops::Bound;
 
 use itertools::Itertools;
+use larch_history::conflict_entry::NOT_AN_AUTHOR;
+use larch_history::{CommitId, Ledger};
 use larch_tree::{KeyRange, Nodes};
 
 use super::outline::Item;
 use super::{Room, malformed};
 use crate::Result;
-use crate::history::conflict_entry::NOT_AN_AUTHOR;
-use crate::history::{CommitId, Ledger};
 
 /// Places count from the ledger's end, where the night's commits are.
 pub struct Writers<'a> {

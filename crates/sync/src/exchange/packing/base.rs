@@ -1,57 +1,16 @@
 //! What a commit's change is patched against: the nearest version that both ends hold.
 
+pub use larch_core::replica::steps::uploads::Base;
+use larch_core::replica::{before_losses, retained};
+use larch_history::{Change, HeldCommit, Mainline, MainlineId, Retained, Update, Version};
+use larch_records::encoding::encode;
 use larch_store::{Batch, Session};
-use larch_tree::Hash;
-use serde::{Deserialize, Serialize};
 
 use super::replaced::replaced;
-use crate::Result;
-use crate::encoding::{digest, encode};
 use crate::exchange::Exchange;
 use crate::exchange::after_losses::{is_same, patch_bytes};
-use crate::history::{
-    Change, Commit, CommitId, HeldCommit, Mainline, MainlineId, Retained, Update, Version, tables,
-};
-use crate::replica::{before_losses, retained};
 use crate::tables::LENT;
-
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Base {
-    /// The mainline that the commit was made on.
-    MadeOn,
-    Other(MainlineId),
-    /// The values that the change replaced, which have these roots. The receiver takes them from its own
-    /// mainline, and gets the few that differ there by comparing trees.
-    Replaced([Hash; 3]),
-    /// Values travel whole.
-    Nothing,
-    /// The commit brings back values that mainline `new` had before a large loss. Its old values are picked from `old`,
-    /// or else patched against the new.
-    Restoring {
-        old: Option<MainlineId>,
-        new: MainlineId,
-    },
-    /// Values travel whole, in the fast codec. The receiver reads nothing of its own, and runs no model.
-    Decoded,
-}
-
-impl Base {
-    /// `None` if it is a mainline that is not here.
-    pub fn mainline(self, session: &Session, commit: &Commit) -> Result<Option<Mainline>> {
-        match self {
-            Base::MadeOn => retained(session, commit.mainline),
-            Base::Other(id) => retained(session, id),
-            Base::Restoring { old: Some(old), .. } if retained(session, old)?.is_none() => Ok(None),
-            Base::Restoring { new, .. } => retained(session, new),
-            Base::Replaced(_) | Base::Nothing | Base::Decoded => Ok(Some(Mainline::default())),
-        }
-    }
-
-    /// The name under which the commit's parcel for this base is recorded.
-    pub fn record_of(self, id: CommitId) -> CommitId {
-        if self == Base::MadeOn { id } else { CommitId { hash: digest("larch packing", &(id, self)), ..id } }
-    }
-}
+use crate::{Result, tables};
 
 /// Whether the change, whole, is no longer than a question about bases and its answer.
 pub fn is_tiny(session: &Session, held: &HeldCommit) -> bool {

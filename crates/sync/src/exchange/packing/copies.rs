@@ -5,15 +5,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
+use larch_history::{HeldCommit, State, Update};
+use larch_records::encoding::{decode, encode};
 use larch_store::Session;
 use larch_tree::{Difference, Hash, KeyRange, Tree};
 use serde::{Deserialize, Serialize};
 
 use super::{EDITS, plain};
-use crate::encoding::{decode, encode};
 use crate::exchange::sections::{Reader, Section};
-use crate::history::{HeldCommit, State, Update, tables};
-use crate::{Bytes, Error, Result};
+use crate::{Bytes, Error, Result, tables};
 
 /// A shorter value is not worth the search.
 const SHORTEST: usize = 16 << 10;

@@ -5,13 +5,13 @@
 
 use bytes::Bytes;
 use itertools::Itertools;
+use larch_history::{Commit, Mainline, State, Update, Version};
 use larch_store::Session;
 use larch_transfer::{Parcel, Shelf};
 use larch_tree::{Difference, Nodes, Tree};
 
 use super::{Base, EDITS, Rebuilt, start_of_two_legs};
 use crate::exchange::sections::Reader;
-use crate::history::{Commit, Mainline, State, Update, Version};
 use crate::{Error, Result};
 
 /// A run ends once it is this long, since it waits in memory for its turn.

@@ -4,14 +4,14 @@
 //! write whose commit it holds. That is only a guess, which comparing trees then mends.
 
 use itertools::{Itertools, izip};
+use larch_core::replica::{current, retained};
+use larch_history::index::CommitSet;
+use larch_history::{CommitId, HeldCommit, Sight, Update, Version, Writers};
+use larch_records::streams::batches;
 use larch_store::Session;
 use larch_tree::{Difference, Edit, KeyRange, Tree};
 
 use crate::exchange::sections::{Reader, Section};
-use crate::history::index::CommitSet;
-use crate::history::{CommitId, HeldCommit, Sight, Update, Version, Writers};
-use crate::replica::{current, retained};
-use crate::streams::batches;
 use crate::{Bytes, Result};
 
 /// A key that would lose fewer bytes goes whole, since the codec does better on keys of one form.

@@ -6,13 +6,13 @@
 use bytes::Bytes;
 use itertools::Itertools;
 use larch_delta::frames::{self, Search};
+use larch_history::saves::{Heading, Note, Part, Row, Saves};
+use larch_history::{Change, Commit, HeldCommit};
+use larch_records::encoding::{decode, encode};
 use larch_tree::{MAX_VALUE, Nodes, Tree};
 use serde::{Deserialize, Serialize};
 
-use crate::encoding::{decode, encode};
 use crate::exchange::sections::{Reader, SAVES, numbered};
-use crate::history::saves::{Heading, Note, Part, Row, Saves};
-use crate::history::{Change, Commit, HeldCommit};
 use crate::{Error, Result};
 
 /// A block ends once its rows weigh this much.
@@ -129,7 +129,7 @@ pub fn blocks_of(
     time: u64,
     block_weight: usize,
 ) -> Result<impl Iterator<Item = Result<Bytes>>> {
-    let blocks = crate::streams::batches_of(block_weight, saves.rows(nodes)?, Row::weight);
+    let blocks = larch_records::streams::batches_of(block_weight, saves.rows(nodes)?, Row::weight);
     // A key's parts may go on in the next block, which then names the key again.
     let mut open_key = None;
     Ok(blocks.map(move |rows| {
@@ -272,7 +272,7 @@ fn malformed() -> Error {
 
 #[test]
 fn a_receiver_builds_the_very_same_trees() -> Result<()> {
-    use crate::history::saves::tests::{any_saves, session};
+    use larch_history::saves::samples::{any_saves, session};
     let session = &session();
     for seed in 0..300 {
         let (saves, change, _) = any_saves(session, seed);

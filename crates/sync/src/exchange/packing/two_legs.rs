@@ -4,6 +4,7 @@
 //! window of edits is in memory, so this suits a change of any size.
 
 use itertools::izip;
+use larch_history::{Change, Commit, HeldCommit, Saves, Version};
 use larch_store::Session;
 use larch_tree::Tree;
 
@@ -11,7 +12,6 @@ use super::replaced::key_starts;
 use super::{Rebuilt, read_selection, saves, selection};
 use crate::Result;
 use crate::exchange::sections::{Reader, Section};
-use crate::history::{Change, Commit, HeldCommit, Saves, Version};
 
 /// How the receiver comes by the nearer end.
 #[derive(Clone, Copy)]

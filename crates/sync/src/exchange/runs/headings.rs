@@ -1,16 +1,16 @@
 //! The signed parts of a run's commits, less what the receiver can work out.
 
 use itertools::izip;
+use larch_history::saves::CarriesSaves;
+use larch_history::{
+    Change, Commit, CommitId, Counts, HeldCommit, Ledger, MainlineId, Rules, Saves, Stint, Summary,
+};
 use larch_tree::{Hash, Tree};
 use larch_trust::{Certificate, FleetId, PublicKey, Signature};
 use serde::{Deserialize, Serialize};
 
 use super::{Common, Unpacked, malformed};
 use crate::Result;
-use crate::history::saves::CarriesSaves;
-use crate::history::{
-    Change, Commit, CommitId, Counts, HeldCommit, Ledger, MainlineId, Rules, Saves, Stint, Summary,
-};
 
 /// By column. One author's commits mostly have equal headings, and numbers that are close.
 #[derive(Default, Serialize, Deserialize)]
@@ -226,7 +226,7 @@ impl Reader<'_> {
             marks: Commit::root_of_marks(marks),
         };
         // A message can hide where the imports begin, and only the stored form says how every replica will read it.
-        let commit: Commit = crate::encoding::decode(&crate::encoding::encode(&commit))?;
+        let commit: Commit = larch_records::encoding::decode(&larch_records::encoding::encode(&commit))?;
         if commit.saves_rule().digest != digest_of_saves {
             return Err(commit.mismatch("list of saves"));
         }

@@ -9,12 +9,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use itertools::{Itertools, izip};
 use larch_delta::Effort;
+use larch_history::{State, Update};
 use larch_tree::{Difference, Edit, MemoryNodes, Nodes, Tree};
 use serde::{Deserialize, Serialize};
 
 use super::malformed;
 use crate::Result;
-use crate::history::{State, Update};
 
 /// What a key or a value takes in memory, besides its bytes.
 const OVERHEAD: usize = 32;

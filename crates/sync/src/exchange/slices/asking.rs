@@ -3,21 +3,21 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use larch_core::replica::coverage::{DeviceStanding, Hitch};
+use larch_history::deletions::DeletionNews;
+use larch_history::imports::Notice;
+use larch_history::{CommitId, MainlineId, Slice, Whole};
+use larch_records::encoding::digest;
+use larch_records::tagged;
 use larch_transfer::Parcel;
 use larch_tree::{Coverage, Hash};
 use serde::{Deserialize, Serialize};
 
 use super::evidence::Evidence;
 use crate::Result;
-use crate::encoding::digest;
 use crate::exchange::Exchange;
 use crate::exchange::sections::Reader;
-use crate::history::deletions::DeletionNews;
-use crate::history::imports::Notice;
-use crate::history::{CommitId, MainlineId, Slice, Whole};
-use crate::replica::coverage::{DeviceStanding, Hitch};
 use crate::tables::COMMITS;
-use crate::tagged::tagged;
 
 /// A delta up to this size comes in its message. A larger one is a parcel, whose transfer resumes after a cut.
 const LARGEST_INLINE: usize = 32 << 10;
@@ -139,7 +139,7 @@ impl Held {
     }
 
     pub fn of(standing: &DeviceStanding) -> Option<Held> {
-        let stamp = crate::proof::stamp_of(&standing.mainline.version.roots());
+        let stamp = larch_core::proof::stamp_of(&standing.mainline.version.roots());
         standing.slice.clone().map(|slice| Held { slice, stamp })
     }
 }

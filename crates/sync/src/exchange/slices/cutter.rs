@@ -4,6 +4,13 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use itertools::Itertools;
+use larch_core::proof::stamp_of;
+use larch_core::replica::coverage::{LedgerSearch, Pin, Pinned, Screen, Wanted};
+use larch_core::replica::rescue::unless_damaged;
+use larch_core::replica::retained;
+use larch_core::replica::review::Notices;
+use larch_history::deletions::DeletionNews;
+use larch_history::{Commit, CommitId, HeldCommit, Ledger, Mainline, Slice, Version, Whole};
 use larch_store::{Batch, Session};
 use larch_tree::{Edit, Hash};
 use larch_trust::Certificate;
@@ -11,13 +18,6 @@ use larch_trust::Certificate;
 use super::evidence::Evidence;
 use super::gains::Gains;
 use super::{Answer, Ask, Held, Leaving, Offer, RecentCommits, SliceName, is_of_own_mainline};
-use crate::history::deletions::DeletionNews;
-use crate::history::{Commit, CommitId, HeldCommit, Ledger, Mainline, Slice, Version, Whole};
-use crate::proof::stamp_of;
-use crate::replica::coverage::{LedgerSearch, Pin, Pinned, Screen, Wanted};
-use crate::replica::rescue::unless_damaged;
-use crate::replica::retained;
-use crate::replica::review::Notices;
 use crate::tables::{COMMITS, HEAD};
 use crate::{Access, Error, Replica, Result};
 
@@ -164,7 +164,7 @@ impl Cutter<'_> {
             taken_back,
             imports,
             deletions: unless_damaged(deletions)?,
-            last_sealed: crate::replica::arrivals::Order::read(session)?.last_sealed,
+            last_sealed: larch_core::replica::arrivals::Order::read(session)?.last_sealed,
         });
         if let Some(copy) = copy {
             let is_new = |id| Ok(!copy.trees.ledger.lists(session, id)?);

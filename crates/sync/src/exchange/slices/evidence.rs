@@ -3,19 +3,19 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use larch_core::replica::retained;
+use larch_history::{
+    CommitId, Ledger, Mainline, MainlineId, Slice, Version, Whole, coverage_of, first_outside,
+};
+use larch_records::encoding::encode;
+use larch_records::tagged;
 use larch_store::Session;
 use larch_tree::{Coverage, Edit, Hash, KeyRange, Proof, Tree};
 use larch_trust::Roster;
 use serde::{Deserialize, Serialize};
 
 use super::{Ask, Offer};
-use crate::encoding::encode;
 use crate::exchange::step::Step;
-use crate::history::{
-    CommitId, Ledger, Mainline, MainlineId, Slice, Version, Whole, coverage_of, first_outside,
-};
-use crate::replica::retained;
-use crate::tagged::tagged;
 use crate::{Error, Result};
 
 tagged! {
@@ -198,10 +198,11 @@ pub fn unproven() -> Error {
 
 #[cfg(test)]
 mod tests {
+    use larch_core::replica::current;
+
     use super::*;
     use crate::exchange::Exchange;
     use crate::exchange::slices::{Cut, Cutter, Held};
-    use crate::replica::current;
     use crate::{Replica, State};
 
     #[test]
@@ -286,7 +287,7 @@ mod tests {
         let keys: Coverage = (0..20).map(|it| KeyRange::from(key(it * 200)..key(it * 200 + 5))).collect();
         let held = Slice { of: Whole::describing(session, old).unwrap(), coverage: keys.clone() };
         let [before, after] = [old, new].map(|it| it.version.slice(session, &keys).unwrap());
-        let stamp = crate::proof::stamp_of(&before.roots());
+        let stamp = larch_core::proof::stamp_of(&before.roots());
         let ask = Ask {
             held: Some(Held { slice: held.clone(), stamp }),
             takes_comparisons: true,

@@ -3,13 +3,13 @@
 use std::collections::BTreeSet;
 
 use itertools::Itertools;
+use larch_history::deletions::most_deleted;
+use larch_history::imports::Notice;
+use larch_history::{CommitId, Ledger, Stint, Summary};
 use larch_store::Session;
 use larch_tree::Coverage;
 
 use super::{Ask, Cutter, RecentCommits};
-use crate::history::deletions::most_deleted;
-use crate::history::imports::Notice;
-use crate::history::{CommitId, Ledger, Stint, Summary};
 use crate::tables::COMMITS;
 use crate::{Access, Result};
 

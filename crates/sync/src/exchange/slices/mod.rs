@@ -11,6 +11,9 @@ mod returning;
 
 use std::collections::BTreeSet;
 
+use larch_core::replica::coverage::{DeviceStanding, SliceArrival};
+use larch_core::replica::review::Notices;
+use larch_history::{CommitId, HeldCommit, Slice, Version};
 use larch_tree::Coverage;
 use larch_trust::{Role, Roster};
 
@@ -20,15 +23,12 @@ use self::evidence::unproven;
 pub use self::placing::{Placed, Placer, Seen, Witness, is_lacking, sought_among};
 pub use self::recent::{RecentCommits, is_of_own_mainline};
 pub use self::returning::{Homecoming, Returned};
-use crate::history::{CommitId, HeldCommit, Slice, Version};
-use crate::replica::coverage::{DeviceStanding, SliceArrival};
-use crate::replica::review::Notices;
 use crate::{Replica, Result};
 
 impl Offer {
     /// What a device that asked for `keys` holds once it has taken this.
     pub fn held(&self, keys: Coverage) -> Held {
-        Held { slice: Slice { of: self.of, coverage: keys }, stamp: crate::proof::stamp_of(&self.roots) }
+        Held { slice: Slice { of: self.of, coverage: keys }, stamp: larch_core::proof::stamp_of(&self.roots) }
     }
 
     /// A van can prove that a depot signed for a mainline, but not that it is the newest, nor that the depot is still trusted.

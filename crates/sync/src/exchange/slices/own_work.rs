@@ -1,11 +1,11 @@
 //! Leaving a device's own edits out of its delta. Both ends lay them over the slice that it has, and start from that.
 
+use larch_history::{CommitId, Version};
 use larch_store::Session;
 use larch_tree::{Edit, KeyRange};
 
 use super::{Ask, Offer};
 use crate::Result;
-use crate::history::{CommitId, Version};
 use crate::tables::COMMITS;
 
 /// Beyond this the two compare trees, and the work would be wasted.

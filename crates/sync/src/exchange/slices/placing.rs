@@ -3,15 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
+use larch_core::replica::commits::Commits;
+use larch_core::replica::coverage::{LedgerSearch, SureSight, footing_for, has_footing, stray};
+use larch_core::replica::{current, inbox};
+use larch_history::{Commit, CommitId, HeldCommit, Ledger, Slice};
 use larch_store::Session;
 use larch_tree::{Hash, KeyRange};
 use serde::{Deserialize, Serialize};
 
 use super::Cutter;
-use crate::history::{Commit, CommitId, HeldCommit, Ledger, Slice};
-use crate::replica::commits::Commits;
-use crate::replica::coverage::{LedgerSearch, SureSight, footing_for, has_footing, stray};
-use crate::replica::{current, inbox};
 use crate::tables::{COMMITS, INBOX};
 use crate::{Replica, Result};
 

@@ -4,15 +4,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use larch_core::replica::arrivals::Order;
+use larch_history::deletions::Deleted;
+use larch_history::imports::Notice;
+use larch_history::{CommitId, Ledger, Stint, Summary};
 use larch_store::Session;
 use larch_tree::{Coverage, Hash, KeyRange};
 use parking_lot::Mutex;
 
 use crate::Result;
-use crate::history::deletions::Deleted;
-use crate::history::imports::Notice;
-use crate::history::{CommitId, Ledger, Stint, Summary};
-use crate::replica::arrivals::Order;
 use crate::tables::{ARRIVAL_LEDGERS, COMMITS, LEDGERS};
 
 /// About two days of the largest fleet, and 200 MB. Then the index starts again.

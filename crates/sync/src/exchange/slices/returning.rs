@@ -4,6 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use itertools::Itertools;
+use larch_core::replica::Lock;
+use larch_core::replica::coverage::DeviceStanding;
+use larch_history::{Commit, CommitId, Footing, HeldCommit, KeptLedger, Ledger, Slice, Whole};
 use larch_store::{Batch, Session};
 use larch_tree::{Coverage, Edit, Hash};
 use larch_trust::Signature;
@@ -13,9 +16,6 @@ use super::Cutter;
 use super::cutter::ledgers_before;
 use crate::exchange::packing::unpack;
 use crate::exchange::sections::Reader;
-use crate::history::{Commit, CommitId, Footing, HeldCommit, KeptLedger, Ledger, Slice, Whole};
-use crate::replica::Lock;
-use crate::replica::coverage::DeviceStanding;
 use crate::tables::{COMMITS, UNRETURNED};
 use crate::{Access, Replica, Result, Role};
 
@@ -182,7 +182,7 @@ impl Homecoming {
             // Another process may have been first, or made this a full van.
             if UNRETURNED.has(&session, &held.id)? {
                 let mut batch = Batch::default();
-                crate::replica::coverage::store_returned(&mut batch, held);
+                larch_core::replica::coverage::store_returned(&mut batch, held);
                 session.commit(batch)?;
             }
         }

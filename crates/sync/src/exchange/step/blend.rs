@@ -8,15 +8,15 @@ use std::iter::Peekable;
 
 use bytes::Bytes;
 use itertools::{Either, Itertools};
+use larch_core::replica::{held, retained};
 use larch_delta::Effort;
+use larch_history::{BranchHead, Change, CommitId, Mainline, MainlineId};
 use larch_store::Session;
 use larch_tree::{Difference, Edit, KeyRange, Tree};
 
-use super::{Claim, HALF};
+use super::HALF;
 use crate::exchange::sections::{step_blocks, unnumbered_blocks};
-use crate::history::{BranchHead, Change, CommitId, Mainline, MainlineId, tables};
-use crate::replica::{held, retained};
-use crate::{Error, Result};
+use crate::{Error, Result, tables};
 
 /// The section of the picks, which comes before those of an ordinary step.
 const PICKS: u8 = u8::MAX;
@@ -69,21 +69,6 @@ impl Second {
 impl From<Mainline> for Bases {
     fn from(start: Mainline) -> Bases {
         Bases { start, second: None }
-    }
-}
-
-impl Claim {
-    pub fn starts_at(&self, id: MainlineId) -> bool {
-        self.from.0.0[..HALF] == id.0.0[..HALF]
-    }
-
-    pub fn draws_on(&self, id: MainlineId) -> bool {
-        self.from.0.0[HALF..] == id.0.0[..HALF]
-    }
-
-    /// Whether a replica can take the step from `start`, if it also has the mainlines in `held`.
-    pub fn is_open(&self, start: MainlineId, held: impl IntoIterator<Item = MainlineId>) -> bool {
-        self.from == start || self.starts_at(start) && held.into_iter().any(|id| self.draws_on(id))
     }
 }
 

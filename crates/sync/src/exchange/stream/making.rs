@@ -4,6 +4,8 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use larch_delta::Effort;
+use larch_history::{HeldCommit, Mainline};
+use larch_records::limits::limits;
 use larch_store::Session;
 use larch_transfer::parcels::PartCutter;
 use larch_trust::Identity;
@@ -14,8 +16,6 @@ use super::{Stream, Voucher};
 use crate::Result;
 use crate::exchange::Exchange;
 use crate::exchange::sections::{CONTENTS, step_blocks_around};
-use crate::history::{HeldCommit, Mainline};
-use crate::limits::limits;
 
 /// Where one author has more than this share of a step, a cheaper step may be found once it is merged: one that draws
 /// on that van's own work, or on what a revert puts back.

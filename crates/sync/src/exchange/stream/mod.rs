@@ -6,32 +6,15 @@
 pub mod making;
 pub mod taking;
 
+pub use larch_core::replica::steps::partial::Stream;
+use larch_records::encoding::encode;
 use larch_transfer::Parcel;
-use larch_tree::Hash;
 use larch_trust::{Identity, PublicKey, Refusal, Roster, Signature};
 use serde::{Deserialize, Serialize};
 
-use super::step::{Claim, check_depots_word};
-use crate::encoding::encode;
-use crate::history::MainlineId;
+use super::step::check_depots_word;
 
 const SIGNED_AS: &str = "larch part of a step";
-
-/// What is known of a step before it is merged.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Stream {
-    pub from: MainlineId,
-    /// The ledger that it leads to, and the size of that.
-    pub ledger: Hash,
-    pub commits: u64,
-    pub edits: u64,
-}
-
-impl Stream {
-    pub fn may_become(&self, step: &Claim) -> bool {
-        (self.from, self.commits) == (step.from, step.commits)
-    }
-}
 
 /// A depot's word for one part of a stream. Depots that merge the same commits cut the same parts.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -7,19 +7,19 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::join_all;
 use larch_attachments::{Id, Label};
+use larch_core::replica::attachments::{Offered, Place, PurgeSums, require_access};
 use larch_net::{BACKGROUND, Incoming};
+use larch_records::encoding::{decode, encode};
 use larch_trust::{PublicKey, Refusal};
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::time::timeout;
 
 use super::Porter;
 use super::message::{Call, Found, MOST_HOPS, PAGE, Question, Standing, Verdict, Word};
-use crate::encoding::{decode, encode};
-use crate::replica::attachments::{Attachments, Offered, Place, PurgeSums, require_access};
 use crate::sync::Node;
 use crate::sync::link::peer::Peer;
 use crate::sync::waiting::patience::Awaited;
-use crate::{Error, Result};
+use crate::{Attachments, Error, Result};
 
 /// How many uploads one link may have open. Each holds a file.
 const MOST_ARRIVING: usize = 2 * super::giving::AT_ONCE;

@@ -2,21 +2,22 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use itertools::Itertools;
 use larch_attachments::Id;
+use larch_core::replica::attachments::{Holding, Place, Source};
+use larch_records::encoding::digest;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::message::{Call, MOST_HOPS, PAGE, Question, Standing, Verdict, Word};
 use super::{GIVING, Porter};
 use crate::Result;
-use crate::encoding::digest;
-use crate::replica::attachments::{Holding, Place, Source};
 use crate::sync::link::peer::Peer;
 use crate::sync::role::Tie;
 use crate::sync::view::View;

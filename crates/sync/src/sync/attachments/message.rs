@@ -6,14 +6,14 @@ use std::ops::Range;
 use bytes::Bytes;
 use larch_attachments::{Id, Label, Purge};
 use larch_net::BACKGROUND;
+use larch_records::encoding::{decode, encode};
+use larch_records::tagged;
 use larch_trust::{Certificate, Identity, PublicKey, Roster, Signature};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::Result;
-use crate::encoding::{decode, encode};
 use crate::sync::link::peer::Peer;
-use crate::tagged::tagged;
 
 /// The most ids in a question, and the most purges or labels in a message.
 pub const PAGE: usize = 512;

@@ -20,16 +20,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use larch_attachments::Id;
+use larch_core::replica::attachments::Arriving;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 pub use self::reading::FetchedAttachments;
 use self::window::Window;
-use crate::Result;
-use crate::replica::attachments::{Arriving, Attachments};
 use crate::sync::Node;
 use crate::sync::link::peer::Peer;
 use crate::sync::role::Acting;
+use crate::{Attachments, Result};
 
 const GIVING: &str = "passing attachments on";
 const TIDY_EVERY: Duration = Duration::from_secs(24 * 3600);

@@ -5,11 +5,11 @@ use std::sync::Arc;
 
 use futures::{StreamExt, stream};
 use larch_attachments::Id;
+use larch_core::replica::attachments::Place;
 
 use super::Porter;
 use super::giving::AT_ONCE;
 use super::message::{Call, PAGE};
-use crate::replica::attachments::Place;
 use crate::sync::link::message::AttachmentStock;
 use crate::sync::link::peer::Peer;
 use crate::{Result, Unconfirmed};
@@ -28,7 +28,7 @@ impl Porter<'_> {
         if owes && !is_depot {
             self.give(peer, true).await?;
         }
-        let mut left = self.read(|it| Unconfirmed::read(it.0)).await?;
+        let mut left = self.read(|it| it.0.unconfirmed()).await?;
         if are_depots {
             (left.purges, left.obstacle) = (purges, None);
             if owes {

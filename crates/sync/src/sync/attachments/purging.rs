@@ -4,14 +4,14 @@ use std::collections::BTreeSet;
 
 use itertools::Itertools;
 use larch_attachments::{Id, Purge};
+use larch_core::replica::attachments::PurgeSums;
 
 use super::Porter;
 use super::message::{Call, MOST_HOPS, PAGE, Standing};
-use crate::Result;
-use crate::replica::attachments::{Attachments, PurgeSums};
 use crate::sync::link::message::AttachmentStock;
 use crate::sync::link::peer::Peer;
 use crate::sync::view::View;
+use crate::{Attachments, Result};
 
 fn to_tell(attachments: Attachments, ids: impl Iterator<Item = Id>) -> Result<Vec<Purge>> {
     let session = attachments.0.session()?;

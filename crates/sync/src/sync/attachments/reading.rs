@@ -6,6 +6,7 @@ use std::sync::Arc;
 use futures::{StreamExt, stream};
 use itertools::Itertools;
 use larch_attachments::{Reader, Reference};
+use larch_core::replica::KnownDepots;
 use larch_net::Link;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
@@ -13,10 +14,8 @@ use tokio::sync::oneshot;
 use super::fetching::{OnBytes, Sought};
 use super::giving::AT_ONCE;
 use super::message::{MOST_HOPS, PAGE, Standing};
-use crate::replica::KnownDepots;
-use crate::replica::attachments::Attachments;
 use crate::sync::Node;
-use crate::{AttachmentCount, Error, ErrorKind, Result, VerifiedAttachments};
+use crate::{AttachmentCount, Attachments, Error, ErrorKind, Result, VerifiedAttachments};
 
 /// Other readers may push one out of a small cache before it is opened.
 const MOST_TRIES: usize = 3;

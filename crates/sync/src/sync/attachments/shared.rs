@@ -3,14 +3,14 @@
 use std::ops::RangeInclusive;
 
 use larch_attachments::Id;
+use larch_core::replica::attachments::{Holding, Place};
+use larch_records::encoding::digest;
 use larch_tree::Hash;
 
 use super::Porter;
 use super::answering::standings_here;
 use super::message::{Call, PAGE, Standing};
 use crate::Result;
-use crate::encoding::digest;
-use crate::replica::attachments::{Holding, Place};
 use crate::sync::link::peer::Peer;
 
 const DIGEST_OF: &str = "larch shared attachments";

@@ -3,18 +3,18 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use larch_history::{CommitId, MainlineId};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
-use crate::Result;
 use crate::exchange::offers::MOST_ASKED;
 use crate::exchange::packing::{Base, is_tiny, restored_from};
 use crate::exchange::uploads::earlier_base;
-use crate::history::{CommitId, MainlineId, tables};
 use crate::sync::Node;
 use crate::sync::link::message::{Request, ask};
 use crate::sync::link::peer::Peer;
 use crate::sync::role::Tie;
+use crate::{Result, tables};
 
 const MOST_REMEMBERED: usize = 256;
 

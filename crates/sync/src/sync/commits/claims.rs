@@ -3,12 +3,12 @@
 use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
+use larch_history::CommitId;
 use larch_net::Caller;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use crate::Role;
-use crate::history::CommitId;
 use crate::sync::Node;
 use crate::sync::link::peer::Peer;
 use crate::sync::link::pulse::Pulse;

@@ -1,6 +1,7 @@
 //! Turns at the processor for encoding and decoding commits, of which hundreds arrive at once.
 
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
 
 use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 

@@ -1,7 +1,8 @@
 //! Storing what peers say of who has which commits, for collections and bundles that other processes make.
 
+use larch_core::replica::custody::{Hops, InCommon};
+
 use crate::Result;
-use crate::replica::custody::{Hops, InCommon};
 use crate::sync::Node;
 use crate::sync::link::peer::Peer;
 use crate::sync::role::Tie;
@@ -21,7 +22,7 @@ impl Node {
 
     async fn note_mirrored_by(&self, peer: &Peer) -> Result<()> {
         if peer.is_depot() && std::mem::take(&mut peer.state().conduct.has_unnoted_refusal) {
-            self.work(|node| crate::replica::undo::Tip::note_refused(&node.replica)).await;
+            self.work(|node| larch_core::replica::undo::Tip::note_refused(&node.replica)).await;
         }
         let view = self.view();
         let word = peer.state().mirrored.take_if(|word| view.reached.contains(&word.mainline));

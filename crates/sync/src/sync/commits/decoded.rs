@@ -6,13 +6,13 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use larch_history::CommitId;
 use larch_transfer::Parcel;
 use parking_lot::Mutex;
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::{Instant, timeout};
 
 use crate::Result;
-use crate::history::CommitId;
 use crate::sync::Node;
 use crate::sync::link::peer::Peer;
 use crate::sync::role::Tie;

@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
+use larch_history::HeldCommit;
 use larch_store::Session;
 use larch_transfer::{Fetch, Parcel};
 use tokio::time::timeout;
 
 use crate::Result;
 use crate::exchange::packing::HeadStart;
-use crate::history::HeldCommit;
 use crate::sync::Node;
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);

@@ -3,16 +3,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use larch_core::replica::commits::Gate;
+use larch_core::replica::coverage::SureSight;
+use larch_core::replica::room::Share;
+use larch_history::{CommitId, HeldCommit};
+use larch_records::limits::limits;
 use larch_store::{Batch, Session};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until, timeout};
 
-use crate::history::{CommitId, HeldCommit};
-use crate::limits::limits;
-use crate::replica::commits::Gate;
-use crate::replica::coverage::SureSight;
-use crate::replica::room::Share;
 use crate::sync::Node;
 use crate::sync::link::peer::Peer;
 use crate::sync::view::View;

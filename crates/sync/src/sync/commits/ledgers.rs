@@ -2,12 +2,12 @@
 
 use std::collections::BTreeMap;
 
+use larch_history::{Commit, CommitId, HeldCommit, Ledger};
 use larch_store::Session;
 use larch_tree::Hash;
 
 use crate::Result;
 use crate::exchange::ledgers::ledger_from_earlier_commits;
-use crate::history::{Commit, CommitId, HeldCommit, Ledger};
 use crate::sync::Node;
 use crate::sync::link::peer::Peer;
 

@@ -5,7 +5,8 @@
 
 use std::collections::BTreeSet;
 
-use crate::history::CommitId;
+use larch_history::CommitId;
+
 use crate::sync::Node;
 
 pub const MOST_SOUGHT: usize = crate::Limits::REAL.sought;

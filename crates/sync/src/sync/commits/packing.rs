@@ -3,13 +3,13 @@
 use std::collections::BTreeSet;
 
 use itertools::Itertools;
+use larch_history::{CommitId, HeldCommit};
 use larch_transfer::Parcel;
 use larch_trust::PublicKey;
 use parking_lot::Mutex;
 
 use crate::Result;
 use crate::exchange::packing::{Base, is_worth_decoding_for_others};
-use crate::history::{CommitId, HeldCommit};
 use crate::sync::Node;
 use crate::sync::commits::receive::Form;
 use crate::sync::link::message::{Cargo, Package};

@@ -5,18 +5,18 @@ use std::convert::Infallible;
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use larch_core::replica::commits::{Admission, Gate};
+use larch_history::{Commit, CommitId, MainlineId};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
 
-use crate::history::tables::COMMITS;
-use crate::history::{Commit, CommitId, MainlineId};
-use crate::replica::commits::{Admission, Gate};
 use crate::sync::Node;
 use crate::sync::commits::runs::Fetched;
 use crate::sync::commits::wanted::{ALONE_AT_ONCE, Pull};
 use crate::sync::link::peer::{Peer, PeerState};
 use crate::sync::node::{FIRST_RETRY, LAST_RETRY};
+use crate::tables::COMMITS;
 use crate::{Error, Result};
 
 const LOOK_FOR_ACCEPTED_EVERY: std::time::Duration = std::time::Duration::from_secs(3);

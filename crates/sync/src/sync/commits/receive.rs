@@ -1,17 +1,16 @@
 //! Asking a peer for one commit that cannot go in a [run](super::runs), and checking, decoding and storing what comes.
 
+use larch_core::replica::{current, retained};
+use larch_history::{Change, CommitId, HeldCommit, Ledger, Mainline, MainlineId, Saves, Version};
 use larch_store::Session;
 use larch_transfer::Parcel;
 use larch_tree::{Hash, Tree};
 use tokio::sync::oneshot;
 
-use crate::exchange::packing::Base;
 use crate::exchange::packing::replaced::guess_replaced;
-use crate::exchange::packing::{HeadStart, Rebuilt, unpack_from, unpack_rest};
+use crate::exchange::packing::{Base, HeadStart, Rebuilt, unpack_from, unpack_rest};
 use crate::exchange::safekeeping::Around;
 use crate::exchange::sections::Reader;
-use crate::history::{Change, CommitId, HeldCommit, Ledger, Mainline, MainlineId, Saves, Version};
-use crate::replica::{current, retained};
 use crate::sync::Node;
 use crate::sync::link::message::{Cargo, Package, Request, ask};
 use crate::sync::link::peer::Peer;

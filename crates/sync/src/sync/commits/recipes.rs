@@ -7,13 +7,13 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use larch_core::replica::coverage::make_up_for_footings;
 use larch_tree::Hash;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use crate::Result;
 use crate::exchange::ledgers::Recipe;
-use crate::replica::coverage::make_up_for_footings;
 use crate::sync::Node;
 
 /// A depot that is in step makes the ledger within this time anyway, as it repeats the merge.

@@ -1,6 +1,7 @@
 //! Hearing which of a van's work is held, and where operators have started totals afresh.
 
-use crate::replica::review::{FreshStarts, HeardHolds};
+use larch_core::replica::review::{FreshStarts, HeardHolds};
+
 use crate::sync::Node;
 use crate::sync::link::peer::Peer;
 use crate::sync::role::Tie;

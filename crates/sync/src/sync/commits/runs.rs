@@ -3,6 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::{Either, Itertools};
+use larch_core::replica::commits::{Admission, Gate};
+use larch_core::replica::{current, retained};
+use larch_history::{CommitId, HeldCommit, Ledger, Mainline, MainlineId};
 use larch_store::Session;
 use larch_tree::Hash;
 use larch_trust::Certificate;
@@ -10,9 +13,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::exchange::runs::{self, Common, Effort, Gathering, Run, Small, Unpacked};
 use crate::exchange::safekeeping::Around;
-use crate::history::{CommitId, HeldCommit, Ledger, Mainline, MainlineId};
-use crate::replica::commits::{Admission, Gate};
-use crate::replica::{current, retained};
 use crate::sync::Node;
 use crate::sync::commits::intake::Arrival;
 use crate::sync::link::message::{Request, ask};

@@ -8,15 +8,15 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
+use larch_core::replica::current;
+use larch_core::replica::custody::is_too_large;
+use larch_history::CommitId;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::exchange::references::references;
 use crate::exchange::runs;
 use crate::exchange::safekeeping::{Around, merged_commit, to_ask_for};
-use crate::history::CommitId;
-use crate::replica::current;
-use crate::replica::custody::is_too_large;
 use crate::sync::Node;
 use crate::sync::commits::receive::Form;
 use crate::sync::commits::runs::Bases;

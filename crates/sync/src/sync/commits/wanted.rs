@@ -4,9 +4,9 @@ use std::collections::{BTreeSet, VecDeque};
 use std::ops::Deref;
 
 use itertools::Itertools;
+use larch_history::CommitId;
 
 use crate::exchange::runs;
-use crate::history::CommitId;
 
 #[derive(Default)]
 pub struct Wanted {

@@ -6,11 +6,11 @@ use std::time::Duration;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
+use larch_core::replica::current;
+use larch_history::{Arrears, CommitId};
+use larch_records::limits::limits;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::history::{Arrears, CommitId};
-use crate::limits::limits;
-use crate::replica::current;
 use crate::sync::Event;
 use crate::sync::depot::Depot;
 use crate::sync::link::peer::Peer;

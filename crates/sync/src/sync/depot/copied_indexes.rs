@@ -3,18 +3,18 @@
 use std::collections::BTreeSet;
 
 use itertools::Itertools;
+use larch_core::replica::current;
+use larch_history::index::Tiers;
+use larch_history::{CommitId, Ledger, LedgerName};
+use larch_records::limits::limits;
 use larch_store::{Batch, Session};
 use larch_tree::{KeyRange, Tree};
 
 use crate::exchange::indexes::Indexes;
-use crate::history::index::Tiers;
-use crate::history::{CommitId, Ledger, LedgerName, Stored};
-use crate::limits::limits;
-use crate::replica::current;
 use crate::sync::depot::Depot;
 use crate::sync::link::message::{Request, ask};
 use crate::sync::link::peer::Peer;
-use crate::tables::COMMITS;
+use crate::tables::{COMMITS, Stored};
 use crate::{Error, Result};
 
 /// The source may merge a tier away while it is being copied.

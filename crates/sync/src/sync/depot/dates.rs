@@ -3,11 +3,12 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use crate::history::Ledger;
-use crate::replica::current;
-use crate::replica::heirs::HeirLapse;
-use crate::replica::inherited_dates::{Arrivals, Inheritance};
-use crate::replica::lapses::LostBy;
+use larch_core::replica::current;
+use larch_core::replica::heirs::HeirLapse;
+use larch_core::replica::inherited_dates::{Arrivals, Inheritance};
+use larch_core::replica::lapses::LostBy;
+use larch_history::Ledger;
+
 use crate::sync::depot::Depot;
 use crate::sync::link::message::{Request, ask};
 use crate::sync::link::peer::Peer;

@@ -6,6 +6,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use larch_core::replica::steps::stored::StoredSteps;
+use larch_core::replica::{current, retained};
+use larch_history::{CommitId, Ledger, MainlineId};
 use larch_store::Session;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -16,13 +19,10 @@ use crate::exchange::no_delta::NoDelta;
 use crate::exchange::route::{Holdings, Route};
 use crate::exchange::step::Step;
 use crate::exchange::step::blend::Second;
-use crate::history::{CommitId, Ledger, MainlineId, tables};
-use crate::replica::steps::stored::StoredSteps;
-use crate::replica::{current, retained};
 use crate::sync::depot::Depot;
 use crate::sync::link::directions::Directions;
 use crate::sync::link::peer::Peer;
-use crate::{Error, Result, Role};
+use crate::{Error, Result, Role, tables};
 
 /// Direct steps that a depot builds at once.
 const AT_ONCE: usize = 8;

@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 
 use futures::TryFutureExt;
+use larch_core::replica::members::doubted::DoubtsPage;
 
 use crate::exchange::joining::{forget_mainline, lacking_changes};
-use crate::replica::members::doubted::DoubtsPage;
 use crate::sync::depot::Depot;
 use crate::sync::link::message::{Request, ask};
 use crate::sync::link::peer::Peer;

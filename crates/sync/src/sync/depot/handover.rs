@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 
 use itertools::Itertools;
+use larch_history::CommitId;
 
 use crate::Result;
 use crate::exchange::receipt::{Naming, Question};
-use crate::history::CommitId;
 use crate::sync::depot::Depot;
 use crate::sync::link::message::{Request, ask};
 use crate::sync::link::peer::Peer;

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
+use larch_core::replica::indexing::index_some;
 use tokio::time::sleep;
 
 use super::Depot;
 use crate::Result;
-use crate::replica::indexing::index_some;
 
 const LOOK_EVERY: Duration = Duration::from_secs(5);
 

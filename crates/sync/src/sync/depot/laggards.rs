@@ -5,11 +5,11 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use larch_core::replica::{Lock, inbox};
+use larch_history::HeldCommit;
 use tokio::time::{Instant, sleep};
 
 use crate::Result;
-use crate::history::HeldCommit;
-use crate::replica::{Lock, inbox};
 use crate::sync::depot::Depot;
 use crate::sync::link::peer::Peer;
 use crate::sync::link::pulse::{BEAT, Pulse, WATCH_CLOSELY_FOR};

@@ -6,14 +6,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use itertools::Itertools;
+use larch_core::replica::commits::Gate;
+use larch_core::replica::succession::Stride;
+use larch_core::replica::unmergeable::Advance;
+use larch_core::replica::{current, first_step};
+use larch_history::{CommitId, HeldCommit, Inbox, Mainline, integrate};
 use larch_store::Session;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::history::{CommitId, HeldCommit, Inbox, Mainline, integrate};
-use crate::replica::commits::Gate;
-use crate::replica::succession::Stride;
-use crate::replica::unmergeable::Advance;
-use crate::replica::{current, first_step};
 use crate::sync::commits::coders::Way;
 use crate::sync::depot::Depot;
 use crate::sync::depot::cadence::TICK_EVERY;

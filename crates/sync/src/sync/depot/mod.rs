@@ -28,14 +28,15 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use futures::{FutureExt, future::BoxFuture};
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use larch_history::CommitId;
 use parking_lot::Mutex;
 
 use self::cadence::Cadence;
 use self::directions::Attempts;
 use self::pacing::Pacing;
 use crate::Result;
-use crate::history::CommitId;
 use crate::sync::link::message::Intent;
 use crate::sync::node::{MERGING, PUBLISHING, TAKING_HISTORY};
 use crate::sync::role::NodeWith;

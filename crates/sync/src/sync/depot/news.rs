@@ -4,11 +4,11 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use larch_core::replica::review::HeardHolds;
 use larch_transfer::parcels::PIECE;
 use larch_trust::Roster;
 
 use crate::Result;
-use crate::replica::review::HeardHolds;
 use crate::sync::depot::Depot;
 use crate::sync::link::addresses::Addresses;
 use crate::sync::link::announce::Telling;

@@ -7,12 +7,12 @@ use futures::channel::mpsc;
 use futures::future::try_join;
 use futures::{FutureExt, StreamExt, stream};
 use itertools::Itertools;
+use larch_core::replica::{Lock, commit_if_any, current};
+use larch_history::packs::{Checked, OldCommits};
+use larch_history::{CommitId, KeptLedger, Ledger, LedgerName};
+use larch_records::limits::limits;
 use larch_store::Batch;
 
-use crate::history::packs::{Checked, OldCommits};
-use crate::history::{CommitId, KeptLedger, Ledger, LedgerName};
-use crate::limits::limits;
-use crate::replica::{Lock, commit_if_any, current};
 use crate::sync::depot::Depot;
 use crate::sync::link::message::{Request, ask};
 use crate::sync::link::peer::Peer;

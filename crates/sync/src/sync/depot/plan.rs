@@ -3,17 +3,17 @@
 use std::collections::VecDeque;
 use std::convert::Infallible;
 
+use larch_core::replica::commits::Gate;
+use larch_core::replica::succession::{Stride, Succession};
+use larch_core::replica::{current, retained};
+use larch_history::{CommitId, Ledger, MainlineId};
 use larch_store::Session;
 
-use crate::history::{CommitId, Ledger, MainlineId, tables};
-use crate::replica::commits::Gate;
-use crate::replica::succession::{Stride, Succession};
-use crate::replica::{current, retained};
 use crate::sync::depot::Depot;
 use crate::sync::link::message::{Intent, PlanStep, Request, ask};
 use crate::sync::link::peer::{Peer, PeerState};
 use crate::sync::view::View;
-use crate::{Error, Result};
+use crate::{Error, Result, tables};
 
 const MOST_PLANNED_COMMITS: usize = 20_000;
 

@@ -1,11 +1,11 @@
 //! When a depot publishes its mainlines.
 
+use larch_history::MainlineId;
+use larch_records::limits::limits;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::Result;
 use crate::exchange::step::Claim;
-use crate::history::MainlineId;
-use crate::limits::limits;
 use crate::sync::depot::Depot;
 use crate::sync::depot::cadence::{More, Place};
 use crate::sync::depot::pacing::SMALLEST_STEP;

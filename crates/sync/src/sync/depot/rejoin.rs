@@ -5,10 +5,11 @@
 
 use std::collections::BTreeSet;
 
+use larch_core::replica::first_step;
+use larch_core::replica::succession::Stride;
+use larch_history::{CommitId, Inbox};
+
 use crate::Result;
-use crate::history::{CommitId, Inbox};
-use crate::replica::first_step;
-use crate::replica::succession::Stride;
 use crate::sync::depot::Depot;
 use crate::sync::view::View;
 

@@ -2,18 +2,17 @@
 
 use std::cmp::Reverse;
 
+use larch_core::replica::succession::{Stride, Succession};
+use larch_history::{CommitId, HeldCommit, Inbox, Mainline, MainlineId};
 use larch_store::Session;
 
-use crate::Role;
 use crate::exchange::ledgers::Recipe;
-use crate::history::{CommitId, HeldCommit, Inbox, Mainline, MainlineId};
-use crate::replica::succession::{Stride, Succession};
 use crate::sync::Node;
 use crate::sync::depot::Depot;
 use crate::sync::link::message::Intent;
 use crate::sync::link::peer::{Peer, Told};
 use crate::sync::view::View;
-use crate::{Error, Result};
+use crate::{Error, Result, Role};
 
 /// A depot that is further behind than this asks for a plan.
 const MOST_INTENTS: usize = 256;

@@ -4,17 +4,16 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use itertools::Itertools;
+use larch_core::replica::coverage::{awaits_only_footings, make_up_for_footings};
+use larch_core::replica::{Underway, current, inbox};
+use larch_history::CommitId;
+use larch_records::limits::limits;
 use tokio::time::sleep;
 
-use crate::Result;
-use crate::history::{CommitId, tables};
-use crate::limits::limits;
-use crate::replica::coverage::{awaits_only_footings, make_up_for_footings};
-use crate::replica::inbox;
-use crate::replica::{Underway, current};
 use crate::sync::commits::missing::Search;
 use crate::sync::depot::Depot;
 use crate::sync::link::peer::Peer;
+use crate::{Result, tables};
 
 /// Commits arrive out of order, so one is missing only if it is awaited at two looks in a row.
 const LOOK_EVERY: Duration = Duration::from_secs(5);

@@ -3,12 +3,12 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use larch_core::replica::commits::Gate;
+use larch_core::replica::succession::Stride;
+use larch_core::replica::{inbox, next_step};
+use larch_history::CommitId;
 use tokio::time::timeout;
 
-use crate::history::CommitId;
-use crate::replica::commits::Gate;
-use crate::replica::succession::Stride;
-use crate::replica::{inbox, next_step};
 use crate::sync::depot::Depot;
 use crate::sync::link::message::Settled;
 use crate::sync::link::peer::Peer;

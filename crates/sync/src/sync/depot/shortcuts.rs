@@ -6,12 +6,12 @@
 
 use std::ops::Range;
 
+use larch_core::replica::LARGEST_STEP;
+use larch_records::limits::limits;
 use tokio::time::sleep;
 
 use crate::Result;
 use crate::exchange::step::Step;
-use crate::limits::limits;
-use crate::replica::LARGEST_STEP;
 use crate::sync::depot::Depot;
 use crate::sync::depot::pacing::LOOK_AT_VANS_EVERY;
 
@@ -91,10 +91,11 @@ fn joinable(chain: &Chain, keys: u64) -> Option<Range<usize>> {
 
 #[cfg(test)]
 mod tests {
+    use larch_history::Mainline;
+
     use super::*;
     use crate::Replica;
     use crate::exchange::step::Claim;
-    use crate::history::Mainline;
 
     /// The edits in each step that is left for the last van, when 800 have come one by one.
     fn steps_of_a_day(keys: u64) -> Vec<u64> {

@@ -4,18 +4,18 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use itertools::Itertools;
+use larch_core::replica::Underway;
+use larch_core::replica::coverage::{DeviceStanding, share_originals};
+use larch_history::{CommitId, HeldCommit};
 use larch_net::Link;
+use larch_records::encoding::encode;
 use larch_trust::Certificate;
 
 use super::Device;
 use super::message::{Call, Delivery, Held, Lacking, Load};
-use crate::encoding::encode;
 use crate::exchange::packing::blocks_of;
 use crate::exchange::runs::{Common, MOST_COMMITS, Run, may_be_small};
 use crate::exchange::slices::Witness;
-use crate::history::{CommitId, HeldCommit};
-use crate::replica::Underway;
-use crate::replica::coverage::{DeviceStanding, share_originals};
 use crate::sync::link::peer::Peer;
 use crate::sync::role::Acting;
 use crate::tables::{COMMITS, INBOX};

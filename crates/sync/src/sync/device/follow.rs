@@ -2,16 +2,17 @@
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
+use larch_core::replica::coverage::DeviceStanding;
+use larch_core::replica::{Tickets, current};
+use larch_history::CommitId;
 use parking_lot::Mutex;
 
 use super::Device;
 use super::message::{Ask, Call, Held};
 use crate::exchange::slices::Push;
-use crate::history::CommitId;
-use crate::replica::coverage::DeviceStanding;
-use crate::replica::{Tickets, current};
 use crate::sync::link::message::{Notice, tell};
 use crate::sync::link::peer::Peer;
 use crate::sync::view::View;

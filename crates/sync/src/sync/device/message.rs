@@ -2,19 +2,19 @@
 
 use std::collections::BTreeSet;
 
+use larch_history::{Commit, CommitId};
+use larch_records::encoding::{decode, encode};
+use larch_records::tagged;
 use larch_tree::{Coverage, Hash};
 use larch_trust::{Refusal, Signature};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::Result;
-use crate::encoding::{decode, encode};
 use crate::exchange::runs::Run;
 pub use crate::exchange::slices::{Answer, Ask, Held, Load, Offer, Seen, SliceName};
-use crate::history::{Commit, CommitId};
 use crate::sync::link::message::COMMITS;
 use crate::sync::link::peer::Peer;
-use crate::tagged::tagged;
 
 tagged! {
     pub enum Call {

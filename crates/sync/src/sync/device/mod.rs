@@ -15,7 +15,8 @@ mod serving;
 mod widen;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use self::serving::Serving;
@@ -94,7 +95,7 @@ pub(in crate::sync) fn tell(node: &Node, telling: &mut Telling) {
     if telling.peer.is_device() {
         let (view, name) = (telling.view, telling.peer.name());
         let own = view.holds.values().chain(&view.heard_holds.0).filter(|hold| hold.author == name);
-        telling.holds(crate::replica::review::HeardHolds::for_van(name, own));
+        telling.holds(larch_core::replica::review::HeardHolds::for_van(name, own));
         let sought = telling.peer.state().sought_from_it.clone();
         telling.sought(&sought);
     }

@@ -3,13 +3,13 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
+use larch_core::replica::current;
+use larch_history::{MainlineId, Slice};
 use larch_store::Batch;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Device;
 use crate::exchange::receipt::{Finding, Question, Receipt};
-use crate::history::{MainlineId, Slice};
-use crate::replica::current;
 use crate::sync::link::message::{Request, ask};
 use crate::sync::link::peer::{Peer, UNREACHED};
 use crate::sync::view::View;

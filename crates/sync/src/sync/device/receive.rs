@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
+use larch_core::replica::coverage::DeviceStanding;
+use larch_history::Version;
 use larch_store::Session;
 
 use super::Device;
 use super::message::{Ask, Call, Load, Offer};
 use crate::exchange::slices::{Homecoming, Returned};
-use crate::history::Version;
-use crate::replica::coverage::DeviceStanding;
 use crate::sync::link::peer::Peer;
 use crate::{Error, Result};
 

@@ -3,13 +3,13 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use larch_core::replica::coverage::{DeviceStanding, Hitch};
+use larch_history::CommitId;
 use tokio::time::Instant;
 
 use super::Device;
 use super::deliver::Delivered;
 use super::message::{Answer, Ask, Call, Held};
-use crate::history::CommitId;
-use crate::replica::coverage::{DeviceStanding, Hitch};
 use crate::sync::link::message::{Notice, tell};
 use crate::sync::link::peer::Peer;
 use crate::sync::waiting::patience::{Awaited, Patience, Sign};

@@ -1,13 +1,13 @@
 //! Filling in a van that was cloned with `--first`, a part after each round, so that its work and its news come first.
 
+use larch_core::replica::coverage::Completion;
+use larch_history::Ledger;
 use larch_store::Session;
 use larch_tree::{Coverage, Hash, Tree};
 
 use super::Device;
 use super::message::Call;
 use crate::Result;
-use crate::history::Ledger;
-use crate::replica::coverage::Completion;
 use crate::sync::link::peer::Peer;
 
 impl Device {

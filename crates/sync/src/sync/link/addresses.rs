@@ -7,10 +7,10 @@ use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 
 use itertools::Itertools;
+use larch_core::replica::{KnownDepots, is_address};
 use larch_trust::PublicKey;
 
 use crate::Result;
-use crate::replica::{KnownDepots, is_address};
 use crate::sync::Node;
 use crate::sync::depot::Depot;
 use crate::sync::link::announce::Telling;
@@ -142,7 +142,7 @@ impl Node {
         if self.replica.is_depot() || given.iter().all(|address| view.depots.at(address).is_none()) {
             return given.to_vec();
         }
-        let place = |name: &str| crate::encoding::digest("order", &(self.replica.name(), name));
+        let place = |name: &str| larch_records::encoding::digest("order", &(self.replica.name(), name));
         let (first, rest) = given.split_at(1);
         let home = view.depots.at(&first[0]);
         // An address that is not known for a depot's may be a last resort, such as a van.

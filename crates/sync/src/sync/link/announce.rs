@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use itertools::{EitherOrBoth, Itertools};
+use larch_core::replica::review::HeardHolds;
+use larch_history::CommitId;
 use tokio::time::{Instant, timeout};
 
 use crate::Result;
 use crate::exchange::stream::Voucher;
-use crate::history::CommitId;
-use crate::replica::review::HeardHolds;
 use crate::sync::link::message::{News, Notice, tell};
 use crate::sync::link::peer::{Peer, Told};
 use crate::sync::role::Tie;

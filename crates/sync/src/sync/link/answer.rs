@@ -3,15 +3,15 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use larch_core::replica::coverage::Screen;
+use larch_core::replica::inherited_dates::{arrivals_from, places_after};
+use larch_core::replica::members::doubted::DoubtsPage;
+use larch_history::packs::OldCommits;
+use larch_records::encoding::encode;
 
-use crate::encoding::encode;
 use crate::exchange::calls::CallBatch;
 use crate::exchange::no_delta::NoDelta;
 use crate::exchange::route::{Holdings, MOST_HOLDINGS};
-use crate::history::packs::OldCommits;
-use crate::replica::coverage::Screen;
-use crate::replica::inherited_dates::{arrivals_from, places_after};
-use crate::replica::members::doubted::DoubtsPage;
 use crate::sync::Node;
 use crate::sync::commits::receive::Form;
 use crate::sync::depot::plan::plan_from;

@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use larch_core::replica::members::hold::held_off_by;
 use larch_net::{BACKGROUND, Caller, Incoming, Link};
+use larch_records::encoding::decode;
 use larch_transfer::{PIECES, TREES};
 use larch_trust::Fact;
 use tokio::time::Instant;
 
-use crate::encoding::decode;
-use crate::replica::members::hold::held_off_by;
 use crate::sync::commits::missing::MOST_SOUGHT;
 use crate::sync::link::message::{COMMITS, CONTROL, News, Notice, Request};
 use crate::sync::link::peer::{Peer, UNREACHED};

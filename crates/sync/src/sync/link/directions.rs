@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
+use larch_records::{encoding, tagged};
+
+use crate::Result;
 use crate::exchange::no_delta::NoDelta;
 use crate::exchange::route::{Holdings, Route};
 use crate::exchange::step::Step;
 use crate::sync::Node;
-use crate::sync::link::message::tagged::tagged;
-use crate::{Result, encoding};
 
 tagged! {
     pub struct Directions {

@@ -2,18 +2,17 @@
 
 use std::time::Duration;
 
-use crate::Verified;
-use crate::sync::waiting::answers::unless_unanswered;
-use crate::sync::waiting::vitals::reassure_peers;
+use larch_core::replica::rescue::unless_damaged;
 use larch_net::Link;
 use tokio::time::timeout;
 
-use crate::Result;
-use crate::replica::rescue::unless_damaged;
 use crate::sync::Node;
 use crate::sync::link::conversation::closed;
 use crate::sync::link::message::CONTROL;
 use crate::sync::link::peer::Peer;
+use crate::sync::waiting::answers::unless_unanswered;
+use crate::sync::waiting::vitals::reassure_peers;
+use crate::{Result, Verified};
 
 const FLUSH: Duration = Duration::from_millis(20);
 

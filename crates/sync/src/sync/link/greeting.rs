@@ -3,13 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use larch_core::replica::members::hold::held_off_by;
+use larch_core::replica::rescue::unless_damaged;
 use larch_net::{Caller, Incoming, Link};
+use larch_records::encoding::{decode, encode};
 use larch_trust::{Certificate, Comparison, Fact, PublicKey, Refusal};
 use tokio::time::timeout;
 
-use crate::encoding::{decode, encode};
-use crate::replica::members::hold::held_off_by;
-use crate::replica::rescue::unless_damaged;
 use crate::sync::link::conversation::next_known;
 use crate::sync::link::message::{AttachmentStock, Hello, Notice, PROTOCOL, Profile, Request, Welcome, tell};
 use crate::sync::link::peer::{Peer, Told};

@@ -1,9 +1,9 @@
 //! Asking a peer to keep its mainline while its trees are fetched.
 
+use larch_history::MainlineId;
 use larch_tree::Hash;
 
 use crate::exchange::step::Step;
-use crate::history::MainlineId;
 use crate::sync::Node;
 use crate::sync::link::message::{Request, ask};
 use crate::sync::link::peer::Peer;

@@ -16,15 +16,22 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
+use larch_core::replica::Recovery;
+use larch_core::replica::arrivals::Placed;
+use larch_core::replica::custody::Mirrored;
+use larch_core::replica::members::keepsake::Keepsake;
+use larch_core::replica::review::{FreshStarts, HeardHolds};
+use larch_core::replica::succession::Stride;
+use larch_history::{Commit, CommitId, MainlineId};
 use larch_net::Caller;
+use larch_records::encoding::{decode, encode};
+use larch_records::tagged;
 use larch_transfer::Parcel;
 use larch_tree::Hash;
 use larch_trust::{Certificate, Fact, Outline, Rank, Refusal, Ruling, Signature};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use self::tagged::tagged;
-use crate::encoding::{decode, encode};
 use crate::exchange::packing::Base;
 use crate::exchange::receipt::Question;
 use crate::exchange::room::Room;
@@ -32,18 +39,10 @@ use crate::exchange::route::OwnWork;
 use crate::exchange::safekeeping::Around;
 use crate::exchange::slices::{Push, SliceName};
 use crate::exchange::stream::Voucher;
-use crate::history::{Commit, CommitId, MainlineId};
-use crate::replica::Recovery;
-use crate::replica::arrivals::Placed;
-use crate::replica::custody::Mirrored;
-use crate::replica::members::keepsake::Keepsake;
-use crate::replica::review::{FreshStarts, HeardHolds};
-use crate::replica::succession::Stride;
 use crate::sync::link::addresses::Addresses;
 use crate::sync::link::roster_news::RulingKeys;
 use crate::sync::step::Step;
 use crate::sync::waiting::fitness::Fitness;
-pub(crate) use crate::tagged;
 use crate::{Error, Result};
 
 pub const PROTOCOL: u32 = 3;
@@ -173,11 +172,11 @@ tagged! {
         /// From one depot to another.
         122 => fresh_starts: FreshStarts,
         /// Between vans: those of `sought` that the receiver should pass on later, and how remote the word of each is.
-        191 => sought_hops: Option<crate::replica::custody::Hops>,
+        191 => sought_hops: Option<larch_core::replica::custody::Hops>,
         /// To a depot, in the first news: for how many seconds the sender has had the mainline of its head.
         261 => head_age: Option<u64>,
         /// From one depot to another.
-        262 => heir_lapses: BTreeSet<crate::replica::heirs::HeirLapse>,
+        262 => heir_lapses: BTreeSet<larch_core::replica::heirs::HeirLapse>,
         /// The places in `offers` of those that are too large for a run.
         300 => large_offers: Vec<usize>,
         /// Whether the sender is fit to serve.
@@ -237,23 +236,23 @@ tagged! {
         20 => Holds { 1 => among: Vec<MainlineId> },
         /// Answer: `Option<Receipt>`. A van passes it on towards a depot, over at most `hops` more links.
         21 => Receipt { 1 => question: Question, 2 => hops: u8 },
-        /// Answer: [`Finding`](crate::replica::coverage::Finding). From a depot that seeks a device's mainline.
+        /// Answer: [`Finding`](larch_core::replica::coverage::Finding). From a depot that seeks a device's mainline.
         166 => Ledger { 1 => root: Hash },
-        /// Answer: `Bytes`, a batch of [`OldCommits`](crate::history::packs::OldCommits). Only a depot may ask.
+        /// Answer: `Bytes`, a batch of [`OldCommits`](larch_history::packs::OldCommits). Only a depot may ask.
         180 => OldCommits { 1 => after: Option<CommitId>, 2 => through: CommitId },
         /// Answer: [`Indexes`](crate::exchange::indexes::Indexes). Only a depot may ask.
         360 => Indexes,
         /// Answer: `Option<Vec<CommitId>>`, those of the question that the answerer does not hold, or `None` if it never
         /// had the mainline. Only a depot may ask.
         190 => Lacking { 1 => question: Question },
-        /// Answer: [`ArrivalsPage`](crate::replica::inherited_dates::ArrivalsPage). Only a depot may ask.
+        /// Answer: [`ArrivalsPage`](larch_core::replica::inherited_dates::ArrivalsPage). Only a depot may ask.
         211 => Arrivals { 1 => first: u64 },
         /// Answer: `Vec<Placed>`, the next commits that those brought. Only a depot may ask.
         212 => Places { 1 => after: Option<Placed> },
-        /// Answer: [`DoubtsPage`](crate::replica::members::doubted::DoubtsPage). Only a depot may ask.
+        /// Answer: [`DoubtsPage`](larch_core::replica::members::doubted::DoubtsPage). Only a depot may ask.
         213 => Doubts { 1 => after: String },
-        /// Answer: [`Lists`](crate::history::deletions::Lists), of the keys that some commits deleted.
-        181 => Deleted { 1 => wanted: crate::history::deletions::ListsWanted },
+        /// Answer: [`Lists`](larch_history::deletions::Lists), of the keys that some commits deleted.
+        181 => Deleted { 1 => wanted: larch_history::deletions::ListsWanted },
         /// Answer: [`CallBatch`](crate::exchange::calls::CallBatch). Only a depot may ask.
         260 => Calls { 1 => known: crate::exchange::calls::KnownReports },
         /// Answer: [`Consignment`](crate::sync::commits::runs::Consignment), the small ones of those commits.

@@ -3,6 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
+use larch_core::replica::custody::{Hops, Mirrored};
+use larch_history::{CommitId, Mainline, MainlineId};
 use larch_net::{Caller, Traffic};
 use larch_trust::{Certificate, Refusal, Role};
 use parking_lot::{Mutex, MutexGuard};
@@ -10,8 +12,6 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use crate::exchange::stream::Voucher;
-use crate::history::{CommitId, Mainline, MainlineId};
-use crate::replica::custody::{Hops, Mirrored};
 use crate::sync::commits::bases::HeldByPeer;
 use crate::sync::commits::ledgers::LastLedger;
 use crate::sync::commits::wanted::Wanted;
@@ -113,7 +113,7 @@ pub struct PeerState {
 /// What this side has said on the link.
 #[derive(Default)]
 pub struct Told {
-    pub heir_lapses: BTreeSet<crate::replica::heirs::HeirLapse>,
+    pub heir_lapses: BTreeSet<larch_core::replica::heirs::HeirLapse>,
     pub news_sent: u64,
     pub is_device: bool,
     /// The one that this side greeted with. It may have been renewed since.
@@ -131,9 +131,9 @@ pub struct Told {
     pub last_voucher: Option<Voucher>,
     pub distance: Option<u8>,
     pub mirrored: Option<(Mirrored, Instant)>,
-    pub fresh_starts: crate::replica::review::FreshStarts,
-    pub holds: crate::replica::review::HeardHolds,
-    pub keepsake: Option<crate::replica::members::keepsake::Keepsake>,
+    pub fresh_starts: larch_core::replica::review::FreshStarts,
+    pub holds: larch_core::replica::review::HeardHolds,
+    pub keepsake: Option<larch_core::replica::members::keepsake::Keepsake>,
     pub sought: BTreeSet<CommitId>,
     pub sought_hops: Hops,
     /// Those that the peer seeks and has been offered.

@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 
 use itertools::Itertools;
 use larch_net::Link;
+use larch_records::encoding::{decode, encode};
 use larch_trust::{Certificate, Comparison, Fact, FactId, Outline, PublicKey, Rank, Roster, Ruling};
 use serde::{Deserialize, Serialize};
 
-use crate::encoding::{decode, encode};
 use crate::sync::Node;
 use crate::sync::link::conversation::next_known;
 use crate::sync::link::message::{Notice, tell};

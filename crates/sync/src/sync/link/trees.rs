@@ -1,5 +1,6 @@
 //! Fetching whole trees from a peer.
 
+use larch_history::Version;
 use larch_net::Caller;
 use larch_store::Session;
 use larch_transfer::fetch_tree;
@@ -7,7 +8,6 @@ use larch_tree::{Hash, Tree};
 use tokio::task::JoinHandle;
 
 use crate::Result;
-use crate::history::Version;
 use crate::sync::link::peer::Peer;
 use crate::sync::{Event, Node};
 

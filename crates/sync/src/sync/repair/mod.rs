@@ -5,13 +5,13 @@ mod own_disk;
 use std::collections::HashSet;
 use std::time::Duration;
 
+use larch_core::replica::current;
+use larch_core::replica::rescue::unless_damaged;
+use larch_history::{CommitId, KeptLedger, Ledger};
 use larch_store::{Batch, Damage};
 use larch_tree::Hash;
 use tokio::time::{Instant, timeout};
 
-use crate::history::{CommitId, KeptLedger, Ledger};
-use crate::replica::current;
-use crate::replica::rescue::unless_damaged;
 use crate::sync::Node;
 use crate::sync::commits::receive::Form;
 use crate::sync::link::message::{Package, Request, ask};

@@ -4,10 +4,10 @@ use std::convert::Infallible;
 use std::io::{self, ErrorKind};
 use std::time::Duration;
 
+use larch_core::replica::rescue::Losses;
 use larch_net::Link;
 use larch_trust::Refusal;
 
-use crate::replica::rescue::Losses;
 use crate::sync::link::message::{Request, Settled, ask};
 use crate::sync::link::peer::{Failure, Peer};
 use crate::sync::role::Acting;
@@ -17,19 +17,6 @@ use crate::tables::REPLACED;
 use crate::{Error, Replica, Result};
 
 const CHECK_FILES_EVERY: Duration = Duration::from_secs(1);
-
-impl Error {
-    /// Whether an operation of the disk failed, which the same work may get past next time.
-    pub(crate) fn is_failing_disk(&self) -> bool {
-        self.kind() == crate::ErrorKind::Disk && !self.is_full_disk()
-    }
-
-    pub(crate) fn is_own_fault(&self) -> bool {
-        // Edits do not depend on that volume, so nobody who waits for them is failed.
-        let is_store = !matches!(self, Error::VolumeAway { .. });
-        self.is_on_this_disk() || self.kind() == crate::ErrorKind::Disk && is_store
-    }
-}
 
 impl Replica {
     pub(in crate::sync) fn sync_despite_disk(&self, address: &str, observer: &Observer) -> Result<Synced> {
@@ -149,7 +136,8 @@ impl Node {
         peer: &Peer,
         request: &[u8],
     ) -> Result<bytes::Bytes, String> {
-        let request = crate::encoding::decode::<Request>(request).map_err(|error| error.to_string())?;
+        let request =
+            larch_records::encoding::decode::<Request>(request).map_err(|error| error.to_string())?;
         let is_for_commit = matches!(request, Request::Commit { .. } | Request::DecodedCommit { .. });
         let answer = self.answer(peer, request).await;
         answer.map_err(|error| {

@@ -151,8 +151,8 @@ impl Node {
         })
     }
 
-    #[cfg(feature = "http")]
-    pub(crate) fn is_stalled(&self) -> bool {
+    #[doc(hidden)]
+    pub fn is_stalled(&self) -> bool {
         self.vitals.is_disk_down()
     }
 }

@@ -4,22 +4,22 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
+use larch_core::replica::current;
+use larch_core::replica::steps::distances::Distances;
+use larch_core::replica::totals::first_copy;
+use larch_history::{Ledger, held};
 use larch_net::Traffic;
 use larch_store::Session;
 use larch_trust::Role;
 
 use crate::exchange::calls::{Contact, OutOfTouch, Reach, calls_elsewhere, out_of_touch};
 use crate::exchange::sightings::Sighting;
-use crate::history::{Ledger, held, tables};
-use crate::replica::current;
-use crate::replica::steps::distances::Distances;
-use crate::replica::totals::first_copy;
 use crate::sync::Node;
 use crate::sync::report::recent_work::Work;
 use crate::sync::report::roll::Named;
 use crate::sync::report::tonight::tonight_began;
 use crate::tables::BUNDLE_TIMES;
-use crate::{FieldCounts, Result};
+use crate::{FieldCounts, Result, tables};
 
 /// The fleet as one replica sees it. "Recent" is since [`night_began`](Overview::night_began).
 #[derive(Clone, Debug)]

@@ -2,15 +2,15 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use larch_core::replica::arrivals::Order;
+use larch_core::replica::recounts::Adjustment;
+use larch_core::replica::rescue::unless_damaged;
+use larch_core::replica::totals::{Amount, Newest, Stretch, taken_between};
+use larch_history::{CommitId, Ledger, Summary};
 use larch_store::Session;
 use larch_tree::Hash;
 
 use super::tonight::HOUR;
-use crate::history::{CommitId, Ledger, Summary};
-use crate::replica::arrivals::Order;
-use crate::replica::recounts::Adjustment;
-use crate::replica::rescue::unless_damaged;
-use crate::replica::totals::{Amount, Newest, Stretch, taken_between};
 use crate::tables::{COMMITS, LEDGERS, RECOUNTS};
 use crate::{FieldCounts, Result};
 

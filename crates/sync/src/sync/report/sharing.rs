@@ -5,10 +5,11 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use larch_core::replica::current;
+
 use crate::Result;
 use crate::exchange::calls::{self, Call, CallBatch, Contact, KnownReports, MOST_UNDELIVERED, known_reports};
 use crate::exchange::sightings::{LarchVersion, Offered, Sighting};
-use crate::replica::current;
 use crate::sync::Node;
 use crate::sync::link::message::{Request, ask};
 use crate::sync::link::peer::Peer;

@@ -5,6 +5,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use larch_history::CommitId;
 use larch_net::Traffic;
 use tokio::sync::Notify;
 use tokio::time::sleep;
@@ -12,7 +13,6 @@ use tokio::time::sleep;
 use crate::exchange::sightings::{
     LarchVersion, Offered, Sighting, read_sightings, sightings_edition, store_sightings,
 };
-use crate::history::CommitId;
 use crate::sync::Node;
 use crate::sync::depot::Depot;
 use crate::sync::link::peer::Peer;

@@ -1,13 +1,14 @@
 //! Keeping a second copy that comes over a link within the room that a van has for copies.
 
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
+use larch_core::replica::room::Reservation;
+use larch_history::CommitId;
 use tokio::sync::{Mutex, MutexGuard};
 use tokio::time::sleep;
 
-use crate::history::CommitId;
-use crate::replica::room::Reservation;
 use crate::sync::Node;
 use crate::sync::link::message::Cargo;
 use crate::sync::link::peer::Peer;

@@ -1,10 +1,14 @@
 //! Keeping a van's downloads within its disk, and learning from those that fail.
 
 use std::convert::Infallible;
-use std::io::{self, ErrorKind::StorageFull};
+use std::io::ErrorKind::StorageFull;
+use std::io::{self};
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use larch_core::replica::Lock;
+use larch_core::replica::room::Need;
+use larch_history::MainlineId;
 use larch_store::Batch;
 use tokio::time::{sleep, timeout};
 
@@ -12,9 +16,6 @@ use crate::exchange::parcels::{give_up_downloads, give_way_if_full, is_too_full_
 use crate::exchange::room::Room;
 use crate::exchange::setbacks::{Setbacks, Shortage};
 use crate::exchange::step::Claim;
-use crate::history::MainlineId;
-use crate::replica::Lock;
-use crate::replica::room::Need;
 use crate::sync::Node;
 use crate::sync::van::follow::Follower;
 use crate::tables::SETBACKS;

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
+use larch_core::replica::room::{DiskBudget, Share};
+use larch_history::Commit;
 use tokio::time::sleep;
 
 use crate::Result;
-use crate::history::Commit;
-use crate::replica::room::{DiskBudget, Share};
 use crate::sync::Node;
 use crate::sync::link::peer::Peer;
 

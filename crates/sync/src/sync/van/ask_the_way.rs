@@ -1,11 +1,11 @@
 //! How a van finds out which steps take it to a peer's head.
 
 use itertools::Itertools;
+use larch_history::MainlineId;
 
 use crate::exchange::no_delta::NoDelta;
 use crate::exchange::route::{STEPS_IN_A_PAGE, edits_beyond, likeliest_starts, newest_first};
 use crate::exchange::step::Step;
-use crate::history::MainlineId;
 use crate::sync::link::directions::Directions;
 use crate::sync::link::message::{Request, ask};
 use crate::sync::link::peer::Peer;

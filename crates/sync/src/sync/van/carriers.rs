@@ -5,10 +5,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use larch_history::CommitId;
+use larch_records::encoding::digest;
 use tokio::time::Instant;
 
-use crate::encoding::digest;
-use crate::history::CommitId;
 use crate::sync::link::announce::DEPOT_GRACE;
 use crate::sync::link::peer::UNREACHED;
 use crate::sync::waiting::patience::{Awaited, Patience, Sign};

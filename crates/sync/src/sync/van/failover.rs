@@ -4,10 +4,10 @@
 
 use std::convert::Infallible;
 
+use larch_history::{CommitId, MainlineId};
 use tokio::time::Instant;
 
 use crate::Error;
-use crate::history::{CommitId, MainlineId};
 use crate::sync::link::peer::Peer;
 use crate::sync::link::pulse::Pulse;
 use crate::sync::van::Van;

@@ -6,9 +6,12 @@
 use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::time::Duration;
 
+use larch_core::replica::current;
+use larch_history::{Ledger, Mainline};
 use larch_transfer::{Fetch, Parcel};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
@@ -19,8 +22,6 @@ use crate::exchange::room::Room;
 use crate::exchange::setbacks::{Setbacks, Shortage};
 use crate::exchange::step::{Claim, Step};
 use crate::exchange::stream::Voucher;
-use crate::history::{Ledger, Mainline};
-use crate::replica::current;
 use crate::sync::link::announce::DEPOT_GRACE;
 use crate::sync::link::peer::{Peer, PeerState};
 use crate::sync::link::pulse::BEAT;
@@ -404,7 +405,7 @@ impl Follower {
             let name = peer.name().to_owned();
             self.work(move |node| TreeComparisons::note(&node.replica, &name, reason)).await?;
         }
-        let nearest = crate::replica::likeness::read(&sessions[0])?.unwrap_or(ours.version);
+        let nearest = larch_core::replica::likeness::read(&sessions[0])?.unwrap_or(ours.version);
         let theirs =
             Mainline { ledger, version: self.fetch_version(peer, version, nearest, &mut sessions).await? };
         self.write(move |node| {

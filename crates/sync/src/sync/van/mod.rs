@@ -20,12 +20,13 @@ mod uploads;
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use futures::{FutureExt, future::BoxFuture};
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use larch_core::replica::Underway;
 use parking_lot::Mutex;
 
 use self::carriers::Carriers;
 use self::follow::{Follower, Following};
-use crate::replica::Underway;
 use crate::sync::link::peer::Peer;
 use crate::sync::role::NodeWith;
 use crate::sync::waiting::vitals::{Probing, watch_disk};

@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
+use larch_core::replica::{Ahead, Holder, Underway};
+use larch_history::CommitId;
 use tokio::time::Instant;
 
 use crate::Role;
-use crate::history::CommitId;
-use crate::replica::{Ahead, Holder, Underway};
 use crate::sync::link::announce::Telling;
 use crate::sync::link::peer::{Peer, PeerState, UNREACHED};
 use crate::sync::van::Van;

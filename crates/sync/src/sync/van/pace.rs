@@ -5,11 +5,11 @@
 
 use std::time::Duration;
 
+use larch_records::limits::limits;
 use tokio::time::{Instant, timeout};
 
 use crate::Goal;
 use crate::exchange::step::Step;
-use crate::limits::limits;
 use crate::sync::budget::Budget;
 use crate::sync::link::announce::DEPOT_GRACE;
 use crate::sync::link::peer::Peer;
@@ -138,10 +138,11 @@ impl Follower {
 
 #[cfg(test)]
 mod tests {
+    use larch_history::Mainline;
+
     use super::*;
     use crate::Replica;
     use crate::exchange::step::Claim;
-    use crate::history::Mainline;
 
     /// A van that holds two billion keys.
     struct Linked {

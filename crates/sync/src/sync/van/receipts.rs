@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use itertools::Itertools;
+use larch_history::MainlineId;
 use tokio::time::{sleep, timeout};
 
 use crate::exchange::receipt::{Finding, Naming, Question, Receipt};
-use crate::history::MainlineId;
 use crate::sync::link::message::{Request, ask};
 use crate::sync::link::peer::{Peer, UNREACHED};
 use crate::sync::van::Van;
@@ -138,7 +138,7 @@ impl Van {
         &self,
         peer: &Peer,
         question: &Question,
-    ) -> Result<Option<(Finding, crate::replica::Holder)>> {
+    ) -> Result<Option<(Finding, larch_core::replica::Holder)>> {
         let request = Request::Receipt { question: question.clone(), hops: UNREACHED };
         let receipt = ask::<Option<Receipt>>(&peer.caller, &request).await?;
         Ok(receipt.map(|it| it.check(question, &self.view().roster)).transpose()?)

@@ -4,17 +4,17 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use itertools::Itertools;
+use larch_core::replica::current;
+use larch_history::{CommitId, Ledger};
+use larch_records::limits::limits;
 use larch_store::Session;
 use tokio::time::{sleep, timeout};
 
-use crate::Result;
-use crate::history::{CommitId, Ledger, tables};
-use crate::limits::limits;
-use crate::replica::current;
 use crate::sync::commits::missing::Search;
 use crate::sync::link::peer::Peer;
 use crate::sync::van::Van;
 use crate::sync::view::View;
+use crate::{Result, tables};
 
 /// A depot that replays another is often a moment behind its own vans.
 const LAG_GRACE: Duration = Duration::from_secs(3);

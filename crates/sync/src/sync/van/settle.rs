@@ -1,6 +1,7 @@
 //! A van's side of a one-off `sync`, as the caller and as the server.
 
-use crate::replica::OwnWork;
+use larch_core::replica::OwnWork;
+
 use crate::sync::link::message::Settled;
 use crate::sync::link::peer::Peer;
 use crate::sync::van::Van;
@@ -17,7 +18,7 @@ impl Van {
             // A depot that cannot take this van's work still has a mainline for it.
             if matches!(error, Error::Net(larch_net::Error::Refused(_))) && is_cloned && is_at_depot {
                 peer.state().has_refused_this_sync = self.is_brief;
-                self.work(|node| crate::replica::undo::Tip::note_refused(&node.replica)).await;
+                self.work(|node| larch_core::replica::undo::Tip::note_refused(&node.replica)).await;
                 self.follower().caught_up_with(peer).await?;
                 self.update_branch(true).await?;
             }

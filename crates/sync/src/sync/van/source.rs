@@ -2,11 +2,11 @@
 
 use std::collections::BTreeSet;
 
+use larch_history::{CommitId, MainlineId};
 use tokio::time::Instant;
 
 use crate::exchange::step::Step;
 use crate::exchange::stream::Voucher;
-use crate::history::{CommitId, MainlineId};
 use crate::sync::waiting::owed::Owed;
 
 /// The peer as a source of mainline.

@@ -142,7 +142,7 @@ impl Follower {
             Some(taking) => (taking.stream, taking.parts(), taking.count_whole()?, taking.used_up),
             None => return Ok(false),
         };
-        if whole > used_up && self.write(move |node| Streamed::advance(node, stream, parts, whole)).await? {
+        if whole > used_up && self.write(move |node| node.advance_stream(stream, parts, whole)).await? {
             return Ok(true);
         }
         if let Some(taking) = self.state.taking.lock().as_mut().filter(|it| it.stream == stream) {

@@ -3,11 +3,12 @@
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 
+use larch_core::replica::held;
+use larch_history::CommitId;
+
 use crate::Result;
 use crate::exchange::packing::restored_from;
 use crate::exchange::runs::Small;
-use crate::history::CommitId;
-use crate::replica::held;
 use crate::sync::commits::packing::is_first_load;
 use crate::sync::link::message::Cargo;
 use crate::sync::link::peer::Peer;

@@ -11,12 +11,12 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use itertools::Itertools;
+use larch_core::replica::KnownDepots;
+use larch_records::encoding::digest;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Role;
-use crate::encoding::digest;
-use crate::replica::KnownDepots;
 use crate::sync::Node;
 use crate::sync::link::message::{Request, ask};
 use crate::sync::link::peer::Peer;

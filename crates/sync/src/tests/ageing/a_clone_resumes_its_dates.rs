@@ -1,7 +1,8 @@
 //! A depot's clone gets every date of its source, over links that are each too short for them all.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use jiff::Timestamp;
 use larch_store::MemoryDisk;

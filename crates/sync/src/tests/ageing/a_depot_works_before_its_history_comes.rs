@@ -1,17 +1,18 @@
 //! A depot in arrears gives the answers of one that has all of history, or refuses. It never gives another.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use itertools::Itertools;
+use larch_core::replica::{current, on_two_depots};
+use larch_history::index::{self, Urgency};
 use larch_store::{Batch, MemoryDisk};
 
 use super::old_commits_are_packed::{
     PACKS, aged, assert_the_index_has_every_writer, clone_onto, history, pack_all, repair, ruin_tree, serving,
 };
 use super::{Ager, DISPUTED, FLAG, MISTAKE, Shape};
-use crate::history::index::{self, Urgency};
-use crate::replica::{current, on_two_depots};
 use crate::sync::{Node, Synced};
 use crate::tables::{ARREARS, TIERS};
 use crate::tests::support::{home, in_memory, main_of, text};
@@ -180,7 +181,7 @@ fn a_damaged_list_of_arrears_is_made_again() {
     let (session, mut batch) = (depot.session().unwrap(), Batch::default());
     let ledger = current(&session).unwrap().mainline.ledger;
     let odd: Vec<_> = ledger.commits(&session, &[]).step_by(2).map_ok(|(id, _)| id).try_collect().unwrap();
-    crate::history::Arrears::list_all(&session, &mut batch, ledger).unwrap();
+    larch_history::Arrears::list_all(&session, &mut batch, ledger).unwrap();
     session.commit(batch).unwrap();
     assert_eq!(depot.still_in_arrears(odd).unwrap(), []);
     drop(session);

@@ -2,19 +2,21 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use itertools::Itertools;
+use larch_core::replica::arrivals::Order;
+use larch_core::replica::days;
+use larch_records::work;
 use larch_store::MemoryDisk;
 use larch_trust::SecretKey;
 
 use super::old_commits_are_packed::serving;
 use super::{Ager, Shape};
-use crate::replica::arrivals::Order;
-use crate::replica::days;
 use crate::sync::{CloneOptions, Node, clone_over};
 use crate::tests::support::main_of;
-use crate::{Environment, Limits, Replica, Role, work};
+use crate::{Environment, Limits, Replica, Role};
 
 const PER_DAY: u64 = 10;
 

@@ -2,20 +2,22 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use itertools::Itertools;
+use larch_core::replica::current;
+use larch_core::replica::indexing::index_some;
+use larch_history::index::CommitSet;
+use larch_history::{Sight, Writers, held};
+use larch_records::work;
 use larch_store::{Batch, MemoryDisk};
 
 use super::{Ager, DAILY_WORK, Shape};
-use crate::history::index::CommitSet;
-use crate::history::{Sight, Writers, held};
-use crate::replica::current;
-use crate::replica::indexing::index_some;
 use crate::sync::Node;
 use crate::tables::{LEDGERS, RUNS, TIER_MERGES, TIERS};
 use crate::tests::support::in_memory;
-use crate::{Environment, Limits, Replica, work};
+use crate::{Environment, Limits, Replica};
 
 const SMALL: Limits = Limits { commits_in_a_tier: 32, indexed_in_a_round: 100, ..Limits::REAL };
 

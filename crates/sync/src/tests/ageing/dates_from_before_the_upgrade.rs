@@ -1,7 +1,8 @@
 //! Larch 0.2 noted when each mainline came, but neither its ledger nor an index of those times.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use larch_store::{Batch, MemoryDisk};
 

@@ -3,7 +3,8 @@
 use std::fs;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use itertools::Itertools;
@@ -14,7 +15,7 @@ use crate::tests::support::{home, serve};
 use crate::{Environment, Limits, Replica, Role, Settings};
 
 /// As in `larch`. With the system's, a clone spends a third of its time allocating.
-#[cfg(all(feature = "cli", not(debug_assertions)))]
+#[cfg(not(debug_assertions))]
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
@@ -249,7 +250,7 @@ fn print_the_costs_of_a_hot_key() {
         depot.set_settings(&Settings { version_days: 0, ..depot.settings().unwrap() }).unwrap();
         let recent = live_size(&depot);
         Limits { unpacked_commits: 0, ..Limits::REAL }.simulate();
-        while crate::replica::indexing::index_some(&depot).unwrap() {}
+        while larch_core::replica::indexing::index_some(&depot).unwrap() {}
         [recent, live_size(&depot)].map(|bytes| bytes.saturating_sub(empty) / WRITES)
     };
     for vans in [20, 200, 2000] {

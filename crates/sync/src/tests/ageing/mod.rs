@@ -13,6 +13,10 @@ mod running_totals_equal_the_commits;
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
+use larch_core::replica::commits::Commits;
+use larch_core::replica::indexing::index_some;
+use larch_core::replica::{current, next_step, retained};
+use larch_history::{BranchHead, Change, Counts, HeldCommit, Mainline, Measured, Rules};
 use larch_store::{Batch, Session};
 use larch_tree::Tree;
 use larch_trust::{Fact, Identity, Role, SecretKey};
@@ -21,10 +25,6 @@ use rayon::prelude::*;
 
 use super::support::{home, main_of, text};
 use crate::exchange::Exchange;
-use crate::history::{BranchHead, Change, Counts, HeldCommit, Mainline, Measured, Rules};
-use crate::replica::commits::Commits;
-use crate::replica::indexing::index_some;
-use crate::replica::{current, next_step, retained};
 use crate::{CommitId, Edit, Replica, Settings, State, Summary, Update};
 
 /// A working van's commit rests on the mainline of so many steps before.
@@ -140,7 +140,7 @@ impl Ager {
 
     /// Goes on until mainline has so many `commits`. It calls `before_step` before each step.
     fn age(&self, depot: &Replica, commits: u64, before_step: impl FnMut()) {
-        let (exchange, limits) = (Exchange::open(depot).unwrap(), crate::limits::limits());
+        let (exchange, limits) = (Exchange::open(depot).unwrap(), larch_records::limits::limits());
         let duties: [&(dyn Fn() + Sync); 2] =
             [&|| exchange.publish_all().unwrap(), &|| while index_some(depot).unwrap() {}];
         let do_duties = || duties.iter().for_each(|duty| duty());

@@ -5,18 +5,18 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use itertools::Itertools;
+use larch_core::replica::current;
+use larch_core::replica::indexing::index_some;
+use larch_history::index::{CommitSet, Writers};
+use larch_history::{Ledger, Sight, held};
 use larch_net::Link;
+use larch_records::encoding::encode;
 use larch_store::{Batch, Disk, MemoryDisk, Options};
 use larch_tree::{KeyRange, Tree};
 use larch_trust::{PublicKey, SecretKey};
 use tokio::io::{AsyncReadExt, duplex, join, split};
 
 use super::{Ager, DAILY_WORK, Shape};
-use crate::encoding::encode;
-use crate::history::index::{CommitSet, Writers};
-use crate::history::{Ledger, Sight, held};
-use crate::replica::current;
-use crate::replica::indexing::index_some;
 use crate::sync::{CloneOptions, Node, clone_over};
 use crate::tables::{ARRIVAL_LEDGERS, LEDGERS, PACK_LOSSES, PACKED_LEDGERS, PACKS_ASIDE, UNPACKED};
 use crate::tests::support::{home, in_memory, main_of};
@@ -343,7 +343,7 @@ fn old_commits_that_settled_one_conflict_keep_one_copy_of_it() {
         let conflicts = held.change.before.conflicts.range(&session, KeyRange::ALL);
         held.change.before.conflicts =
             Tree::EMPTY.apply(&session, conflicts.map_ok(|(key, value)| Edit::put(key, value))).unwrap();
-        crate::replica::commits::Commits::mend(&mut batch, &held);
+        larch_core::replica::commits::Commits::mend(&mut batch, &held);
     }
     session.commit(batch).unwrap();
     drop(session);

@@ -1,9 +1,14 @@
 //! A depot's old steps share files, and take a van as far as they did.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use itertools::Itertools;
+use larch_core::replica::steps::distances::Distances;
+use larch_core::replica::steps::volumes::Volume;
+use larch_core::replica::{current, days};
+use larch_history::MainlineId;
 use larch_store::{Disk, MemoryDisk};
 use larch_trust::SecretKey;
 
@@ -13,10 +18,6 @@ use crate::bundle::Scope;
 use crate::exchange::Exchange;
 use crate::exchange::route::Holdings;
 use crate::exchange::step::Step;
-use crate::history::MainlineId;
-use crate::replica::steps::distances::Distances;
-use crate::replica::steps::volumes::Volume;
-use crate::replica::{current, days};
 use crate::sync::{CloneOptions, Node, clone_over};
 use crate::{Environment, Limits, Replica, Role};
 

@@ -1,15 +1,17 @@
 //! A report from running totals says what one from the commits would, and reads few of them.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use itertools::Itertools;
+use larch_records::work;
 use larch_store::{Batch, MemoryDisk};
 
 use super::{Ager, Shape};
 use crate::sync::Node;
 use crate::tables::TOTALS;
-use crate::{Environment, Limits, Replica, work};
+use crate::{Environment, Limits, Replica};
 
 const HOUR: u64 = 3600;
 const COMMITS_PER_STEP: u64 = 10;

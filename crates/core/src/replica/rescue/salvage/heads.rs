@@ -3,6 +3,8 @@
 use std::collections::BTreeSet;
 
 use itertools::Itertools;
+use larch_history::{BranchHead, Change, CommitId, Mark, Measured, State, Update, Version};
+use larch_records::streams::batches;
 use larch_store::{Batch, Session};
 use larch_tree::{Coverage, Edit, KeyRange, Tree};
 
@@ -11,11 +13,9 @@ use super::super::ranges::{readable_mainline, readable_version, unreadable};
 use super::super::set_aside::Origin;
 use super::super::stand_ins::union;
 use super::super::unless_damaged;
-use crate::history::{BranchHead, Change, CommitId, Mark, Measured, State, Update, Version};
 use crate::replica::commits::Commits;
 use crate::replica::copies::life;
 use crate::replica::{HeadEdit, Lock, current, held};
-use crate::streams::batches;
 use crate::tables::{BRANCHES, COMMITS, COMMITS_ASIDE, HEADS_ASIDE, REPLACED, TAGS, TAGS_ASIDE};
 use crate::{Replica, Result};
 

@@ -34,7 +34,8 @@ pub fn replace_lost_identity(environment: &Environment, session: &Session) -> Re
 
 impl Replica {
     /// For a replica that has just got a key, which nothing could make again. It is whole without the second copy.
-    pub(crate) fn keep_key_twice(&self) {
+    #[doc(hidden)]
+    pub fn keep_key_twice(&self) {
         if let Err(error) = self.store().keep_records_twice() {
             tracing::warn!(%error, "the new key is stored only once, until the next collection");
         }

@@ -1,11 +1,11 @@
 //! The mainline that the log ended with. A van moves to it, and a depot merges its commits again.
 
 use itertools::Itertools;
+use larch_history::{BranchHead, Change, CommitId, Inbox, KeptLedger, Ledger, Mainline, Slice};
 use larch_store::Batch;
 use larch_tree::{Difference, Edit, KeyRange, Tree};
 
 use super::super::ranges::{readable_ledger, readable_mainline, unreadable};
-use crate::history::{BranchHead, Change, CommitId, Inbox, KeptLedger, Ledger, Mainline, Slice};
 use crate::replica::commits::{Commits, Gate};
 use crate::replica::coverage::twin;
 use crate::replica::steps::forget_partial_step;

@@ -4,9 +4,9 @@
 mod model;
 
 use itertools::Itertools;
+use larch_records::limits::limits;
 
 use super::Space;
-use crate::limits::limits;
 use crate::replica::BYTES_PER_EDIT;
 
 /// The bytes that a job will write.

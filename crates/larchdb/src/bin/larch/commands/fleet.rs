@@ -98,7 +98,6 @@ pub fn invite(
     if rekey && present.is_none() {
         context.out.note(format_args!("this depot knows no member of that name, and invites it as a {role}"));
     }
-    let invite = if keep_old_key || rekey { Replica::invite_keeping_old_key } else { Replica::invite };
     let access = larchdb::Access { only: only.keys()?, is_read_only: read_only };
     let replica = context.replica()?;
     let invitation = if !access.is_limited() && !unlimited {
@@ -106,7 +105,11 @@ pub fn invite(
         if kept.is_none() && keep_old_key && !rekey && role == Role::Van {
             return Err(larchdb::Error::from(Refusal::LimitsUnknown { name }).into());
         }
-        let invitation = invite(&replica, &name, role)?;
+        let invitation = if keep_old_key || rekey {
+            replica.invite_keeping_old_key(&name, role)?
+        } else {
+            replica.invite(&name, role)?
+        };
         if kept.is_some_and(|it| it.is_limited()) {
             context.out.note(format_args!("{name} keeps the limits that it had"));
         }

@@ -6,7 +6,7 @@ use tracing::field::Field;
 use tracing::{Event, Level, Metadata, Subscriber, span};
 
 const SOURCES: [&str; 3] =
-    ["larchdb::replica::rescue", "larchdb::replica::upkeep", "larch_store::log::recover"];
+    ["larch_core::replica::rescue", "larch_core::replica::upkeep", "larch_store::log::recover"];
 
 struct DamageNotes {
     json: bool,

@@ -7,10 +7,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use larch_core::replica::LARGEST_STEP;
+use larch_records::limits::limits;
 use tokio::time::Instant;
-
-use crate::limits::limits;
-use crate::replica::LARGEST_STEP;
 
 /// A night starts with this many edits. A smaller step spends too many of its bytes on teaching the codec.
 pub const SMALLEST_STEP: u64 = 3_000;

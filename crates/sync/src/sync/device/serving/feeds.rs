@@ -4,11 +4,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use larch_history::MainlineId;
 use larch_tree::Coverage;
 
 use super::range_index::RangeIndex;
 use crate::exchange::slices::{Held, SliceName};
-use crate::history::MainlineId;
 
 /// Pushes are made together, so a larger change would keep the others waiting. The device asks for that itself.
 const MOST_BYTES_PUSHED: usize = 128 << 10;
@@ -215,10 +215,10 @@ fn touch(touches: &mut BTreeMap<FeedId, Touch>, id: FeedId, through: u64) -> &mu
 
 #[cfg(test)]
 mod tests {
+    use larch_history::{Mainline, Slice, Whole};
     use larch_tree::{Hash, KeyRange};
 
     use super::*;
-    use crate::history::{Mainline, Slice, Whole};
 
     fn slice(commits: u64) -> Held {
         let of = Whole { id: Mainline::default().id(), ledger: Hash([0; 32]), commits, next_height: 1 };

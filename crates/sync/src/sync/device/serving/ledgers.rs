@@ -6,14 +6,14 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
+use larch_core::replica::coverage::{Fate, Finding, LedgerSearch, make_up_for_footings};
+use larch_core::replica::{commit_if_any, current};
+use larch_history::Ledger;
 use larch_store::{Batch, Session};
 use larch_tree::Hash;
 use tokio::time::{sleep, timeout};
 
 use super::Host;
-use crate::history::Ledger;
-use crate::replica::coverage::{Fate, Finding, LedgerSearch, make_up_for_footings};
-use crate::replica::{commit_if_any, current};
 use crate::sync::Node;
 use crate::sync::link::message::{Request, ask};
 use crate::sync::link::peer::Peer;

@@ -9,6 +9,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{join_all, pending};
 use itertools::Itertools;
+use larch_core::replica::{commit_if_any, current, retained};
+use larch_history::Mainline;
 use larch_store::{Batch, Session};
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::sleep;
@@ -18,8 +20,6 @@ use super::touching::Step;
 use super::{Host, Hosted, SERVING, Server};
 use crate::Result;
 use crate::exchange::slices::{Answer, Ask, Held, Push};
-use crate::history::Mainline;
-use crate::replica::{commit_if_any, current, retained};
 use crate::sync::link::message::{Notice, tell};
 
 /// The pins of so many devices share a commit. More would leave the store's log for files of their own.

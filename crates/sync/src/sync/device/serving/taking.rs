@@ -2,6 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use larch_core::replica::commits::{Admission, Gate};
+use larch_core::replica::coverage::stray;
+use larch_core::replica::current;
+use larch_history::{CommitId, HeldCommit, MainlineId, Version};
 use larch_store::Session;
 use larch_tree::Hash;
 
@@ -9,10 +13,6 @@ use super::Host;
 use crate::exchange::packing::unpack;
 use crate::exchange::runs::Common;
 use crate::exchange::slices::{Placer, is_lacking, sought_among};
-use crate::history::{CommitId, HeldCommit, MainlineId, Version};
-use crate::replica::commits::{Admission, Gate};
-use crate::replica::coverage::stray;
-use crate::replica::current;
 use crate::sync::commits::intake::Arrival;
 use crate::sync::device::message::{Delivery, Held, Lacking, Load, Seen};
 use crate::sync::role::Acting;

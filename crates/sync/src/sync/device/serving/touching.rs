@@ -1,12 +1,12 @@
 //! Finding the feeds that a step of mainline touches.
 
+use larch_history::{HeldCommit, Mainline};
 use larch_store::Session;
 use larch_tree::{Coverage, KeyRange};
 use parking_lot::Mutex;
 
 use super::feeds::Feeds;
 use crate::Result;
-use crate::history::{HeldCommit, Mainline};
 use crate::tables::COMMITS;
 
 /// Looking for a write in one device's ranges costs about as much as looking up so many keys.

@@ -6,11 +6,10 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use larch_history::CommitId;
 use parking_lot::Mutex;
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::timeout;
-
-use crate::history::CommitId;
 
 #[derive(Default)]
 pub struct CommitLocks(Mutex<BTreeMap<CommitId, Arc<tokio::sync::Mutex<()>>>>);
@@ -57,10 +56,10 @@ impl Turn {
 
 #[cfg(test)]
 mod tests {
+    use larch_history::Slice;
     use tokio::time::{Instant, sleep};
 
     use super::*;
-    use crate::history::Slice;
 
     /// Whether a fetch of 100 s ends in its first turn, and the seconds that a rival then has waited.
     async fn slow_fetch(makes_progress: bool, has_a_rival: bool) -> (bool, u64) {

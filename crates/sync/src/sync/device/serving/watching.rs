@@ -6,15 +6,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::pending;
+use larch_core::replica::LinkSettings;
+use larch_core::replica::coverage::Fate;
+use larch_core::replica::review::{HeardHolds, Hold};
+use larch_history::{CommitId, MainlineId};
 use larch_trust::Roster;
 use tokio::time::{Instant, sleep};
 
 use super::{Host, Server};
 use crate::Result;
-use crate::history::{CommitId, MainlineId};
-use crate::replica::LinkSettings;
-use crate::replica::coverage::Fate;
-use crate::replica::review::{HeardHolds, Hold};
 use crate::sync::link::addresses::Addresses;
 use crate::sync::link::message::{News, Notice, tell};
 

@@ -12,6 +12,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use larch_core::replica::{Lock, Locked};
+use larch_core::threads;
 use larch_net::{Link, Listener, Places, resolve};
 use larch_tree::Hash;
 use larch_trust::{Invitation, SecretKey};
@@ -22,12 +24,10 @@ use self::discovery::Discovery;
 use self::route::Routes;
 use self::turns::Turns;
 use self::visits::Visits;
-use crate::replica::{Lock, Locked};
-use crate::sync::PeerWrites;
 use crate::sync::clone::{Holding, clone_holding};
 use crate::sync::link::addresses::Listening;
-use crate::sync::{CloneOptions, Event, Node, Observer, Synced, rekey_over};
-use crate::{Environment, Error, KeyHistory, Replica, Result, Verified, descriptors, ports, threads};
+use crate::sync::{CloneOptions, Event, Node, Observer, PeerWrites, Synced, rekey_over};
+use crate::{Environment, Error, KeyHistory, Replica, Result, Verified, descriptors, ports};
 
 const SHORT_PAUSE: Duration = Duration::from_millis(100);
 /// Links that have not shown a certificate yet. Anybody can open one.

@@ -6,17 +6,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use itertools::Itertools;
+use larch_core::replica::{LinkReport, OwnWork, Reporter};
+use larch_history::CommitId;
 use tokio::time::timeout;
 
-use crate::Role;
-use crate::history::CommitId;
-use crate::replica::{LinkReport, OwnWork, Reporter};
 use crate::sync::Node;
 use crate::sync::link::peer::Peer;
 use crate::sync::role::Acting;
 use crate::sync::van::Van;
 use crate::tables::PACKED;
-use crate::{Remaining, Result, Whereabouts};
+use crate::{Remaining, Result, Role, Whereabouts};
 
 const REPORT_EVERY: Duration = Duration::from_secs(1);
 

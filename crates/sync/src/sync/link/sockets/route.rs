@@ -5,11 +5,11 @@ use std::convert::Infallible;
 use std::sync::{Arc, Weak};
 
 use itertools::Itertools;
+use larch_core::replica::SilentAddresses;
 use larch_net::{Dialler, Link};
 use larch_trust::SecretKey;
 use parking_lot::Mutex;
 
-use crate::replica::SilentAddresses;
 use crate::sync::link::dialling::Alternatives;
 use crate::sync::{Event, Node};
 use crate::{Error, Result};

@@ -52,7 +52,7 @@ impl Nature {
     }
 
     /// Stops the build unless the store, which goes by a table's name, leaves just the `Aside` ones out of a backup.
-    pub(super) const fn for_table(self, name: &str) -> Nature {
+    pub const fn for_table(self, name: &str) -> Nature {
         let is_left_out = match name.as_bytes().split_at_checked(SET_ASIDE.len()) {
             Some((start, _)) => start.eq_ignore_ascii_case(SET_ASIDE.as_bytes()),
             None => false,
@@ -62,10 +62,25 @@ impl Nature {
     }
 }
 
-#[test]
-fn a_restore_knows_every_grant() {
-    let grants = super::tables().filter(|it| it.nature == Nature::Grant).map(|it| it.name);
-    let voided =
-        [super::INVITED_LIMITS.prefix(), super::INVITATIONS.prefix(), super::INVITED_SOURCE.prefix()];
-    assert!(grants.eq(voided), "void the new one in `distrust_restored_state`, and list it here");
+/// What becomes of a record with a damaged tree, once no peer has mended it. Tables that hold no trees need no
+/// policy, since the store keeps the records themselves twice.
+#[derive(Clone, Copy, PartialEq)]
+pub enum IfDamaged {
+    /// It stays, and is reported until some peer has the node. This is the default.
+    Fetch,
+    /// What can be read of it is kept, and the rest is made again or set aside.
+    Rescue,
+    /// Work could not go on past it, so it moves to a table under `aside/`.
+    SetAside,
+    /// If a read failed it stays, and only work that needs it fails. If a checksum failed it is removed.
+    Wait,
+    /// It is removed. It holds nothing of its own, so that costs only time.
+    Drop,
+}
+
+impl IfDamaged {
+    /// Whether the replica can do without the record.
+    pub fn is_spare(self) -> bool {
+        !matches!(self, IfDamaged::Fetch | IfDamaged::Rescue)
+    }
 }

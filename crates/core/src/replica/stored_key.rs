@@ -1,9 +1,9 @@
 //! A key as it is stored, for serving a value of any size in bounded memory.
 
 use bytes::Bytes;
+use larch_records::encoding::digest;
 use larch_tree::{Hash, Nodes, Value};
 
-use crate::encoding::digest;
 use crate::{Result, Snapshot};
 
 /// A key that is present. Its value has not been read, if it is large.
@@ -13,7 +13,8 @@ pub struct StoredKey {
 }
 
 impl Snapshot {
-    pub(super) fn stored(&self, key: &[u8]) -> Result<Option<StoredKey>> {
+    #[doc(hidden)]
+    pub fn stored(&self, key: &[u8]) -> Result<Option<StoredKey>> {
         self.check_not_lost(key)?;
         let version = self.version();
         let conflict = version.conflicts.get_unloaded(self.nodes(), key)?;
@@ -21,7 +22,8 @@ impl Snapshot {
     }
 
     /// The key's value, in pieces of about `size` bytes that are read as they are asked for.
-    pub(super) fn pieces(&self, key: StoredKey, size: usize) -> impl Iterator<Item = Result<Bytes>> + use<> {
+    #[doc(hidden)]
+    pub fn pieces(&self, key: StoredKey, size: usize) -> impl Iterator<Item = Result<Bytes>> + use<> {
         let (session, mut rest) = (self.nodes().clone(), vec![key.value]);
         let mut next = move || {
             let mut piece = Vec::new();
