@@ -4,10 +4,11 @@
 use std::fs::{read_dir, read_to_string};
 use std::path::{Path, PathBuf};
 
-const FOLDERS: &str = "larchdb/src/";
+/// The crates whose folders are layers too.
+const LAYERED: [&str; 3] = ["core/src/", "sync/src/", "larchdb/src/"];
 const TESTING: &str = "../testing";
 /// It names the stored types of every layer, and calls nothing.
-const SCHEMA: &str = "tables";
+const SCHEMA: &str = "core/src/tables";
 /// The types of `replica`, to which a higher layer may add methods for users.
 const EXTENDED: [&str; 4] = ["impl Replica {", "impl Branch {", "impl Snapshot {", "impl HeadEdit<'_> {"];
 
@@ -23,8 +24,8 @@ fn layers() -> Vec<String> {
     cells.flat_map(|cell| cell.split('`').skip(1).step_by(2)).map(String::from).collect()
 }
 
-fn folders() -> Vec<String> {
-    layers().iter().filter_map(|it| it.strip_prefix(FOLDERS)).map(String::from).collect()
+fn folders_of(source: &str) -> Vec<String> {
+    layers().into_iter().filter(|it| it.starts_with(source)).collect()
 }
 
 fn entries(dir: &Path) -> Vec<PathBuf> {
@@ -44,17 +45,18 @@ fn sources(path: PathBuf) -> Vec<(PathBuf, String)> {
 }
 
 fn sources_of(folder: &str) -> Vec<(PathBuf, String)> {
-    sources(crates().join(FOLDERS).join(folder))
+    sources(crates().join(folder))
 }
 
 #[test]
 fn the_table_names_every_crate_and_folder() {
     let layers = layers();
-    for (parent, prefix) in [("", ""), (TESTING, ""), (FOLDERS, FOLDERS)] {
+    for (parent, prefix) in [("", ""), (TESTING, "")].into_iter().chain(LAYERED.map(|it| (it, it))) {
         for dir in entries(&crates().join(parent)).into_iter().filter(|it| it.is_dir()) {
             let name = dir.file_name().unwrap().to_str().unwrap();
-            let is_listed =
-                ["larchdb", "tests"].contains(&name) || layers.contains(&format!("{prefix}{name}"));
+            let is_listed = name == "tests"
+                || LAYERED.contains(&&*format!("{prefix}{name}/src/"))
+                || layers.contains(&format!("{prefix}{name}"));
             assert!(is_listed, "add `{prefix}{name}` to the layers in docs/architecture.md");
         }
     }
@@ -79,11 +81,14 @@ fn no_crate_depends_on_one_below_it() {
 
 #[test]
 fn no_folder_names_one_below_it() {
-    let folders = folders();
-    for (place, folder) in folders.iter().enumerate().filter(|(_, it)| *it != SCHEMA) {
-        for (path, code) in sources_of(folder) {
-            for below in &folders[place + 1..] {
-                assert!(!code.contains(&format!("crate::{below}::")), "{} uses {below}", path.display());
+    for source in LAYERED {
+        let folders = folders_of(source);
+        assert!(folders.len() > 1, "the table has no folders of {source}");
+        for (place, folder) in folders.iter().enumerate().filter(|(_, it)| *it != SCHEMA) {
+            for (path, code) in sources_of(folder) {
+                for below in folders[place + 1..].iter().map(|it| &it[source.len()..]) {
+                    assert!(!code.contains(&format!("crate::{below}::")), "{} uses {below}", path.display());
+                }
             }
         }
     }
@@ -92,8 +97,8 @@ fn no_folder_names_one_below_it() {
 /// A method hides the folder that it comes from.
 #[test]
 fn the_replica_calls_no_method_that_a_later_layer_adds() {
-    let (replica, mut added) = (sources_of("replica"), 0);
-    for folder in folders().iter().skip_while(|it| *it != "replica").skip(1) {
+    let (replica, mut added) = (sources_of("core/src/replica"), 0);
+    for folder in folders_of("core/src/").iter().skip_while(|it| !it.ends_with("replica")).skip(1) {
         for (home, code) in sources_of(folder) {
             let blocks = EXTENDED.iter().flat_map(|start| code.split(start).skip(1));
             for method in blocks.flat_map(|it| it.split("\n}").next().unwrap().split(" fn ").skip(1)) {
