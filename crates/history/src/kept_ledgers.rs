@@ -1,15 +1,16 @@
-//! Tables of ledgers by root. A depot [abridges](crate::replica::abridging) its old ones, and readers cannot tell.
+//! Tables of ledgers by root. A depot abridges its old ones, and readers cannot tell.
 
 use larch_store::{Batch, Session};
 use larch_tree::Hash;
 
 use super::{KeptLedger, Ledger};
 use crate::Result;
-use crate::tables::Writable;
+
+crate::tables::own_tables!();
 
 pub struct KeptLedgers {
     /// Those that are not abridged, as all of a van's are.
-    pub whole: Writable<Hash, KeptLedger>,
+    pub whole: OwnedTable<Hash, KeptLedger>,
 }
 
 impl KeptLedgers {
@@ -36,7 +37,12 @@ impl KeptLedgers {
         self.whole.all(session).chain(abridged)
     }
 
-    pub fn set(&self, batch: &mut Batch, root: &Hash, kept: &KeptLedger) {
-        self.whole.set(batch, root, kept);
+    pub fn keep(&self, batch: &mut Batch, root: &Hash, ledger: Ledger) {
+        self.whole.set(batch, root, &KeptLedger { ledger });
+    }
+
+    /// An abridged copy stays.
+    pub fn drop_whole(&self, batch: &mut Batch, root: &Hash) {
+        self.whole.remove(batch, root);
     }
 }

@@ -43,12 +43,9 @@ schema! {
     /// On a device: those of its ranges.
     SLICE_DELETIONS = "deleted-in-slice", () => deletions::SliceDeletions, DeviceDerived, Drop;
 
-    [unowned]
+    [kept_ledgers]
     /// Read them through [`LEDGERS`].
     WHOLE_LEDGERS = "ledger/", Hash => KeptLedger, Derived, Drop;
-    /// A depot's index of who wrote each key, under the complement of the mainline's number so
-    /// that the newest comes first.
-    RUNS = "run/", u64 => Run, Derived, Drop;
     /// Read them through [`PACKED_LEDGERS`].
     WHOLE_PACKED_LEDGERS = "packed-ledger/", Hash => KeptLedger, Derived, SetAside;
 
@@ -59,6 +56,9 @@ schema! {
     TIERS = "tier/", Hash => Tier, Derived, Drop;
     /// Tiers that are being made from several.
     TIER_MERGES = "tier-merge/", Hash => TierMerge, Derived, Drop;
+    /// A depot's index of who wrote each key, under the complement of the mainline's number so
+    /// that the newest comes first.
+    RUNS = "run/", u64 => Run, Derived, Drop;
 
     [forks]
     /// On a depot: each commit that another gives a word on, with that other.

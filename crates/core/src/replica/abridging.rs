@@ -11,7 +11,9 @@ use larch_store::{Batch, Session};
 use super::rescue::unless_damaged;
 use super::{Lock, Replica, current};
 use crate::Result;
-use crate::tables::{ABRIDGED, ABRIDGED_UP_TO, PACKING, WHOLE_LEDGERS, WHOLE_PACKED_LEDGERS};
+use crate::tables::{
+    ABRIDGED, ABRIDGED_UP_TO, LEDGERS, PACKED_LEDGERS, PACKING, WHOLE_LEDGERS, WHOLE_PACKED_LEDGERS,
+};
 
 crate::tables::own_tables!();
 
@@ -62,8 +64,8 @@ pub(super) fn abridge_some(depot: &Replica) -> Result<bool> {
         };
         // One that cannot be read stays as it is, for a repair to find.
         if ABRIDGED.has(&session, &root)? || unless_damaged(abridge())? == Some(true) {
-            WHOLE_LEDGERS.remove(&mut batch, &root);
-            WHOLE_PACKED_LEDGERS.remove(&mut batch, &root);
+            LEDGERS.drop_whole(&mut batch, &root);
+            PACKED_LEDGERS.drop_whole(&mut batch, &root);
             batch.take_if_long().map_or(Ok(()), |part| session.commit(part))?;
         } else if is_named {
             // Every depot has a ledger that a commit names, so any could give it back after damage.

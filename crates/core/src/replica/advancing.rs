@@ -175,7 +175,7 @@ impl Replica {
             super::undo::withdraw_left_out(&session, &mut batch, id)?;
         }
         Succession::extend(&session, &mut batch, (old.mainline, new), stride)?;
-        tables::RUNS.set(&mut batch, &!retained.number, &run);
+        run.store(&mut batch, retained.number);
         forks.store(&mut batch);
         if let Some(joins) = joins {
             tables::SLIM_JOINS.set(&mut batch, &(), &joins);

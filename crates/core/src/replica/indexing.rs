@@ -17,15 +17,15 @@ pub fn index_some(depot: &Replica) -> Result<bool> {
         && (index::tend(&depot.session()?, Urgency::WhenDue)?
             || super::packing::pack_some(depot)?
             || super::abridging::abridge_some(depot)?
-            || super::totals::count_some(depot)?))
+            || super::dates::totals::count_some(depot)?))
 }
 
 /// A serving van keeps running totals too, so that its first report need not read the night's commits.
 pub fn count_on_a_van(van: &Replica) -> Result<()> {
     for _ in 0..ROUNDS_PER_STEP {
-        if !super::totals::is_due(&van.session()?)?
+        if !super::dates::totals::is_due(&van.session()?)?
             || van.room().is_tight_with(BYTES_PER_ROUND)?
-            || !super::totals::count_some(van)?
+            || !super::dates::totals::count_some(van)?
         {
             break;
         }

@@ -9,8 +9,8 @@ use itertools::Itertools;
 use larch_history::Ledger;
 use larch_store::{Batch, Session};
 
-use super::arrivals::Order;
 use super::copies::{is_backup, is_fresh_restore};
+use super::dates::arrivals::Order;
 use super::heirs::{self, Ancestry};
 use super::steps::step::Step;
 use super::timeline::date_of;

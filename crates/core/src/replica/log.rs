@@ -14,8 +14,8 @@ use larch_store::Session;
 use larch_tree::KeyRange;
 use serde::{Deserialize, Serialize};
 
-use super::arrivals::{Arrival, Order};
 use super::conflicts::Dating;
+use super::dates::arrivals::{Arrival, Order};
 use super::review::Repeated;
 use super::revision::require_commit;
 use super::timeline::Timeline;

@@ -1,10 +1,12 @@
 //! Which mainlines came just before a large loss. They are kept, so that data that comes back need not travel again.
 
-use larch_history::Mainline;
+use larch_history::{Mainline, MainlineId};
 use larch_store::{Batch, Session};
 
 use crate::tables::BEFORE_LOSS;
 use crate::{Result, tables};
+
+crate::tables::own_tables!();
 
 /// Fewer records than this are quicker to send again than they are worth keeping.
 const FEWEST_LOST: u64 = 1000;
@@ -46,4 +48,14 @@ pub fn note_loss(
 pub fn before_losses(session: &Session) -> Result<Vec<Mainline>> {
     let kept = BEFORE_LOSS.keys(session)?.into_iter().map(|id| tables::RETAINED.get(session, &id));
     kept.filter_map(Result::transpose).map(|kept| Ok(kept?.mainline)).collect()
+}
+
+/// Makes it an ordinary mainline.
+pub fn forget(batch: &mut Batch, id: MainlineId) {
+    BEFORE_LOSS.remove(batch, &id);
+}
+
+pub fn forget_all(session: &Session, batch: &mut Batch) -> Result<()> {
+    BEFORE_LOSS.keys(session)?.into_iter().for_each(|id| forget(batch, id));
+    Ok(())
 }

@@ -1,11 +1,11 @@
 //! This replica's mainline and its recent ones. What else follows from a move is in [`advancing`](super::advancing).
 
-use larch_history::{BranchHead, CommitId, HeldCommit, Inbox, KeptLedger, Mainline, Retained};
+use larch_history::{BranchHead, CommitId, HeldCommit, Inbox, Mainline, MainlineId, Retained};
 use larch_store::{Batch, Session};
 
 use super::Replica;
-use super::arrivals::Order;
 use super::coverage::is_only_about_footings;
+use super::dates::arrivals::Order;
 use crate::tables::LAST_NUMBER;
 use crate::{Result, tables};
 
@@ -80,6 +80,28 @@ pub(super) fn move_to(session: &Session, batch: &mut Batch, new: &Retained) -> R
     Ok(Move { old, new, written_off })
 }
 
+/// Makes `first` current, as if no mainline had come before it.
+pub(super) fn start_at(batch: &mut Batch, first: &Retained) {
+    tables::MAINLINE.set(batch, &(), first);
+}
+
+/// Leaves the replica with no mainline, current or recent.
+pub fn forget_all(session: &Session, batch: &mut Batch) -> Result<()> {
+    tables::MAINLINE.remove(batch, &());
+    super::losses::forget_all(session, batch)?;
+    release_all(session, batch)
+}
+
+/// Stops keeping a recent mainline.
+pub(super) fn release(batch: &mut Batch, id: MainlineId) {
+    tables::RETAINED.remove(batch, &id);
+}
+
+pub(super) fn release_all(session: &Session, batch: &mut Batch) -> Result<()> {
+    tables::RETAINED.keys(session)?.into_iter().for_each(|id| release(batch, id));
+    Ok(())
+}
+
 impl Replica {
     /// Keeps `new`, which was made from `base`, among the recent mainlines.
     #[doc(hidden)]
@@ -96,7 +118,7 @@ impl Replica {
         super::losses::note_loss(session, batch, (base, new), edits, retained.arrived)?;
         LAST_NUMBER.set(batch, &(), &number);
         tables::RETAINED.set(batch, &new.id(), &retained);
-        tables::LEDGERS.set(batch, &new.ledger.hash(), &KeptLedger { ledger: new.ledger });
+        tables::LEDGERS.keep(batch, &new.ledger.hash(), new.ledger);
         Ok(retained)
     }
 

@@ -10,6 +10,8 @@ use super::retained;
 use crate::tables::{LEDGERS, OVERNIGHT, plain_record};
 use crate::{Error, FieldCounts, Result};
 
+crate::tables::own_tables!();
+
 /// The revision that names the evening's mainline.
 pub const EVENING: &str = "main@evening";
 
@@ -87,4 +89,9 @@ pub fn evening(session: &Session) -> Result<Mainline> {
     }
     let Some(night) = OVERNIGHT.get(session, &())? else { return Ok(super::current(session)?.mainline) };
     retained(session, night.evening)?.ok_or_else(|| Error::NotRetained("the evening's mainline".into()))
+}
+
+/// What mainline has gained so far is no news, so the next move begins a night.
+pub fn forget(batch: &mut Batch) {
+    OVERNIGHT.remove(batch, &());
 }

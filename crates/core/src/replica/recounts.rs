@@ -10,7 +10,7 @@ use larch_history::{CommitId, Correction, EditCounts, Ledger, Summary, Undone};
 use larch_store::{Batch, Session};
 use serde::{Deserialize, Serialize};
 
-use super::arrivals::Order;
+use super::dates::arrivals::Order;
 use super::days;
 use crate::tables::{RECOUNTS, plain_record};
 use crate::{FieldCounts, Result};

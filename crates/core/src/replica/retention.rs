@@ -111,7 +111,7 @@ impl Replica {
         self.holdings().tidy()?;
         self.room().make_way_for_awaited_copies()?;
         if !is_tight && !self.duties().keeps_history {
-            super::rescue::unless_damaged(super::old_places::forget_old_places(self))?;
+            super::rescue::unless_damaged(super::dates::old_places::forget_old_places(self))?;
         }
         super::steps::parcels::drop_old_parcels(self, past(change_days), space)
     }
@@ -131,7 +131,7 @@ impl Replica {
         for item in BEFORE_LOSS.all(&session) {
             let (id, when) = item?;
             if expired.contains(&when) || !tables::RETAINED.has(&session, &id)? {
-                BEFORE_LOSS.remove(&mut batch, &id);
+                super::losses::forget(&mut batch, id);
             }
         }
         commit_if_any(&session, batch)
@@ -177,7 +177,7 @@ impl Replica {
                 || is_for_a_copy
                 || applying.is_some_and(|it| it.starts_at(id) || it.draws_on(id));
             if !is_wanted && !is_unpublished && !is_base && retained.number != newest.number {
-                tables::RETAINED.remove(&mut batch, &id);
+                super::mainline::release(&mut batch, id);
                 Succession::forget(&mut batch, id);
             }
         }

@@ -4,7 +4,7 @@ use larch_history::{Change, CommitId, HeldCommit, Summary, held};
 use larch_store::{Batch, Session};
 use serde::{Deserialize, Serialize};
 
-use super::arrivals::Order;
+use super::dates::arrivals::Order;
 use super::rescue::unless_damaged;
 use super::{HeadEdit, days};
 use crate::Result;

@@ -5,7 +5,7 @@ use std::ops::{Range, RangeInclusive};
 use larch_store::{Batch, Session};
 use serde::{Deserialize, Serialize};
 
-use super::arrivals::Order;
+use super::dates::arrivals::Order;
 use super::lapses;
 use crate::tables::{ARRIVALS, JOINED_WITH, TIMELINE, plain_record};
 use crate::{Error, Result};

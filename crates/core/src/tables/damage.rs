@@ -6,8 +6,9 @@ use larch_tree::Hash;
 use larch_trust::Fact;
 
 use super::{Opaque, schema};
+use crate::replica::dates::arrivals;
+use crate::replica::rescue;
 use crate::replica::steps::step;
-use crate::replica::{arrivals, rescue};
 
 schema! {
     [replica::rescue]
@@ -40,7 +41,7 @@ schema! {
     /// Commits whose edits are in others too, and that are withdrawn once the default branch has them.
     REPLACED = "replaced/", CommitId => rescue::Replaced, Standing, SetAside;
 
-    [unowned]
+    [replica::dates]
     /// Orders of commits that could not be read, by the last arrival in each.
     ORDERS_ASIDE = "aside/order/", u64 => arrivals::Order, Aside;
 

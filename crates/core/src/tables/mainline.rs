@@ -4,14 +4,19 @@ use larch_history::{MainlineId, Pair};
 use larch_tree::Hash;
 
 use super::schema;
-use crate::replica::{arrivals, heirs, inherited_dates, old_places, overnight, timeline, totals};
+use crate::replica::dates::{arrivals, inherited_dates, old_places, totals};
+use crate::replica::{heirs, overnight, timeline};
 
 schema! {
-    [unowned]
+    [replica::losses]
     /// Mainlines that are kept because the next one lost much, and when each was replaced.
     BEFORE_LOSS = "before-loss/", MainlineId => u64, Derived;
+
+    [replica::overnight]
     /// What mainline has gained since the last night began.
     OVERNIGHT = "overnight", () => overnight::Overnight, Derived;
+
+    [replica::dates]
     /// Counted from 1, in the order that the mainlines became current here.
     ARRIVALS = "arrival/", u64 => arrivals::Arrival, Derived;
     /// How many microseconds into its second each one came. Larch 0.3.0 filed `date/` and `first-dated` instead.
@@ -49,7 +54,7 @@ schema! {
     /// On a depot: the lapses that any depot has found in dates that it had given away.
     HEIR_LAPSES = "heir-lapse/", Hash => heirs::HeirLapse, Standing;
 
-    [replica::inherited_dates]
+    [replica::dates::inherited_dates]
     /// During a depot's clone: its source's arrivals so far.
     COPIED_ARRIVALS = "copied-arrival/", u64 => inherited_dates::ArrivalRecord, Derived;
     /// During a depot's clone: which commits those brought, so far.

@@ -34,7 +34,7 @@ take_on! {
     [replica::coverage]
     SCOPE: () => Wanted;
 
-    [unowned]
+    [replica::mainline]
     MAINLINE: () => Retained;
     RETAINED: MainlineId => Retained;
 

@@ -8,7 +8,17 @@ use crate::replica::steps::volumes::Volume;
 use crate::replica::steps::{no_delta, parcels, partial, step, uploads};
 
 schema! {
-    [unowned]
+    [replica::steps::volumes]
+    /// A depot's old steps, under the complement of the commits where each stretch starts.
+    VOLUMES = "step-volume/", u64 => Volume, Derived;
+
+    [replica::steps]
+    /// Since when a parcel that no record names has not grown. It may be a download that will resume.
+    STRAYS = "stray/", Hash => u64, Derived;
+    /// How much of it was here then.
+    STRAY_BYTES = "stray-bytes/", Hash => u64, Derived;
+    /// The times that a van has had to compare trees for want of a delta.
+    COMPARISONS = "tree-comparisons", () => no_delta::TreeComparisons, Derived;
     /// The step that vouches for this replica's mainline. On a depot it may lag while the next is encoded.
     HEAD = "head", () => step::Step, Checked(HEAD_STEP_ASIDE);
     /// The stored steps, by their two ends. Format 1 kept one step out of each mainline, and named only its start.
@@ -25,18 +35,6 @@ schema! {
     PACKED = "packed/", CommitId => parcels::Packed, Derived;
     /// Versions that peers are comparing trees with. Here `arrived` is when each was last asked for.
     LENT = "lent/", MainlineId => Retained, Derived, Drop;
-
-    [replica::steps::volumes]
-    /// A depot's old steps, under the complement of the commits where each stretch starts.
-    VOLUMES = "step-volume/", u64 => Volume, Derived;
-
-    [replica::steps]
-    /// Since when a parcel that no record names has not grown. It may be a download that will resume.
-    STRAYS = "stray/", Hash => u64, Derived;
-    /// How much of it was here then.
-    STRAY_BYTES = "stray-bytes/", Hash => u64, Derived;
-    /// The times that a van has had to compare trees for want of a delta.
-    COMPARISONS = "tree-comparisons", () => no_delta::TreeComparisons, Derived;
 
     [above]
     /// What has failed to take a van on from its mainline.

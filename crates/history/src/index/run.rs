@@ -38,6 +38,11 @@ pub(crate) fn fingerprint(key: &[u8]) -> Fingerprint {
 }
 
 impl Run {
+    /// Files this as the run of the mainline with that number.
+    pub fn store(&self, batch: &mut larch_store::Batch, mainline_number: u64) {
+        crate::tables::RUNS.set(batch, &!mainline_number, self);
+    }
+
     pub(crate) fn new(commits: Vec<CommitId>) -> Run {
         Run { commits, pages: Tree::EMPTY }
     }

@@ -188,7 +188,7 @@ impl OldCommits {
             if ledger.hash() != *to {
                 return Err(Error::Malformed("answer: a ledger does not have its root".into()));
             }
-            LEDGERS.set(batch, to, &KeptLedger { ledger });
+            LEDGERS.keep(batch, to, ledger);
             made.insert(*to, ledger);
         }
         Ok(())

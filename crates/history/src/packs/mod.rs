@@ -210,7 +210,7 @@ impl Additions {
             if !PACKED_LEDGERS.has(session, &root)? {
                 // The same ledger may have been written more than once.
                 let kept = LEDGERS.get(session, &root)?.unwrap_or(KeptLedger { ledger });
-                PACKED_LEDGERS.set(batch, &root, &kept);
+                PACKED_LEDGERS.keep(batch, &root, kept.ledger);
             }
         }
         Ok(session.add_to_packs(batch, self.commits, 2 * limits().commits_packed_at_once as u64)?)

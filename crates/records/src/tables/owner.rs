@@ -16,10 +16,6 @@ impl<K: Key, V: Stored> Writable<K, V> {
         Writable(Table::named(prefix))
     }
 
-    pub const fn prefix(&self) -> &'static str {
-        self.0.prefix()
-    }
-
     pub fn set(&self, batch: &mut Batch, key: &K, value: &V) {
         batch.set(self.name(key), to_record(value));
     }

@@ -22,7 +22,6 @@ macro_rules! schema {
     (@policy) => { $crate::tables::IfDamaged::Fetch };
     (@policy $policy:ident) => { $crate::tables::IfDamaged::$policy };
     (@type [above] $key:ty, $value:ty) => { $crate::tables::Table<$key, $value> };
-    (@type [unowned] $key:ty, $value:ty) => { $crate::tables::Writable<$key, $value> };
     (@type [$($module:ident)::+] $key:ty, $value:ty) => { crate::$($module)::+::OwnedTable<$key, $value> };
     (@tables $owner:tt $($(#[$doc:meta])* $table:ident = $name:expr, $key:ty => $value:ty;)+) => {$(
         $(#[$doc])*

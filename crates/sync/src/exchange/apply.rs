@@ -6,7 +6,6 @@
 use larch_core::replica::retained;
 use larch_core::replica::steps::forget_partial_step;
 use larch_core::replica::steps::partial::Applying;
-use larch_history::Retained;
 use larch_store::Batch;
 use larch_transfer::Parcel;
 
@@ -15,7 +14,7 @@ use super::sections::{Reader, checked};
 use super::step::Step;
 use super::step::blend::Bases;
 use super::stream::taking::Streamed;
-use crate::tables::{APPLYING, BLEND, STREAMED};
+use crate::tables::{APPLYING, BLEND};
 use crate::{Error, Result};
 
 /// A run of blocks ends once it is this long, which is some seconds of work.
@@ -70,11 +69,7 @@ impl Exchange {
         }
         tracing::debug!(to = ?claim.to, position, "part of a step is applied");
         let mut batch = Batch::default();
-        STREAMED.remove(&mut batch, &());
-        APPLYING.set(&mut batch, &(), &Applying { claim, position, so_far });
-        if bases.second.is_some() {
-            BLEND.set(&mut batch, &(), &Retained { mainline: blend, ..Retained::default() });
-        }
+        Applying { claim, position, so_far }.store(&mut batch, bases.second.is_some().then_some(blend));
         session.commit(batch)?;
         Ok(Outcome::Advanced)
     }

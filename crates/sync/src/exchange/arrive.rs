@@ -7,7 +7,7 @@ use larch_store::Batch;
 
 use super::Exchange;
 use super::step::{Step, keep_step};
-use crate::tables::{HEAD, IDENTITY};
+use crate::tables::IDENTITY;
 use crate::{Result, tables};
 
 impl Exchange {
@@ -27,7 +27,7 @@ impl Exchange {
         }
         if new.ledger.succeeds(&session, current(&session)?.mainline.ledger)? {
             self.replica.install(&session, &mut batch, &kept)?;
-            HEAD.set(&mut batch, &(), step);
+            step.make_head(&mut batch);
         } else {
             tracing::debug!(mainline = ?new.id(), "a mainline that lacks commits of ours is kept on the side");
         }
@@ -39,7 +39,7 @@ impl Exchange {
         let _turn = self.replica.lock(Lock::Mainline)?;
         let (session, mut batch) = (self.replica.session()?, Batch::default());
         if current(&session)?.mainline.id() == head.claim.to {
-            HEAD.set(&mut batch, &(), head);
+            head.make_head(&mut batch);
         }
         larch_core::replica::commit_if_any(&session, batch)
     }

@@ -5,9 +5,10 @@ use std::path::{Path, PathBuf};
 use itertools::{EitherOrBoth, Itertools};
 use larch_core::replica::commits::Commits;
 use larch_core::replica::coverage::Wanted;
-use larch_core::replica::inherited_dates::forget_copied_dates;
+use larch_core::replica::dates::inherited_dates::forget_copied_dates;
 use larch_core::replica::{
-    Lock, Locked, Recovery, Replica as Core, current, inherit_recovery, likeness, migrated,
+    Lock, Locked, Recovery, Replica as Core, current, inherit_recovery, likeness, mainline, migrated,
+    overnight, steps,
 };
 use larch_history::{Arrears, CommitId, Forks, Mainline, index};
 use larch_records::encoding::digest;
@@ -20,8 +21,7 @@ use serde::{Deserialize, Serialize};
 
 use super::step::Step;
 use crate::tables::{
-    BEFORE_LOSS, HEAD, IDENTITY, JOINED_WITH, JOINING, LIKENESS, NEXT_KEY, SEED, SEED_STEP, STEPS, Stored,
-    WIDENING, plain_record,
+    HEAD, IDENTITY, JOINED_WITH, JOINING, LIKENESS, NEXT_KEY, SEED, SEED_STEP, Stored, WIDENING, plain_record,
 };
 use crate::{Environment, Error, Hash, Replica, Result, bundle, tables};
 
@@ -173,11 +173,11 @@ pub fn finish_clone(replica: &Replica, invitation: &Invitation) -> Result<()> {
         forget_copied_dates(&session, &mut batch)?;
         Forks::index_all(&session, &mut batch, ledger)?;
     } else {
-        larch_core::replica::old_places::forget_all_places(&session, &mut batch)?;
+        larch_core::replica::dates::old_places::forget_all_places(&session, &mut batch)?;
     }
     // However many steps the copy took, none of them is news.
     larch_core::replica::timeline::Timeline::note_clone(&session, &mut batch)?;
-    tables::OVERNIGHT.remove(&mut batch, &());
+    overnight::forget(&mut batch);
     JOINING.remove(&mut batch, &());
     likeness::forget(&mut batch);
     JOINED_WITH.set(&mut batch, &(), &digest_of(invitation));
@@ -203,13 +203,10 @@ pub fn forget_mainline(replica: &Replica) -> Result<()> {
         batch.take_if_long().map_or(Ok(()), |part| session.commit(part))?;
     }
     likeness::keep(&mut batch, contents);
-    tables::MAINLINE.remove(&mut batch, &());
-    HEAD.remove(&mut batch, &());
+    mainline::forget_all(&session, &mut batch)?;
+    steps::forget_all(&session, &mut batch)?;
     Arrears::list_all(&session, &mut batch, Default::default())?;
     index::Tiers::forget(&session, &mut batch)?;
-    tables::RETAINED.keys(&session)?.iter().for_each(|id| tables::RETAINED.remove(&mut batch, id));
-    BEFORE_LOSS.keys(&session)?.iter().for_each(|id| BEFORE_LOSS.remove(&mut batch, id));
-    STEPS.keys(&session)?.iter().for_each(|id| STEPS.remove(&mut batch, id));
     Ok(session.commit(batch)?)
 }
 

@@ -80,7 +80,7 @@ impl Exchange {
             let Some(commits) = found.collect::<Result<Option<Vec<_>>>>()? else { continue };
             let ledger = start.with(&session, &commits)?;
             if ledger.hash() == *to {
-                tables::LEDGERS.set(&mut batch, to, &KeptLedger { ledger });
+                tables::LEDGERS.keep(&mut batch, to, ledger);
                 made.insert(*to, ledger);
             }
             done.insert(*to);
@@ -98,7 +98,7 @@ impl Exchange {
     ) -> Result<(Session, Ledger)> {
         let (session, mut batch) = (&sessions[sessions.len() - 1], Batch::default());
         commit.check_ledger(session, ledger, nearest)?;
-        tables::LEDGERS.set(&mut batch, &commit.ledger, &KeptLedger { ledger });
+        tables::LEDGERS.keep(&mut batch, &commit.ledger, ledger);
         session.commit(batch)?;
         Ok(self.kept_ledger(commit)?.unwrap_or_else(|| (session.clone(), ledger)))
     }

@@ -29,7 +29,7 @@ impl Exchange {
                 .get(&session, &head.claim.to)?
                 .is_none_or(|lent| lent.arrived.abs_diff(now) > LENT_FOR / 2)
         {
-            LENT.set(&mut batch, &head.claim.to, &Retained { arrived: now, ..kept });
+            larch_core::replica::steps::lend(&mut batch, &head.claim.to, &Retained { arrived: now, ..kept });
             // A full disk must not stop a replica from handing its data on.
             if let Err(error) = session.commit(batch) {
                 tracing::warn!(%error, "serving a mainline without a pin");

@@ -56,7 +56,7 @@ impl Exchange {
             note_packed(&mut batch, held.id, base, parcel, made);
             // The record under the commit's own id also tells a van what its upload cost, whatever the base.
             if base != Base::MadeOn && !PACKED.has(session, &held.id)? {
-                PACKED.set(&mut batch, &held.id, &Packed { is_patched: false, parcel, made });
+                Packed { is_patched: false, parcel, made }.store(&mut batch, held.id);
             }
             session.commit(batch)?;
             Ok(parcel)
@@ -321,5 +321,5 @@ impl Exchange {
 }
 
 fn note_packed(batch: &mut Batch, id: CommitId, base: Base, parcel: Parcel, made: u64) {
-    PACKED.set(batch, &base.record_of(id), &Packed { is_patched: true, parcel, made });
+    Packed { is_patched: true, parcel, made }.store(batch, base.record_of(id));
 }

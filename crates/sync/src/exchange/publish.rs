@@ -69,7 +69,7 @@ impl Exchange {
         let step =
             cheapest.inspect_err(|error| tracing::warn!(%error, "no cheaper step is made")).unwrap_or(step);
         HEAD.expect_unchanged(&mut batch, &session, &())?;
-        HEAD.set(&mut batch, &(), &step);
+        step.make_head(&mut batch);
         Ok(session.commit(batch)?)
     }
 

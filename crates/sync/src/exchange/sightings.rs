@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
-use larch_core::replica::arrivals::Order;
 use larch_core::replica::commit_if_any;
+use larch_core::replica::dates::arrivals::Order;
 use larch_history::{CommitId, Ledger, MainlineId};
 use larch_records::encoding::digest;
 use larch_store::{Batch, Session};

@@ -4,20 +4,10 @@ use larch_core::replica::retained;
 use larch_core::replica::steps::uploads::Upload;
 use larch_history::{CommitId, HeldCommit, MainlineId};
 use larch_store::{Batch, Session};
-use larch_tree::Hash;
 
 use super::Exchange;
 use super::packing::{Base, restored_from};
 use crate::Result;
-use crate::tables::UPLOADS;
-
-fn name(id: CommitId, peer: &str) -> Hash {
-    larch_records::encoding::digest("larch upload", &(id, peer))
-}
-
-pub fn earlier_base(session: &Session, id: CommitId, peer: &str) -> Result<Option<Base>> {
-    Ok(UPLOADS.get(session, &name(id, peer))?.map(|upload| upload.base))
-}
 
 impl Exchange {
     /// Like [`choose_base`](Exchange::choose_base), but keeps to an earlier choice. Once either end has dropped that
@@ -29,7 +19,7 @@ impl Exchange {
         peer: &str,
         theirs: &[MainlineId],
     ) -> Result<Base> {
-        match earlier_base(session, held.id, peer)? {
+        match Upload::earlier_base(session, held.id, peer)? {
             None => self.choose_base(session, held, theirs),
             Some(base @ Base::Other(id))
                 if theirs.contains(&id)
@@ -47,12 +37,12 @@ impl Exchange {
 
     pub fn note_upload(&self, session: &Session, id: CommitId, peer: &str, base: Base) -> Result<()> {
         if matches!(base, Base::MadeOn | Base::Restoring { .. } | Base::Decoded)
-            || earlier_base(session, id, peer)? == Some(base)
+            || Upload::earlier_base(session, id, peer)? == Some(base)
         {
             return Ok(());
         }
         let mut batch = Batch::default();
-        UPLOADS.set(&mut batch, &name(id, peer), &Upload { id, base, begun: self.replica.now() });
+        Upload { id, base, begun: self.replica.now() }.store(&mut batch, peer);
         Ok(session.commit(batch)?)
     }
 }

@@ -26,7 +26,7 @@ fn fleet_with_a_stray() -> (Fleet, Replica) {
     other.apply_bundle(&bundle[..]).unwrap();
     let (session, mut batch) = (other.session().unwrap(), Batch::default());
     let whole = held(&session, id).unwrap();
-    crate::tables::LEDGERS.whole.remove(&mut batch, &whole.commit.ledger);
+    crate::tables::LEDGERS.drop_whole(&mut batch, &whole.commit.ledger);
     session.commit(batch).unwrap();
     let stray = HeldCommit { ledger: Ledger::default(), ..whole };
     Gate::keep(&other, &other.session().unwrap(), Batch::default(), &[stray]).unwrap();

@@ -106,7 +106,7 @@ fn a_faulty_vans_idle_edits_and_odd_blocks_still_lead_to_mainline() {
         sections::blocks(&session, u64::MAX, sections)
     });
     let (parcel, mut batch) = (node.shelf.put(blocks).unwrap(), Batch::default());
-    PACKED.set(&mut batch, &id, &Packed { is_patched: true, parcel, made: faulty.now() });
+    PACKED.forged().set(&mut batch, &id, &Packed { is_patched: true, parcel, made: faulty.now() });
     session.commit(batch).unwrap();
 
     fleet.sync(&faulty);

@@ -160,7 +160,7 @@ fn the_step_goes_on_from_the_streams_trees_and_never_installs_a_wrong_one() {
     let mut streamed = STREAMED.get(&session, &()).unwrap().unwrap();
     let contents = &mut streamed.so_far.version.contents;
     *contents = contents.apply(&session, [Ok(Edit::delete(key(1)))]).unwrap();
-    STREAMED.set(&mut batch, &(), &streamed);
+    STREAMED.forged().set(&mut batch, &(), &streamed);
     session.commit(batch).unwrap();
 
     assert_eq!(finish_with(&van, leader).1, 1);

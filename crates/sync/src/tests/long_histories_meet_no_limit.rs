@@ -22,7 +22,7 @@ fn the_records_of_a_served_clone_are_collected_in_several_batches() {
     let mut batch = Batch::default();
     let packed = Packed { is_patched: true, parcel: Parcel { id: Hash::of(b"gone"), bytes: 1 }, made: 0 };
     for height in 0..50_000 {
-        PACKED.set(&mut batch, &made_up(height), &packed);
+        PACKED.forged().set(&mut batch, &made_up(height), &packed);
         batch.take_if_long().into_iter().for_each(|part| depot.session().unwrap().commit(part).unwrap());
     }
     depot.session().unwrap().commit(batch).unwrap();

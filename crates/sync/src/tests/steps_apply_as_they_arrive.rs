@@ -66,7 +66,7 @@ fn a_wrong_partial_tree_is_never_installed_and_the_next_sync_recovers() {
     let mut applying = APPLYING.get(&session, &()).unwrap().unwrap();
     applying.so_far.version.contents =
         applying.so_far.version.contents.apply(&session, [Ok(Edit::delete(key(1)))]).unwrap();
-    APPLYING.set(&mut batch, &(), &applying);
+    APPLYING.forged().set(&mut batch, &(), &applying);
     session.commit(batch).unwrap();
 
     assert!(van.sync(&fleet.served.address).is_err());

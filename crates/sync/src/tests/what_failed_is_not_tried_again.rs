@@ -26,7 +26,7 @@ fn a_step_that_cannot_be_applied_is_not_given_again() {
         Claim { parcel: Some(nonsense(&fleet.depot)), ..HEAD.get(&session, &()).unwrap().unwrap().claim };
     let step = Step::sign(claim, &fleet.depot.identity(&session).unwrap());
     keep_step(&mut batch, step, fleet.depot.now());
-    HEAD.set(&mut batch, &(), &step);
+    HEAD.forged().set(&mut batch, &(), &step);
     session.commit(batch).unwrap();
     drop(fleet.served);
     let served = serve(&fleet.depot, &[]);
@@ -46,7 +46,7 @@ fn a_commit_that_cannot_be_decoded_comes_as_trees() {
         (Packed { is_patched: true, parcel: nonsense(&van), made: van.now() }, Batch::default());
     [Base::MadeOn, Base::Nothing]
         .iter()
-        .for_each(|base| PACKED.set(&mut batch, &base.record_of(id), &packed));
+        .for_each(|base| PACKED.forged().set(&mut batch, &base.record_of(id), &packed));
     van.session().unwrap().commit(batch).unwrap();
     fleet.sync(&van);
     assert_eq!(main_of(&fleet.depot).get(key(7)).unwrap().unwrap(), noise(7, 100));

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use larch_history::{CommitId, Footing, HeldCommit, KeptLedger, Purpose};
+use larch_history::{CommitId, Footing, HeldCommit, Purpose};
 use larch_records::names;
 use larch_store::{Batch, Session};
 use larch_trust::PublicKey;
@@ -42,7 +42,7 @@ impl Commits<'_> {
         UNPACKED.set(batch, &held.id, held);
         crate::replica::custody::note_stored(batch, held.id);
         if !held.lacks_its_ledger() {
-            LEDGERS.set(batch, &held.commit.ledger, &KeptLedger { ledger: held.ledger });
+            LEDGERS.keep(batch, &held.commit.ledger, held.ledger);
         }
         Commits::list_if_a_footing(batch, held);
         if held.commit.bulk {

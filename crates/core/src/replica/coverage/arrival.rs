@@ -10,8 +10,8 @@ use larch_store::{Batch, Session};
 use larch_tree::{Coverage, Hash};
 
 use crate::replica::commits::Commits;
-use crate::replica::{Lock, current};
-use crate::tables::{BEFORE_LOSS, COMMITS, OVERNIGHT, RETAINED, UNRETURNED};
+use crate::replica::{Lock, current, losses, mainline, overnight};
+use crate::tables::{COMMITS, UNRETURNED};
 use crate::{Replica, Result};
 
 /// A slice that has been checked. Some session of the caller's keeps its trees.
@@ -74,13 +74,13 @@ impl SliceArrival {
         let retained = device.retain(session, batch, old, new)?;
         device.install(session, batch, &retained)?;
         // Both go by the ledger, which here lacks everyone else's commits.
-        OVERNIGHT.remove(batch, &());
-        BEFORE_LOSS.remove(batch, &old.id());
+        overnight::forget(batch);
+        losses::forget(batch, old.id());
         if self.slice.coverage == Coverage::all() {
             crate::replica::likeness::forget(batch);
         }
         if Slice::under(session, old.ledger)?.is_some_and(|old| !self.slice.coverage.covers(&old.coverage)) {
-            RETAINED.keys(session)?.iter().for_each(|wider| RETAINED.remove(batch, wider));
+            mainline::release_all(session, batch)?;
         }
         Ok(Some(new))
     }

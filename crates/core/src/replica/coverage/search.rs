@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use larch_history::{KeptLedger, Ledger};
+use larch_history::Ledger;
 use larch_store::{Batch, Session};
 use larch_tree::Hash;
 use larch_trust::PublicKey;
@@ -135,7 +135,7 @@ impl LedgerSearch<'_> {
     pub fn keep(&self, batch: &mut Batch, ledger: Ledger) -> Result<()> {
         // It fails for a tree that is no ledger.
         current(self.session)?.mainline.ledger.difference(self.session, ledger)?;
-        LEDGERS.set(batch, &ledger.hash(), &KeptLedger { ledger });
+        LEDGERS.keep(batch, &ledger.hash(), ledger);
         Ok(())
     }
 

@@ -9,8 +9,8 @@ use larch_history::{BranchHead, CommitId, Ledger, Mainline, Slice};
 use larch_store::{Batch, Session};
 use larch_tree::{Coverage, Hash, KeyRange, Nodes, Tree};
 
-use crate::replica::arrivals::Order;
 use crate::replica::commits::Commits;
+use crate::replica::dates::arrivals::Order;
 use crate::replica::{HeadEdit, Lock, Locked, commit_if_any, current, migration};
 use crate::{Error, Replica, Result, tables};
 
@@ -90,17 +90,17 @@ impl Completion<'_> {
                 "the keys that this van was given are not the mainline that they were said to be".into(),
             ));
         }
-        tables::RETAINED.keys(session)?.iter().for_each(|slice| tables::RETAINED.remove(batch, slice));
-        tables::ARRIVALS.keys(session)?.iter().for_each(|slice| tables::ARRIVALS.remove(batch, slice));
+        crate::replica::mainline::release_all(session, batch)?;
+        crate::replica::dates::arrivals::forget_arrivals(session, batch)?;
         for item in tables::LEDGERS.whole.all(session) {
             let (root, kept) = item?;
             if kept.ledger.hash() != root || Slice::under(session, kept.ledger)?.is_some() {
-                tables::LEDGERS.whole.remove(batch, &root);
+                tables::LEDGERS.drop_whole(batch, &root);
             }
         }
         // From here on it is like a van that has just been cloned.
         let retained = van.retain(session, batch, mainline, mainline)?;
-        tables::MAINLINE.set(batch, &(), &retained);
+        crate::replica::mainline::start_at(batch, &retained);
         Order::default().record(session, batch, Ledger::default(), &[retained])?;
         // A restored depot needs those as well, before it can merge the commits again.
         for footing in super::footings::footings_of_kept(session, ledger)? {

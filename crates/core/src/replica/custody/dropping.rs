@@ -162,7 +162,7 @@ fn drop_ledgers(session: &Session, batch: &mut Batch, mut named: BTreeSet<Hash>)
     // A bundle names it, in case the depots forked in the night.
     named.extend(OVERNIGHT.get(session, &())?.map(|night| night.ledger));
     for unused in tables::LEDGERS.whole.keys(session)?.iter().filter(|hash| !named.contains(hash)) {
-        tables::LEDGERS.whole.remove(batch, unused);
+        tables::LEDGERS.drop_whole(batch, unused);
     }
     Ok(())
 }

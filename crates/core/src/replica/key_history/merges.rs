@@ -9,7 +9,7 @@ use larch_history::{CommitId, Ledger, Sight, State};
 use larch_store::Session;
 
 use crate::Result;
-use crate::replica::arrivals::{Order, Place};
+use crate::replica::dates::arrivals::{Order, Place};
 use crate::replica::dates::ledger_of_arrival;
 use crate::replica::timeline::Timeline;
 

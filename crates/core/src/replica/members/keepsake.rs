@@ -9,8 +9,8 @@ use larch_store::{Batch, Session};
 use larch_trust::{PublicKey, Signature};
 use serde::{Deserialize, Serialize};
 
-use crate::replica::arrivals::Order;
 use crate::replica::copies::life;
+use crate::replica::dates::arrivals::Order;
 use crate::replica::{Lock, current};
 use crate::tables::{KEEPSAKES, WENT_BACK, plain_record};
 use crate::{Replica, Result};

@@ -11,7 +11,7 @@ use larch_trust::{Fact, Roster};
 
 use super::invitations;
 use super::revocation_record::is_copy_with_no_record;
-use crate::replica::arrivals::Order;
+use crate::replica::dates::arrivals::Order;
 use crate::replica::steps::step::Step;
 use crate::replica::{Lock, commit_if_any, current, days, lapses};
 use crate::tables::{HOLD, RESTORED, WENT_BACK};

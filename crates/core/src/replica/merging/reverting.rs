@@ -4,7 +4,7 @@ use itertools::Itertools;
 use larch_history::{CommitId, HeldCommit, Purpose, Summary};
 use larch_tree::KeyRange;
 
-use crate::replica::arrivals::Order;
+use crate::replica::dates::arrivals::Order;
 use crate::replica::{Branch, HeadEdit, Snapshot, current};
 use crate::{Error, Result};
 

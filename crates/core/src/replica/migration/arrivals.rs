@@ -6,7 +6,7 @@ use itertools::Itertools;
 use larch_history::Retained;
 use larch_store::{Batch, Session};
 
-use crate::replica::arrivals::Order;
+use crate::replica::dates::arrivals::Order;
 use crate::{Result, tables};
 
 pub fn date_retained_mainlines(session: &Session, batch: &mut Batch) -> Result<()> {

@@ -10,7 +10,7 @@ use std::ops::Bound;
 use bytes::Bytes;
 use itertools::Itertools;
 use larch_history::packs::PackRecord;
-use larch_history::{CommitId, KeptLedger, Ledger};
+use larch_history::{CommitId, Ledger};
 use larch_store::{Batch, Damage, Pack, Record, Session};
 use larch_tree::{Hash, KeyRange, Tree};
 use serde::{Deserialize, Serialize};
@@ -86,8 +86,8 @@ fn take_back_ledger(session: &Session, batch: &mut Batch, root: Hash, aside: Opt
         None => LEDGERS.get(session, &root)?.map(|kept| kept.ledger),
     };
     let Some(ledger) = found else { return Ok(false) };
-    LEDGERS.set(batch, &root, &KeptLedger { ledger });
-    PACKED_LEDGERS.set(batch, &root, &KeptLedger { ledger });
+    LEDGERS.keep(batch, &root, ledger);
+    PACKED_LEDGERS.keep(batch, &root, ledger);
     Ok(true)
 }
 

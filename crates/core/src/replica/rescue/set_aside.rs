@@ -346,7 +346,7 @@ impl Replica {
         }
         for number in ORDERS_ASIDE.keys(&session)? {
             if is_tight || ARRIVALS.get(&session, &(number + 1))?.is_some_and(|next| is_old(next.time)) {
-                ORDERS_ASIDE.remove(&mut batch, &number);
+                crate::replica::dates::arrivals::give_up_order(&mut batch, number);
             }
         }
         let is_long_ago =

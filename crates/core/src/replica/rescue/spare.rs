@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::commits::pending_on_others;
 use super::packs::Loss;
 use super::unless_damaged;
-use crate::replica::arrivals::Order;
+use crate::replica::dates::arrivals::Order;
 use crate::replica::members::calendar::{Expired, NONE_EXPIRED};
 use crate::replica::watch::passed;
 use crate::replica::{Lock, commit_if_any, held};

@@ -53,7 +53,7 @@ use self::rejections::RejectedWrites;
 pub(crate) use self::signed_holds::SignedHold;
 pub use self::telling::{HeardHolds, Notices, TakenBack};
 pub(crate) use self::vouching::Vouched;
-use super::arrivals::Order;
+use super::dates::arrivals::Order;
 use super::mainline::Move;
 use crate::tables::{APPROVED, HOLDS, INBOX, plain_record};
 use crate::{Error, Replica, Result};

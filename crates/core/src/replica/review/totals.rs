@@ -12,8 +12,8 @@ use super::net::ByDate;
 use super::rejections::Rejection;
 use super::{FreshStarts, ReviewPolicy};
 use crate::Result;
-use crate::replica::arrivals::Order;
 use crate::replica::commits::Commits;
+use crate::replica::dates::arrivals::Order;
 use crate::tables::APPROVED;
 
 pub struct Counting<'a> {

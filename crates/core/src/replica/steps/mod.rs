@@ -11,11 +11,12 @@ pub mod stored;
 pub mod uploads;
 pub mod volumes;
 
-use larch_store::Batch;
+use larch_history::{MainlineId, Retained};
+use larch_store::{Batch, Session};
 pub use partial::forget_partial_step;
 
 use super::commit_if_any;
-use crate::tables::LENT;
+use crate::tables::{HEAD, LENT, STEPS};
 use crate::{Replica, Result};
 
 crate::tables::own_tables!();
@@ -23,6 +24,18 @@ crate::tables::own_tables!();
 /// How long a mainline is lent to a peer, in seconds. It need only last until the largest tree's transfer starts, which
 /// has a pin of its own.
 pub const LENT_FOR: u64 = 600;
+
+/// Removes the head and every stored step.
+pub fn forget_all(session: &Session, batch: &mut Batch) -> Result<()> {
+    HEAD.remove(batch, &());
+    STEPS.keys(session)?.iter().for_each(|ends| STEPS.remove(batch, ends));
+    Ok(())
+}
+
+/// Keeps a mainline for [`LENT_FOR`] from its `arrived`, since a peer is comparing trees with it.
+pub fn lend(batch: &mut Batch, id: &MainlineId, lent: &Retained) {
+    LENT.set(batch, id, lent);
+}
 
 fn end_loans(replica: &Replica) -> Result<()> {
     let (session, mut batch) = (replica.session()?, Batch::default());

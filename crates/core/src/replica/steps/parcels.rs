@@ -33,6 +33,13 @@ pub struct Packed {
     pub made: u64,
 }
 
+impl Packed {
+    /// Files it under the [name](super::uploads::Base::record_of) that its commit and base give.
+    pub fn store(&self, batch: &mut Batch, name: crate::CommitId) {
+        PACKED.set(batch, &name, self);
+    }
+}
+
 pub fn open_shelf(replica: &Replica) -> Result<Shelf> {
     Ok(Shelf::open(replica.environment().disk.clone(), &replica.dir().join("parcels"))?)
 }

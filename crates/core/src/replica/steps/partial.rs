@@ -1,6 +1,6 @@
 //! The one step that is partly applied.
 
-use larch_history::{Mainline, MainlineId};
+use larch_history::{Mainline, MainlineId, Retained};
 use larch_store::{Batch, Session};
 use larch_transfer::parcels::PART;
 use larch_transfer::{Parcel, Shelf};
@@ -18,6 +18,17 @@ pub struct Applying {
     pub position: u64,
     #[serde(skip)]
     pub so_far: Mainline,
+}
+
+impl Applying {
+    /// It takes over from any stream. `blend` is what the step has made of its two versions, if it has two.
+    pub fn store(&self, batch: &mut Batch, blend: Option<Mainline>) {
+        STREAMED.remove(batch, &());
+        APPLYING.set(batch, &(), self);
+        if let Some(mainline) = blend {
+            BLEND.set(batch, &(), &Retained { mainline, ..Retained::default() });
+        }
+    }
 }
 
 impl Stored for Applying {
@@ -66,6 +77,10 @@ pub fn forget_partial_step(batch: &mut Batch) {
 }
 
 impl Streamed {
+    pub fn store(&self, batch: &mut Batch) {
+        STREAMED.set(batch, &(), self);
+    }
+
     /// What has been applied of a stream that seems to be the start of `step`.
     pub fn towards(session: &Session, step: &Claim) -> Result<Option<Streamed>> {
         Ok(STREAMED.get(session, &())?.filter(|it| it.stream.may_become(step)))

@@ -53,6 +53,11 @@ pub fn steps_from(session: &Session, start: MainlineId) -> crate::Result<Vec<Ste
 }
 
 impl Step {
+    /// Makes this the step that vouches for the replica's mainline.
+    pub fn make_head(&self, batch: &mut Batch) {
+        crate::tables::HEAD.set(batch, &(), self);
+    }
+
     pub fn sign(claim: Claim, depot: &Identity) -> Step {
         Step { claim, signer: depot.certificate.key(), signature: depot.sign(SIGNED_AS, &encode(&claim)) }
     }

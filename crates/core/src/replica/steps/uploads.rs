@@ -2,13 +2,13 @@
 
 use larch_history::{Commit, CommitId, Mainline, MainlineId};
 use larch_records::encoding::digest;
-use larch_store::Session;
+use larch_store::{Batch, Session};
 use larch_tree::Hash;
 use serde::{Deserialize, Serialize};
 
 use crate::Result;
 use crate::replica::retained;
-use crate::tables::plain_record;
+use crate::tables::{UPLOADS, plain_record};
 
 plain_record!(Upload);
 
@@ -56,4 +56,19 @@ impl Base {
     pub fn record_of(self, id: CommitId) -> CommitId {
         if self == Base::MadeOn { id } else { CommitId { hash: digest("larch packing", &(id, self)), ..id } }
     }
+}
+
+impl Upload {
+    /// The base that `peer` was last given for that commit.
+    pub fn earlier_base(session: &Session, id: CommitId, peer: &str) -> Result<Option<Base>> {
+        Ok(UPLOADS.get(session, &name(id, peer))?.map(|upload| upload.base))
+    }
+
+    pub fn store(&self, batch: &mut Batch, peer: &str) {
+        UPLOADS.set(batch, &name(self.id, peer), self);
+    }
+}
+
+fn name(id: CommitId, peer: &str) -> Hash {
+    digest("larch upload", &(id, peer))
 }

@@ -9,7 +9,6 @@ use larch_store::{Batch, Session};
 use super::replaced::replaced;
 use crate::exchange::Exchange;
 use crate::exchange::after_losses::{is_same, patch_bytes};
-use crate::tables::LENT;
 use crate::{Result, tables};
 
 /// Whether the change, whole, is no longer than a question about bases and its answer.
@@ -105,7 +104,7 @@ impl Exchange {
     /// Lets peers compare trees with `version` for a while.
     fn lend(&self, session: &Session, version: Version) -> Result<()> {
         let (mainline, mut batch) = (Mainline { version, ..Mainline::default() }, Batch::default());
-        LENT.set(
+        larch_core::replica::steps::lend(
             &mut batch,
             &mainline.id(),
             &Retained { arrived: self.replica.now(), mainline, ..Retained::default() },

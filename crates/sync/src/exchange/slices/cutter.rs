@@ -164,7 +164,7 @@ impl Cutter<'_> {
             taken_back,
             imports,
             deletions: unless_damaged(deletions)?,
-            last_sealed: larch_core::replica::arrivals::Order::read(session)?.last_sealed,
+            last_sealed: larch_core::replica::dates::arrivals::Order::read(session)?.last_sealed,
         });
         if let Some(copy) = copy {
             let is_new = |id| Ok(!copy.trees.ledger.lists(session, id)?);

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use larch_core::replica::arrivals::Order;
+use larch_core::replica::dates::arrivals::Order;
 use larch_history::deletions::Deleted;
 use larch_history::imports::Notice;
 use larch_history::{CommitId, Ledger, Stint, Summary};

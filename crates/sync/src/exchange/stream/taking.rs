@@ -33,7 +33,7 @@ impl Exchange {
         })?;
         strays.reach(so_far);
         tracing::debug!(stream.commits, position, "part of a stream is applied");
-        STREAMED.set(&mut batch, &(), &Streamed { stream, parts, position, so_far });
+        Streamed { stream, parts, position, so_far }.store(&mut batch);
         session.commit(batch)?;
         Ok(true)
     }

@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use larch_core::replica::steps::uploads::Upload;
 use larch_history::{CommitId, MainlineId};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
 use crate::exchange::offers::MOST_ASKED;
 use crate::exchange::packing::{Base, is_tiny, restored_from};
-use crate::exchange::uploads::earlier_base;
 use crate::sync::Node;
 use crate::sync::link::message::{Request, ask};
 use crate::sync::link::peer::Peer;
@@ -42,7 +42,7 @@ impl Node {
                 held.ledger.len(),
                 is_tiny(&session, &held),
                 restored_from(&session, &held)?,
-                earlier_base(&session, id, &name)?,
+                Upload::earlier_base(&session, id, &name)?,
             )))
         });
         let Some((made_on, length, is_tiny, restored, earlier)) = reading.await? else {

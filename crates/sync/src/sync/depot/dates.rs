@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use larch_core::replica::current;
+use larch_core::replica::dates::inherited_dates::{Arrivals, Inheritance};
 use larch_core::replica::heirs::HeirLapse;
-use larch_core::replica::inherited_dates::{Arrivals, Inheritance};
 use larch_core::replica::lapses::LostBy;
 use larch_history::Ledger;
 

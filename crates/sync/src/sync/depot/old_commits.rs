@@ -9,7 +9,7 @@ use futures::{FutureExt, StreamExt, stream};
 use itertools::Itertools;
 use larch_core::replica::{Lock, commit_if_any, current};
 use larch_history::packs::{Checked, OldCommits};
-use larch_history::{CommitId, KeptLedger, Ledger, LedgerName};
+use larch_history::{CommitId, Ledger, LedgerName};
 use larch_records::limits::limits;
 use larch_store::Batch;
 
@@ -88,7 +88,7 @@ impl Depot {
         let Some((own, mut sessions)) = looking.await? else { return Ok(()) };
         let (ledger, mut batch) =
             (self.fetch_ledger(source, name, own, &mut sessions).await?, Batch::default());
-        LEDGERS.set(&mut batch, &name.0, &KeptLedger { ledger });
+        LEDGERS.keep(&mut batch, &name.0, ledger);
         self.write(move |_| Ok(sessions[sessions.len() - 1].commit(batch)?)).await
     }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use larch_core::replica::coverage::Screen;
-use larch_core::replica::inherited_dates::{arrivals_from, places_after};
+use larch_core::replica::dates::inherited_dates::{arrivals_from, places_after};
 use larch_core::replica::members::doubted::DoubtsPage;
 use larch_history::packs::OldCommits;
 use larch_records::encoding::encode;

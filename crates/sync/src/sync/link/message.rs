@@ -17,8 +17,8 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use larch_core::replica::Recovery;
-use larch_core::replica::arrivals::Placed;
 use larch_core::replica::custody::Mirrored;
+use larch_core::replica::dates::arrivals::Placed;
 use larch_core::replica::members::keepsake::Keepsake;
 use larch_core::replica::review::{FreshStarts, HeardHolds};
 use larch_core::replica::succession::Stride;
@@ -245,7 +245,7 @@ tagged! {
         /// Answer: `Option<Vec<CommitId>>`, those of the question that the answerer does not hold, or `None` if it never
         /// had the mainline. Only a depot may ask.
         190 => Lacking { 1 => question: Question },
-        /// Answer: [`ArrivalsPage`](larch_core::replica::inherited_dates::ArrivalsPage). Only a depot may ask.
+        /// Answer: [`ArrivalsPage`](larch_core::replica::dates::inherited_dates::ArrivalsPage). Only a depot may ask.
         211 => Arrivals { 1 => first: u64 },
         /// Answer: `Vec<Placed>`, the next commits that those brought. Only a depot may ask.
         212 => Places { 1 => after: Option<Placed> },

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use larch_core::replica::current;
 use larch_core::replica::rescue::unless_damaged;
-use larch_history::{CommitId, KeptLedger, Ledger};
+use larch_history::{CommitId, Ledger};
 use larch_store::{Batch, Damage};
 use larch_tree::Hash;
 use tokio::time::{Instant, timeout};
@@ -195,7 +195,7 @@ impl Node {
         let ledger = Ledger(self.fetch_tree(peer, root, newest.0, &mut sessions).await?);
         self.write(move |node| {
             let mut batch = Batch::default();
-            LEDGERS.set(&mut batch, &root, &KeptLedger { ledger });
+            LEDGERS.keep(&mut batch, &root, ledger);
             sessions[sessions.len() - 1].commit(batch)?;
             node.replica.take_back_packs()
         })

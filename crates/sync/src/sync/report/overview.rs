@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 use larch_core::replica::current;
+use larch_core::replica::dates::totals::first_copy;
 use larch_core::replica::steps::distances::Distances;
-use larch_core::replica::totals::first_copy;
 use larch_history::{Ledger, held};
 use larch_net::Traffic;
 use larch_store::Session;

@@ -2,10 +2,10 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use larch_core::replica::arrivals::Order;
+use larch_core::replica::dates::arrivals::Order;
+use larch_core::replica::dates::totals::{Amount, Newest, Stretch, taken_between};
 use larch_core::replica::recounts::Adjustment;
 use larch_core::replica::rescue::unless_damaged;
-use larch_core::replica::totals::{Amount, Newest, Stretch, taken_between};
 use larch_history::{CommitId, Ledger, Summary};
 use larch_store::Session;
 use larch_tree::Hash;

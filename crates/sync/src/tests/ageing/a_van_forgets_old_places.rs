@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use itertools::Itertools;
-use larch_core::replica::arrivals::Order;
+use larch_core::replica::dates::arrivals::Order;
 use larch_core::replica::days;
 use larch_records::work;
 use larch_store::MemoryDisk;

@@ -32,7 +32,11 @@ fn every_date_reads_as_it_did_in_whole_and_in_part() {
     };
     ager.age(&depot, 60, &mut note);
     let (session, mut batch) = (depot.session().unwrap(), Batch::default());
-    ARRIVAL_LEDGERS.keys(&session).unwrap().iter().for_each(|key| ARRIVAL_LEDGERS.remove(&mut batch, key));
+    ARRIVAL_LEDGERS
+        .keys(&session)
+        .unwrap()
+        .iter()
+        .for_each(|key| ARRIVAL_LEDGERS.forged().remove(&mut batch, key));
     TIMELINE.forged().remove(&mut batch, &());
     session.commit(batch).unwrap();
     drop(session);

@@ -305,7 +305,11 @@ fn a_ledger_that_cannot_be_made_again_stops_no_collection_or_backup_and_is_sough
     let peer = second_depot(&depot);
     // A clone has none of these for the time before it.
     let (session, mut batch) = (depot.session().unwrap(), Batch::default());
-    ARRIVAL_LEDGERS.keys(&session).unwrap().iter().for_each(|it| ARRIVAL_LEDGERS.remove(&mut batch, it));
+    ARRIVAL_LEDGERS
+        .keys(&session)
+        .unwrap()
+        .iter()
+        .for_each(|it| ARRIVAL_LEDGERS.forged().remove(&mut batch, it));
     session.commit(batch).unwrap();
     drop(session);
     pack_all(&depot);

@@ -26,7 +26,7 @@ fn without_totals(environment: &Environment, disk: MemoryDisk) -> Replica {
 fn remove_notes(depot: &Replica, is_lost: impl Fn(usize) -> bool) {
     let (session, mut batch) = (depot.session().unwrap(), Batch::default());
     for (_, key) in TOTALS.keys(&session).unwrap().iter().enumerate().filter(|it| is_lost(it.0)) {
-        TOTALS.remove(&mut batch, key);
+        TOTALS.forged().remove(&mut batch, key);
     }
     session.commit(batch).unwrap();
 }

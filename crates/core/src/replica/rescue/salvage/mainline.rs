@@ -1,7 +1,7 @@
 //! The mainline that the log ended with. A van moves to it, and a depot merges its commits again.
 
 use itertools::Itertools;
-use larch_history::{BranchHead, Change, CommitId, Inbox, KeptLedger, Ledger, Mainline, Slice};
+use larch_history::{BranchHead, Change, CommitId, Inbox, Ledger, Mainline, Slice};
 use larch_store::Batch;
 use larch_tree::{Difference, Edit, KeyRange, Tree};
 
@@ -11,8 +11,7 @@ use crate::replica::coverage::twin;
 use crate::replica::steps::forget_partial_step;
 use crate::replica::{HeadEdit, LARGEST_STEP, Lock, commit_if_any, current, first_step};
 use crate::tables::{
-    COMMITS, COMMITS_ASIDE, HEAD, HEAD_STEP_ASIDE, INBOX_ASIDE, LEDGERS, MAINLINE_ASIDE, OVERNIGHT,
-    TAGS_ASIDE,
+    COMMITS, COMMITS_ASIDE, HEAD_STEP_ASIDE, INBOX_ASIDE, LEDGERS, MAINLINE_ASIDE, TAGS_ASIDE,
 };
 use crate::{Replica, Result};
 
@@ -36,7 +35,7 @@ impl Replica {
         {
             let kept = self.retain(&session, &mut batch, old, later)?;
             self.install(&session, &mut batch, &kept)?;
-            HEAD.set(&mut batch, &(), &step);
+            step.make_head(&mut batch);
             forget_partial_step(&mut batch);
         } else if self.is_fresh_copy(&session)?
             && self.scope().is_partial()?
@@ -47,7 +46,7 @@ impl Replica {
             twin::update(&session, &mut batch, Default::default(), later.ledger)?;
             let kept = self.retain(&session, &mut batch, old, later)?;
             self.install(&session, &mut batch, &kept)?;
-            OVERNIGHT.remove(&mut batch, &());
+            crate::replica::overnight::forget(&mut batch);
         }
         forget_later_mainline(&mut batch);
         Ok(session.commit(batch)?)
@@ -133,7 +132,7 @@ impl Replica {
             for late in guesses.take(MOST_LEDGERS_TRIED) {
                 let ledger = Ledger(all.apply(&session, late.into_iter().rev().map(Ok))?);
                 if ledger == held.ledger {
-                    LEDGERS.set(&mut batch, &ledger.hash(), &KeptLedger { ledger });
+                    LEDGERS.keep(&mut batch, &ledger.hash(), ledger);
                     break;
                 }
             }

@@ -12,8 +12,8 @@ use larch_store::{Batch, Session};
 use larch_tree::{Edit, KeyRange, Tree};
 use serde::{Deserialize, Serialize};
 
-use super::{Lock, Replica, current};
 use crate::Result;
+use crate::replica::{Lock, Replica, current};
 use crate::tables::{ARRIVALS, NEXT_FORGOTTEN, ORDER, ORDERS_ASIDE, Stored, UNDATED_UNTIL, plain_record};
 
 /// A new replica's first mainline brings every commit at once.
@@ -64,7 +64,7 @@ pub struct Placed {
 }
 
 impl Placed {
-    pub(super) fn place(&self) -> Vec<u8> {
+    pub(in crate::replica) fn place(&self) -> Vec<u8> {
         [self.arrival, self.sealed].map(u64::to_be_bytes).concat()
     }
 }
@@ -103,12 +103,12 @@ impl Order {
     }
 
     /// These places of so many `arrivals`, for the commits that an `old` order has.
-    pub(super) fn in_place_of(self, old: &Order, arrivals: u64, undated: Ledger) -> Order {
+    pub(in crate::replica) fn in_place_of(self, old: &Order, arrivals: u64, undated: Ledger) -> Order {
         Order { arrivals, last_sealed: old.last_sealed, undated, ..self }
     }
 
     /// Oldest first.
-    pub(super) fn places_after<'a>(
+    pub(in crate::replica) fn places_after<'a>(
         &self,
         session: &'a Session,
         after: Option<Placed>,
@@ -169,7 +169,7 @@ impl Order {
         mut old: Ledger,
         mainlines: &[Retained],
     ) -> Result<()> {
-        super::dates::note(session, batch, self.arrivals + 1, mainlines)?;
+        crate::replica::dates::note(session, batch, self.arrivals + 1, mainlines)?;
         let mut placed = BTreeMap::new();
         for Retained { mainline, arrived, .. } in mainlines {
             self.arrivals += 1;
@@ -191,7 +191,11 @@ impl Order {
         Ok(())
     }
 
-    pub(super) fn place(&mut self, session: &Session, placed: BTreeMap<CommitId, Vec<u8>>) -> Result<()> {
+    pub(in crate::replica) fn place(
+        &mut self,
+        session: &Session,
+        placed: BTreeMap<CommitId, Vec<u8>>,
+    ) -> Result<()> {
         let ids = placed.keys().map(|id| Bytes::from(id.to_bytes())).collect_vec();
         let mut edits = Vec::new();
         for (id, place, earlier) in
@@ -312,7 +316,7 @@ impl Order {
 
 impl Replica {
     /// Joins the orders that were set aside to the present one, newest first, for as long as they can be read.
-    pub(super) fn take_back_order(&self) -> Result<()> {
+    pub(in crate::replica) fn take_back_order(&self) -> Result<()> {
         for number in ORDERS_ASIDE.keys(&self.session()?)?.into_iter().rev() {
             let _turn = self.lock(Lock::Mainline)?;
             let (session, mut batch) = (self.session()?, Batch::default());
@@ -324,4 +328,15 @@ impl Replica {
         }
         self.date_if_undated()
     }
+}
+
+/// For a replica whose mainlines so far were not the fleet's.
+pub(in crate::replica) fn forget_arrivals(session: &Session, batch: &mut Batch) -> Result<()> {
+    ARRIVALS.keys(session)?.iter().for_each(|number| ARRIVALS.remove(batch, number));
+    Ok(())
+}
+
+/// Stops waiting for an order that could not be read.
+pub(in crate::replica) fn give_up_order(batch: &mut Batch, last_arrival: u64) {
+    ORDERS_ASIDE.remove(batch, &last_arrival);
 }

@@ -1,5 +1,10 @@
 //! Mainline as it stood at a date. A date means when this replica's mainline took the work, by this replica's clock.
 
+pub mod arrivals;
+pub mod inherited_dates;
+pub mod old_places;
+pub mod totals;
+
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use itertools::Itertools;
@@ -9,13 +14,15 @@ use larch_history::{
 use larch_store::{Batch, Session};
 use larch_tree::KeyRange;
 
-use super::arrivals::Order;
+use self::arrivals::Order;
 use super::coverage::Bounds;
 use super::timeline::Timeline;
 use super::{Snapshot, current, retained};
 use crate::dates::parse_moment;
 use crate::tables::{ARRIVAL_LEDGERS, ARRIVAL_MICROS, ARRIVALS, IDENTITY, LEDGERS, PACKED_LEDGERS, RETAINED};
 use crate::{Error, Result};
+
+crate::tables::own_tables!();
 
 const COMMITS_PER_WRITE: usize = 1 << 14;
 const ARRIVALS_PER_SEARCH: u64 = 4096;

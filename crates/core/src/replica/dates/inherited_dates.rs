@@ -14,10 +14,10 @@ use larch_trust::PublicKey;
 use serde::{Deserialize, Serialize};
 
 use super::arrivals::{Arrival, Order, Placed};
-use super::heirs::{Ancestry, Heir};
-use super::lapses::{self, Lapse};
-use super::timeline::Timeline;
-use super::{Lock, current};
+use crate::replica::heirs::{Ancestry, Heir};
+use crate::replica::lapses::{self, Lapse};
+use crate::replica::timeline::Timeline;
+use crate::replica::{Lock, current};
 use crate::tables::{
     ARRIVAL_LEDGERS, ARRIVAL_MICROS, ARRIVALS, COPIED_ARRIVALS, COPIED_PLACES, ORDER, Stored, TOTALS,
     plain_record,
@@ -72,7 +72,7 @@ fn remove_arrival(batch: &mut Batch, number: u64) {
     ARRIVAL_LEDGERS.remove(batch, &!number);
 }
 
-/// A page for the depot with that key, which so becomes an [heir](super::heirs).
+/// A page for the depot with that key, which so becomes an [heir](crate::replica::heirs).
 pub fn arrivals_from(source: &Replica, heir: PublicKey, first: u64) -> Result<ArrivalsPage> {
     source.despite_full_disk(|| source.note_heir(heir))?;
     let session = source.session()?;

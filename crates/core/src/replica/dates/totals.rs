@@ -15,8 +15,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::arrivals::{Arrival, Order};
-use super::timeline::Timeline;
-use super::{Lock, Replica, current, days};
+use crate::replica::timeline::Timeline;
+use crate::replica::{Lock, Replica, current, days};
 use crate::tables::{ARRIVALS, Stored, TOTALS};
 use crate::{FieldCounts, Result};
 
@@ -131,12 +131,12 @@ fn due(session: &Session) -> Result<Option<(Order, u64, Option<Totals>)>> {
         .then(|| (order, start, latest.map(|it| it.1))))
 }
 
-pub(super) fn is_due(session: &Session) -> Result<bool> {
+pub(in crate::replica) fn is_due(session: &Session) -> Result<bool> {
     Ok(due(session)?.is_some())
 }
 
 /// Makes one more note if it is due, and says whether it was.
-pub(super) fn count_some(replica: &Replica) -> Result<bool> {
+pub(in crate::replica) fn count_some(replica: &Replica) -> Result<bool> {
     if !is_due(&replica.session()?)? {
         return Ok(false);
     }

@@ -9,8 +9,8 @@ use larch_tree::Tree;
 use serde::{Deserialize, Serialize};
 
 use super::arrivals::Order;
-use super::{Lock, Replica, current, days};
 use crate::Result;
+use crate::replica::{Lock, Replica, current, days};
 use crate::tables::{ARRIVALS, NEXT_FORGOTTEN, ORDER, ORDERS_ASIDE, Stored, UNDATED_UNTIL};
 
 const DAYS_REMEMBERED: u32 = 7;
@@ -40,7 +40,7 @@ impl Milestone {
 }
 
 /// Mainline may move between the rounds of this.
-pub(super) fn forget_old_places(van: &Replica) -> Result<()> {
+pub(in crate::replica) fn forget_old_places(van: &Replica) -> Result<()> {
     loop {
         let _turn = van.lock(Lock::Mainline)?;
         let (session, mut batch) = (van.session()?, Batch::default());
