@@ -39,6 +39,7 @@ impl Ledger {
         Ok((self.hash(), self.next_height(nodes, &[])?))
     }
 
+    #[expect(clippy::len_without_is_empty, reason = "nothing asks that")]
     pub fn len(&self) -> u64 {
         self.0.len()
     }

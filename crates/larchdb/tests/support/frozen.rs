@@ -9,7 +9,7 @@ use larchdb::sync::{CloneOptions, clone_over};
 use larchdb::{Environment, Hash, Invitation, KeyRange, Replica, Snapshot};
 
 pub fn fixture(name: &str) -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/format-1").join(name)
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../larchdb/tests/fixtures/format-1").join(name)
 }
 
 /// Every secret that a replica makes in it is the same public text, which ends with `owner`.
