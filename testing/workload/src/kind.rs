@@ -4,7 +4,7 @@ use std::{fmt, str::FromStr};
 
 use crate::{
     Random,
-    shapes::{feature, parcel, prose, reading, report, title, wkb},
+    shapes::{feature, inspection, parcel, prose, reading, report, tags, title, wkb},
 };
 
 /// What the values look like, and where edits fall.
@@ -30,10 +30,14 @@ pub enum Kind {
     Tiny,
     /// Reports of about 4 KB, in which an edit changes one entry.
     Large,
-    /// Parcels as GeoJSON features. Held out.
+    /// Parcels as GeoJSON features.
     Features,
-    /// Land titles as XML. Held out.
+    /// Land titles as XML.
     Titles,
+    /// Inspections of poles as Protocol Buffers. Held out.
+    Inspections,
+    /// Buildings as lines of `name=value`. Held out.
+    Tags,
     /// `Scattered`, but every parcel of the base is the same, so that two billion fit a small disk. The tree has
     /// as many nodes as with real parcels, and an edit brings as much new information.
     Lean,
@@ -41,7 +45,7 @@ pub enum Kind {
 
 impl Kind {
     /// Every kind but `Lean`, which only stands in for another.
-    pub const ALL: [Kind; 11] = [
+    pub const ALL: [Kind; 13] = [
         Kind::Scattered,
         Kind::Clustered,
         Kind::Opaque,
@@ -53,10 +57,12 @@ impl Kind {
         Kind::Large,
         Kind::Features,
         Kind::Titles,
+        Kind::Inspections,
+        Kind::Tags,
     ];
 
     /// The kinds that are kept for final figures, to show how Larch does on records that it was not tuned to.
-    pub const HELD_OUT: [Kind; 2] = [Kind::Features, Kind::Titles];
+    pub const HELD_OUT: [Kind; 2] = [Kind::Inspections, Kind::Tags];
 
     /// The name that `FromStr` reads.
     pub fn name(self) -> &'static str {
@@ -72,6 +78,8 @@ impl Kind {
             Kind::Large => "large",
             Kind::Features => "features",
             Kind::Titles => "titles",
+            Kind::Inspections => "inspections",
+            Kind::Tags => "tags",
             Kind::Lean => "lean",
         }
     }
@@ -92,6 +100,8 @@ impl Kind {
             Kind::Large => report::write_new(random, out),
             Kind::Features => feature::write_new(random, out),
             Kind::Titles => title::write_new(random, out),
+            Kind::Inspections => inspection::write_new(random, out),
+            Kind::Tags => tags::write_new(random, out),
         }
     }
 
@@ -108,6 +118,8 @@ impl Kind {
             Kind::Large => report::write_edited(random, &text(), out),
             Kind::Features => feature::write_edited(random, &text(), out),
             Kind::Titles => title::write_edited(random, &text(), out),
+            Kind::Inspections => inspection::write_edited(random, old, out),
+            Kind::Tags => tags::write_edited(random, &text(), out),
         }
     }
 

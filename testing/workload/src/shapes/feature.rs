@@ -1,4 +1,4 @@
-//! A parcel as a GeoJSON feature, with properties that some parcels lack. Held out: tune nothing to it.
+//! A parcel as a GeoJSON feature, with properties that some parcels lack.
 
 use super::{outline, rewrite, words};
 use crate::Random;

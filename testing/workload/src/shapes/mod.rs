@@ -1,11 +1,13 @@
 //! The shapes of value. Each has `write_new`, and `write_edited`, which is given a value that it wrote.
 
 pub(crate) mod feature;
+pub(crate) mod inspection;
 mod outline;
 pub(crate) mod parcel;
 pub(crate) mod prose;
 pub(crate) mod reading;
 pub(crate) mod report;
+pub(crate) mod tags;
 pub(crate) mod title;
 pub(crate) mod wkb;
 mod words;

@@ -1,4 +1,4 @@
-//! A land title as XML, with lists of owners and charges. Held out: tune nothing to it.
+//! A land title as XML, with lists of owners and charges.
 
 use super::{outline, rewrite, words};
 use crate::Random;
