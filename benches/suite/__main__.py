@@ -7,18 +7,19 @@ from pathlib import Path
 from . import replica, scale, shapes, wire
 from .results import Results
 
-SUITES = ["shapes", "wire", "cambridge", "replica", "scale", "scale-cli"]
+SUITES = ["shapes", "writes", "wire", "cambridge", "replica", "scale", "scale-cli"]
 
 
 def arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser("benches/run", description=__doc__)
     parser.add_argument(
-        "suites", nargs="*", metavar="SUITE", help=f"{', '.join(SUITES)}; default: the first two"
+        "suites", nargs="*", metavar="SUITE", help=f"{', '.join(SUITES)}; default: the first three"
     )
     parser.add_argument("--runs", type=int, default=3, help="of each timed suite; engines take turns")
     parser.add_argument("--keys", type=int, help="of replica and wire (5 million), or scale (100 million)")
     parser.add_argument("--at-once", type=int, default=1, help="how many shapes run side by side")
     parser.add_argument("--engines", nargs="+", choices=replica.ENGINES, default=replica.ENGINES)
+    parser.add_argument("--shapes", nargs="+", choices=shapes.SHAPES, default=list(shapes.SHAPES))
     parser.add_argument("--cambridge", type=Path, help="the folder of cambridge-parcels-{2013,2014}.geojson")
     parser.add_argument("--scratch", type=Path, help="a folder on the disk to measure")
     parser.add_argument("--save", type=Path, help="write every run's figures here, as JSON")
@@ -35,7 +36,9 @@ def run_once(suite: str, options: argparse.Namespace, scratch: Path, results: Re
     if suite == "replica":
         replica.compare(results.table(suite), scratch, options.engines, keys)
     elif suite == "shapes":
-        shapes.compare(results, scratch, options.engines, options.runs, options.at_once)
+        shapes.compare(results, scratch, options.engines, options.shapes, options.runs, options.at_once)
+    elif suite == "writes":
+        shapes.writes(results, scratch, options.engines, options.shapes)
     elif suite == "cambridge":
         shapes.real_parcels(results, scratch, options.engines, options.runs, options.cambridge)
     elif suite == "wire":
@@ -48,7 +51,7 @@ def run_once(suite: str, options: argparse.Namespace, scratch: Path, results: Re
 
 def main() -> None:
     options, results = arguments(), Results()
-    for suite in options.suites or SUITES[:2]:
+    for suite in options.suites or SUITES[:3]:
         # Bytes do not depend on the machine's load, and two suites repeat their runs on data that they keep.
         for _ in range(1 if suite in ("wire", "shapes", "cambridge") else options.runs):
             with tempfile.TemporaryDirectory(dir=options.scratch) as scratch:

@@ -7,7 +7,6 @@ from functools import cached_property
 from pathlib import Path
 
 from .programs import BENCH, found, larch, run
-from .replica import day_size
 
 Contents = dict[bytes, bytes]
 
@@ -31,6 +30,14 @@ class Editions:
 
     base_rows: bytes
     change_rows: bytes
+    commit_edits: int | None = None
+
+    @cached_property
+    def commits(self) -> list[bytes]:
+        """The change's rows, dealt out to commits."""
+        rows = self.change_rows.splitlines(keepends=True)
+        count = len(rows) // self.commit_edits if self.commit_edits else 1
+        return [b"".join(rows[first::count]) for first in range(count)]
 
     @cached_property
     def old(self) -> Contents:
@@ -49,9 +56,9 @@ class Editions:
         return sum(len(key) + len(value or b"") for key, value in self.change.items())
 
 
-def generated(kind: str, keys: int) -> Editions:
+def generated(kind: str, keys: int, edits: int, commit_edits: int | None = None) -> Editions:
     command = [BENCH, "generate", "--kind", kind, "--keys", keys]
-    return Editions(run(*command), run(*command, "--edits", day_size(keys)))
+    return Editions(run(*command), run(*command, "--edits", edits), commit_edits)
 
 
 def cambridge(folder: Path, scratch: Path) -> Editions:

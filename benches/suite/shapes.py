@@ -1,8 +1,9 @@
-"""Reads, scans and diffs of each shape of records, on four cores, with a cache for a quarter of the data."""
+"""One replica on each shape of records, on four cores. Reads have a cache for a quarter of the data."""
 
 import os
 import tempfile
 from concurrent.futures import ThreadPoolExecutor
+from itertools import product
 from pathlib import Path
 from queue import SimpleQueue
 
@@ -22,6 +23,8 @@ SHAPES = {
     "large": (50_000, 49),
     "features": (400_000, 50),
     "titles": (450_000, 50),
+    "inspections": (1_000_000, 45),
+    "tags": (1_000_000, 45),
 }
 
 
@@ -37,7 +40,9 @@ def timed(confined: list[str], scratch: Path, *arguments: object) -> bytes:
         return run(*confined, BENCH, "compare", folder, *arguments, "--doltlite", DOLTLITE)
 
 
-def compare(results: Results, scratch: Path, engines: list[str], runs: int, at_once: int) -> None:
+def compare(
+    results: Results, scratch: Path, engines: list[str], shapes: list[str], runs: int, at_once: int
+) -> None:
     free: SimpleQueue[list[str]] = SimpleQueue()
     for group in groups_of_cores()[:at_once]:
         free.put(group)
@@ -51,8 +56,18 @@ def compare(results: Results, scratch: Path, engines: list[str], runs: int, at_o
             free.put(group)
 
     with ThreadPoolExecutor(at_once) as pool:
-        for shape, output in zip(SHAPES, pool.map(measure, SHAPES), strict=True):
+        for shape, output in zip(shapes, pool.map(measure, shapes), strict=True):
             results.table(shape).add_lines("", output)
+
+
+def writes(results: Results, scratch: Path, engines: list[str], shapes: list[str]) -> None:
+    """Imports and single saves. They run one at a time, because they share the disk."""
+    for shape, engine in product(shapes, engines):
+        os.sync()
+        with tempfile.TemporaryDirectory(dir=scratch) as folder:
+            options = ["--shape", shape, "--keys", SHAPES[shape][0], "--edits", 0, "--doltlite", DOLTLITE]
+            output = run(*groups_of_cores()[0], BENCH, "writes", engine, folder, *options)
+        results.table(shape).add_lines(engine, output)
 
 
 def real_parcels(results: Results, scratch: Path, engines: list[str], runs: int, folder: Path) -> None:

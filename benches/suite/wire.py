@@ -10,10 +10,12 @@ from .meter import Traffic, metered
 from .programs import BENCH, clone, found, larch, require, run, serving
 from .replica import day_size
 from .results import Results
-from .wire_peers import PEERS
+from .wire_peers import PEERS, PEERS_OF_COMMITS
 
 # Long enough that the time of a sync counts its round trips.
 ROUND_TRIP = 1.0
+SHAPES = ["scattered", "clustered", "opaque", "features", "inspections", "tags"]
+SMALL_COMMITS, SMALL_COMMIT_EDITS = 160, 8
 
 Figure = tuple[str, str, str, float]
 
@@ -65,12 +67,33 @@ def larch_figures(name: str, data: Editions, scratch: Path, keys: int) -> list[F
     return figures
 
 
+def small_commits(name: str, scratch: Path, keys: int) -> list[Figure]:
+    """One sync delivers many small commits, and each stays a commit."""
+    data = editions.generated(name, keys, SMALL_COMMITS * SMALL_COMMIT_EDITS, SMALL_COMMIT_EDITS)
+    with tempfile.TemporaryDirectory(dir=scratch) as own:
+        depot = fleet(Path(own, "fleet"), data)
+        with serving(depot) as server:
+            van = clone(depot, server.address, "van-1", depot)
+            for rows in data.commits:
+                larch(van, "import", "-", stdin=rows)
+                larch(van, "commit")
+            sizes = {"Larch sends": sync(van, server.address).total}
+        require(editions.parse(larch(depot, "export", "main")) == data.new, "the depot holds every commit")
+        sizes |= {peer: count(data, Path(own)) for peer, count in PEERS_OF_COMMITS.items()}
+    ratios = [("small commits", name, tool, size / data.raw_bytes) for tool, size in sizes.items()]
+    return [("small commits", name, "raw bytes", data.raw_bytes), *ratios]
+
+
 def measure(name: str, scratch: Path, keys: int, cambridge: Path | None) -> list[Figure]:
     def folder() -> tempfile.TemporaryDirectory[str]:
         return tempfile.TemporaryDirectory(dir=scratch)
 
     with folder() as own:
-        data = editions.cambridge(cambridge, Path(own)) if cambridge else editions.generated(name, keys)
+        data = (
+            editions.cambridge(cambridge, Path(own))
+            if cambridge
+            else editions.generated(name, keys, day_size(keys))
+        )
         figures = larch_figures(name, data, Path(own), keys)
     for peer, count in PEERS.items():
         with folder() as own:
@@ -79,10 +102,9 @@ def measure(name: str, scratch: Path, keys: int, cambridge: Path | None) -> list
 
 
 def compare(results: Results, scratch: Path, keys: int, cambridge: Path | None) -> None:
-    with ProcessPoolExecutor() as pool:
-        jobs = [
-            pool.submit(measure, kind, scratch, keys, None) for kind in ("scattered", "clustered", "opaque")
-        ]
+    with ProcessPoolExecutor(len(SHAPES)) as pool:
+        jobs = [pool.submit(measure, kind, scratch, keys, None) for kind in SHAPES]
+        jobs += [pool.submit(small_commits, kind, scratch, keys) for kind in SHAPES]
         if cambridge:
             jobs.append(pool.submit(measure, "Cambridge", scratch, keys, cambridge))
         for job in jobs:

@@ -10,7 +10,8 @@ from typing import Any
 
 import apsw
 
-from .editions import Contents, Editions
+from . import doltlite
+from .editions import Contents, Editions, parse
 from .programs import require, run
 
 # Compressing against more old data than this takes zstd -19 many minutes.
@@ -123,7 +124,7 @@ def attributes(value: bytes) -> dict[str, Any]:
 
 
 def patchset(editions: Editions, _: Path) -> int:
-    """SQLite's session extension, then zstd -19. Rows that did not change make no difference to it."""
+    """SQLite's session extension, with a patchset for each commit, and zstd -19 over them all."""
     old, new = (
         {key: attributes(contents[key]) for key in editions.change if key in contents}
         for contents in (editions.old, editions.new)
@@ -139,23 +140,33 @@ def patchset(editions: Editions, _: Path) -> int:
         return connection
 
     def fill(connection: apsw.Connection, rows: dict[bytes, dict[str, Any]]) -> None:
-        connection.execute("delete from t")
         values = ([key, *map(row.get, columns)] for key, row in rows.items())
         connection.executemany(f"insert into t values (?{', ?' * len(columns)})", list(values))
 
     sender, receiver = database(old), database(old)
-    session = apsw.Session(sender, "main")
-    session.attach("t")
-    fill(sender, new)
-    patch = session.patchset()
-    apsw.Changeset.apply(patch, receiver)
+    patches = []
+    for keys in map(parse, editions.commits):
+        session = apsw.Session(sender, "main")
+        session.attach("t")
+        sender.executemany("delete from t where key = ?", [(key,) for key in keys])
+        fill(sender, {key: new[key] for key in keys if key in new})
+        patches.append(session.patchset())
+        session.close()
+        apsw.Changeset.apply(patches[-1], receiver)
     everything = "select * from t order by key"
     require(list(receiver.execute(everything)) == list(sender.execute(everything)), "the patchset applies")
-    return zstd(patch)
+    return zstd(b"".join(patches))
 
 
-PEERS: dict[str, Callable[[Editions, Path], int]] = {
-    "SQLite patchset": patchset,
+def doltlite_push(editions: Editions, scratch: Path) -> int:
+    """DoltLite does not compress, so it is given zstd -19 over all that it sent and received."""
+    return zstd(doltlite.traffic_of_push(editions, scratch), "--long=27")
+
+
+Peers = dict[str, Callable[[Editions, Path], int]]
+PEERS_OF_COMMITS: Peers = {"SQLite patchset": patchset, "DoltLite": doltlite_push}
+PEERS: Peers = {
+    **PEERS_OF_COMMITS,
     "zstd against old": zstd_against_old,
     "zstd": zstd_of_change,
     "git": git,
