@@ -31,8 +31,9 @@ class Operator:
         fleet = self.fleet
         fault = self.chance.choices(list(fleet.plot.faults), self.weights)[0]
         replica = self.chance.choice(fleet.members + fleet.depots)
-        if fault == "lose_a_depots_work" and fleet.doomed:
-            replica = fleet.doomed
+        if fault == "lose_a_depots_work":
+            # It takes the other depots' locks too, so two operators must not begin at different depots.
+            replica = fleet.doomed or fleet.depots[0]
         if fault == "scrap":
             replica = self.chance.choice(list(fleet.wipers))
         if fleet.posts[replica].in_trouble.acquire(blocking=False):
