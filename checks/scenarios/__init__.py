@@ -87,15 +87,11 @@ TURMOILS: dict[str, Callable[[Stage], None]] = {
 SCENARIOS |= TURMOILS
 
 ONLY_BY_NAME = (
-    "custody-on-bad-disks",
     "rush",
     "turmoil-of-depots-and-devices",
-    "turmoil-of-slips",
     "turmoil-of-features",
     "turmoil-of-features-on-bad-disks",
-    "small-commits",
     "small-commits-and-restored-depots",
-    "small-commits-on-bad-disks",
 )
 """Timing is not seeded, so a scenario joins the usual ones only once it has passed many runs in a row."""
 
