@@ -36,13 +36,19 @@ pub fn origin(branch: &Branch, version: &Snapshot, checked_in_as: Option<String>
     let last = ledger.len().checked_sub(1).map(|rank| ledger.at_rank(session, rank)).transpose()?.flatten();
     let last = last.map(|(id, _)| id).filter(|id| *id != Slice::ENTRY);
     let mut waiting = Imports::of(&replica.session()?, branch.name()).waiting_notices()?.into_notices();
+    // A branch may show a newer mainline than the one that its saves will be committed on.
+    let stint_start = tables::STINT_STARTS.get(session, &branch.name().into())?;
+    let base = stint_start.as_ref().unwrap_or(head);
     let standing = Standing {
         checked_in_as: checked_in_as.filter(|name| waiting.any(|notice| notice.is_of(name))),
         member: replica.name().into(),
         branch: branch.name().into(),
         merged: merged_commits(version)?,
         newest: last.into_iter().chain(head.tips.iter().copied()).collect(),
-        saves_height: head.has_saves().then(|| ledger.next_height(session, &head.tips)).transpose()?,
+        saves_height: head
+            .has_saves()
+            .then(|| base.mainline.ledger.next_height(session, &base.tips))
+            .transpose()?,
     };
     let (fleet, cursor) = (replica.fleet().to_string(), version.watch_cursor());
     Ok(Origin { fleet, cursor, standing: serde_json::json!(standing) })
