@@ -118,7 +118,7 @@ impl Depot {
                         (Stride::Step, LARGEST_TICK)
                     }
                     true => (Stride::Tick, LARGEST_TICK),
-                    false => (Stride::Step, self.size_of_next_step(view.backlog)),
+                    false => (Stride::Step, self.size_of_next_step(view)),
                 };
                 self.make_room_for(wanted.min(view.backlog)).await;
                 self.write(move |node| {
@@ -149,10 +149,14 @@ impl Depot {
         self.is_hurried() || is_idle && self.state.pacing.lock().gathered_at() <= Instant::now()
     }
 
-    pub(super) fn size_of_next_step(&self, backlog: u64) -> u64 {
+    pub(super) fn size_of_next_step(&self, view: &View) -> u64 {
         let (can_stream, pacing) = (self.do_vans_take_streams(), self.state.pacing.lock());
-        let in_time = if can_stream { pacing.next_stream(backlog) } else { pacing.next_step(backlog) };
-        if self.coders.are_all_busy() { in_time.max(pacing.step_while_swamped()) } else { in_time }
+        let in_time =
+            if can_stream { pacing.next_stream(view.backlog) } else { pacing.next_step(view.backlog) };
+        let paced =
+            if self.coders.are_all_busy() { in_time.max(pacing.step_while_swamped()) } else { in_time };
+        // Each step reads the whole inbox. With fewer edits than that has commits, the reading would be most of its time.
+        paced.max(view.inbox.len() as u64)
     }
 
     fn do_vans_take_streams(&self) -> bool {

@@ -140,7 +140,7 @@ impl Depot {
     /// only from a mainline, so this depot takes one step itself.
     async fn merge_if_unknown_to_leader(&self, overdue: BTreeSet<CommitId>) -> Result<()> {
         let linked = Vec::from_iter(self.depots().iter().map(|depot| depot.certificate.key()));
-        let wanted = self.size_of_next_step(self.view().backlog);
+        let wanted = self.size_of_next_step(&self.view());
         self.write(move |node| {
             for id in overdue {
                 if ACCEPTED.get(&node.replica.session()?, &id)?.is_some_and(|depot| !linked.contains(&depot))
