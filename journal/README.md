@@ -206,6 +206,7 @@ Each entry is one design decision: the problem, the options that were tried, the
 
 ## The shape of the code and the docs
 
+- [Splitting the crate](splitting-the-crate.md)
 - [Owners for tables](owners-for-tables.md)
 - [A manual of recipes](a-manual-of-recipes.md)
 - [Each table has a nature](each-table-has-a-nature.md)

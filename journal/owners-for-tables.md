@@ -29,11 +29,7 @@ caller. There was a second caller, in the same file, which a search of the backu
 fresh backup stayed marked as unfinished. Dozens of tests would have said so, but the change looked mechanical, and was merged
 once it compiled. **Moving a write changes behaviour, so it needs the tests.**
 
-## What is left
+## What came after
 
-The tables of mainlines, their dates, ledgers and steps are listed under `Unowned`, and anybody can write them. Their code was being
-redesigned at the time. The dates need only a folder: `arrivals`, `inherited_dates`, `old_places` and `totals` under `dates`. The steps
-need their records' types to move down, since `exchange` defines and writes them, and `replica` removes them.
-
-Private methods on `Table` can be added only within its crate. When `larchdb` is split, the macro must wrap the table in a type
-of the owner's own instead. The schema still names types from every layer.
+This left 23 tables that anybody could write: those of mainlines, their dates, ledgers and steps, whose code was being redesigned.
+They got their owners when [the crate was split](splitting-the-crate.md), which also changed how the macro works.
