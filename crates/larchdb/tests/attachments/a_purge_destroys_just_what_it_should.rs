@@ -210,3 +210,20 @@ fn a_purge_fails_while_its_volume_is_away() {
         assert!(!file_of(&fleet.depot, &photo).exists());
     }
 }
+
+#[test]
+fn a_depot_that_lacks_the_bytes_purges_by_a_merged_reference() {
+    let scratch = Scratch::with_depot();
+    scratch.write("photo", "a photo");
+    scratch.ok("-C depot attach k photo");
+    scratch.ok("-C depot commit");
+    let (_served, address) = scratch.serve("depot");
+    scratch.write("invite", scratch.ok("-C depot invite depot-2 --role depot"));
+    scratch.ok(&format!("clone {address} second --invite invite"));
+    let reference = scratch.ok("-C second get k");
+    let reference = reference.trim();
+
+    scratch.fails(3, &format!("-C second attachment other {reference} --purge"), "with that reference");
+    scratch.ok(&format!("-C second attachment k {reference} --purge"));
+    scratch.fails(3, "-C second attachment k", "purged");
+}

@@ -129,7 +129,10 @@ fn choose(context: &mut Context, it: &Attachment, key: &[u8]) -> Result<Referenc
     let replica = context.replica()?;
     if let Some(reference) = it.revision.revision.as_ref().and_then(|it| Reference::parse(it.as_bytes())) {
         let attachments = replica.attachments();
-        if !attachments.is_purged(&reference)? && !attachments.attached_to(key)?.contains(&reference) {
+        let is_known = attachments.is_purged(&reference)?
+            || attachments.attached_to(key)?.contains(&reference)
+            || replica.snapshot("main")?.attachments_ever(key)?.iter().any(|(_, it)| *it == reference);
+        if !is_known {
             let message = format!("no file here was attached to \"{}\" with that reference", OneLine(key));
             return Err(failure(ErrorKind::NotFound, message));
         }
