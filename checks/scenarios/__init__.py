@@ -87,7 +87,6 @@ TURMOILS: dict[str, Callable[[Stage], None]] = {
 SCENARIOS |= TURMOILS
 
 ONLY_BY_NAME = (
-    "rush",
     "turmoil-of-depots-and-devices",
     "turmoil-of-features",
     "turmoil-of-features-on-bad-disks",
