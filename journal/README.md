@@ -190,6 +190,7 @@ Each entry is one design decision: the problem, the options that were tried, the
 - [Checks that are too loose](checks-that-are-too-loose.md)
 - [Checking small commits from outside](small-commits-from-outside.md)
 - [Every feature under the random faults](every-feature-under-the-faults.md)
+- [Which turmoils are steady](which-turmoils-are-steady.md)
 - [Figures of earlier builds](figures-of-earlier-builds.md)
 - [Measuring the peers fairly](measuring-peers.md)
 - [Nights of the first release](nights-of-the-first-release.md)

@@ -132,3 +132,18 @@ Commits that come late, while the vans have plenty, now wait up to four seconds 
 ## At real size
 
 [Streams](streaming-a-step.md) changed the rule for a depot whose cores are full, and for the largest steps.
+
+## A full inbox
+
+Five vans brought a depot 320,000 commits of three edits each. With about 150,000 in its inbox, it merged exactly 1,000 at a time, also after a restart.
+Each step reads the whole inbox. On busy cores that took over ten seconds, so the pacing took every step for the start of a night, and gave it the smallest size.
+A step now has at least as many edits as the inbox has commits.
+
+Each build served one copy of that depot's disk for 150 s, with no links, on 32 cores under a load of 120 to 150.
+
+| Build | Commits merged | Processor time | Peak memory |
+|---|--:|--:|--:|
+| `50f324b1` | 6,000 | 217 s | 1.5 GiB |
+| With the rule | 106,406 | 210 s | 5.6 GiB |
+
+The larger steps cost memory, and a step still reads the whole inbox.
