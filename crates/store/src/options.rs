@@ -19,12 +19,12 @@ impl Default for Options {
 }
 
 impl Options {
-    /// Keeps offsets within 32 bits, and a segment's ordinals within a place.
+    /// Keeps offsets within 32 bits, a segment's ordinals within a place, and the cache within the address space.
     pub(crate) fn bounded(self) -> Options {
         Options {
+            cache_bytes: self.cache_bytes.min(usize::MAX as u64 / 4),
             segment_bytes: self.segment_bytes.clamp(4 << 10, 128 << 20),
             log_bytes: self.log_bytes.clamp(4 << 10, 32 << 20),
-            ..self
         }
     }
 

@@ -103,13 +103,13 @@ impl Spool {
     }
 
     /// Its length, and its bytes.
-    pub fn into_pieces(self) -> io::Result<(usize, impl Iterator<Item = io::Result<bytes::Bytes>>)> {
+    pub fn into_pieces(self) -> io::Result<(u64, impl Iterator<Item = io::Result<bytes::Bytes>>)> {
         const PIECE: usize = 256 << 10;
         let file = File::open(&self.path)?;
-        let length = file.metadata()?.len() as usize;
-        let piece = move |start: usize| {
-            let mut piece = vec![0; PIECE.min(length - start)];
-            file.read_exact_at(&mut piece, start as u64).map(|()| piece.into())
+        let length = file.metadata()?.len();
+        let piece = move |start: u64| {
+            let mut piece = vec![0; (length - start).min(PIECE as u64) as usize];
+            file.read_exact_at(&mut piece, start).map(|()| piece.into())
         };
         Ok((length, (0..length).step_by(PIECE).map(piece)))
     }

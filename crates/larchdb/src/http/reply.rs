@@ -34,7 +34,7 @@ pub fn whole(media_type: &'static str, bytes: impl Into<Bytes>) -> Reply {
 /// Gives `reply` a body of `length` bytes, whose pieces are made as the client reads them.
 pub fn sized(
     mut reply: Reply,
-    length: usize,
+    length: u64,
     pieces: impl Iterator<Item = std::io::Result<Bytes>> + Send + 'static,
 ) -> Reply {
     set(reply.headers_mut(), CONTENT_LENGTH, length);

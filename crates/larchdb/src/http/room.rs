@@ -110,7 +110,7 @@ impl Share {
         let pieces = in_pieces(body.collect().await?.to_bytes()).map(Ok);
         Ok(reply::keeping(
             permit,
-            reply::sized(Reply::from_parts(head, reply::Body::default()), length, pieces),
+            reply::sized(Reply::from_parts(head, reply::Body::default()), length as u64, pieces),
         ))
     }
 }

@@ -70,7 +70,7 @@ impl Upload {
 
     pub async fn receive(&mut self, takes: Takes, limits: &Limits) -> Outcome<()> {
         let Some(body) = &self.rest else { return Ok(()) };
-        let length = body.size_hint().exact().map(|length| length as usize);
+        let length = body.size_hint().exact().map(|length| usize::try_from(length).unwrap_or(usize::MAX));
         match takes {
             // Only reading tells whether a chunked body is empty.
             Takes::Nothing if length.is_none() && self.next().await?.is_none() => return Ok(()),

@@ -23,6 +23,7 @@ impl Pages {
         self.bytes.extend_from_slice(bytes);
     }
 
+    #[cfg(target_pointer_width = "64")]
     pub fn fill_to(&mut self, len: usize) {
         self.bytes.resize(self.bytes.len().max(self.start + len), 0);
     }

@@ -62,8 +62,9 @@ fn is_thin(nodes: usize, ordinals: usize) -> bool {
     nodes < ordinals / THIN_BELOW_ONE_IN
 }
 
+/// `rows` may come from a torn trailer, so the product needs 64 bits.
 fn bytes_for(rows: usize, is_thin: bool) -> u64 {
-    (rows * (ROW + if is_thin { ORDINAL } else { 0 }) + 2 * TRAILER) as u64
+    rows as u64 * (ROW + if is_thin { ORDINAL } else { 0 }) as u64 + 2 * TRAILER as u64
 }
 
 /// The size of the footer for so many nodes, among so many ordinals.

@@ -81,7 +81,7 @@ fn a_bulk_segment_that_is_removed_before_its_commit_is_missed() {
 #[test]
 fn a_forked_child_holds_none_of_its_parents_locks() {
     let (dir, _survivor) = store_and_backup();
-    let mut parent = Command::new(std::env::current_exe().unwrap())
+    let mut parent = these_tests()
         .args(["--ignored", "--exact", "a_process_notices_that_its_files_are_gone::lock_fork_and_die"])
         .env("STORE_TO_LOCK", dir.path())
         .stdin(std::process::Stdio::piped())
@@ -126,7 +126,7 @@ fn a_process_that_only_reads_notices_a_restore() {
 fn no_file_takes_the_place_of_a_closed_standard_stream() {
     let (dir, _server) = store_and_backup();
     let test = "a_process_notices_that_its_files_are_gone::warn_with_standard_error_closed";
-    let mut child = Command::new(std::env::current_exe().unwrap());
+    let mut child = these_tests();
     child.args(["--ignored", "--exact", test]).env("STORE_TO_OPEN", dir.path());
     assert!(child.output().unwrap().status.success());
 }

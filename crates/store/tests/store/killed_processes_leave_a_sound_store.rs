@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::io::{BufRead, BufReader};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Stdio};
 use std::sync::{Arc, mpsc};
 
 use larch_store::{Batch, Error, OsDisk, Record, Store};
@@ -61,7 +61,7 @@ struct Writer(Child);
 
 impl Writer {
     fn start(dir: &Path, saved: &mpsc::Sender<u64>) -> Writer {
-        let mut child = Command::new(std::env::current_exe().unwrap())
+        let mut child = these_tests()
             .args(["--ignored", "--nocapture", "sound_store::writer"])
             .env(WRITER_DIR, dir)
             .stdout(Stdio::piped())

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -18,6 +19,15 @@ pub const DIR: &str = "/store";
 pub const TINY: Options = Options { cache_bytes: 0, segment_bytes: 32 << 10, log_bytes: 64 << 10 };
 
 pub type Contents = BTreeMap<Bytes, Bytes>;
+
+/// This program, to be run again. An emulator does not follow it there by itself, so `.ci/platforms` names one.
+pub fn these_tests() -> Command {
+    let program = std::env::current_exe().unwrap();
+    let Some(emulator) = std::env::var_os("LARCH_TEST_EMULATOR") else { return Command::new(program) };
+    let mut command = Command::new(emulator);
+    command.arg(program);
+    command
+}
 
 pub fn create(disk: &MemoryDisk) -> Store {
     Store::create_with(Arc::new(disk.clone()), Path::new(DIR), TINY).unwrap()

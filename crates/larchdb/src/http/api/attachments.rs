@@ -67,7 +67,7 @@ pub fn get(call: &mut Call) -> Outcome {
             let read = rest.by_ref().take(PIECE_BYTES as u64).read_to_end(&mut piece);
             read.map(|count| (count > 0).then(|| piece.into())).transpose()
         });
-        Ok(reply::sized(reply, (range.end - range.start) as usize, pieces))
+        Ok(reply::sized(reply, range.end - range.start, pieces))
     })
 }
 

@@ -29,7 +29,7 @@ pub fn get(call: &mut Call) -> Outcome {
             std::io::ErrorKind::Interrupted.into()
         };
         let pieces = [Ok(first)].into_iter().chain(pieces).map(move |piece| piece.map_err(&cut));
-        Ok(reply::sized(reply::whole(OCTETS, ""), length, pieces))
+        Ok(reply::sized(reply::whole(OCTETS, ""), length as u64, pieces))
     })
 }
 

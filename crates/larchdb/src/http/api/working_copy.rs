@@ -76,7 +76,7 @@ impl<R: Read, F: FnMut(u64) -> io::Result<()>> Read for Counted<R, F> {
 
 fn send((file, claim): (Spool, Claim), version: &Snapshot, counts: Row, notes: &[String]) -> Outcome {
     let (length, pieces) = file.into_pieces().map_err(Error::from)?;
-    claim.count(length as u64);
+    claim.count(length);
     let mut reply = reply::sized(reply::whole(GEOPACKAGE, ""), length, pieces);
     reply::name_version(reply.headers_mut(), version);
     reply::set(

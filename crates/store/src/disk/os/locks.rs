@@ -7,8 +7,20 @@ use std::io;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
 
+#[cfg(target_pointer_width = "64")]
+use libc::{fcntl, flock as Request};
+#[cfg(target_pointer_width = "32")]
+use {fcntl64 as fcntl, libc::flock64 as Request};
+
 use super::ParentOnly;
 use crate::disk::{ByteLocks, Lock};
+
+/// With 32 bits, the C library's `fcntl` takes offsets of 32 bits. Larch's locks need 62.
+#[cfg(target_pointer_width = "32")]
+unsafe fn fcntl64(descriptor: i32, command: i32, request: *mut Request) -> i32 {
+    // SAFETY: the caller's promises are those that `fcntl` needs.
+    unsafe { libc::syscall(libc::SYS_fcntl64, descriptor, command, request) }
+}
 
 pub(super) struct OsLocks(ParentOnly<File>);
 
@@ -20,11 +32,11 @@ impl OsLocks {
     /// Returns the kind of lock that the system leaves in the request.
     fn control(&self, command: i32, kind: i32, bytes: Range<u64>) -> io::Result<i32> {
         // SAFETY: all zeros are a valid `flock`.
-        let mut request: libc::flock = unsafe { std::mem::zeroed() };
+        let mut request: Request = unsafe { std::mem::zeroed() };
         (request.l_type, request.l_start, request.l_len) =
-            (kind as _, bytes.start as _, (bytes.end - bytes.start) as _);
+            (kind as _, bytes.start.cast_signed(), (bytes.end - bytes.start).cast_signed());
         // SAFETY: the descriptor is open, and these commands take a pointer to one `flock`.
-        while unsafe { libc::fcntl(self.0.as_raw_fd(), command, &raw mut request) } < 0 {
+        while unsafe { fcntl(self.0.as_raw_fd(), command, &raw mut request) } < 0 {
             let error = io::Error::last_os_error();
             if error.kind() != io::ErrorKind::Interrupted {
                 return Err(error);
