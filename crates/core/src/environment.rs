@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use larch_store::{Disk, OsDisk};
-use rustix::time::{ClockId, clock_gettime};
 
 /// The disk, the clocks and the source of secrets. The default is the real ones; a simulator gives its own.
 #[derive(Clone)]
@@ -24,7 +23,7 @@ impl Default for Environment {
         Environment {
             disk: Arc::new(OsDisk),
             clock: Arc::new(|| SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs()),
-            uptime: Arc::new(|| clock_gettime(ClockId::Monotonic).tv_sec.unsigned_abs()),
+            uptime: Arc::new(larch_os::clock::uptime),
             random: Arc::new(|| {
                 let mut bytes = [0; 32];
                 getrandom::fill(&mut bytes).expect("the operating system supplies random bytes");

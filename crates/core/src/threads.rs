@@ -3,15 +3,13 @@
 //! Other programs may take the room at any time. So the threads that those two cannot do without start at once.
 
 use std::io;
-use std::os::unix::fs::MetadataExt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::path::Path;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc;
 use std::time::Duration;
 
-use rustix::process::{Resource, geteuid, getrlimit};
+use larch_os::threads::{PLENTY, room_now};
 use tokio::runtime::{Builder, Runtime};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
@@ -22,8 +20,6 @@ use crate::Result;
 pub const FOR_LOCAL_WORK: usize = 8;
 /// For runtimes too, and the jobs that they hand off.
 pub const FOR_LINKS: usize = 24;
-/// Under a higher limit than this, the user's other threads are not worth counting.
-const PLENTY: usize = 4096;
 const TRY_AGAIN_EVERY: Duration = Duration::from_secs(1);
 const GIVE_UP_AFTER: Duration = Duration::from_secs(3);
 const ADVICE: &str = "raise `ulimit -u`, or the container's or the service's limit on tasks";
@@ -121,37 +117,4 @@ pub async fn starved() -> crate::Error {
             return refused();
         }
     }
-}
-
-fn room_now() -> usize {
-    [users_room(), groups_room()].into_iter().flatten().min().unwrap_or(usize::MAX)
-}
-
-/// Root is not held to this limit.
-fn users_room() -> Option<usize> {
-    let (user, limit) = (geteuid(), usize::try_from(getrlimit(Resource::Nproc).current?).ok()?);
-    if user.is_root() || limit > PLENTY {
-        return None;
-    }
-    let processes = std::fs::read_dir("/proc").into_iter().flatten().flatten();
-    let numbered = processes.filter(|it| it.file_name().as_encoded_bytes().iter().all(u8::is_ascii_digit));
-    let own = numbered
-        .filter_map(|it| it.path().join("task").metadata().ok())
-        .filter(|it| it.uid() == user.as_raw());
-    // A directory has a link from each one inside it, and two more.
-    Some(limit.saturating_sub(own.map(|tasks| tasks.nlink().saturating_sub(2) as usize).sum()))
-}
-
-/// The least that this process's control group, or any above it, has left.
-fn groups_room() -> Option<usize> {
-    let groups = std::fs::read_to_string("/proc/self/cgroup").ok()?;
-    let own = groups.lines().filter_map(|line| match line.split_once(':')?.1.split_once(':')? {
-        (controller @ ("" | "pids"), path) => Some(format!("/sys/fs/cgroup/{controller}{path}")),
-        _ => None,
-    });
-    let left = |group: &Path| {
-        let number = |name| std::fs::read_to_string(group.join(name)).ok()?.trim().parse::<usize>().ok();
-        Some(number("pids.max")?.saturating_sub(number("pids.current")?))
-    };
-    own.filter_map(|group| Path::new(&group).ancestors().filter_map(left).min()).min()
 }

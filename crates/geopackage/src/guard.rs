@@ -1,9 +1,10 @@
 //! Other programs' hold on a GeoPackage. Every path that opens, receives or replaces one asks here first.
 
-use std::collections::BTreeSet;
-use std::fs::{self, File};
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::fs::File;
 use std::path::{Path, PathBuf};
+
+use larch_os::files::AtOffset;
+use larch_os::open_files::is_open_here;
 
 use crate::error::refusal;
 use crate::{MAGIC, Result, layer, working_copy};
@@ -72,38 +73,10 @@ pub fn check_came_whole(path: &Path) -> Result<()> {
 
 /// Two copies of SQLite in one process cannot see each other's locks, so each would remove the other's journal.
 pub fn check_may_be_opened(path: &Path) -> Result<()> {
-    if journals(path).any(|journal| times_open("/proc/self".as_ref(), &journal) > 0) {
+    if journals(path).any(|journal| is_open_here(&journal)) {
         return Err(refusal(
             "this program has the GeoPackage open for writing; close it there first, or run the `larch` command",
         ));
     }
     Ok(())
-}
-
-/// Names each run of a program that has the file open, apart from the caller's one connection. Only root sees other
-/// users' programs.
-pub(crate) fn programs_with(path: &Path) -> BTreeSet<String> {
-    let (path, own) = (path.canonicalize().unwrap_or_else(|_| path.into()), std::process::id());
-    let name_of = |process: fs::DirEntry| {
-        let id: u32 = process.file_name().to_str()?.parse().ok()?;
-        if times_open(&process.path(), &path) <= usize::from(id == own) {
-            return None;
-        }
-        // proc_pid_stat(5): the command is the second field, and the time of its start is the twenty-second.
-        let status = fs::read_to_string(process.path().join("stat")).ok()?;
-        let (command, rest) = status.rsplit_once(") ")?;
-        let started = rest.split(' ').nth(19)?;
-        (!command.ends_with("(larch")).then(|| format!("{id} at {started}"))
-    };
-    fs::read_dir("/proc").into_iter().flatten().flatten().filter_map(name_of).collect()
-}
-
-fn times_open(process: &Path, path: &Path) -> usize {
-    let identity = |path: &Path| path.metadata().ok().map(|it| (it.dev(), it.ino()));
-    // The name comes first, since asking after a file on a dead server would hang.
-    let is_it = |link: &PathBuf| {
-        link.read_link().is_ok_and(|target| target.file_name() == path.file_name())
-            && identity(link) == identity(path)
-    };
-    fs::read_dir(process.join("fd")).into_iter().flatten().flatten().map(|it| it.path()).filter(is_it).count()
 }

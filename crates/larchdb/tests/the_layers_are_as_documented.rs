@@ -11,6 +11,26 @@ const TESTING: &str = "../testing";
 const SCHEMA: &str = "core/src/tables";
 /// The types of `replica`, to which a higher layer may add methods for users.
 const EXTENDED: [&str; 4] = ["impl Replica {", "impl Branch {", "impl Snapshot {", "impl HeadEdit<'_> {"];
+/// How code names the operating system.
+const SYSTEM: [&str; 8] =
+    ["os::unix", "os::linux", "os::fd", "signal::unix", "rustix", "libc::", "\"/proc", "\"/sys/"];
+/// The only product code that may, and why. All else asks `larch_os`.
+const NEAR_THE_SYSTEM: [&str; 11] = [
+    "os/src",
+    // The real `Disk`.
+    "store/src/disk/os",
+    // Sockets.
+    "net/src/governor/socket.rs",
+    "net/src/kernel.rs",
+    "net/src/socket.rs",
+    "net/src/tcp.rs",
+    "larchdb/src/http/conversation/mod.rs",
+    // The program's own signals, limits and allocator.
+    "larchdb/src/bin/larch/main.rs",
+    "larchdb/src/bin/larch/full_disk.rs",
+    "larchdb/src/bin/larch/memory.rs",
+    "larchdb/src/bin/larch/commands/serve.rs",
+];
 
 fn crates() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("..")
@@ -114,4 +134,20 @@ fn the_replica_calls_no_method_that_a_later_layer_adds() {
         }
     }
     assert!(added > 0, "no added method was found, so this test reads nothing");
+}
+
+#[test]
+fn only_the_listed_places_name_the_operating_system() {
+    // "glibc::" is the name of a module of the Python package's.
+    let names_it = |code: &str| SYSTEM.into_iter().find(|it| code.replace("glibc::", "").contains(it));
+    for place in NEAR_THE_SYSTEM {
+        assert!(sources_of(place).iter().any(|(_, code)| names_it(code).is_some()), "unlist {place}");
+    }
+    for home in entries(&crates()) {
+        for (path, code) in sources(home.join("src")) {
+            let is_exempt = path.starts_with(home.join("src/tests"))
+                || NEAR_THE_SYSTEM.iter().any(|it| path.starts_with(crates().join(it)));
+            assert_eq!(names_it(&code).filter(|_| !is_exempt), None, "{} must ask larch_os", path.display());
+        }
+    }
 }

@@ -22,7 +22,7 @@ pub fn watch_for_forks() -> Result<()> {
     static WATCHING: Once = Once::new();
     check()?;
     // SAFETY: the handler only stores to an atomic, and Python never unloads an extension.
-    WATCHING.call_once(|| _ = unsafe { libc::pthread_atfork(None, None, Some(in_child)) });
+    WATCHING.call_once(|| unsafe { larch_os::process::call_in_forked_children(in_child) });
     Ok(())
 }
 

@@ -2,11 +2,11 @@
 
 use std::fs::File;
 use std::io::{self, Read, Write};
-use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use larch_formats::{Error, Format, Import, ReadOptions, Result};
 use larch_geopackage::{Features, MAGIC, guard};
+use larch_os::files::AtOffset;
 use tempfile::TempDir;
 
 /// Reads all of `input`, using temporary files in `spill_dir` if it is large or is a GeoPackage.

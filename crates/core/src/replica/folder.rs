@@ -1,7 +1,10 @@
 //! Which folder holds a replica, however its path is spelt, and whose it is.
 
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+
+use larch_os::files::Identity;
+use larch_os::permissions::owner;
+use larch_os::process::effective_user;
 
 use crate::{Error, Result};
 
@@ -11,29 +14,21 @@ pub struct FolderId(Found);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 enum Found {
-    Inode {
-        device: u64,
-        number: u64,
-    },
+    Real(Identity),
     /// On a disk in memory.
     Path(PathBuf),
 }
 
 impl FolderId {
     pub(super) fn of(dir: &Path) -> FolderId {
-        FolderId(match dir.metadata() {
-            Ok(about) => Found::Inode { device: about.dev(), number: about.ino() },
-            Err(_) => Found::Path(dir.into()),
-        })
+        FolderId(Identity::of(dir).map_or_else(|_| Found::Path(dir.into()), Found::Real))
     }
 }
 
 /// Files are private to whoever makes them, so one save by root could lock the service out of its replica.
 pub fn require_owner(dir: &Path) -> Result<()> {
-    match dir.join("head").metadata().or_else(|_| dir.join("segments").metadata()).map(|about| about.uid()) {
-        Ok(owner)
-            if owner != rustix::process::geteuid().as_raw() && owner_of_new_files(dir) != Some(owner) =>
-        {
+    match owner(&dir.join("head")).or_else(|_| owner(&dir.join("segments"))) {
+        Ok(owner) if owner != effective_user() && owner_of_new_files(dir) != Some(owner) => {
             Err(Error::OtherOwner { dir: dir.into(), owner })
         }
         _ => Ok(()),
@@ -42,5 +37,5 @@ pub fn require_owner(dir: &Path) -> Result<()> {
 
 /// exFAT, and shares that map users, show one owner whoever writes.
 fn owner_of_new_files(dir: &Path) -> Option<u32> {
-    Some(tempfile::NamedTempFile::new_in(dir).ok()?.path().metadata().ok()?.uid())
+    owner(tempfile::NamedTempFile::new_in(dir).ok()?.path()).ok()
 }

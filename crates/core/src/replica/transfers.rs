@@ -6,9 +6,9 @@
 use std::collections::BTreeMap;
 use std::fs::{File, TryLockError};
 use std::io::Read;
-use std::os::unix::fs::FileExt;
 
 use larch_history::{Change, CommitId, Inbox};
+use larch_os::files::AtOffset;
 use larch_records::encoding::{decode_start, encode};
 use larch_store::{ParentOnly, Session};
 use larch_trust::Role;

@@ -3,11 +3,11 @@
 use std::fs::File;
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
+use larch_os::files::{AtOffset, punch_hole};
 use rayon::prelude::*;
 
 use super::chunk::Record;
@@ -59,11 +59,9 @@ impl Spill {
     /// Says whether it was long enough.
     pub fn release(&self, used: Range<u64>) -> bool {
         let length = used.end - used.start;
-        #[cfg(target_os = "linux")]
         if length >= MIN_RELEASE {
-            use rustix::fs::{FallocateFlags as Flags, fallocate};
             // A file system without holes frees the space when the sort ends.
-            _ = fallocate(&self.file, Flags::PUNCH_HOLE | Flags::KEEP_SIZE, used.start, length);
+            _ = punch_hole(&self.file, used.clone());
         }
         length >= MIN_RELEASE
     }

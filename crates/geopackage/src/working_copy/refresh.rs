@@ -14,10 +14,10 @@ use super::age::Writing;
 use super::bases::{Base, Bases};
 use super::batches::map_in_batches;
 use super::{Conflict, Edits, OWN, Origin, Stashed, WorkingCopy, conflicts, track_edits};
+use crate::Result;
 use crate::layer::{Writer, quote};
 use crate::read::Table;
 use crate::schema::{OTHER_SYSTEM, lies_in};
-use crate::{Result, guard};
 
 /// What a refresh did.
 pub struct Refreshed {
@@ -121,7 +121,7 @@ impl WorkingCopy {
         stale: &mut BTreeMap<String, Staleness>,
     ) -> Result<Vec<Renewal>> {
         let (bases, mut renewals) = (Bases(&self.file), Vec::new());
-        let is_open = LazyCell::new(|| !guard::programs_with(&self.path).is_empty());
+        let is_open = LazyCell::new(|| !larch_os::open_files::programs_with(&self.path).is_empty());
         for key in keys {
             let (mut old, at) = (bases.current(&key)?, Bound::Included(Bytes::from(key.clone())));
             let entry = source.entries(KeyRange { start: at.clone(), end: at }).next().transpose()?;

@@ -3,11 +3,11 @@
 use std::cell::{Cell, OnceCell};
 use std::fs::File;
 use std::io;
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use larch_os::files::AtOffset;
 
 use crate::Result;
 

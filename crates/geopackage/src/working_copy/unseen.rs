@@ -13,7 +13,7 @@ use rusqlite::params;
 use super::age::Writing;
 use super::bases::Bases;
 use super::{Doubt, Edits, Stashed, WorkingCopy};
-use crate::{Result, guard};
+use crate::Result;
 
 /// Stands for an editor that cannot be seen, such as another user's.
 const UNKNOWN_PROGRAM: &str = "unknown";
@@ -75,7 +75,7 @@ impl WorkingCopy {
     }
 
     fn other_programs(&self) -> BTreeSet<String> {
-        let mut programs = guard::programs_with(&self.path);
+        let mut programs = larch_os::open_files::programs_with(&self.path);
         programs.extend((programs.is_empty() && self.had_wal).then(|| UNKNOWN_PROGRAM.into()));
         programs
     }

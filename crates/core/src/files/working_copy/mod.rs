@@ -7,8 +7,6 @@ mod slips;
 mod standing;
 
 use std::collections::BTreeMap;
-use std::fs::Permissions;
-use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use bytes::Bytes;
@@ -102,7 +100,7 @@ pub fn checkout(
     };
     let whole = std::path::absolute(path).map_err(unwritable)?;
     let mut partial = tempfile::Builder::new();
-    partial.prefix("larch-checkout-").permissions(Permissions::from_mode(0o666));
+    partial.prefix("larch-checkout-").permissions(larch_os::permissions::ordinary());
     let partial = partial.tempfile_in(whole.parent().unwrap_or(&whole)).map_err(unwritable)?;
     let done =
         fill(branch, (partial.path(), path.file_name().and_then(|name| name.to_str())), extent, |keys| {

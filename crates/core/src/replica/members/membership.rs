@@ -1,8 +1,8 @@
 //! How a replica stands in its fleet, and what its operator should do about it.
 
-use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 
+use larch_os::permissions::{is_open_to_others, is_readable_by_others};
 use larch_store::{Batch, Session};
 use larch_trust::{Certificate, PublicKey, Rank, Refusal, Roster};
 use serde::{Deserialize, Serialize};
@@ -88,9 +88,7 @@ impl Replica {
                     .into(),
             );
         }
-        if super::private_files::is_readable_by_others(&self.dir().join("head"))
-            && self.dir().metadata().is_ok_and(|about| about.permissions().mode() & 0o011 != 0)
-        {
+        if is_readable_by_others(&self.dir().join("head")) && is_open_to_others(self.dir()) {
             warnings.push(format!(
                 "Other users can read this replica's secret key. Run `chmod -R go= {}`, or move it to a file system \
                  that has modes",

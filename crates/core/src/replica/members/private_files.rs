@@ -1,8 +1,8 @@
 //! Keeping a replica's secret key from other users of the machine.
 
-use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
+use larch_os::permissions::is_readable_by_others;
 use larch_store::Access;
 
 use crate::{Error, Replica, Result};
@@ -39,9 +39,4 @@ impl Replica {
     pub(in crate::replica) fn remove_old_probe(&self, dir: &Path) {
         _ = self.environment().disk.remove(&dir.join(MODE_PROBE));
     }
-}
-
-/// False for a file on a simulated disk, which nobody else can see.
-pub fn is_readable_by_others(file: &Path) -> bool {
-    file.metadata().is_ok_and(|about| about.permissions().mode() & 0o044 != 0)
 }

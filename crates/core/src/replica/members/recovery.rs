@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, absolute};
 
 use larch_store::{Batch, Session};
@@ -205,7 +204,7 @@ fn require_outside(dir: &Path, key_file: &Path) -> Result<()> {
 
 /// Makes a private file that must not exist yet, and removes it again if `fill` fails before writing to it.
 fn with_new_file<T>(path: &Path, fill: impl FnOnce(&File) -> Result<T>) -> Result<T> {
-    let file = File::options().write(true).create_new(true).mode(0o600).open(path);
+    let file = larch_os::permissions::create_private(path);
     let file = file.map_err(|error| Error::Invalid(format!("cannot create {}: {error}", path.display())))?;
     let filled = fill(&file);
     if filled.is_err() && file.metadata()?.len() == 0 {

@@ -7,8 +7,8 @@ use std::path::Path;
 use std::sync::LazyLock;
 
 use itertools::Itertools;
+use larch_os::process::{login, real_user};
 use larch_records::encoding::digest;
-use rustix::process::getuid;
 use serde::{Deserialize, Deserializer, Serialize};
 
 use super::Move;
@@ -80,10 +80,10 @@ impl Caller {
         if !replica.environment().disk.is_open_to_other_processes() {
             Caller { interface, ..Caller::default() }
         } else if interface == Interface::CommandLine {
-            let account = std::env::var("SUDO_UID").unwrap_or_else(|_| getuid().as_raw().to_string());
+            let account = std::env::var("SUDO_UID").unwrap_or_else(|_| real_user().to_string());
             Caller::new(interface, &account, &login())
         } else {
-            Caller::new(interface, &(getuid().as_raw(), &PROGRAM.0), &(std::process::id(), PROGRAM.1))
+            Caller::new(interface, &(real_user(), &PROGRAM.0), &(std::process::id(), PROGRAM.1))
         }
     }
 }
@@ -94,12 +94,6 @@ fn program() -> Option<OsString> {
     let mut names = words.map(|word| Path::new(&word).file_name().unwrap_or_default().to_owned()).peekable();
     let is_python = names.peek().is_some_and(|name| name.as_encoded_bytes().starts_with(b"python"));
     names.nth(is_python.into())
-}
-
-/// The id of this process's session. It is read from a file since `getsid` cannot give one that began outside a container.
-fn login() -> Option<String> {
-    let status = std::fs::read_to_string("/proc/self/stat").ok()?;
-    status.rsplit_once(')')?.1.split_whitespace().nth(3).map(Into::into)
 }
 
 /// The record of a move that Larch 0.3 made ends before this field.

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 
 use anyhow::anyhow;
-use rustix::fs::{Access, access};
+use larch_os::permissions::is_writable;
 
 /// The library cannot tell whose failure it passes on, so the file notes its own.
 static FAILURE: OnceLock<String> = OnceLock::new();
@@ -51,8 +51,7 @@ impl<T: Write> Write for Named<T> {
 pub fn blame_folder(dir: &Path, error: larchdb::Error) -> anyhow::Error {
     match &error {
         larchdb::Error::Io(cause) | larchdb::Error::Store(larch_store::Error::Io(cause))
-            if cause.raw_os_error().is_some()
-                && (!dir.is_dir() || access(dir, Access::WRITE_OK).is_err()) =>
+            if cause.raw_os_error().is_some() && (!dir.is_dir() || !is_writable(dir)) =>
         {
             anyhow!("cannot write to {}: {cause}", dir.display())
         }

@@ -149,8 +149,7 @@ pub fn address(text: &str) -> Result<String, &'static str> {
 pub fn open(path: &Path) -> Result<(Box<dyn Read>, Option<u64>)> {
     if path == "-" {
         // Through a pipe of the usual 64 KiB, a quick writer and this reader mostly wait for each other.
-        // SAFETY: the call takes no pointer, and fails harmlessly on anything but a pipe.
-        unsafe { libc::fcntl(libc::STDIN_FILENO, libc::F_SETPIPE_SZ, 1 << 20) };
+        larch_os::streams::resize_pipe(std::io::stdin(), 1 << 20);
         return Ok((Box::new(Named::new(StandardInput::default(), "standard input".as_ref())), None));
     }
     let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;

@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use larch_store::{Access, DiskFile};
 use parking_lot::Mutex;
-use rustix::io::Errno;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::sync::Node;
@@ -83,10 +82,7 @@ impl Vitals {
             None => {
                 let (disk, path) = (&replica.environment().disk, replica.dir().join("probe"));
                 let file = match disk.open(&path, Access::Create) {
-                    Err(error)
-                        if Errno::from_io_error(&error)
-                            .is_some_and(|it| ![Errno::IO, Errno::ROFS].contains(&it)) =>
-                    {
+                    Err(error) if larch_os::errors::spares_the_disk(&error) => {
                         return Ok(());
                     }
                     opened => opened?,

@@ -1,11 +1,11 @@
 //! Output that a server must never wait for or die of: its reader may be stuck or gone, or its disk full.
 
-use std::fs::File;
 use std::io::{self, Write};
-use std::os::fd::AsFd;
 use std::sync::mpsc;
 use std::thread;
 use std::time::Duration;
+
+use larch_os::streams::{Stream, duplicate};
 
 use super::Guarded;
 
@@ -24,9 +24,9 @@ enum Item {
 pub struct Spool(mpsc::SyncSender<Item>);
 
 impl Spool {
-    pub fn start(stream: impl AsFd) -> io::Result<Spool> {
+    pub fn start(stream: impl Stream) -> io::Result<Spool> {
         // A write that hangs on the standard handle would hold its lock, and so keep the program from ending.
-        let mut file = Guarded::always(File::from(stream.as_fd().try_clone_to_owned()?));
+        let mut file = Guarded::always(duplicate(stream)?);
         let (queue, queued) = mpsc::sync_channel(BACKLOG);
         thread::Builder::new().spawn(move || {
             for item in queued {

@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::net::SocketAddr;
-use std::os::unix::net::UnixDatagram;
 use std::time::Duration;
 
 use itertools::Itertools;
+use larch_os::interfaces::index_of;
 use larch_tree::Hash;
 use mdns_sd::{IfKind, IfPredicate, Receiver, ResolvedService, ServiceDaemon, ServiceEvent, ServiceInfo};
 use tokio::task::{AbortHandle, JoinSet};
@@ -67,10 +67,6 @@ impl Discovery {
             self.events = self.daemon.browse(SERVICE).ok()?;
         }
     }
-}
-
-fn index_of(interface: &str) -> std::io::Result<u32> {
-    Ok(rustix::net::netdevice::name_to_index(UnixDatagram::unbound()?, interface)?)
 }
 
 /// An interface may have several names, and its addresses labels. Its number is looked up each time, since a radio that
