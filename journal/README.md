@@ -172,6 +172,7 @@ Each entry is one design decision: the problem, the options that were tried, the
 - [Following a depot into PostgreSQL](following-into-postgres.md)
 - [Hot keys, large values in scans, and the GIL](hot-keys.md)
 - [The HTTP server: threads, tags and the token](http-server.md)
+- [Metrics without a crate](metrics-without-a-crate.md)
 - [What an operator is shown, and how a depot is backed up](watching-a-fleet.md)
 
 ## Releases and formats
