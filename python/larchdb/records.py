@@ -300,6 +300,7 @@ class Held(NamedTuple):
     keys: Counts
     fields: dict[str, Counts]
     waiting: int
+    crew_is_told: bool
     may_hide_saves: bool
     proposal: Division | None
 

@@ -66,6 +66,7 @@ impl Record for HeldWork {
             keys,
             fields,
             waiting,
+            is_crew_told,
             may_hide_saves,
             proposal,
         } = self;
@@ -85,6 +86,7 @@ impl Record for HeldWork {
                 keys,
                 fields,
                 waiting,
+                is_crew_told,
                 may_hide_saves,
                 proposal
             )

@@ -32,6 +32,7 @@ pub fn held_row(work: &HeldWork) -> Row {
     let fields = work.fields.iter().map(|(name, counts)| counted(Row::new().with("field", name), counts));
     let row = counted(row, &work.keys).rows("fields", fields);
     row.with("waiting", work.waiting)
+        .with("crew_is_told", work.is_crew_told)
         .with("may_hide_saves", work.may_hide_saves)
         .with("proposal", work.proposal.as_ref().map(division))
 }

@@ -75,6 +75,8 @@ pub struct HeldWork {
     pub fields: BTreeMap<String, FieldCounts>,
     /// How many commits wait behind it, and are not held themselves.
     pub waiting: u64,
+    /// Always true, since every crew that can sync is told of holds and rejections. It was false for a crew of Larch 0.2.
+    pub is_crew_told: bool,
     /// Whether the commit does not list all its saves, as when an earlier release made it. Rejecting it then also
     /// withdraws any saves that the slip replaced. If the crew runs `undo` first, those come back.
     pub may_hide_saves: bool,
@@ -176,6 +178,7 @@ impl Review<'_> {
             let divider = dividing::Divider::new(&reviewer.evidence, &held, hold.reason, &unheard, None)?;
             Ok(HeldWork {
                 proposal: divider.divide(&KeyRange::ALL, |_| Ok(false), |_| Ok(()))?,
+                is_crew_told: true,
                 may_hide_saves: rejecting::may_erase_saves(&held, hold.reason),
                 hold: hold.clone(),
                 keys,

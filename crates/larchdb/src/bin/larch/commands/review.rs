@@ -141,7 +141,7 @@ fn division_lines(
 }
 
 fn held_text(
-    HeldWork { hold, summary, keys, fields, waiting, may_hide_saves, proposal }: &HeldWork,
+    HeldWork { hold, summary, keys, fields, waiting, may_hide_saves, proposal, .. }: &HeldWork,
 ) -> String {
     let (id, time) = (hold.commit.short(), show::time(summary.time));
     let mut lines = vec![
