@@ -104,6 +104,8 @@ class MixedFleet:
                 self.run(writer, "put", key, writer)
                 self.sides.setdefault(key, set()).add(writer)
         self.run(name, "backup", self.old.home / f"backup-of-{name}")
+        if name in DEPOTS:
+            self.run(name, "bundle", "create", self.request_of(name), "--commits")
         self.release[name] = self.new
         is_from_format_1 = self.old.format_of(name) == 1
         self.run(name, "status")
@@ -144,11 +146,26 @@ class MixedFleet:
             peers = [*(NAMES if name in VANS else DEPOTS), LAST_OLD_DEPOT]
             self.sync(name, self.rng.choice([it for it in peers if it != name]))
 
+    def request_of(self, depot: str) -> Path:
+        return self.old.home / f"request-of-{depot}"
+
+    def merged_at(self, depot: str) -> set[str]:
+        return {it["commit"] for it in self.run(depot, "log", "main", "-n", 100_000)}
+
     def carry(self, maker: str, depot: str) -> None:
         bundle = self.old.home / f"bundle-{self.tally['actions']}"
-        self.run(maker, "bundle", "create", bundle, "--commits")
-        self.run(depot, "bundle", "apply", bundle)
-        self.tally["bundles across the gap"] += self.release[depot] is not self.release[maker]
+        is_across = self.release[depot] is not self.release[maker]
+        is_forward_bundle = is_across and maker not in VANS
+        merged = self.merged_at(maker) if is_forward_bundle else set()
+        scope = ["--reply-to", self.request_of(depot)] if is_forward_bundle else ["--commits"]
+        self.run(maker, "bundle", "create", bundle, *scope)
+        self.run(depot, "bundle", "apply", bundle, *["--except-local"] * is_forward_bundle)
+        self.tally["bundles across the gap"] += is_across
+        if is_forward_bundle:
+            self.run(depot, "integrate")
+            left_behind = merged - self.merged_at(depot)
+            assert not left_behind, f"{maker}'s bundle did not bring {left_behind} to {depot}"
+            self.tally["depots' bundles checked"] += 1
 
     def sync(self, name: str, peer: str) -> None:
         command = self.release[name].command(name, "sync", self.servers[peer][1])

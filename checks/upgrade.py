@@ -201,6 +201,8 @@ def compare(old: Fleet, new: Fleet, history: History, label: str) -> None:
     for position, bundle in enumerate(order):
         if position in upgrades:
             shutil.copytree(old.home / WITNESS, old.home / f"upgraded-at-{position}")
+            if old.format_of(WITNESS) == 1:
+                new.run(f"upgraded-at-{position}", "members", "--confirm")
         right = old.mainline_after(WITNESS, bundle)
         for name in (f"upgraded-at-{it}" for it in upgrades if it <= position):
             history.tally["comparisons"] += 1
