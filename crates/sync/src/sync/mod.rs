@@ -7,7 +7,7 @@
 //! do one exchange. A [`Node`] keeps a replica in sync for as long as it runs. It takes links from
 //! sockets or from a simulator, and reads the time only from Tokio.
 
-mod attachments;
+pub(crate) mod attachments;
 mod branch_turn;
 mod budget;
 mod clone;
@@ -30,7 +30,7 @@ mod settle;
 mod tend;
 pub(crate) mod van;
 mod view;
-mod waiting;
+pub(crate) mod waiting;
 
 pub use clone::{CloneOptions, clone_first_over, clone_only_over, clone_over};
 pub use larch_core::replica::{Barred, Membership, Recovered};

@@ -32,6 +32,7 @@ mod messages;
 mod mutated_input_gives_errors;
 mod no_wait_lasts_for_ever;
 mod other_protocols_are_refused;
+mod protocol_3_keeps_its_bytes;
 mod put_backs_cost_no_square;
 mod review_costs_no_square;
 mod rogue;

@@ -7,7 +7,7 @@
 mod answering;
 mod fetching;
 mod giving;
-mod message;
+pub(crate) mod message;
 mod one_off;
 mod purging;
 mod reading;

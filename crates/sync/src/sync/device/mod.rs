@@ -7,7 +7,7 @@
 mod attend;
 mod deliver;
 mod follow;
-mod message;
+pub(crate) mod message;
 mod receipts;
 mod receive;
 mod round;
