@@ -180,6 +180,7 @@ Each entry is one design decision: the problem, the options that were tried, the
 - [A protocol that can grow](protocol-that-grows.md)
 - [Format 2, and the upgrade from 0.1](format-2.md)
 - [One generation on a link](one-generation-on-a-link.md)
+- [Following the upgrade guide with the old programs](upgrading-by-the-guide.md)
 
 ## Checks, models and benchmarks
 

@@ -28,7 +28,7 @@ The doubt was whether a bundle in one direction is enough, since the old depot c
 | `bundle create --commits` on the old depot | It brought commits, held work, attachments and the ledgers that those commits were made on |
 | Upgrade a backup of the old depot, and sync it | It worked too, but copies the whole store each time |
 
-The manual gives the first. `checks.mixed_fleet` plays it in random orders.
+The manual gave the first, until it [turned out to leave work behind](upgrading-by-the-guide.md). `checks.mixed_fleet` plays the guide in random orders.
 
 One wrong guess: we expected the last bundle to be all that an upgraded device needs. It has the mainlines that *delivered* commits were made on.
 A device with unsent work on a later mainline of that depot waited, and said so, once the check had wiped the depot. That is the rule for any lost depot: revoke it, and the work merges on a footing.
