@@ -26,9 +26,12 @@ In the first two cases, an operator who retired the last old depot by the guide 
 | Sync an upgraded copy of the old depot every night | It copies the whole store each time |
 | Make a request with the old program before the first upgrade, and answer it every night | Chosen. It is one recipe for every release, since the request says exactly what the new side had |
 
-The request must be made by the old program, which cannot read the new one's. The answer counts as the end of a round between depots, so `apply` needs `--except-local`, or it tells the upgraded depot to keep its disk.
+The request must be made by the old program, which cannot read the new one's. The answer counts as the end of a round between depots, so `apply` needs `--except-local`, or it tells the upgraded depot to keep its disk. It still says so, with exit code 11, for an attachment that the old depot lacks, and the guide explains that.
 With that recipe, 20 mixed fleets from each of the four programs passed.
 
 ## Programs of the last release
 
 We compared the public surface with commit 49bbd794: rustdoc's items, the program's options, the OpenAPI document and the metrics' names. One field had gone, `crew_is_told`, because it is now always true. Removing it gained users nothing, so it is back.
+
+All 34 Rust examples of that commit's manual and doc comments still compile, and those that run pass. The split into crates made `Replica` and `Attachments` reach most methods through `Deref`, so a method can no longer be named by its path. `Unconfirmed::read` and the targets of `tracing` events changed too.
+Those three breaks gain users nothing. We kept them because the alternative was to forward every method by hand, and the changelog lists them.
