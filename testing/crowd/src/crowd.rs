@@ -1,8 +1,7 @@
-//! All the devices, on a few threads. Each thread has a runtime of its own, and does its devices' work in place.
+//! The devices of this process, on a few threads. Each thread has a runtime of its own, and does its devices' work in place.
 
 use std::convert::Infallible;
-use std::fmt;
-use std::net::SocketAddr;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -20,8 +19,9 @@ use tokio::time::{sleep, sleep_until};
 
 use crate::Options;
 use crate::areas::{Areas, colleague_of};
-use crate::depots::Depots;
+use crate::depots::Depot;
 use crate::device::Device;
+use crate::waits::Waits;
 
 const JOINING_AT_ONCE: usize = 16;
 const GIVE_UP_AFTER: Duration = Duration::from_secs(600);
@@ -30,6 +30,8 @@ pub struct Crowd<'a> {
     options: &'a Options,
     areas: Areas,
     threads: Vec<Handle>,
+    /// Those of the whole crowd that are here. The others' saves are only noted in `areas`.
+    numbers: Range<usize>,
     devices: Vec<Arc<Device>>,
     servers: Vec<JoinHandle<Result<Infallible>>>,
     /// Both ways, on shaped links.
@@ -37,7 +39,7 @@ pub struct Crowd<'a> {
 }
 
 impl<'a> Crowd<'a> {
-    pub fn new(options: &'a Options, areas: Areas) -> Result<Crowd<'a>> {
+    pub fn new(options: &'a Options, areas: Areas, numbers: Range<usize>) -> Result<Crowd<'a>> {
         let start = |_| {
             let runtime = Builder::new_current_thread().enable_all().build()?;
             let (handle, thread) =
@@ -46,47 +48,62 @@ impl<'a> Crowd<'a> {
             Ok(handle)
         };
         let threads = (0..options.threads).map(start).collect::<Result<_>>()?;
-        Ok(Crowd { options, areas, threads, devices: Vec::new(), servers: Vec::new(), bytes: Arc::default() })
+        Ok(Crowd {
+            options,
+            areas,
+            threads,
+            numbers,
+            devices: Vec::new(),
+            servers: Vec::new(),
+            bytes: Arc::default(),
+        })
+    }
+
+    fn device(&self, number: usize) -> Option<&Arc<Device>> {
+        self.devices.get(number.checked_sub(self.numbers.start)?)
     }
 
     fn thread_of(&self, device: usize) -> &Handle {
         &self.threads[device % self.threads.len()]
     }
 
-    pub async fn join(&mut self, depots: &Depots, invitations: Vec<Invitation>) -> Result<()> {
+    pub async fn join(&mut self, depots: &[String], invitations: Vec<Invitation>) -> Result<()> {
         let join = async |(device, invitation)| {
-            let depot = &depots.all[device % depots.all.len()];
-            let (only, address) = (self.areas.coverage(device), self.link_to(depot.address)?.to_string());
+            let in_order = depots.iter().cycle().skip(device % depots.len()).take(depots.len());
+            let (only, depots) = (self.areas.coverage(device), self.links_to(in_order.cloned().collect())?);
             let joining = spawn_blocking(move || {
                 let runtime = Builder::new_current_thread().enable_all().build()?;
-                runtime.block_on(Box::pin(Device::join(invitation, only, address)))
+                runtime.block_on(Box::pin(Device::join(invitation, only, depots)))
             });
             joining.await?.map(Arc::new)
         };
-        let joined =
-            stream::iter(invitations).enumerate().map(join).buffered(JOINING_AT_ONCE).try_collect().await?;
+        let joined = stream::iter(self.numbers.clone().zip(invitations))
+            .map(join)
+            .buffered(JOINING_AT_ONCE)
+            .try_collect()
+            .await?;
         self.devices = joined;
         Ok(())
     }
 
-    /// The address that one device dials.
-    fn link_to(&self, depot: SocketAddr) -> Result<SocketAddr> {
-        let Some(round_trip) = self.options.round_trip.map(Duration::from_millis) else { return Ok(depot) };
+    /// The addresses that one device dials. A shaped link leads only to the first depot.
+    fn links_to(&self, depots: Vec<String>) -> Result<Vec<String>> {
+        let Some(round_trip) = self.options.round_trip.map(Duration::from_millis) else { return Ok(depots) };
         let queue = Duration::from_millis(60);
         let shape = Shape { rate: 2.0, round_trip, loss: 0.0, congestion: Congestion::Steady, queue };
         let [forth, back] =
             [(); 2].map(|()| Lane { wire: Arc::new(Wire::new(shape.rate)), bytes: self.bytes.clone() });
-        let (target, outages) = (watch::channel(depot.to_string()).1, watch::channel(0).1);
+        let (target, outages) = (watch::channel(depots[0].clone()).1, watch::channel(0).1);
         let listener = listen(([127, 0, 0, 1], 0).into(), &shape)?;
         let address = listener.local_addr()?;
         tokio::spawn(Relay { shape, forth, back, target, outages }.serve(listener, Random::new(0)));
-        Ok(address)
+        Ok(vec![address.to_string()])
     }
 
     /// The waits for saves that were made with no link count from here.
     pub async fn link(&mut self) -> Result<()> {
         let now = Instant::now();
-        for (number, device) in self.devices.iter().enumerate() {
+        for (number, device) in self.numbers.clone().zip(&self.devices) {
             device.sightings.lock().awaited.iter_mut().for_each(|(_, since)| *since = now);
             self.servers.push(self.thread_of(number).spawn(device.clone().serve()));
         }
@@ -105,50 +122,47 @@ impl<'a> Crowd<'a> {
     }
 
     /// A wait counts from when the save was due, so a device that falls behind hides nothing.
-    pub async fn work(&mut self, rate: u64, time: Duration) -> Result<()> {
-        let (started, mut saves) = (Instant::now(), Vec::new());
-        for turn in 0..rate * time.as_secs() {
+    pub async fn work(&mut self, rate: u64, started: Instant) -> Result<()> {
+        let mut saves = Vec::new();
+        for turn in 0..rate * self.options.seconds {
             let due = started + Duration::from_secs_f64(turn as f64 / rate as f64);
             sleep_until(due.into()).await;
             let device = self.areas.next_to_save();
-            saves.push(self.save(device, due));
+            saves.extend(self.save(device, due));
         }
         try_join_all(saves).await?.into_iter().collect()
     }
 
     pub async fn save_once_each(&mut self) -> Result<()> {
-        let saves = Vec::from_iter((0..self.devices.len()).map(|device| self.save(device, Instant::now())));
+        let saves =
+            Vec::from_iter((0..self.options.devices).filter_map(|device| self.save(device, Instant::now())));
         try_join_all(saves).await?.into_iter().collect()
     }
 
-    fn save(&mut self, number: usize, due: Instant) -> JoinHandle<Result<()>> {
+    fn save(&mut self, number: usize, due: Instant) -> Option<JoinHandle<Result<()>>> {
         let rows = self.areas.next_save(number, self.options.edits);
-        self.devices[colleague_of(number)].sightings.lock().awaited.push((rows.clone(), due));
-        let (device, commits) = (self.devices[number].clone(), self.options.commit);
-        self.thread_of(number).spawn(async move {
+        self.device(colleague_of(number))?.sightings.lock().awaited.push((rows.clone(), due));
+        let (device, commits) = (self.device(number)?.clone(), self.options.commit);
+        Some(self.thread_of(number).spawn(async move {
             device.save(rows)?;
             if commits { device.commit() } else { Ok(()) }
-        })
+        }))
     }
 
     pub async fn until_all_is_seen(&mut self) -> Result<Waits> {
         let is_seen =
             |crowd: &Crowd| Ok(crowd.devices.iter().all(|it| it.sightings.lock().awaited.is_empty()));
         self.until("every save is seen", is_seen).await?;
-        let mut waits =
-            Vec::from_iter(self.devices.iter().flat_map(|it| std::mem::take(&mut it.sightings.lock().waits)));
-        waits.sort();
-        Ok(Waits(waits))
+        Ok(self.devices.iter().flat_map(|it| std::mem::take(&mut it.sightings.lock().waits)).collect())
     }
 
     /// Where areas overlap, saves may still be on their way to devices other than the colleague.
-    pub async fn check(&mut self, depots: &Depots) -> Result<()> {
-        for device in 0..self.devices.len() {
-            let is_right =
-                |crowd: &Crowd| crowd.areas.is_right_on_device(device, &crowd.devices[device].snapshot()?);
-            self.until(&format!("device {device} holds what was saved"), is_right).await?;
+    pub async fn check(&mut self, depots: &[Depot]) -> Result<()> {
+        for (number, device) in self.numbers.clone().zip(self.devices.clone()) {
+            let is_right = |crowd: &Crowd| crowd.areas.is_right_on_device(number, &device.snapshot()?);
+            self.until(&format!("device {number} holds what was saved"), is_right).await?;
         }
-        for depot in &depots.all {
+        for depot in depots {
             let replica = depot.open()?;
             let is_right = |crowd: &Crowd| crowd.areas.is_right_on_depot(&replica.snapshot("main")?);
             self.until(&format!("{} holds what was saved", replica.name()), is_right).await?;
@@ -177,23 +191,5 @@ impl<'a> Crowd<'a> {
 
     pub fn bytes(&self) -> u64 {
         self.bytes.load(Relaxed)
-    }
-}
-
-/// Shortest first.
-pub struct Waits(Vec<Duration>);
-
-impl fmt::Display for Waits {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let at = |percent| {
-            self.0.get(self.0.len().saturating_sub(1) * percent / 100).map_or(f64::NAN, Duration::as_secs_f64)
-        };
-        write!(
-            f,
-            "{:.2} s at the median, {:.2} s at the 99th percentile, {:.2} s at worst",
-            at(50),
-            at(99),
-            at(100)
-        )
     }
 }

@@ -2,6 +2,7 @@
 
 use std::ffi::OsStr;
 use std::net::SocketAddr;
+use std::path::Path;
 
 use anyhow::{Context, Result};
 use larch_fleet::{Announcement, Larch, Server, Share, Usage};
@@ -9,8 +10,6 @@ use larch_workload::Workload;
 use larchdb::{Edit, Invitation, Replica, Role};
 use tempfile::TempDir;
 use tokio::sync::{mpsc, oneshot};
-
-use crate::Options;
 
 type Reply = oneshot::Sender<(Usage, u64)>;
 
@@ -27,10 +26,10 @@ pub struct Depot {
 }
 
 impl Depots {
-    pub async fn start(options: &Options, workload: Workload) -> Result<Depots> {
+    pub async fn start(program: &Path, count: usize, workload: Workload) -> Result<Depots> {
         let folder = TempDir::with_prefix("larch-crowd-")?;
         let larch = |number| Larch {
-            program: options.larch.clone(),
+            program: program.to_owned(),
             dir: folder.path().join(format!("depot-{number}")),
         };
         let first = Replica::init(larch(0).dir, "depot-0")?;
@@ -38,7 +37,7 @@ impl Depots {
         first.branch("main")?.import(records)?;
         first.integrate()?;
         let mut all = vec![Depot::serve(larch(0), &[]).await?];
-        for number in 1..options.depots {
+        for number in 1..count {
             let invitation = folder.path().join("invitation");
             std::fs::write(&invitation, first.invite(&format!("depot-{number}"), Role::Depot)?.to_string())?;
             let words =

@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::Result;
 use larch_store::MemoryDisk;
@@ -13,10 +13,12 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::areas::Row;
+use crate::waits::Wait;
 
 pub struct Device {
     replica: Replica,
-    address: String,
+    /// Its own first.
+    depots: Vec<String>,
     pub disk: MemoryDisk,
     pub is_linked: AtomicBool,
     pub sightings: Mutex<Sightings>,
@@ -27,18 +29,18 @@ pub struct Device {
 pub struct Sightings {
     /// Oldest first, each with the time from which its wait counts.
     pub awaited: Vec<(Vec<Row>, Instant)>,
-    pub waits: Vec<Duration>,
+    pub waits: Vec<Wait>,
 }
 
 impl Device {
-    pub async fn join(invitation: Invitation, only: Coverage, address: String) -> Result<Device> {
+    pub async fn join(invitation: Invitation, only: Coverage, depots: Vec<String>) -> Result<Device> {
         let disk = MemoryDisk::default();
         let environment = Environment { disk: Arc::new(disk.clone()), ..Environment::default() };
-        let connect = async |key| Ok(larch_net::dial(&address, &key).await?);
+        let connect = async |key| Ok(larch_net::dial(&depots[0], &key).await?);
         let (dir, options) = ("/device".as_ref(), CloneOptions::default());
         let replica = clone_only_over(environment, dir, &invitation, &only, options, connect).await?;
         let (is_linked, sightings, branch_moved) = Default::default();
-        Ok(Device { replica, address, disk, is_linked, sightings, branch_moved })
+        Ok(Device { replica, depots, disk, is_linked, sightings, branch_moved })
     }
 
     pub async fn serve(self: Arc<Self>) -> Result<Infallible> {
@@ -51,7 +53,7 @@ impl Device {
             _ => {}
         };
         let node = Node::new(&self.replica, Arc::new(observer))?;
-        let options = ServeOptions { peers: vec![self.address.clone()], ..ServeOptions::default() };
+        let options = ServeOptions { peers: vec![self.depots.join(",")], ..ServeOptions::default() };
         tokio::select! {
             ended = node.serve(&options) => Ok(ended?),
             ended = self.keep_looking() => ended,
@@ -65,7 +67,9 @@ impl Device {
             // A later save may have overwritten an earlier one, and never comes before it.
             for count in (1..=awaited.len()).rev() {
                 if self.shows(&awaited[count - 1].0)? {
-                    waits.extend(awaited.drain(..count).map(|(_, since)| since.elapsed()));
+                    waits.extend(
+                        awaited.drain(..count).map(|(_, since)| Wait { since, lasted: since.elapsed() }),
+                    );
                     break;
                 }
             }

@@ -2,18 +2,21 @@
 //!
 //! The devices join, link, work at each of the given rates, and then save with no link and all connect at once.
 //! After each phase, every device and every depot must hold exactly what was saved.
+//! A crowd that is too large for one machine runs as [shares](share).
 
 mod areas;
 mod crowd;
 mod depots;
 mod device;
 mod meter;
+mod share;
+mod waits;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use clap::Parser;
 use larch_fleet::{step, until_interrupted};
 use larch_workload::Kind;
@@ -24,6 +27,7 @@ use self::areas::Areas;
 use self::crowd::Crowd;
 use self::depots::Depots;
 use self::meter::Meter;
+use self::share::Share;
 
 /// For the first round on each link to end.
 const SETTLING: Duration = Duration::from_secs(2);
@@ -35,7 +39,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[derive(Parser)]
 struct Options {
     /// The depots' program. It must speak the protocol of the library that this benchmark was built with.
-    larch: PathBuf,
+    #[arg(required_unless_present_any = ["at", "check"], conflicts_with_all = ["at", "check"])]
+    larch: Option<PathBuf>,
     #[arg(long, default_value_t = 1000)]
     devices: usize,
     /// The devices are dealt out among them in turn, so colleagues use different depots.
@@ -71,6 +76,11 @@ struct Options {
     threads: usize,
     #[arg(long, default_value_t = 1)]
     seed: u64,
+    #[command(flatten)]
+    share: Option<Share>,
+    /// After a run on several hosts, check the depot or van in this folder. Give the options of that run's crowd.
+    #[arg(long, value_name = "DIR", conflicts_with = "at")]
+    check: Option<PathBuf>,
 }
 
 fn main() -> ExitCode {
@@ -84,12 +94,23 @@ fn main() -> ExitCode {
 
 async fn run(options: Options) -> Result<ExitCode> {
     let areas = Areas::new(&options)?;
-    let depots = step("founding", Depots::start(&options, areas.workload)).await?;
-    let mut crowd = Crowd::new(&options, areas)?;
+    match (&options.larch, &options.share, &options.check) {
+        (Some(larch), ..) => run_here(&options, larch, areas).await?,
+        (_, Some(share), _) => share.run(&options, areas).await?,
+        (_, _, Some(dir)) => share::check(&options, areas, dir)?,
+        _ => bail!("name the depots' program"),
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+async fn run_here(options: &Options, larch: &Path, areas: Areas) -> Result<()> {
+    let depots = step("founding", Depots::start(larch, options.depots, areas.workload)).await?;
+    let addresses = Vec::from_iter(depots.all.iter().map(|it| it.address.to_string()));
+    let mut crowd = Crowd::new(options, areas, 0..options.devices)?;
 
     let invitations = step("inviting", async { depots.invite(options.devices) }).await?;
     let meter = Meter::start(&depots, &crowd).await?;
-    step("joining", crowd.join(&depots, invitations)).await?;
+    step("joining", crowd.join(&addresses, invitations)).await?;
     meter.stop(&depots, &crowd).await?.print("first copies", "a copy", options.devices as f64);
 
     step("linking", crowd.link()).await?;
@@ -101,13 +122,13 @@ async fn run(options: Options) -> Result<ExitCode> {
 
     for &rate in &options.rates {
         let meter = Meter::start(&depots, &crowd).await?;
-        crowd.work(rate, Duration::from_secs(options.seconds)).await?;
+        crowd.work(rate, Instant::now()).await?;
         let waits = crowd.until_all_is_seen().await?;
         let (used, phase) = (meter.stop(&depots, &crowd).await?, format!("{rate} saves a second"));
         println!("{phase}: {:.0} commits a second", used.commits as f64 / used.time.as_secs_f64());
         println!("{phase}: a colleague sees a save after {waits}");
         used.print(&phase, "a commit", used.commits as f64);
-        step("checking", crowd.check(&depots)).await?;
+        step("checking", crowd.check(&depots.all)).await?;
     }
 
     crowd.unlink().await;
@@ -117,8 +138,8 @@ async fn run(options: Options) -> Result<ExitCode> {
     let waits = crowd.until_all_is_seen().await?;
     println!("all at once: a device has its colleague's save after {waits}");
     meter.stop(&depots, &crowd).await?.print("all at once", "a device", options.devices as f64);
-    step("checking", crowd.check(&depots)).await?;
+    step("checking", crowd.check(&depots.all)).await?;
     crowd.unlink().await;
     println!("every device and depot holds what was saved");
-    Ok(ExitCode::SUCCESS)
+    Ok(())
 }
