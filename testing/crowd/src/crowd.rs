@@ -108,7 +108,7 @@ impl<'a> Crowd<'a> {
             self.servers.push(self.thread_of(number).spawn(device.clone().serve()));
         }
         self.until("every device is linked", |crowd| {
-            Ok(crowd.devices.iter().all(|it| it.is_linked.load(Relaxed)))
+            Ok(crowd.devices.iter().all(|it| it.has_linked.load(Relaxed)))
         })
         .await
     }
@@ -118,7 +118,7 @@ impl<'a> Crowd<'a> {
         for server in self.servers.drain(..) {
             _ = server.await;
         }
-        self.devices.iter().for_each(|it| it.is_linked.store(false, Relaxed));
+        self.devices.iter().for_each(|it| it.has_linked.store(false, Relaxed));
     }
 
     /// A wait counts from when the save was due, so a device that falls behind hides nothing.

@@ -20,7 +20,8 @@ pub struct Device {
     /// Its own first.
     depots: Vec<String>,
     pub disk: MemoryDisk,
-    pub is_linked: AtomicBool,
+    /// Since it was last switched on. A link that ends may be only its trial of another depot.
+    pub has_linked: AtomicBool,
     pub sightings: Mutex<Sightings>,
     branch_moved: Notify,
 }
@@ -39,15 +40,14 @@ impl Device {
         let connect = async |key| Ok(larch_net::dial(&depots[0], &key).await?);
         let (dir, options) = ("/device".as_ref(), CloneOptions::default());
         let replica = clone_only_over(environment, dir, &invitation, &only, options, connect).await?;
-        let (is_linked, sightings, branch_moved) = Default::default();
-        Ok(Device { replica, depots, disk, is_linked, sightings, branch_moved })
+        let (has_linked, sightings, branch_moved) = Default::default();
+        Ok(Device { replica, depots, disk, has_linked, sightings, branch_moved })
     }
 
     pub async fn serve(self: Arc<Self>) -> Result<Infallible> {
         let device = self.clone();
         let observer = move |event| match event {
-            Event::Connected { .. } => device.is_linked.store(true, Relaxed),
-            Event::Disconnected { .. } => device.is_linked.store(false, Relaxed),
+            Event::Connected { .. } => device.has_linked.store(true, Relaxed),
             Event::Crew { .. } => device.branch_moved.notify_one(),
             Event::Failed { task, reason } => eprintln!("{}: {task}: {reason}", device.replica.name()),
             _ => {}

@@ -33,7 +33,7 @@ pub struct Share {
     /// Which of them this is, from 0.
     #[arg(long, default_value_t = 0)]
     host: usize,
-    /// When the first phase begins, in Unix seconds. Every device must have joined by then.
+    /// When the first phase begins, in Unix seconds. The time that devices take to join after that counts as waiting.
     #[arg(long, required = false)]
     start: u64,
     /// From the start of one phase to that of the next. A late phase's waits still count from its timetable.
@@ -50,7 +50,7 @@ impl Share {
         let first_of = |host| options.devices / 2 * host / self.hosts * 2;
         let numbers = first_of(self.host)..first_of(self.host + 1);
         let start = SystemTime::UNIX_EPOCH + Duration::from_secs(self.start);
-        let start = Instant::now() + start.duration_since(SystemTime::now()).context("--start has passed")?;
+        let start = Instant::now() + start.duration_since(SystemTime::now()).unwrap_or_default();
         let start_of = |phase: usize| start + Duration::from_secs(self.every * phase as u64);
         let mut record = BufWriter::new(File::create(&self.waits)?);
 
