@@ -137,7 +137,7 @@ impl Depot {
     }
 
     /// Larger work is paced for the vans' links, and encoded as it is merged.
-    fn is_for_a_tick(&self, view: &View) -> bool {
+    pub(in crate::sync) fn is_for_a_tick(&self, view: &View) -> bool {
         let stuck = self.state.stuck.lock();
         let mut sizes = view.unheld().filter(|id| !stuck.contains(id)).map(|id| view.inbox[id].edits);
         let add = |sum, edits| (edits < SMALL_COMMIT).then(|| sum + edits).filter(|sum| *sum <= LARGEST_TICK);

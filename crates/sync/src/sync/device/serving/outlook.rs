@@ -5,9 +5,10 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use super::Host;
+use crate::sync::role::Acting;
 
 const FRESH_FOR: Duration = Duration::from_millis(250);
-/// About two vans' days. By day, and with only devices at work, far fewer wait to be merged.
+/// About two vans' days.
 const EDITS_IN_A_RUSH: u64 = 20_000;
 /// Devices are given what there is this often, however long a rush lasts.
 const LONGEST_WAIT: Duration = Duration::from_secs(120);
@@ -49,10 +50,11 @@ impl Outlook {
 impl Host {
     pub(super) fn outlook(&self) -> Sight {
         let (mut outlook, now, view) = (self.state.serving.outlook.lock(), Instant::now(), self.view());
-        match outlook.seen {
-            Some((at, sight)) if now - at < FRESH_FOR => sight,
-            _ if !self.replica.duties().merges => outlook.note(now, 0),
-            _ => outlook.note(now, view.backlog),
+        match (outlook.seen, self.acting()) {
+            (Some((at, sight)), _) if now - at < FRESH_FOR => sight,
+            // A busy day's small commits can pass the limit in two seconds, and the next tick takes them all.
+            (_, Acting::Depot(depot)) if !depot.is_for_a_tick(&view) => outlook.note(now, view.backlog),
+            _ => outlook.note(now, 0),
         }
     }
 }
