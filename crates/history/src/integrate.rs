@@ -10,6 +10,7 @@ use larch_tree::Hash;
 
 use super::forks::Found;
 use super::index::{CommitSet, Run, Writers};
+use super::ledger_line::LedgerLine;
 use super::merge_pass::merge_writes;
 use super::replay::Replay;
 use super::rules::SoundRecords;
@@ -54,7 +55,7 @@ impl Inbox {
         mut ascending: Vec<CommitId>,
         on_hold: &BTreeSet<CommitId>,
     ) -> Result<Inbox> {
-        let (mut gaps, are_any_footed) = (Gaps::new(ledger), Footing::are_any(session)?);
+        let (mut gaps, are_any_footed) = (Gaps::new(session, ledger), Footing::are_any(session)?);
         let put_off = super::Arrears::awaited(session)?;
         let failed = BTreeSet::from_iter(crate::tables::UNMERGEABLE.keys(session)?);
         let (mut inbox, mut accepted) = (Inbox::default(), BTreeSet::new());
@@ -109,6 +110,7 @@ impl Inbox {
 /// What the commits of the inbox lack, taken lowest first. Each ledger is compared with the one before and only the
 /// last gap is kept, since thousands of commits may each name their own ledger and lack most of the others.
 struct Gaps {
+    line: Arc<LedgerLine>,
     mainline: Ledger,
     previous: Ledger,
     /// What `previous` lists, and is neither in mainline nor ready.
@@ -119,9 +121,9 @@ struct Gaps {
 }
 
 impl Gaps {
-    fn new(mainline: Ledger) -> Gaps {
+    fn new(session: &Session, mainline: Ledger) -> Gaps {
         let (open, named, known) = Default::default();
-        Gaps { mainline, previous: mainline, open, named, known }
+        Gaps { line: LedgerLine::of(session), mainline, previous: mainline, open, named, known }
     }
 
     /// What the commit's ledger lists and is neither in mainline nor `ready`: the first few, and any that is new.
@@ -131,9 +133,13 @@ impl Gaps {
         held: &HeldCommit,
         ready: &BTreeSet<CommitId>,
     ) -> Result<Vec<CommitId>> {
+        if self.line.leads(held.ledger, self.mainline) {
+            return Ok(Vec::new());
+        }
         if let Some(known) = self.known.get(&held.ledger.hash()) {
             return Ok(known.clone());
         }
+        larch_records::work::note(1);
         let mut needs = BTreeSet::new();
         if self.previous.len() + LONG_STRIDE < held.ledger.len().min(self.mainline.len()) {
             (self.previous, self.open) = (self.mainline, BTreeSet::new());
@@ -169,13 +175,15 @@ fn unseen_by(
 ) -> Result<(CommitSet, BTreeSet<CommitId>)> {
     let (session, tiers, mut unseen) = (sight.session, sight.tiers()?, CommitSet::none_of(mainline));
     let (late, recent): (Vec<_>, Vec<_>) = commits.iter().partition(|held| tiers.reach_past(held.ledger));
-    late.iter().try_for_each(|held| unseen.add_unseen_by(sight, held.ledger))?;
+    let earliest =
+        |commits: &[&HeldCommit]| LedgerLine::of(session).earliest(commits.iter().map(|it| it.ledger));
+    earliest(&late).into_iter().try_for_each(|ledger| unseen.add_unseen_by(sight, ledger))?;
     let late_authors = late.into_iter().map(HeldCommit::author).collect();
     let mut by_them = BTreeSet::from_iter(tiers.made_by(sight, &unseen, &late_authors)?);
 
     let (authors, mut previous) = (BTreeSet::from_iter(commits.iter().map(HeldCommit::author)), mainline);
-    for held in recent.into_iter().unique_by(|held| held.ledger.hash()) {
-        for entry in std::mem::replace(&mut previous, held.ledger).changes(session, held.ledger) {
+    for ledger in earliest(&recent) {
+        for entry in std::mem::replace(&mut previous, ledger).changes(session, ledger) {
             let (id, entry) = entry?;
             if entry.is_none_or(|it| it.is_empty())
                 && !unseen.listed.contains(&id)
@@ -213,6 +221,7 @@ pub fn integrate_with(
     write_contents: impl WriteContents,
 ) -> Result<(Mainline, Indexed)> {
     let ledger = mainline.ledger.with(session, commits)?;
+    LedgerLine::of(session).extend(mainline.ledger, ledger);
     let sight = Sight::new(session, commits).within(ledger);
     let footed_late = footed_late(session, mainline.ledger, commits)?;
     let ids = commits.iter().map(|held| held.id).chain(footed_late.iter().copied());

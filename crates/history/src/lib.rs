@@ -26,6 +26,7 @@ pub mod index;
 mod integrate;
 mod kept_ledgers;
 mod ledger;
+mod ledger_line;
 mod lineage;
 mod mainline;
 mod marks;

@@ -9,6 +9,7 @@ use larch_tree::Hash;
 
 use super::contest::Contest;
 use super::index::CommitSet;
+use super::ledger_line::LedgerLine;
 use super::reader::KeyReader;
 use super::sight::Answers;
 use super::slim_joins::JoinReader;
@@ -24,6 +25,8 @@ pub struct Replay<'a> {
     pub merged: Ledger,
     /// The step's commits, and those whose writers each contest has from the start.
     searched: BTreeSet<CommitId>,
+    /// Each contest also has all the writers that these lack: ledgers that the step's commits were made on.
+    made_on: Vec<Ledger>,
     /// The step's commits that cannot be taken at their word, since something under them is lost or another may doubt them.
     /// So are those with a footing: a write in one's ledger may stand, for a later commit that saw only the footed one.
     unproven: BTreeSet<CommitId>,
@@ -54,7 +57,18 @@ impl<'a> Replay<'a> {
         }
         let joins = JoinReader::new(sight.session)?;
         let risky = commits.iter().filter(|held| Risk::is_possible_in(held)).map(|held| held.id).collect();
-        Ok(Replay { sight, merged, searched, unproven, risky, beyond: Answers::new([]), joins, forks })
+        let made_on = LedgerLine::of(sight.session).earliest(commits.iter().map(|held| held.ledger));
+        Ok(Replay {
+            sight,
+            merged,
+            searched,
+            made_on,
+            unproven,
+            risky,
+            beyond: Answers::new([]),
+            joins,
+            forks,
+        })
     }
 
     /// The states of ascending keys.
@@ -96,6 +110,10 @@ impl<'a> Replay<'a> {
     /// The writers of each key that `ledger` lacks. Those that its contest has may be left out.
     pub fn unseen_by(&self, ledger: Ledger, sorted_keys: &[Bytes]) -> Result<Vec<Vec<CommitId>>> {
         let writers = self.beyond.get_or(ledger.hash(), || {
+            let line = LedgerLine::of(self.sight.session);
+            if self.made_on.iter().any(|&earlier| line.leads(earlier, ledger)) {
+                return Ok(Arc::default());
+            }
             let mut unseen = CommitSet::between(self.sight, ledger, self.merged)?;
             unseen.listed.retain(|id| !self.searched.contains(id));
             Ok(Arc::new(Writers::indexed(self.sight, unseen)?))

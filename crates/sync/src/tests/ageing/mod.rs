@@ -2,6 +2,7 @@
 
 mod a_clone_resumes_its_dates;
 mod a_depot_works_before_its_history_comes;
+mod a_step_of_many_ledgers;
 mod a_van_forgets_old_places;
 mod daily_work_ignores_age;
 mod dates_from_before_the_upgrade;
