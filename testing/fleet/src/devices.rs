@@ -70,12 +70,12 @@ impl Scenario {
         Some(join_over * device.checked_sub(count - joining)? as f64 / *joining as f64)
     }
 
-    /// A device's own depot, and the one that it fails over to. Those of one depot spread over all the others.
+    /// A device's own depot, and those that it fails over to. Those of one depot spread over all the others.
     pub(crate) fn depots_of(&self, device: usize) -> Vec<usize> {
         let homes = self.devices.device_homes.unwrap_or(self.depots);
         let home = device % homes;
-        let other = (device / homes).checked_rem(self.depots - 1).map(|step| (home + 1 + step) % self.depots);
-        [home].into_iter().chain(other).collect()
+        let other = |next| (home + 1 + (device / homes + next) % (self.depots - 1)) % self.depots;
+        [home].into_iter().chain((0..self.van_depots.min(self.depots) - 1).map(other)).collect()
     }
 
     /// The ranges that a device holds, in order. A full replica has none.

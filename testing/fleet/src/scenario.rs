@@ -110,8 +110,9 @@ pub struct Scenario {
     /// All of a van's links share one rate
     #[arg(long, help_heading = "Links")]
     pub one_radio: bool,
-    /// How many depots' addresses each van has; they always share one rate
-    #[arg(long, default_value_t = 2, help_heading = "Links")]
+    /// How many depots' addresses each van and device has; they always share one rate. It learns the others' own
+    /// addresses, which no relay shapes
+    #[arg(long, default_value_t = 8, help_heading = "Links")]
     pub van_depots: usize,
     /// The rate between two depots, each way
     #[arg(long, value_name = "MBIT/S", default_value_t = 100.0, help_heading = "Links")]
