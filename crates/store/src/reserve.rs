@@ -5,6 +5,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
 
 use crate::directory::Directory;
+use crate::usage::segment_sizes;
 use crate::{Access, DiskFile, Error, Lock, Options, Result, Store};
 
 pub(crate) const RESERVE: &str = "reserve";
@@ -27,7 +28,7 @@ impl Store {
         let file = reserve.directory.open(RESERVE, Access::Create)?;
         let released = Released::down_to(file, reserve.least() / 4)?;
         reserve.borrowers.fetch_add(1, SeqCst);
-        Ok(BorrowedRoom { borrowers: reserve.borrowers.clone(), _released: released })
+        Ok(BorrowedRoom { borrowers: reserve.borrowers.clone(), released })
     }
 }
 
@@ -35,7 +36,14 @@ impl Store {
 #[must_use = "the room is set aside again at once if this is not kept"]
 pub struct BorrowedRoom {
     borrowers: Arc<AtomicUsize>,
-    _released: Released,
+    released: Released,
+}
+
+impl BorrowedRoom {
+    /// About how many bytes must be free when this is dropped, for the reserve to be whole again.
+    pub fn bytes(&self) -> u64 {
+        self.released.size
+    }
 }
 
 impl Drop for BorrowedRoom {
@@ -56,9 +64,7 @@ impl Reserve {
             return Ok(());
         }
         let file = self.directory.open(RESERVE, Access::Create)?;
-        let least = self.least();
-        // The live part of a segment that is worth rewriting.
-        let most = least + u64::from(self.options.segment_bytes / 4 * 3);
+        let (least, most) = (self.least(), self.most());
         let size = file.size()?;
         // In a small store, one segment may hold all the garbage and all the data.
         let is_small = size < least + u64::from(self.options.log_bytes / 2);
@@ -71,6 +77,33 @@ impl Reserve {
             file.allocate(wanted)?;
         }
         Ok(())
+    }
+
+    /// Brings the reserve back to about a quarter of the store, after a collection that has `freed` so many bytes.
+    /// It grows with all that is written, garbage too, and shrinks by what borrowers leave behind. Only a disk that has
+    /// little free is worth the trouble.
+    pub fn refit(&self, freed: u64) -> Result<()> {
+        let Reserve { directory, options, .. } = self;
+        let free = directory.disk.free_bytes(&directory.root)?;
+        if free >= self.most() + freed || self.borrowers.load(SeqCst) > 0 {
+            return Ok(());
+        }
+        let (size, segments) = (directory.size(RESERVE)?.unwrap_or(0), segment_sizes(directory)?);
+        let due = (self.least() + segments.iter().sum::<u64>() / 4).min(self.most());
+        let for_largest = self.least() + segments.into_iter().max().unwrap_or(0) / 4 * 3;
+        let enough = (due + u64::from(options.log_bytes / 4)).max(for_largest);
+        if size > enough {
+            shrink(&*directory.open(RESERVE, Access::Create)?, enough)?;
+        } else if size < due {
+            // Any other free room may be what another process has borrowed.
+            directory.open(RESERVE, Access::Create)?.allocate(due.min(size + freed.min(free)))?;
+        }
+        Ok(())
+    }
+
+    /// With the live part of a segment that is worth rewriting.
+    fn most(&self) -> u64 {
+        self.least() + u64::from(self.options.segment_bytes / 4 * 3)
     }
 
     /// Twice what a new log needs.
@@ -126,7 +159,11 @@ impl Released {
 
 impl Drop for Released {
     fn drop(&mut self) {
-        // Whatever room is left, before another program takes it. The next writer reports any that is lacking.
-        let _ = (1..=8).rev().find(|eighths| self.file.allocate(self.size * eighths / 8).is_ok());
+        // Whatever room is left, before a writer or another program takes it.
+        let (mut fitted, mut too_much, mut tried) = (0, self.size + 1, self.size);
+        while too_much - fitted > 1 {
+            *(if self.file.allocate(tried).is_ok() { &mut fitted } else { &mut too_much }) = tried;
+            tried = fitted.midpoint(too_much);
+        }
     }
 }

@@ -21,8 +21,12 @@ pub struct Usage {
     pub live_bytes_at_collection: u64,
 }
 
+pub(crate) fn segment_sizes(directory: &Directory) -> Result<Vec<u64>> {
+    directory.files_of_segments()?.names().map(|name| Ok(directory.size(&name)?.unwrap_or(0))).collect()
+}
+
 fn segment_bytes(directory: &Directory) -> Result<u64> {
-    directory.files_of_segments()?.names().map(|name| Ok(directory.size(&name)?.unwrap_or(0))).sum()
+    Ok(segment_sizes(directory)?.into_iter().sum())
 }
 
 pub(crate) fn record_baseline(directory: &Directory) -> Result<()> {

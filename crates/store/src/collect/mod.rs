@@ -124,6 +124,10 @@ impl Store {
             Err(error) => return Err(error),
         }
         match room.run(|| crate::usage::record_baseline(&core.log.directory)) {
+            Ok(()) | Err(Error::Full) => drop(room),
+            Err(error) => return Err(error),
+        }
+        match core.log.reserve.refit(collected.freed_bytes) {
             Ok(()) | Err(Error::Full) => Ok(collected),
             Err(error) => Err(error),
         }

@@ -63,3 +63,37 @@ fn a_store_of_a_few_megabytes() {
         assert_eq!(load(&store, "head").unwrap(), entries(0..6000, versions - 1));
     }
 }
+
+#[test]
+fn garbage_that_is_long_gone_keeps_no_room_in_reserve() {
+    let disk = MemoryDisk::new();
+    disk.set_capacity(Some(24 << 20));
+    let store = Store::create(Arc::new(disk.clone()), Path::new(DIR)).unwrap();
+    for version in 0..80 {
+        save(&store, "head", &entries(0..6000, version)).unwrap();
+        if version % 4 == 3 {
+            store.collect().unwrap();
+        }
+    }
+    // Another program takes whatever is left.
+    disk.set_capacity(Some(disk.used_bytes()));
+    store.collect().unwrap();
+    assert!(disk.used_bytes() < 4 << 20, "{}", disk.used_bytes());
+    assert_eq!(load(&store, "head").unwrap(), entries(0..6000, 79));
+}
+
+#[test]
+fn what_a_borrower_left_is_paid_back_before_writers_get_room() {
+    let disk = MemoryDisk::new();
+    let store = Store::create(Arc::new(disk.clone()), Path::new(DIR)).unwrap();
+    (0..12).for_each(|n| _ = save(&store, &format!("tag/{n}"), &entries(0..6000, n)).unwrap());
+    store.collect().unwrap();
+    disk.set_capacity(Some(disk.used_bytes()));
+    let reserved = || store.borrow_reserve().unwrap().bytes();
+    let (before, room) = (reserved(), store.borrow_reserve().unwrap());
+    let saved = (20..).take_while(|n| save(&store, "head", &entries(0..600, *n)).is_ok()).count();
+    drop(room);
+    assert!(saved > 1 && reserved() < before / 4, "{saved}");
+    store.collect().unwrap();
+    assert!(reserved() > before / 2, "{} of {before}", reserved());
+}

@@ -51,7 +51,8 @@ impl Space {
 
     /// A collection copies what is new and still needed, so it must come while that fits with room to spare.
     pub(super) fn is_collection_due(self) -> bool {
-        self.free < AMPLE && self.written >= (self.free / 3).max(LEAST_GARBAGE)
+        let least = self.free.clamp(LEAST_GARBAGE / 4, LEAST_GARBAGE);
+        self.free < AMPLE && self.written >= (self.free / 3).max(least)
     }
 
     pub fn may_have_garbage(self) -> bool {
