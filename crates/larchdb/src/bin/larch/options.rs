@@ -12,7 +12,7 @@ use larchdb::{Branch, Bytes, Hash, KeyRange};
 
 use crate::exit::invalid;
 use crate::named::Named;
-use crate::standard_input::{self, StandardInput};
+use crate::standard_input::STANDARD_INPUT;
 
 #[derive(Args, Default)]
 pub struct Revision {
@@ -150,7 +150,7 @@ pub fn open(path: &Path) -> Result<(Box<dyn Read>, Option<u64>)> {
     if path == "-" {
         // Through a pipe of the usual 64 KiB, a quick writer and this reader mostly wait for each other.
         larch_os::streams::resize_pipe(std::io::stdin(), 1 << 20);
-        return Ok((Box::new(Named::new(StandardInput::default(), "standard input".as_ref())), None));
+        return Ok((Box::new(Named::new(STANDARD_INPUT.reader(), "standard input".as_ref())), None));
     }
     let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
     let length = file.metadata().ok().filter(|about| about.is_file()).map(|about| about.len());
@@ -162,16 +162,15 @@ pub fn open(path: &Path) -> Result<(Box<dyn Read>, Option<u64>)> {
 pub fn reading_with_room<T>(
     replica: &larchdb::Replica,
     path: &Path,
-    mut job: impl FnMut() -> Result<T>,
+    job: impl FnMut() -> Result<T>,
 ) -> Result<T> {
-    if path != "-" {
-        return if path.is_file() { replica.with_room(job) } else { replica.with_room_next_time(job) };
+    if path == "-" {
+        STANDARD_INPUT.with_room(replica, job)
+    } else if path.is_file() {
+        replica.with_room(job)
+    } else {
+        replica.with_room_next_time(job)
     }
-    let while_repeatable = || match job() {
-        Err(error) if !standard_input::is_repeatable() => Ok(Err(error)),
-        outcome => outcome.map(Ok),
-    };
-    replica.with_room_next_time(|| replica.with_room(while_repeatable)?)
 }
 
 /// All of a file that holds `what`, which can have `limit` bytes.
