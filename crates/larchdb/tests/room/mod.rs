@@ -7,5 +7,6 @@ mod every_job_makes_room;
 mod making_room_holds_up_no_step;
 mod many_commits_fit_in_memory;
 mod one_budget_for_room;
+mod replaced_values_give_way;
 mod transfers_fit_the_disk;
 mod undo_gives_way_to_a_full_disk;

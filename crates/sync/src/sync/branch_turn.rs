@@ -90,6 +90,27 @@ impl Node {
         }
     }
 
+    /// Keeps saves off the default branch, as a user's transaction does. `None` if a user holds it for long.
+    pub(super) async fn hold_branch(&self) -> Result<Option<Locked>> {
+        let taking = async {
+            let first = self.branch_turns.queue.clone().lock_owned().await;
+            let waiting = self.branch_turns.begin_waiting();
+            if !larch_net::works_in_place() {
+                return Ok(self.wait_on_a_thread(waiting, first).await?.0);
+            }
+            loop {
+                match Lock::Branch(self.replica.default_branch()).try_take(self.replica.store())? {
+                    Some(locked) => return Ok(locked),
+                    None => sleep(LOOK_EVERY).await,
+                }
+            }
+        };
+        tokio::select! { biased;
+            taken = taking => taken.map(Some),
+            () = self.branch_turns.until_out_of_reach() => Ok(None),
+        }
+    }
+
     /// Merges mainline into the default branch. Without `may_seal`, it goes beneath any saves, or waits.
     pub(super) async fn update_branch(&self, may_seal: bool) -> Result<()> {
         self.ask_about_namesakes().await;

@@ -1,15 +1,18 @@
 //! What dropping a commit would free.
 
+use std::collections::BTreeSet;
 use std::ops::Bound::Included;
 
-use larch_history::{CommitId, HeldCommit};
+use larch_history::tables::BRANCHES;
+use larch_history::{CommitId, HeldCommit, Ledger};
+use larch_records::limits::limits;
 use larch_store::Session;
 use larch_tree::{KeyRange, Tree, Value};
 
 use crate::Result;
 use crate::replica::current;
 use crate::replica::rescue::unless_damaged;
-use crate::tables::COMMITS;
+use crate::tables::{COMMITS, INBOX};
 
 const SAMPLES: u64 = 16;
 /// A few replaced values among many small saves can be most of a commit.
@@ -29,17 +32,23 @@ pub(super) fn bytes_of(session: &Session, id: CommitId) -> Result<u64> {
 }
 
 impl super::Holdings<'_> {
-    /// Whether commits that mainline lacks carry so many replaced values that dropping them would free real room.
-    pub fn has_large_unmerged_saves(self) -> bool {
-        let measure = || -> Result<u64> {
-            let session = self.0.session()?;
-            let of_commit = |id| match COMMITS.get(&session, &id)? {
-                Some(held) => bytes_of_saves(&session, &held),
-                None => Ok(0),
-            };
-            crate::tables::INBOX.keys(&session)?.into_iter().map(of_commit).sum()
-        };
-        measure().is_ok_and(|bytes| bytes > larch_records::limits::limits().negligible_copies)
+    /// Whether a mainline with this `ledger` would free real room, by making copies of commits that carry many replaced
+    /// values. With no ledger, whether any mainline could.
+    pub fn has_large_saves_in(self, session: &Session, ledger: Option<Ledger>) -> Result<bool> {
+        let now = self.0.session()?;
+        let mut needed = BTreeSet::from_iter(INBOX.keys(&now)?);
+        if let Some(head) = BRANCHES.get(&now, &self.0.default_branch().into())? {
+            needed.extend(head.pending(&now, &[])?);
+        }
+        let mut bytes = 0;
+        for id in needed {
+            if ledger.map_or(Ok(true), |it| it.has_merged(session, id))?
+                && let Some(held) = COMMITS.get(&now, &id)?
+            {
+                bytes += bytes_of_saves(&now, &held)?;
+            }
+        }
+        Ok(bytes > limits().negligible_copies)
     }
 }
 

@@ -92,6 +92,11 @@ impl<'a> DiskBudget<'a> {
         Ok(!self.fits(WORKING_ROOM.saturating_add(bytes))?)
     }
 
+    /// Whether so little is free that the store's reserve would make a difference.
+    pub fn is_down_to_the_reserve(self) -> Result<bool> {
+        Ok(!self.fits(OVERHEAD)?)
+    }
+
     /// The largest parcel worth making. A collection drops one that took a third, so this leaves a margin.
     pub fn for_a_parcel(self) -> Result<u64> {
         Ok(self.free()? / 4)

@@ -1,6 +1,6 @@
 //! Finding damaged nodes in the background, and mending them from peers.
 
-mod own_disk;
+pub(super) mod own_disk;
 
 use std::collections::HashSet;
 use std::time::Duration;

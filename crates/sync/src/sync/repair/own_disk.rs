@@ -2,12 +2,17 @@
 
 use std::convert::Infallible;
 use std::io::{self, ErrorKind};
+use std::sync::Arc;
 use std::time::Duration;
 
+use larch_core::replica::Locked;
 use larch_core::replica::rescue::Losses;
+use larch_core::replica::room::Need;
+use larch_history::MainlineId;
 use larch_net::Link;
 use larch_trust::Refusal;
 
+use crate::sync::budget::Budget;
 use crate::sync::link::message::{Request, Settled, ask};
 use crate::sync::link::peer::{Failure, Peer};
 use crate::sync::role::Acting;
@@ -17,6 +22,21 @@ use crate::tables::REPLACED;
 use crate::{Error, Replica, Result};
 
 const CHECK_FILES_EVERY: Duration = Duration::from_secs(1);
+const BORROWINGS_AT_ONCE: u32 = 4;
+const BORROW_EVERY: Duration = Duration::from_secs(30);
+
+/// A van's tries to take a mainline into the store's reserve.
+pub struct Borrowings {
+    budget: Budget,
+    /// The mainline from which it last tried.
+    from: Option<MainlineId>,
+}
+
+impl Default for Borrowings {
+    fn default() -> Borrowings {
+        Borrowings { budget: Budget::new(BORROWINGS_AT_ONCE, BORROW_EVERY), from: None }
+    }
+}
 
 impl Replica {
     pub(in crate::sync) fn sync_despite_disk(&self, address: &str, observer: &Observer) -> Result<Synced> {
@@ -48,7 +68,7 @@ impl Replica {
         };
         let is_damaged = |outcome: &Result<Synced>| outcome.as_ref().is_err_and(Error::is_on_this_disk);
         if !self.unasked_damage()?.is_empty() {
-            let asked = self.call_on(address, std::sync::Arc::new(drop), async |node, link| {
+            let asked = self.call_on(address, Arc::new(drop), async |node, link| {
                 node.visit_to_mend(link, async |peer| node.ask_for_set_aside(peer).await).await
             });
             // The rest of the work must still go, and the next sync asks again.
@@ -87,18 +107,17 @@ impl Replica {
             Err(error) if error.is_full_disk() && !self.duties().merges => {
                 let cached = || self.attachments().status().map(|it| it.cached.bytes).ok();
                 let droppable = cached();
-                let fate = self.call_on(address, observer.clone(), async |node, link| {
-                    if let Some(device) = node.as_device() {
-                        return device.blame_own_disk(device.only_deliver(link).await);
-                    }
-                    let Acting::Van(van) = node.acting() else { unreachable!("it is no depot") };
-                    van.blame_own_disk(van.deliver(link).await)
-                })?;
-                // The saves that it has delivered can go only once it has seen them in mainline, which takes little room.
-                let is_full_of_saves =
-                    !matches!(error, Error::Io(_)) && self.holdings().has_large_unmerged_saves();
-                let _room = is_full_of_saves.then(|| self.store().borrow_reserve().ok());
-                if cached() > droppable || is_full_of_saves {
+                let (fate, has_freed_saves) =
+                    self.call_on(address, observer.clone(), async |node, link| {
+                        if let Some(device) = node.as_device() {
+                            return device
+                                .blame_own_disk(device.only_deliver(link).await)
+                                .map(|fate| (fate, false));
+                        }
+                        let Acting::Van(van) = node.acting() else { unreachable!("it is no depot") };
+                        van.blame_own_disk(van.deliver(link).await)
+                    })?;
+                if cached() > droppable || has_freed_saves {
                     match exchange() {
                         Err(error) if error.is_full_disk() => {}
                         outcome => {
@@ -171,8 +190,8 @@ impl Node {
 }
 
 impl Van {
-    /// Hands the van's work over, and takes no mainline. Says what has become of that work.
-    pub(crate) async fn deliver(&self, link: Link) -> Result<String> {
+    /// Hands the van's work over, on a full disk. Says what has become of that work, and whether its saves can now go.
+    pub(crate) async fn deliver(&self, link: Link) -> Result<(String, bool)> {
         let borrow = || self.work(|node| node.replica.store().borrow_reserve());
         let room = borrow().await?;
         self.visit(link, async |peer| {
@@ -195,16 +214,87 @@ impl Van {
             // Attachments may be what fills the disk, and can be dropped once the depots have them.
             drop(room);
             let unsent = Box::pin(self.porter().sync_with(peer)).await?.attachments.count;
-            let name = peer.name();
-            sealed.map(|()| match settled.commits_stuck {
+            let (name, has_freed_saves) = (peer.name(), peer.is_depot() && self.free_saves(peer).await);
+            let fate = sealed.map(|()| match settled.commits_stuck {
                 _ if !peer.is_depot() => format!("was handed to {name}, which is no depot"),
                 0 if unsent > 0 => format!("has reached {name}, but {unsent} of its attachments have not"),
                 0 => "was delivered".into(),
                 _ => format!(
                     "has reached {name} but cannot merge yet; `larch status` there says what it waits for"
                 ),
-            })
+            });
+            Ok((fate?, has_freed_saves))
         })
         .await
+    }
+
+    /// Follows mainline, even if the saves that it would free have taken its room.
+    pub(in crate::sync) async fn follow_despite_saves(&self) -> Result<()> {
+        let followed = self.follower().follow().await;
+        let is_full = followed.as_ref().is_err_and(Error::is_full_disk) || self.follower().is_short_of_room();
+        let depots = self.depots().into_iter().filter(|depot| !depot.caller.is_closed());
+        if let Some(depot) = depots.max_by_key(|depot| depot.state().commits())
+            && is_full
+            && !self.state.borrowings.lock().budget.is_spent()
+            && self.free_saves(&depot).await
+        {
+            return Ok(());
+        }
+        followed
+    }
+
+    /// A van keeps a commit's replaced values until it sees the commit in mainline. If those fill the disk, it takes that
+    /// mainline into the store's reserve, and pays the reserve back with their room. Says whether it did.
+    async fn free_saves(&self, depot: &Peer) -> bool {
+        let freeing = Box::pin(self.try_to_free_saves(depot));
+        freeing.await.inspect_err(|error| tracing::debug!(%error, "delivered saves stay")).unwrap_or(false)
+    }
+
+    async fn try_to_free_saves(&self, depot: &Peer) -> Result<bool> {
+        let may_help = self.work(|node| -> Result<bool> {
+            let replica = &node.replica;
+            Ok(replica.room().is_down_to_the_reserve()?
+                && replica.holdings().has_large_saves_in(&replica.session()?, None)?)
+        });
+        if !may_help.await? {
+            return Ok(false);
+        }
+        self.state.borrowings.lock().budget.spend();
+        // Otherwise the crew's next saves would take the borrowed room, and the van could never try again.
+        let Some(turn) = self.hold_branch().await? else { return Ok(false) };
+        let room = self.work(|node| node.replica.store().borrow_reserve()).await?;
+        let (owed, turn) = (room.bytes(), Arc::new(turn));
+        let taken = self.take_mainline_with_saves(depot, turn.clone()).await;
+        tracing::debug!(owed, ?taken, "the reserve was borrowed for a mainline");
+        // A small mainline is not worth a second copy.
+        if !self.work(move |node| node.replica.room().fits(owed - owed / 8)).await? {
+            if !matches!(taken, Ok(true)) {
+                self.free_downloads().await?;
+            }
+            self.write(move |node| node.replica.room().make_room(Need::exactly(owed))).await?;
+        }
+        drop(room);
+        taken
+    }
+
+    /// Moves the branch onto the depot's mainline, if that has merged large saves that are needed here until then.
+    async fn take_mainline_with_saves(&self, depot: &Peer, turn: Arc<Locked>) -> Result<bool> {
+        let (sessions, ledger) = self.published_ledger(depot).await?;
+        let has_any = move |node: &Van| {
+            node.replica.holdings().has_large_saves_in(&sessions[sessions.len() - 1], Some(ledger))
+        };
+        if !self.work(has_any).await? {
+            return Ok(false);
+        }
+        let (follower, before) = (self.follower(), self.view().branch.map(|branch| branch.mainline));
+        // An earlier try may have failed only because the crew's saves took its room.
+        let from = self.view().mainline;
+        if self.state.borrowings.lock().from.replace(from) != Some(from) {
+            follower.state.setbacks.lock().shortage = None;
+        }
+        self.update_peer(depot, |state| state.source.try_again());
+        follower.during(follower.caught_up_with(depot)).await?;
+        self.write(move |node| node.update_branch_under(&turn, false)).await?;
+        Ok(self.view().branch.map(|branch| branch.mainline) != before)
     }
 }

@@ -260,6 +260,10 @@ impl Follower {
                 }
                 self.say_what_is_needed(shortage)?;
                 self.give_up_on(&peer, head);
+                // The caller may know of more room.
+                if !self.has_steps() && !self.is_streaming() {
+                    return Ok(None);
+                }
             } else if !peer.is_depot() && !self.is_last_resort(&peer).await {
                 self.give_up_on(&peer, head);
             } else if unapplied.lock().is_empty() && (last.is_none() || reason == NoDelta::NoRoom) {

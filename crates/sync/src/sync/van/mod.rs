@@ -28,6 +28,7 @@ use parking_lot::Mutex;
 use self::carriers::Carriers;
 use self::follow::{Follower, Following};
 use crate::sync::link::peer::Peer;
+use crate::sync::repair::own_disk::Borrowings;
 use crate::sync::role::NodeWith;
 use crate::sync::waiting::vitals::{Probing, watch_disk};
 use crate::{Goal, Replica, Result};
@@ -39,6 +40,7 @@ pub struct VanState {
     carriers: Mutex<Carriers>,
     /// What has been heard and not yet stored.
     underway: Mutex<Underway>,
+    pub(in crate::sync) borrowings: Mutex<Borrowings>,
 }
 
 impl VanState {
@@ -47,6 +49,7 @@ impl VanState {
             following: Following::read(replica)?,
             carriers: Mutex::default(),
             underway: Mutex::default(),
+            borrowings: Mutex::default(),
         })
     }
 }
@@ -62,7 +65,7 @@ impl Van {
             self.retrying("sharing saves", || self.seal_for_waiters()).boxed(),
             self.retrying("asking a depot", || self.confirm_for_waiters(Goal::Delivered)).boxed(),
             self.retrying("asking a depot", || self.confirm_for_waiters(Goal::Current)).boxed(),
-            self.retrying("following mainline", || async { self.follower().follow().await }).boxed(),
+            self.retrying("following mainline", || self.follow_despite_saves()).boxed(),
             watch_disk(self, Probing::WhenWorkIsSlowOrFails).boxed(),
         ]
     }

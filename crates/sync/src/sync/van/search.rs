@@ -171,7 +171,7 @@ impl Van {
     }
 
     /// The ledger that the depot has published, and the sessions that keep it.
-    async fn published_ledger(&self, depot: &Peer) -> Result<(Vec<Session>, Ledger)> {
+    pub(in crate::sync) async fn published_ledger(&self, depot: &Peer) -> Result<(Vec<Session>, Ledger)> {
         let mut sessions = vec![self.replica.session()?];
         let (ours, mut theirs) = (current(&sessions[0])?.mainline.ledger, Ledger::default());
         if depot.state().head.is_some() {
