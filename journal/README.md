@@ -100,6 +100,7 @@ Each entry is one design decision: the problem, the options that were tried, the
 - [Keeping a van within 1 GiB, and within 30 MB at rest](a-vans-memory.md)
 - [Many small writers](many-writers.md)
 - [One budget for room](one-budget-for-room.md)
+- [A reserve that follows the store](a-reserve-that-follows-the-store.md)
 - [One writer that seldom reads a neighbour](tree-writer.md)
 - [One sync for a small commit](one-sync-for-a-small-commit.md)
 - [Opening a store](opening-a-store.md)

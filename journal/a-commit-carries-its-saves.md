@@ -53,4 +53,4 @@ And a save from standard input could not be repeated, so it failed and only made
 That alone still failed four runs of ten. Listing the van's records showed why: it had dropped its copy, but the pin of the transfer that had delivered it kept 16 MB of saves for six hours.
 Those pins now end when copies give way. Four of twelve runs still failed, all in one way: the van had delivered its saves, but lacked the room to take the mainline that would release them.
 A one-off sync now tries that again with the room that is kept for collection. A served van does not.
-One run of twelve then failed, first on the depot. A depot keeps every replaced value as history, so the manual's steps may free less than the 1 MB that the check saves. That is the likely cause, and it is open.
+One run of twelve then failed, first on the depot. A depot keeps every replaced value as history, so the manual's steps may free less than the 1 MB that the check saves. That was [one of four causes](a-reserve-that-follows-the-store.md).

@@ -8,11 +8,14 @@ from checks.harness.clients import Client, CommandLine
 from checks.harness.disks import cached_disk, cut_power, enlarge, filled, small_disk
 from checks.harness.replica import Replica
 from checks.harness.stage import Stage, eventually
+from checks.harness.values import stamp_of
+from checks.record import Event
 
 SMALL_MB = 24
 LARGE_MB = 600
 READERS = 8
 OVERWRITES = 300
+LARGE_SAVE = 1_000_000
 
 
 def _fill(stage: Stage, client: Client, round_: int) -> None:
@@ -42,8 +45,25 @@ def _fill(stage: Stage, client: Client, round_: int) -> None:
         ballast.unlink()
 
 
-def _fill_and_free(stage: Stage, replica: Replica, depot: Replica) -> None:
+def _bytes_of_history(depot: Replica, large_saves: int) -> int:
+    """The least that the large values take in a depot's commits, each of which has its old and new values."""
+    writes = depot.must("history", f"group/{depot.writer}/0")
+    values = [write[side] for write in writes for side in ("old", "new") if write.get(side)]
+    for value in values:
+        if str(stamp_of({"value": value})).startswith("GARBLED"):
+            raise RuntimeError(f"nobody saved {value[:80]}")
+    # Each of the large saves is in a commit, and in mainline.
+    return (sum(map(len, values)) + 2 * large_saves * LARGE_SAVE) * 3 // 4
+
+
+def _save_large(replica: Replica, stamp: str) -> Event:
+    return CommandLine(replica).save({f"once/{stamp}": stamp}, LARGE_SAVE)
+
+
+def _fill_and_free(stage: Stage, replica: Replica, depot: Replica) -> list[str]:
+    """Gives the stamps of the saves that a depot refused because its disk is too small for its history."""
     record = stage.record
+    refused: list[str] = []
     record.note("excuse", replica.name, errors=["disk"])
     for round_, client in enumerate(stage.clients(replica)):
         replica.serve()
@@ -66,11 +86,20 @@ def _fill_and_free(stage: Stage, replica: Replica, depot: Replica) -> None:
                 f"`{' '.join(command)}` on {replica.name}'s full disk: {step.got}", step.outcome, equals="ok"
             )
         stamp = f"{replica.writer}/after-{round_}"
-        again = CommandLine(replica).save({f"once/{stamp}": stamp}, 1_000_000)
-        record.claim(f"{replica.name} saves again after `gc`: {again.got}", again.outcome, equals="ok")
+        again = _save_large(replica, stamp)
+        if replica is depot and again.outcome == "disk":
+            # Nothing gives up a depot's history, and on a slow machine more overwrites get a commit.
+            history = _bytes_of_history(depot, round_ - len(refused))
+            what = "the bytes of history on a depot that cannot save after `gc`"
+            record.claim(what, history, at_least=(SMALL_MB << 20) // 2)
+            record.note("figure", text=f"{history:,} bytes of history filled the depot in round {round_}")
+            refused.append(stamp)
+        else:
+            record.claim(f"{replica.name} saves again after `gc`: {again.got}", again.outcome, equals="ok")
     replica.serve()
     if replica is not depot:
         stage.sync(replica, depot)
+    return refused
 
 
 def _read_beside_more_and_more_watchers(replica: Replica) -> None:
@@ -113,8 +142,11 @@ def run(stage: Stage) -> None:
         stage.load(depot, "once/base/", 2000)
         depot.serve()
         van = stage.join(depot, "van-1", van_disk)
-        _fill_and_free(stage, depot, depot)
+        refused = _fill_and_free(stage, depot, depot)
         enlarge(depot_disk, LARGE_MB)
+        for stamp in refused:
+            again = _save_large(depot, stamp)
+            stage.record.claim(f"it saves on a larger disk: {again.got}", again.outcome, equals="ok")
         stage.sync(van, depot)
         _fill_and_free(stage, van, depot)
 
