@@ -1,4 +1,4 @@
-"""Draws the plots of docs/evidence/performance.md: python -m suite.plot RESULTS.json FOLDER"""
+"""Draws the README's chart: cd benches && python -m suite.plot results.json ../docs/peers.svg"""
 
 import json
 import sys
@@ -6,59 +6,76 @@ from pathlib import Path
 from statistics import median
 
 import matplotlib.pyplot as plt
+from matplotlib.axes import Axes
+from matplotlib.lines import Line2D
 
-Rows = dict[str, dict[str, list[float]]]
+Tables = dict[str, dict[str, dict[str, list[float]]]]
 
-VERSIONED = ["doltlite", "prolly-map", "prolly-map-4k"]
-# Each panel's title, its row, the peers, and the aim.
-PANELS = [
-    ("Uniform reads, over\nthe best versioned", "uniform_reads_per_s", VERSIONED, 2),
-    ("Scans, over\nthe best versioned", "scan_per_s", VERSIONED, 2),
-    ("Skewed reads,\nover LMDB", "skewed_reads_per_s", ["lmdb"], 0.7),
-]
-SHAPES = {
-    "scattered": "Parcels",
-    "random-keys": "Random keys",
-    "text": "Text",
-    "wkb": "WKB",
-    "tiny": "20 bytes",
-    "large": "4 KB",
-    "cambridge": "Cambridge",
-    "features": "GeoJSON features (held out)",
-    "titles": "XML titles (held out)",
+# Each peer's column in the tables of one replica, and in those of bytes.
+PEERS = {"DoltLite": ("doltlite", "DoltLite"), "SQLite": ("sqlite", "SQLite patchset")}
+BYTES = {"Bytes to send one large commit": "wire", "Bytes to send 160 small commits": "small commits"}
+RATES = {
+    "Import": "import_per_s",
+    "Scan": "scan_per_s",
+    "Uniform point reads": "uniform_reads_per_s",
+    "Durable saves, one writer": "writers_1_saves_per_s",
+    "Durable saves, 64 writers": "writers_64_saves_per_s",
 }
-LARCH, FAINT = "#1b7837", "#999999"
+HELD_OUT = {"inspections", "tags"}
+BETTER, WORSE, INK = "#1a7f64", "#c8501e", "#24292f"
 
 
-def one_replica(results: dict[str, Rows], path: Path) -> None:
-    figure, panels = plt.subplots(1, len(PANELS), figsize=(10, 3.6), sharey=True, layout="constrained")
-    for axes, (title, name, peers, aim) in zip(panels, PANELS, strict=True):
-        rows = [results[shape][name] for shape in SHAPES]
-        ratios = [median(row["larch"]) / max(median(row[peer]) for peer in peers) for row in rows]
-        colours = [LARCH if ratio >= aim else FAINT for ratio in ratios]
-        axes.bar_label(axes.barh(list(SHAPES.values()), ratios, color=colours), fmt="%.2f", padding=2)
-        axes.axvline(aim, color="black", linestyle="--", linewidth=1)
-        axes.set(title=title, xlim=(0, 1.2 * max(ratios)))
-    panels[0].invert_yaxis()
-    figure.supxlabel("Larch's rate over the peer's. The dashed line is the aim", size=10)
-    figure.savefig(path, dpi=110)
+def ratios(tables: Tables, measure: str, peer: str) -> dict[str, float]:
+    """How many times better Larch is, on each shape that was measured."""
+    engine, tool = PEERS[peer]
+    if measure in BYTES:
+        rows = tables[BYTES[measure]]
+        return {shape: median(row[tool]) / median(row["Larch sends"]) for shape, row in rows.items()}
+    rows = {shape: table[RATES[measure]] for shape, table in tables.items() if RATES[measure] in table}
+    return {shape: median(row["larch"]) / median(row[engine]) for shape, row in rows.items()}
 
 
-def wire(rows: Rows, path: Path) -> None:
-    figure, panels = plt.subplots(
-        1, len(rows), figsize=(10, 3), sharex=True, sharey=True, layout="constrained"
+def draw_peer(axes: Axes, tables: Tables, peer: str) -> None:
+    for line, measure in enumerate([*BYTES, *RATES]):
+        found = ratios(tables, measure, peer)
+        least, most = min(found.values()), max(found.values())
+        axes.hlines(line, least, most, color="#d0d7de", linewidth=2, zorder=1)
+        for shape, ratio in found.items():
+            colour = BETTER if ratio >= 1 else WORSE
+            if shape in HELD_OUT:
+                axes.plot(ratio, line, "D", color="white", markeredgecolor=colour, markersize=5, zorder=4)
+            else:
+                axes.plot(ratio, line, "o", color=colour, markersize=6)
+        label = f"{least:.0f}" if least >= 10 else f"{least:#.2g}"
+        axes.text(least / 1.25, line, label, ha="right", va="center", color=BETTER if least >= 1 else WORSE)
+    axes.axvspan(0.03, 1, color=WORSE, alpha=0.07, linewidth=0, zorder=0)
+    axes.set(xscale="log", xlim=(0.03, 600), title=f"Larch over {peer}")
+    axes.set_xticks([0.1, 1, 10, 100], ["0.1", "equal", "10", "100"])
+    axes.tick_params(which="both", length=0)
+    axes.spines[:].set_visible(False)
+
+
+def draw(tables: Tables, path: Path) -> None:
+    plt.rcParams.update({"font.size": 10, "text.color": INK, "svg.hashsalt": "larch"})
+    figure, panels = plt.subplots(1, len(PEERS), figsize=(9.5, 3.9), sharey=True, layout="constrained")
+    for axes, peer in zip(panels, PEERS, strict=True):
+        draw_peer(axes, tables, peer)
+    labels = [*BYTES, *RATES]
+    panels[0].set_yticks(range(len(labels)), labels)
+    panels[0].set_ylim(len(labels) - 0.5, -0.5)
+    marks = [
+        Line2D([], [], marker="o", linestyle="", color=INK, label="One shape of record"),
+        Line2D(
+            [], [], marker="D", linestyle="", color=INK, fillstyle="none", label="A shape never tuned for"
+        ),
+    ]
+    figure.legend(handles=marks, loc="outside lower center", ncols=2, frameon=False)
+    figure.suptitle(
+        "How many times better Larch is. It loses in the shade, and each number is its worst shape"
     )
-    for axes, (name, row) in zip(panels, rows.items(), strict=True):
-        tools = ["Larch sends", "SQLite patchset", "zstd against old", "zstd", "git", "rsync"]
-        ratios = [median(row[tool]) for tool in tools]
-        axes.bar_label(axes.barh(tools, ratios, color=[LARCH] + [FAINT] * 5), fmt="%.3g", padding=2)
-        axes.set(title=name, xscale="log", xlim=(0.002, 100))
-    panels[0].invert_yaxis()
-    figure.supxlabel("Bytes on the wire over raw bytes of the change (log scale; less is better)", size=10)
-    figure.savefig(path, dpi=110)
+    # An opaque background keeps it legible on dark pages.
+    figure.savefig(path, facecolor="white", metadata={"Date": None})
 
 
 if __name__ == "__main__":
-    results, folder = json.loads(Path(sys.argv[1]).read_text()), Path(sys.argv[2])
-    one_replica(results, folder / "one-replica.png")
-    wire(results["wire"], folder / "wire.png")
+    draw(json.loads(Path(sys.argv[1]).read_text()), Path(sys.argv[2]))
