@@ -270,7 +270,7 @@ class Division(NamedTuple):
     """The span of a commit's saves that a rejection withdraws from, with the edits that go and stay.
 
     Saves are numbered from 0. `rewritten` counts the span's keys that keep the value of a later save.
-    A span is `in_doubt` if Larch proposed it, and the saves do not show where the slip begins and ends.
+    A span is `in_doubt` if Larch proposed it, and cannot be sure where the slip begins and ends.
     """
 
     commit: str

@@ -330,8 +330,9 @@ class Replica:
     ) -> Rejected:
         """On a depot, withdraws a span of a held commit's saves, and tells the crew `why`. The rest merges.
 
-        `saves` gives the first and the last. Without it, this takes the span that `held` proposes, and also
-        covers the author's commits that wait behind this one.
+        `saves` gives the first and the last. Without it, this takes the span that `held` proposes, and the
+        deletions that continue it in later commits. It refuses if it would have to guess which values to drop.
+        "FIRST..LAST" withdraws a run of one crew's held commits whole.
         """
         _check_bounds("reject every edit", prefix, start, stop)
         span = None if saves is None else "{}-{}".format(*saves)

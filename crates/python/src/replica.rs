@@ -364,8 +364,9 @@ impl Replica {
     ) -> Result<Bound<'py, PyAny>> {
         self.report(py, move |replica| {
             let saves = saves.as_deref().map(str::parse).transpose()?;
-            let which = larchdb::Rejecting { saves, range: keys.0, why, dry_run };
-            replica.review().reject_some(replica.review().commit(&commit)?, &which)
+            let (first, through) = replica.review().first_and_last(&commit)?;
+            let which = larchdb::Rejecting { saves, through, range: keys.0, why, dry_run };
+            replica.review().reject_some(first, &which)
         })
     }
 

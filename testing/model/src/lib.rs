@@ -26,7 +26,9 @@ pub use devices::{invent_devices, play_devices, shrink_devices};
 pub use history::History;
 pub use invent::{Theme, invent};
 pub use office::{Errand, errands, play_errands, shrink_errands};
-pub use review::{invent_review, play_review, play_saves_under_a_slip, shrink_review, trace_review};
+pub use review::{
+    invent_review, play_lookalikes, play_review, play_saves_under_a_slip, shrink_review, trace_review,
+};
 pub use search::{Played, play, shrink};
 pub use value::{Sides, Value};
 pub use violation::{Fault, Violation};

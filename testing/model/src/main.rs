@@ -121,6 +121,11 @@ fn search(arguments: &Arguments, themes: &[Theme]) -> bool {
                 {
                     println!("seed {seed}, saves under a slip  => {violation}");
                 }
+                if let Err(violation) = larch_model::play_lookalikes(seed)
+                    && is_shown(violation.fault)
+                {
+                    println!("seed {seed}, lookalikes  => {violation}");
+                }
                 match play_review(&invent_review(seed)) {
                     Ok(happened) => {
                         happened.into_iter().for_each(|it| counts.lock().entry(it).or_default()[0] += 1)

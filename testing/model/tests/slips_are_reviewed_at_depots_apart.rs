@@ -46,6 +46,13 @@ fn an_untidy_slip_goes_exactly_or_its_span_is_asked_for() {
 }
 
 #[test]
+fn good_work_that_looks_like_the_slip_outlasts_a_blind_rejection() {
+    for seed in 0..200 {
+        assert_eq!(larch_model::play_lookalikes(seed).err(), None, "seed {seed}");
+    }
+}
+
+#[test]
 fn known_histories_end_right() {
     for history in [
         // A wipe in small commits, which arrive at two depots.

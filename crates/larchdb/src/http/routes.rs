@@ -192,6 +192,7 @@ const PAGE_RANGE: &[Parameter] = &[RANGE[0], RANGE[1]];
 const HELD_PAGE: &[Parameter] = &[
     parameter("commit", Text, "Show this commit, with its edits"),
     REJECTED_SAVES[0],
+    parameter("through", Text, "Preview withdrawing the crew's held commits whole, up to this one"),
     WHY,
     RANGE[0],
     RANGE[1],

@@ -441,6 +441,7 @@ fn enter_only_previews_and_accept_covers_no_later_wipe() {
     for (field, typed, shown) in [
         ("prefix=", key(7), "Edits that go – – 1 Edits that stay – – 1,099"),
         ("saves=", "0".into(), "Edits that go – – 1,100"),
+        ("through=", wipes[0].short(), "Edits that stay – – – Reject This"),
         ("saves=", "x".into(), "not a span of saves"),
     ] {
         let mut form = Form::on(&operator, &path, "Preview");

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use larchdb::bundle::Scope;
-use larchdb::{CommitId, Edit, Environment, KeyRange, PolicyChange, Rejected, Replica, Reverting, Role};
+use larchdb::{
+    CommitId, Edit, Environment, KeyRange, PolicyChange, Rejected, Rejecting, Replica, Reverting, Role,
+};
 
 use crate::review::a_slip_waits_for_an_operator::{
     delete, edit, fewest_keys, round, van_with_a_calendar, yard,
@@ -49,6 +51,15 @@ pub fn held(depot: &Replica) -> Vec<CommitId> {
 
 pub fn reject(depot: &Replica) -> Rejected {
     depot.review().reject(held(depot)[0], KeyRange::ALL, "a slip").unwrap()
+}
+
+/// Larch must refuse to guess. The operator then names the span that it suggests.
+pub fn reject_as_advised(depot: &Replica) -> Rejected {
+    let (slip, review) = (held(depot)[0], depot.review());
+    assert!(review.held().unwrap()[0].proposal.as_ref().unwrap().is_in_doubt);
+    let refusal = review.reject(slip, KeyRange::ALL, "a slip").unwrap_err().to_string();
+    let saves = refusal.rsplit_once("--saves ").unwrap().1.trim_end_matches('`').parse().unwrap();
+    review.reject_some(slip, &Rejecting { saves: Some(saves), ..Rejecting::default() }).unwrap()
 }
 
 pub fn range(numbers: Range<usize>) -> KeyRange {
@@ -549,7 +560,7 @@ fn a_renumbering_with_lineage_goes_whole_and_a_copy_that_was_edited_later_is_nam
             edit(&van, 500..501, "sold");
         }
         let slip = fleet.sync(&van).held[0].commit;
-        let named = reject(&fleet.depot).may_have_copies;
+        let named = reject_as_advised(&fleet.depot).may_have_copies;
         assert_eq!(named, Vec::from_iter(is_edited.then_some(slip)));
         for id in named {
             assert_eq!(counts(&fleet.depot, "sold"), (KEYS + 1, 1));

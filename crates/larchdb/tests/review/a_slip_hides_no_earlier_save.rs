@@ -5,10 +5,14 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use larch_store::MemoryDisk;
-use larchdb::{Environment, FieldCounts, PolicyChange, Rejecting, Replica, Role, Settings, Snapshot};
+use larchdb::{
+    Environment, FieldCounts, PolicyChange, Rejected, Rejecting, Replica, Role, Settings, Snapshot,
+};
 
 use crate::devices::a_device_holds_only_its_ranges::{device, keys};
-use crate::review::a_decision_takes_back_just_what_was_meant::{commit, held, holding, reject};
+use crate::review::a_decision_takes_back_just_what_was_meant::{
+    commit, held, holding, reject, reject_as_advised,
+};
 use crate::review::a_slip_waits_for_an_operator::{delete, edit};
 use crate::support::*;
 
@@ -31,8 +35,13 @@ fn meadows(version: &Snapshot) -> usize {
 
 /// How many keys mainline has once all that is held is rejected, and how many are meadows. The van has no part in that.
 fn after_rejection(fleet: &Fleet, van: &Replica) -> (usize, usize) {
+    after(fleet, van, &[reject])
+}
+
+/// The same, if it takes those decisions in turn.
+fn after(fleet: &Fleet, van: &Replica, decisions: &[fn(&Replica) -> Rejected]) -> (usize, usize) {
     fleet.sync(van);
-    assert_eq!(reject(&fleet.depot).still_held, 0);
+    assert_eq!(decisions.iter().map(|decide| decide(&fleet.depot).still_held).min(), Some(0));
     let main = main_of(&fleet.depot);
     fleet.sync(van);
     assert_eq!((home(van).snapshot().unwrap().root(), main.conflict_count()), (main.root(), 0));
@@ -84,7 +93,8 @@ fn a_slip_that_overwrote_its_keys_any_number_of_times() {
         edit(&van, 0..3, "meadow");
         delete(&van, 3..5);
         (0..passes).for_each(|pass| edit(&van, 0..KEYS, ["blank", "void"][pass % 2]));
-        assert_eq!(after_rejection(&fleet, &van), (KEYS - 2, 3), "{passes}");
+        let decision = if passes == 1 { reject } else { reject_as_advised };
+        assert_eq!(after(&fleet, &van, &[decision]), (KEYS - 2, 3), "{passes}");
     }
 }
 
@@ -213,7 +223,12 @@ fn no_second_slip_merges_with_a_rejection() {
             _ => edit(&van, 0..310, "blank"),
         }
         let notes = if case == "wiped beside an overwrite" { 2 } else { 0 };
-        assert_eq!(after_rejection(&fleet, &van), (1000 + notes, 1), "{case}");
+        let decisions: &[fn(&Replica) -> Rejected] = match case {
+            "wiped beside an overwrite" => &[reject_as_advised, reject],
+            "repaired" | "a little repaired" => &[reject],
+            _ => &[reject_as_advised],
+        };
+        assert_eq!(after(&fleet, &van, decisions), (1000 + notes, 1), "{case}");
         let found = states(&main_of(&fleet.depot)).into_values().flatten().flatten().collect_vec();
         assert!(!found.iter().any(|it| it == "wrong" || it == "blank"), "{case}");
     }
@@ -345,7 +360,17 @@ fn a_renumbering_of_an_edited_record() {
             home(&van).put(key(500 + n), format!("{value}{ending}")).unwrap();
             delete(&van, n..n + 1);
         }
-        assert_eq!(after_rejection(&fleet, &van), (KEYS, 1));
+        // Only their number suggests that changed records are copies, so they go only by name.
+        let by_name = |depot: &Replica| {
+            let (slip, review) = (held(depot)[0], depot.review());
+            let trial =
+                review.reject_some(slip, &Rejecting { dry_run: true, ..Rejecting::default() }).unwrap();
+            assert_eq!((trial.keys, trial.may_have_copies), (50, vec![slip]));
+            review
+                .reject_some(slip, &Rejecting { saves: "1-100".parse().ok(), ..Rejecting::default() })
+                .unwrap()
+        };
+        assert_eq!(after(&fleet, &van, &[if ending.is_empty() { reject } else { by_name }]), (KEYS, 1));
     }
 }
 
@@ -358,7 +383,7 @@ fn an_edit_of_what_the_slip_wrote_gets_a_decision_of_its_own() {
     fleet.sync(&van);
     let rejected = reject(&fleet.depot);
     assert_eq!((rejected.divisions[0].rewritten, rejected.still_held), (1, 1));
-    assert_eq!(after_rejection(&fleet, &van), (KEYS, 3));
+    assert_eq!(after(&fleet, &van, &[reject_as_advised]), (KEYS, 3));
 }
 
 #[test]
@@ -396,7 +421,7 @@ fn a_slip_that_overwrote_key_by_key() {
         let (fleet, van) = fleet_with_a_van(&MemoryDisk::new());
         (0..3).rev().for_each(|n| edit(&van, n..n + 1, "meadow"));
         (0..saves).for_each(|n| edit(&van, n..n + 1, "blank"));
-        assert_eq!(after_rejection(&fleet, &van).1, 3, "{saves}");
+        assert_eq!(after(&fleet, &van, &[reject_as_advised]).1, 3, "{saves}");
     }
 }
 

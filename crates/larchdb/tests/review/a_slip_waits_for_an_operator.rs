@@ -209,7 +209,8 @@ fn commands_show_held_work_and_reject_it_range_by_range() {
     let id = &held["commit"].as_str().unwrap()[..12];
     scratch.fails(4, &format!("reject {id} --prefix c"), "no held write in that range");
     scratch.fails(4, &format!("reject {id} --prefix="), "is empty");
-    assert_eq!(scratch.json(&format!("reject {id} --prefix a -m blanked"))[0]["still_held"], 1);
+    scratch.fails(4, &format!("reject {id} --prefix a"), "--saves 0-3");
+    assert_eq!(scratch.json(&format!("reject {id} --saves 0-3 --prefix a -m blanked"))[0]["still_held"], 1);
     scratch.ok("put c1 depot's");
     scratch.ok("integrate");
     assert!(scratch.ok("get b1").contains("Ines"));

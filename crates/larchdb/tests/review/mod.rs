@@ -1,6 +1,7 @@
 //! Holding, accepting and rejecting work.
 
 pub(crate) mod a_decision_takes_back_just_what_was_meant;
+mod a_rejection_drops_no_value_by_a_guess;
 mod a_slip_hides_no_earlier_save;
 pub(crate) mod a_slip_waits_for_an_operator;
 mod held_work_stays_held_until_it_is_decided;

@@ -2,7 +2,7 @@
 
 use itertools::Itertools;
 use larchdb::bundle::Scope;
-use larchdb::{Bytes, CommitId, Edit, KeyRange, Replica, Reverting, Snapshot};
+use larchdb::{Bytes, CommitId, Edit, KeyRange, Rejecting, Replica, Reverting, Snapshot};
 
 use super::record::{Command, Setting, States, values};
 use super::{KEYS, Yard};
@@ -112,7 +112,7 @@ impl Yard {
                 self.record.accept(work.hold.commit, replica)?;
                 (Command::Other, replica.accept(&[work.hold.commit]).map(drop))
             }
-            ("reject", until, _) => {
+            ("reject" | "reject-all", until, _) => {
                 let holds = replica
                     .review()
                     .held()?
@@ -121,8 +121,10 @@ impl Yard {
                     .collect_vec();
                 let Some(&(first, _)) = holds.first() else { return Ok(None) };
                 let range = KeyRange::within(None, None, until.first().map(|key| format!("{key}~").into()));
-                let done = replica.review().reject(first, range.clone(), "a slip").map(drop);
-                (Command::Reject { first, range, reasons: holds.into_iter().collect() }, done)
+                let through = (verb == "reject-all").then(|| self.record.last_behind(first, &holds));
+                let which = Rejecting { through, range: range.clone(), ..Rejecting::default() };
+                let done = replica.review().reject_some(first, &which).map(drop);
+                (Command::Reject { first, through, range, reasons: holds.into_iter().collect() }, done)
             }
             (_, [other], Some(_)) if *other == name => return Ok(None),
             ("merge", _, Some(peer)) => {

@@ -3,6 +3,7 @@
 //! There are ten keys. In a day a crew may delete two, and delete or overwrite four. All the work of `v3` is held.
 
 mod acting;
+mod lookalikes;
 mod record;
 mod spans;
 
@@ -13,6 +14,7 @@ use larch_workload::Random;
 use larchdb::{CommitId, Edit, ErrorKind, Replica, ReviewPolicy, Role};
 
 use self::acting::Move;
+pub use self::lookalikes::play_lookalikes;
 use self::record::{Command, Record, Setting};
 pub use self::spans::play_saves_under_a_slip;
 use crate::machine::{Clock, Image, Machine};
@@ -25,6 +27,8 @@ const MOST_EDITS: usize = 4;
 const NAMED: &str = "v3";
 /// Histories from this seed on may also restore depots.
 const FIRST_WITH_RESTORES: u64 = 1_000_000;
+/// And from this one on, reject runs of commits.
+const FIRST_WITH_RUNS: u64 = 4_000_000;
 
 /// A history for that seed, such as `v1 wipe; v1 sync d1; d1 reject`.
 pub fn invent_review(seed: u64) -> String {
@@ -53,6 +57,9 @@ pub fn invent_review(seed: u64) -> String {
     }
     if seed >= FIRST_WITH_RESTORES {
         forms.extend(["D back-up", "D restore"]);
+    }
+    if seed >= FIRST_WITH_RUNS {
+        forms.extend(["D reject-all"]);
     }
     let steps = (0..[12, 20, 30][below(3)]).map(|_| {
         let words = forms[below(forms.len())].split(' ').map(|word| {

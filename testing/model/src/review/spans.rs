@@ -8,7 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use itertools::Itertools;
 use larch_workload::Random;
 use larchdb::bundle::Scope;
-use larchdb::{Bytes, CommitId, Edit, ErrorKind, KeyRange, Rejecting, Replica, ReviewPolicy, Role, SaveSpan};
+use larchdb::{
+    Bytes, CommitId, Edit, Error, ErrorKind, KeyRange, Rejecting, Replica, ReviewPolicy, Role, SaveSpan,
+};
 
 use super::acting::carry;
 use super::record::values;
@@ -47,7 +49,7 @@ fn save(replica: &Replica, writes: impl IntoIterator<Item = (u64, Value)>) -> Ch
 #[derive(Clone, Copy)]
 struct Slip {
     saves: SaveSpan,
-    /// Whether it overwrote keys in several saves, in no order or with a short batch last. Larch may then ask for the span.
+    /// Whether it overwrote keys in several saves, so that good ones could be among them. Larch must then ask for the span.
     is_unclear: bool,
 }
 
@@ -110,7 +112,7 @@ impl Day {
             let lowest = if is_wipe { FIRST_BUSY_KEY } else { 24 };
             self.save(van, &[lowest + random.below(KEYS - lowest)], false)?;
         }
-        Ok(Slip { saves, is_unclear: !is_wipe && (is_shuffled || batch == 18) })
+        Ok(Slip { saves, is_unclear: !is_wipe && saves.first < saves.last })
     }
 }
 
@@ -124,11 +126,13 @@ fn decide(
 ) -> Checked<Option<SaveSpan>> {
     let (review, middle) = (depot.review(), Some(Bytes::from(key(10))));
     let choice = random.below(5);
-    if choice > 1
-        && let Err(error) = review.reject_some(commit, &Rejecting { dry_run: true, ..Rejecting::default() })
-    {
-        let asks = error.kind() == ErrorKind::Invalid && error.to_string().contains("name the span");
-        Fault::Failed.unless(asks && slip.is_unclear, || format!("a plain slip is refused: {error}"))?;
+    let trial = review.reject_some(commit, &Rejecting { dry_run: true, ..Rejecting::default() });
+    let asks = |it: &Error| it.kind() == ErrorKind::Invalid && it.to_string().contains("name the span");
+    Fault::Failed
+        .unless(trial.as_ref().map_or_else(|it| asks(it) && slip.is_unclear, |_| !slip.is_unclear), || {
+            format!("the slip of saves {} gives {trial:?}", slip.saves)
+        })?;
+    if choice > 1 && slip.is_unclear {
         review.reject_some(commit, &Rejecting { saves: Some(slip.saves), ..Rejecting::default() })?;
         return Ok(depot.accept(&[commit]).map(|_| Some(slip.saves))?);
     }

@@ -19,20 +19,33 @@ use crate::{Error, Replica, Result};
 impl Review<'_> {
     /// [`commit`](Review::commit), or for `FIRST..LAST` those two commits of one crew and its unmerged ones between them.
     pub fn commits(self, name: &str) -> Result<Vec<CommitId>> {
-        let Some((first, last)) = name.split_once("..") else { return Ok(vec![self.commit(name)?]) };
-        let (first, last, session) = (self.commit(first)?, self.commit(last)?, self.0.session()?);
-        let (sight, mut found) = (Sight::new(&session, &[]), BTreeSet::from([first, last]));
-        let authors = [sight.find(first)?, sight.find(last)?].map(|it| it.map(|it| it.author().to_owned()));
-        if first > last || authors[0].is_none() || authors[0] != authors[1] {
-            return Err(Error::Invalid(format!(
-                "{name} does not lead from a crew's commit to a later one of its own"
-            )));
+        match self.first_and_last(name)? {
+            (only, None) => Ok(vec![only]),
+            (first, Some(last)) => Ok(Vec::from_iter(run_between(&self.0.session()?, first, last)?)),
         }
-        for held in with_followers(&session, &[first])? {
-            found.extend(sight.saw(last, held.id)?.then_some(held.id));
-        }
-        Ok(Vec::from_iter(found))
     }
+
+    /// [`commit`](Review::commit), or the two ends of `FIRST..LAST`.
+    pub fn first_and_last(self, name: &str) -> Result<(CommitId, Option<CommitId>)> {
+        let (first, last) = name.split_once("..").unzip();
+        Ok((self.commit(first.unwrap_or(name))?, last.map(|it| self.commit(it)).transpose()?))
+    }
+}
+
+/// Those two commits of one crew, and its unmerged ones between them.
+pub(super) fn run_between(session: &Session, first: CommitId, last: CommitId) -> Result<BTreeSet<CommitId>> {
+    let (sight, mut found) = (Sight::new(session, &[]), BTreeSet::from([first, last]));
+    let authors = [sight.find(first)?, sight.find(last)?].map(|it| it.map(|it| it.author().to_owned()));
+    if first > last || authors[0].is_none() || authors[0] != authors[1] {
+        let (first, last) = (first.short(), last.short());
+        return Err(Error::Invalid(format!(
+            "{first}..{last} does not lead from a crew's commit to a later one of its own"
+        )));
+    }
+    for held in with_followers(session, &[first])? {
+        found.extend(sight.saw(last, held.id)?.then_some(held.id));
+    }
+    Ok(found)
 }
 
 /// Marks those of `commits` that are held as let through.

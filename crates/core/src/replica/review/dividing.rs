@@ -36,9 +36,18 @@ pub struct Division {
     pub stays: FieldCounts,
     /// How many keys of the span a later save wrote again. Those keep the later value.
     pub rewritten: u64,
-    /// Whether Larch proposed the span, and the saves do not show where the slip begins and ends. A span of deletions
-    /// then has all that may belong to it. A span of overwrites is rejected only if the operator names it.
+    /// Whether Larch proposed the span, and cannot be sure where the slip begins and ends. A span of deletions then has
+    /// all that may belong to it. Any other is rejected only if the operator names it.
     pub is_in_doubt: bool,
+}
+
+/// A [`Division`], and what it would risk.
+pub struct Divided {
+    pub division: Division,
+    /// Whether mainline would never get a value that the crew wrote.
+    pub drops_values: bool,
+    /// Whether only the operator can tell that it takes the slip and no good value.
+    pub must_be_named: bool,
 }
 
 /// One key's part in a rejection.
@@ -76,6 +85,8 @@ pub struct Divider<'a> {
     is_named: bool,
     /// The kinds of slip whose proposed saves are in doubt.
     doubts: Vec<SlipKind>,
+    /// See [`Proposal::causes`].
+    causes: Vec<usize>,
 }
 
 impl<'a> Divider<'a> {
@@ -89,9 +100,20 @@ impl<'a> Divider<'a> {
     ) -> Result<Divider<'a>> {
         let log = held.save_log(evidence.sight.session)?;
         let (fates, deleted, is_named) = (Vec::new(), HashSet::new(), named.is_some());
-        let (proposed, doubts) = (None, Vec::new());
-        let mut divider =
-            Divider { evidence, held, log, reason, unheard, fates, deleted, proposed, is_named, doubts };
+        let (proposed, doubts, causes) = (None, Vec::new(), Vec::new());
+        let mut divider = Divider {
+            evidence,
+            held,
+            log,
+            reason,
+            unheard,
+            fates,
+            deleted,
+            proposed,
+            is_named,
+            doubts,
+            causes,
+        };
         divider.fates = divider.proposal()?;
         while divider.widen_if_the_rest_is_a_slip()? {}
         divider.proposed = span_of(&divider.fates);
@@ -115,20 +137,26 @@ impl<'a> Divider<'a> {
         slip_kind(self.reason)
     }
 
-    /// The proposed span, if withdrawing it might cost good values. Work that `continues` a rejected slip needs no
-    /// span if all its edits go.
-    pub fn span_to_confirm(&self, continues: bool) -> Option<SaveSpan> {
-        let is_all = || self.fates.iter().all(|it| *it == Fate::Goes);
-        self.proposed.filter(|_| self.doubts.contains(&SlipKind::Edits) && !(continues && is_all()))
+    /// The first saves in a row that the proposal takes from. A span is withdrawn whole, so it must skip none.
+    pub fn span_to_suggest(&self) -> Option<SaveSpan> {
+        let first = self.fates.iter().position(|it| *it != Fate::Stays)?;
+        let count = self.fates[first..].iter().take_while(|it| **it != Fate::Stays).count();
+        Some(SaveSpan { first: first as u32, last: (first + count - 1) as u32 })
     }
 
-    fn propose(&mut self, saves: &[SaveProfile], kind: SlipKind) -> Result<Vec<Fate>> {
+    /// Whether those saves were picked by what they look like. One that explains the hold by itself was not.
+    fn is_a_guess(&self, saves: SaveSpan) -> bool {
+        let is_the_cause = saves.first == saves.last && self.causes.contains(&(saves.first as usize));
+        !self.is_named && self.kind().is_some() && !is_the_cause
+    }
+
+    fn propose(&mut self, saves: &[SaveProfile], kind: SlipKind) -> Result<Proposal> {
         let (policy, keys) =
             (ReviewPolicy::in_force(self.evidence.sight.session)?, self.evidence.keys_before(self.held));
-        let Proposal { fates, is_in_doubt } =
+        let proposal =
             propose(saves, kind, &|load| policy.passed_limit(Totals::default(), load, keys).is_some());
-        self.doubts.extend(is_in_doubt.then_some(kind));
-        Ok(fates)
+        self.doubts.extend(proposal.is_in_doubt.then_some(kind));
+        Ok(proposal)
     }
 
     fn proposal(&mut self) -> Result<Vec<Fate>> {
@@ -137,13 +165,12 @@ impl<'a> Divider<'a> {
             return Ok(vec![fate; self.log.count() as usize]);
         };
         let saves = self.profiles(self.reason)?;
-        let mut fates = self.propose(&saves, kind)?;
-        // What seems one save may be a whole day's, so its other edits stay unless they are surely copies.
+        let Proposal { mut fates, causes, .. } = self.propose(&saves, kind)?;
+        self.causes = causes;
+        // What seems one save may be a whole day's, so its other edits stay.
         for (fate, save) in fates.iter_mut().zip(&saves).filter(|_| !self.held.commit.carries_saves()) {
-            if *fate != Fate::Stays && save.superseded < save.of_kind.max(1) {
-                let is_move = *fate == Fate::LosesHeldKindAndCopies
-                    || *fate == Fate::LosesHeldKindAndNewKeys && 2 * save.copies >= save.load.added;
-                *fate = if is_move { Fate::LosesHeldKindAndCopies } else { Fate::LosesHeldKind };
+            if *fate == Fate::Goes && save.superseded < save.of_kind.max(1) {
+                *fate = Fate::LosesHeldKind;
             }
         }
         Ok(fates)
@@ -179,7 +206,7 @@ impl<'a> Divider<'a> {
             let held = Load { added: 0, overwritten, ..load };
             *save = SaveProfile { load, held, of_kind: held.replaced(), copies: 0, ..*save };
         }
-        let more = self.propose(&saves, kind)?;
+        let more = self.propose(&saves, kind)?.fates;
         let wider = self.fates.iter().zip(more).map(|(&fate, more)| fate.max(more)).collect_vec();
         Ok(std::mem::replace(&mut self.fates, wider) != self.fates)
     }
@@ -316,7 +343,6 @@ impl<'a> Divider<'a> {
             Fate::Stays => false,
             Fate::Goes => true,
             Fate::LosesHeldKindAndCopies if effect == Effect::Adds => self.is_copy(write, save)?,
-            Fate::LosesHeldKindAndNewKeys if effect == Effect::Adds => true,
             _ => {
                 effect.counts_for(self.reason)
                     && !(self.writes_lineage(key, save)?
@@ -342,14 +368,27 @@ impl<'a> Divider<'a> {
         Ok(first)
     }
 
+    /// Whether a save to the key, from `first` on, wrote a value that no returning record has.
+    fn drops_a_value(&self, write: &SavedWrite, first: u32) -> Result<bool> {
+        for &(save, effect) in write.steps.iter().filter(|it| it.0 >= first) {
+            let is_moved = effect == Effect::Adds
+                && self.fates[save as usize] == Fate::LosesHeldKindAndCopies
+                && self.is_copy(write, save)?;
+            if !is_moved && self.state_before(write, save + 1)?.value().is_some() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// Gives `withdraw` each key in `range` that loses writes, unless the commit's write there `is_exempt`.
     pub fn divide(
         &self,
         range: &KeyRange,
         is_exempt: impl Fn(&Write) -> Result<bool>,
         mut withdraw: impl FnMut(Withdrawn) -> Result<()>,
-    ) -> Result<Option<Division>> {
-        let (session, held) = (self.evidence.sight.session, self.held);
+    ) -> Result<Option<Divided>> {
+        let (session, held, mut drops_values) = (self.evidence.sight.session, self.held, false);
         let (mut goes, mut stays, mut rewritten, mut span) =
             <(FieldCounts, FieldCounts, u64, Option<SaveSpan>)>::default();
         for write in self.open_writes(KeyRange::ALL) {
@@ -377,6 +416,7 @@ impl<'a> Divider<'a> {
                 *counts = if old == new { *counts } else { counts.plus(FieldCounts::of(&update(old, new))) };
             }
             let Some(first) = first else { continue };
+            drops_values = drops_values || self.drops_a_value(&write, first)?;
             let own = SaveSpan { first, last: write.steps[write.steps.len() - 1].0 };
             span = Some(span.map_or(own, |it| it.joined(own)));
             withdraw(Withdrawn {
@@ -393,7 +433,8 @@ impl<'a> Divider<'a> {
         let Some(saves) = span else { return Ok(None) };
         let times = self.log.saves().filter_map_ok(|it| saves.contains(it.number).then_some(it.time));
         let times = times.process_results(|all| all.minmax().into_option().unwrap_or_default())?.into();
-        Ok(Some(Division {
+        let must_be_named = drops_values && self.is_a_guess(saves) || self.doubts.contains(&SlipKind::Edits);
+        let division = Division {
             commit: held.id,
             saves,
             save_count: self.log.count(),
@@ -401,8 +442,9 @@ impl<'a> Divider<'a> {
             goes,
             stays,
             rewritten,
-            is_in_doubt: !self.doubts.is_empty(),
-        }))
+            is_in_doubt: must_be_named || !self.doubts.is_empty(),
+        };
+        Ok(Some(Divided { division, drops_values, must_be_named }))
     }
 
     /// A named span lets through only what the proposal would have too. The rest of that needs a decision of its own.

@@ -177,8 +177,8 @@ impl Review<'_> {
             let unheard = reviewer.evidence.unheard_by(&held, &rejections)?;
             let divider = dividing::Divider::new(&reviewer.evidence, &held, hold.reason, &unheard, None)?;
             Ok(HeldWork {
-                proposal: divider.divide(&KeyRange::ALL, |_| Ok(false), |_| Ok(()))?,
                 is_crew_told: true,
+                proposal: divider.divide(&KeyRange::ALL, |_| Ok(false), |_| Ok(()))?.map(|it| it.division),
                 may_hide_saves: rejecting::may_erase_saves(&held, hold.reason),
                 hold: hold.clone(),
                 keys,
@@ -194,14 +194,17 @@ impl Review<'_> {
         verdict.causes().filter(|hold| is_wanted(hold.commit)).map(describe).collect()
     }
 
-    /// Withdraws the writes in `range` of the [proposed](HeldWork::proposal) saves of `commit`, and of its author's commits
-    /// that wait behind it. The rest merges under the author's name, unless part of the slip is left outside `range`.
-    /// The crew is told `why`.
+    /// Withdraws the writes in `range` of the [proposed](HeldWork::proposal) saves of `commit`, and the deletions that
+    /// continue them in its author's later commits. The rest merges under the author's name, unless part of the slip is
+    /// left. The crew is told `why`.
+    ///
+    /// It drops written values only from one save that explains the hold by itself, or from a held member's `commit`.
+    /// Any others must be [named](Rejecting::saves), and until then it fails with [`Error::Invalid`].
     pub fn reject(self, commit: CommitId, range: KeyRange, why: &str) -> Result<Rejected> {
         self.reject_some(commit, &Rejecting { range, why: why.into(), ..Rejecting::default() })
     }
 
-    /// The same for another span of saves, or as a dry run.
+    /// The same for another span of saves, for a run of commits, or as a dry run.
     pub fn reject_some(self, commit: CommitId, which: &Rejecting) -> Result<Rejected> {
         let merge = || (!which.dry_run).then(|| self.0.integrate_the_rest(None)).transpose();
         merge()?;

@@ -40,10 +40,8 @@ pub struct SaveProfile {
 pub enum Fate {
     Stays,
     LosesHeldKind,
-    /// The save is part of a move in which every record kept its value, so any other new key is good work.
+    /// The save is part of a move to new keys. The values of its copies return with the records.
     LosesHeldKindAndCopies,
-    /// The save is part of a move to new keys, which would double its records if they stood.
-    LosesHeldKindAndNewKeys,
     Goes,
 }
 
@@ -53,6 +51,8 @@ pub struct Proposal {
     /// Whether the slip could as well be other saves. Then `fates` take every deletion that may belong to it, since
     /// that keeps the records, but only the likeliest overwrites.
     pub is_in_doubt: bool,
+    /// The saves that explain the hold with no other: each passes a limit, or is the only one that counts against one.
+    pub causes: Vec<usize>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -78,11 +78,16 @@ pub fn propose(saves: &[SaveProfile], kind: SlipKind, passes_a_limit: &dyn Fn(Lo
             let is_whole = kind == SlipKind::Edits || 2 * saves[*at].superseded >= saves[*at].of_kind;
             fates[*at] = if is_whole { Fate::Goes } else { Fate::LosesHeldKind };
         }
-        if let Some((run, fate)) = as_move(saves, extent(&slip)) {
-            run.filter(|&at| saves[at].superseded == 0).for_each(|at| fates[at] = fates[at].max(fate));
+        for at in as_move(saves, extent(&slip)).into_iter().flatten().filter(|&at| saves[at].superseded == 0)
+        {
+            fates[at] = fates[at].max(Fate::LosesHeldKindAndCopies);
         }
     }
-    Proposal { fates, is_in_doubt }
+    let mut causes = saves.iter().positions(|it| it.held != Load::default()).collect_vec();
+    if causes.len() > 1 {
+        causes.retain(|&at| day.size(&[at]) == Size::OverTheLimit);
+    }
+    Proposal { fates, is_in_doubt, causes }
 }
 
 fn extent(group: &[usize]) -> Range<usize> {
@@ -196,8 +201,8 @@ pub fn span_of(fates: &[Fate]) -> Option<SaveSpan> {
     Some(SaveSpan { first: first as u32, last: last as u32 })
 }
 
-/// `run` with the saves beside it that made its copies, if it adds about as many keys as it deletes or copies them all.
-fn as_move(saves: &[SaveProfile], mut run: Range<usize>) -> Option<(Range<usize>, Fate)> {
+/// `run` with the saves beside it that made its copies, if nearly every record that it deletes has one.
+fn as_move(saves: &[SaveProfile], mut run: Range<usize>) -> Option<Range<usize>> {
     let Load { mut added, deleted, .. } =
         saves[run.clone()].iter().fold(Load::default(), |sum, it| sum.plus(it.load));
     let most = deleted + deleted / 10;
@@ -210,21 +215,7 @@ fn as_move(saves: &[SaveProfile], mut run: Range<usize>) -> Option<(Range<usize>
     run.start -= saves[..run.start].iter().rev().take_while(&mut take).count();
     run.end += saves[run.end..].iter().take_while(&mut take).count();
     let copies: u64 = saves[run.clone()].iter().map(|it| it.copies).sum();
-    if copies > 1 && copies == deleted {
-        return Some((run, Fate::LosesHeldKindAndCopies));
-    }
-    // If records changed as they moved one by one, a single copy lies just outside the deletions.
-    let adds_one =
-        |at: usize| saves.get(at).is_some_and(|it| it.load == Load { added: 1, ..Load::default() });
-    if added > 1 && added + 1 == deleted && run.len() as u64 == added + deleted {
-        match (run.start.checked_sub(1).is_some_and(adds_one), adds_one(run.end)) {
-            (true, false) => (run.start, added) = (run.start - 1, deleted),
-            (false, true) => (run.end, added) = (run.end + 1, deleted),
-            _ => {}
-        }
-    }
-    (added > 1 && (deleted - deleted / 10..=most).contains(&added))
-        .then_some((run, Fate::LosesHeldKindAndNewKeys))
+    (copies > 1 && (deleted - deleted / 10..=deleted).contains(&copies)).then_some(run)
 }
 
 #[test]
@@ -244,7 +235,7 @@ fn the_proposal_is_the_sweep_that_passes_the_limit_or_is_in_doubt() {
         (SlipKind::Deletions, "+1 =1 -1 =1 >-1 +1", ".cccc."),
         (SlipKind::Deletions, "-1 ~1 -2 ~1 ~1 >-48 >-1", "..k..kk"),
         (SlipKind::Deletions, "-2 . >-48", ".k"),
-        (SlipKind::Deletions, "~1 +1 -1 +1 >-1 +1 >-1", ".mmmmmm"),
+        (SlipKind::Deletions, "~1 +1 -1 +1 >-1 +1 >-1", "..k.k.k"),
         (SlipKind::Edits, "~1 -1 ~50@4 >+1 ~50 +1 ~1", "..g.g.."),
         (SlipKind::Edits, "~50 >~1", "g.?"),
         (SlipKind::Edits, "~50@1 ~1", "g."),
@@ -276,8 +267,8 @@ fn the_proposal_is_the_sweep_that_passes_the_limit_or_is_in_doubt() {
                 rewritten_by: later.and_then(|it| it.parse().ok()),
             });
         }
-        let Proposal { fates, is_in_doubt } = propose(&saves, kind, &|load| load.replaced() > 10);
-        let found = fates.iter().map(|&it| ['.', 'k', 'c', 'm', 'g'][it as usize]);
+        let Proposal { fates, is_in_doubt, .. } = propose(&saves, kind, &|load| load.replaced() > 10);
+        let found = fates.iter().map(|&it| ['.', 'k', 'c', 'g'][it as usize]);
         assert_eq!(String::from_iter(found.chain(is_in_doubt.then_some('?'))), expected, "{day}");
     }
 }

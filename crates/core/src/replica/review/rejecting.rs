@@ -1,4 +1,5 @@
-//! An operator's rejection of a held commit. It also covers its author's commits that wait behind it.
+//! An operator's rejection of a held commit. It drops a written value only if the operator has named that: by its
+//! saves, in a run of commits, or by a commit that leaves no choice.
 
 use std::collections::BTreeSet;
 
@@ -12,7 +13,8 @@ use larch_store::{Batch, Session};
 use larch_tree::{KeyRange, Tree};
 
 use super::HoldReason;
-use super::dividing::{Divider, Division, Withdrawn};
+use super::accepting::run_between;
+use super::dividing::{Divided, Divider, Division, Withdrawn};
 use super::doubles::may_have_copies;
 use super::evidence::{Evidence, Write};
 use super::holding::{Reviewer, Verdict};
@@ -30,8 +32,10 @@ use crate::{Error, Replica, Result};
 #[derive(Clone, Debug)]
 pub struct Rejecting {
     /// Every write of these saves of the commit. With `None`, the span that Larch [proposes](super::HeldWork::proposal),
-    /// and the same in the crew's commits that are held behind it.
+    /// and the same in the crew's commits that are held behind it, as long as those lose only deletions.
     pub saves: Option<SaveSpan>,
+    /// Every write of the crew's held commits, from the first up to this one. `saves` can narrow the first.
+    pub through: Option<CommitId>,
     /// Only the writes to these keys.
     pub range: KeyRange,
     /// What to tell the crew.
@@ -42,7 +46,7 @@ pub struct Rejecting {
 
 impl Default for Rejecting {
     fn default() -> Rejecting {
-        Rejecting { saves: None, range: KeyRange::ALL, why: String::new(), dry_run: false }
+        Rejecting { saves: None, through: None, range: KeyRange::ALL, why: String::new(), dry_run: false }
     }
 }
 
@@ -232,7 +236,8 @@ impl Plan {
 /// What it takes to reject `first` and its followers, which make up the `run`.
 ///
 /// A follower that writes a rejected key again may be the crew's own repair, so it is left for another decision,
-/// with all that come after it. So is one that waits for something else as well, or whose span is in doubt.
+/// with all that come after it. So is one that waits for something else as well, or that would lose a value and is not
+/// named.
 fn plan(
     evidence: &Evidence,
     verdict: &Verdict,
@@ -242,7 +247,9 @@ fn plan(
 ) -> Result<Plan> {
     let (session, ledger, range) = (evidence.sight.session, evidence.mainline.ledger, &which.range);
     let (mut plan, mut covered) = (Plan::default(), BTreeSet::new());
-    let commits = run.iter().filter(|it| it.id == first || which.saves.is_none()).cloned().collect_vec();
+    let named = which.through.map(|last| run_between(session, first, last)).transpose()?;
+    let is_meant = |id| named.as_ref().map_or(id == first || which.saves.is_none(), |it| it.contains(&id));
+    let commits = run.iter().filter(|it| is_meant(it.id)).cloned().collect_vec();
     let rejections = rejections_over(evidence, &commits)?;
     'commits: for held in commits.iter().cloned() {
         let unheard = evidence.unheard_by(&held, &rejections)?;
@@ -267,20 +274,10 @@ fn plan(
         if let Some(reason) =
             verdict.holds.get(&held.id).filter(|it| it.commit == held.id).map(|it| it.reason)
         {
-            let (divider, earlier) =
-                (Divider::new(evidence, &held, reason, &unheard, which.saves)?, plan.marks);
-            if let Some(span) =
-                divider.span_to_confirm(held.id != first || unheard.iter().any(|it| it.rest.is_some()))
-            {
-                if held.id != first {
-                    continue;
-                }
-                let id = first.short();
-                return Err(Error::Invalid(format!(
-                    "the saves of commit {id} do not show where the slip begins and ends, so nothing is rejected. It \
-                     may be {span}. Look with `larch show {id} --saves`, and name the span, as with `--saves {span}`"
-                )));
-            }
+            let all = SaveSpan { first: 0, last: held.save_log(session)?.count() - 1 };
+            let saves = which.saves.filter(|_| held.id == first).or(named.as_ref().map(|_| all));
+            let divider = Divider::new(evidence, &held, reason, &unheard, saves)?;
+            let (earlier, earlier_change) = (plan.marks, plan.change);
             let is_exempt = |write: &Write| {
                 // A wipe puts back the keys that the crew had just added.
                 let may_be_wiped =
@@ -289,7 +286,7 @@ fn plan(
                     || write.is_idle() && earlier.get(session, &write.key)?.is_some())
             };
             let (mut batch, mut weight) = (Vec::new(), 0);
-            let division = divider.divide(range, is_exempt, |write| {
+            let divided = divider.divide(range, is_exempt, |write| {
                 weight +=
                     write.key.len() + write.cut.as_ref().map_or(size_of::<Withdrawn>(), |it| it.1.weight());
                 batch.push(write);
@@ -299,14 +296,30 @@ fn plan(
                 }
                 Ok(())
             })?;
-            plan.withdraw(session, held.id, batch)?;
-            plan.slips
-                .extend(divider.slip().filter(|_| division.is_some() && plan.slips.len() < MOST_RETRACTED));
-            plan.divisions.extend(division);
+            if let Some(Divided { division, drops_values, must_be_named }) = divided {
+                if held.id == first && must_be_named {
+                    return Err(span_is_not_named(&division, divider.span_to_suggest()));
+                }
+                if held.id != first && saves.is_none() && (drops_values || must_be_named) {
+                    (plan.marks, plan.change) = (earlier, earlier_change);
+                    continue;
+                }
+                plan.withdraw(session, held.id, batch)?;
+                plan.slips.extend(divider.slip().filter(|_| plan.slips.len() < MOST_RETRACTED));
+                plan.divisions.push(division);
+            }
         }
         covered.insert(held.id);
     }
     Ok(plan)
+}
+
+fn span_is_not_named(Division { commit, saves, .. }: &Division, suggested: Option<SaveSpan>) -> Error {
+    let (id, suggested) = (commit.short(), suggested.unwrap_or(*saves));
+    Error::Invalid(format!(
+        "the slip in commit {id} may be saves {saves}, but good edits could be among those, so nothing is rejected. \
+         Look with `larch show {id} --saves`, and name the span, as with `--saves {suggested}`"
+    ))
 }
 
 fn unrejected(

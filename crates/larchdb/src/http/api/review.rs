@@ -38,8 +38,9 @@ pub fn accept(call: &mut Call) -> Outcome {
 
 pub fn reject(call: &mut Call) -> Outcome {
     let (review, why) = (call.replica().review(), call.query.text("message").unwrap_or_default());
-    let commit = review.commit(call.query.required("commit")?)?;
+    let (commit, through) = review.first_and_last(call.query.required("commit")?)?;
     let which = Rejecting {
+        through,
         saves: call.query.text("saves").map(str::parse).transpose()?,
         range: keys_to_take_back(call)?,
         why: why.into(),

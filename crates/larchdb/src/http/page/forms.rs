@@ -33,6 +33,7 @@ const FIELDS: &[Parameter] = &[
     field("commit", Kind::Text),
     field("message", Kind::Text),
     field("saves", Kind::Text),
+    field("through", Kind::Text),
     field("prefix", Kind::Bytes),
 ];
 

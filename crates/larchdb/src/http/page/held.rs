@@ -87,7 +87,7 @@ pub fn table(call: &Call, status: &Status, holds: &[Hold]) -> Outcome<Markup> {
     })
 }
 
-/// A rejection also covers the author's commits that wait behind this one, so any change to those voids the form.
+/// A rejection can also cover the author's commits that wait behind this one, so any change to those voids the form.
 fn seen(status: &Status, commit: CommitId) -> Option<Hash> {
     let hold = status.held.iter().find(|hold| hold.commit == commit)?;
     let own = status.inbox.iter().filter(|it| it.summary.author == hold.author).map(|it| it.id).collect_vec();
@@ -97,10 +97,11 @@ fn seen(status: &Status, commit: CommitId) -> Option<Hash> {
 fn one(call: &Call, status: &Status, work: &HeldWork) -> Outcome<Markup> {
     let HeldWork { hold: Hold { commit, author, reason }, summary, keys, fields, .. } = work;
     let later = status.inbox.iter().filter(|it| it.summary.author == *author && it.id > *commit);
+    let newest = later.clone().map(|it| it.id).max();
     let (behind, later) =
         (later.clone().count() as u64, later.map(|it| it.summary.counts()).sum::<FieldCounts>());
     let text_of = |name| call.query.text(name).unwrap_or_default();
-    let preview = rejecting(&call.query)
+    let preview = rejecting(call, &call.query)
         .and_then(|it| call.replica().review().reject_some(*commit, &Rejecting { dry_run: true, ..it }));
     let preview = match preview {
         Ok(it) if it.commits == 0 => html! { p { "Those edits have been rejected already." } },
@@ -140,6 +141,9 @@ fn one(call: &Call, status: &Status, work: &HeldWork) -> Outcome<Markup> {
                     (hidden)
                     label { "What to tell the crew" input name="message" maxlength="1000" value=(text_of("message")); }
                     label { "Other saves than those proposed, such as 4-20 (optional)" input name="saves" value=(text_of("saves")); }
+                    @if let Some(newest) = newest {
+                        label { "Withdraw the crew's held commits whole, up to this one (optional). Its newest is " code { (newest.short()) } input name="through" value=(text_of("through")); }
+                    }
                     label { "Only keys that start with (optional)" input name="prefix" value=(text_of("prefix")); }
                     // Enter presses a form's first button.
                     button name="choice" value="preview" { "Preview" } " "
@@ -175,9 +179,11 @@ fn divided(
 }
 
 /// A browser sends a field that was left blank as empty text.
-fn rejecting(fields: &Query) -> crate::Result<Rejecting> {
+fn rejecting(call: &Call, fields: &Query) -> crate::Result<Rejecting> {
+    let typed = |name| fields.text(name).map(str::trim).filter(|it| !it.is_empty());
     Ok(Rejecting {
-        saves: fields.text("saves").filter(|it| !it.trim().is_empty()).map(str::parse).transpose()?,
+        saves: typed("saves").map(str::parse).transpose()?,
+        through: typed("through").map(|it| call.replica().review().commit(it)).transpose()?,
         range: KeyRange::prefix(fields.bytes("prefix").map_or(&[], |it| it)),
         why: fields.text("message").unwrap_or_default().into(),
         dry_run: false,
@@ -230,8 +236,8 @@ fn accept_or_reject(call: &Call, form: Query) -> Outcome<(String, Markup)> {
     let commit = replica.review().commit(form.required("commit")?)?;
     let again = format!("held?commit={commit}");
     if form.text("choice") == Some("preview") {
-        let typed =
-            ["commit", "message", "saves", "prefix"].map(|it| (it, form.bytes(it).map_or(&[][..], |it| it)));
+        let typed = ["commit", "message", "saves", "through", "prefix"]
+            .map(|it| (it, form.bytes(it).map_or(&[][..], |it| it)));
         return Ok((
             link("held", &typed),
             forms::done(html! { "This is a preview. Nothing has been rejected." }),
@@ -244,7 +250,7 @@ fn accept_or_reject(call: &Call, form: Query) -> Outcome<(String, Markup)> {
     }
     let outcome = match form.required("choice")? {
         "accept" => replica.accept(&[commit]).map(|it| html! { b { "Accepted " code { (commit.short()) } "." } @if it.commits > 0 { " " (count(it.commits as u64, "commit")) " merged." } }),
-        "reject" => rejecting(&form).and_then(|it| replica.review().reject_some(commit, &it)).map(rejected),
+        "reject" => rejecting(call, &form).and_then(|it| replica.review().reject_some(commit, &it)).map(rejected),
         _ => return Err(Problem::invalid("the form neither accepts nor rejects")),
     };
     match outcome {

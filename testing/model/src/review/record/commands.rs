@@ -33,6 +33,8 @@ pub enum Command {
     /// It has what `held` showed the operator.
     Reject {
         first: CommitId,
+        /// The end of a run of commits that are to go whole.
+        through: Option<CommitId>,
         range: KeyRange,
         reasons: BTreeMap<CommitId, HoldReason>,
     },
@@ -77,12 +79,16 @@ impl Record {
                     only_withdraws
                         && targets.all(|&it| self.revertible(name, chosen, range, at).contains(&(it, key)))
                 }
-                Command::Reject { first, range, reasons } => {
+                Command::Reject { first, through, range, reasons } => {
                     let is_meant = |it: &CommitId| {
-                        let target = &self.deeds[it];
-                        (it == first
-                            || target.pending.contains(first) && target.author == self.deeds[first].author)
-                            && reasons.get(it).is_some_and(|&reason| self.is_held_for(reason, (*it, key), at))
+                        let is_asked = |&reason| match through {
+                            Some(last) => it == last || self.deeds[last].pending.contains(it),
+                            None => {
+                                let drops_no_value = self.deeds[it].writes[key].deletes;
+                                (it == first || drops_no_value) && self.is_held_for(reason, (*it, key), at)
+                            }
+                        };
+                        self.is_in_run(*first, *it) && reasons.get(it).is_some_and(is_asked)
                     };
                     only_withdraws && range.contains(key) && targets.all(is_meant)
                 }
@@ -97,6 +103,16 @@ impl Record {
             _ => self.still_owed(name, command, at, made).map(|(_, key)| key),
         };
         Fault::CameBack.unless(undone.is_none(), || format!("{command:?} leaves out {undone:?}"))
+    }
+
+    fn is_in_run(&self, first: CommitId, id: CommitId) -> bool {
+        let deed = &self.deeds[&id];
+        id == first || deed.pending.contains(&first) && deed.author == self.deeds[&first].author
+    }
+
+    /// The newest of the `holds` that is `first`, or its author's and behind it.
+    pub fn last_behind(&self, first: CommitId, holds: &[(CommitId, HoldReason)]) -> CommitId {
+        holds.iter().map(|it| it.0).filter(|&it| self.is_in_run(first, it)).max().unwrap_or(first)
     }
 
     /// Whether the save returns its key to what one of its crew's pending and standing writes found there. `None` if
@@ -154,13 +170,14 @@ impl Record {
                 let mut all = self.revertible(name, chosen, range, at).into_iter();
                 all.find(|&(id, key)| !self.is_withdrawn(id, key, &seen))
             }
-            Command::Reject { first, range, reasons } => {
+            Command::Reject { first, through, range, reasons } => {
                 let all = self.deeds[first]
                     .writes
                     .keys()
                     .filter(|key| range.contains(key))
                     .map(|key| (*first, key));
-                let mut held = all.filter(|&place| self.is_held_for(reasons[first], place, at));
+                let mut held =
+                    all.filter(|&place| through.is_some() || self.is_held_for(reasons[first], place, at));
                 held.find(|&(id, key)| !self.is_rejected(id, key, &(&at.here | made)))
             }
             _ => None,

@@ -103,7 +103,7 @@ pub fn held(context: &mut Context) -> Result<()> {
             if let [first, .., last] = own[..] {
                 let (first, last) = (first.hold.commit.short(), last.hold.commit.short());
                 context.out.note(format_args!(
-                    "`larch accept {first}..{last}` accepts that run of {author}'s commits"
+                    "`larch accept {first}..{last}` accepts that run of {author}'s commits, and `reject` would withdraw it whole"
                 ));
             }
         }
@@ -128,7 +128,8 @@ fn division_lines(
     };
     let doubt = match is_in_doubt {
         true => {
-            "\n    The saves do not show where the slip begins and ends. Check with `larch show COMMIT --saves`"
+            "\n    The saves do not show where the slip begins and ends. Check with `larch show COMMIT --saves`\n    \
+             Unless only deletions go, `reject` needs the span as --saves"
         }
         false => "",
     };
@@ -191,7 +192,7 @@ pub fn accept(context: &mut Context, Accept { commits }: Accept) -> Result<()> {
 
 #[derive(Args)]
 pub struct Reject {
-    /// The commit, as `larch held` prints it
+    /// The commit, as `larch held` prints it. FIRST..LAST withdraws a run of one crew's held commits whole
     commit: String,
     /// What to tell the crew
     #[arg(short, long, value_name = "WHY", default_value = "", hide_default_value = true)]
@@ -210,10 +211,10 @@ pub fn reject(
     context: &mut Context,
     Reject { commit, message, saves, dry_run, range }: Reject,
 ) -> Result<()> {
-    let (replica, which) =
-        (context.replica()?, Rejecting { saves, range: range.keys()?, why: message, dry_run });
-    let review = replica.review();
-    let done = progress::busy("Rejecting", || review.reject_some(review.commit(&commit)?, &which))?;
+    let replica = context.replica()?;
+    let (first, through) = replica.review().first_and_last(&commit)?;
+    let which = Rejecting { saves, through, range: range.keys()?, why: message, dry_run };
+    let done = progress::busy("Rejecting", || replica.review().reject_some(first, &which))?;
     let (edits, commits) = (show::count(done.keys, "edit"), show::count(done.commits, "commit"));
     let heading = match done.rejection {
         Some(id) => format!("Rejected {edits} in {commits} by {}, with commit {}", done.author, id.short()),
