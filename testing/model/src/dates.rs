@@ -12,6 +12,8 @@ pub struct Diary {
     entries: Vec<Entry>,
     /// The entry that was current when the disk began as a copy, or a copy of it came into use. No other depot may refuse a date.
     copied_at: Option<usize>,
+    /// When a copy that runs beside it took steps. It cannot tell those from steps that it has lost.
+    pub steps_of_copies: Vec<u64>,
 }
 
 struct Entry {
@@ -44,21 +46,27 @@ impl Diary {
         let begins_a_gap =
             |place: usize| place == copied_at || !is_lost(depot, self.entries[place].arrived - 1);
         let previous = (copied_at..place).rfind(|&it| self.entries[it].arrived < self.entries[place].arrived);
-        begins_a_gap(place) || begins_a_gap(previous.unwrap_or(copied_at))
+        // One gap may begin where another ends.
+        let until = self.entries.get(place + 1).map_or(u64::MAX, |next| next.arrived);
+        let was_overtaken =
+            self.steps_of_copies.iter().any(|it| (self.entries[place].arrived..until).contains(it));
+        begins_a_gap(place) || begins_a_gap(previous.unwrap_or(copied_at)) || was_overtaken
     }
 
-    pub fn note(&mut self, depot: &Replica, now: u64) -> Checked {
+    /// Gives whether the depot has taken a step.
+    pub fn note(&mut self, depot: &Replica, now: u64) -> Checked<bool> {
         let status = depot.status()?;
         let (stamp, arrived) = (status.mainline.stamp(), status.mainline_arrived);
         let current_before = self.entries.len().saturating_sub(1);
-        if self.entries.last().is_none_or(|last| last.stamp != stamp) {
+        let is_new = self.entries.last().is_none_or(|last| last.stamp != stamp);
+        if is_new {
             let cursor = status.mainline.watch_cursor();
             self.entries.push(Entry { arrived, seen: now, stamp, cursor, was_last_of_a_copy: false });
         }
         for entry in &mut self.entries[current_before..] {
             entry.was_last_of_a_copy = self.copied_at.is_some() && is_lost(depot, entry.arrived);
         }
-        Ok(())
+        Ok(is_new && self.entries.len() > 1)
     }
 
     pub fn check(&self, depot: &Replica) -> Checked {

@@ -111,8 +111,13 @@ impl Fleet {
             .and_then(|has_acted| scene.observe().map(|()| has_acted));
         let (name, peer, branch) = (scene.name, scene.peer, scene.branch);
         for name in [name, peer].into_iter().filter(|_| outcome.is_ok()) {
-            if let Some(depot) = self.machines.get_mut(name).filter(|it| it.is_depot()) {
-                depot.diary.note(&depot.replica, self.clock.now())?;
+            if let Some(depot) = self.machines.get_mut(name).filter(|it| it.is_depot())
+                && depot.diary.note(&depot.replica, self.clock.now())?
+            {
+                let own = depot.replica.name().to_owned();
+                let copies =
+                    self.machines.iter_mut().filter(|it| *it.0 != name && it.1.replica.name() == own);
+                copies.for_each(|(_, copy)| copy.diary.steps_of_copies.push(self.clock.now()));
             }
         }
         if self.is_verbose {

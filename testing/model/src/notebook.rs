@@ -42,7 +42,7 @@ pub struct Notebook {
     pub moves: Vec<Move>,
     /// The commits that were sealed on this branch, on this disk or on one that it was copied from.
     pub made: Commits,
-    /// Those that merges have brought it there.
+    /// Those that merges have brought it there, unless they were undone.
     pub brought: Commits,
     /// The crew's last export. It lies on the machine's disk, so it is copied and lost with that.
     pub file: Option<File>,

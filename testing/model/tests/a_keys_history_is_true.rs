@@ -47,3 +47,12 @@ fn a_line_gives_the_end_of_its_step_though_that_was_a_revert_with_no_line() {
         &format!("{copied}; {opened}; v1+ set k ..p; v2 sync d2; v1+ sync d2; v2 revert 1; v2 sync d2"),
     );
 }
+
+#[test]
+fn a_depot_refuses_the_times_between_its_twins_steps_and_misreads_none() {
+    let parted =
+        "records; v1 set k Byp; d2 set k .._; v1 sync d2; d2 sync d1; d1 twin; v1 set j .._; v1 sync d1+";
+    let apart =
+        "d1 revert 1; v1 sync d1; v1 export; v1 reimport k .x.; v1 sync d1+; d1 set j C..; v1 load d1";
+    ends("k=Bxp", &format!("{parted}; {apart}"));
+}

@@ -43,3 +43,9 @@ fn and_at_its_merge_of_a_commit_that_the_backup_has() {
         "v3 set j B; v3/t set k C; v3 backup; v3 merge t; v3 send v2; v3 restore; v2 send v3; v3 undo",
     );
 }
+
+#[test]
+fn and_at_its_delivery_of_a_merge_that_the_van_has_undone() {
+    let undone = "v1 set k B; v1 sync d2; v1/t set k C; v1 merge t; v1 mirror; v1 undo";
+    assert_eq!(last_undo(&format!("{undone}; v1+ send d1; v1 sync d1; v1 undo")), (false, "B|C".into()));
+}

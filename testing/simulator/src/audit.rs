@@ -44,8 +44,6 @@ pub struct Known {
     /// Whether it is a depot's that says that it has history to come. It then counts as a copy only of what it holds.
     pub lacks_history: bool,
     pub copies: Copies,
-    /// The states that saves on any branch had deleted, by the time that it last moved.
-    pub deleted: Vec<(larchdb::Bytes, larch_model::Sides)>,
     /// Each branch as it was last read in full. Forgetting one makes the next audit read it again.
     pub last_read: BTreeMap<String, (Origin, Hash)>,
 }
@@ -143,9 +141,7 @@ impl Known {
             let sight = Sight { merged: merged.clone(), pending: pending.clone() };
             let now =
                 Seen { origin: origin.clone(), sight, commits: commits.clone(), contents: contents.clone() };
-            branch.deleted.append(&mut self.deleted);
             branch.check_sealing(history, replica.name(), self.is_copy, made, origin.has_saves, &now)?;
-            self.deleted = std::mem::take(&mut branch.deleted);
             stint = branch.stint.clone();
             let gained = &pending - &branch.sealed.commits;
             stint.merge(gained.into_iter().filter(|_| is_home), &self.unmerged);
@@ -235,7 +231,6 @@ fn read_made(replica: &Replica, id: CommitId) -> Checked<Made> {
     };
     let purpose = match commit.entry.summary.message.as_str() {
         RESTATING => Purpose::Restates(written()?),
-        message if message.starts_with("Saves that a rejected wipe had deleted") => Purpose::Returns,
         message if WRITING_OFF.contains(&message) => Purpose::WritesOff,
         message if TELLING.contains(&message) => Purpose::Tells,
         _ => Some(larch_model::oracle::cancellations(&commit)?)

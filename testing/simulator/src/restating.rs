@@ -113,13 +113,24 @@ impl World {
             && oracle.judge_mainline(&sight.all().copied().collect(), key, &value.clone().into()).is_ok()
     }
 
-    /// After the command has succeeded, each guessed value is among the saves, or is written by a pending commit.
+    /// Whether a pending edit of fields disputes mainline's record, and its side of that conflict may be `value`.
+    fn may_become_a_side(&self, branch: &Seen, key: &Bytes, value: &Value) -> bool {
+        let (history, commits) = (&self.history, branch.sight.all().copied().collect());
+        let is_right = |sides: &Sides| history.oracle.judge_mainline(&commits, key, sides).is_ok();
+        let merged = history.sides_on(branch.origin.mainline, key);
+        history.grain != Grain::Whole
+            && history.oracle.withdrawn_by(&branch.sight.pending, key).is_empty()
+            && !is_right(merged)
+            && is_right(&Sides(&merged.0 | &[value.clone()].into()))
+    }
+
+    /// After the command has succeeded, each guessed value is among the saves, or a pending commit brings it to mainline.
     pub fn check_restated(&mut self, index: usize, name: &str, restated: &Writes) {
         if restated.is_empty() || !self.audit(index) {
             return;
         }
-        let (model, oracle) = (&self.machines[index].known.branches[name], &self.history.oracle);
         for (key, value) in restated {
+            let (model, oracle) = (&self.machines[index].known.branches[name], &self.history.oracle);
             let writes_it = |&id: &CommitId| {
                 !oracle.takes_back(id, key)
                     && oracle.writes_of(id).any(|it| it.key == key && it.written.0.contains(value))
@@ -127,6 +138,11 @@ impl World {
             let is_held = sides(&model.working, key) != sides(&model.sealed.contents, key)
                 || self.is_no_guess(&model.sealed, key, value)
                 || model.sealed.sight.pending.iter().any(writes_it);
+            if !is_held && self.may_become_a_side(&model.sealed, key, value) {
+                let writers = oracle.writers(key, model.sealed.sight.all());
+                self.history.owed_sides.push((key.clone(), writers, value.clone()));
+                continue;
+            }
             let detail =
                 || format!("no commit has its save of {value} to the provisional {}", key.escape_ascii());
             self.judge(index, Check::SavesSurvive.require(is_held, detail));

@@ -1,6 +1,7 @@
 //! Nights in which crews make slips, and operators at depots that are cut off from each other decide about them.
 //!
-//! A rejection goes into the model as a revert of each write that it names, so every other check applies as usual.
+//! A rejection goes into the model as a revert of each write that it names, or as a cut if the crew had saved the key
+//! before it deleted it. So every other check applies as usual.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
@@ -15,7 +16,7 @@ use tokio::time::sleep;
 use crate::crew::Task;
 use crate::faults::Fault;
 use crate::machine::Machine;
-use crate::model::{Commit, Commits, History, sides};
+use crate::model::{Commit, Commits, Contents, History, sides};
 use crate::outages::{ALL_NIGHT, until};
 use crate::scenario::{Plan, stage};
 use crate::violation::{Checked, Problem};
@@ -39,6 +40,8 @@ pub struct Decisions {
     pub rejections: BTreeMap<CommitId, BTreeSet<CommitId>>,
     /// The date towards whose limit each commit counts.
     pub dates: BTreeMap<CommitId, u64>,
+    /// The last value that each commit's saves gave each key. It stands if a deletion after it is rejected.
+    pub last_values: BTreeMap<CommitId, Contents>,
     wipes: Vec<Wipe>,
 }
 
@@ -302,11 +305,20 @@ impl History {
             withdrawn.extend(mark.targets().iter().map(|target| (*target, key.clone())));
         }
         let is_rejected = |it: &CommitId| self.decisions.rejections.contains_key(it);
-        for (target, key) in &withdrawn {
+        let mut kept = BTreeMap::new();
+        for place @ (target, key) in &withdrawn {
             let writes_it = |it: &&CommitId| self.deletions(**it).any(|deed| deed.key == key);
             let follows_one = self.commits[target].saw.iter().filter(writes_it).any(is_rejected);
-            let is_due = self.commits[target].author == self.commits[&held].author
-                && (writes_it(&target) || follows_one);
+            let saved = self.decisions.last_values.get(target).and_then(|it| it.get(key));
+            let cancels_out = saved.is_some() && self.oracle.writes_of(*target).all(|it| it.key != key);
+            let deletes = writes_it(&target) || cancels_out;
+            kept.extend(
+                saved
+                    .filter(|_| cancels_out || deletes && !follows_one)
+                    .map(|it| (place.clone(), it.clone())),
+            );
+            let is_due =
+                self.commits[target].author == self.commits[&held].author && (deletes || follows_one);
             Check::SlipsAreHeld
                 .require(is_due, || format!("{id:?} withdraws the good edit of {key:?} in {target:?}"))?;
         }
@@ -317,20 +329,30 @@ impl History {
         Check::SlipsAreHeld.require(is_whole, || format!("{id:?} spares {spared:?}"))?;
 
         for (target, key) in withdrawn {
-            let shown = self.oracle.writes_of(target).find(|it| it.key == key).map(|it| it.written.clone());
+            self.decisions.rejections.entry(target).or_default().insert(id);
+            let write = self.oracle.writes_of(target).find(|it| it.key == key).cloned();
+            let kept = kept.remove(&(target, key.clone()));
             let held = sides(&self.mainlines[&base].contents, &key).clone();
             let mut marks =
                 depot.show(&target.to_string())?.marks(KeyRange::ALL)?.collect_vec().into_iter().flatten();
             let is_put_back = marks.any(|(marked, mark)| marked == key && !mark.targets().is_empty());
-            let deed = Deed {
-                key,
-                intent: if is_put_back { Intent::Cancel(target) } else { Intent::Revert(target) },
-                shown: shown.unwrap_or_default(),
-                written: Sides::default(),
+            let (intent, shown, written) = match (write, kept) {
+                (Some(write), Some(kept)) if write.shown != kept => {
+                    trace::note("review: a rejection leaves an earlier save", target);
+                    self.oracle.record_cut(id, target, key, kept);
+                    continue;
+                }
+                // A key that was added and deleted again has no write to cut.
+                (None, Some(kept)) => (Intent::Put, larch_model::Value::Absent.into(), kept),
+                (write, _) => (
+                    if is_put_back { Intent::Cancel(target) } else { Intent::Revert(target) },
+                    write.map(|it| it.written).unwrap_or_default(),
+                    Sides::default(),
+                ),
             };
+            let deed = Deed { key, intent, shown, written };
             let occasion = Occasion { commit: id, author: depot.name(), sight: &sight, grain: self.grain };
             self.oracle.record(occasion, deed, Some(&held));
-            self.decisions.rejections.entry(target).or_default().insert(id);
         }
         let saw: Commits = Rc::new(sight.all().copied().collect());
         let follows =

@@ -48,6 +48,7 @@ pub fn undo(scene: &mut Scene) -> Checked<bool> {
             let notebook = scene.notebook();
             notebook.sight.pending.retain(|id| !brought.contains(id));
             notebook.sight.merged.retain(|id| !brought.contains(id));
+            notebook.brought.retain(|id| !brought.contains(id));
             notebook.stint.tell(own, Merge::Undone);
             notebook.stint.tell(others, Merge::Declined);
             let witness = &mut scene.fleet.witness;

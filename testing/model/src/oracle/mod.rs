@@ -5,6 +5,7 @@
 //! keeps whatever nobody may have replaced, and shows nothing that somebody must have.
 
 mod cancelling;
+mod cutting;
 mod entry;
 mod repeat;
 mod stint;
@@ -13,6 +14,7 @@ mod verdict;
 use std::collections::{BTreeMap, BTreeSet};
 
 pub use cancelling::cancellations;
+use cutting::Cut;
 use entry::Entry;
 use larchdb::{Bytes, CommitId};
 pub use repeat::repeat;
@@ -126,6 +128,7 @@ pub struct Oracle {
     /// For each key, in the order in which they were done. The first is the key's absence at the start.
     entries: BTreeMap<Bytes, Vec<Entry>>,
     stints: Stints,
+    cuts: BTreeMap<Bytes, Vec<Cut>>,
     /// For each author, the edits that its files have brought.
     imports: BTreeMap<String, Vec<Import>>,
 }
@@ -161,7 +164,15 @@ impl Oracle {
                     })
                 });
         }
-        entries.push(Entry::new(entries, occasion, deed, on_mainline));
+        let cuts = self.cuts.get(&deed.key).map_or(&[][..], Vec::as_slice);
+        let earlier = cutting::after(cuts, entries, |id| occasion.sight.holds(id));
+        let entry = Entry::new(&earlier, occasion, deed, on_mainline);
+        entries.push(entry);
+    }
+
+    /// Notes that a `rejection` leaves the key as an earlier save in `target` had it.
+    pub fn record_cut(&mut self, rejection: CommitId, target: CommitId, key: Bytes, kept: Sides) {
+        self.cuts.entry(key).or_default().push(Cut { rejection, target, kept });
     }
 
     /// Notes the stint that a commit ends. Its branch held `sight`.
@@ -379,8 +390,9 @@ impl Oracle {
     ) -> Result<(), Violation> {
         let verdict = match self.entries.get(key) {
             Some(entries) => {
-                let doubts = self.stints.doubts(entries, merged, pending);
                 let holds = |id: &CommitId| merged.contains(id) || pending.contains(id);
+                let entries = &cutting::after(self.cuts.get(key).map_or(&[], Vec::as_slice), entries, holds);
+                let doubts = self.stints.doubts(entries, merged, pending);
                 let lost = entry::written_off_under(entries, &entry::among(entries, holds));
                 let cancelled = cancelling::cancelled(entries, holds);
                 cancelled.and_then(|cancelled| judge(&entry::under(entries, &doubts, &cancelled, lost)))

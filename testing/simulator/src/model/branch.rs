@@ -46,8 +46,6 @@ pub struct Made {
 #[derive(PartialEq)]
 pub enum Purpose {
     Seals,
-    /// It has saves that a wipe had deleted, and is made on the mainline that rejects that.
-    Returns,
     WritesOff,
     /// It has no writes, and tells of saves that cancelled out or of a merge.
     Tells,
@@ -67,8 +65,8 @@ pub struct BranchModel {
     pub working: Contents,
     pub doubts: Vec<Doubt>,
     pub stint: Stint,
-    /// The states that saves have deleted.
-    pub deleted: Vec<(Bytes, Sides)>,
+    /// The last value that its open saves gave each key, though they may have deleted it since.
+    pub last_values: Contents,
     /// Whether its saves were found on a copy that can tell what it is, and so must be sealed as joins.
     pub is_copied: bool,
     /// What a revert, a cherry-pick or an import has just committed, in place of saves.
@@ -90,7 +88,7 @@ impl BranchModel {
             working,
             doubts,
             stint: Stint::default(),
-            deleted: Vec::new(),
+            last_values: Contents::new(),
             is_copied: false,
             errand,
             restated: Vec::new(),
@@ -175,7 +173,7 @@ impl BranchModel {
         if contents != self.working {
             for (key, (before, after)) in difference(&self.working, &contents) {
                 self.stint.save(&key, sides(&self.sealed.contents, &key), &before, &after);
-                self.deleted.extend((after == *sides(&Contents::new(), &key)).then_some((key, before)));
+                self.last_values.extend((after != Value::Absent.into()).then_some((key, after)));
             }
             self.doubts.clear();
             self.working = contents;
@@ -264,12 +262,10 @@ impl BranchModel {
         for Made { id, date, change, purpose } in made {
             history.decisions.dates.insert(id, date);
             trace::note("work: a commit is made", format_args!("{id:?} {}", describe(&change)));
-            if purpose == Purpose::Returns {
-                (under, sight) = (now, now.sight.clone());
-                sight.pending.retain(|it| it.height < id.height);
-                saw = Rc::new(sight.all().copied().collect());
-            }
             let is_first = sealing == Some(id);
+            if is_first {
+                history.decisions.last_values.insert(id, std::mem::take(&mut self.last_values));
+            }
             let deeds = match &purpose {
                 Purpose::Restates(values) => {
                     trace::note("work: a provisional value is restated", "");
@@ -278,7 +274,6 @@ impl BranchModel {
                             || self.restated.contains(&(key.clone(), value.clone()))
                     })?
                 }
-                Purpose::Returns => self.deeds_of_returned_saves(history, author, &change)?,
                 Purpose::Cancels(deeds) => self.asked_cancellations(history, author, deeds)?,
                 _ if is_first && !self.errand.is_empty() => self.errand.clone(),
                 Purpose::Seals if self.unpredicted().next().is_some() => {
@@ -308,7 +303,7 @@ impl BranchModel {
                 follows.extend(history.commits[lost].follows.iter().chain([lost]));
             }
             history.commits.insert(id, Commit { author: author.into(), saw: saw.clone(), follows });
-            if purpose != Purpose::Returns && under.origin.mainline != self.sealed.origin.mainline {
+            if under.origin.mainline != self.sealed.origin.mainline {
                 under = &self.sealed;
                 (sight, saw) = (under.sight.clone(), under.commits.clone());
             }
@@ -335,29 +330,6 @@ impl BranchModel {
         let unasked = deeds.iter().find(|it| !is_asked(it));
         Check::WritesStand.require(unasked.is_none(), || format!("nobody asked for {unasked:?}"))?;
         Ok(deeds.into())
-    }
-
-    fn deeds_of_returned_saves(
-        &self,
-        history: &History,
-        author: &str,
-        change: &Change,
-    ) -> Checked<Vec<Deed>> {
-        trace::note("work: saves return after a rejection", "");
-        let rejected = history.decisions.rejections.keys().filter(|id| history.commits[id].author == author);
-        let absent = sides(&Contents::new(), &Bytes::new()).clone();
-        let wiped = rejected
-            .flat_map(|id| history.oracle.writes_of(*id))
-            .filter(|it| it.written == absent)
-            .collect_vec();
-        let deed = |(key, (shown, written)): (Bytes, (Sides, Sides))| {
-            // A key that was added and wiped is in no commit.
-            let is_back = wiped.iter().any(|it| it.key == key && it.shown == shown || shown == absent);
-            let is_right = is_back && self.deleted.contains(&(key.clone(), written.clone()));
-            Check::SavesSurvive.require(is_right, || format!("it never saved {}", describe(change)))?;
-            Ok(Deed { key, intent: Intent::Put, shown, written })
-        };
-        change.clone().into_iter().map(deed).collect()
     }
 
     /// The saves that a commit seals. It has all of them and no more, and a copy's are joins.

@@ -48,6 +48,8 @@ pub struct History {
     pub written_off: BTreeSet<CommitId>,
     /// What the operator has asked each depot to write off.
     pub writing_off: BTreeMap<String, Vec<CommitId>>,
+    /// A save that made no commit must show on any mainline in which just those commits have written its key.
+    pub owed_sides: Vec<(Bytes, BTreeSet<CommitId>, Value)>,
     pub decisions: crate::review::Decisions,
 }
 
@@ -58,6 +60,12 @@ impl History {
         self.check_reviewed(&commits)?;
         for key in self.keys(&contents) {
             self.oracle.judge_mainline(&commits, key, sides(&contents, key))?;
+        }
+        for (key, writers, value) in &self.owed_sides {
+            let is_due = self.oracle.writers(key, commits.iter()) == *writers;
+            Check::SavesSurvive.require(!is_due || sides(&contents, key).0.contains(value), || {
+                format!("{id:?} lacks the save of {value} to the provisional {}", key.escape_ascii())
+            })?;
         }
         let name = *self.names.entry(commits.clone()).or_insert(id);
         Check::OrderIsIrrelevant
