@@ -46,6 +46,7 @@ pub enum Task {
     MergeMain,
     Integrate,
     Collect,
+    Attach,
 }
 
 impl World {
@@ -158,6 +159,7 @@ impl World {
             (Task::MergeMain, _) if name != "main" => merge("main")?,
             (Task::Integrate, _) if replica.role() == Role::Depot => replica.integrate()?.commits.to_string(),
             (Task::Collect, _) => self.collect(index, replica)?,
+            (Task::Attach, _) => self.attach(index, replica, &branch)?,
             _ => return Ok(None),
         };
         Ok(Some(detail))

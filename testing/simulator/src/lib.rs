@@ -4,6 +4,7 @@
 //! the crews' work and the faults, and replays exactly. `README.md` lists the checks.
 
 mod arrears;
+mod attachments;
 mod audit;
 mod bundles;
 #[cfg(test)]
@@ -65,6 +66,11 @@ pub fn run_custody(seed: u64, verbosity: Verbosity) -> Outcome {
 /// Runs one seed in which new depots work on while their older history has yet to come.
 pub fn run_arrears(seed: u64, verbosity: Verbosity) -> Outcome {
     on_a_new_thread(|| simulate(verbosity, || arrears::play(seed)))
+}
+
+/// Runs one seed in which crews attach files.
+pub fn run_attachments(seed: u64, verbosity: Verbosity) -> Outcome {
+    on_a_new_thread(|| simulate(verbosity, || attachments::play(seed)))
 }
 
 /// Runs one seed's night, which must end although a fault lasts.

@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use larch_simulator::{
-    Cost, Outcome, Verbosity, run, run_arrears, run_custody, run_devices, run_nights, run_outage, run_peak,
-    run_review,
+    Cost, Outcome, Verbosity, run, run_arrears, run_attachments, run_custody, run_devices, run_nights,
+    run_outage, run_peak, run_review,
 };
 
 #[global_allocator]
@@ -57,6 +57,9 @@ struct Arguments {
     /// Runs nights with a slow, cut-off or lost depot, which may cost only so much time.
     #[arg(long, conflicts_with_all = ["nights", "custody", "outages", "devices", "review"])]
     peak: bool,
+    /// Runs fleets whose crews attach files.
+    #[arg(long, conflicts_with_all = ["nights", "custody", "outages", "devices", "review", "arrears", "peak"])]
+    attachments: bool,
     /// Runs bad nights with real amounts of data, and compares each van's bytes with one direct delta.
     #[arg(long)]
     nights: bool,
@@ -75,6 +78,7 @@ impl Arguments {
             _ if self.peak => run_peak,
             _ if self.review => run_review,
             _ if self.arrears => run_arrears,
+            _ if self.attachments => run_attachments,
             _ => run,
         }
     }

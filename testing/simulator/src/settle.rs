@@ -181,6 +181,7 @@ impl World {
             needed.extend(inbox.iter().chain(machine.known.commits.iter()));
             needed.extend(status.waiting.iter().flat_map(|waiting| &waiting.needs));
         }
+        unsettled = unsettled.or_else(|| self.undelivered_file());
         if let Some((is_thin, name)) = taking_copies.into_iter().min() {
             let link = if is_thin { " on a thin link" } else { "" };
             unsettled = unsettled.or(Some(format!("{name} {TAKING_COPIES}{link}")));
@@ -274,6 +275,7 @@ impl World {
                 index,
                 Check::Converges.require(missing.is_none(), || format!("{missing:?} never merged")),
             );
+            self.check_references(index);
             self.verify(index);
         }
     }

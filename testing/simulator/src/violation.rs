@@ -17,6 +17,8 @@ pub enum Check {
     WritesStand,
     /// A depot keeps every change, and a van keeps its own until depots have it.
     ChangesAreKept,
+    /// An acknowledged attachment is named in mainline, and its bytes reach two depots, or the only one.
+    FilesAreKept,
     /// A sync that succeeds has delivered the replica's commits.
     SyncDelivers,
     /// After a wait succeeds, depots have all the van's work unless one was lost meanwhile, and a current van has a depot's.

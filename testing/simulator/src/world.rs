@@ -59,6 +59,7 @@ pub struct World {
     pub owes_ruling: bool,
     /// The barred commits that the operator has let in.
     pub accepted: BTreeSet<CommitId>,
+    pub attached: Vec<crate::attachments::Attached>,
     turns: (Instant, u32),
 }
 
@@ -88,6 +89,7 @@ impl World {
                 rulings: Vec::new(),
                 owes_ruling: false,
                 accepted: BTreeSet::new(),
+                attached: Vec::new(),
                 turns: (now, 0),
             })
         })

@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 
 use larch_simulator::{
-    Outcome, Verbosity, run, run_arrears, run_custody, run_devices, run_outage, run_peak, run_review,
+    Outcome, Verbosity, run, run_arrears, run_attachments, run_custody, run_devices, run_outage, run_peak,
+    run_review,
 };
 
 use crate::parts::in_parts;
@@ -32,6 +33,9 @@ const MUST_HAPPEN: [&str; 19] = [
 ];
 
 const MUST_HAPPEN_IN_ARREARS: [&str; 1] = ["fault: the sources of history lose power"];
+
+const MUST_HAPPEN_TO_ATTACHMENTS: [&str; 2] =
+    ["check: mainline names every attachment", "node: fails at passing attachments on"];
 
 const MUST_HAPPEN_IN_CUSTODY: [&str; 5] = [
     "custody: a copy is dropped that 2 depots had",
@@ -96,6 +100,11 @@ in_parts!(
 in_parts!(
     depots_merge_rightly_before_they_have_their_history,
     0..24, playing(run_arrears, "--arrears"), all_of(&MUST_HAPPEN_IN_ARREARS), a b c
+);
+
+in_parts!(
+    every_attachment_reaches_two_depots,
+    0..40, playing(run_attachments, "--attachments"), all_of(&MUST_HAPPEN_TO_ATTACHMENTS), a b c
 );
 
 /// A replay was put off and never taken up again, and a wait succeeded on a commit that had yet to come.
