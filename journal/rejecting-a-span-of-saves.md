@@ -27,6 +27,7 @@ A key that was added and then wiped is in no change, so the index does not list 
 ## The proposal
 
 The proposal is a heuristic, so it is a pure function whose result the operator sees first. Nothing in merging depends on it.
+It has since lost the power to [drop a written value by a guess](a-rejection-drops-only-what-is-named.md).
 
 | Option | What goes wrong |
 |---|---|
@@ -74,7 +75,7 @@ Seed 58 found a loss in the proposal: after a file was imported several times, a
 
 ## False alarms of the simulator
 
-Three of 300 seeds of `larch-sim --review` fail, both before and after the change to doubts. The simulator knows only each commit's net writes. Its oracle is unchanged, since a right one needs two deeds for a key in one commit.
+Three of 300 seeds of `larch-sim --review` failed, both before and after the change to doubts, since the simulator knew only each commit's net writes. [Its oracle now knows cuts](simulator.md#two-oracles-that-were-wrong).
 
 | Seeds | What happens |
 |---|---|

@@ -122,6 +122,16 @@ Seeds 0 to 99,999 at `19733df`, on 16 threads of a shared AMD EPYC machine, took
 | Van revoked, depot retired | 27,616, 9,372 | Seeds in which a commit was lost for good | 3,255 |
 | Clock jump | 81,742 | Write-offs: of lost commits, in haste | 3,483, 1,393 |
 
+## Two oracles that were wrong
+
+**A rejection that leaves an earlier save.** A crew saved a key, and deleted it before a commit. The oracle took the rejection for a revert, and so wanted the value from before that commit.
+It now keeps the last value that the crew saved, and requires that one. In a version that has the rejection, the target's write counts as that value, and whoever replaced the write has replaced it too.
+Taking the kept value for a write by the depot was dropped on paper: it would conflict with a crew that wrote over the accepted deletion. The code for saves that a van gave back is gone, since no van does that now.
+
+**A save that needs no commit** (`--arrears`, seed 350). A van merged a local edit of one field, and showed a record that mainline would dispute. The crew saved that very record, and Larch made no commit.
+The oracle wanted a commit with that whole value. But the pending edit already makes it a side, as the crew model confirms for the same steps.
+The oracle now allows that only if mainline's value alone would be wrong and the conflict right. It then requires the side on every mainline that has just those writes.
+
 ## Searches of fresh seeds
 
 Each row is of seeds that had guided no fix. The last row of the first table is of 0.3.0.

@@ -460,3 +460,20 @@ fn a_save_that_the_revert_of_a_put_back_sealed_is_reverted_only_once() {
     let put_back = "v1 set k D; v1 commit; v1 set k A; v1 commit; v1 set k B; v1 sync d1";
     ends("k=B|D", &format!("{put_back}; d1 set k C; d1 revert 1; v1 sync d1; v1 revert 0; v1 revert 0"));
 }
+
+/// The key is marked provisional, and mainline ends right.
+#[test]
+#[should_panic(expected = "WrongView")]
+fn a_restored_van_that_merges_a_branch_still_shows_its_doubted_deletion() {
+    let deleted =
+        "v2/t merge main; v2 set k D; v2 mirror; v2+ sync d2; d2 set j C; v2 get d2; v2 set j -; v2 sync d1";
+    let restored = "v2 set j B; v2 snapshot; v2 set j -; d2 send v2; v2 sync d1; v2 restore";
+    ends("j=-|A|C", &format!("{deleted}; {restored}; v2/t set j A; v2 set j C; v2 sync d1; v2 merge t"));
+}
+
+#[test]
+#[should_panic(expected = "FalseConflict")]
+fn a_deletion_that_is_saved_twice_adds_no_side_to_an_edit_of_its_record() {
+    let added = "fields; v2 set k -; v2 sync d1; v2 set k Byp; v2 commit; v2 set k C..; v2 send d1";
+    ends("k=-|Byq", &format!("{added}; v2 set k -; v2 get d1; v1 sync d1; v2 set k -; v1 import k ..q"));
+}
