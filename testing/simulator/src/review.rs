@@ -279,6 +279,10 @@ impl World {
                 trace::note("operator: is told no", error);
                 None
             }
+            Err(error @ Error::Invalid(_)) if self.history.rewrites_a_rejected_key(id) => {
+                trace::note("operator: is asked which saves to reject", error);
+                return self.accept(depot, id);
+            }
             rejected => rejected?.rejection,
         };
         let Some(rejection) = rejection else { return Ok(()) };
@@ -288,6 +292,15 @@ impl World {
 }
 
 impl History {
+    /// Only then could a rejection here drop a written value.
+    fn rewrites_a_rejected_key(&self, id: CommitId) -> bool {
+        let rejected = self.commits[&id].saw.iter().filter(|it| self.decisions.rejections.contains_key(it));
+        let wiped = BTreeSet::from_iter(rejected.flat_map(|it| self.deletions(*it)).map(|it| &it.key));
+        self.oracle
+            .writes_of(id)
+            .any(|it| wiped.contains(&it.key) && it.written != larch_model::Value::Absent.into())
+    }
+
     /// It must withdraw every deletion of a wipe, and no write but a deletion or one that follows a rejected write.
     fn add_rejection(&mut self, depot: &Replica, id: CommitId, held: CommitId) -> Checked {
         let commit = depot.show(&id.to_string())?;
