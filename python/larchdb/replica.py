@@ -331,7 +331,7 @@ class Replica:
         """On a depot, withdraws a span of a held commit's saves, and tells the crew `why`. The rest merges.
 
         `saves` gives the first and the last. Without it, this takes the span that `held` proposes, and the
-        deletions that continue it in later commits. It refuses if it would have to guess which values to drop.
+        deletions that continue it in later commits. It refuses to guess which values to drop.
         "FIRST..LAST" withdraws a run of one crew's held commits whole.
         """
         _check_bounds("reject every edit", prefix, start, stop)
