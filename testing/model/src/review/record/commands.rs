@@ -84,7 +84,10 @@ impl Record {
                         let is_asked = |&reason| match through {
                             Some(last) => it == last || self.deeds[last].pending.contains(it),
                             None => {
-                                let drops_no_value = self.deeds[it].writes[key].deletes;
+                                let own = &self.deeds[it].writes[key];
+                                // A revert that changed nothing has no value either.
+                                let drops_no_value =
+                                    own.deletes || own.gives.is_empty() && own.shown.is_empty();
                                 (it == first || drops_no_value) && self.is_held_for(reason, (*it, key), at)
                             }
                         };
