@@ -574,3 +574,94 @@ cargo run --release -p larchdb --example time_http -- time-http
 | get 64 MiB | 1 | 15.0 ms (13.9 to 19.0) | 70 ms (67 to 87) |
 
 Small answers in lines pay for a second thread, which lets long ones stream.
+
+## The whole night at other sizes
+
+These nights are of 49bbd794, with one depot and three vans, on a virtual machine with 32 AMD EPYC cores. Each column is one run, except for the tenth, which has two. All passed the checks.
+
+| | Full size | A tenth | A fiftieth | The same, aged 12 nights | The same, GeoJSON |
+|---|--:|--:|--:|--:|--:|
+| Edits; keys | 8 million; 2 billion | 800,000; 200 million | 160,000; 40 million | | |
+| Night, median van, s | 211 | 38, 40 | 14 | 16 | 15 |
+| **Night, worst van, s** | **213** | 39, 40 | 16 | 18 | 17 |
+| The links' floor, s | 186 | 18 | 3.7 | 3.6 | 2.6 |
+| Last edit in mainline, s | 49 | 16, 17 | 12 | 13 | 14 |
+| Merged at 30 s | 13% | all | all | all | all |
+| The depot: µs an edit; peak MiB | 112; 4,643 | 127, 125; 2,005 | 129; 808 | 132; 828 | 229; 1,095 |
+| The worst van: the same | 54; 1,065 | 66; 649 | 64; 374 | 72; 419 | 130; 477 |
+
+The full size ran with `--crews 100 --edits 80000 --workload lean`, and **with the depot's store in memory, which flatters the depot.** It has not been run with 800 crews.
+It took 27 minutes to prepare, and about 65 GB of disk. The smaller nights had 20 cores, beside an import on the other twelve.
+
+## Beside other stores, before 0.4
+
+Each ratio says how many times better Larch was, from medians of three runs of 42cb55ed. [Every engine on every shape](point-reads.md#beside-other-stores-at-42cb55ed) and [the single saves](single-saves.md#beside-other-stores-at-1b5a9935) have pages of their own.
+
+| | Larch on parcels | Compared with | Parcels | The worst shape | Aim |
+|---|--:|---|--:|---|--:|
+| Uniform reads | 245,000 a second | The best versioned store | 2.2 | **0.9**, *XML titles* | 2 |
+| Skewed reads | 905,000 a second | LMDB | **0.62** | **0.26**, *XML titles* | 0.7 |
+| Scans | 12 million keys a second | The best versioned store | 4.5 | **1.2**, 4 KB values and Cambridge | 2 |
+| A diff of a day's updates | 19.3 ms | The best versioned store | 4.4 | 3.0, *GeoJSON features* | 2 |
+| Size on disk | 91 MB | The best versioned store | **1.8** | **0.9**, Cambridge | 2 |
+
+These are wire bytes over raw bytes, for 10,000 edits to 2.5 million keys: one run of 6a9f7b8 for Larch on Cambridge, and of 902b5fc for the rest. 10,000 single saves cost 1.00 times the bytes of one batch.
+
+| | Scattered | Clustered | Opaque | Cambridge, 2013 to 2014 |
+|---|---|---|---|---|
+| Raw bytes | 1.76 MB | 1.77 MB | 1.77 MB | 5.09 MB |
+| **Larch, a van sends its day** | **0.092** | **0.088** | **0.899** | **0.0058** |
+| **Larch, another van learns it** | **0.092** | **0.088** | **0.898** | **0.0057** |
+| Larch, with no shared version | 0.481 | 0.378 | 1.16 | 0.050 |
+| SQLite patchset, a column for each attribute, zstd -19 | 0.167 | 0.160 | 0.928 | 0.107 |
+| zstd -19 against the old values (Cambridge: the old edition) | 0.164 | 0.157 | 0.923 | 0.087 |
+| zstd -19 of the sorted change | 0.320 | 0.314 | 0.917 | 0.108 |
+| git's thin pack, up to 1,000 records a file | 0.418 | 0.242 | 1.07 | 0.148 |
+| rsync with zstd, at its best block size | 4.45 | 1.91 | 8.17 | 0.132 |
+
+## Bad nights on eleven shapes
+
+[The method](../docs/evidence/night-costs.md) is unchanged, but these builds had no review to hold a rewrite. Each figure is a van's bytes over one direct delta, and bold misses the aim.
+
+| The van | Aim | scattered | clustered | opaque | short | random-keys | text | wkb | tiny | large | features | titles | MiB |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Changes depot after a split | 1.2 | 1.05 | 1.17 | 1.05 | 1.10 | 1.07 | 1.04 | 1.05 | 1.06 | 1.14 | 1.05 | 1.05 | 221 |
+| Misses a rewrite of every record | 1.2 | 1.00 | 1.00 | 1.00 | 1.00 | 1.00 | 1.00 | 1.00 | 1.00 | 1.00 | 1.00 | 1.00 | 385 |
+| Takes a wipe, then its revert | 0.01 | 0.0000 | 0.0000 | 0.0000 | 0.0019 | 0.0000 | 0.0000 | 0.0001 | 0.0001 | 0.0000 | 0.0000 | 0.0000 | 25 |
+| Misses both | 1.2 | 1.03 | 1.03 | 1.01 | 1.17 | 1.03 | 1.04 | 1.04 | 1.06 | 1.03 | 1.04 | 1.05 | 96 |
+| Is away for 60 nights | 1.2 | 1.13 | 1.01 | 1.12 | 1.04 | 1.13 | 1.01 | 1.01 | 1.01 | 1.16 | 1.01 | 1.01 | 222 |
+| Is away for 300 | 1.8 | 1.01 | 1.01 | 1.00 | 1.06 | 1.01 | 1.01 | 1.01 | 1.01 | 1.01 | 1.01 | 1.01 | 223 |
+| Is cut off every 200 KB | 1.15 | 1.04 | 1.04 | 1.05 | 1.01 | 1.05 | 1.05 | 1.04 | 1.04 | 1.06 | 1.04 | 1.04 | 218 |
+| Sends a rewrite of every record | 1.2 | 1.00 | 1.00 | 1.00 | 1.01 | 1.00 | 1.00 | 1.00 | 1.00 | 1.00 | 1.00 | 1.00 | 801 |
+| The same commit, between depots | 1.2 | 1.00 | 1.00 | 1.00 | 1.01 | 1.00 | 1.00 | 1.00 | 1.00 | 1.00 | 1.00 | 1.00 |  |
+| Reverts its own wipe | 0.01 | 0.0005 | 0.0005 | 0.0001 | **0.0198** | 0.0004 | 0.0004 | 0.0007 | 0.0012 | 0.0002 | 0.0007 | 0.0006 | 666 |
+| Uploads on a mainline that the depot has dropped | 1.2 | 1.05 | 1.16 | 1.04 | 1.15 | 1.07 | 1.06 | 1.06 | 1.04 | 1.05 | 1.06 | 1.07 | 231 |
+| Relays through two neighbours | 1.2 | 1.01 | 1.01 | 1.00 | 1.06 | 1.01 | 1.01 | 1.02 | 1.02 | 1.01 | 1.01 | 1.01 | 142 |
+| Their hop to the depot | 1.2 | 1.01 | 1.01 | 1.01 | 1.03 | 1.01 | 1.01 | 1.02 | 1.01 | 1.01 | 1.01 | 1.01 | 142 |
+| Loses those links again and again | 1.2 | 1.08 | 1.09 | 1.02 | 1.09 | 1.06 | 1.09 | 1.09 | 1.10 | 1.07 | 1.10 | 1.12 | 160 |
+| Their hop, likewise | 1.2 | 1.08 | 1.09 | 1.02 | 1.05 | 1.06 | 1.08 | **1.48** | **1.49** | 1.07 | 1.09 | 1.11 | 160 |
+| Finds no depot until all have met | 1.5 | 1.49 | **1.61** | 1.39 | **2.20** | **1.51** | **1.70** | **1.58** | **1.60** | **1.60** | **1.58** | **1.63** | 63 |
+| Meets a van with 40 unsent commits | 1.2 | 1.14 | **1.35** | 1.07 | **1.36** | 1.14 | 1.17 | **1.21** | 1.17 | 1.03 | 1.16 | 1.15 | 379 |
+| Has a good night on one link: the wire ratio | 1.03 | 0.07 | 0.07 | 0.89 | 0.04 | 0.06 | 0.04 | 0.03 | 0.17 | 0.02 | 0.01 | 0.01 | 319 |
+
+Figures are single runs. The first four rows are of 0a904ff.
+Those with absences and cuts are of the change that landed as 9857f2c, before its last rebase and without f6a7f85. Those with lost links are of the later change to small first records. The other later rows are of 1cfe0b0, except that the revert of `large` is of the commit that mended it.
+
+The causes of the misses in those rows come from reading the code, and not from traces.
+
+| Miss | Why |
+|---|---|
+| Links that drop | In the measured build, a cut could waste all that had followed a pushed piece, so the miss moved between shapes from run to run. That is fixed, and the rows have not been measured again |
+| No depot | The worst van takes in and passes on its neighbours' days, and later learns them as mainline. Those days are only 1,000 edits, so each commit's signature and each delta's start weigh much |
+| 40 unsent commits | The van lacks the mainline that they were made on, so each key that has changed since costs a [whole value](../docs/design/links.md#large-commits) |
+| The revert of `short` | The lost values are four bytes each, so what any commit and step cost is 2% of them |
+
+After a long absence the depot rebuilds the van's mainline, and sends [one step from it](../docs/design/sync.md#choosing-a-route). At full size it can undo only about 20 nights, and a van that
+was away for longer takes each night's step. On these stores that way costs 1.1 to 2.1 for 60 nights, and 1.2 to 3.9 for 300 (0a904ff), with `short` the worst.
+
+With 2 million `scattered` records, the first four rows gave 1.05, 1.00, 0.0000 and 1.02, in at most 221 MiB. Larger stores have not been run.
+
+## A depot's history before stored format 3
+
+Before stored format 3, a depot had 4,765 files at 300,000 commits and 43,194 at 3 million, and its clone took about 100 µs a commit. Those [earlier figures](packs-of-history.md#as-history-grows)
+are from four busy cores, with 100 commits to a step, so only their counts can be compared with [later ones](../docs/evidence/ten-years.md).

@@ -11,6 +11,8 @@ results was too flattering or too harsh, and was changed.
 | DoltLite's diff looked 70 times slower than Larch's | It is far quicker on a day that adds and deletes no key | Both kinds of day are timed |
 | Larch beat every peer on every row | The reference parcels fit its templates | Eight shapes of record, two of them kept unseen, and real parcels |
 | Larch's skewed reads were timed on a half-empty cache, and LMDB's on a whole mapping | One round of warming | Up to six rounds, for every engine |
+| The two unseen shapes had since been measured often, and GeoJSON had become a target for the codec | A shape is unseen only once | Two new shapes. Larch's uniform reads are 4.1 times DoltLite's on parcels, and 2.0 and 0.95 on them |
+| Larch sent fewer bytes than every peer | Only one large commit was weighed | 160 small commits are weighed too. SQLite's patchsets win on four shapes of six |
 | A sync looked free of overhead | The peers have no handshake | Only Larch pays for TLS and its protocol, counted by a relay |
 
 DoltLite is driven through its C API, so Python costs it nothing. No engine gets huge pages, since the `larch` program

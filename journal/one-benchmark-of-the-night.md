@@ -31,7 +31,7 @@ at most 320 commits a second, so **with small commits the far carrier can be the
 
 ## What the first runs show
 
-[The figures](../docs/evidence/whole-night.md#results) are of 49bbd794, and the full size ran once. Causes below are read from the timelines, and were not traced.
+[The figures](figures-of-earlier-builds.md#the-whole-night-at-other-sizes) are of 49bbd794, and the full size ran once. Causes below are read from the timelines, and were not traced.
 
 | Share of the day, at full size | 1% | 4% | 13% | 63% | 100% |
 |---|--:|--:|--:|--:|--:|
@@ -62,5 +62,5 @@ so 2 million edits to 100 million keys, which is five times as dense as the real
 | The depot's processor for an edit, µs | 135, 123, 131 | 117, 114, 119 |
 | A van's reads for an edit, KB | 1.3 to 1.5 | 1.5 to 1.9 |
 
-**The night is no shorter.** The depot saves a tenth of its processor, and the vans read more, for a reason that has not been traced. With one depot, sharing the decoding plays no part.
+**The night is no shorter.** The depot saves a tenth of its processor, and the vans read more, which [a later run](the-night-of-0.4.md#the-reads) put down mostly to the size of the steps. With one depot, sharing the decoding plays no part.
 The 15 s over the floor are on the links: a far van loses about 10 s at the start, and links between vans run at about 90%.
