@@ -48,6 +48,7 @@ Each entry is one design decision: the problem, the options that were tried, the
 - [Holding a crew's slip before mainline](review-before-mainline.md)
 - [Rejecting a span of saves](rejecting-a-span-of-saves.md)
 - [A rejection drops only values that were named](a-rejection-drops-only-what-is-named.md)
+- [What the searches of 0.4 found](what-the-searches-of-0.4-found.md)
 - [Running totals of members' work](running-totals.md)
 - [Setting work aside](setting-work-aside.md)
 - [The page to run the night from](the-page-to-run-the-night-from.md)

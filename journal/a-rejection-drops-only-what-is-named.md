@@ -38,5 +38,6 @@ Leaving later commits held would make a slip of 500 commits take 500 decisions. 
 ## What it costs
 
 - An overwrite in several saves takes a second command, even with `--prefix`. So does a renumbering by many calls of `supersede`. The refusal gives that command's span.
+- A commit can stay held with a later one that a rejection tied to it, and rejecting it again [does nothing](what-the-searches-of-0.4-found.md#review).
 - A renumbering that changed its values leaves each record twice, as it did in 49bbd794. `may_have_copies` names the commit.
 - If every new key beside a wipe has the value of a deleted one, they count as a move. With a constant value, such as a flag, that can be chance.
