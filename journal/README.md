@@ -206,6 +206,7 @@ Each entry is one design decision: the problem, the options that were tried, the
 - [The checks that changed with the fixes](checks-changed-with-the-fixes.md)
 - [The whole fleet on separate machines](the-whole-fleet.md)
 - [The whole fleet at 0.4](the-whole-fleet-at-0-4.md)
+- [Fleets before 0.4](fleets-before-0-4.md)
 - [Weighing a night](weighing-a-night.md)
 - [What separate machines showed](the-night-on-separate-machines.md)
 - [What the fixes since 0.3.0 cost a small night](what-the-fixes-cost.md)
