@@ -215,6 +215,7 @@ Each entry is one design decision: the problem, the options that were tried, the
 
 ## The shape of the code and the docs
 
+- [ARM, and one crate for the operating system](arm-and-the-os-crate.md)
 - [Splitting the crate](splitting-the-crate.md)
 - [Owners for tables](owners-for-tables.md)
 - [A manual of recipes](a-manual-of-recipes.md)
