@@ -40,6 +40,12 @@ All of them would be 67 MB even if each were stored once, so no product could ke
 The claim stands as it was for a van, and for a depot whose history takes under half of its disk. The check adds up the values that `history` lists, and verifies that each is one that it saved.
 A depot above half may refuse, but only with the error `disk`, and must take the same save once its disk is larger. The limits, the workload and the seed are unchanged.
 
+## Result
+
+The check then passed 48 runs in a row, twelve at once with all three clients, at a load of 130 to 190. The changes were measured only together.
+In 21 of those runs the depot refused a save under the new allowance, with 14.3 to 17.1 MB of history against the bound of 12.6.
+Before, the depot had refused in two runs of twelve, at a load of about 90. So much of the gain is the corrected claim. How much of that rise comes from the load, and how much from the changed reserve, was not measured.
+
 ## The earlier fixes, read again
 
-Each has a test now, in `tests/room/replaced_values_give_way.rs` or beside the program's `standard_input.rs`. Besides the retry above, the reading found that a repeated save read standard input again after its end, where a terminal would wait.
+Each has a test now that fails with the fix switched off, in `tests/room/replaced_values_give_way.rs` or beside the program's `standard_input.rs`. Besides the retry above, the reading found that a repeated save read standard input again after its end, where a terminal would wait.

@@ -19,3 +19,10 @@ So a full disk and that wait are the likeliest causes, and both would be the ben
 If it comes again, run it with `--timeline`, and look at `df` and the depot's `status`. New since 0.3.0 on this path are the sweep, the pacing of steps, and the pass's chunked writes.
 
 `benches/night.py` is in the history, at 49bbd794. [`larch-night --nights 20`](../../docs/evidence/whole-night.md) now repeats a large night. It fails one that does not end, says how far each replica came, and keeps the logs.
+
+## Thirteen small nights
+
+Just before 0.4.0, `larch-night --crews 120 --edits 1000 --keys-per-edit 50 --workload lean --nights 20` ran under `nice`, at a load of 70 to 500 on 32 cores.
+Thirteen nights in a row ended and matched the model, in 15 to 47 s each. The run was stopped while it checked the fourteenth, to free the machine.
+
+That has V4's number of crews, but a fiftieth of its keys. `larch-night` kills no server during a night and fills no disk. So it settles neither the cause nor the aim of twenty large nights with those faults.
