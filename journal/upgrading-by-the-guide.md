@@ -27,7 +27,10 @@ In the first two cases, an operator who retired the last old depot by the guide 
 | Make a request with the old program before the first upgrade, and answer it every night | Chosen. It is one recipe for every release, since the request says exactly what the new side had |
 
 The request must be made by the old program, which cannot read the new one's. The answer counts as the end of a round between depots, so `apply` needs `--except-local`, or it tells the upgraded depot to keep its disk. It still says so, with exit code 11, for an attachment that the old depot lacks, and the guide explains that.
-With that recipe, 20 mixed fleets from each of the four programs passed.
+With that recipe, 20 mixed fleets from each of the four programs passed on one build, and 79 of 80 on the next.
+
+The one failure, seed 14 from 49bbd794, came again in 2 of 130 repeats. A serving depot had the last three commits in its inbox, and the check stopped it before it had merged them.
+The check ends after four rounds of `sync`, which took 1.2 s, while a following depot may wait some seconds for its leader. In 250 more repeats that waited for the depots to agree, one needed 4.7 s, and none lost anything.
 
 ## Programs of the last release
 
