@@ -12,6 +12,7 @@ import shutil
 import subprocess
 import sys
 import tempfile
+import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -205,11 +206,18 @@ class MixedFleet:
             self.values[f"draft/{name}"] = value
         for name in [*[DEVICE] * self.has_devices, *NAMES[1:]] * ROUNDS_TO_SETTLE:
             self.sync(name, DEPOTS[0])
+        # A serving depot may wait some seconds for its leader before it merges what it has taken.
+        deadline = time.monotonic() + PATIENCE
+        while len(self.mainlines_of(DEPOTS)) > 1 and time.monotonic() < deadline:
+            time.sleep(0.1)
         self.stop(DEPOTS[0])
+
+    def mainlines_of(self, names: list[str]) -> set[str]:
+        return {self.run(name, "status")[0]["mainline"]["id"] for name in names}
 
     def faults(self) -> list[str]:
         found_faults = []
-        if len({self.run(name, "status")[0]["mainline"]["id"] for name in NAMES}) > 1:
+        if len(self.mainlines_of(NAMES)) > 1:
             found_faults.append("the replicas have different mainlines")
         for name in NAMES:
             self.run(name, "verify")

@@ -44,9 +44,8 @@ def crowd(scene: Scene) -> None:
     for van in vans:
         save(van, {van.name: "mine", "shared": van.name})
     syncs = [van.spawn(van.command("sync", address(scene.depot))) for van in vans]
-    failures = [
-        errors for it in syncs if (errors := it.communicate(timeout=PATIENCE)[1].decode()) and it.returncode
-    ]
+    endings = [(it.communicate(timeout=PATIENCE)[1].decode(), it.returncode) for it in syncs]
+    failures = [ending for ending in endings if ending[1]]
     scene.claim("all sync at once", failures[:3], equals=[])
     scene.claim("each has a side", sides(scene.depot, "shared"), equals=sorted(van.name for van in vans))
     scene.claim("each has its key", one(scene.depot, "count", "--prefix=van")["count"], equals=CROWD)
