@@ -287,3 +287,21 @@ and nothing was skipped. The table leaves out the single cases.
 But only 34 vans ended the first night within 180 seconds, and the last took about 270. The second night ended in time. The run had the lowest
 priority on that machine, whose load reached 250, and it has not been repeated on an idle one.
 These are short runs, and each figure is from one.
+
+## The check of 0.4.0
+
+[The results](../checks/README.md#results) are of `95e3f569`. The first run made 55,374 requests in 279 s, under a load of 300 to 440, and had one breach.
+
+In the case `crowd` of `links`, 200 vans sync at once, and the depot ended with the work of 199. The last van's `sync` had opened its replica, and then ended before it committed, with nothing on standard error.
+The van still had both edits, and its `status` said that they were only there.
+
+**The cause is not known.** The case counts a failed sync only if it printed something, so the exit status was not recorded. The kernel logged no fault and no shortage of memory.
+A signal from outside would fit, since other jobs on the machine were being ended in that minute, but nothing shows that. Eight more runs of the case, which recorded every exit status, passed.
+
+Two other checks ran on this build:
+
+- A working copy's check-in and a purge by reference, which [the turmoils had found refused](which-turmoils-are-steady.md#each-failure), both succeed.
+- In 60 random days, a van or a device mixed good edits into a wipe, and an operator rejected it without looking. Some vans were destroyed first, and some depots restored. `50f324b1` lost a good value on 4 days, and this build on none.
+
+On `50f324b1`, the checks that were written independently of this package also passed: 14 rules over 3,556 writes under faults, 8 scenes of the order of syncs, and 13 single cases.
+One of those cases had to be corrected, since it took bundle format 3 for a future one.
