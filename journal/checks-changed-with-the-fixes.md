@@ -307,3 +307,11 @@ By [rule 16](land-that-moves.md) a revert that changes an outline is a side agai
 The check knew only that a revert brings back what its target replaced.
 
 A crew now reads the keys just before and after its revert. For a record with an outline, the other sides that it saw may come back against writes that had not heard of the revert. Nothing else may, and `test_narrow_allowances.py` has both cases.
+
+## A second invitation for a clone that was already admitted
+
+`turmoil-by-field` failed once on the build of 0.4.0. A van was revoked and cloned afresh. Its clone was killed just after the depot had admitted it, and that depot then got a new key.
+The operator in the check invites again whenever a depot has a new key, and did so as if the name were still free. Larch refused, rightly, since the unfinished clone held the name.
+
+By hand, the same steps gave the same refusal. The clone then finished both with its first invitation, as its message advises, and with a second that had `--keep-old-key`.
+So the check's operator now adds that option when a second invitation meets this refusal. No rule, limit, timing or seed changed, and a first invitation that is refused still fails the run.

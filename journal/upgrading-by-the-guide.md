@@ -30,7 +30,7 @@ The request must be made by the old program, which cannot read the new one's. Th
 With that recipe, 20 mixed fleets from each of the four programs passed on one build, and 79 of 80 on the next.
 
 The one failure, seed 14 from 49bbd794, came again in 2 of 130 repeats. A serving depot had the last three commits in its inbox, and the check stopped it before it had merged them.
-The check ends after four rounds of `sync`, which took 1.2 s, while a following depot may wait some seconds for its leader. In 250 more repeats that waited for the depots to agree, one needed 4.7 s, and none lost anything.
+The check ended after four rounds of `sync`, which took 1.2 s, while a following depot may wait some seconds for its leader. In 250 more repeats that waited for the depots to agree, one needed 4.7 s, and none lost anything. So the check now waits for that, and makes the same claims.
 
 ## Programs of the last release
 

@@ -234,6 +234,15 @@ class Operator:
             limits = ["--unlimited"] if is_replaced and replica.name not in members.split() else []
             return self.stage.secret(depot, "invite", replica.name, *flags, *limits)
 
+    def _invite_again(self, replica: Replica, depot: Replica, flags: Sequence[str]) -> bytes:
+        """A clone that was killed may have been admitted already, and then holds the name."""
+        try:
+            return self._invite(replica, depot, flags)
+        except RuntimeError as error:
+            if f"the name {replica.name} belongs to another replica" not in str(error):
+                raise
+            return self._invite(replica, depot, [*flags, "--keep-old-key"])
+
     def _redeem(
         self, replica: Replica, depot: Replica, flags: Sequence[str], use: Callable[[str, bytes], object]
     ) -> None:
@@ -243,7 +252,8 @@ class Operator:
         while True:
             if life != depot.life:
                 life, keys_replaced = depot.life, post.keys_replaced
-                invitation = self._invite(replica, depot, flags)
+                invite = self._invite_again if invitation else self._invite
+                invitation = invite(replica, depot, flags)
             is_killed = self.chance.random() < 0.4
             killer = threading.Timer(
                 self.chance.expovariate(20) if is_killed else PATIENCE, self._kill_clients, [replica]
