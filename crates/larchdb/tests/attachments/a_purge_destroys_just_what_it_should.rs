@@ -227,3 +227,22 @@ fn a_depot_that_lacks_the_bytes_purges_by_a_merged_reference() {
     scratch.ok(&format!("-C second attachment k {reference} --purge"));
     scratch.fails(3, "-C second attachment k", "purged");
 }
+
+#[test]
+fn a_photo_that_was_replaced_within_a_commit_is_purged_by_the_name_that_is_listed() {
+    let scratch = Scratch::with_depot();
+    let (_served, address) = scratch.serve("depot");
+    scratch.add_van("van", &address);
+    for photo in ["first", "second"] {
+        scratch.write(photo, photo);
+        scratch.ok(&format!("-C van attach k {photo}"));
+    }
+    scratch.ok(&format!("-C van sync {address}"));
+
+    let (_, refusal) = scratch.exits(4, "attachment k --purge");
+    let (name, _size) = refusal.lines().last().unwrap().trim().rsplit_once(": ").unwrap();
+    assert_eq!(scratch.ok(&format!("attachment k {name}")).trim(), "first");
+    scratch.ok(&format!("attachment k {name} --purge"));
+    scratch.fails(3, &format!("attachment k {name}"), "purged");
+    assert_eq!(scratch.ok("attachment k").trim(), "second");
+}

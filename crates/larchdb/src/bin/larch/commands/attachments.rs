@@ -164,8 +164,12 @@ fn require_no_other(
     key: &[u8],
     present: Option<Reference>,
 ) -> Result<()> {
-    let committed = version.attachments_ever(key)?.into_iter().map(|(commit, it)| (commit.to_string(), it));
-    // One that was replaced or undone before a commit is in no revision.
+    // One that was replaced or undone before a commit is in no revision, and that commit would name another.
+    let committed = version.attachments_ever(key)?.into_iter().map(|(commit, it)| {
+        let commit = commit.to_string();
+        let shown = replica.snapshot_of(&commit, (key..=key).into()).and_then(|then| then.attachment(key));
+        (if shown.is_ok_and(|shown| shown == Some(it)) { commit } else { it.to_string() }, it)
+    });
     let here = replica.attachments().attached_to(key)?.into_iter().map(|it| (it.to_string(), it));
     let mut lines = String::new();
     for (name, it) in committed.chain(here).unique_by(|it| it.1.id) {
