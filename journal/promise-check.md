@@ -305,3 +305,17 @@ Two other checks ran on this build:
 
 On `50f324b1`, the checks that were written independently of this package also passed: 14 rules over 3,556 writes under faults, 8 scenes of the order of syncs, and 13 single cases.
 One of those cases had to be corrected, since it took bundle format 3 for a future one.
+
+## The scripts of old bugs, on 0.4.0
+
+All 454 scripts were run on 5b90f464, and 430 were right.
+
+| Scripts | Result |
+|--:|---|
+| 1 | A refused purge [named the wrong photo](bugs/C221-files-that-nothing-names-went-to-the-depots.md). That is fixed. The script itself still fails, since it looks for the photo only by commit |
+| 2 | They expect older behaviour. `members` now shows last calls, which differ between depots (C12). A moved outline now conflicts with any edit of its lot, and respelling alone still does not (S63) |
+| 1 | A van that reaches only vans kept 64 MB for 2 MB of data (C13). Commit 49bbd794 does the same, and the cause is not traced |
+| 2 | Open faults of cost: an idle sync grows with the number of photos (N909), and a folder of steps that is full stops deltas (D901) |
+| 1 | It counts a refusal as a failure to set up, though it allows one (F644) |
+| 9 | They did not reach their test: six retire a depot that is still served, and three use an earlier release's peer |
+| 8 | They lacked QGIS, bindfs, psycopg or Python 3.14 |

@@ -11,3 +11,7 @@
 **Tests.** `nothing_on_one_disk_is_called_safe.rs`.
 
 **Cost.** While a file is marked, sealing reads the new values once more. One new table.
+
+**Once commits carried their saves.** A photo that was replaced within a commit is now history, and goes to the depot on purpose. But a refused purge listed it under that commit's id, and that commit shows the photo that replaced it.
+An operator who followed the advice would have destroyed the good photo, and kept the bad one. This bug's old script showed it just before 0.4.0, when all the old scripts were run again.
+The list now gives a commit only if that commit shows the photo, and otherwise the photo's reference. The test is `a_photo_that_was_replaced_within_a_commit_is_purged_by_the_name_that_is_listed`.
