@@ -319,3 +319,20 @@ All 454 scripts were run on 5b90f464, and 430 were right.
 | 1 | It counts a refusal as a failure to set up, though it allows one (F644) |
 | 9 | They did not reach their test: six retire a depot that is still served, and three use an earlier release's peer |
 | 8 | They lacked QGIS, bindfs, psycopg or Python 3.14 |
+
+## A kept side that stopped showing
+
+`turmoil-by-field` with seed 1 broke `own_writes_show` once, on f87ab440. It had passed five runs in a row on the commit before, which differs only in the text of a refused purge. No other rule was broken in that run.
+These are the writes that seem to matter, among about fifty to the key `s/00`:
+
+| Time, s | Replica | Saw | Wrote |
+|--:|---|---|---|
+| 13.98 | van-4 | A and two others | Kept A |
+| 14.00 | van-2 | Two others | B |
+| 14.27 | van-4 | A | C |
+| 14.54 | van-2 | A, B and two others | Kept B |
+| 15.38 | depot-2 | A and B | Kept A |
+| 21.22 and 22.29 | van-2 | Only C | |
+
+**It is not traced.** Depot-2 dropped B, and C had replaced A, which leaves only C. What is in doubt is whether depot-2 had seen van-2's resolution, or only its first write of B.
+If it had, the check is wrong to expect B. If not, B should have stayed as a side, and this is a lost resolution. Play these writes in the crew model in both orders to settle it. The check is unchanged.
