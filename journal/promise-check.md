@@ -334,5 +334,6 @@ These are the writes that seem to matter, among about fifty to the key `s/00`:
 | 15.38 | depot-2 | A and B | Kept A |
 | 21.22 and 22.29 | van-2 | Only C | |
 
-**It is not traced.** Depot-2 dropped B, and C had replaced A, which leaves only C. What is in doubt is whether depot-2 had seen van-2's resolution, or only its first write of B.
-If it had, the check is wrong to expect B. If not, B should have stayed as a side, and this is a lost resolution. Play these writes in the crew model in both orders to settle it. The check is unchanged.
+**The resolution was not lost.** The kept disks show that depot-2 had merged van-2's resolution a second before it kept A. So it dropped B knowingly, and mainline had shown B as a side until then.
+**Van-2's view is not explained.** It showed C without the A that depot-2 had kept, which mainline has as a side. Either that view lacked a side for a time, or the rule is wrong to complain.
+Play these writes in the crew model to settle it. The check is unchanged, and may fail this way again.
