@@ -335,5 +335,16 @@ These are the writes that seem to matter, among about fifty to the key `s/00`:
 | 21.22 and 22.29 | van-2 | Only C | |
 
 **The resolution was not lost.** The kept disks show that depot-2 had merged van-2's resolution a second before it kept A. So it dropped B knowingly, and mainline had shown B as a side until then.
-**Van-2's view is not explained.** It showed C without the A that depot-2 had kept, which mainline has as a side. Either that view lacked a side for a time, or the rule is wrong to complain.
-Play these writes in the crew model to settle it. The check is unchanged, and may fail this way again.
+**The rule was wrong to complain.** A van's branch goes by values. Van-4's pending C had replaced the first A, so van-2 took it to replace the A that depot-2 had kept, and marked the key provisional, as it must.
+`own_writes_show` allowed that only when the kept side was the reader's own write, and not when a later choice had replaced that write.
+
+Three replacements were tried, each read by a tester who had not written it:
+
+| Replacement | Verdict |
+|---|---|
+| Follow any later choice | Too loose: it passed a van that hid a write which its own mainline still had |
+| Unless a later read of `main` shows the write, with no restore or withdrawal before it | Too loose: 3,363 of one run's 3,611 reads came after a restore, and it passed five doctored records of real runs |
+| Only what can bring back that very write discounts a later read of `main`, and checkpoints count as such reads | Kept, once an old undo or deletion no longer excused a hidden write |
+
+That left one gap: a van that hides its write just before the choice reaches it, with no read of `main` in between. So the turmoil now reads `main` straight after each marked read.
+`checks/tests/test_doctored_turmoils.py` has the records.

@@ -216,10 +216,10 @@ class Fleet:
             raise failure
 
     def _read(
-        self, face: Face, look: Callable[[], View], at: str | None, floor: float | None, group: str
+        self, face: Face, look: Callable[[str | None], View], at: str | None, floor: float | None, group: str
     ) -> View:
         """`floor` is the time before which the replica's own writes must show."""
-        start, view = self.record.now(), look()
+        start, view = self.record.now(), look(at)
         registers, mixed = self.registers.read(view.states)
         if group:
             registers.setdefault(group, [None])
@@ -227,14 +227,17 @@ class Fleet:
         with self.record.timing(face.replica.event("read", face.name, at=at, floor=floor)) as event:
             event.start, event.got = start, {"registers": registers, "mixed": mixed}
             event.got["guesses"] = self.registers.holding(view.guesses)
+        if view.guesses and not at:
+            # A mark excuses a hidden write only if the mainline beneath has replaced that write.
+            self._read(face, look, "main", None, group)
         return view
 
     def get(self, face: Face, keys: Sequence[bytes], at: str | None = None) -> View:
-        return self._read(face, lambda: face.get(keys, at), at, None, "")
+        return self._read(face, lambda at: face.get(keys, at), at, None, "")
 
     def scan(self, face: Face, prefix: str, at: str | None = None, floor: float | None = None) -> View:
         group = prefix.rstrip("/") if prefix.count("/") == 2 else ""
-        return self._read(face, lambda: face.scan(prefix.encode(), at), at, floor, group)
+        return self._read(face, lambda at: face.scan(prefix.encode(), at), at, floor, group)
 
     def content(self, name: str, by: str, content: Mapping[Any, object]) -> None:
         """Records what one way of asking gave for something that has only one right answer."""
