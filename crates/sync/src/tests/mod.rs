@@ -32,7 +32,6 @@ mod messages;
 mod mutated_input_gives_errors;
 mod no_wait_lasts_for_ever;
 mod other_protocols_are_refused;
-mod protocol_3_keeps_its_bytes;
 mod put_backs_cost_no_square;
 mod review_costs_no_square;
 mod rogue;
@@ -44,6 +43,7 @@ mod small_commits_come_in_batches;
 mod steps_apply_as_they_arrive;
 #[path = "../../../larchdb/tests/support/mod.rs"]
 pub(crate) mod support;
+mod the_protocol_keeps_its_bytes;
 mod ticks_are_not_steps;
 mod twins_cost_no_square;
 mod unknown_rules_wait;

@@ -14,7 +14,7 @@ fn an_older_or_newer_peer_is_refused_with_the_reason() {
     let served = serve(&fleet.depot, &[]);
     let key = fleet.van.identity(&fleet.van.session().unwrap()).unwrap().key;
     let runtime = tokio::runtime::Runtime::new().unwrap();
-    for other in [1, 2, PROTOCOL as u8 + 1] {
+    for other in [1, 2, 3, PROTOCOL as u8 + 1] {
         let mut link = runtime.block_on(larch_net::dial(&served.address, &key)).unwrap();
         // In every protocol a hello is a zero, the protocol's number, and bytes after their length.
         link.caller.notify(CONTROL, vec![0, other, 1, 0xff].into());

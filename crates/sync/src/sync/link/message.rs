@@ -45,7 +45,7 @@ use crate::sync::step::Step;
 use crate::sync::waiting::fitness::Fitness;
 use crate::{Error, Result};
 
-pub const PROTOCOL: u32 = 3;
+pub const PROTOCOL: u32 = 4;
 pub const CONTROL: u8 = 0;
 /// Answers here can be large, so they stay out of the way of [`CONTROL`].
 pub const COMMITS: u8 = 3;

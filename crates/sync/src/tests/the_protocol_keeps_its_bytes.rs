@@ -1,6 +1,6 @@
 //! Releases with one protocol number link with each other, so the bytes of each message are pinned.
 //!
-//! `messages.txt` has a line for each: its name, and its bytes in hex. Add lines, and change none.
+//! `messages.txt` has a line for each: its name, and its bytes in hex. Once a protocol is released, add lines and change none.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -22,7 +22,7 @@ use crate::sync::device::message as device;
 use crate::sync::link::message::{Hello, Intent, News, Notice, PROTOCOL, Profile, Request, Settled};
 use crate::sync::waiting::fitness::Delays;
 
-const PINNED: &str = include_str!("../../../larchdb/tests/fixtures/protocol-3/messages.txt");
+const PINNED: &str = include_str!("../../../larchdb/tests/fixtures/protocol/messages.txt");
 
 /// These hold compressed bytes, which may differ with the version of zstd.
 const COMPRESSED: [&str; 3] = ["answer history", "answer run", "notice push"];
@@ -174,7 +174,7 @@ fn pinned() -> BTreeMap<&'static str, Bytes> {
 
 #[test]
 fn each_message_has_the_bytes_that_it_was_released_with() {
-    assert_eq!(PROTOCOL, 3, "a new protocol replaces the pinned messages");
+    assert_eq!(PROTOCOL, 4, "a new protocol replaces the pinned messages");
     let (found, pinned) = (messages(), pinned());
     let is_pinned = |name: &str, bytes: &Bytes| {
         pinned.get(name).is_some_and(|it| it == bytes || COMPRESSED.contains(&name))
