@@ -14,7 +14,7 @@ must ip -n $near link add yard0 type veth peer name yard0 netns $far
 must ip -n $near address add 192.0.2.1/24 dev yard0
 must ip -n $far address add 192.0.2.2/24 dev yard0 label $label
 must ip -n $near link set yard0 up; must ip -n $far link set yard0 up
-must "$LARCH" init d --name d
+must "$LARCH" init d --name d --recovery-key key
 ip netns exec $near "$LARCH" -C d --json serve --listen 0.0.0.0:7000 --discover yard0 >depot 2>&1 &
 must timeout 30 sh -c 'until grep -qs listening depot; do sleep .1; done'
 "$LARCH" -C d invite v >invite 2>/dev/null; must ip netns exec $far "$LARCH" clone 192.0.2.1:7000 v --invite invite

@@ -13,13 +13,13 @@ import pytest
 from checks.tests.machines import PATIENCE, Machine, Site, can_make_machines, eventually
 
 pytestmark = pytest.mark.skipif(not can_make_machines(), reason="network namespaces need root and nftables")
-PEER_FAILED = 7
+REFUSED, PEER_FAILED = 6, 7
 
 
 class Fleet:
     def __init__(self, site: Site, listen: str = "0.0.0.0") -> None:
         self.site, self.depot, self.van = site, site.machine(), site.machine()
-        self.depot.run("larch init depot --name depot")
+        self.depot.run("larch init depot --name depot --recovery-key key")
         self.port = self.depot.serve("depot", f"--listen '{listen}:0'")
         self.address = f"{self.depot.ipv4}:{self.port}"
         self.join(self.van, "van", self.address)
@@ -136,11 +136,20 @@ def a_dead_resolver_is_blamed(site: Site) -> None:
 
 def a_zone_has_a_name(site: Site) -> None:
     depot = site.machine()
-    depot.run("ip address add fe80::2/64 dev eth0 nodad; larch init depot --name depot")
+    depot.run("ip address add fe80::2/64 dev eth0 nodad; larch init depot --name depot --recovery-key key")
     port = depot.serve("depot", "--listen '[fe80::2%eth0]:0'")
     depot.run("larch -C depot put a 1; larch -C depot invite van >invitation")
     site.router.run(f"larch clone '[fe80::2%{depot.cable}]:{port}' van --invite invitation")
     assert depot.run("larch -C van get a") == "1"
+
+
+def nobody_joins_while_the_recovery_key_is_beside_the_depot(site: Site) -> None:
+    depot, van = site.machine(), site.machine()
+    depot.run("larch init depot --name depot; larch -C depot invite van >invitation")
+    clone = f"larch clone {depot.ipv4}:{depot.serve('depot', '--listen 0.0.0.0:0')} van --invite invitation"
+    assert "recovery key" in van.run(clone, REFUSED)
+    depot.run("rm depot-*.recovery-key")
+    van.run(clone)
 
 
 CASES: dict[str, Callable[[Site], None]] = {
@@ -153,6 +162,7 @@ CASES: dict[str, Callable[[Site], None]] = {
         a_depot_that_dials_by_ipv6_is_learned_where_it_listens,
         a_dead_resolver_is_blamed,
         a_zone_has_a_name,
+        nobody_joins_while_the_recovery_key_is_beside_the_depot,
     ]
 }
 for first in "revoked", "paused", "foreign":

@@ -150,7 +150,8 @@ impl Summary {
     }
 
     /// The start of its entry in a ledger. That of a commit of format 1 ends early, and so has the bytes that 0.1 gave it.
-    pub(super) fn to_entry(&self) -> Bytes {
+    #[doc(hidden)]
+    pub fn to_entry(&self) -> Bytes {
         match self.split() {
             (common, None) => encode(&common),
             (common, Some(added)) => encode(&(common, added)),

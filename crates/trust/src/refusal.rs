@@ -87,4 +87,9 @@ pub enum Refusal {
         "the depot cannot tell which limits {name} had; invite it with --only, --read-only or --unlimited"
     )]
     LimitsUnknown { name: String },
+    #[error(
+        "the fleet's recovery key is still beside the depot, where a thief would find it; move the file that \
+         `larch status` names there to a place that is no server, and try again with the same invitation"
+    )]
+    RecoveryKeyUnmoved,
 }

@@ -37,6 +37,21 @@ impl Larch {
         finish(command, []).await.map(drop)
     }
 
+    /// Founds a fleet, and removes its recovery key: no member could join from another host while that lay beside it.
+    pub async fn found(&self, name: &str) -> Result<()> {
+        self.create(&["init", "--name", name], &[]).await?;
+        let dir = self.dir.canonicalize()?;
+        for entry in std::fs::read_dir(dir.parent().unwrap_or(&dir))? {
+            let path = entry?.path();
+            if path.extension() == Some("recovery-key".as_ref())
+                && path.as_os_str().as_encoded_bytes().starts_with(dir.as_os_str().as_encoded_bytes())
+            {
+                std::fs::remove_file(path)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Saves a workload's edits, which may add a key that an earlier day deleted.
     pub async fn overwrite(&self, rows: Result<Vec<u8>>) -> Result<()> {
         finish(self.command(["import", "-", "--overwrite"]), [rows]).await.map(drop)

@@ -55,7 +55,7 @@ impl Host {
             "{} already holds a fleet: remove it, or choose another",
             self.own.dir.display()
         );
-        larch.create(&["init", "--name", &Member::FOUNDER.to_string()], &[]).await?;
+        larch.found(&Member::FOUNDER.to_string()).await?;
         if scenario.may_be_held() {
             larch.run(["policy", "--off"]).await?;
         }

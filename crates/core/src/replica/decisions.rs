@@ -39,11 +39,11 @@ impl<'a> Decider<'a> {
 
     /// Gives `topic` a value beside those that it has.
     pub fn add(&mut self, topic: Topic, audience: Audience, value: &impl Serialize) -> Result<()> {
-        self.sign(
-            topic,
-            audience,
-            Act::Choose { value: encode(value).into(), replaces: [].into(), nonce: self.nonce },
-        )
+        self.add_encoded(topic, audience, encode(value).into())
+    }
+
+    pub fn add_encoded(&mut self, topic: Topic, audience: Audience, value: Vec<u8>) -> Result<()> {
+        self.sign(topic, audience, Act::Choose { value, replaces: [].into(), nonce: self.nonce })
     }
 
     /// Carries over a value that an earlier release had stored under that `edition`.

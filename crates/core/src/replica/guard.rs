@@ -14,6 +14,7 @@ use crate::{Error, Result};
 pub struct Terms {
     expected: Option<Hash>,
     condition: Option<Arc<Condition>>,
+    permit: Option<Arc<Permit>>,
     pub(super) resolves: bool,
     pub(super) caller: Caller,
 }
@@ -31,9 +32,14 @@ impl Terms {
     pub(super) fn have_a_guard(&self) -> bool {
         self.expected.is_some() || self.condition.is_some()
     }
+
+    pub(super) fn require_permit(&self) -> Result<()> {
+        self.permit.as_ref().map_or(Ok(()), |permit| permit())
+    }
 }
 
 type Condition = dyn Fn(&Snapshot) -> Result<bool> + Send + Sync;
+type Permit = dyn Fn() -> Result<()> + Send + Sync;
 
 impl Branch {
     /// The same branch, whose writes settle any conflict on their keys. Without this, a write to a key
@@ -92,13 +98,20 @@ impl Branch {
         self.with_terms(Terms { caller, ..self.terms.clone() })
     }
 
+    /// The same branch, for a caller whose right to write may end while it waits for the branch.
+    #[doc(hidden)]
+    pub fn permitted_by(&self, permit: impl Fn() -> Result<()> + Send + Sync + 'static) -> Branch {
+        self.with_terms(Terms { permit: Some(Arc::new(permit)), ..self.terms.clone() })
+    }
+
     fn with_terms(&self, terms: Terms) -> Branch {
         Branch { terms, ..self.clone() }
     }
 
     /// Checks this branch's terms, and holds the edit's next save to them.
     pub(super) fn check_expected(&self, edit: &mut HeadEdit) -> Result<()> {
-        let Terms { expected, condition, resolves, caller } = &self.terms;
+        self.terms.require_permit()?;
+        let Terms { expected, condition, resolves, caller, permit: _ } = &self.terms;
         let now = Snapshot::of_branch(edit.session.clone(), edit.head.clone(), &edit.name)?;
         if let Some(condition) = condition {
             // It is the caller's code under the branch's lock, as a transaction is.

@@ -39,7 +39,7 @@ pub struct Heir {
 }
 
 /// A gap in the dates that `heir` was cloned with.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct HeirLapse {
     heir: PublicKey,
     start: u64,

@@ -164,7 +164,8 @@ impl Replica {
     }
 
     /// Only a transaction holds one branch while it waits for another.
-    pub(crate) fn lock_branch(&self, branch: &str) -> Result<Locked> {
+    #[doc(hidden)]
+    pub fn lock_branch(&self, branch: &str) -> Result<Locked> {
         let (lock, inside) = (Lock::Branch(branch), self.transactions_of_this_thread());
         if inside.is_empty() {
             return self.lock(lock);

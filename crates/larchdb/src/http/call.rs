@@ -52,12 +52,21 @@ impl Call {
         if is_bounded || version.coverage().is_none() { version } else { version.skipping_gaps() }
     }
 
+    /// For work that waits for a branch, and is no save to it. The token may be replaced during that wait.
+    pub fn wait_for_branch(&self, name: &str) -> Outcome<()> {
+        if self.replica().branch(name).is_ok() {
+            drop(self.replica().lock_branch(name)?);
+        }
+        self.pass.check().map(drop)
+    }
+
     /// The branch to write, whatever the request's conditions.
     fn unguarded_branch(&self) -> Outcome<Branch> {
         // Clients share one token, so only their hosts, programs and connections tell them apart.
         let (peer, program) = (self.seat.peer, self.headers.get(USER_AGENT).map(|it| it.as_bytes()));
         let caller = Caller::new(Interface::Http, &(peer.ip(), program), &(peer.port(), self.seat.number));
-        let branch = self.replica().branch(self.branch_name())?.called_by(caller);
+        let branch =
+            self.replica().branch(self.branch_name())?.called_by(caller).permitted_by(self.pass.permit());
         Ok(if self.query.flag("resolve") { branch.resolving() } else { branch })
     }
 

@@ -44,9 +44,11 @@ pub async fn answer(shared: Arc<Shared>, seat: Arc<Seat>, request: Request<Incom
         (Ok(Access::Read), Some(route)) if route.method != "GET" => {
             reader.tell(&Problem::new(StatusCode::FORBIDDEN, "refused", "this token may only read"))
         }
-        (Ok(access), Some(route)) => attend(shared.clone(), &seat, route, (head, access, pass), upload)
-            .await
-            .unwrap_or_else(|it| reader.tell(&it)),
+        (Ok(access), Some(route)) => {
+            attend(shared.clone(), &seat, route, (head, access, pass.clone()), upload)
+                .await
+                .unwrap_or_else(|it| reader.tell(&pass.blame(it)))
+        }
         (Ok(_), None) if at_path().next().is_none() => reader.not_found(head.uri.path()),
         (Ok(_), None) => wrong_method(&at_path().map(|route| route.method).join(", ")),
     };
@@ -129,6 +131,7 @@ async fn run(
             Handler::Whole(handle) => match handle(&mut call) {
                 Ok(reply) => return drop(done.send(reply)),
                 Err(problem) => {
+                    let problem = call.pass.blame(problem);
                     _ = done.send(reader.tell(&problem));
                     problem
                 }

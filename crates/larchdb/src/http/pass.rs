@@ -13,7 +13,7 @@ use super::problem::{Outcome, Problem};
 use super::reply::Reply;
 use super::routes::Audience;
 use super::token::Access;
-use crate::Replica;
+use crate::{Error, Replica};
 
 #[derive(Clone)]
 pub struct Pass {
@@ -47,6 +47,17 @@ impl Pass {
                            or give it to the status page as the password";
             Problem::new(StatusCode::UNAUTHORIZED, "unauthorized", message)
         })
+    }
+
+    /// What to say of a request that was admitted and has failed. If the token has been replaced, that is why.
+    pub fn blame(&self, problem: Problem) -> Problem {
+        self.check().err().unwrap_or(problem)
+    }
+
+    /// For a write that may wait for its branch, behind a transaction of any length.
+    pub fn permit(&self) -> impl Fn() -> crate::Result<()> + Send + Sync + use<> {
+        let pass = self.clone();
+        move || pass.check().map(drop).map_err(|problem| Error::Invalid(problem.message))
     }
 
     /// Cuts a reply that is made in pieces, at the first one after a rotation.

@@ -343,6 +343,37 @@ fn a_disk_image_finds_the_time_that_it_lost_among_its_steps() {
 }
 
 #[test]
+fn a_clone_of_a_disk_image_hears_of_the_lost_time_by_bundle() {
+    let dir = tempfile::tempdir().unwrap();
+    let [place, image, van] = ["depot", "image", "van"].map(|name| dir.path().join(name));
+    drop(depot_written_on(&place, &MARCH[..2]));
+    let depot = Replica::open_in(at(MARCH[1]), &place).unwrap();
+    let fleet = Fleet { served: serve(&depot, &[]), depot, dir };
+    drop((fleet.van_in("van", at(MARCH[1])), fleet.served, fleet.depot));
+    copy_dir(&place, &image);
+    let sync_on = |date: &str| {
+        let [depot, van] = [&place, &van].map(|dir| Replica::open_in(at(date), dir).unwrap());
+        home(&van).put("last", date).unwrap();
+        van.sync(&serve(&depot, &[]).address).unwrap();
+        depot
+    };
+    drop(sync_on(MARCH[2]));
+    roll_back(&place, &image);
+    let clone = {
+        let depot = Replica::open_in(at("2025-03-09"), &place).unwrap();
+        let (served, invitation) = (serve(&depot, &[]), depot.invite("clone", Role::Depot).unwrap());
+        let connect = async |key| Ok(larch_net::dial(&served.address, &key).await?);
+        let dir = place.with_file_name("clone");
+        let cloning =
+            larchdb::sync::clone_over(at("2025-03-09"), &dir, &invitation, Default::default(), connect);
+        tokio::runtime::Runtime::new().unwrap().block_on(cloning).unwrap()
+    };
+    photos::round(&sync_on("2025-03-11"), &clone);
+    assert_eq!(last_at(&clone, "2025-03-06"), Err(ErrorKind::NotFound));
+    assert_eq!(last_at(&clone, "2025-03-02").unwrap(), MARCH[0]);
+}
+
+#[test]
 fn a_backup_and_its_own_backup_know_no_later_date() {
     let dir = tempfile::tempdir().unwrap();
     let [place, near, far] = ["depot", "near", "far"].map(|name| dir.path().join(name));

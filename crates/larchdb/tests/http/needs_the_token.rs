@@ -73,7 +73,30 @@ fn rotating_ends_a_body_and_a_scan_that_are_under_way() {
     let token = Token::rotate(&served.replica).unwrap();
     let row = r#"{"key":"late","value":"1"}"#;
     save.write_all(format!("{:x}\r\n{row}\r\n0\r\n\r\n", row.len()).as_bytes()).unwrap();
-    assert!(crate::http_support::status_line(&save).contains("400"));
+    assert!(crate::http_support::status_line(&save).contains("401"));
     served.client.authorized_by(&format!("Bearer {}", token.full())).call("GET /v1/value?key=late").is(404);
     assert!(scan.any(|line| line.is_err()));
+}
+
+#[test]
+fn rotating_ends_writes_that_wait_behind_a_transaction() {
+    let served = Served::new();
+    let side = served.replica.create_branch("side", "main").unwrap();
+    side.put("lot", "orchard").unwrap();
+    let lines = [
+        "PUT /v1/value?key=lot&branch=side",
+        "PUT /v1/value?key=new&branch=side",
+        "DELETE /v1/branches?name=side",
+    ];
+    let mut waiting = Vec::new();
+    side.transaction(|_| -> larchdb::Result<()> {
+        waiting.extend(lines.map(|line| served.client.raw(line, "Content-Length: 0")));
+        // One that has not been admitted by then is refused all the same.
+        std::thread::sleep(std::time::Duration::from_millis(300));
+        Token::rotate(&served.replica).map(drop)
+    })
+    .unwrap();
+    assert!(waiting.iter().all(|it| http_support::status_line(it).contains("401")));
+    let kept = side.snapshot().unwrap();
+    assert_eq!((kept.len(), kept.get("lot").unwrap()), (1, Some("orchard".into())));
 }

@@ -329,3 +329,38 @@ fn a_member_may_be_limited_to_as_many_ranges_as_a_device_can_hold() {
     fleet.sync(&member);
     assert_eq!(text(&main_of(&fleet.depot), &(cell(1998) + "lot")).unwrap(), "new");
 }
+
+#[test]
+fn a_limited_member_reads_no_text_about_its_names_earlier_ranges() {
+    let fleet = Fleet::with_keys(1);
+    let (review, old) = (fleet.depot.review(), acme(&fleet, &only(&["a"])));
+    review.set_policy(larchdb::PolicyChange { hold: vec!["acme".into()], ..Default::default() }).unwrap();
+    home(&old).put("a1", "Smith").unwrap();
+    let commit = home(&old).commit("secret sale").unwrap().unwrap();
+    fleet.sync(&old);
+    fleet.depot.revoke("acme").unwrap();
+    let new = clone(&fleet, "new", &fleet.depot.invite_limited("acme", &only(&["b"])).unwrap()).unwrap();
+    // Once for the revocation, and once for the hold.
+    fleet.depot.accept(&[commit]).unwrap();
+    fleet.depot.accept(&[commit]).unwrap();
+    let which = larchdb::Reverting { commit: Some(commit.to_string()), ..Default::default() };
+    home(&fleet.depot).revert_some(&which).unwrap();
+    fleet.sync(&new);
+
+    let log = Vec::from_iter(main_of(&new).log().unwrap().map(|it| it.unwrap().summary));
+    let told = new.review().taken_back().unwrap();
+    assert_eq!((log.len(), told.len()), (1, 1));
+    assert_eq!([&log[0].message, &told[0].message], ["", ""]);
+}
+
+#[test]
+fn a_limited_member_reads_no_branch_name_of_a_commit_beyond_its_ranges() {
+    let fleet = Fleet::with_keys(1);
+    let (member, van) = (acme(&fleet, &only(&["a"])), fleet.van("van"));
+    let job = van.create_branch("secret-sale", van.default_branch()).unwrap();
+    job.save([Edit::put("a1", "fenced"), Edit::put("b1", "Smith")]).unwrap();
+    home(&van).merge("secret-sale").unwrap();
+    fleet.sync(&van);
+    let writes = member.history_from(&fleet.served.address, "a1").unwrap().writes;
+    assert_eq!(Vec::from_iter(writes.iter().map(|it| &it.entry.summary.branch)), [""]);
+}

@@ -10,6 +10,12 @@ fn doubts(depot: &Replica) -> usize {
     depot.membership().unwrap().warnings.iter().filter(|it| it.contains("--dismiss")).count()
 }
 
+/// With the record that lies beside its original, a restored depot would have lost no decision.
+fn on_a_new_disk(fleet: &Fleet, backup: &std::path::Path, environment: larchdb::Environment) -> Replica {
+    std::fs::remove_file(members::record_beside(fleet.depot.dir())).unwrap();
+    Replica::open_in(environment, backup).unwrap()
+}
+
 #[test]
 fn a_restored_depot_stays_on_the_safe_side_until_its_operator_decides() {
     let fleet = Fleet::with_keys(1);
@@ -24,7 +30,7 @@ fn a_restored_depot_stays_on_the_safe_side_until_its_operator_decides() {
     fleet.sync(&van);
     home(&van).put("day", "unreviewed").unwrap();
 
-    let depot = Replica::open(backup).unwrap().rekey().unwrap();
+    let depot = on_a_new_disk(&fleet, &backup, Default::default()).rekey().unwrap();
     depot.confirm_members().unwrap();
     let served = serve(&depot, &[]);
     let after_a_sync = || {
@@ -48,7 +54,7 @@ fn neither_a_new_choice_nor_a_new_depot_frees_what_a_lost_policy_holds() {
 
         let real = larchdb::Environment::default();
         let clock = std::sync::Arc::new(move || (real.clock)() + 60);
-        let depot = Replica::open_in(larchdb::Environment { clock, ..Default::default() }, &backup).unwrap();
+        let depot = on_a_new_disk(&fleet, &backup, larchdb::Environment { clock, ..Default::default() });
         let depot = if has_new_key { depot.rekey().unwrap() } else { depot };
         depot.confirm_members().unwrap();
         depot.review().set_policy(holding("another")).unwrap();
@@ -92,7 +98,7 @@ fn a_restored_depots_choice_frees_no_work_at_another() {
     fleet.sync(&other);
     let real = larchdb::Environment::default();
     let clock = std::sync::Arc::new(move || (real.clock)() + 60);
-    let depot = Replica::open_in(larchdb::Environment { clock, ..Default::default() }, &backup).unwrap();
+    let depot = on_a_new_disk(&fleet, &backup, larchdb::Environment { clock, ..Default::default() });
     depot.confirm_members().unwrap();
     depot.review().set_policy(holding("another")).unwrap();
     other.sync(&serve(&depot, &[]).address).unwrap();
@@ -159,7 +165,7 @@ fn a_thiefs_later_policy_frees_nothing_and_is_never_signed() {
         }
         home(&contractor).put("day", "unreviewed").unwrap();
 
-        let depot = Replica::open(backup).unwrap().rekey().unwrap();
+        let depot = on_a_new_disk(&fleet, &backup, Default::default()).rekey().unwrap();
         depot.confirm_members().unwrap();
         let served = serve(&depot, &[]);
         contractor.sync(&served.address).unwrap();
@@ -181,7 +187,7 @@ fn a_van_stops_merging_by_field_once_that_word_is_dismissed() {
     let backup = fleet.depot.back_up(fleet.dir.path().join("backup")).unwrap().dir().to_owned();
     fleet.depot.set_merges_fields(true).unwrap();
     van.sync(&fleet.served.address).unwrap();
-    let depot = Replica::open(backup).unwrap().rekey().unwrap();
+    let depot = on_a_new_disk(&fleet, &backup, Default::default()).rekey().unwrap();
     depot.confirm_members().unwrap();
     let served = serve(&depot, &[]);
     van.sync(&served.address).unwrap();

@@ -265,6 +265,7 @@ impl Replica {
         editions.take(self, maker)?;
         if maker.role() == Role::Depot && self.duties().merges {
             header.outlook.fresh_starts.store(self)?;
+            self.hear_heir_lapses(&header.outlook.heir_lapses)?;
         }
         header.outlook.attachments.iter().try_for_each(|it| it.heed(self.attachments(), maker))?;
         let renewed = header.renewed.clone().filter(|renewed| renewed.key() == self.key());

@@ -6,6 +6,7 @@ use itertools::Itertools;
 use larch_core::replica::commits::Gate;
 use larch_core::replica::coverage::LedgerSearch;
 use larch_core::replica::custody::{Hops, InCommon, Mirrored};
+use larch_core::replica::heirs::HeirLapse;
 use larch_core::replica::migration::editions::{ReviewEdition, SignedMergingEdition};
 use larch_core::replica::review::{FreshStarts, HeardHolds};
 use larch_core::replica::{current, inbox, retained};
@@ -54,6 +55,8 @@ tagged! {
         121 => holds: HeardHolds,
         /// From a depot, unless it answers a van.
         122 => fresh_starts: FreshStarts,
+        /// From a depot, unless it answers a van.
+        180 => heir_lapses: BTreeSet<HeirLapse>,
         /// From a device: the slice that it wants.
         160 => ask: Option<Box<Ask>>,
         /// In a reply to a device: the mainline that it gives a slice of, if any.
@@ -79,7 +82,7 @@ impl Outlook {
                 lacking.remove(&id);
             }
         }
-        let ledgers = landmarks(session)?;
+        let (ledgers, answers_a_van) = (landmarks(session)?, request.is_some_and(|it| it.role == Role::Van));
         Ok(Outlook {
             ledger_news: LedgerNews::of(&LedgerSearch { depot: maker, session }, request, &ledgers)?,
             knows_footings: true,
@@ -98,10 +101,8 @@ impl Outlook {
                 Some(van) => HeardHolds::for_van(&van.maker, maker.review().holds()?.iter()),
                 None => HeardHolds::default(),
             },
-            fresh_starts: match request {
-                Some(asker) if asker.role == Role::Van => FreshStarts::default(),
-                _ => FreshStarts::read(session)?,
-            },
+            fresh_starts: if answers_a_van { FreshStarts::default() } else { FreshStarts::read(session)? },
+            heir_lapses: if answers_a_van { BTreeSet::new() } else { HeirLapse::all(session)? },
             ask: None,
             sliced: None,
             attachments: None,

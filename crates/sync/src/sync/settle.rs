@@ -80,6 +80,9 @@ impl Node {
                 unconfirmed.commits = Box::pin(depot.count_unconfirmed(peer)).await?;
                 unconfirmed.is_served = was_served || self.is_served_depot().await?;
             }
+        } else {
+            // Last, so that a clone has every purge that its source has when it ends.
+            Box::pin(self.porter().level_purges_if_any(peer)).await?;
         }
         let write_off_tags = self.work(|node| node.replica.write_off_tags()).await?;
         let is_held = self.view().is_work_held;

@@ -18,9 +18,16 @@ impl Roster {
 
     /// The choices about `topic` that count. [`strictest`](crate::strictest) gives their effect.
     pub fn choices(&self, topic: &Topic) -> Vec<Choice<'_>> {
-        let weighed = Vec::from_iter(self.decisions(topic).map(|it| (it, self.weight(it))));
-        let is_inherited = weighed.iter().any(|(it, _)| it.edition().is_some());
-        open_choices(&weighed, is_inherited.then(|| self.latest_edition(topic.kind)).flatten().unwrap_or(0))
+        let is_inherited = self.decisions(topic).any(|it| it.edition().is_some());
+        self.choices_since(
+            topic,
+            is_inherited.then(|| self.latest_edition(topic.kind)).flatten().unwrap_or(0),
+        )
+    }
+
+    /// Those that would count if no edition after this one had ended inherited values.
+    pub fn choices_since(&self, topic: &Topic, edition: u64) -> Vec<Choice<'_>> {
+        open_choices(&Vec::from_iter(self.decisions(topic).map(|it| (it, self.weight(it)))), edition)
     }
 
     /// The highest edition of that kind that a sound decision has inherited.

@@ -91,7 +91,7 @@ impl Benchmark {
             depot.run(["integrate"]).await?;
             depot.run(["gc"]).await
         };
-        depot.create(&["init"], &["--name".as_ref(), FOUNDER.to_string().as_ref()]).await?;
+        depot.found(&FOUNDER.to_string()).await?;
         step("importing the base", depot.import(base_rows(days.workload))).await?;
         depot.run(["policy", "--off"]).await?;
         settle().await?;

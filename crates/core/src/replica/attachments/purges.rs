@@ -13,8 +13,8 @@ use larch_records::encoding::{decode_start, encode};
 use larch_store::{Access, Batch, Session};
 use serde::{Deserialize, Serialize};
 
+use super::Attachments;
 use super::register::Register;
-use super::{Attachments, Volume};
 use crate::replica::members::doubted::Doubted;
 use crate::replica::{Lock, commit_if_any};
 use crate::tables::{PURGE_SUMS, PURGES, UNREMOVED_ATTACHMENTS};
@@ -89,15 +89,13 @@ impl Attachments<'_> {
         Ok(())
     }
 
+    /// The purges are stored first, so they hold even if no file can be removed.
     fn carry_out(self, purges: &[Purge]) -> Result<()> {
         let change = |register: &mut Register| {
             let mut sums = PurgeSums::read(&register.session)?;
-            let is_present = self.volume()? == Volume::Present;
             for purge in purges.iter().unique_by(|it| it.id) {
-                register.remove(purge.id)?;
-                if !is_present {
-                    UNREMOVED_ATTACHMENTS.set(&mut register.batch, &purge.id, &());
-                }
+                register.forget(purge.id)?;
+                UNREMOVED_ATTACHMENTS.set(&mut register.batch, &purge.id, &());
                 if !PURGES.has(&register.session, &purge.id)? {
                     sums.toggle(purge.id);
                 }
@@ -107,7 +105,11 @@ impl Attachments<'_> {
             PURGE_SUMS.set(&mut register.batch, &(), &sums);
             Ok(())
         };
-        self.0.despite_full_disk(|| self.edit(change))
+        self.0.despite_full_disk(|| self.edit(change))?;
+        if let Err(error) = self.finish_purges() {
+            tracing::warn!(%error, "purged files stay on the volume for now, and are given to nobody");
+        }
+        Ok(())
     }
 
     /// On a van: the purges whose signers are out of the fleet. No peer obeys those, so it asks a depot about them.

@@ -254,6 +254,11 @@ impl Register<'_> {
     /// Removes an attachment's bytes and its record.
     pub(super) fn remove(&mut self, id: Id) -> Result<()> {
         self.folder.remove(id)?;
+        self.forget(id)
+    }
+
+    /// Removes an attachment's record.
+    pub(super) fn forget(&mut self, id: Id) -> Result<()> {
         self.set(id, Holding::find(&self.session, id)?, None);
         DAMAGED_ATTACHMENTS.remove(&mut self.batch, &id);
         UNCOMMITTED_ATTACHMENTS.remove(&mut self.batch, &id);

@@ -71,6 +71,11 @@ impl Attachments<'_> {
         if !self.do_purges_wait()? || !self.0.may_tidy() {
             return Ok(());
         }
+        self.finish_purges()
+    }
+
+    /// Removes the files that are listed for that.
+    pub(super) fn finish_purges(self) -> Result<()> {
         self.0.despite_full_disk(|| self.edit(|register| register.finish_purges()))
     }
 
@@ -117,7 +122,7 @@ impl Register<'_> {
                 self.folder.remove(id)?;
             }
         }
-        // It may have gone again meanwhile.
+        // Afterwards, since it may go at any time.
         if self.replica.attachments().volume()? != Volume::Present {
             return Err(self.replica.attachments().away());
         }

@@ -294,9 +294,31 @@ impl<'a> Gate<'a> {
                 allowed.push(held.id);
             }
         }
-        if allowed.len() == step.len() {
-            return Ok(step);
+        let step = match allowed.len() == step.len() {
+            true => step,
+            false => Inbox::sort(self.commits.session, self.commits.ledger, allowed)?.ready,
+        };
+        SignedHold::sign_overtaken(self.replica, self.past_own_revocations(&step)?).map(|()| step)
+    }
+
+    /// For each key that this depot has revoked, its first commit in `step` that only another depot has let through.
+    fn past_own_revocations(&self, step: &[HeldCommit]) -> Result<Vec<CommitId>> {
+        let own = self.roster.in_force().filter(|it| it.by().key() == self.own_key && !it.is_retirement());
+        let (mut revoked, mut found) = (BTreeSet::from_iter(own.map(|it| it.who().key())), Vec::new());
+        for HeldCommit { id, commit, .. } in step {
+            if revoked.contains(&commit.certificate.key())
+                && ACCEPTED.get(self.commits.session, id)?.is_some_and(|depot| depot != self.own_key)
+                && !self.is_adopted(*id, &commit.certificate)?
+            {
+                revoked.remove(&commit.certificate.key());
+                found.push(*id);
+            }
         }
-        Ok(Inbox::sort(self.commits.session, self.commits.ledger, allowed)?.ready)
+        // A restored depot may have merged them itself, before the revocation.
+        Ok(if found.is_empty() || self.replica.doubts_roster(self.commits.session)? {
+            Vec::new()
+        } else {
+            found
+        })
     }
 }

@@ -69,6 +69,7 @@ impl Rewriters {
 
     fn apply_round(&self, edit: &mut HeadEdit, round: &[(usize, &Save)]) -> Result<Snapshot> {
         round[0].1.branch.check_expected(edit)?;
+        round[1..].iter().try_for_each(|(_, save)| save.branch.terms.require_permit())?;
         let mut edits = Vec::from_iter(round.iter().flat_map(|(_, save)| &save.sorted));
         edits.sort_unstable_by_key(|edit| &edit.key);
         let bounds = edit.bounds();

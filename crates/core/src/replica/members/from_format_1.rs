@@ -2,15 +2,17 @@
 
 use std::collections::BTreeSet;
 
+use larch_store::{Batch, Session};
 use larch_trust::{Certificate, Role, Roster};
 
+use super::RosterCache;
 use super::invitations::lapse_unused;
 use crate::replica::days;
-use crate::tables::HOLD;
+use crate::tables::{HOLD, IDENTITY};
 use crate::{Replica, Result};
 
 impl Replica {
-    /// In 0.1 a revocation covered one key, and not the name's invitations or its later keys. And 0.1 did not note where
+    /// In 0.1 a revocation covered one key, and not the name's later keys. And 0.1 did not note where
     /// a depot was, so any may be a restored copy that lacks revocations: the operator must confirm its members.
     pub(in crate::replica) fn upgrade_members(&self) -> Result<()> {
         if !self.duties().judges_members {
@@ -23,8 +25,6 @@ impl Replica {
             if [self.dir(), &self.dir().join("segments")].iter().any(|dir| disk.may_be_a_copy(dir, made_by)) {
                 return self.distrust_restored_state(session, batch).map(|()| Vec::new());
             }
-            let names = BTreeSet::from_iter(roster.in_force().map(|it| it.who().name()));
-            lapse_unused(session, batch, |name| names.contains(name))?;
             let by_this_depot = roster.in_force().filter(|it| it.by().key() == own.certificate.key());
             let vans = by_this_depot.map(|it| it.who()).filter(|it| it.role() == Role::Van);
             vans.map(|van| Ok(own.revoke(van, roster, (self.environment().random)())?)).collect()
@@ -49,6 +49,16 @@ impl Replica {
         })
         .map(drop)
     }
+}
+
+/// A step of the upgrade. Larch 0.1 left a name's invitations good when another depot revoked it, and nothing says
+/// whether one was made before that.
+pub(in crate::replica) fn void_invitations(session: &Session, batch: &mut Batch) -> Result<()> {
+    let Some(identity) = IDENTITY.get(session, &())? else { return Ok(()) };
+    let roster = RosterCache::new(identity.certificate.fleet()).read(session)?;
+    let of_0_1 = roster.in_force().filter(|it| it.covers_name() && !it.asks_for_vouchers());
+    let names = BTreeSet::from_iter(of_0_1.map(|it| it.who().name()));
+    lapse_unused(session, batch, |name| names.contains(name))
 }
 
 /// The vans that `depot` or an earlier key of its own has revoked, and under whose names any new key is let in.

@@ -13,7 +13,8 @@ use crate::{Error, Replica, Result};
 pub fn held_off_by(depot: &str) -> Error {
     Error::Peer(format!(
         "{depot} was restored or moved and cannot rely on its record of revocations, so it serves nobody yet; there, \
-         repeat any `larch revoke` or `larch recover` that `larch members` lacks, check `larch recovery`, and run `larch members --confirm`"
+         repeat any `larch revoke` or `larch recover` that `larch members` lacks, check `larch recovery` and `larch policy`, \
+         and run `larch members --confirm`"
     ))
 }
 

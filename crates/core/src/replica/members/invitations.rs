@@ -215,3 +215,16 @@ fn an_earlier_release_finds_no_limited_invitation() {
     let where_it_looks = digest("larch invitation", &invitation.secret);
     assert!(!INVITATIONS.has(&depot.session().unwrap(), &where_it_looks).unwrap());
 }
+
+#[test]
+fn one_of_0_1_for_a_revoked_name_lapses_although_another_release_upgraded_its_depot() {
+    let dir = tempfile::tempdir().unwrap();
+    let stored = concat!(env!("CARGO_MANIFEST_DIR"), "/../larchdb/tests/fixtures/spare-invitation-of-0.1/d1");
+    assert!(
+        std::process::Command::new("cp").args(["-r", stored]).arg(dir.path()).status().unwrap().success()
+    );
+    // It only reads, since a copy's first write voids every invitation.
+    let session = Replica::open(dir.path().join("d1")).unwrap().session().unwrap();
+    let unused = INVITATIONS.all(&session).map(|it| it.unwrap().1).filter(|it| it.is_unused_for("van"));
+    assert_eq!(Vec::from_iter(unused.map(|it| it.made)), [LAPSED]);
+}

@@ -76,15 +76,16 @@ impl Replica {
         if self.is_held(&session)? || self.is_about_to_be_held(&session)? {
             warnings.push(
                 "This depot was restored or moved and cannot rely on its record of revocations, so it serves nobody \
-                 yet. Repeat any `larch revoke` or `larch recover` that `larch members` lacks, check `larch recovery`, and run \
-                 `larch members --confirm`"
+                 yet. Repeat any `larch revoke` or `larch recover` that `larch members` lacks, check `larch recovery` and \
+                 `larch policy`, and run `larch members --confirm`"
                     .into(),
             );
         }
         if self.doubts_roster(&session)? {
             warnings.push(
                 "This depot was restored from a copy. Its unused invitations and its old token are void, and it may \
-                 have missed revocations and new members. Check `larch members`, and revoke again any that it lacks"
+                 have missed revocations, new members and changes of policy. Check `larch members` and `larch policy`, \
+                 and repeat what they lack"
                     .into(),
             );
         }
@@ -109,7 +110,11 @@ impl Replica {
                 )
             }));
             warnings.extend(super::doubted::Doubted::warnings(&session, &roster)?);
-            warnings.extend(crate::replica::review::SignedHold::warnings(&roster).take(MOST_BARRED_NAMED));
+            for warning in
+                crate::replica::review::SignedHold::warnings(&session, &roster).take(MOST_BARRED_NAMED)
+            {
+                warnings.push(warning?);
+            }
             if roster.recovery_key().is_none() {
                 warnings.push(
                     "This depot trusts no recovery key; `larch recovery --help` says how to get one".into(),

@@ -3,7 +3,7 @@
 pub(crate) mod calendar;
 pub mod doubted;
 mod expiry;
-mod from_format_1;
+pub(super) mod from_format_1;
 pub mod hold;
 pub(crate) mod invitations;
 pub mod keepsake;
@@ -240,7 +240,8 @@ impl Replica {
         keep_facts(&session, &mut batch, &mut roster, made)?;
         if self.duties().judges_members {
             let followed = self.follow_revocations(&session, &mut batch, &before, &roster)?;
-            keep_facts(&session, &mut batch, &mut roster, followed)?;
+            let upheld = self.uphold_edition(&session, &before, &roster)?;
+            keep_facts(&session, &mut batch, &mut roster, [followed, upheld].concat())?;
         }
         let news = || roster.facts_after(before.fact_count());
         if let Recovery::Awaited { excused } = recovery

@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::Write;
-use std::path::{Path, absolute};
+use std::path::{Path, PathBuf, absolute};
 
 use larch_store::{Batch, Session};
-use larch_trust::{Fact, PublicKey, RecoveryKey, Roster};
+use larch_trust::{Fact, PublicKey, RecoveryKey, Refusal, Roster};
 use serde::{Deserialize, Serialize};
 
 use super::keys_called;
@@ -63,13 +63,23 @@ impl Replica {
     pub(in crate::replica) fn init_with_key_beside(dir: &Path, name: &str) -> Result<Replica> {
         let replica = Replica::init_in(Environment::default(), dir, name)?;
         replica.start_record();
-        let mut key_file = dir.canonicalize()?.into_os_string();
-        key_file.push(format!("-{:.8}.recovery-key", replica.fleet()));
-        match replica.create_recovery_key(&key_file, false) {
+        match replica.create_recovery_key(replica.key_file_beside()?, false) {
             Ok(_) | Err(Error::Invalid(_)) => replica.keep_key_twice(),
             Err(error) => return Err(error),
         }
         Ok(replica)
+    }
+
+    fn key_file_beside(&self) -> Result<PathBuf> {
+        let mut path = self.dir().canonicalize()?.into_os_string();
+        path.push(format!("-{:.8}.recovery-key", self.fleet()));
+        Ok(path.into())
+    }
+
+    /// Comes before a member joins over the network. Whoever stole this machine would otherwise have that member too.
+    #[doc(hidden)]
+    pub fn require_recovery_key_moved(&self) -> Result<()> {
+        if self.key_file_beside()?.try_exists()? { Err(Refusal::RecoveryKeyUnmoved.into()) } else { Ok(()) }
     }
 
     /// On a depot, makes a recovery key, writes its secret to the new file `key_file`, and

@@ -60,9 +60,15 @@ impl Replica {
     }
 
     /// Whether this is a restored depot that no other has met since.
-    pub(super) fn doubts_roster(&self, session: &Session) -> Result<bool> {
+    pub(in crate::replica) fn doubts_roster(&self, session: &Session) -> Result<bool> {
         Ok(self.is_catching_up(session, RESTORED.get(session, &())?)?
             || self.duties().judges_members && self.is_fresh_copy(session)?)
+    }
+
+    /// Whether this may be a copy of a depot that is only being read or tried out.
+    #[doc(hidden)]
+    pub fn may_be_a_trial(&self) -> Result<bool> {
+        self.doubts_roster(&self.session()?)
     }
 
     pub(super) fn is_catching_up(&self, session: &Session, restored: Option<u64>) -> Result<bool> {

@@ -1,4 +1,4 @@
-//! A depot's record of revocations, which lies outside its directory so that a restore does not take it back.
+//! A depot's record of revocations and decisions, which lies outside its directory so that a restore does not take it back.
 //!
 //! The record is a file beside the directory, and only grows. A restored depot reads its original's too. Only the very
 //! file that its original kept is sure to lack nothing, so without that the depot [holds its peers off](super::hold).
@@ -67,6 +67,16 @@ impl Contents {
         let is_recorded = recorded_in(roster);
         roster.facts().filter(|fact| is_recorded(fact) && !written.contains(&fact.id())).collect()
     }
+
+    /// Whether it lacks a fact that its writer would have recorded. Earlier releases recorded fewer kinds.
+    fn is_behind(&self, roster: &Roster) -> bool {
+        let has_decisions = self.facts.iter().any(|(fact, _)| matches!(fact, Fact::Decided(_)));
+        self.lacking(roster).into_iter().any(|fact| match fact {
+            Fact::Endorsed(_) | Fact::Admitted(_) => false,
+            Fact::Decided(_) => has_decisions,
+            Fact::Revoked(_) | Fact::Ruled(_) | Fact::Adopted(_) => true,
+        })
+    }
 }
 
 /// What a depot's records have, and its roster lacks.
@@ -85,9 +95,9 @@ struct Recalled {
 pub(super) fn recorded_in(roster: &Roster) -> impl Fn(&Fact) -> bool {
     let revoked = BTreeSet::from_iter(roster.in_force().map(|it| it.who().name()));
     move |fact| match fact {
-        Fact::Revoked(_) | Fact::Ruled(_) | Fact::Endorsed(_) => true,
+        Fact::Revoked(_) | Fact::Ruled(_) | Fact::Endorsed(_) | Fact::Decided(_) => true,
         Fact::Admitted(it) => revoked.contains(it.name()) && crate::Access::of(it).is_limited(),
-        _ => fact.is_voucher(),
+        Fact::Adopted(_) => fact.is_voucher(),
     }
 }
 
@@ -250,7 +260,7 @@ impl Replica {
         Ok(roster)
     }
 
-    /// Adds the revocations that `roster` has gained to the record, if this replica keeps one.
+    /// Adds what `roster` has gained to the record, if this replica keeps one.
     pub(super) fn record_revocations(&self, roster: &Roster) -> Result<()> {
         let (session, mut batch) = (self.session()?, Batch::default());
         let Some(old) = REVOCATION_RECORD.get(&session, &())? else { return Ok(()) };
@@ -273,12 +283,7 @@ impl Replica {
         kept.files.retain(|(path, _)| {
             let is_current = |path: &Path| {
                 let contents = self.read_record(path, roster);
-                // Earlier releases recorded no endorsements or certificates.
-                let lacks_any = contents
-                    .lacking(roster)
-                    .iter()
-                    .any(|it| !matches!(it, Fact::Endorsed(_) | Fact::Admitted(_)));
-                let Some(end) = contents.end.filter(|_| lacks_any) else {
+                let Some(end) = contents.end.filter(|_| contents.is_behind(roster)) else {
                     return true;
                 };
                 self.append(path, OUT_OF_DATE, end).is_err()

@@ -3,9 +3,10 @@
 //! A depot signs its editions as inherited decisions. Those keep their numbers, so depots agree in whatever order they
 //! are upgraded, and an old backup or bundle brings back no policy that has been replaced.
 
+use itertools::Itertools;
 use larch_records::encoding::encode;
 use larch_store::{Batch, Session};
-use larch_trust::{Audience, Certificate, Kind, PublicKey, Role, Signature};
+use larch_trust::{Audience, Certificate, Fact, Kind, PublicKey, Role, Roster, Signature, Weight};
 use serde::{Deserialize, Serialize};
 
 use crate::replica::decisions::Decider;
@@ -65,6 +66,35 @@ impl ReviewEdition {
         }
         Clause::all_of(&self.policy)
             .try_for_each(|it| decider.inherit(it.topic(), &it.value_in(&self.policy), self.number))
+    }
+}
+
+impl Replica {
+    /// A later edition that reaches an upgraded depot must ease nothing there. So the depot signs the inherited limits
+    /// that the edition ends, and the stricter are in force. A restored depot's are only out of date.
+    pub(in crate::replica) fn uphold_edition(
+        &self,
+        session: &Session,
+        before: &Roster,
+        after: &Roster,
+    ) -> Result<Vec<Fact>> {
+        let [own, latest] = [before, after].map(|it| it.latest_edition(Kind::ReviewPolicy));
+        let Some(own) = own.filter(|_| own < latest) else { return Ok(Vec::new()) };
+        if self.doubts_roster(session)? {
+            return Ok(Vec::new());
+        }
+        let mut decider = Decider::new(self.identity(session)?, after, (self.environment().random)());
+        for topic in after.topics(Kind::ReviewPolicy) {
+            let open = after.choices(topic);
+            let ended = after.choices_since(topic, own).into_iter().filter(|it| {
+                (it.decision.edition(), it.weight) == (Some(own), Weight::Sound)
+                    && open.iter().all(|open| open.value != it.value)
+            });
+            for value in ended.map(|it| it.value).unique() {
+                decider.add_encoded(topic.clone(), Audience::Everyone, value.into())?;
+            }
+        }
+        Ok(decider.into_facts())
     }
 }
 
@@ -178,4 +208,30 @@ fn an_old_policy_stays_in_force_and_an_old_bundle_brings_back_no_released_member
         bundled.take(&depot, &maker).unwrap();
         assert_eq!(held(), expected);
     }
+}
+
+#[test]
+fn a_later_edition_eases_nothing_on_an_upgraded_depot() {
+    let dir = tempfile::tempdir().unwrap();
+    let depot = Replica::init(dir.path().join("depot"), "depot").unwrap();
+    let maker = depot.identity(&depot.session().unwrap()).unwrap().certificate;
+    let take = |number, members: &[&str]| {
+        let members = members.iter().map(|it| it.to_string()).collect();
+        let edition =
+            ReviewEdition { number, policy: ReviewPolicy { members, ..ReviewPolicy::OFF }, signed: None };
+        let bundled = BundledEditions {
+            merging: MergingEdition::default(),
+            signed_merging: None,
+            review: Some(&edition),
+        };
+        bundled.take(&depot, &maker).unwrap();
+        Vec::from_iter(depot.review().policy().unwrap().members)
+    };
+    take(5, &["acme"]);
+    assert_eq!(take(6, &["late"]), ["acme", "late"]);
+    depot
+        .review()
+        .set_policy(crate::PolicyChange { release: vec!["acme".into()], ..Default::default() })
+        .unwrap();
+    assert_eq!(take(7, &[]), ["late"]);
 }

@@ -18,8 +18,8 @@ use super::net::{ByDate, Entry};
 use super::rejections::Rejection;
 use super::{Hold, HoldReason, PolicyChange, ReviewPolicy, Verdict};
 use crate::replica::commits::Commits;
-use crate::replica::days;
 use crate::replica::decisions::{Decider, open_values};
+use crate::replica::{current, days};
 use crate::tables::INBOX;
 use crate::{Replica, Result};
 
@@ -38,7 +38,7 @@ pub enum SignedHold {
     Released,
     /// An operator has accepted it. Other depots still wait for that depot's ledger, which may reject a part of it.
     Accepted,
-    /// A depot that had not heard of the hold has merged it.
+    /// A depot has merged it that had not heard of its hold, or of its author's revocation.
     Overtaken,
 }
 
@@ -59,12 +59,12 @@ impl SignedHold {
             .collect()
     }
 
-    /// Signs what the other depots cannot work out of a `verdict`. Of each crew only the first hold is signed, since
-    /// its later commits are judged afresh once that is decided.
+    /// Signs what the other depots cannot work out of a `verdict`, or must warn of if it merges. Of each crew only the
+    /// first hold is signed, since its later commits are judged afresh once that is decided.
     pub fn sign_new(depot: &Replica, session: &Session, verdict: &Verdict) -> Result<()> {
         let mut new = Vec::from_iter(verdict.overtaken.iter().map(|id| (*id, SignedHold::Overtaken)));
         for &Hold { commit, reason, .. } in verdict.causes().unique_by(|hold| &hold.author) {
-            let (HoldReason::Deletes(1..) | HoldReason::Edits(1..), Some(&relief)) =
+            let (HoldReason::Deletes(1..) | HoldReason::Edits(1..) | HoldReason::Member, Some(&relief)) =
                 (reason, verdict.relief.get(&commit))
             else {
                 continue;
@@ -75,6 +75,15 @@ impl SignedHold {
             }
         }
         SignedHold::add_all(depot, &new)
+    }
+
+    /// Records that `commits` are merging on another depot's word, although this one would have kept them out.
+    pub fn sign_overtaken(depot: &Replica, mut commits: Vec<CommitId>) -> Result<()> {
+        if !commits.is_empty() {
+            let roster = depot.roster(&depot.session()?)?;
+            commits.retain(|id| !SignedHold::about(&roster, *id).contains(&SignedHold::Overtaken));
+        }
+        SignedHold::add_all(depot, &commits.into_iter().map(|id| (id, SignedHold::Overtaken)).collect_vec())
     }
 
     /// Records an operator's acceptance of those `commits` that any depot has held.
@@ -100,7 +109,7 @@ impl SignedHold {
     }
 
     /// Names each commit that merged though a depot held it, until an operator has looked.
-    pub fn warnings(roster: &Roster) -> impl Iterator<Item = String> {
+    pub fn warnings(session: &Session, roster: &Roster) -> impl Iterator<Item = Result<String>> {
         let overtaken = encode(&SignedHold::Overtaken);
         let was_overtaken =
             move |topic: &&Topic| roster.decisions(topic).any(|it| it.value() == Some(&overtaken[..]));
@@ -108,16 +117,19 @@ impl SignedHold {
             .topics(Kind::Hold)
             .filter(was_overtaken)
             .filter_map(|it| decode::<CommitId>(&it.subject).ok());
-        let is_open = |id: &CommitId| {
+        let is_open = move |id: &CommitId| {
             let signed = SignedHold::about(roster, *id);
             signed.contains(&SignedHold::Overtaken) && !is_let_through(&signed)
         };
-        commits.filter(is_open).map(|id| {
-            format!(
-                "One depot held commit {} for review, but another had already merged it. Look at it with `larch show`, \
-                 and `larch revert` it if it is a slip. Then `larch accept {id}` ends this warning",
-                id.short()
-            )
+        commits.filter(is_open).map(move |id| {
+            let summary = current(session)?.mainline.ledger.summary(session, id)?;
+            Ok(format!(
+                "One depot held commit {} for review or had revoked its author, but another had already merged it. Look at \
+                 it and at later work by {} with `larch show`, and `larch revert` what is wrong. Then `larch accept {id}` \
+                 ends this warning",
+                id.short(),
+                summary.map_or("its author".into(), |it| it.author)
+            ))
         })
     }
 }
@@ -173,10 +185,13 @@ impl Evidence<'_> {
         }
         let entries = self.waiting_entries(own[0].author(), own, rejections)?;
         let relief = relief_along(own, &entries, rejections);
+        let is_named = ReviewPolicy::in_force(self.sight.session)?.members.contains(own[0].author());
         let binding = signed.into_iter().filter_map(|(at, signed)| {
             let commit = own[at].id;
             let has_rejection = rejections.iter().any(|it| it.is_in_force && it.targets.contains(&commit));
             let reason = signed.iter().find_map(|it| match *it {
+                // Its depot may have signed that as another was releasing the member.
+                SignedHold::Held { reason: HoldReason::Member, .. } if !is_named => None,
                 SignedHold::Held { reason, relief: known } if known.covers(relief[at]) => Some(reason),
                 SignedHold::Rejected(reason) if !has_rejection => Some(reason),
                 _ => None,

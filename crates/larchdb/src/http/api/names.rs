@@ -28,16 +28,19 @@ fn list(call: &Call, lines: &mut Lines, kind: &str, names: Vec<String>) -> Outco
 
 pub fn create_branch(call: &mut Call) -> Outcome {
     let name = call.query.required("name")?;
+    call.wait_for_branch(call.revision())?;
     Ok(named("branch", name, &call.replica().create_branch(name, call.revision())?.snapshot()?))
 }
 
 pub fn delete_branch(call: &mut Call) -> Outcome {
     let name = call.query.required("name")?;
+    call.wait_for_branch(name)?;
     Ok(named("branch", name, &call.replica().delete_branch(name)?))
 }
 
 pub fn create_tag(call: &mut Call) -> Outcome {
     let name = call.query.required("name")?;
+    call.wait_for_branch(call.revision())?;
     Ok(named("tag", name, &call.replica().tag(name, call.revision())?))
 }
 

@@ -237,7 +237,8 @@ fn keep_sides(call: &Call, form: Query) -> Outcome<(String, Markup)> {
         Ok(Some(seen(now, &keys)?) == shown)
     };
     let branch = call.replica().branch(call.replica().default_branch())?;
-    let branch = branch.through(crate::Interface::Page).provided(is_as_shown);
+    let branch =
+        branch.through(crate::Interface::Page).permitted_by(call.pass.permit()).provided(is_as_shown);
     let notice = match branch.resolve_matching(&filter, &choice) {
         Err(Error::Unmet) => forms::not_done(
             html! { "The sides changed after the page showed them, or somebody else settled them. This is how they stand now." },

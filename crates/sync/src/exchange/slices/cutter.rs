@@ -124,16 +124,16 @@ impl Cutter<'_> {
         let Gains { own, imports } = self.gains(session, ask, &gained, mainline.ledger)?;
         let untold = held.map_or(keys.clone(), |held| keys.without(&held.slice.coverage)).union(&ask.untold);
         let deletions = DeletionNews::gather(session, mainline.ledger, gained, &keys, &untold);
-        let mut entries = BTreeMap::new();
+        let (mut entries, screen) = (BTreeMap::new(), Screen::of(self.device));
         for &id in ask.commits.union(&own).chain(&written_off) {
             if is_own(mainline.ledger, id)? && is_own(theirs.unwrap_or_default(), id)? {
-                entries.extend(mainline.ledger.0.get(session, &id.to_bytes())?.map(|entry| (id, entry)));
+                entries.extend(screen.entry(session, mainline.ledger, id)?.map(|entry| (id, entry)));
             }
         }
         for &id in written_off.iter().filter(|_| is_lost) {
             entries.entry(id).or_default();
         }
-        let (holds, screen) = (copy.map(|it| it.trees.version), Screen::of(self.device));
+        let holds = copy.map(|it| it.trees.version);
         let few_changed = shortcuts.changed.filter(|it| it.len() < keys.spans().len() * EDITS_FOR_A_RANGE);
         let version = match holds.zip(few_changed) {
             Some((holds, changed)) => screen.edit(session, mainline.version, changed, holds)?,
@@ -145,7 +145,9 @@ impl Cutter<'_> {
         let mut taken_back = Vec::new();
         let notices = Notices::all(session, self.device.name())?.into_iter();
         for notice in notices.filter(|it| it.is_rejection || it.is_recent(self.server.now())) {
-            taken_back.extend((!theirs.unwrap_or_default().lists(session, notice.commit)?).then_some(notice));
+            if !theirs.unwrap_or_default().lists(session, notice.commit)? {
+                taken_back.push(screen.notice(session, notice)?);
+            }
         }
         let trail_begins = match held.is_none() || trail_ends == Some(Ledger::default().hash()) {
             true => ledgers_before(session, mainline.ledger)?,

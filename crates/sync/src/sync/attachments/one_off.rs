@@ -18,9 +18,7 @@ impl Porter<'_> {
     /// Gives what this replica then holds and the peer has not confirmed, but for commits.
     pub async fn sync_with(self, peer: &Arc<Peer>) -> Result<Unconfirmed> {
         let (is_depot, are_depots) = (self.0.replica.duties().keeps_history, self.are_depots(peer));
-        let has_any = peer.profile.attachments != AttachmentStock::Empty
-            || self.0.view().attachments != Default::default();
-        let purges = if has_any { self.level_purges(peer).await? } else { 0 };
+        let purges = self.level_purges_if_any(peer).await?;
         let owes = self.0.view().attachments.owed > 0;
         if owes {
             self.write(|it| it.0.despite_full_disk(|| it.place_again())).await?;

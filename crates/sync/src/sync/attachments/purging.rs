@@ -35,7 +35,13 @@ impl Porter<'_> {
     }
 
     /// Says how many the peer has not taken.
-    pub(super) async fn level_purges(self, peer: &Peer) -> Result<u64> {
+    pub(in crate::sync) async fn level_purges_if_any(self, peer: &Peer) -> Result<u64> {
+        let has_any = peer.profile.attachments != AttachmentStock::Empty
+            || self.0.view().attachments != Default::default();
+        if has_any { self.level_purges(peer).await } else { Ok(0) }
+    }
+
+    async fn level_purges(self, peer: &Peer) -> Result<u64> {
         let mut refused = 0;
         let theirs: PurgeSums = Call::PurgeSums.to(peer).await?;
         let ours =

@@ -48,13 +48,30 @@ impl Node {
             }
             let ignoring = async { while link.incoming.recv().await.is_some() {} };
             tokio::select! { biased;
-                done = unless_unanswered(&peer.caller, mending(&peer)) => done,
+                done = unless_unanswered(&peer.caller, self.with_level_purges(&peer, Box::pin(mending(&peer)))) => done,
                 () = ignoring => Err(closed(&peer.caller)),
             }
         };
         let done = visit.await;
         timeout(FLUSH, caller.finished()).await.ok();
         done
+    }
+
+    /// Every link passes purges on. An errand that does not depend on them goes on if this disk cannot take them.
+    async fn with_level_purges<T>(&self, peer: &Peer, errand: impl Future<Output = Result<T>>) -> Result<T> {
+        let levelling = async {
+            // It may be a trial of a backup, whose purges are not the fleet's.
+            if self.work(|node| node.replica.may_be_a_trial()).await.unwrap_or(true) {
+                return Ok(());
+            }
+            if let Err(error) = Box::pin(self.porter().level_purges_if_any(peer)).await
+                && !peer.caller.is_closed()
+            {
+                self.report_failure("passing purges on", &error);
+            }
+            Ok(())
+        };
+        tokio::try_join!(biased; errand, levelling).map(|(done, ())| done)
     }
 
     /// Runs `errand` while talking with the peer, then hangs up.
@@ -71,7 +88,7 @@ impl Node {
                 never = self.retrying("reading the replica", || self.poll_replica()) => match never {},
                 never = self.keep_storing_underway() => match never {},
                 never = reassure_peers(self) => match never {},
-                done = errand(&peer) => done,
+                done = self.with_level_purges(&peer, Box::pin(errand(&peer))) => done,
             }
         };
         let done = visit.await;

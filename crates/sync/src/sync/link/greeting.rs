@@ -1,5 +1,6 @@
 //! The start of a link: showing certificates, or redeeming an invitation.
 
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -164,7 +165,7 @@ impl Node {
             if protocol != PROTOCOL {
                 return Err(self.refuse_join(reply, protocol));
             }
-            let welcome = self.welcome(secret, link.peer, old).await?;
+            let welcome = self.welcome(secret, (link.peer, link.caller.peer_ip()), old).await?;
             if let Err(refusal) = &welcome {
                 self.report(Event::Refused { reason: refusal.to_string() });
             }
@@ -198,10 +199,16 @@ impl Node {
     async fn welcome(
         &self,
         secret: [u8; 32],
-        key: PublicKey,
+        (key, from): (PublicKey, Option<IpAddr>),
         old: Option<Box<Certificate>>,
     ) -> Result<Result<Welcome, Refusal>> {
-        match self.write(move |node| node.replica.redeem(&secret, key, old.as_deref())).await {
+        let redeeming = self.write(move |node| {
+            if from.is_some_and(|it| !it.is_loopback()) {
+                node.replica.require_recovery_key_moved()?;
+            }
+            node.replica.redeem(&secret, key, old.as_deref())
+        });
+        match redeeming.await {
             Ok(certificate) => {
                 // These say which depots to believe, and that the joiner is no heir. The rest have no bound, and follow in pages.
                 let roster = self.view().roster.clone();

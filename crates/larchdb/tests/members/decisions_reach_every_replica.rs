@@ -1,0 +1,120 @@
+//! No clone, restore or failing volume lets in what an operator had decided to keep out.
+#![allow(clippy::unwrap_used)]
+
+use std::fs;
+
+use larchdb::bundle::Scope;
+use larchdb::{Edit, Error, PolicyChange, Replica, Role};
+
+use crate::support::members::bundle;
+use crate::support::photos::{attach, file_of, has, read};
+use crate::support::*;
+
+fn hold(depot: &Replica, name: &str) {
+    depot.review().set_policy(PolicyChange { hold: vec![name.into()], ..Default::default() }).unwrap();
+}
+
+fn is_purged<T>(outcome: larchdb::Result<T>) -> bool {
+    matches!(outcome, Err(Error::Purged { .. }))
+}
+
+#[test]
+fn a_clone_has_its_sources_purges() {
+    let fleet = Fleet::with_keys(1);
+    let van = fleet.van("van");
+    let photo = attach(&van, "photo", 1);
+    fleet.sync(&van);
+    fleet.depot.attachments().purge(&photo).unwrap();
+    let (second, late) = (fleet.join("depot-2", Role::Depot), fleet.van("late"));
+    assert!(is_purged(read(&late, &photo, None)));
+
+    second.revoke("depot-1").unwrap();
+    van.sync(&serve(&second, &[]).address).unwrap();
+    assert!(is_purged(read(&second, &photo, None)) && !has(&van, &photo));
+}
+
+#[test]
+fn a_link_that_is_no_sync_passes_purges_on() {
+    let fleet = Fleet::with_keys(1);
+    let van = fleet.van("van");
+    let [photo, other] = [attach(&van, "photo", 1), attach(&fleet.depot, "other", 2)];
+    fleet.sync(&van);
+    fleet.depot.attachments().purge(&photo).unwrap();
+    read(&van, &other, Some(&fleet.served.address)).unwrap();
+    assert!(!file_of(&van, &photo).exists());
+}
+
+#[test]
+fn a_purge_holds_although_its_file_cannot_be_removed() {
+    let fleet = Fleet::with_keys(1);
+    let (photo, second) = (attach(&fleet.depot, "photo", 1), fleet.join("depot-2", Role::Depot));
+    fleet.sync(&second);
+    // Removing a folder as a file fails, even for root.
+    let obstacle = second.dir().join("attachments/partial").join(photo.id.to_string());
+    fs::create_dir_all(&obstacle).unwrap();
+    fleet.depot.attachments().purge(&photo).unwrap();
+    assert!(second.sync(&fleet.served.address).is_err());
+    assert!(is_purged(read(&second, &photo, None)));
+
+    fs::remove_dir(obstacle).unwrap();
+    fleet.sync(&second);
+    assert!(!file_of(&second, &photo).exists());
+}
+
+#[test]
+fn a_restored_depot_holds_what_it_held() {
+    let fleet = Fleet::with_keys(1);
+    let contractor = fleet.van("contractor");
+    let backup = fleet.depot.back_up(fleet.dir.path().join("backup")).unwrap().dir().to_owned();
+    hold(&fleet.depot, "contractor");
+    let commit = commit_edit(&home(&contractor), Edit::put("lot", "unreviewed"));
+    let (Fleet { depot, served, dir: _dir }, place) = (fleet, backup.with_file_name("depot-1"));
+    drop((served, depot));
+    fs::remove_dir_all(&place).unwrap();
+    copy_dir(&backup, &place);
+
+    let depot = Replica::open(place).unwrap();
+    depot.apply_bundle(&bundle(&contractor, Scope::Commits)[..]).unwrap();
+    assert_eq!(text(&main_of(&depot), "lot"), None);
+    assert_eq!(depot.review().holds().unwrap()[0].commit, commit);
+}
+
+#[test]
+fn a_held_members_commit_is_named_if_it_merged_elsewhere_with_no_decision() {
+    for is_accepted in [false, true] {
+        let fleet = Fleet::with_keys(1);
+        let (van, second) = (fleet.van("van"), fleet.join("depot-2", Role::Depot));
+        hold(&fleet.depot, "van");
+        if is_accepted {
+            fleet.sync(&second);
+        }
+        let commit = commit_edit(&home(&van), Edit::put("lot", "unreviewed"));
+        let day = bundle(&van, Scope::Commits);
+        for depot in [&fleet.depot, &second] {
+            depot.apply_bundle(&day[..]).unwrap();
+        }
+        if is_accepted {
+            second.accept(&[commit]).unwrap();
+        }
+        fleet.sync(&second);
+        eventually("it merged", || text(&main_of(&fleet.depot), "lot").is_some());
+        let warnings = fleet.depot.membership().unwrap().warnings;
+        assert_eq!(warnings.iter().any(|it| it.contains(&commit.short())), !is_accepted);
+    }
+}
+
+#[test]
+fn a_revoked_members_commit_is_named_if_it_merged_elsewhere() {
+    let fleet = Fleet::with_keys(1);
+    let (van, second) = (fleet.van("van"), fleet.join("depot-2", Role::Depot));
+    fleet.depot.revoke("van").unwrap();
+    let commit = commit_edit(&home(&van), Edit::put("lot", "false"));
+    second.apply_bundle(&bundle(&van, Scope::Commits)[..]).unwrap();
+    fleet.sync(&second);
+    eventually("it merged", || text(&main_of(&fleet.depot), "lot").is_some());
+    let is_named =
+        || fleet.depot.membership().unwrap().warnings.iter().any(|it| it.contains(&commit.short()));
+    assert!(is_named());
+    fleet.depot.accept(&[commit]).unwrap();
+    assert!(!is_named());
+}
