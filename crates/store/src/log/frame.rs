@@ -155,6 +155,11 @@ impl Cursor {
         Cursor { at: Position { log, offset: 0 }, chain: 0, last_frame: 0 }
     }
 
+    /// Where the frame with that checksum ends.
+    pub fn after(checksum: u64, at: Position) -> Cursor {
+        Cursor { at, chain: checksum, last_frame: 0 }
+    }
+
     fn pass(&mut self, body_len: usize, checksum: u64) {
         self.last_frame = self.at.offset;
         self.at.offset += (HEADER + body_len) as u32;
@@ -182,8 +187,25 @@ impl Cursor {
         self.pass(body.len(), checksum);
     }
 
+    /// Decides where a log ends, for opening and salvage alike. `unsure` is what follows the part that is known to have been
+    /// durable, with the mirror laid over it. It is cut back to its sound frames. Says whether any had to be corrected.
+    ///
+    /// The sign that a commit was acknowledged may not have reached the disk, so rot must not pass for a tear.
+    pub fn cut_at_the_end(self, unsure: &mut Vec<u8>) -> bool {
+        let (mut end, mut is_corrected) = (self, false);
+        let place = |cursor: Cursor| (cursor.at.offset - self.at.offset) as usize;
+        loop {
+            end = end.frames(&unsure[place(end)..], 0).last().map_or(end, |frame| frame.after);
+            if end.correct_frame(&mut unsure[place(end)..]).is_none() {
+                unsure.truncate(place(end));
+                return is_corrected;
+            }
+            is_corrected = true;
+        }
+    }
+
     /// Makes the unsound frame at the front of `bytes` sound, if one wrong bit is all that spoils it.
-    pub fn correct_frame(&self, bytes: &mut [u8]) -> Option<()> {
+    fn correct_frame(&self, bytes: &mut [u8]) -> Option<()> {
         let (header, rest) =
             bytes.split_at_mut_checked(HEADER).filter(|(header, _)| **header != [0; HEADER])?;
         let Some(Header { len, checksum, .. }) = Header::parse(header, self.at) else {
@@ -230,14 +252,14 @@ pub(super) struct Survey {
     /// Where the last frame ends whose header calls it a commit.
     pub last_commit_end: u32,
     mirror: Option<Mirror>,
-    /// The last sync that the mirror has whole.
-    pub reflection: Option<Reflection>,
+    /// The last syncs that the mirror has whole, ascending.
+    reflections: Vec<Reflection>,
 }
 
 impl Survey {
     fn from(start: Position) -> Survey {
         let (durable, frames_end) = (start.offset, start.offset);
-        Survey { durable, used: 0, frames_end, last_commit_end: 0, mirror: None, reflection: None }
+        Survey { durable, used: 0, frames_end, last_commit_end: 0, mirror: None, reflections: Vec::new() }
     }
 
     pub fn of(file: &dyn DiskFile, size: u32, start: Position) -> std::io::Result<Survey> {
@@ -272,8 +294,17 @@ impl Survey {
     }
 
     fn add_mirror(&mut self, body: &[u8], log: SegmentId) {
-        self.reflection = Reflection::newest(body, log);
-        self.durable = self.durable.max(self.reflection.as_ref().map_or(0, |it| it.from));
+        self.reflections = Reflection::all(body, log);
+        self.durable = self.durable.max(self.reflections.last().map_or(0, |it| it.from));
+    }
+
+    pub fn mirrored_end(&self) -> u32 {
+        self.reflections.last().map_or(0, Reflection::end)
+    }
+
+    /// Mends `bytes`, which are the log's from `start` on, with the mirror's copies. Says where that first changed one.
+    pub fn lay_mirror_over(&self, bytes: &mut Vec<u8>, start: u32) -> Option<u32> {
+        self.reflections.iter().filter_map(|it| it.lay_over(bytes, start)).min()
     }
 
     fn add(&mut self, bytes: &[u8], from: Position, length: u32) {

@@ -69,10 +69,12 @@ pub(super) struct Reflection {
 }
 
 impl Reflection {
-    /// The later of those that are whole in a mirror's `body`.
-    pub fn newest(body: &[u8], log: SegmentId) -> Option<Reflection> {
+    /// Those that are whole in a mirror's `body`.
+    pub fn all(body: &[u8], log: SegmentId) -> Vec<Reflection> {
         let (first, second) = body.split_at(body.len() / 2);
-        [first, second].into_iter().filter_map(|slot| Reflection::parse(slot, log)).max_by_key(|it| it.from)
+        let mut all = Vec::from_iter([first, second].into_iter().filter_map(|it| Reflection::parse(it, log)));
+        all.sort_by_key(|it| it.from);
+        all
     }
 
     fn parse(slot: &[u8], log: SegmentId) -> Option<Reflection> {
@@ -84,9 +86,18 @@ impl Reflection {
             .then(|| Reflection { from: u32::from_le_bytes(*from), frames: frames.to_vec() })
     }
 
-    /// What it has from `offset` on, if anything.
-    pub fn frames_from(&self, offset: u32) -> Option<&[u8]> {
-        self.frames.get(offset.checked_sub(self.from)? as usize..).filter(|frames| !frames.is_empty())
+    pub fn end(&self) -> u32 {
+        self.from + self.frames.len() as u32
+    }
+
+    /// Puts its frames in their place in `bytes`, which are the log's from `start` on. Says where that first changed one.
+    pub fn lay_over(&self, bytes: &mut Vec<u8>, start: u32) -> Option<u32> {
+        let frames = self.frames.get(start.saturating_sub(self.from) as usize..)?;
+        let at = self.from.saturating_sub(start) as usize;
+        let changed = (0..frames.len()).find(|&it| bytes.get(at + it) != Some(&frames[it]))?;
+        bytes.resize(bytes.len().max(at + frames.len()), 0);
+        bytes[at..][..frames.len()].copy_from_slice(frames);
+        Some(start + (at + changed) as u32)
     }
 }
 

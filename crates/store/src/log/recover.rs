@@ -46,8 +46,8 @@ impl Log {
         if !shared.is_own() {
             return Err(Error::HeldByDisplaced(directory.root));
         }
-        let recovered =
-            is_first.then(|| reserve.for_opening(|| recover(&directory, &options, &shared))).transpose()?;
+        let recover = || despite_a_writer(&directory, || recover(&directory, &options, &shared));
+        let recovered = is_first.then(|| reserve.for_opening(recover)).transpose()?;
         if is_first && !directory.is_read_only {
             sync_if_foreign(&directory, &shared)?;
         }
@@ -84,6 +84,28 @@ impl Log {
         }
         Ok(log)
     }
+}
+
+/// A read-only process takes no lock, so the owner may seal, shorten or collect the log while it reads. A failure counts
+/// only once it has come twice, with the same log in place throughout.
+fn despite_a_writer<T>(directory: &Directory, read: impl Fn() -> Result<T>) -> Result<T> {
+    const MOST_TRIES: usize = 1000;
+    if !directory.is_read_only {
+        return read();
+    }
+    let current_log = || {
+        let (start, _) = read_head(directory).ok()?;
+        let name = start.log.name();
+        Some((start, directory.size(&name).ok(), directory.disk.identity(&directory.path(&name)).ok()))
+    };
+    for _ in 0..MOST_TRIES {
+        let before = current_log();
+        match read().or_else(|_| read()) {
+            Err(_) if current_log() != before => {}
+            outcome => return outcome,
+        }
+    }
+    Err(Error::Outrun(directory.root.clone()))
 }
 
 fn open_current(directory: &Directory, shared: &Shared) -> Result<Tail> {
@@ -128,7 +150,7 @@ fn recover(directory: &Directory, options: &Options, shared: &Shared) -> Result<
     let ((named, format), is_writable) = (read_head(directory)?, !directory.is_read_only);
     let acknowledged = Acknowledged::read(directory)?.filter(|_| format >= FORMAT_2);
     let start = find_current(directory, named, acknowledged)?;
-    let (mut tail, mut survey) = read_log(directory, start, acknowledged)?;
+    let (mut tail, survey) = read_log(directory, start, acknowledged)?;
     if start != named && is_writable {
         tracing::warn!("the file `head` was an old one, and now names the newest log");
         write_head(directory, start)?;
@@ -137,35 +159,16 @@ fn recover(directory: &Directory, options: &Options, shared: &Shared) -> Result<
     // A frame whose header has rotted is not in the survey, and may end in zeros.
     let reach =
         if survey.used > survey.frames_end { survey.used + options.log_step() } else { survey.frames_end };
-    let reach = reach.min(tail.size_from(directory, durable.offset)?);
+    // It takes in all that the mirror has, which a writer may have added since the frames were surveyed.
+    let reach = reach.max(survey.mirrored_end()).min(tail.size_from(directory, durable.offset)?);
     let mut unsure = read_range(&*tail.file, durable.offset, reach.saturating_sub(durable.offset))?;
-    let mut is_corrected = false;
-    loop {
-        tail.accept(&unsure[(tail.end().offset - durable.offset) as usize..], durable);
-        // The sign that a commit was acknowledged may not have reached the disk, so rot must not pass for a tear.
-        let (offset, at) = (tail.end().offset, (tail.end().offset - durable.offset) as usize);
-        let reflection = survey.reflection.take();
-        match reflection.as_ref().and_then(|it| it.frames_from(offset)) {
-            Some(frames) if is_writable => {
-                unsure.splice(at..unsure.len().min(at + frames.len()), frames.iter().copied());
-            }
-            reflected => {
-                // A writer may have added them since the survey.
-                let is_spoilt = |frames: &[u8]| {
-                    !read_range(&*tail.file, offset, frames.len() as u32).is_ok_and(|it| it == frames)
-                };
-                if reflected.is_some_and(is_spoilt) {
-                    tracing::warn!(
-                        "the last write before a crash is not shown until the store is opened for writing"
-                    );
-                }
-                if tail.cursor.correct_frame(&mut unsure[at..]).is_none() {
-                    break;
-                }
-            }
-        }
-        is_corrected = true;
+    let is_mirrored = is_writable && survey.lay_mirror_over(&mut unsure, durable.offset).is_some();
+    // A reader would take the nodes from the spoilt frames.
+    if !is_writable && survey.lay_mirror_over(&mut unsure.clone(), durable.offset).is_some() {
+        tracing::warn!("the last write before a crash is not shown until the store is opened for writing");
     }
+    let is_corrected = tail.cursor.cut_at_the_end(&mut unsure) || is_mirrored;
+    tail.accept(&unsure, durable);
 
     let (end, used) = (tail.end(), survey.used);
     if is_writable && survey.last_commit_end > end.offset {

@@ -1,4 +1,4 @@
-//! A simulated disk that calls a test back around each sync of a file, and counts open files.
+//! A simulated disk that calls a test back around each sync of a file and before each read, and counts open files.
 
 use std::io::Result;
 use std::path::Path;
@@ -9,8 +9,8 @@ use larch_store::{Access, ByteLocks, Disk, DiskFile, FileId, Lock, MemoryDisk, S
 
 use crate::support::{DIR, TINY};
 
-/// What to call before a sync, and after it.
-type Hook = Arc<[Box<dyn Fn() + Send + Sync>; 2]>;
+/// What to call before a sync, after it, and before a read.
+type Hook = Arc<[Box<dyn Fn() + Send + Sync>; 3]>;
 
 /// Its last field is the most files that were ever open at once.
 pub struct HookedDisk(MemoryDisk, Hook, pub AtomicUsize);
@@ -31,10 +31,14 @@ impl HookedDisk {
     ) -> (Arc<Self>, Store) {
         let hooked = Arc::new(HookedDisk(
             disk.clone(),
-            Arc::new([Box::new(before_sync), Box::new(after_sync)]),
+            Arc::new([Box::new(before_sync), Box::new(after_sync), Box::new(|| ())]),
             0.into(),
         ));
         (hooked.clone(), Store::open_with(hooked, Path::new(DIR), TINY).unwrap())
+    }
+
+    pub fn before_reads(disk: MemoryDisk, hook: impl Fn() + Send + Sync + 'static) -> Arc<Self> {
+        Arc::new(HookedDisk(disk, Arc::new([Box::new(|| ()), Box::new(|| ()), Box::new(hook)]), 0.into()))
     }
 
     pub fn open_files(&self) -> usize {
@@ -76,8 +80,12 @@ impl DiskFile for HookedFile {
         synced
     }
 
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> Result<usize> {
+        self.1[2]();
+        self.0.read_at(buffer, offset)
+    }
+
     forward! {
-        read_at(buffer: &mut [u8], offset: u64) -> Result<usize>;
         write_at(bytes: &[u8], offset: u64) -> Result<()>;
         size() -> Result<u64>;
         set_len(len: u64) -> Result<()>;

@@ -4,7 +4,7 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use larch_store::{Access, Batch, Disk, Error, MemoryDisk, Options, Result, Store};
+use larch_store::{Access, Batch, Disk, Error, MemoryDisk, Options, Result, Salvaged, Store};
 
 use crate::support::*;
 
@@ -140,15 +140,65 @@ fn any_lost_stretch_or_end_of_the_log_is_mended_or_reported() {
         let disk = disk.copy();
         write_over(&disk, &log, &vec![0; length.min(end - from)], from);
         let is_reported = match open(&disk) {
-            Err(Error::NeedsSalvage { .. }) => {
-                let salvaged = Store::salvage(Arc::new(disk.clone()), Path::new(DIR), |_| Batch::default());
-                salvaged.unwrap().lost_commits
-            }
+            Err(Error::NeedsSalvage { .. }) => salvage(&disk).lost_commits,
             opened => opened.map(|_| false).unwrap(),
         };
         let held = open(&disk).unwrap().sequence().unwrap();
         assert!(is_reported || held == WARM + 5, "{held} held after losing {length} bytes from {from}");
     }
+}
+
+fn salvage(disk: &MemoryDisk) -> Salvaged {
+    Store::salvage(Arc::new(disk.clone()), Path::new(DIR), |_| Batch::default()).unwrap()
+}
+
+#[test]
+fn no_power_cut_with_any_one_unreadable_sector_loses_a_commit_in_silence() {
+    let mut brought_back = 0;
+    for operation in 0..24 {
+        let (disk, store) = warm();
+        disk.power_off_after(operation);
+        let confirmed = run(&store, WARM, WARM + 5);
+        disk.crash(operation);
+        let (log, end) = log_and_its_length(&disk);
+        // A new store has no copy of its first frame, and refuses salvage without that.
+        for offset in (4096..end).step_by(4096) {
+            let disk = disk.copy();
+            disk.spoil(&log, offset as u64).unwrap();
+            let is_reported = open(&disk).is_err() && salvage(&disk).lost_commits;
+            let held = open(&disk).unwrap().sequence().unwrap();
+            assert!(is_reported || held >= confirmed, "operation {operation}, offset {offset}");
+            brought_back += usize::from(!is_reported);
+        }
+    }
+    assert!(brought_back > 0);
+}
+
+#[test]
+fn salvage_ends_the_log_where_opening_does() {
+    let (disk, start) = cut_off_after_a_mirrored_step(WARM);
+    let (log, end) = log_and_its_length(&disk);
+    for from in (start + 8..end).step_by(31) {
+        let disk = disk.copy();
+        write_over(&disk, &log, &[0xa5; 16], from);
+        // Damage to the first frame has salvage write the whole log again.
+        write_over(&disk, &log, &[0xa5; 4], 0);
+        assert!(!salvage(&disk).lost_commits);
+        assert_eq!(assert_holds(&open(&disk).unwrap(), WARM), WARM, "from {from}");
+    }
+}
+
+#[test]
+fn salvage_takes_the_last_commits_from_the_mirror_after_a_clean_stop() {
+    let (disk, store) = warm();
+    let start = log_and_its_length(&disk).1;
+    assert_eq!(run(&store, WARM, WARM + 2), WARM + 2);
+    drop(store);
+    let (log, end) = log_and_its_length(&disk);
+    write_over(&disk, &log, &vec![0xa5; end - start], start);
+    assert!(matches!(open(&disk), Err(Error::NeedsSalvage { .. })));
+    assert!(!salvage(&disk).lost_commits);
+    assert_holds(&open(&disk).unwrap(), WARM + 2);
 }
 
 #[test]

@@ -1,6 +1,10 @@
 //! A reader on a read-only mount takes no locks. It still sees every acknowledged commit, and none that is not durable.
 
-use larch_store::{Error, MemoryDisk};
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use larch_store::{Error, MemoryDisk, Store};
 
 use crate::hooked_disk::HookedDisk;
 use crate::support::*;
@@ -60,5 +64,26 @@ fn a_tree_that_is_made_for_reading_is_written_only_if_it_is_committed() {
     disk.crash(0);
     for name in ["same", "edited"] {
         assert_eq!(load(&open(&disk).unwrap(), name).unwrap(), expected);
+    }
+}
+
+#[test]
+fn it_opens_whenever_the_owner_changes_logs() {
+    for nth_read in 0.. {
+        let (disk, store) = new_store();
+        save(&store, "head", &entries(0..20, 0)).unwrap();
+        let reads = Arc::new(AtomicU64::new(0));
+        let counted = reads.clone();
+        let view = HookedDisk::before_reads(disk.read_only_view(), move || {
+            if counted.fetch_add(1, Relaxed) == nth_read {
+                save(&store, "head", &entries(0..20, 1)).unwrap();
+                store.collect().unwrap();
+            }
+        });
+        let opened = Store::open_with(view, Path::new(DIR), TINY);
+        assert!(opened.is_ok(), "read {nth_read}: {:?}", opened.err());
+        if reads.load(Relaxed) <= nth_read {
+            break;
+        }
     }
 }

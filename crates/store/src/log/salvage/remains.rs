@@ -41,7 +41,7 @@ pub(super) struct Remains {
 
 impl Remains {
     /// What lies past `durable` may be torn, so it counts only as far as it is sound. `None` without a first frame.
-    pub fn of(found: &[u8], durable: Position, doubts_blanks: bool) -> Result<Option<Remains>> {
+    pub fn of(mut found: Vec<u8>, durable: Position, doubts_blanks: bool) -> Result<Option<Remains>> {
         let mut remains = Remains {
             bytes: Vec::new(),
             cursor: Cursor::start(durable.log),
@@ -58,8 +58,14 @@ impl Remains {
             later: None,
         };
         let (mut at, mut chain) = (0, Some(0));
-        while let Some(rest) = found.get(at as usize..).filter(|rest| !rest.is_empty()) {
+        while (at as usize) < found.len() {
             let (position, is_durable) = (durable.at(at), at < durable.offset);
+            if let Some(chain) = chain.filter(|_| position == durable) {
+                let mut unsure = found.split_off(at as usize);
+                Cursor::after(chain, durable).cut_at_the_end(&mut unsure);
+                found.append(&mut unsure);
+            }
+            let rest = &found[at as usize..];
             let (frame, is_as_found) = Frame::read(rest, position, chain, is_durable);
             let length = frame.as_ref().map_or(1, |frame| HEADER + frame.header.len);
             (at, chain) = (at + length as u32, frame.as_ref().map(|frame| frame.header.checksum));
