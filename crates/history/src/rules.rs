@@ -27,6 +27,7 @@ const KNOWN: &[Known] = &[
     known::<super::saves::CarriesSaves>(),
     known::<super::Retraction>(),
     known::<MovedLand>(),
+    known::<TypedGeometries>(),
 ];
 
 /// A commit travels in one message. A rule that has more to say puts it in the commit's marks.
@@ -153,6 +154,15 @@ impl Rule for MovedLand {
     const TAG: u32 = 16;
 }
 
+/// Rule 21, which every commit that merges by field names: an object with `type` and `coordinates` is a geometry only if
+/// that type is one of GeoJSON's.
+#[derive(Serialize, Deserialize)]
+pub struct TypedGeometries;
+
+impl Rule for TypedGeometries {
+    const TAG: u32 = 21;
+}
+
 struct Known {
     tag: u32,
     is_sound: fn(&[u8]) -> bool,
@@ -178,6 +188,7 @@ impl Rules {
                 .with(&CurrentSides)
                 .with(&EqualValues)
                 .with(&UndisputedFields)
+                .with(&TypedGeometries)
         } else {
             Rules::default()
         }

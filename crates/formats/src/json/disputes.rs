@@ -124,9 +124,26 @@ impl FieldChoice<'_> {
     }
 }
 
+/// Whether this JSON text is the `type` of a GeoJSON geometry. Merging depends on this, so it never changes.
+pub fn is_geometry_type(text: &[u8]) -> bool {
+    const TYPES: [&str; 7] = [
+        "Point",
+        "MultiPoint",
+        "LineString",
+        "MultiLineString",
+        "Polygon",
+        "MultiPolygon",
+        "GeometryCollection",
+    ];
+    serde_json::from_slice::<String>(text)
+        .is_ok_and(|name| TYPES.iter().any(|it| it.eq_ignore_ascii_case(&name)))
+}
+
 /// Coordinates mean nothing with another geometry's type, or in another system.
 fn can_be_mixed(objects: &[Object]) -> bool {
-    let is_geometry =
-        |it: &Object| it.get("type").and(it.get("coordinates").or(it.get("geometries"))).is_some();
+    let is_geometry = |it: &Object| {
+        it.get("type").is_some_and(|text| is_geometry_type(text.as_bytes()))
+            && it.get("coordinates").or(it.get("geometries")).is_some()
+    };
     objects.iter().all(|it| !is_geometry(it) && is_same(it.get("crs"), objects[0].get("crs")))
 }

@@ -15,7 +15,7 @@ use serde::de::{Deserializer, Error as _, MapAccess, Visitor};
 use serde_json::value::RawValue;
 
 pub use changes::{FieldChange, changed_fields};
-pub use disputes::{FieldChoice, disputed_fields};
+pub use disputes::{FieldChoice, disputed_fields, is_geometry_type};
 pub use meaning::meaning;
 pub use patch::patch;
 pub use record::{Fields, Record};

@@ -7,7 +7,8 @@ use super::LandMove;
 use super::fields::{Sameness, is_too_wide, may_be_object};
 use crate::forks::Doubt;
 use crate::rules::{
-    CurrentSides, EqualValues, LastingDoubts, OwnBases, SettledSides, SoundRecords, UndisputedFields,
+    CurrentSides, EqualValues, LastingDoubts, OwnBases, SettledSides, SoundRecords, TypedGeometries,
+    UndisputedFields,
 };
 use crate::{CommitId, HeldCommit, Mark, Side, State, Update};
 
@@ -50,6 +51,8 @@ pub struct Act {
     pub keeps_sides_current: bool,
     /// Whether it names [`UndisputedFields`].
     pub keeps_undisputed_fields: bool,
+    /// Whether it names [`TypedGeometries`].
+    pub checks_geometry_types: bool,
     /// Whether it names [`OwnBases`].
     pub may_give_a_base: bool,
     /// Whether it resolves a conflict, and names [`SettledSides`].
@@ -87,6 +90,7 @@ impl Act {
         act.id = held.id;
         act.keeps_sides_current = held.commit.rules.has::<CurrentSides>();
         act.keeps_undisputed_fields = held.commit.rules.has::<UndisputedFields>();
+        act.checks_geometry_types = held.commit.rules.has::<TypedGeometries>();
         act.may_give_a_base = held.commit.rules.has::<OwnBases>();
         act.settles_lost_work = act.old.is_conflict() && held.commit.rules.has::<SettledSides>();
         if held.commit.rules.has::<EqualValues>() {
@@ -136,6 +140,7 @@ impl Act {
             keeps_records_sound: false,
             keeps_sides_current: false,
             keeps_undisputed_fields: false,
+            checks_geometry_types: false,
             may_give_a_base: false,
             settles_lost_work: false,
             land_move: None,

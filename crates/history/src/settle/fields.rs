@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use itertools::Itertools;
-use larch_formats::json::{Object, count_members, meaning};
+use larch_formats::json::{Object, count_members, is_geometry_type, meaning};
 use larch_tree::Hash;
 
 use crate::{State, Update};
@@ -45,7 +45,8 @@ pub enum Sameness {
 impl Sameness {
     /// Bytes that only the values which count as this one share. Only records are ever compared by value.
     pub fn name_of(self, value: &Option<Bytes>) -> Option<Bytes> {
-        let is_by_value = |text: &Bytes| self == Sameness::ByValue && may_be_object(text);
+        let is_by_value =
+            |text: &Bytes| self == Sameness::ByValue && may_be_object(text) && Object::parse(text).is_ok();
         value.clone().map(|text| if is_by_value(&text) { name_of_value(text) } else { text })
     }
 
@@ -82,6 +83,8 @@ struct Field {
 pub struct Fields {
     list: Vec<Field>,
     texts: HashMap<Bytes, usize>,
+    /// The parts that name a type of GeoJSON geometry.
+    geometry_types: HashSet<Part>,
     /// Every crew that resolves a conflict was shown the same sides, so each is cut only once.
     cut: HashMap<(Option<Bytes>, Sameness), Parts>,
     sameness: Sameness,
@@ -153,7 +156,7 @@ pub fn members(text: &Bytes) -> Option<Vec<(String, Bytes)>> {
     Some(in_order.map(|(name, value)| (name.into_owned(), text.slice_ref(value.get().as_bytes()))).collect())
 }
 
-/// Bytes that only the spellings of this JSON value share. No JSON text starts with a NUL.
+/// Bytes that only the spellings of this value share. It must have been parsed as JSON, which never starts with a NUL.
 pub fn name_of_value(text: Bytes) -> Bytes {
     let value = str::from_utf8(&text).ok().and_then(meaning);
     value.map_or(text, |value| [&[0][..], &Hash::of(&value).0].concat().into())
@@ -189,7 +192,7 @@ impl Fields {
         let (mut shape, mut list) = (Shape::default(), Vec::new());
         values.flatten().unique().for_each(|text| shape.add(text, 0));
         shape.list(String::new(), None, &mut list);
-        Fields { list, texts: HashMap::new(), cut: HashMap::new(), sameness }
+        Fields { list, texts: HashMap::new(), geometry_types: HashSet::new(), cut: HashMap::new(), sameness }
     }
 
     pub fn len(&self) -> usize {
@@ -236,6 +239,8 @@ impl Fields {
         let mut parts = vec![Part::Outside; self.len()];
         for (field, text, is_object) in self.texts_of(value) {
             let next = self.texts.len();
+            let names_a_geometry =
+                self.list[field].name == "type" && text.as_deref().is_some_and(is_geometry_type);
             parts[field] = match text {
                 None => Part::Missing,
                 Some(_) if is_object => Part::Object,
@@ -245,6 +250,7 @@ impl Fields {
                 }
                 Some(text) => Part::Text(*self.texts.entry(text).or_insert(next)),
             };
+            self.geometry_types.extend(names_a_geometry.then_some(parts[field]));
         }
         self.cut.insert((value.clone(), sameness), parts.clone());
         parts
@@ -277,10 +283,14 @@ impl Fields {
     }
 
     /// Whether `parts` have a GeoJSON geometry at `field`. Its coordinates mean nothing without its type.
-    pub fn is_geometry(&self, parts: &Parts, field: usize) -> bool {
-        let has =
-            |name| self.inside(field).any(|it| self.list[it].name == name && parts[it] != Part::Missing);
-        parts[field].is_object() && has("type") && (has("coordinates") || has("geometries"))
+    pub fn is_geometry(&self, parts: &Parts, field: usize, checks_type: bool) -> bool {
+        let member = |name| {
+            let found = self.inside(field).find(|&it| self.list[it].name == name);
+            found.map(|it| parts[it]).filter(|part| *part != Part::Missing)
+        };
+        parts[field].is_object()
+            && member("type").is_some_and(|it| !checks_type || self.geometry_types.contains(&it))
+            && member("coordinates").or_else(|| member("geometries")).is_some()
     }
 
     /// Each field that is not outside `value`, with its text, and whether that is an object.

@@ -124,14 +124,23 @@ impl<'a> Case<'a> {
     /// Under rule 1, a write to any member of a geometry speaks for them all. Older writes to the key keep their meaning.
     fn claim_whole_geometries(&mut self) {
         for Claim { act, parts, covers, .. } in &mut self.claims {
-            if act.is_some_and(|act| self.acts[act].keeps_records_sound) {
-                for field in (0..parts.len()).filter(|&field| self.fields.is_geometry(parts, field)) {
+            if let Some(act) = act.map(|act| &self.acts[act]).filter(|act| act.keeps_records_sound) {
+                let is_geometry =
+                    |&field: &usize| self.fields.is_geometry(parts, field, act.checks_geometry_types);
+                for field in (0..parts.len()).filter(is_geometry) {
                     let members = &mut covers[self.fields.within(field)][1..];
                     let is_written = members.contains(&true);
                     members.fill(is_written);
                 }
             }
         }
+    }
+
+    /// Whether the claim has a geometry at `field`, by the rules of its commit.
+    fn has_geometry(&self, claim: usize, field: usize) -> bool {
+        let Claim { act, parts, .. } = &self.claims[claim];
+        let acts = act.map_or(self.acts, |act| &self.acts[act..=act]);
+        self.fields.is_geometry(parts, field, acts.iter().all(|it| it.checks_geometry_types))
     }
 
     fn keeps_records_sound(&self, claim: usize) -> bool {
@@ -289,7 +298,8 @@ impl<'a> Case<'a> {
         let is_whole = |&outer: &usize| {
             !parts[outer].is_object()
                 || self.creates(act, outer)
-                || self.acts[act].keeps_records_sound && self.fields.is_geometry(parts, outer)
+                || self.acts[act].keeps_records_sound
+                    && self.fields.is_geometry(parts, outer, self.acts[act].checks_geometry_types)
         };
         self.fields.around(field).find(is_whole).map_or(field..field + 1, |outer| self.fields.within(outer))
     }

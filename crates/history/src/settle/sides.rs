@@ -143,7 +143,7 @@ impl Agreement<'_> {
         let (case, members) = (self.case, &self.cells[self.case.fields.within(field)][1..]);
         members.first().into_iter().flatten().any(|&claim| {
             case.keeps_records_sound(claim)
-                && case.fields.is_geometry(&case.claims[claim].parts, field)
+                && case.has_geometry(claim, field)
                 && members.iter().all(|cell| cell.binary_search(&claim).is_ok())
         })
     }

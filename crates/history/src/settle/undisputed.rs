@@ -48,9 +48,7 @@ pub fn beneath_removals(
             latest.last().map(|&claim| Removed { claim, parts, is_in_a_disputed_geometry: false });
         if !latest.iter().map(|it| part(it, field)).all_equal() {
             // A geometry's members must all come from one write.
-            let is_geometry = |&outer: &usize| {
-                latest.iter().any(|&it| case.fields.is_geometry(&case.claims[it].parts, outer))
-            };
+            let is_geometry = |&outer: &usize| latest.iter().any(|&it| case.has_geometry(it, outer));
             disputed.extend(case.fields.around(field).find(is_geometry));
         }
     }

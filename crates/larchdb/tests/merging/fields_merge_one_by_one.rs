@@ -187,3 +187,20 @@ fn a_record_of_over_100_000_fields_merges_whole() {
         assert_eq!(merged.find_conflicts(&Default::default()).count(), conflicts);
     }
 }
+
+#[test]
+fn text_in_braces_that_is_no_json_is_compared_by_its_bytes() {
+    Story::tell(true, "{farm}", "v1 put {farm,pond}; v1 put {wood}").ends_as("{wood}");
+    let reverted = "v1 put {wood} as slip; v1 sync; d revert slip; v2 sync; v2 put {pond}; v2 sync";
+    Story::tell(true, "{farm}", reverted).then("d pick slip").ends_as("{pond}|{wood}");
+}
+
+#[test]
+fn a_record_with_a_type_and_coordinates_need_not_be_a_geometry() {
+    let well =
+        |owner, depth| format!(r#"{{"type":"well","coordinates":[1,2],"owner":"{owner}","depth":{depth}}}"#);
+    let (start, sold, deepened, both) = (well("A", 1), well("B", 1), well("A", 2), well("B", 2));
+    Story::tell(true, &start, &format!("v1 put {sold}; v2 put {deepened}")).ends_as(&both);
+    Story::tell(true, &start, &format!("d put {sold} as slip; d put {both}; d revert slip"))
+        .ends_as(&deepened);
+}
