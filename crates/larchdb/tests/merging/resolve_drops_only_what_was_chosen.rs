@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use larchdb::{Choice, ConflictFilter, Environment, KeyRange, Replica};
 
+use crate::story::{KEY, Story};
 use crate::support::{home, main_of, text};
 
 fn depot_with(clock: Arc<AtomicU64>) -> Replica {
@@ -71,4 +72,24 @@ fn a_later_save_of_another_key_makes_no_side_the_newest() {
     home(&depot).merge("rival").unwrap();
     assert_eq!(home(&depot).resolve(KeyRange::ALL, &Choice::Newest).unwrap().0, 0);
     assert!(main_of(&depot).state("k").unwrap().is_conflict());
+}
+
+/// The story, once its depot has been asked to choose that van's owner.
+fn with_owner_from(van: &str, steps: &str) -> Story {
+    let story = Story::tell(false, "Ax", steps);
+    let filter = ConflictFilter { field: Some("owner".into()), ..ConflictFilter::default() };
+    assert!(main_of(&story.fleet.depot).state(KEY).unwrap().is_conflict());
+    home(&story.fleet.depot).resolve_matching(&filter, &Choice::Author(van.into())).unwrap();
+    story.fleet.depot.integrate().unwrap();
+    story
+}
+
+#[test]
+fn a_field_that_one_side_has_corrected_is_not_taken_for_the_others_edit() {
+    let (shared, syncs) = ("v1 put Ay; v1 sync; v2 sync", "v1 sync; v2 sync; v3 sync");
+    with_owner_from("v2", &format!("{shared}; v1 put By; v2 put Cx; v3 put Dx; {syncs}")).ends_as("By|Cx|Dx");
+    with_owner_from("v2", &format!("v1 put By; v2 put Cx; v3 put Dx; {syncs}")).ends_as("Cy");
+    with_owner_from("v2", &format!("v1 put Ay; v1 put By; v2 put Cx; {syncs}")).ends_as("Cy");
+    let resolved = "v3 put Ay; v3 sync; v1 sync; v2 put Bx; v2 sync; v2 resolve Cx; v1 put Dy";
+    with_owner_from("v2", &format!("{resolved}; {syncs}")).ends_as("Cx|Dy");
 }

@@ -48,7 +48,9 @@ impl Story {
 
     pub fn tell(merges_fields: bool, start: &str, steps: &str) -> Story {
         let fleet = Fleet::with_keys(1);
-        fleet.depot.set_merges_fields(merges_fields).unwrap();
+        if merges_fields {
+            fleet.depot.set_merges_fields(true).unwrap();
+        }
         let mut story = Story { fleet, vans: BTreeMap::new(), commits: BTreeMap::new(), stamp: Value::Null };
         story.then(&format!("d put {start}"));
         for name in ["v1", "v2", "v3"].into_iter().filter(|name| steps.contains(name)) {

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 
 use itertools::Itertools;
+use larch_history::HeldCommit;
 use larch_store::Session;
 use parking_lot::Mutex;
 
@@ -29,6 +30,11 @@ impl Dating {
             known.insert(short_id.clone(), look_up(session, short_id)?);
         }
         Ok(known[short_id])
+    }
+
+    /// The commit that a side names, if its change is here.
+    pub fn commit(&self, session: &Session, short_id: &String) -> Result<Option<HeldCommit>> {
+        self.find(session, short_id)?.map_or(Ok(None), |(id, _)| COMMITS.get(session, &id))
     }
 
     /// The bounds on when `commits` last saved a key that they all wrote, unless there are none, or one is not known here.

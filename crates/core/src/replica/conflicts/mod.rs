@@ -3,6 +3,7 @@
 mod dating;
 mod filter;
 mod index;
+mod one_field;
 mod resolving;
 mod stored;
 

@@ -1,12 +1,10 @@
 //! Settling conflicts by keeping one side of each.
 
-use bytes::Bytes;
 use itertools::Itertools;
-use larch_formats::json::FieldChoice;
 use larch_history::State;
 use larch_tree::KeyRange;
 
-use super::filter::is_in_field;
+use super::one_field::with_field_from;
 use super::{ConflictFilter, StoredConflict};
 use crate::replica::Policy;
 use crate::replica::superseding::{Settled, range_to_resolve, with_rulings};
@@ -48,23 +46,6 @@ impl Choice {
             Choice::Newest => conflict.newest()?,
         })
     }
-}
-
-/// The record that has `field` from the `side` at that position, and every side's edits to other fields, if there is one.
-/// Where fields `have_merged` already, any other in which the sides differ is in dispute too.
-fn with_field_from(
-    conflict: &StoredConflict,
-    field: &str,
-    side: usize,
-    have_merged: bool,
-) -> Result<Option<Bytes>> {
-    let sides: Vec<_> = (0..conflict.authors().count()).map(|it| conflict.value_of(it)).try_collect()?;
-    // A side that equals the base has put something back, and nothing shows what.
-    let base = conflict.base()?.filter(|base| !have_merged && !sides.contains(base));
-    let choice = FieldChoice { side, covers: &|path| is_in_field(path, field) };
-    let record =
-        choice.decide(base.as_ref().map(Option::as_deref), &sides.iter().map(Option::as_deref).collect_vec());
-    Ok(record.map(Into::into))
 }
 
 impl Branch {

@@ -124,6 +124,19 @@ impl<'a> StoredConflict<'a> {
         self.entry.base.as_ref().map(|base| self.load(base)).transpose()
     }
 
+    /// What each writer of a side found in the key, if its commit is here.
+    pub(super) fn states_before_its_writes(&self) -> Result<Vec<Option<State>>> {
+        let (session, mut found) = (self.version.nodes(), Vec::new());
+        for commits in self.commits() {
+            found.extend(commits.is_empty().then_some(None));
+            for commit in commits {
+                let held = self.dating.commit(session, commit)?;
+                found.push(held.map(|it| it.change.before.state(session, &self.key)).transpose()?);
+            }
+        }
+        Ok(found)
+    }
+
     /// The conflict with all of its values read.
     pub fn whole(&self) -> Result<Conflict> {
         match State::from_sides(self.sides().collect::<Result<Vec<_>>>()?).with_base(self.base()?) {
