@@ -30,7 +30,7 @@ impl Unmergeable {
         self.too_little.is_none()
     }
 
-    /// A try that fails fills the disk for a moment, so a little more room is not worth one.
+    /// A try that fails fills the disk for a moment, so a little more room does not bring the next one forward.
     pub fn may_fit_in(&self, free: u64) -> bool {
         self.too_little.is_some_and(|then| free.saturating_sub(then) > (then / 4).max(1 << 20))
     }

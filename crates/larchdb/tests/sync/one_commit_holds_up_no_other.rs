@@ -9,6 +9,16 @@ use crate::support::*;
 
 #[test]
 fn when_its_edits_rewrite_more_than_fits() {
+    fill_the_disk_with_one_crews_commit(0, None);
+}
+
+/// So it seems if another program has filled the disk for a moment, or a quota or the inodes have run out.
+#[test]
+fn when_room_comes_back_and_the_free_bytes_hardly_show_it() {
+    fill_the_disk_with_one_crews_commit(1 << 40, Some(64 << 20));
+}
+
+fn fill_the_disk_with_one_crews_commit(unusable: u64, more_room: Option<u64>) {
     let (disk, dir) = (MemoryDisk::new(), tempfile::tempdir().unwrap());
     let depot = in_memory(&disk);
     home(&depot).save((0..90_000).map(|it| Edit::put(key(it), noise(it, 400)))).unwrap();
@@ -16,7 +26,9 @@ fn when_its_edits_rewrite_more_than_fits() {
     let fleet = Fleet { served: serve(&depot, &[]), depot, dir };
     let [wide, other] = ["wide", "other"].map(|name| fleet.van(name));
     fleet.depot.gc().unwrap();
-    disk.set_capacity(Some(disk.used_bytes() + (24 << 20)));
+    let capacity = disk.used_bytes() + (24 << 20);
+    disk.set_capacity(Some(capacity));
+    disk.overstate_free_bytes(unusable);
 
     home(&wide).save((0..90_000).step_by(9).map(|it| Edit::put(key(it), "resurveyed"))).unwrap();
     assert_eq!(fleet.sync(&wide).commits_stuck, 1);
@@ -25,7 +37,7 @@ fn when_its_edits_rewrite_more_than_fits() {
     assert_eq!(text(&main_of(&other), "note").unwrap(), "seen");
     assert!(fleet.depot.status().unwrap().waiting[0].failure.as_ref().unwrap().contains("full"));
 
-    disk.set_capacity(None);
+    disk.set_capacity(more_room.map(|more| capacity + more));
     eventually("it has merged", || main_of(&fleet.depot).get(key(9)).unwrap().unwrap() == "resurveyed");
 }
 

@@ -10,6 +10,8 @@ use crate::sync::depot::Depot;
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// Damage may be mended at any time, so it is tried at doubling intervals, up to so many looks.
 const MOST_LOOKS_APART: u64 = 64;
+/// Free bytes do not show every way in which room comes back. But a try that fails fills the disk for a moment.
+const MOST_LOOKS_APART_FOR_ROOM: u64 = 1024;
 
 impl Depot {
     pub(super) async fn retry_unmergeable(&self) -> Result<()> {
@@ -17,11 +19,12 @@ impl Depot {
         any().await;
         for look in 1u64.. {
             sleep(LOOK_EVERY).await;
-            let may_be_mended = look.is_power_of_two() || look.is_multiple_of(MOST_LOOKS_APART);
             self.write(move |node| {
                 let free = node.replica.room().space()?.free;
-                node.replica
-                    .retry_unmergeable(|it| it.may_fit_in(free) || it.is_for_damage() && may_be_mended)
+                node.replica.retry_unmergeable(|it| {
+                    let most = if it.is_for_damage() { MOST_LOOKS_APART } else { MOST_LOOKS_APART_FOR_ROOM };
+                    look.is_power_of_two() || look.is_multiple_of(most) || it.may_fit_in(free)
+                })
             })
             .await?;
             if timeout(LOOK_EVERY * MOST_LOOKS_APART as u32, any()).await.is_err() {
