@@ -502,7 +502,7 @@ impl<'a> HeadEdit<'a> {
         if let Some(id) = self.own_commit_written_off_by(mainline)? {
             tag_before_write_off(&mut self.batch, id, &self.head);
         }
-        let all_tips = [tips, &self.own_commits_behind_write_offs(mainline)?].concat();
+        let all_tips = [tips, &self.commits_behind_write_offs(mainline)?].concat();
         self.head = self.head.joined_near(self.near, &self.session, &self.fresh, mainline, &all_tips)?;
         if self.is_home() && !tips.is_empty() {
             for id in self.pending()? {
@@ -531,23 +531,24 @@ impl<'a> HeadEdit<'a> {
     }
 
     /// The pending commits that the branch would reach only by way of one that `mainline` has written off.
-    fn own_commits_behind_write_offs(&self, mainline: Mainline) -> Result<Vec<CommitId>> {
+    fn commits_behind_write_offs(&self, mainline: Mainline) -> Result<Vec<CommitId>> {
         let (session, mut behind) = (&self.session, Vec::new());
         if mainline != self.head.mainline {
             let kept = BranchHead { mainline, ..self.head.clone() }.pending(session, &self.fresh)?;
             for &id in self.pending()?.difference(&kept) {
-                behind.extend(
-                    (!mainline.ledger.lists(session, id)? && self.is_own_and_unsent(id)?).then_some(id),
-                );
+                behind
+                    .extend((!mainline.ledger.lists(session, id)? && self.is_on_its_way(id)?).then_some(id));
             }
         }
         Ok(behind)
     }
 
+    fn is_on_its_way(&self, id: CommitId) -> Result<bool> {
+        Ok(tables::INBOX.has(&self.session, &id)? && !Commits::read(&self.session)?.has_bar(id)?)
+    }
+
     fn is_own_and_unsent(&self, id: CommitId) -> Result<bool> {
-        Ok(tables::INBOX.has(&self.session, &id)?
-            && held(&self.session, id)?.author() == self.replica.name()
-            && !Commits::read(&self.session)?.has_bar(id)?)
+        Ok(self.is_on_its_way(id)? && held(&self.session, id)?.author() == self.replica.name())
     }
 
     /// One that the branch has, pending or merged, and that is on its way to a depot, perhaps for the second time.

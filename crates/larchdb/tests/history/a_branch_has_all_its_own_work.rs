@@ -169,3 +169,23 @@ fn work_that_repeats_a_reverted_commit_at_once_is_a_new_commit() {
     merge_a_trial();
     assert_eq!(text(&home(&van).snapshot().unwrap(), "k").unwrap(), "B");
 }
+
+#[test]
+fn a_write_off_takes_no_earlier_commit_of_a_crew_whose_branch_was_merged() {
+    let fleet = Fleet::with_keys(1);
+    let (van, other, lost) = (fleet.van("van-1"), fleet.van("van-2"), fleet.join("depot-2", Role::Depot));
+    [&van, &other].into_iter().for_each(|van| drop(fleet.sync(van)));
+    commit_edit(&home(&other), Edit::put("early", "surveyed"));
+    let late = commit_edit(&home(&other), Edit::put("late", "surveyed"));
+    carry(&other, &Scope::Commits, &van);
+    home(&van).merge("crew/van-2").unwrap();
+    carry(&other, &Scope::Commits, &lost);
+    home(&other).put("later", "work").unwrap();
+    carry(&lost, &Scope::Whole, &other);
+    carry(&other, &Scope::Commits, &fleet.depot);
+    fleet.depot.write_off(&[late]).unwrap();
+
+    carry(&fleet.depot, &Scope::Whole, &van);
+    assert_eq!(text(&main_of(&van), "early"), None);
+    assert_eq!(text(&home(&van).snapshot().unwrap(), "early").unwrap(), "surveyed");
+}
