@@ -41,6 +41,8 @@ struct Feed<L> {
 }
 
 struct Touch {
+    /// The length of the ledger before the first step that touched the feed.
+    from: u64,
     /// The length of the ledger after the last step that touched the feed.
     through: u64,
     /// At least the keys whose state has changed, and their bytes. `None` if they are too many, or not known.
@@ -128,7 +130,7 @@ impl<L: Clone> Feeds<L> {
     /// `bytes` are those of the key's old and new states, or 0 for a write that may have changed nothing.
     pub fn touch_key(&mut self, through: u64, key: &[u8], bytes: usize) {
         for id in self.by_key.holders_of(key) {
-            let touch = touch(&mut self.touches, id, through);
+            let touch = touch(&mut self.touches, id, self.position, through);
             if let Some((keys, all_bytes)) = touch.changed.as_mut().filter(|_| bytes > 0) {
                 keys.insert(Bytes::copy_from_slice(key));
                 *all_bytes += bytes;
@@ -139,20 +141,21 @@ impl<L: Clone> Feeds<L> {
 
     pub fn touch_author(&mut self, through: u64, name: &str) {
         for (_, id) in self.by_name.range((name.into(), FeedId(0))..=(name.into(), FeedId(u64::MAX))) {
-            touch(&mut self.touches, *id, through);
+            touch(&mut self.touches, *id, self.position, through);
         }
     }
 
     /// For a change whose keys are not listed.
     pub fn touch_widely(&mut self, through: u64, id: FeedId) {
         if self.all.contains_key(&id) {
-            touch(&mut self.touches, id, through).changed = None;
+            touch(&mut self.touches, id, self.position, through).changed = None;
         }
     }
 
     /// For a step that cannot be followed, or may concern any device.
     pub fn touch_all(&mut self) {
-        self.touches = self.all.keys().map(|&id| (id, Touch { through: u64::MAX, changed: None })).collect();
+        self.touches =
+            self.all.keys().map(|&id| (id, Touch { from: 0, through: u64::MAX, changed: None })).collect();
     }
 
     pub fn len(&self) -> usize {
@@ -188,7 +191,9 @@ impl<L: Clone> Feeds<L> {
                 has_refused = true;
                 return true;
             };
-            let changed = touch.changed.take().filter(|_| holds == given.name());
+            // A round can end in the middle of a step, whose net change leaves out a key that has since gone back.
+            let is_from_its_slice = holds == given.name() && touch.from >= given.slice.of.commits;
+            let changed = touch.changed.take().filter(|_| is_from_its_slice);
             let small_change = changed.map(|(keys, _)| (given.clone(), Vec::from_iter(keys)));
             due.push((Due { link: link.clone(), small_change }, pass));
             // Until it has been given another, it lacks something.
@@ -207,8 +212,15 @@ impl<L: Clone> Feeds<L> {
     }
 }
 
-fn touch(touches: &mut BTreeMap<FeedId, Touch>, id: FeedId, through: u64) -> &mut Touch {
-    let touch = touches.entry(id).or_insert_with(|| Touch { through, changed: Some(Default::default()) });
+fn touch(
+    touches: &mut BTreeMap<FeedId, Touch>,
+    id: FeedId,
+    from: Option<Position>,
+    through: u64,
+) -> &mut Touch {
+    let from = from.map_or(0, |(_, commits)| commits);
+    let touch =
+        touches.entry(id).or_insert_with(|| Touch { from, through, changed: Some(Default::default()) });
     touch.through = touch.through.max(through);
     touch
 }
@@ -225,12 +237,16 @@ mod tests {
         Held { slice: Slice { of, coverage: Coverage::default() }, stamp: Hash([0; 32]) }
     }
 
+    fn at(commits: u64) -> Position {
+        (Mainline::default().id(), commits)
+    }
+
     /// Devices `a` and `b` hold those prefixes of a mainline of 10 commits, and are waiting.
     fn two_feeds() -> (Feeds<&'static str>, [FeedId; 2]) {
         let mut feeds = Feeds::default();
         let ids = ["a", "b"].map(|name| {
             let id = feeds.next_id();
-            feeds.open(id, name, name, (Mainline::default().id(), 9));
+            feeds.open(id, name, name, at(10));
             feeds.begin_round(id, KeyRange::prefix(name.as_bytes()).into());
             feeds.note_given(id, slice(10));
             feeds.note_ready(id, slice(10).name());
@@ -262,6 +278,7 @@ mod tests {
         let (mut feeds, [a, _]) = two_feeds();
         feeds.touch_key(11, b"a1", 5);
         assert_eq!(due(&mut feeds), [("a", Some(1))]);
+        feeds.advance(at(10), at(11));
         feeds.note_given(a, slice(11));
         for (through, key) in [(12, b"a2"), (13, b"a3")] {
             feeds.touch_key(through, key, 5);
@@ -282,8 +299,8 @@ mod tests {
     }
 
     #[test]
-    fn a_step_during_a_round_is_news_only_if_the_round_missed_it() {
-        for (cut_at, expected) in [(11, vec![("a", Some(1))]), (12, vec![])] {
+    fn a_step_during_a_round_is_news_if_the_round_missed_any_of_it_and_is_pushed_only_if_all() {
+        for (cut_at, expected) in [(10, vec![("a", Some(1))]), (11, vec![("a", None)]), (12, vec![])] {
             let (mut feeds, [a, _]) = two_feeds();
             feeds.begin_round(a, KeyRange::prefix(b"a").into());
             feeds.touch_key(12, b"a1", 5);
