@@ -146,3 +146,19 @@ fn a_false_commit_fails_only_itself() {
     super::support::eventually("the honest commits arrive", || honest.iter().all(holds));
     assert!(!holds(&false_one));
 }
+
+#[test]
+fn the_sender_counts_all_that_the_receiver_does_when_a_record_has_shrunk() {
+    let fleet = Fleet::with_keys(1);
+    let van = fleet.van("van-1");
+    let values = ["long ".repeat(22_000)].into_iter().chain((0..80).map(|it| it.to_string()));
+    let ids = values.map(|value| commit_edit(&home(&van), Edit::put("k", value))).collect_vec();
+    let (session, common) = (van.session().unwrap(), Common::default());
+    let mut commits = ids.into_iter().map(|id| held(&session, id).unwrap()).collect_vec();
+    while !commits.is_empty() {
+        let run = pack(&session, &common, &commits, Effort::Fast);
+        let sent = commits.drain(..run.len()).map(|it| Some(it.id)).collect_vec();
+        let came = unpack(&van, &session, &common, run).unwrap();
+        assert_eq!(came.iter().map(|it| it.as_ref().map(|it| it.id)).collect_vec(), sent);
+    }
+}

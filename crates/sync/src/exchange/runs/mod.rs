@@ -183,7 +183,7 @@ impl Run {
         gathering.pack(nodes, common, Effort::Strong, most_bytes)
     }
 
-    /// `None` if the base has very heavy values for these keys.
+    /// `None` if the values that these are patched against are very heavy.
     fn of(nodes: &dyn Nodes, common: &Common, commits: &[Small], most_effort: Effort) -> Result<Option<Run>> {
         let edits: u64 = commits.iter().map(|it| it.held.commit.summary.edits).sum();
         let effort = if edits < FEWEST_MODELLED_EDITS { Effort::Fast } else { most_effort };
@@ -233,7 +233,7 @@ impl Run {
             return Err(malformed());
         }
         let mut by_commit = vec![<[Vec<Write>; TREES]>::default(); count];
-        // The values of the base, those that the deltas bring, and the writes that name them.
+        // Twice what is patched against, the values that the deltas bring, and the writes that name them.
         let (mut deltas, mut left) = (self.deltas.into_iter(), Allowance(6 * HEAVIEST_RUN));
         for (tree, (known, writes)) in izip!(common.trees(), writes).enumerate() {
             let Some(writes) = writes else { continue };

@@ -120,7 +120,7 @@ pub struct Writes {
 }
 
 impl Writes {
-    /// `None` if the base's values do not fit.
+    /// `None` if the values that the receiver must patch against do not fit.
     pub fn pack(
         nodes: &dyn Nodes,
         Known { base, later }: Known,
@@ -165,6 +165,9 @@ impl Writes {
                 Some(&first) => firsts.push(Difference { key, old: in_base.clone(), new: first.clone() }),
             }
             for (version, &value) in versions.iter().enumerate().skip(2) {
+                if !left.take(versions[1].as_ref().map_or(0, Bytes::len)) {
+                    return Ok(None);
+                }
                 further.push(Difference {
                     key: name(at, version),
                     old: versions[1].clone(),
