@@ -24,6 +24,8 @@ schema! {
     LEDGER_TWIN = "ledger-twin", () => KeptLedger, DeviceDerived, Drop;
     /// The last slices of each device that this replica serves, by the device's key.
     SLICE_PINS = "slice-pin/", String => Pin, Derived, Drop;
+    /// On a depot: when another named a ledger as one that a device was given, by its root and that depot's key.
+    GIVEN_LEDGERS = "given-ledger/", (Hash, String) => u64, Derived;
     /// On a depot: the ledgers that devices have named and its mainline did not cover.
     SOUGHT_LEDGERS = "sought-ledgers/", Hash => Sought, Derived;
     /// On a depot: what devices have said of their commits that wait here for a ledger.

@@ -53,6 +53,10 @@ key!((Hash, CommitId), |pair| [&pair.0.0[..], &pair.1.to_bytes()].concat(), |nam
     let (hash, id) = name.split_first_chunk()?;
     Some((Hash(*hash), CommitId::from_name(id)?))
 });
+key!((Hash, String), |pair| [&pair.0.0[..], pair.1.as_bytes()].concat(), |name| {
+    let (hash, text) = name.split_first_chunk()?;
+    Some((Hash(*hash), String::from_name(text)?))
+});
 key!((String, u64), |pair| [pair.0.as_bytes(), &[0], &pair.1.to_be_bytes()].concat(), |name| {
     let (text, number) = name.split_last_chunk()?;
     Some((String::from_name(text.strip_suffix(&[0])?)?, u64::from_be_bytes(*number)))

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use itertools::Itertools;
 use larch_core::replica::commit_if_any;
-use larch_core::replica::coverage::{Finding, LedgerSearch};
+use larch_core::replica::coverage::{Finding, LedgerSearch, has_strays};
 use larch_history::Ledger;
 use larch_store::Batch;
 use larch_tree::{Edit, Hash, KeyRange};
@@ -39,7 +39,8 @@ pub struct LedgerNews {
 struct Answer {
     root: Hash,
     finding: Finding,
-    /// If the maker has the ledger: another, and the entries in which it differs from that.
+    /// If the maker has the ledger: another, and the entries in which it differs from that. It is the ledger itself if
+    /// nobody has asked, and the maker only names it as one that a device was given.
     base: Hash,
     entries: Vec<(Bytes, Option<Bytes>)>,
 }
@@ -49,6 +50,7 @@ impl LedgerNews {
         search: &LedgerSearch,
         request: Option<&Bundle>,
         landmarks: &[Hash],
+        is_for_depot: bool,
     ) -> Result<Option<LedgerNews>> {
         if !search.depot.duties().merges || request.is_some_and(|it| it.role != Role::Depot) {
             return Ok(None);
@@ -57,9 +59,15 @@ impl LedgerNews {
             Some(request) => request.outlook.ledger_news.iter().map(|it| it.asked.clone()).collect(),
             None => ASKED_LEDGERS.all(search.session).map_ok(|(_, asked)| asked).try_collect()?,
         };
-        let answers: Vec<_> =
+        let mut answers: Vec<_> =
             questions.iter().map(|asked| asked.answer(search)).flatten_ok().try_collect()?;
-        let asked = Asked { roots: search.questions_for(None)?, landmarks: landmarks.into() };
+        for root in if is_for_depot { search.given_to_devices()? } else { Vec::new() } {
+            let finding = Finding { is_here: true, is_covered: true };
+            answers.push(Answer { root, finding, base: root, entries: Vec::new() });
+        }
+        let is_seeking = !search.questions_for(None, true)?.is_empty();
+        let roots = search.questions_for(None, is_seeking && has_strays(search.session)?)?;
+        let asked = Asked { roots, landmarks: landmarks.into() };
         Ok((!asked.roots.is_empty() || !answers.is_empty()).then_some(LedgerNews { asked, answers }))
     }
 
@@ -71,8 +79,21 @@ impl LedgerNews {
             None if ASKED_LEDGERS.has(session, &name)? => ASKED_LEDGERS.remove(&mut batch, &name),
             None => {}
         }
+        let answers = news.iter().flat_map(|it| &it.answers);
+        let (named, answers): (Vec<_>, Vec<_>) =
+            answers.partition(|it| it.finding.is_here && it.base == it.root);
+        let named = named.into_iter().map(|it| it.root).collect_vec();
+        if !named.is_empty() {
+            search.note_given(maker.key(), &named)?;
+        }
+        for root in named {
+            if search.here(root)?.is_none() {
+                search.seek_afresh(&mut batch, root);
+            }
+            batch.take_if_long().map_or(Ok(()), |part| session.commit(part))?;
+        }
         let mut last = Ledger::default();
-        for Answer { root, finding, base, entries } in news.iter().flat_map(|it| &it.answers) {
+        for Answer { root, finding, base, entries } in answers {
             if finding.is_here {
                 // An answer to a third depot may start from a ledger that this one lacks.
                 let Some(base) = search.here(*base)?.or(Some(last).filter(|it| it.hash() == *base)) else {

@@ -74,6 +74,7 @@ impl Outlook {
         session: &Session,
         request: Option<&Bundle>,
         contents: &Contents,
+        is_for_depot: bool,
     ) -> Result<Outlook> {
         let mut lacking =
             if maker.duties().merges { awaited(maker, session)? } else { maker.sought(session)? };
@@ -84,7 +85,12 @@ impl Outlook {
         }
         let (ledgers, answers_a_van) = (landmarks(session)?, request.is_some_and(|it| it.role == Role::Van));
         Ok(Outlook {
-            ledger_news: LedgerNews::of(&LedgerSearch { depot: maker, session }, request, &ledgers)?,
+            ledger_news: LedgerNews::of(
+                &LedgerSearch { depot: maker, session },
+                request,
+                &ledgers,
+                is_for_depot,
+            )?,
             knows_footings: true,
             ledgers,
             sought: lacking,

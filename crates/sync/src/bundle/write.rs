@@ -96,12 +96,13 @@ impl Replica {
         }
         let contents = choose(&exchange, &session, scope)?;
         let attachments = Luggage::pack(self.attachments(), &session, scope, attachment_bytes)?;
-        let outlook = Outlook { attachments, ..Outlook::of(self, &session, request, &contents)? };
+        let is_for_depot = recipient
+            .map_or(self.is_depot() && matches!(scope, Scope::Commits), |it| it.role() == Role::Depot);
+        let outlook =
+            Outlook { attachments, ..Outlook::of(self, &session, request, &contents, is_for_depot)? };
         let Contents { commits, ledger_base, bulk_base, legs, offered, safekept, .. } = contents;
 
         let mine = current(&session)?.mainline;
-        let is_for_depot = recipient
-            .map_or(self.is_depot() && matches!(scope, Scope::Commits), |it| it.role() == Role::Depot);
         let roster = self.roster(&session)?;
         let newest = recipient.and_then(|old| roster.member(&old.key()).filter(|it| it.certificate != old));
         let header = Header {

@@ -118,3 +118,78 @@ fn a_ledger_is_rebuilt_without_the_depot_that_gave_it() {
     assert_eq!(tablet.sync(&served.address).unwrap().commits_stuck, 0);
     assert!(has_merged_it(&second));
 }
+
+/// The device corrects a value of a mainline that no commit names, and that only the first depot has had.
+fn correct_on_a_passing_mainline(fleet: &Fleet, tablet: &Replica) {
+    let van = fleet.van("van-1");
+    home(&van).put(key(1), "typo").unwrap();
+    fleet.sync(&van);
+    home(&fleet.depot).put(key(15), "office").unwrap();
+    fleet.sync(tablet);
+    home(&van).put(key(16), "later").unwrap();
+    fleet.sync(&van);
+    commit_edit(&home(tablet), Edit::put(key(1), "crew again"));
+}
+
+fn deliver_with_only(depot: &Replica, tablet: &Replica) {
+    let roster = depot.roster(&depot.session().unwrap()).unwrap();
+    for other in roster.depots().filter(|it| it.name() != depot.name()) {
+        depot.revoke(other.name()).unwrap();
+    }
+    assert_eq!(tablet.sync(&serve(depot, &[]).address).unwrap().commits_stuck, 0);
+    assert!(has_merged_it(depot));
+}
+
+#[test]
+fn a_depot_that_retires_hands_over_the_ledgers_that_it_gave() {
+    for by_bundle in [false, true] {
+        let Split { fleet, second, tablet } = split();
+        let third = fleet.join("depot-3", Role::Depot);
+        for (depot, at) in [(&second, 17), (&third, 18)] {
+            home(depot).put(key(at), "apart").unwrap();
+            depot.integrate().unwrap();
+        }
+        correct_on_a_passing_mainline(&fleet, &tablet);
+        drop(fleet.served);
+        let retire = |old: &Replica, new: &Replica| {
+            match by_bundle {
+                true => (0..2).for_each(|_| _ = photos::round(old, new)),
+                false => _ = old.sync(&serve(new, &[]).address).unwrap(),
+            }
+            new.revoke(old.name()).unwrap();
+        };
+        retire(&fleet.depot, &second);
+        retire(&second, &third);
+        deliver_with_only(&third, &tablet);
+    }
+}
+
+#[test]
+fn a_clone_makes_again_a_ledger_that_its_lost_source_gave() {
+    let Split { fleet, tablet, .. } = split();
+    correct_on_a_passing_mainline(&fleet, &tablet);
+    let (session, mut batch) = (fleet.depot.session().unwrap(), larch_store::Batch::default());
+    // So it is if a van served the device, or the depot needed the room.
+    crate::tables::SLICE_PINS.forged().remove(&mut batch, &tablet.key().to_string());
+    session.commit(batch).unwrap();
+    deliver_with_only(&fleet.join("depot-3", Role::Depot), &tablet);
+}
+
+#[test]
+fn a_depot_that_lacked_a_ledger_is_asked_again() {
+    let (fleet, second) = hand_over_and_vanish();
+    let (session, mut batch) = (second.session().unwrap(), larch_store::Batch::default());
+    let search = larch_core::replica::coverage::LedgerSearch { depot: &second, session: &session };
+    let root = search.questions_for(None, false).unwrap()[0];
+    let lacks_it = larch_core::replica::coverage::Finding { is_here: false, is_covered: false };
+    search.hear(&mut batch, fleet.depot.key(), root, lacks_it).unwrap();
+    SURE_SIGHTS.keys(&session).unwrap().iter().for_each(|id| SURE_SIGHTS.forged().remove(&mut batch, id));
+    session.commit(batch).unwrap();
+    // A one-off sync is handed nothing that it does not ask for, once the first depot has dropped the device's slice.
+    let (session, mut batch) = (fleet.depot.session().unwrap(), larch_store::Batch::default());
+    let pins = crate::tables::SLICE_PINS;
+    pins.keys(&session).unwrap().iter().for_each(|key| pins.forged().remove(&mut batch, key));
+    session.commit(batch).unwrap();
+    second.sync(&fleet.served.address).unwrap();
+    assert!(has_merged_it(&second));
+}

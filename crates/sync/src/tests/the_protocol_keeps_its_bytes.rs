@@ -61,6 +61,7 @@ fn requests() -> Vec<Request> {
         filled!(Holds { among }),
         filled!(Receipt { question, hops }),
         filled!(Ledger { root }),
+        filled!(KeepLedgers { roots }),
         filled!(OldCommits { after, through }),
         Indexes,
         filled!(Lacking { question }),

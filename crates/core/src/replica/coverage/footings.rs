@@ -105,6 +105,11 @@ pub fn stray(session: &Session, id: CommitId) -> Result<Option<HeldCommit>> {
     })
 }
 
+pub fn has_strays(session: &Session) -> Result<bool> {
+    let mut strays = INBOX.keys(session)?.into_iter().map(|id| stray(session, id)).flatten_ok();
+    Ok(strays.next().transpose()?.is_some())
+}
+
 /// A commit that lacks its ledger, with that ledger, if it is here after all.
 pub fn with_its_ledger(session: &Session, held: &HeldCommit) -> Result<Option<HeldCommit>> {
     let kept = if held.lacks_its_ledger() { LEDGERS.get(session, &held.commit.ledger)? } else { None };
@@ -189,6 +194,7 @@ fn make_up_for_ledger(search: &LedgerSearch, stray: HeldCommit, since: u64) -> R
         None if since.max(stray.arrived).abs_diff(depot.now()) >= FOOTING_FOLLOWS_WITHIN => Ledger::default(),
         None => return Ok(None),
     };
+    let seen = search.made_again(stray.commit.ledger)?.unwrap_or(seen);
     if seen.hash() == stray.commit.ledger {
         stray.commit.check_ledger(session, seen, seen)?;
         return Ok(Some(HeldCommit { ledger: seen, ..stray }));

@@ -4,6 +4,7 @@ mod access;
 mod arrival;
 mod bounds;
 mod footings;
+mod given;
 mod hitch;
 mod pins;
 mod resending;
@@ -19,7 +20,9 @@ mod widening;
 pub use self::access::Access;
 pub use self::arrival::{SliceArrival, store_returned};
 pub(crate) use self::bounds::Bounds;
-pub use self::footings::{awaits_only_footings, footing_for, has_footing, make_up_for_footings, stray};
+pub use self::footings::{
+    awaits_only_footings, footing_for, has_footing, has_strays, make_up_for_footings, stray,
+};
 pub(crate) use self::footings::{is_only_about_footings, with_its_ledger};
 pub use self::hitch::Hitch;
 pub use self::pins::{Pin, Pinned};

@@ -75,6 +75,7 @@ impl Pin {
             }
             batch.take_if_long().map_or(Ok(()), |part| session.commit(part))?;
         }
+        super::given::forget(session, &mut batch, expired)?;
         super::Sought::forget(session, &mut batch, expired)?;
         commit_if_any(session, batch)
     }

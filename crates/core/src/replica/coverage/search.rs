@@ -5,15 +5,17 @@
 
 use std::collections::BTreeSet;
 
+use itertools::Itertools;
 use larch_history::Ledger;
 use larch_store::{Batch, Session};
 use larch_tree::Hash;
 use larch_trust::PublicKey;
 use serde::{Deserialize, Serialize};
 
+use crate::replica::dates::ledger_of_arrival;
 use crate::replica::members::calendar::Expired;
 use crate::replica::{commit_if_any, current};
-use crate::tables::{LEDGERS, SOUGHT_LEDGERS, plain_record};
+use crate::tables::{ARRIVAL_LEDGERS, LEDGERS, SOUGHT_LEDGERS, plain_record};
 use crate::{Replica, Result};
 
 plain_record!(Sought);
@@ -91,15 +93,16 @@ impl LedgerSearch<'_> {
         if matches!(fate, Fate::Sought { .. }) && self.depot.duties().merges {
             let (session, mut batch) = (self.depot.session()?, Batch::default());
             if !SOUGHT_LEDGERS.has(&session, &root)? {
-                SOUGHT_LEDGERS.set(
-                    &mut batch,
-                    &root,
-                    &Sought { since: self.depot.now(), lacked_by: BTreeSet::new() },
-                );
+                self.seek_afresh(&mut batch, root);
             }
             commit_if_any(&session, batch)?;
         }
         Ok(matches!(fate, Fate::Lost { .. }))
+    }
+
+    /// Has `batch` begin a search, in which every other depot is asked.
+    pub fn seek_afresh(&self, batch: &mut Batch, root: Hash) {
+        SOUGHT_LEDGERS.set(batch, &root, &Sought { since: self.depot.now(), lacked_by: BTreeSet::new() });
     }
 
     /// When the ledger was first seen to be lost, or zero if no other depot had to be asked. `None` while it is sought.
@@ -117,18 +120,27 @@ impl LedgerSearch<'_> {
         Ok(Some(sought.since))
     }
 
-    /// The ledgers to ask that `other` depot for, or any.
-    pub fn questions_for(&self, other: Option<PublicKey>) -> Result<Vec<Hash>> {
+    /// The ledgers to ask that `other` depot for, or any. One that lacked a ledger may have it by now, so it is asked
+    /// again for as long as commits wait for theirs.
+    pub fn questions_for(&self, other: Option<PublicKey>, do_commits_wait: bool) -> Result<Vec<Hash>> {
         let mut open = Vec::new();
         for item in SOUGHT_LEDGERS.all(self.session) {
             let (root, Sought { lacked_by, .. }) = item?;
-            if other.is_none_or(|it| !lacked_by.contains(&it))
-                && matches!(self.fate(root)?, Fate::Sought { .. })
-            {
-                open.push(root);
-            }
+            let is_open = match self.fate(root)? {
+                Fate::Sought { is_here: false } | Fate::Lost { is_here: false } if do_commits_wait => true,
+                Fate::Sought { .. } => other.is_none_or(|it| !lacked_by.contains(&it)),
+                Fate::Covered | Fate::Lost { .. } => false,
+            };
+            open.extend(is_open.then_some(root));
         }
         Ok(open)
+    }
+
+    /// The ledger, if this depot had it once or was cloned from one that did. That reads a record of each step since, so
+    /// it is the last thing to try before a footing.
+    pub fn made_again(&self, root: Hash) -> Result<Option<Ledger>> {
+        let mut arrivals = ARRIVAL_LEDGERS.all(self.session).filter_ok(|(_, it)| *it == root);
+        arrivals.next().transpose()?.map_or(Ok(None), |(key, _)| ledger_of_arrival(self.session, !key))
     }
 
     /// Has `batch` keep a ledger that a peer has given.

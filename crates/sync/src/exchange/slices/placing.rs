@@ -96,7 +96,9 @@ impl Placer {
         session: &Session,
         commit: &Commit,
     ) -> Result<Option<(Ledger, Option<HeldCommit>)>> {
-        let here = cutter.ledger_here(session, commit.ledger)?;
+        let last =
+            self.placed.values().next_back().map(|it| it.ledger).filter(|it| it.hash() == commit.ledger);
+        let here = cutter.ledger_here(session, commit.ledger)?.or(last);
         if let Some(ledger) = here.map_or_else(|| ledger_below(session, commit), |it| Ok(Some(it)))? {
             return Ok(Some((ledger, None)));
         } else if has_footing(session, commit.id())? {
@@ -112,6 +114,9 @@ impl Placer {
         }
         // A footing would leave out the device's earlier commits that still wait, and so conflict with them.
         let is_due = search.is_lost(commit.ledger)? && self.unplaced.is_empty();
+        if is_due && let Some(ledger) = search.made_again(commit.ledger)? {
+            return Ok(Some((ledger, None)));
+        }
         let footing = part.filter(|_| is_due).map(|part| footing_for(cutter.server, session, commit, part));
         Ok(footing.transpose()?.map(|footing| (Ledger::default(), Some(footing))))
     }

@@ -29,6 +29,7 @@ impl Depot {
             self.update_peer(peer, |state| state.steps.plan_again());
             self.round(peer).await?;
         }
+        Box::pin(self.hand_over_ledgers(peer)).await?;
         self.update_branch(true).await?;
         let stuck = if peer.is_depot() { self.count_stuck(peer).await? } else { 0 };
         self.forget_senders_that_lack().await;

@@ -84,6 +84,10 @@ impl Node {
                 peer.certificate.require_depot()?;
                 encode(&self.searching(move |search| search.finding(root)).await?)
             }
+            Request::KeepLedgers { roots } => {
+                peer.certificate.require_depot()?;
+                encode(&Box::pin(self.keep_ledgers(peer, roots)).await?)
+            }
             Request::Indexes => {
                 peer.certificate.require_depot()?;
                 encode(

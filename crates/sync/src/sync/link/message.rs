@@ -238,6 +238,8 @@ tagged! {
         21 => Receipt { 1 => question: Question, 2 => hops: u8 },
         /// Answer: [`Finding`](larch_core::replica::coverage::Finding). From a depot that seeks a device's mainline.
         166 => Ledger { 1 => root: Hash },
+        /// Answer: `bool`, whether to ask again. A depot names the ledgers that devices were given, for another to fetch.
+        167 => KeepLedgers { 1 => roots: Vec<Hash> },
         /// Answer: `Bytes`, a batch of [`OldCommits`](larch_history::packs::OldCommits). Only a depot may ask.
         180 => OldCommits { 1 => after: Option<CommitId>, 2 => through: CommitId },
         /// Answer: [`Indexes`](crate::exchange::indexes::Indexes). Only a depot may ask.

@@ -60,7 +60,7 @@ impl Host {
             tokio::time::timeout_at(self.device().since + DEPOTS_LINK_WITHIN, is_linked).await.ok();
         }
         let has_given =
-            async |peer: &Peer| match unless_passed_over(peer, fetch_ledger(self, peer, root)).await {
+            async |peer: &Peer| match unless_passed_over(peer, fetch_ledger(self, peer, root, None)).await {
                 Some(Err(error)) if !error.is_own_fault() => {
                     tracing::debug!(%error, "a peer lacks a device's ledger");
                     Ok(false)
@@ -98,7 +98,7 @@ impl Node {
         self.work(|node| job(LedgerSearch { depot: &node.replica, session: &node.replica.session()? })).await
     }
 
-    fn shares_searches_with(&self, peer: &Peer) -> bool {
+    pub(super) fn shares_searches_with(&self, peer: &Peer) -> bool {
         self.replica.duties().merges && peer.is_depot()
     }
 
@@ -107,8 +107,9 @@ impl Node {
         if !self.shares_searches_with(peer) || !self.view().may_seek_ledgers {
             return;
         }
-        let key = peer.certificate.key();
-        for root in self.searching(move |search| search.questions_for(Some(key))).await.unwrap_or_default() {
+        let (key, has_strays) = (peer.certificate.key(), self.view().strays > 0);
+        let questions = self.searching(move |search| search.questions_for(Some(key), has_strays));
+        for root in questions.await.unwrap_or_default() {
             if !Box::pin(self.ask_for_ledger(peer, root)).await {
                 return;
             }
@@ -130,7 +131,7 @@ impl Node {
         let asking = async {
             let finding: Finding = ask(&depot.caller, &Request::Ledger { root }).await?;
             if finding.is_here && self.searching(move |search| search.here(root)).await?.is_none() {
-                fetch_ledger(self, depot, root).await?;
+                fetch_ledger(self, depot, root, None).await?;
             }
             let has_strays = self.view().strays > 0;
             self.searching(move |search| {
@@ -158,9 +159,12 @@ async fn unless_passed_over<T>(peer: &Peer, asking: impl Future<Output = T>) -> 
     tokio::select! { biased; () = watching => None, answer = asking => Some(answer) }
 }
 
-async fn fetch_ledger(node: &Node, peer: &Peer, root: Hash) -> Result<()> {
+/// Fetches how it differs from the ledger with the root `near`, or else from mainline's.
+pub(super) async fn fetch_ledger(node: &Node, peer: &Peer, root: Hash, near: Option<Hash>) -> Result<()> {
     let mut sessions = vec![node.replica.session()?];
-    let own = current(&sessions[0])?.mainline.ledger;
+    let search = LedgerSearch { depot: &node.replica, session: &sessions[0] };
+    let near = near.map(|root| search.here(root)).transpose()?.flatten();
+    let own = near.unwrap_or(current(&sessions[0])?.mainline.ledger);
     let ledger = Ledger(node.fetch_tree(peer, root, own.0, &mut sessions).await?);
     node.work(move |node| {
         let (session, mut batch) = (&sessions[sessions.len() - 1], Batch::default());

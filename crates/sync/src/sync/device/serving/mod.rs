@@ -2,6 +2,7 @@
 
 mod cutting;
 mod feeds;
+mod given;
 mod ledgers;
 mod names;
 mod outlook;
