@@ -8,7 +8,7 @@ use larch_records::names;
 use larch_store::Session;
 use larch_tree::KeyRange;
 
-use super::dates::Dated;
+use super::dates::{self, Dated};
 use super::watch::passed;
 use super::{Replica, Snapshot, current, overnight};
 use crate::{Error, Result, tables};
@@ -99,8 +99,7 @@ impl Revision {
             Revision::Head(head) => return Ok(head),
             Revision::Commit(id) => {
                 let held = tables::COMMITS.get(session, &id)?;
-                let mainline =
-                    held.map(|held| retained(session, held.commit.mainline)).transpose()?.flatten();
+                let mainline = held.map(|held| dates::mainline_under(session, &held)).transpose()?.flatten();
                 (
                     mainline
                         .ok_or_else(|| Error::NotRetained(format!("the version at commit {}", id.short())))?,

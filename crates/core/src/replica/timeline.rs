@@ -6,6 +6,7 @@ use larch_store::{Batch, Session};
 use serde::{Deserialize, Serialize};
 
 use super::dates::arrivals::Order;
+use super::heirs::Ancestry;
 use super::lapses;
 use crate::tables::{ARRIVALS, JOINED_WITH, TIMELINE, plain_record};
 use crate::{Error, Result};
@@ -17,7 +18,7 @@ crate::tables::own_tables!();
 pub struct Timeline {
     /// The arrivals that are dated before the one that they followed. Each begins a run of ascending dates.
     setbacks: Vec<u64>,
-    /// The last arrival of a clone's first copy. Larch 0.3.0 did not note it.
+    /// The last arrival of a clone's first copy, or of its source's if it has that one's dates. Larch 0.3.0 did not note it.
     cloned: Option<u64>,
 }
 plain_record!(Timeline);
@@ -52,7 +53,17 @@ impl Timeline {
     /// Notes the `dates` of new arrivals, which are numbered from `first`.
     pub fn extend(session: &Session, batch: &mut Batch, first: u64, dates: &[u64]) -> Result<()> {
         // A device that becomes a full van counts from 1 again.
-        let mut timeline = if first == 1 { Timeline::default() } else { Timeline::read(session)? };
+        let timeline = if first == 1 { Timeline::default() } else { Timeline::read(session)? };
+        timeline.store_with(session, batch, first, dates)
+    }
+
+    /// Starts again with the `dates` of a source, whose own first copy ended with the arrival `cloned`.
+    pub fn inherit(session: &Session, batch: &mut Batch, dates: &[u64], cloned: u64) -> Result<()> {
+        Timeline { cloned: Some(cloned), ..Timeline::default() }.store_with(session, batch, 1, dates)
+    }
+
+    fn store_with(self, session: &Session, batch: &mut Batch, first: u64, dates: &[u64]) -> Result<()> {
+        let mut timeline = self;
         let mut last = date_of(session, first - 1)?;
         for (number, &date) in (first..).zip(dates) {
             timeline.setbacks.extend((date < last).then_some(number));
@@ -64,14 +75,23 @@ impl Timeline {
         Ok(())
     }
 
-    /// Notes that all arrivals so far were a clone's first copy.
+    /// Notes that all arrivals so far were a clone's first copy, unless they are inherited.
     pub fn note_clone(session: &Session, batch: &mut Batch) -> Result<()> {
-        let cloned = Some(Order::read(session)?.arrivals());
-        TIMELINE.set(batch, &(), &Timeline { cloned, ..Timeline::read(session)? });
+        let timeline = Timeline::read(session)?;
+        let cloned = timeline.cloned.or(Some(Order::read(session)?.arrivals()));
+        TIMELINE.set(batch, &(), &Timeline { cloned, ..timeline });
         Ok(())
     }
 
-    /// The last arrival that this replica was cloned with, or 0.
+    /// A step of the upgrade. Larch 0.4.0 took the arrivals that a depot had inherited for its first copy.
+    pub(super) fn count_inherited_arrivals(session: &Session, batch: &mut Batch) -> Result<()> {
+        if Ancestry::read(session)?.cloned_at().is_some() {
+            TIMELINE.set(batch, &(), &Timeline { cloned: Some(0), ..Timeline::read(session)? });
+        }
+        Ok(())
+    }
+
+    /// The last arrival that tells only when a copy was made, and not when its commits were first taken, or 0.
     pub fn last_cloned(session: &Session) -> Result<u64> {
         let noted = TIMELINE.get(session, &())?.and_then(|it| it.cloned);
         Ok(noted.unwrap_or(JOINED_WITH.has(session, &())?.into()))

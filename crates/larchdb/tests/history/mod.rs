@@ -5,6 +5,7 @@ mod a_commit_carries_its_saves;
 mod a_copied_disk_is_not_believed;
 mod a_depot_reads_any_date;
 mod a_name_never_shadows_an_id;
+mod a_new_depot_answers_as_its_source;
 mod a_van_can_say_what_changed_overnight;
 mod history_gives_what_mainline_held;
 mod history_hides_no_conflict;

@@ -47,6 +47,8 @@ tagged! {
         /// All of the depot's.
         2 => lapses: Vec<Lapse>,
         3 => ancestry: Ancestry,
+        /// As [`Timeline::last_cloned`].
+        4 => cloned: u64,
     }
 }
 
@@ -81,6 +83,7 @@ pub fn arrivals_from(source: &Replica, heir: PublicKey, first: u64) -> Result<Ar
         arrivals: numbers.map(|number| ArrivalRecord::read(&session, number)).flatten_ok().try_collect()?,
         lapses: lapses::all(&session)?,
         ancestry: Ancestry::read(&session)?,
+        cloned: Timeline::last_cloned(&session)?,
     })
 }
 
@@ -128,6 +131,7 @@ pub struct Inheritance {
     last: Option<ArrivalRecord>,
     lapses: Vec<Lapse>,
     ancestry: Ancestry,
+    cloned: u64,
 }
 
 impl Inheritance {
@@ -142,6 +146,7 @@ impl Inheritance {
             copied,
             lapses: Vec::new(),
             ancestry: Ancestry::default(),
+            cloned: 0,
         })
     }
 
@@ -161,7 +166,7 @@ impl Inheritance {
                 (self.copied.arrivals, self.last) = (record.number, Some(record));
             }
         }
-        (self.lapses, self.ancestry) = (page.lapses, page.ancestry);
+        (self.lapses, self.ancestry, self.cloned) = (page.lapses, page.ancestry, page.cloned);
         self.note_progress(batch)?;
         Ok(match (self.reaches_mainline(), self.copied.arrivals > had) {
             (true, _) => Arrivals::Complete,
@@ -240,7 +245,7 @@ impl Inheritance {
         }
         dates.reverse();
         (count + 1..=own.arrivals()).for_each(|number| remove_arrival(&mut batch, number));
-        Timeline::extend(&session, &mut batch, 1, &dates)?;
+        Timeline::inherit(&session, &mut batch, &dates, self.cloned.min(count))?;
         // Of those that start together, the last one stays.
         for lapse in self.lapses.iter().sorted_by_key(|it| it.end) {
             lapses::add(&session, &mut batch, lapse)?;

@@ -9,7 +9,8 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use itertools::Itertools;
 use larch_history::{
-    BranchHead, Ledger, Mainline, MainlineId, Retained, Slice, Whole, earlier_version, held, is_on_a_depot,
+    BranchHead, HeldCommit, Ledger, Mainline, MainlineId, Retained, Slice, Whole, earlier_version, held,
+    is_on_a_depot,
 };
 use larch_store::{Batch, Session};
 use larch_tree::KeyRange;
@@ -87,6 +88,23 @@ pub(super) fn any_mainline(session: &Session, id: MainlineId) -> Result<Option<M
     Ok(None)
 }
 
+/// The mainline that a commit was made on, if it is kept or this depot can make it again. Another depot may have made it.
+pub(super) fn mainline_under(session: &Session, held: &HeldCommit) -> Result<Option<Mainline>> {
+    let kept = retained(session, held.commit.mainline)?;
+    if kept.is_some()
+        || !is_on_a_depot(session)?
+        || !current(session)?.mainline.ledger.covers(session, held.ledger)?
+    {
+        return Ok(kept);
+    }
+    made_again(session, held.ledger, held.commit.mainline)
+}
+
+fn made_again(session: &Session, ledger: Ledger, id: MainlineId) -> Result<Option<Mainline>> {
+    let version = earlier_version(session, nearest_after(session, ledger)?, ledger, KeyRange::ALL)?;
+    Ok(Some(Mainline { version, ledger }).filter(|it| it.id() == id))
+}
+
 /// The mainline that was current at some date.
 pub struct Dated {
     number: u64,
@@ -112,11 +130,7 @@ impl Dated {
         if let Some(kept) = retained(session, self.id)? {
             return Ok(kept);
         }
-        let ledger = self.ledger(session)?;
-        let version = earlier_version(session, nearest_after(session, ledger)?, ledger, KeyRange::ALL)?;
-        Some(Mainline { version, ledger })
-            .filter(|it| it.id() == self.id)
-            .ok_or_else(|| self.cannot_be_made())
+        made_again(session, self.ledger(session)?, self.id)?.ok_or_else(|| self.cannot_be_made())
     }
 
     /// Makes just the keys in `range` again.

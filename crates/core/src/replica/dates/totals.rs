@@ -94,7 +94,7 @@ impl Stretch {
     }
 }
 
-/// The mainline that this replica was cloned with, if it is a clone.
+/// The mainline that this replica was cloned with, unless it has the dates of all that came before.
 pub fn first_copy(session: &Session) -> Result<Option<Arrival>> {
     ARRIVALS.get(session, &Timeline::last_cloned(session)?)
 }

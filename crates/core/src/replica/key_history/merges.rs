@@ -32,7 +32,7 @@ pub struct Merges {
     placed: Vec<(Place, CommitId)>,
     /// The last writer of each step, unless it was made on a mainline that had all before it.
     contested: BTreeSet<CommitId>,
-    /// The last arrival that this depot was cloned with.
+    /// As [`Timeline::last_cloned`].
     cloned: u64,
 }
 
@@ -99,7 +99,7 @@ impl Merges {
             return Ok(After::Unknown);
         };
         let writers = self.writers[..=place].iter().copied().collect();
-        // A clone may lack the ledgers of the steps that it inherited, so those count as one.
+        // The steps of a first copy are not those that mainline took, so they count as one.
         let step_of = |place: usize| Some(self.placed.get(place)?.0.arrival?.max(self.cloned));
         let Some(arrival) = step_of(place).filter(|&it| step_of(place + 1) != Some(it)) else {
             return past::settled(sight, key, &writers).map(After::Perhaps);

@@ -38,6 +38,7 @@ const STEPS: &[Step] = &[
     |session, batch| if_readable(editions::sign_as_decisions(session, batch)),
     |session, batch| if_readable(replaced_saves::carry_or_tag(session, batch)),
     |session, batch| if_readable(super::members::from_format_1::void_invitations(session, batch)),
+    |session, batch| if_readable(super::timeline::Timeline::count_inherited_arrivals(session, batch)),
 ];
 
 /// Grows with each step, each rule of merging and each format of the store, and a release refuses a store of a later edition. So none replays a
