@@ -151,6 +151,22 @@ fn a_watch_is_never_silent_about_keys_that_it_has_not_seen() {
 }
 
 #[test]
+fn nor_is_one_that_resumes_after_a_range_has_come_back() {
+    let fleet = Fleet::with_keys(100);
+    let tablet = device(&fleet, "tablet", &keys(0..20));
+    tablet.scope().remove(&keys(10..20)).unwrap();
+    fleet.sync(&tablet);
+    let cursor = [1, 2].map(|it| home(&tablet).put(key(it), "new").unwrap().watch_cursor())[1].clone();
+    let resume = || tablet.watch_since(tablet.default_branch(), &cursor).and_then(|mut it| it.poll());
+    fleet.sync(&tablet);
+    assert!(resume().unwrap().is_none());
+    home(&fleet.depot).delete(key(15)).unwrap();
+    tablet.scope().add(&keys(10..20)).unwrap();
+    fleet.sync(&tablet);
+    assert_eq!(resume().unwrap_err().kind(), ErrorKind::Expired);
+}
+
+#[test]
 fn a_reply_from_before_its_restore_is_not_called_damaged() {
     let fleet = Fleet::with_keys(100);
     let tablet = device(&fleet, "tablet", &keys(0..10));

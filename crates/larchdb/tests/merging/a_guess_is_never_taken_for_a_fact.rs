@@ -547,3 +547,30 @@ fn a_depots_branch_has_just_the_true_sides_with_their_authors() {
     assert_eq!(authors_after("d revert slip"), None);
     assert_eq!(authors_after("v1 put D; v1 sync"), Some(vec![1, 1]));
 }
+
+#[test]
+fn an_entry_whose_mark_has_changed_is_never_called_unmodified() {
+    let mut story = Story::by_field("v1 sync; v1 put Bx");
+    let served = http_support::Served::of(story.replica("v1"), tempfile::tempdir().unwrap());
+    let entry = format!("GET /v1/entry?key={KEY}");
+    let mut known = served.client.ok(&entry);
+    for (steps, is_marked) in [("d other; v1 get", true), ("v1 sync", false)] {
+        story.then(steps);
+        known = served.client.send(&entry, &[("If-None-Match", known.header("etag"))], "").is(200);
+        assert_eq!(known.json()["provisional"] == true, is_marked);
+        served.client.send(&entry, &[("If-Match", known.header("etag"))], "").is(200);
+    }
+    served.client.send(&entry, &[("If-None-Match", known.header("etag"))], "").is(304);
+}
+
+#[test]
+fn a_resumed_watch_stands_at_its_cursor_until_it_has_reported_that_a_mark_has_ended() {
+    let mut story = Story::by_field("v1 sync; v1 put Bx; d other; v1 get");
+    let van = story.replica("v1");
+    let marked = home(&van).snapshot().unwrap().watch_cursor();
+    story.then("v1 sync");
+    let resume = |cursor: &str| van.watch_since(van.default_branch(), cursor).unwrap();
+    let changed = resume(&resume(&marked).position().watch_cursor()).poll().unwrap().unwrap();
+    let updates = changed.updates(larchdb::KeyRange::ALL).unwrap().map(Result::unwrap);
+    assert_eq!(Vec::from_iter(updates.map(|(it, is_marked)| (it.key, is_marked))), [(KEY.into(), false)]);
+}

@@ -11,7 +11,6 @@ use itertools::{EitherOrBoth, Itertools};
 use larch_history::provisional::union;
 use larch_tree::{Coverage, KeyRange};
 
-use self::resume::Shown;
 use super::{Replica, Snapshot};
 use crate::{Result, Update};
 
@@ -69,26 +68,22 @@ impl Changed {
 
     /// The keys whose marks may differ from those that the watcher was shown.
     fn remarked(&self, range: KeyRange) -> Result<impl Iterator<Item = Result<Bytes>> + Send> {
-        let old = match &self.old.shown {
-            Some(shown) => shown.clone(),
-            None => Shown(vec![self.old.guesses()?]).into(),
-        };
+        let own = self.old.shown.is_none().then(|| self.old.guesses()).transpose()?;
+        let old = self.old.shown.iter().flat_map(|shown| &shown.marked).chain(&own);
         let new = self.new.guesses()?;
         Ok(union(
-            old.0
-                .iter()
-                .map(|old| {
-                    let old = old.keys_in(&self.old.session, range.clone());
-                    let new = new.keys_in(&self.new.session, range.clone());
-                    let keys = old.merge_join_by(new, |old, new| old.as_ref().ok().cmp(&new.as_ref().ok()));
-                    Box::new(keys.filter_map(|either| match either {
-                        EitherOrBoth::Both(Ok(_), _) => None,
-                        EitherOrBoth::Both(key, _) | EitherOrBoth::Left(key) | EitherOrBoth::Right(key) => {
-                            Some(key)
-                        }
-                    })) as _
-                })
-                .collect(),
+            old.map(|old| {
+                let old = old.keys_in(&self.old.session, range.clone());
+                let new = new.keys_in(&self.new.session, range.clone());
+                let keys = old.merge_join_by(new, |old, new| old.as_ref().ok().cmp(&new.as_ref().ok()));
+                Box::new(keys.filter_map(|either| match either {
+                    EitherOrBoth::Both(Ok(_), _) => None,
+                    EitherOrBoth::Both(key, _) | EitherOrBoth::Left(key) | EitherOrBoth::Right(key) => {
+                        Some(key)
+                    }
+                })) as _
+            })
+            .collect(),
         ))
     }
 }

@@ -3,11 +3,13 @@
 //! A cursor is a version's stamp, then its mainline and newest commits. Those only say where to look:
 //! whatever is found must have the stamp. So a watch resumes exactly or not at all. A stamp does not say which keys were
 //! provisional, so the cursor of a version with any ends in a mark, and needs its own mainline and commits.
+//! Nor does a stamp say which ranges a device held, so its cursor names those.
 
 use std::sync::Arc;
 
 use itertools::Itertools;
 use larch_history::{BranchHead, Change, CommitId, Mainline, MainlineId, ProvisionalKeys, Version};
+use larch_records::encoding::digest;
 use larch_store::Session;
 use larch_tree::Hash;
 
@@ -19,26 +21,43 @@ use crate::{Error, ErrorKind, Result, tables};
 
 /// Needs no escaping in a URL or a shell.
 const SEPARATOR: &str = ".";
+/// Begins the name of a device's ranges.
+const IN_RANGES: &str = "in";
 const HAS_GUESSES: &str = ".guess";
 /// In place of that, if unsealed saves are among them.
 const HAS_GUESSED_SAVES: &str = ".guess-saves";
 
 /// The keys that were marked in the version that a watcher last read. A bare stamp may stand for several such versions.
-pub struct Shown(pub Vec<ProvisionalKeys>);
+pub struct Shown {
+    pub marked: Vec<ProvisionalKeys>,
+    /// The version that was found for it may have a later mainline, and so other marks.
+    cursor: String,
+}
 
 type FindMainline = fn(&Session, MainlineId) -> Result<Option<Mainline>>;
 
 impl Snapshot {
     /// Text for [`Replica::watch_since`], to resume a watch from this version.
     pub fn watch_cursor(&self) -> String {
+        if let Some(shown) = &self.shown {
+            return shown.cursor.clone();
+        }
         let start = [self.stamp(), self.head.mainline.id().0].map(|hash| hash.to_string());
-        let cursor = start.into_iter().chain(self.head.tips.iter().map(CommitId::to_string)).join(SEPARATOR);
+        let cursor = start
+            .into_iter()
+            .chain(self.head.tips.iter().map(CommitId::to_string))
+            .chain(self.name_of_ranges())
+            .join(SEPARATOR);
         // With commits that cannot be read, it is left to the watch that resumes to find out.
         match self.overtaken_saves() {
             Ok(None) if !self.has_guesses().unwrap_or(true) => cursor,
             Ok(None) => cursor + HAS_GUESSES,
             _ => cursor + HAS_GUESSED_SAVES,
         }
+    }
+
+    fn name_of_ranges(&self) -> Option<String> {
+        self.coverage().map(|keys| format!("{IN_RANGES}{:.16}", digest("larch ranges", keys).to_string()))
     }
 
     pub(super) fn has_guesses(&self) -> Result<bool> {
@@ -70,8 +89,12 @@ fn origin_by(
     cursor: &str,
     find: FindMainline,
 ) -> Result<Option<(Mainline, Vec<CommitId>)>> {
-    let mut hints =
-        cursor.trim_end_matches(HAS_GUESSED_SAVES).trim_end_matches(HAS_GUESSES).split(SEPARATOR).skip(1);
+    let mut hints = cursor
+        .trim_end_matches(HAS_GUESSED_SAVES)
+        .trim_end_matches(HAS_GUESSES)
+        .split(SEPARATOR)
+        .skip(1)
+        .filter(|hint| !hint.starts_with(IN_RANGES));
     let Some(Ok(id)) = hints.next().map(str::parse) else { return Ok(None) };
     let Some(mainline) = find(session, MainlineId(id))? else { return Ok(None) };
     let tips = hints.map(|commit| find_commit(session, commit)).collect::<Result<Option<Vec<_>>>>()?;
@@ -83,9 +106,14 @@ impl Replica {
     pub(super) fn resume_point_at_any_age(&self, branch: &str, since: &str) -> Result<Snapshot> {
         let mut version = self.resume_point_by(branch, since, dates::any_mainline)?;
         if let Some(rest) = since.strip_prefix(&version.stamp().to_string()) {
+            // A version that the branch has left is found with today's ranges, which its watcher may never have read.
+            let ranges = rest.split(SEPARATOR).find(|hint| hint.starts_with(IN_RANGES));
+            if ranges.is_some() && ranges != version.name_of_ranges().as_deref() {
+                return Err(Error::Expired);
+            }
             let mut marked = if rest.is_empty() { scans::marks_shown(&version)? } else { Vec::new() };
             marked.push(version.marked_in(since)?);
-            version.shown = Some(Arc::new(Shown(marked)));
+            version.shown = Some(Arc::new(Shown { marked, cursor: since.into() }));
         }
         Ok(version)
     }

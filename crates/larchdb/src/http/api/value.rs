@@ -54,10 +54,11 @@ pub(super) fn read(call: &Call, show: impl FnOnce(&Snapshot, &[u8], StoredKey) -
     let version = call.replica().snapshot_of(call.revision(), (&key[..]..=&key[..]).into())?;
     let stored = version.stored(&key)?;
     let (tag, in_conflict) = stored.as_ref().map_or((None, false), |it| (Some(it.tag()), it.in_conflict()));
+    let is_provisional = version.is_provisional(&key)?;
     let mut reply = match stored {
         None => Problem::not_found(format!("{} has no such key", call.revision())).reply(),
         Some(_) if !call.conditions.is_matched(tag, &version) => Problem::from(Error::Unmet).reply(),
-        Some(_) if call.conditions.is_known(tag) => {
+        Some(_) if !is_provisional && call.conditions.is_known(tag) => {
             reply::with_status(StatusCode::NOT_MODIFIED, Reply::default())
         }
         Some(stored) => show(&version, &key, stored)?,
@@ -66,10 +67,12 @@ pub(super) fn read(call: &Call, show: impl FnOnce(&Snapshot, &[u8], StoredKey) -
     if in_conflict {
         reply::set(reply.headers_mut(), HeaderName::from_static("larch-conflict"), true);
     }
-    if version.is_provisional(&key)? {
+    let mut reply = tagged(reply, tag);
+    if is_provisional {
         reply::mark_provisional(reply.headers_mut());
+        reply::tag_as_marked(reply.headers_mut());
     }
-    Ok(tagged(reply, tag))
+    Ok(reply)
 }
 
 pub fn put(call: &mut Call) -> Outcome {
