@@ -56,10 +56,10 @@ groups:
         for: 30m
         annotations: { summary: "Depot {{ $labels.member }} is out of touch, so this one cannot tell which vans are away" }
       - alert: LarchVanAway
-        expr: time() - max by (member) (larch_member_seen_timestamp_seconds{role="van"}) > 3 * 86400 and on () (larch_info{role="depot"} unless on (instance) larch_out_of_touch_timestamp_seconds)
+        expr: time() - max by (member) (larch_member_seen_timestamp_seconds{role="van"}) > 3 * 86400 and on () (larch_info{role="depot"} unless on (instance) ALERTS{alertname="LarchDepotCutOff", alertstate="firing"})
         annotations: { summary: "No depot has seen {{ $labels.member }} for three days" }
       - alert: LarchVanNeverSeen
-        expr: max by (member) (larch_member_connected{role="van"} and on (instance) larch_info{role="depot"} unless on (instance) larch_out_of_touch_timestamp_seconds) unless on (member) larch_member_seen_timestamp_seconds
+        expr: max by (member) (larch_member_connected{role="van"} and on (instance) larch_info{role="depot"} unless on (instance) ALERTS{alertname="LarchDepotCutOff", alertstate="firing"}) unless on (member) larch_member_seen_timestamp_seconds
         for: 3d
         annotations: { summary: "For three days, no depot has ever seen {{ $labels.member }}" }
       - alert: LarchWorkUndelivered

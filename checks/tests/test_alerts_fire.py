@@ -46,7 +46,7 @@ TROUBLE = {
 
 def after_four_days(series: dict[str, str], firing: list[str]) -> object:
     inputs = [
-        {"series": name.replace("{", '{instance="a",'), "values": f"{values}x1152"}
+        {"series": name.replace("{", '{instance="a",'), "values": values if "x" in values else f"{values}x1152"}
         for name, values in series.items()
     ]
     expected = [{"labels": f'{{alertname="{name}"}}', "value": 1} for name in firing]
@@ -61,6 +61,8 @@ def test_an_alert_fires_only_for_its_trouble(alert: str, tmp_path: Path) -> None
     if alert.startswith("LarchVan"):
         cut_off = HEALTHY | TROUBLE[alert] | TROUBLE["LarchDepotCutOff"]
         tests.append(after_four_days(cut_off, ["LarchDepotCutOff"]))
+        now_and_then = dict.fromkeys(TROUBLE["LarchDepotCutOff"], "_x382 0 stale " * 2 + "_x384 0")
+        tests.append(after_four_days(HEALTHY | TROUBLE[alert] | now_and_then, [alert]))
     file = tmp_path / "test.json"
     file.write_text(json.dumps({"rule_files": [str(RULES)], "evaluation_interval": "5m", "tests": tests}))
     subprocess.run(["promtool", "test", "rules", file], check=True)
