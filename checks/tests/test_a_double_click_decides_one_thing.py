@@ -1,4 +1,4 @@
-"""In Chromium, the page that follows a decision takes no click at first."""
+"""In Chromium, no page takes a decision at first, since the click may be the second of two."""
 
 import base64
 import json
@@ -40,10 +40,14 @@ def test_a_double_click_decides_one_thing(program: Path, tmp_path: Path) -> None
             browser.implicitly_wait(120)
             browser.execute_cdp_cmd("Network.enable", {})
             browser.execute_cdp_cmd("Network.setExtraHTTPHeaders", {"headers": sign_in})
-            browser.get(f"{url}/conflicts")
             # The page's time stands still, so the second click comes at once however busy the machine is.
             browser.execute_cdp_cmd("Animation.enable", {})
             browser.execute_cdp_cmd("Animation.setPlaybackRate", {"playbackRate": 0})
+            browser.get(f"{url}/conflicts")
+            # As when a double click on Next has brought a list whose button lies under the pointer.
+            click()
+            assert browser.current_url == f"{url}/conflicts" and len(run("conflicts", "--json").splitlines()) == 3
+            browser.execute_script("document.getAnimations().forEach(it => it.finish())")
             click()
             assert "Resolved 1 conflict" in browser.find_element("css selector", ".notice").text
             after_the_first = browser.current_url

@@ -150,6 +150,47 @@ fn a_van_whose_earlier_work_waits_or_merges_is_still_silent() {
 }
 
 #[test]
+fn so_is_one_whose_earlier_work_came_by_bundle() {
+    let (fleet, later) = fleet_with_a_clock(1100);
+    let van = fleet.van("van");
+    let Fleet { served, depot, dir: _dir } = fleet;
+    drop(served);
+    let tomorrow = (Environment::default().clock)() + 86_400;
+    let van = Replica::open_in(
+        Environment { clock: Arc::new(move || tomorrow), ..Environment::default() },
+        van.dir(),
+    );
+    let van = van.unwrap();
+    home(&van).save((0..1100).map(|it| Edit::delete(key(it)))).unwrap();
+    later.store(86_400, SeqCst);
+    crate::support::photos::round(&van, &depot);
+    later.store(3 * 86_400, SeqCst);
+    let served = page_of(&depot);
+    served.client.ok(&format!("POST /v1/accept?commit={}", depot.status().unwrap().held[0].commit));
+    depot.integrate().unwrap();
+    assert_has(&words_of(&served.client.ok("GET /").text()), &["Deleted 1,100", "1 not heard from tonight"]);
+}
+
+#[test]
+fn a_call_to_another_depot_does_not_date_a_van_whose_later_work_was_carried() {
+    let fleet = Fleet::with_keys(1);
+    let (second, van, neighbour) =
+        (fleet.join("depot-2", larchdb::Role::Depot), fleet.van("van"), fleet.van("other"));
+    fleet.sync(&van);
+    let linked = serve(&second, &[&fleet.served.address]);
+    let node = larchdb::sync::Node::new(&second, Arc::new(drop)).unwrap();
+    let status = || node.overview().unwrap().members.into_iter().find(|it| it.name == "van").unwrap();
+    let is_reported = |it: &larchdb::sync::MemberStatus| it.name == "van" && it.seen_by.is_some();
+    eventually("its call is reported", || node.overview().unwrap().members.iter().any(is_reported));
+    eventually("that is a while ago", || status().seen.unwrap() + 1 < (Environment::default().clock)());
+    home(&van).put("k", "carried").unwrap();
+    van.sync(&serve(&neighbour, &[]).address).unwrap();
+    neighbour.sync(&linked.address).unwrap();
+    eventually("it has merged", || text(&main_of(&second), "k").is_some());
+    assert_eq!((status().standing, status().commits_behind), (larchdb::sync::Standing::Elsewhere, 0));
+}
+
+#[test]
 fn the_disks_use_counts_attachments() {
     let served = Served::new();
     let used = || {
@@ -170,7 +211,7 @@ fn counts_that_seem_to_disagree_are_explained() {
     fleet.depot.revoke("stolen").unwrap();
     let overview = |replica| words_of(&page_of(replica).client.ok("GET /").text());
     assert_has(&overview(&fleet.depot), &["Vans merged 1", "includes the work of 1 revoked van"]);
-    assert_has(&overview(&fleet.join("depot-2", larchdb::Role::Depot)), &["This depot was cloned at"]);
+    assert_has(&overview(&fleet.join("depot-2", larchdb::Role::Depot)), &["Vans merged 1"]);
 }
 
 #[test]

@@ -39,7 +39,7 @@ pub struct Overview {
     pub recent_edits: u64,
     /// The same, as keys added, changed and deleted.
     pub recent_counts: FieldCounts,
-    /// When this replica was cloned, if it was. It cannot tell when the commits that came then had merged.
+    /// When this replica was cloned, unless it took its source's dates. It cannot tell when the commits that came then had merged.
     pub cloned: Option<u64>,
     /// Bytes on all links since the node started.
     pub traffic: Traffic,
@@ -214,9 +214,7 @@ impl Node {
                 Some(seen) if seen.mainline == id => Standing::Current,
                 Some(_) if link.is_some() => Standing::Behind,
                 Some(_) if bundled >= seen => Standing::Bundled,
-                Some(seen)
-                    if call.is_some() && work.is_none_or(|it| it.had_commits <= Some(seen.commits)) =>
-                {
+                Some(seen) if call.is_some() && work.is_none_or(|it| !it.came_after_the_call(seen)) => {
                     Standing::Behind
                 }
                 Some(seen) if work.is_some_and(|work| work.has_moved_past(seen)) => Standing::Elsewhere,
@@ -225,7 +223,9 @@ impl Node {
             let has_called = link.is_some() || seen.max(bundled) >= Some(night_began);
             // Work that came on an earlier night may have merged only now, after a review.
             let came_earlier = |work: &Work| {
-                sighting.is_some_and(|seen| work.made <= seen.time || seen.offered.0.contains(&work.newest))
+                work.arrived.is_some_and(|time| time < night_began)
+                    || sighting
+                        .is_some_and(|seen| work.made <= seen.time || seen.offered.0.contains(&work.newest))
             };
             let is_silent =
                 !has_called && work.is_none_or(|work| work.recent_commits == 0 || came_earlier(work));
@@ -316,6 +316,11 @@ impl Node {
 }
 
 impl Work {
+    /// Whether it cannot have come with a call that another depot has reported, which does not list what was delivered.
+    fn came_after_the_call(&self, seen: &Sighting) -> bool {
+        self.had_commits > Some(seen.commits) || self.made > seen.time && self.arrived > Some(seen.time)
+    }
+
     /// Whether it shows that its author has dealt with another replica, or a bundle, since it was `seen`.
     fn has_moved_past(&self, seen: &Sighting) -> bool {
         let came_another_way =

@@ -26,8 +26,25 @@ pub struct Work {
     pub taken: Option<u64>,
     /// The size of the mainline that the newest was made on, if that commit is here.
     pub had_commits: Option<u64>,
+    /// When it came to this replica, likewise.
+    pub arrived: Option<u64>,
     pub recent_commits: u64,
     pub recent: FieldCounts,
+}
+
+impl Work {
+    fn of_newest(session: &Session, order: &Order, (newest, made): Newest) -> Result<Work> {
+        let held = COMMITS.if_here(session, &newest)?;
+        Ok(Work {
+            newest,
+            made,
+            taken: order.arrival_of(session, newest)?.map(|arrival| arrival.time),
+            had_commits: held.as_ref().map(|held| held.ledger.len()),
+            arrived: held.map(|held| held.arrived),
+            recent_commits: 0,
+            recent: FieldCounts::default(),
+        })
+    }
 }
 
 /// One commit, or all of an author's in a [`Stretch`].
@@ -63,21 +80,9 @@ impl RecentWork {
         self.taken.truncate(self.taken.iter().take_while(|it| it.time >= since).count());
         let mut known = std::mem::take(&mut self.work).into_iter();
         for &(newest, made) in &self.newest {
-            let (taken, had_commits) = match known.next().filter(|it| it.newest == newest) {
-                Some(known) => (known.taken, known.had_commits),
-                None => (
-                    order.arrival_of(session, newest)?.map(|arrival| arrival.time),
-                    COMMITS.if_here(session, &newest)?.map(|held| held.ledger.len()),
-                ),
-            };
-            self.work.push(Work {
-                newest,
-                made,
-                taken,
-                had_commits,
-                recent_commits: 0,
-                recent: FieldCounts::default(),
-            });
+            let work = known.next().filter(|it| it.newest == newest);
+            let work = work.map_or_else(|| Work::of_newest(session, &order, (newest, made)), Ok)?;
+            self.work.push(Work { recent_commits: 0, recent: FieldCounts::default(), ..work });
         }
         for commit in self.taken.iter().filter(|it| it.time <= until) {
             let work = &mut self.work[commit.author];
