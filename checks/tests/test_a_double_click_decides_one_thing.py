@@ -46,7 +46,8 @@ def test_a_double_click_decides_one_thing(program: Path, tmp_path: Path) -> None
             browser.get(f"{url}/conflicts")
             # As when a double click on Next has brought a list whose button lies under the pointer.
             click()
-            assert browser.current_url == f"{url}/conflicts" and len(run("conflicts", "--json").splitlines()) == 3
+            assert browser.current_url == f"{url}/conflicts"
+            assert len(run("conflicts", "--json").splitlines()) == 3
             browser.execute_script("document.getAnimations().forEach(it => it.finish())")
             click()
             assert "Resolved 1 conflict" in browser.find_element("css selector", ".notice").text

@@ -46,7 +46,10 @@ TROUBLE = {
 
 def after_four_days(series: dict[str, str], firing: list[str]) -> object:
     inputs = [
-        {"series": name.replace("{", '{instance="a",'), "values": values if "x" in values else f"{values}x1152"}
+        {
+            "series": name.replace("{", '{instance="a",'),
+            "values": values if "x" in values else f"{values}x1152",
+        }
         for name, values in series.items()
     ]
     expected = [{"labels": f'{{alertname="{name}"}}', "value": 1} for name in firing]
