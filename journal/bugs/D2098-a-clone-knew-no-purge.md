@@ -6,8 +6,8 @@
 
 **Cause.** Only a `sync` of a finished replica, and `serve`, compared purges.
 
-**Fix.** Every one-off link compares purges beside its errand. A clone compares them again last of all, and fails if it cannot. A depot that may be a trial copy passes none on, except in a `sync`.
+**Fix.** A clone compares purges last of all, and fails if it cannot. A link that only reads compares them beside its errand.
 
-**Cost.** One more question and answer, of about 150 bytes by their encoding, on a one-off link if either end has met an attachment. It adds no round trip to a sync.
+**Cost.** One more question and answer, of about 150 bytes by their encoding, on such links, if either end has met an attachment.
 
 **Test.** `a_clone_has_its_sources_purges` and `a_link_that_is_no_sync_passes_purges_on`.

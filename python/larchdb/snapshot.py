@@ -10,8 +10,8 @@ from datetime import date
 from . import _native
 from ._mapping import Ordered
 from .attachments import Attachments
-from .errors import InvalidError, ScanWarning
-from .records import Change, Commit, Conflict, ConflictSummary, Data, History
+from .errors import ConflictError, InvalidError, ScanWarning
+from .records import Change, Commit, Conflict, Conflicted, ConflictSummary, Data, History
 from .writes import Writes
 
 _ALL = (None, None, None)
@@ -209,8 +209,14 @@ class Version(Ordered):
         return self._now().history(key)
 
     def attachment(self, key: Data, *, address: str | None = None) -> io.BufferedReader:
-        """Opens the attachment that the key refers to, as `Attachments.open` does."""
-        reference = self._now().attachment(key)
+        """Opens the attachment that the key refers to, as `Attachments.open` does.
+
+        A conflict raises `ConflictError`. Each side's value is a reference that `Attachments.open` takes.
+        """
+        now = Snapshot(self._replica, self._now())
+        if isinstance(now.get(key), Conflicted):
+            raise ConflictError(f"the key {key!r} is in conflict; `get` gives its sides")
+        reference = now._now().attachment(key)
         if reference is None:
             raise KeyError(key)
         return Attachments(self._replica).open(reference, address=address)

@@ -63,3 +63,16 @@ def test_a_file_over_the_limit_is_refused_unread(main: larchdb.Branch, tmp_path:
         with pytest.raises(larchdb.InvalidError, match="16 GiB"):
             main.attach("film", file)
         assert file.tell() == 0
+
+
+def test_an_attachment_in_conflict_is_not_opened_as_if_settled(
+    depot: larchdb.Replica, main: larchdb.Branch
+) -> None:
+    depot.create_branch("rival").attach("deed", io.BytesIO(b"theirs"))
+    main.attach("deed", io.BytesIO(b"ours"))
+    main.merge("rival")
+    with pytest.raises(larchdb.ConflictError):
+        main.attachment("deed")
+    deed = main["deed"]
+    assert isinstance(deed, larchdb.Conflicted)
+    assert {depot.attachments.open(it.value or b"").read() for it in deed.sides} == {b"ours", b"theirs"}

@@ -51,11 +51,23 @@ impl<'a> Place<'a> {
             return Some(Place(Written::Plain(value)));
         }
         let object = Object::parse(value).ok()?;
-        let own = object.get("geometry").filter(|json| json.starts_with('{'));
-        let is_geometry = || object.get("coordinates").or(object.get("geometries")).is_some();
-        let whole = || is_geometry().then(|| str::from_utf8(value).ok())?;
-        let property = || column_of(&Object::parse(object.get("properties")?.as_bytes()).ok()?);
-        Some(Place(Written::Json(own.or_else(|| column_of(&object)).or_else(whole).or_else(property)?)))
+        if let Some(own) = object.get("geometry").filter(|json| json.starts_with('{')) {
+            return Some(Place(Written::Json(own)));
+        }
+        let is_geometry = object.get("coordinates").or(object.get("geometries")).is_some();
+        let properties = object.get("properties").and_then(|json| Object::parse(json.as_bytes()).ok());
+        let mut found = columns_of(&object);
+        found.extend(is_geometry.then(|| str::from_utf8(value).ok()).flatten());
+        found.extend(properties.iter().flat_map(columns_of));
+        // The last is read only when it is needed, since most records have just one.
+        let last = Place(Written::Json(found.pop()?));
+        Some(
+            found
+                .into_iter()
+                .map(|json| Place(Written::Json(json)))
+                .find(|it| it.read().is_some())
+                .unwrap_or(last),
+        )
     }
 
     /// If so, they have the same [`bounds`](Place::bounds).
@@ -119,11 +131,11 @@ enum Shape {
     WellKnown(geo::Geometry),
 }
 
-fn column_of<'a>(record: &Object<'a>) -> Option<&'a str> {
-    COLUMNS.iter().find_map(|wanted| {
-        let named = record.0.iter().filter(|(name, _)| name.eq_ignore_ascii_case(wanted));
-        named.map(|(_, json)| json.get()).find(|json| json.starts_with(['{', '"']))
-    })
+/// The fields that may hold a geometry, by their names.
+fn columns_of<'a>(record: &Object<'a>) -> Vec<&'a str> {
+    let named = |wanted| record.0.iter().filter(move |(name, _)| name.eq_ignore_ascii_case(wanted));
+    let fields = COLUMNS.into_iter().flat_map(named).map(|(_, json)| json.get());
+    fields.filter(|json| json.starts_with(['{', '"'])).collect()
 }
 
 fn read(bytes: &[u8]) -> Option<Shape> {
@@ -227,6 +239,7 @@ mod tests {
             hex::encode(&blob),
             format!(r#"{{"geom":"{}"}}"#, hex::encode_upper(&blob)),
             format!(r#"{{"geom":null,"WKT":"{TEXT}"}}"#),
+            format!(r#"{{"geom":"","shape":"L-shaped","outline":"{TEXT}"}}"#),
             format!(r#"{{"the_geom":"{}"}}"#, hex::encode_upper(&with_system)),
         ];
         for value in texts.iter().map(String::as_bytes).chain([&blob[..], binary, &with_system]) {

@@ -23,6 +23,8 @@ pub enum Kind {
     MergingPolicy,
     /// Whether one commit is held.
     Hold,
+    /// That the invitations for a name with no key are cancelled.
+    Invitations,
 }
 
 /// One thing that is decided. A choice has no effect on any other topic.

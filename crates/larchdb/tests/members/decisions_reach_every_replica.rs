@@ -118,3 +118,59 @@ fn a_revoked_members_commit_is_named_if_it_merged_elsewhere() {
     fleet.depot.accept(&[commit]).unwrap();
     assert!(!is_named());
 }
+
+#[test]
+fn cancelling_a_names_invitations_cancels_another_depots_too() {
+    for has_joined in [false, true] {
+        let fleet = Fleet::with_keys(1);
+        let second = fleet.join("depot-2", Role::Depot);
+        let mislaid = fleet.depot.invite("van", Role::Van).unwrap();
+        let join = || {
+            Replica::clone_from(
+                &fleet.served.address,
+                fleet.dir.path().join("stranger"),
+                &mislaid,
+                Default::default(),
+            )
+        };
+        let stranger = has_joined.then(|| join().unwrap());
+        second.invite("van", Role::Van).unwrap();
+        second.revoke("van").unwrap();
+        fleet.sync(&second);
+        let refused =
+            stranger.map_or_else(|| join().map(drop), |it| it.sync(&fleet.served.address).map(drop));
+        assert!(matches!(refused, Err(Error::Refused(_))));
+        fleet.sync(&second);
+        fleet.sync(&fleet.van("van"));
+    }
+}
+
+#[test]
+fn a_trial_of_a_backup_tells_the_fleet_nothing_when_it_reads_from_a_depot() {
+    let fleet = Fleet::with_keys(1);
+    let (van, second) = (fleet.van("van"), fleet.join("depot-2", Role::Depot));
+    let photo = attach(&fleet.depot, "photo", 1);
+    fleet.sync(&second);
+    let trial = fleet.depot.back_up(fleet.dir.path().join("trial")).unwrap();
+    trial.revoke("van").unwrap();
+    trial.attachments().purge(&photo).unwrap();
+    let served = serve(&second, &[]);
+    trial.history_from(&served.address, key(0)).unwrap();
+    trial.repair(&served.address).unwrap();
+    van.sync(&served.address).unwrap();
+    assert!(has(&second, &photo));
+}
+
+#[test]
+fn a_new_key_answers_for_a_deleted_branchs_work() {
+    let fleet = Fleet::with_keys(1);
+    let van = fleet.van("van");
+    let commit =
+        commit_edit(&van.create_branch("trial", van.default_branch()).unwrap(), Edit::put("lot", "meadow"));
+    van.delete_branch("trial").unwrap();
+    let invitation = fleet.depot.invite_keeping_old_key("van", Role::Van).unwrap();
+    let van = van.rekey_from(&fleet.served.address, &invitation).unwrap();
+    home(&van).merge(&commit.to_string()).unwrap();
+    fleet.sync(&van);
+    assert_eq!(text(&main_of(&fleet.depot), "lot").as_deref(), Some("meadow"));
+}

@@ -87,7 +87,7 @@ impl Node {
         pages: &mpsc::Sender<KeyHistory>,
         has_given_pages: &mut bool,
     ) -> Result<()> {
-        self.visit(link, async |peer| {
+        self.visit_to_read(link, async |peer| {
             let mut after = None;
             loop {
                 let packed: Bytes = ask(&peer.caller, &Request::History { key: key.clone(), after }).await?;

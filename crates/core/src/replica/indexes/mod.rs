@@ -229,11 +229,11 @@ impl Wanted {
 
 /// Earlier releases' indexes of places lack some forms of geometry, so they are made again under another name.
 fn outdated_names(subject: &Subject) -> impl Iterator<Item = String> {
-    ["place", "place 2"].into_iter().filter(|_| *subject == Subject::Place).map(String::from)
+    ["place", "place 2", "place 3"].into_iter().filter(|_| *subject == Subject::Place).map(String::from)
 }
 
 fn built_name(subject: &Subject) -> String {
-    if *subject == Subject::Place { "place 3".into() } else { subject.to_string() }
+    if *subject == Subject::Place { "place 4".into() } else { subject.to_string() }
 }
 
 /// The next update that may scan makes it again.

@@ -20,7 +20,8 @@ use std::sync::Arc;
 
 use larch_store::{Batch, Session};
 use larch_trust::{
-    Audience, Certificate, Fact, FactId, FleetId, Heir, Identity, PublicKey, Role, Roster, void_answers,
+    Audience, Certificate, Fact, FactId, FleetId, Heir, Identity, Kind, PublicKey, Role, Roster, Topic,
+    void_answers,
 };
 pub use membership::Membership;
 use parking_lot::Mutex;
@@ -161,6 +162,10 @@ impl Replica {
             let named = Vec::from_iter(keys_called(roster, name_or_key));
             if named.is_empty() && batch.is_empty() {
                 return Err(Error::NotFound { kind: "member", name: name_or_key.into() });
+            } else if named.is_empty() {
+                let mut decider = Decider::new(identity, roster, (self.environment().random)());
+                let topic = Topic { kind: Kind::Invitations, subject: name_or_key.into() };
+                return decider.add(topic, Audience::Everyone, &()).map(|()| decider.into_facts());
             }
             let own = identity.certificate.key();
             let others = named.iter().filter(|key| **key != own).filter_map(|key| roster.member(key));
@@ -284,7 +289,11 @@ impl Replica {
         after: &Roster,
     ) -> Result<Vec<Fact>> {
         let revoked = after.in_force_since(before).filter(|it| it.covers_name());
-        let names = BTreeSet::from_iter(revoked.map(|it| it.who().name()));
+        let news = after.facts_after(before.fact_count());
+        // A thief's word must not shut out a member.
+        let sound = news.filter(|it| it.signer().is_some_and(|key| !after.is_revoked(&key)));
+        let cancelled = BTreeSet::from_iter(sound.filter_map(cancelled_name));
+        let names = BTreeSet::from_iter(revoked.map(|it| it.who().name()).chain(cancelled.iter().copied()));
         if !names.is_empty() {
             invitations::lapse_unused(session, batch, |name| names.contains(name))?;
         }
@@ -297,8 +306,25 @@ impl Replica {
             tracing::warn!(name = heir.name(), key = %heir.key(), "revoking a key, since its name was revoked elsewhere");
             Ok(identity.revoke_heir(&heir, cause, if is_late { before } else { after })?)
         };
-        heirs.map(revoke).collect()
+        // It has used an invitation of this depot's that another was cancelling.
+        let joined = cancelled.iter().flat_map(|name| before.called(name));
+        let joined =
+            joined.filter(|it| !it.revoked && it.certificate.signer() == own && it.certificate.key() != own);
+        let revoke_joiner = |it: larch_trust::Member| {
+            tracing::warn!(
+                name = it.certificate.name(),
+                "revoking a key, since its invitation was cancelled elsewhere"
+            );
+            Ok(identity.revoke(it.certificate, after, (self.environment().random)())?)
+        };
+        heirs.map(revoke).chain(joined.map(revoke_joiner)).collect()
     }
+}
+
+fn cancelled_name(fact: &Fact) -> Option<&str> {
+    let Fact::Decided(decision) = fact else { return None };
+    let Topic { kind, subject } = decision.topic();
+    str::from_utf8(subject).ok().filter(|_| *kind == Kind::Invitations)
 }
 
 /// Adds those of `facts` that are new to `roster` and to `batch`, along with the policies that are then in force.

@@ -111,6 +111,8 @@ impl Replica {
         for item in tables::BRANCHES.all(session).chain(tables::TAGS.all(session)) {
             unsent.extend(item?.1.pending(session, &[])?);
         }
+        // `merge` can still bring a deleted branch's work back.
+        unsent.extend(self.holdings().deleted()?);
         // Every depot that merged a van's commit may yet be restored from before that.
         let ledger = current(session)?.mainline.ledger;
         if !self.duties().keeps_history {

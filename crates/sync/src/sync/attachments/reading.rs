@@ -61,6 +61,9 @@ impl Attachments<'_> {
         let all = Vec::from_iter(references.iter().copied().unique_by(|it| it.id));
         let (here, wanted) = self.sort(&all)?;
         let bytes = |some: &[Reference]| some.iter().map(|it| it.bytes).sum::<u64>();
+        if self.cached_bytes_among(&here)? > 0 {
+            self.0.despite_full_disk(|| self.renew(&Vec::from_iter(here.iter().map(|it| it.id))))?;
+        }
         if !wanted.is_empty() {
             let (needed, limit) = (bytes(&wanted) + self.cached_bytes_among(&here)?, self.cache_limit()?);
             let needed =
@@ -70,7 +73,6 @@ impl Attachments<'_> {
                     "these attachments take {needed} bytes, and the cache holds {limit}; fetch fewer, or raise its limit"
                 )));
             }
-            self.renew(&Vec::from_iter(here.iter().map(|it| it.id)))?;
             let total = bytes(&wanted);
             self.bring(&wanted, from, &|done| progress(done.min(total), total))?;
             // On a tight disk, the later ones push the earlier ones out.
@@ -145,7 +147,7 @@ impl Attachments<'_> {
         let pages =
             Vec::from_iter(absent.chunks(PAGE).map(|page| page.iter().map(|it| it.1.id).collect_vec()));
         let errand = async |node: Node, link| {
-            node.visit(link, async |peer| {
+            node.visit_to_read(link, async |peer| {
                 let mut standings = Vec::new();
                 for ids in pages.iter() {
                     standings.extend(
@@ -190,7 +192,7 @@ impl Node {
     async fn fetch_attachments(&self, link: Link, sought: &[Sought], on_bytes: OnBytes<'_>) -> Result<()> {
         // The visit ends with its link, and what has come by then must still be written.
         let ((met, meeting), (end, ended)) = (oneshot::channel(), oneshot::channel::<()>());
-        let visit = self.visit(link, async |peer| {
+        let visit = self.visit_to_read(link, async |peer| {
             _ = met.send(peer.clone());
             _ = ended.await;
             Ok(())

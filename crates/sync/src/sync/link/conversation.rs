@@ -210,7 +210,9 @@ impl Node {
         }
         let roster = self.view().roster.clone();
         roster.standing(&peer.certificate)?;
-        if peer.state().news_heard == 0 {
+        // A restored depot rejoins the fleet only by a link that has its facts.
+        let is_first = peer.state().news_heard == 0;
+        if is_first && !peer.told.lock().facts.are_withheld {
             let by = peer.certificate.clone();
             self.work(move |node| node.replica.note_admission(&by)).await?;
         }

@@ -8,6 +8,7 @@ use tokio::time::timeout;
 
 use crate::sync::Node;
 use crate::sync::link::conversation::closed;
+use crate::sync::link::greeting::Facts;
 use crate::sync::link::message::CONTROL;
 use crate::sync::link::peer::Peer;
 use crate::sync::waiting::answers::unless_unanswered;
@@ -39,7 +40,8 @@ impl Node {
     ) -> Result<T> {
         let caller = link.caller.clone();
         let visit = async move {
-            let peer = self.greet(&mut link).await?;
+            let own = self.facts_for_a_reader().await?;
+            let peer = self.greet_with(&mut link, own).await?;
             if peer.is_device() {
                 return Err(crate::Error::Invalid(format!(
                     "{} is a device; repair from a depot or a full van",
@@ -48,7 +50,7 @@ impl Node {
             }
             let ignoring = async { while link.incoming.recv().await.is_some() {} };
             tokio::select! { biased;
-                done = unless_unanswered(&peer.caller, self.with_level_purges(&peer, Box::pin(mending(&peer)))) => done,
+                done = unless_unanswered(&peer.caller, self.with_level_purges((&peer, own), Box::pin(mending(&peer)))) => done,
                 () = ignoring => Err(closed(&peer.caller)),
             }
         };
@@ -57,14 +59,21 @@ impl Node {
         done
     }
 
-    /// Every link passes purges on. An errand that does not depend on them goes on if this disk cannot take them.
-    async fn with_level_purges<T>(&self, peer: &Peer, errand: impl Future<Output = Result<T>>) -> Result<T> {
+    /// A copy of a depot may be a trial of a backup. Its decisions become the fleet's only if it syncs or serves.
+    async fn facts_for_a_reader(&self) -> Result<Facts> {
+        let is_trial = self.work(|node| unless_damaged(node.replica.may_be_a_trial())).await?;
+        Ok(if is_trial == Some(false) { Facts::Told } else { Facts::Withheld })
+    }
+
+    /// A link that only reads passes purges on too, and goes on if this disk cannot take them.
+    async fn with_level_purges<T>(
+        &self,
+        (peer, own): (&Peer, Facts),
+        errand: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
         let levelling = async {
-            // It may be a trial of a backup, whose purges are not the fleet's.
-            if self.work(|node| node.replica.may_be_a_trial()).await.unwrap_or(true) {
-                return Ok(());
-            }
-            if let Err(error) = Box::pin(self.porter().level_purges_if_any(peer)).await
+            if own == Facts::Told
+                && let Err(error) = Box::pin(self.porter().level_purges_if_any(peer)).await
                 && !peer.caller.is_closed()
             {
                 self.report_failure("passing purges on", &error);
@@ -74,21 +83,43 @@ impl Node {
         tokio::try_join!(biased; errand, levelling).map(|(done, ())| done)
     }
 
+    /// [`visit`](Node::visit), for an errand that only asks the peer for something.
+    pub(in crate::sync) async fn visit_to_read<T>(
+        &self,
+        link: Link,
+        errand: impl AsyncFnOnce(&std::sync::Arc<Peer>) -> Result<T>,
+    ) -> Result<T> {
+        let own = self.facts_for_a_reader().await?;
+        self.visit_with(link, own, async |peer| {
+            self.with_level_purges((peer, own), Box::pin(errand(peer))).await
+        })
+        .await
+    }
+
     /// Runs `errand` while talking with the peer, then hangs up.
-    pub(in crate::sync) async fn visit<T>(
+    pub(in crate::sync) fn visit<T>(
+        &self,
+        link: Link,
+        errand: impl AsyncFnOnce(&std::sync::Arc<Peer>) -> Result<T>,
+    ) -> impl Future<Output = Result<T>> {
+        self.visit_with(link, Facts::Told, errand)
+    }
+
+    async fn visit_with<T>(
         &self,
         mut link: Link,
+        own: Facts,
         errand: impl AsyncFnOnce(&std::sync::Arc<Peer>) -> Result<T>,
     ) -> Result<T> {
         let caller = link.caller.clone();
         let visit = async move {
-            let peer = self.greet(&mut link).await?;
+            let peer = self.greet_with(&mut link, own).await?;
             tokio::select! { biased;
                 error = self.talk(&peer, link) => Err(error),
                 never = self.retrying("reading the replica", || self.poll_replica()) => match never {},
                 never = self.keep_storing_underway() => match never {},
                 never = reassure_peers(self) => match never {},
-                done = self.with_level_purges(&peer, Box::pin(errand(&peer))) => done,
+                done = errand(&peer) => done,
             }
         };
         let done = visit.await;

@@ -8,7 +8,7 @@ use larch_core::replica::members::hold::held_off_by;
 use larch_core::replica::rescue::unless_damaged;
 use larch_net::{Caller, Incoming, Link};
 use larch_records::encoding::{decode, encode};
-use larch_trust::{Certificate, Comparison, Fact, PublicKey, Refusal};
+use larch_trust::{Certificate, Comparison, Fact, PublicKey, Refusal, Roster};
 use tokio::time::timeout;
 
 use crate::sync::link::conversation::next_known;
@@ -28,10 +28,21 @@ struct Greeted {
     rosters_differ: bool,
 }
 
+/// Whether a link passes this replica's facts on.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Facts {
+    Told,
+    Withheld,
+}
+
 impl Node {
     pub(in crate::sync) async fn greet(&self, link: &mut Link) -> Result<Arc<Peer>> {
+        self.greet_with(link, Facts::Told).await
+    }
+
+    pub(super) async fn greet_with(&self, link: &mut Link, own: Facts) -> Result<Arc<Peer>> {
         link.caller.ration(Some(GREETING_BYTES));
-        let greeted = timeout(GREETING_DEADLINE, self.exchange_hellos(link)).await;
+        let greeted = timeout(GREETING_DEADLINE, self.exchange_hellos(link, own)).await;
         let greeted = greeted.unwrap_or_else(|_| Err(Error::Peer("the peer did not say who it is".into())));
         // This may take long, but only with a member, and every page is progress.
         let swapped = async {
@@ -72,7 +83,7 @@ impl Node {
         }
     }
 
-    async fn exchange_hellos(&self, link: &mut Link) -> Result<Greeted> {
+    async fn exchange_hellos(&self, link: &mut Link, own: Facts) -> Result<Greeted> {
         self.refresh().await?;
         let view = self.view();
         if view.links.is_paused {
@@ -87,7 +98,11 @@ impl Node {
         let (identity, keepsake) = self.work(read).await?;
         let comparisons = [false, true].map(|all| Comparison::new(&view.roster, all));
         let facts = comparisons.each_ref().map(Comparison::outline);
-        let (ruled, clock) = (Ruled::of(&view.roster), self.replica.now());
+        let with_ruling = match own {
+            Facts::Told => view.roster.clone(),
+            Facts::Withheld => Arc::new(Roster::new(view.roster.fleet())),
+        };
+        let (ruled, clock) = (Ruled::of(&with_ruling), self.replica.now());
         let is_device = self.slicing.is_device();
         let attachments = if view.attachments.owed > 0 {
             AttachmentStock::Owes
@@ -120,7 +135,7 @@ impl Node {
         } = self.hear_hello(link).await?;
         if ruling != ruled.rank {
             view.roster.authenticate(&certificate, link.peer)?;
-            self.swap_rulings(link, &view.roster, Ruled { rank: ruling, keys: ruling_keys }).await?;
+            self.swap_rulings(link, &with_ruling, Ruled { rank: ruling, keys: ruling_keys }).await?;
         }
         let now = self.replica.time_for_expiry(&identity.certificate, Some(clock));
         let roster = self.view().roster.clone();
@@ -139,7 +154,10 @@ impl Node {
         let ours = (&*view.roster, if both_depots { of_all } else { for_vans });
         let outline = std::mem::take(&mut their_facts[usize::from(both_depots)]);
         let rosters_differ = outline != ours.1.outline();
-        let facts = self.compare_rosters(link, &certificate, ours, outline).await?;
+        let mut facts = self.compare_rosters(link, &certificate, ours, outline).await?;
+        if own == Facts::Withheld {
+            facts.withhold();
+        }
         self.write(move |node| {
             keepsake.map(|it| unless_damaged(node.replica.notice_lost_keepsake(it))).transpose()
         })

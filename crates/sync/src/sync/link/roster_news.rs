@@ -28,16 +28,23 @@ pub struct ToldFacts {
     count: u64,
     /// Those that it sent, so that they are not sent back.
     heard: BTreeSet<FactId>,
+    pub are_withheld: bool,
 }
 
 impl ToldFacts {
+    /// The peer is sent none on this link.
+    pub fn withhold(&mut self) {
+        (self.first, self.are_withheld) = (Vec::new(), true);
+    }
+
     pub fn hear(&mut self, facts: &[Fact]) {
         self.heard = facts.iter().map(Fact::id).collect();
     }
 
     pub fn take_untold(&mut self, roster: &Roster, is_depot: bool) -> Vec<Fact> {
         let mut untold = std::mem::take(&mut self.first);
-        let new = roster.facts_after(self.count).filter(|fact| is_depot || fact.for_vans());
+        let new =
+            roster.facts_after(self.count).filter(|fact| !self.are_withheld && (is_depot || fact.for_vans()));
         untold.extend(new.filter(|fact| !self.heard.contains(&fact.id())).cloned());
         self.count = self.count.max(roster.fact_count());
         untold
@@ -135,7 +142,7 @@ impl Node {
             let outline = comparison.outline();
             if outline.is_empty() {
                 let (first, count) = (comparison.untold(ours), ours.fact_count());
-                return Ok(ToldFacts { first, count, heard: BTreeSet::new() });
+                return Ok(ToldFacts { first, count, ..ToldFacts::default() });
             }
             tell(&link.caller, &Notice::Outline(outline));
             theirs = match self.next_notice(link).await? {
