@@ -13,9 +13,29 @@ pub fn effective_user() -> u32 {
 }
 
 /// The id of this process's session. It is read from a file since `getsid` cannot give one that began outside a container.
+///
+/// `sudo` may start a session for each command, so under `sudo` it is the session in which that was run.
 pub fn login() -> Option<String> {
-    let status = std::fs::read_to_string("/proc/self/stat").ok()?;
-    status.rsplit_once(')')?.1.split_whitespace().nth(3).map(Into::into)
+    let mut process = Status::of("self")?;
+    while let Some(sudo) = Status::of(&process.parent).filter(|it| it.name == "sudo") {
+        process = sudo;
+    }
+    Some(process.session)
+}
+
+struct Status {
+    name: String,
+    parent: String,
+    session: String,
+}
+
+impl Status {
+    fn of(process: &str) -> Option<Status> {
+        let text = std::fs::read_to_string(format!("/proc/{process}/stat")).ok()?;
+        let (name, rest) = text.split_once('(')?.1.rsplit_once(')')?;
+        let field = |at| rest.split_whitespace().nth(at).map(String::from);
+        Some(Status { name: name.into(), parent: field(1)?, session: field(3)? })
+    }
 }
 
 /// Has each child that is forked from now on call `handler` first.

@@ -65,34 +65,44 @@ fn it_spares_the_save_of_another_http_client() {
 }
 
 #[test]
-fn a_new_connection_undoes_only_if_one_other_has_saved() {
+fn a_new_connection_must_say_which_save_it_means() {
     let served = Served::new();
     let office = served.replica.create_branch("office", "main").unwrap();
     let curl = |request, headers: &[_], body| served.client.apart().send(request, headers, body);
-    curl("PUT /v1/value?key=lot&branch=office", &[], "typo").is(200);
     curl("PUT /v1/value?key=job&branch=office", &[], "taken").is(200);
     assert!(curl("POST /v1/undo?branch=office", &[], "").is(400).text().contains("If-Match"));
 
     let tag = format!("\"{}\"", office.snapshot().unwrap().stamp());
     served.client.apart().send("POST /v1/undo?branch=office", &[("if-match", &tag)], "").is(200);
-    curl("POST /v1/undo?branch=office", &[], "").is(200);
     assert!(office.snapshot().unwrap().is_empty());
 }
 
 #[test]
-fn a_new_terminal_is_a_vans_crew_but_may_be_any_of_a_depots_clerks() {
-    let scratch = Scratch::with_depot();
-    let in_a_new_terminal = |line: &str| after(&["setsid", "--wait"], &scratch, line);
-    assert!(in_a_new_terminal("put lot typo") && in_a_new_terminal("put job taken"));
-    assert!(!in_a_new_terminal("undo"));
-    scratch.ok("get job");
-
-    let fleet = Fleet::with_keys(1);
-    let van = fleet.van("van");
-    for line in ["put lot typo", "put job slip", "undo", "undo"] {
-        assert!(in_a_new_terminal(&format!("-C {} {line}", van.dir().display())));
+fn a_new_terminal_may_be_anybody_who_shares_the_account() {
+    let (scratch, fleet) = (Scratch::with_depot(), Fleet::with_keys(1));
+    for replica in [Replica::open(scratch.path("depot")).unwrap(), fleet.van("van")] {
+        let in_a_new_terminal = |line: &str| {
+            after(&["setsid", "--wait"], &scratch, &format!("-C {} {line}", replica.dir().display()))
+        };
+        assert!(in_a_new_terminal("put job taken"));
+        assert!(!in_a_new_terminal("undo"));
+        let saved = home(&replica).snapshot().unwrap();
+        assert_eq!(text(&saved, "job").unwrap(), "taken");
+        assert!(in_a_new_terminal(&format!("undo --expect {}", saved.stamp())));
     }
-    assert_eq!(home(&van).snapshot().unwrap().len(), 1);
+}
+
+#[test]
+fn a_command_under_sudo_belongs_to_the_terminal_that_ran_sudo() {
+    let scratch = Scratch::with_depot();
+    // Like the real one, this stays as the parent of a command that has a session of its own.
+    let sudo = scratch.path("sudo");
+    std::os::unix::fs::symlink("/bin/sh", &sudo).unwrap();
+    let prefix = [sudo.to_str().unwrap(), "-c", r#"setsid "$@"; exit $?"#, "sudo"];
+    for line in ["put lot good", "put job slip", "undo"] {
+        assert!(after(&prefix, &scratch, line));
+    }
+    assert_eq!(Replica::open(scratch.path("depot")).unwrap().snapshot("main").unwrap().len(), 1);
 }
 
 #[test]
@@ -102,7 +112,6 @@ fn it_spares_the_save_of_another_process() {
     }
     let scratch = Scratch::with_depot();
     let main = home(&Replica::open(scratch.path("depot")).unwrap());
-    main.put("lot", "typo").unwrap();
     let mut other = std::process::Command::new(std::env::current_exe().unwrap());
     other.arg("it_spares_the_save_of_another_process").env("LARCH_SAVE_AS_ANOTHER", scratch.path("depot"));
     assert!(other.output().unwrap().status.success());

@@ -14,7 +14,7 @@ use crate::{Replica, Result};
 const MOVES_PER_TURN: usize = 128;
 
 /// The default branch's newest move that mainline has. Undo cannot reach it, nor any below it.
-pub(super) fn newest_in_mainline(session: &Session, branch: &str) -> Result<Option<Place>> {
+fn newest_in_mainline(session: &Session, branch: &str) -> Result<Option<Place>> {
     let ledger = current(session)?.mainline.ledger;
     for (key, commit) in
         HELD_BY.starting_with(session, &prefix(branch)).collect::<Result<Vec<_>>>()?.into_iter().rev()
