@@ -255,15 +255,21 @@ class Branch(Version, Writable):
         prefix: Data | None = None,
         start: Data | None = None,
         stop: Data | None = None,
+        saves: tuple[int, int] | None = None,
+        except_keys: Iterable[Data] = (),
+        deletions: bool = False,
         dry_run: bool = False,
+        list_writes: bool = False,
     ) -> Reverted:
         """Withdraws the writes in a range of one commit, or of one member's commits, in one commit.
 
         A date means its start in UTC, and a `datetime` needs a time zone. `until` is not included.
+        `saves` gives the first and the last of the commit's saves to withdraw. With `deletions`, only the deletions go.
         """
         _check_bounds("revert every edit", prefix, start, stop)
         times = [date_text(since), date_text(until)]
-        return self._writer().revert_some([commit, author, *times], (prefix, start, stop), dry_run)
+        writes = _writes(saves, except_keys, deletions, list_writes)
+        return self._writer().revert_some([commit, author, *times], (prefix, start, stop), writes, dry_run)
 
     def undo(self) -> Snapshot:
         """Takes back the newest save or merge that has not been taken back, unless mainline has it."""
@@ -287,6 +293,15 @@ def revision_name(replica: _native.Replica, revision: str | Branch) -> str:
     if not replica.is_same(revision._replica):
         raise InvalidError(f"{revision.name} is a branch of another replica; sync to bring its work here")
     return revision.name
+
+
+def _writes(
+    saves: tuple[int, int] | None, except_keys: Iterable[Data], deletions: bool, list_writes: bool
+) -> dict[str, object]:
+    if isinstance(except_keys, str | bytes):
+        raise InvalidError("except_keys takes a list of keys, and not one key")
+    span = None if saves is None else "{}-{}".format(*saves)
+    return {"saves": span, "except_keys": list(except_keys), "deletions": deletions, "list": list_writes}
 
 
 def _check_bounds(aim: str, *bounds: Data | None) -> None:

@@ -270,7 +270,7 @@ class Division(NamedTuple):
     """The span of a commit's saves that a rejection withdraws from, with the edits that go and stay.
 
     Saves are numbered from 0. `rewritten` counts the span's keys that keep the value of a later save.
-    A span is `in_doubt` if Larch proposed it, and cannot be sure where the slip begins and ends.
+    A span is `in_doubt` if Larch proposed the deletions of several saves, and the crew may have meant some.
     """
 
     commit: str
@@ -305,12 +305,21 @@ class Held(NamedTuple):
     proposal: Division | None
 
 
+class SavedWrite(NamedTuple):
+    """One save's write to one key, which a rejection or a revert takes."""
+
+    commit: str
+    save: int
+    key: bytes
+    is_deletion: bool
+
+
 class Rejected(NamedTuple):
     """What a rejection withdrew. `rejection` is its commit, or None if the work was rejected already.
 
     `merged_since` is when the author's day began, if some of its work had merged before a limit was passed.
     The commits in `may_have_copies` added keys that may double the records which return.
-    A dry run has no `rejection` either.
+    A dry run has no `rejection` either. `writes` is empty unless `list_writes` asked for them.
     """
 
     rejection: str | None
@@ -322,19 +331,23 @@ class Rejected(NamedTuple):
     may_hide_saves: bool
     may_have_copies: tuple[str, ...]
     divisions: tuple[Division, ...]
+    writes: tuple[SavedWrite, ...]
 
 
 class Reverted(NamedTuple):
     """The commits whose writes a revert withdrew, and at how many keys.
 
     It left the put-backs and reverts of `kept_withdrawals`, and all of `dated_outside`, which arrived
-    within the times but are dated otherwise by their author's clock.
+    within the times but are dated otherwise by their author's clock. At `earlier_saves` of the keys it also took a
+    value that the same commit had replaced. `writes` is empty unless `list_writes` asked for them.
     """
 
     commits: tuple[str, ...]
     withdrawn: int
     kept_withdrawals: tuple[str, ...]
     dated_outside: tuple[str, ...]
+    earlier_saves: int
+    writes: tuple[SavedWrite, ...]
 
 
 class TakenBack(NamedTuple):

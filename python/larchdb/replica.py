@@ -5,13 +5,13 @@ import os
 import shutil
 import tempfile
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Literal, TypeAlias
 
 from . import _native
 from .attachments import Attachments
-from .branch import Branch, _check_bounds, revision_name
+from .branch import Branch, _check_bounds, _writes, revision_name
 from .errors import InvalidError
 from .records import (
     Change,
@@ -326,17 +326,20 @@ class Replica:
         start: Data | None = None,
         stop: Data | None = None,
         saves: tuple[int, int] | None = None,
+        except_keys: Iterable[Data] = (),
+        deletions: bool = False,
         dry_run: bool = False,
+        list_writes: bool = False,
     ) -> Rejected:
-        """On a depot, withdraws a span of a held commit's saves, and tells the crew `why`. The rest merges.
+        """On a depot, withdraws writes of a held commit, and tells the crew `why`. Review then judges the rest.
 
-        `saves` gives the first and the last. Without it, this takes the span that `held` proposes, and the
-        deletions that continue it in later commits. It refuses to guess which values to drop.
-        "FIRST..LAST" withdraws a run of one crew's held commits whole.
+        It takes only the deletions that `held` proposes, and those that continue them in later commits, unless you
+        name more. `saves` gives the first and the last save to withdraw, and "FIRST..LAST" names all of a run of one
+        crew's commits. With `deletions`, only the deletions go.
         """
         _check_bounds("reject every edit", prefix, start, stop)
-        span = None if saves is None else "{}-{}".format(*saves)
-        return self._writer().reject(commit, (prefix, start, stop), why, span, dry_run)
+        writes = _writes(saves, except_keys, deletions, list_writes)
+        return self._writer().reject(commit, (prefix, start, stop), why, writes, dry_run)
 
     def held(self) -> tuple[Held, ...]:
         """On a depot, the commits that are held for review, oldest first."""

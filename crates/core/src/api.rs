@@ -6,8 +6,8 @@ pub use larch_formats::LINEAGE_SUFFIX;
 pub use larch_geopackage::Bounds;
 pub use larch_history::saves::SaveInfo;
 pub use larch_history::{
-    CommitId, MAX_MESSAGE, MainlineId, Mark, ProvisionalKeys as Guesses, SaveSpan, Side, Sides, State,
-    Summary, Tally, Update,
+    CommitId, MAX_MESSAGE, MainlineId, Mark, ProvisionalKeys as Guesses, SaveSpan, SavedWrite, Side, Sides,
+    State, Summary, Tally, Update,
 };
 pub use larch_index::{Query, Subject};
 #[doc(hidden)]

@@ -110,8 +110,12 @@ impl BranchHead {
         if merges_fields || counts.writes_lineage || !Mark::all_targets(session, marks)?.is_empty() {
             rules = rules.with(&MovedLand);
         }
-        if Mark::any_puts_back(session, marks)? {
+        if Mark::any(session, marks, |it| matches!(it, Mark::PutBack(_)))? {
             rules = rules.with(&LastingDoubts);
+        }
+        if !rules.has::<super::NamedSaves>() && Mark::any(session, marks, |it| matches!(it, Mark::Omit(..)))?
+        {
+            rules = rules.with(&super::NamedSaves::default());
         }
         // A put-back of a whole value always shows in mainline's values.
         let put_backs = if merges_fields { marks } else { Tree::EMPTY };

@@ -1,4 +1,5 @@
-//! How merging reads a [`Mark::Cut`]: the target's write becomes two, and the rejection withdraws only the second.
+//! How merging reads a mark that names only some saves. The target's write to the key is cut in parts, and the key ends
+//! with the last save that no decision names. Depots that decided apart therefore agree as soon as they meet.
 
 use std::collections::BTreeMap;
 
@@ -6,27 +7,35 @@ use itertools::Itertools;
 
 use super::reader::KeyReader;
 use super::settle::Act;
-use super::{CommitId, HeldCommit, Mark, Purpose, Retraction, Update};
+use super::{CommitId, HeldCommit, Mark, NamedSaves, Purpose, Retraction, Update};
 use crate::Result;
 
-/// For each commit whose write to one key is cut: the saves at which it is cut, each with its rejection.
+/// For each commit that is cut at one key: the commits that name some of its saves, with their marks.
 #[derive(Default)]
-pub struct Cuts(BTreeMap<CommitId, Vec<(u32, CommitId)>>);
+pub struct Cuts(BTreeMap<CommitId, BTreeMap<CommitId, Mark>>);
 
 impl Cuts {
-    /// Gives the commit that `rejection` cuts at the key, if any.
-    pub fn note(&mut self, reader: &KeyReader, rejection: &HeldCommit) -> Result<Option<CommitId>> {
-        let HeldCommit { id, commit, marks, .. } = rejection;
-        if commit.rules.has::<Retraction>()
-            && Purpose::of(commit).rejected().is_some()
-            && let Some(Mark::Cut(targets, save)) = Mark::of(reader.sight.session, *marks, reader.key)?
-            && let Some(&target) = targets.first().filter(|it| it.height < id.height)
-            && reader.sight.is_merged(target)?
-        {
-            self.0.entry(target).or_default().push((save, *id));
-            return Ok(Some(target));
+    /// Gives the commits that `decision` cuts at the key.
+    pub fn note(&mut self, reader: &KeyReader, decision: &HeldCommit) -> Result<Vec<CommitId>> {
+        let HeldCommit { id, commit, marks, .. } = decision;
+        let may_cut = commit.rules.has::<Retraction>() && Purpose::of(commit).rejected().is_some();
+        if !may_cut && !commit.rules.has::<NamedSaves>() {
+            return Ok(Vec::new());
         }
-        Ok(None)
+        let mark = match Mark::of(reader.sight.session, *marks, reader.key)? {
+            Some(mark @ Mark::Cut(..)) if may_cut => mark,
+            Some(mark @ Mark::Omit(..)) if commit.rules.has::<NamedSaves>() => mark,
+            _ => return Ok(Vec::new()),
+        };
+        let is_cut = |target: &CommitId| target.height < id.height && !mark.withdraws_all_of(*target);
+        let targets = mark.targets().iter().copied().filter(is_cut).collect_vec();
+        targets.iter().for_each(|&target| _ = self.0.entry(target).or_default().insert(*id, mark.clone()));
+        Ok(targets)
+    }
+
+    /// Whether every decision spares that part of a write that is cut.
+    pub fn spare(&self, part: &Act) -> bool {
+        self.0.get(&part.id).is_some_and(|all| all.len() == part.spared_by.len())
     }
 
     /// `whole` in parts, oldest first. `judge` applies any doubts to one.
@@ -36,30 +45,32 @@ impl Cuts {
         whole: Act,
         judge: impl Fn(Act) -> Result<Act>,
     ) -> Result<Vec<Act>> {
-        let Some(cuts) = self.0.get(&whole.id) else { return Ok(vec![whole]) };
-        let (held, rejections) =
-            (reader.sight.commit(whole.id)?, cuts.iter().sorted().map(|it| it.1).collect_vec());
-        let mark = Mark::of(reader.sight.session, held.marks, reader.key)?;
-        let takes_back = mark.as_ref().is_some_and(|it| !it.targets().is_empty());
-        let part = |old, new| -> Result<Act> {
-            let update = (old != new).then(|| Update { key: reader.key.clone(), old, new });
-            let act = Act::new(&held, update, mark.clone().filter(|_| !takes_back));
-            judge(reader.in_context(&held, act)?)
+        let Some(decisions) = self.0.get(&whole.id) else { return Ok(vec![whole]) };
+        let held = reader.sight.commit(whole.id)?;
+        let Some(writes) = held.writes_to(reader.sight.session, reader.key)? else { return Ok(vec![whole]) };
+        let standing = writes.standing(|save| decisions.values().any(|it| it.withdraws(held.id, save)));
+        let sparing = |at: usize| {
+            let spares = |mark: &Mark| at < standing || !mark.withdraws(held.id, writes.saves[at]);
+            decisions.iter().filter(|(_, mark)| spares(mark)).map(|(id, _)| *id).collect_vec()
         };
-        // A rejection's change leads from the target's last state to the one that it keeps.
-        let (made, backs): (_, Vec<_>) =
-            (reader.act(whole.id)?, rejections.iter().map(|&it| reader.act(it)).try_collect()?);
-        let (mut state, last) = match backs.iter().find(|it| it.old != it.new) {
-            Some(back) if made.old == made.new => (back.old.clone(), back.old.clone()),
-            _ => (made.old, made.new),
-        };
-        let mut parts = Vec::new();
-        for (at, back) in backs.into_iter().enumerate() {
-            let kept = if back.old == back.new { last.clone() } else { back.new };
-            let act = part(std::mem::replace(&mut state, kept.clone()), kept)?;
-            parts.push(Act { spared_by: rejections[at..].into(), ..act });
+        if standing == writes.saves.len() {
+            return Ok(vec![Act { spared_by: sparing(0), ..whole }]);
         }
-        parts.push(if takes_back { whole } else { part(state, last)? });
+        // Some depot may have shown the state between two parts, so a later write may have been made from it.
+        let (mut parts, mut start) = (Vec::new(), 0);
+        for (count, spared_by) in (0..writes.saves.len()).map(sparing).dedup_with_count() {
+            let act = if start + count == writes.saves.len() && writes.takes_back() {
+                whole.clone()
+            } else {
+                let [old, new] = [writes.state_after(start)?, writes.state_after(start + count)?]
+                    .map(|it| reader.shrink(it));
+                let update = (old != new).then(|| Update { key: reader.key.clone(), old, new });
+                let act = Act::new(&held, update, writes.mark.clone().filter(|_| !writes.takes_back()));
+                judge(reader.in_context(&held, act)?)?
+            };
+            parts.push(Act { spared_by, is_part: true, ..act });
+            start += count;
+        }
         Ok(parts)
     }
 }

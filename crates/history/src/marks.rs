@@ -22,9 +22,12 @@ pub enum Mark {
     /// An ordinary write, which also writes these fields though its branch seemed to show them already. Each is
     /// given by the names that lead to it, and includes all that is inside it.
     Restate(Vec<Vec<String>>),
-    /// A rejection's [`Withdraw`](Mark::Withdraw), except that the first commit loses only its saves from that number
-    /// on. The new state is the one that its earlier saves had left.
+    /// A [`Withdraw`](Mark::Withdraw) in a rejection of Larch 0.4, except that the first commit loses only its saves from
+    /// that number on.
     Cut(Vec<CommitId>, u32),
+    /// A [`Withdraw`](Mark::Withdraw) in which each commit loses only the saves in its list, or all if that is empty. The
+    /// commit then leaves the key as its last save did that no such mark names.
+    Omit(Vec<CommitId>, Vec<Vec<u32>>),
 }
 
 impl Mark {
@@ -49,9 +52,40 @@ impl Mark {
         Ok(targets)
     }
 
-    pub(crate) fn any_puts_back(nodes: &dyn Nodes, marks: Tree) -> Result<bool> {
+    /// Withdraws those saves of the ascending commits. No saves stand for all.
+    #[doc(hidden)]
+    pub fn withdrawing(named: impl IntoIterator<Item = (CommitId, Vec<u32>)>) -> Mark {
+        let (targets, saves): (_, Vec<_>) = named.into_iter().unzip();
+        if saves.iter().all(Vec::is_empty) { Mark::Withdraw(targets) } else { Mark::Omit(targets, saves) }
+    }
+
+    /// The saves that it lists for `target`. There are none unless it is an [`Omit`](Mark::Omit).
+    pub(crate) fn saves_listed(&self, target: CommitId) -> &[u32] {
+        let Mark::Omit(targets, saves) = self else { return &[] };
+        targets.iter().zip(saves).find(|(id, _)| **id == target).map_or(&[], |(_, saves)| saves)
+    }
+
+    /// Whether it withdraws that save of `target`.
+    #[doc(hidden)]
+    pub fn withdraws(&self, target: CommitId, save: u32) -> bool {
+        match self {
+            Mark::Cut(targets, first) if targets.first() == Some(&target) => save >= *first,
+            _ => self.withdraws_all_of(target) || self.saves_listed(target).contains(&save),
+        }
+    }
+
+    /// Whether it withdraws every save of `target`.
+    #[doc(hidden)]
+    pub fn withdraws_all_of(&self, target: CommitId) -> bool {
+        match self {
+            Mark::Cut(targets, _) => targets.iter().skip(1).any(|it| *it == target),
+            _ => self.targets().contains(&target) && self.saves_listed(target).is_empty(),
+        }
+    }
+
+    pub(crate) fn any(nodes: &dyn Nodes, marks: Tree, is_wanted: fn(&Mark) -> bool) -> Result<bool> {
         for entry in marks.range(nodes, KeyRange::ALL) {
-            if let Mark::PutBack(_) = Mark::read(&entry?.1) {
+            if is_wanted(&Mark::read(&entry?.1)) {
                 return Ok(true);
             }
         }
@@ -73,7 +107,7 @@ impl Mark {
     pub fn name(&self) -> &'static str {
         match self {
             Mark::Join => "join",
-            Mark::Withdraw(_) | Mark::Cut(..) => "withdraw",
+            Mark::Withdraw(_) | Mark::Cut(..) | Mark::Omit(..) => "withdraw",
             Mark::PutBack(_) => "put_back",
             Mark::Restate(_) => "restate",
         }
@@ -89,7 +123,10 @@ impl Mark {
     pub fn targets(&self) -> &[CommitId] {
         match self {
             Mark::Join | Mark::Restate(_) => &[],
-            Mark::Withdraw(targets) | Mark::PutBack(targets) | Mark::Cut(targets, _) => targets,
+            Mark::Withdraw(targets)
+            | Mark::PutBack(targets)
+            | Mark::Cut(targets, _)
+            | Mark::Omit(targets, _) => targets,
         }
     }
 }

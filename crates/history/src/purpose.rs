@@ -130,6 +130,11 @@ impl Purpose {
         if let Purpose::Rejects(work) = self { Some(work) } else { None }
     }
 
+    /// Whether a commit with this purpose may withdraw only some of the writes of `target`.
+    pub fn may_divide(&self, target: &super::HeldCommit) -> bool {
+        matches!(self, Purpose::Rejects(work) | Purpose::RevertsSome(work) if work.may_include(target.author(), target.id))
+    }
+
     pub fn reverts(&self, id: CommitId) -> bool {
         *self == Purpose::Reverts(id.into())
     }

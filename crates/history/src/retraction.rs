@@ -1,4 +1,4 @@
-//! Rule 15: what a commit says of the work that it takes back, besides its marks.
+//! Rules 15 and 17: what a commit says of the work that it takes back, besides its marks.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -13,14 +13,21 @@ use super::rules::Rule;
 use super::{Change, Commit, CommitId, Mark, Measured, Purpose, Sight};
 use crate::{Error, Result};
 
-/// The most commits that either list of a [`Retraction`] names, so that both fit among a commit's rules.
-pub const MOST_RETRACTED: usize = 400;
+/// The most commits that an [`Undone`] names, so that it fits among a commit's rules.
+const MOST_RETRACTED: usize = 400;
 
 /// Under this rule a rejection may mark a key with [`Mark::Cut`]. Merging reads none of the rule's data.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Retraction {
-    pub slips: Vec<Slip>,
+    /// Where Larch 0.4 took the slips to be. Nothing reads this.
+    slips: Vec<(ShortId, SaveSpan, SlipKind)>,
     pub undone: Undone,
+}
+
+impl From<Undone> for Retraction {
+    fn from(undone: Undone) -> Retraction {
+        Retraction { slips: Vec::new(), undone }
+    }
 }
 
 impl Rule for Retraction {
@@ -34,16 +41,20 @@ impl Retraction {
     }
 }
 
-/// Where in a commit an operator found a slip. Review lets the other saves' edits of that kind through.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Slip {
-    pub commit: ShortId,
-    pub saves: SaveSpan,
-    pub kind: SlipKind,
+/// Rule 17, under which a commit may mark a key with [`Mark::Omit`]. Merging reads none of the rule's data.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct NamedSaves {
+    /// If a rejection took only some keys of the saves that it named: the first commit, with its saves. Review holds
+    /// the other keys of those saves, and of the rejection's later commits.
+    pub narrowed: Option<(ShortId, SaveSpan)>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub enum SlipKind {
+impl Rule for NamedSaves {
+    const TAG: u32 = 17;
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+enum SlipKind {
     Deletions,
     Edits,
 }
@@ -123,7 +134,9 @@ impl Undone {
         let mut targets = BTreeMap::<CommitId, Correction>::new();
         for entry in marks.range(nodes, KeyRange::ALL) {
             let (key, mark) = entry.map(|(key, mark)| (key, Mark::read(&mark)))?;
-            let Some(&lowest) = mark.targets().first() else { continue };
+            if mark.targets().is_empty() {
+                continue;
+            }
             // Whether the key was there before and after, if the change has it.
             let edit = |change: Change| -> Result<Option<[bool; 2]>> {
                 let [old, new] =
@@ -137,7 +150,8 @@ impl Undone {
                 let correction = targets.entry(id).or_default();
                 count(&mut correction.gone, gone);
                 count(&mut correction.restored, restored);
-                correction.is_revert = matches!(purpose, Purpose::Reverts(_) | Purpose::RevertsSome(_));
+                correction.is_revert = mark.withdraws_all_of(id)
+                    && matches!(purpose, Purpose::Reverts(_) | Purpose::RevertsSome(_));
                 correction.keys ^= u32::from_le_bytes([a, b, c, d]);
             };
             let mut is_accounted_for = false;
@@ -145,16 +159,18 @@ impl Undone {
                 let Some(target) = sight.find(id)? else { continue };
                 let (theirs, their_mark) = (edit(target.change)?, Mark::of(nodes, target.marks, &key)?);
                 let beneath = their_mark.as_ref().map_or(&[][..], Mark::targets);
-                let kept = match (theirs, mirrored) {
-                    _ if id != lowest || !matches!(mark, Mark::Cut(..)) => None,
-                    (Some(_), Some(_))
-                        if target.change.before.state(nodes, &key)? == change.after.state(nodes, &key)? =>
-                    {
-                        None
+                let mut kept = None;
+                if !mark.withdraws_all_of(id)
+                    && let Some(writes) = target.writes_to(nodes, &key)?
+                {
+                    let standing = writes.standing_despite(std::slice::from_ref(&mark));
+                    if standing == writes.saves.len() {
+                        continue;
                     }
-                    (Some([old, _]), Some([_, kept])) => Some([old, kept]),
-                    _ => theirs.or(mirrored),
-                };
+                    let state = writes.state_after(standing)?;
+                    kept =
+                        (state != writes.old).then(|| [&writes.old, &state].map(|it| it.value().is_some()));
+                }
                 is_accounted_for = true;
                 correct(id, theirs.filter(|_| beneath.is_empty()), kept);
                 for id in

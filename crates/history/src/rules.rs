@@ -27,6 +27,7 @@ const KNOWN: &[Known] = &[
     known::<super::saves::CarriesSaves>(),
     known::<super::Retraction>(),
     known::<MovedLand>(),
+    known::<super::NamedSaves>(),
     known::<TypedGeometries>(),
 ];
 

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use itertools::Itertools;
 
 use super::contest::Contest;
+use super::cuts::Cuts;
 use super::delivered::{self, Delivered};
 use super::guesses::lists_any;
 use super::merge_pass::merge_writes;
@@ -162,6 +163,7 @@ pub fn state(
         acts.extend((act.kind != Kind::Withdraw || merged_targets.contains(&merged)).then_some(act));
     }
     acts.sort_by_key(|act| act.id);
+    let mut acts = in_parts(reader, acts, &merged_targets)?;
     let first_write = acts.iter().find(|act| act.kind != Kind::Withdraw).filter(|_| !start.is_conflict());
     let base = first_write.map_or(start, |act| &act.old).base();
     let unheard = delivered::unheard(reader, own, &acts)?;
@@ -181,6 +183,26 @@ pub fn state(
     let state = case.settle(|_| false)?.state;
     let own_base = acts.iter().rev().filter(|act| act.new.reads_like(&state)).find_map(Act::own_base);
     Ok(state.with_base(own_base.or(base)))
+}
+
+/// The ascending `acts`, with those [cut](Cuts) that lose only some saves. What stands of one of the `merged_targets` is
+/// left out, since mainline's value has it.
+fn in_parts(reader: &KeyReader, mut acts: Vec<Act>, merged_targets: &BTreeSet<CommitId>) -> Result<Vec<Act>> {
+    let (sight, mut cuts, mut cut) = (reader.sight, Cuts::default(), BTreeSet::new());
+    for act in acts.iter().filter(|it| !it.targets.is_empty() && it.id != Act::DRAFT) {
+        cut.extend(cuts.note(reader, &*sight.commit(act.id)?)?);
+    }
+    for id in cut {
+        // A commit whose saves to the key cancelled out is not among its writers.
+        if let Err(at) = acts.binary_search_by_key(&id, |it| it.id)
+            && (merged_targets.contains(&id) || sight.find(id)?.is_some() && !sight.is_merged(id)?)
+        {
+            acts.insert(at, reader.act(id)?);
+        }
+    }
+    let as_on_a_branch = |part| Ok(Act { may_carry_lost_work: false, ..part });
+    let parts = acts.into_iter().map(|act| cuts.divide(reader, act, as_on_a_branch)).flatten_ok();
+    parts.filter_ok(|part| !(merged_targets.contains(&part.id) && cuts.spare(part))).collect()
 }
 
 /// Whether a device withdraws a stand-in, which it does once mainline has the original. That holds the same edit.

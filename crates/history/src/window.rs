@@ -17,7 +17,7 @@ use super::rules::{EqualValues, LastingDoubts};
 use super::settle::{Act, Case, Kind, join_hidden_withdrawals, restate_wrong_guesses};
 use super::sight::Listing;
 use super::superseded::Risk;
-use super::{CommitId, HeldCommit, Ledger, Purpose, Sight, State, format_1};
+use super::{CommitId, HeldCommit, Ledger, Mark, Purpose, Sight, State, format_1};
 use crate::Result;
 
 const MOST_READ_ON_SUSPICION: usize = 4;
@@ -366,15 +366,25 @@ impl<'a> Window<'a> {
     /// A rejection brings back what the writes that it rejects had withdrawn. Whoever wrote in between did not see that.
     fn note_overruled_by(&mut self, id: CommitId) -> Result<()> {
         let held = self.sight.commit(id)?;
-        if held.marks.is_empty() || Purpose::of(&held.commit).rejected().is_none() {
+        if held.marks.is_empty() {
             return Ok(());
         }
         // The index does not list a commit whose saves to the key cancelled out.
-        self.outside.extend(self.cuts.note(self.reader, &held)?.filter(|it| !self.inside.contains(it)));
+        for target in self.cuts.note(self.reader, &held)? {
+            self.outside
+                .extend((!self.inside.contains(&target) && self.sight.is_merged(target)?).then_some(target));
+        }
+        if Purpose::of(&held.commit).rejected().is_none() {
+            return Ok(());
+        }
+        let (session, key) = (self.sight.session, self.reader.key);
         for target in self.reader.act(id)?.targets {
             if self.sight.is_merged(target)?
-                && !self.sight.commit(target)?.marks.is_empty()
+                && let withdrawer = self.sight.commit(target)?
+                && !withdrawer.marks.is_empty()
                 && !self.reader.act(target)?.targets.is_empty()
+                && let Some(mark) = Mark::of(session, held.marks, key)?
+                && withdrawer.loses_to(session, key, &mark)?
             {
                 self.overruled.insert(target);
                 self.has_hidden_value = true;

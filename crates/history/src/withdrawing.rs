@@ -7,7 +7,7 @@ use larch_store::Session;
 use larch_tree::{Edit, KeyRange, Tree};
 use larch_trust::Role;
 
-use super::{CommitId, Draft, HeldCommit, Mark, Purpose, Work};
+use super::{CommitId, Draft, HeldCommit, Mark, Purpose, Selection, Work};
 use crate::Result;
 
 /// Which of a commit's writes are meant.
@@ -30,17 +30,17 @@ pub struct Withdrawal {
 }
 
 impl Draft<'_> {
-    /// What it takes to withdraw those writes of the ascending `targets` in `range`.
+    /// What it takes to withdraw those writes of the ascending `targets`.
     pub fn withdrawing(
         &self,
         which: Withdrawing,
         targets: &[HeldCommit],
-        range: &KeyRange,
+        selection: &Selection,
     ) -> Result<Withdrawal> {
-        let (nodes, ledger) = (self.sight.session, self.head.mainline.ledger);
-        let mut marks = naming(nodes, which, targets, range)?;
-        for target in targets.iter().filter(|_| which == Withdrawing::Writes) {
-            marks = self.with_kept_saves(marks, target, range)?;
+        let (nodes, ledger, range) = (self.sight.session, self.head.mainline.ledger, &selection.range);
+        let mut marks = naming(nodes, which, targets, selection)?;
+        for target in targets.iter().filter(|_| which == Withdrawing::Writes && !selection.divides_keys()) {
+            marks = self.with_kept_saves(marks, target, selection)?;
         }
         let mut standing = marks;
         let Some(lowest) = targets.first().filter(|_| !marks.is_empty()) else {
@@ -63,22 +63,28 @@ impl Draft<'_> {
             }
             rejected.extend(purpose.rejected().cloned());
             if let Some(later) = self.sight.peek(id)? {
-                let all = later.marks.range(nodes, range.clone());
-                let gone = all.map_ok(|(key, mark)| (key, wholly_withdrawn(&Mark::read(&mark)).to_vec()));
-                standing = without(nodes, standing, gone.filter_ok(|(_, ids)| ids.iter().any(is_target)))?;
+                let gone = || {
+                    let all = later
+                        .marks
+                        .range(nodes, range.clone())
+                        .map_ok(|(key, mark)| (key, Mark::read(&mark)));
+                    all.filter_ok(|(_, mark)| mark.targets().iter().any(is_target))
+                };
+                standing = without(nodes, standing, gone())?;
                 if later.commit.certificate.role() == Role::Depot {
-                    let all = later.marks.range(nodes, range.clone());
-                    let gone = all.filter_map_ok(|(key, mark)| match Mark::read(&mark) {
-                        Mark::Withdraw(ids) if ids.iter().any(is_target) => Some((key, ids)),
-                        _ => None,
-                    });
-                    marks = without(nodes, marks, gone)?;
+                    marks = without(
+                        nodes,
+                        marks,
+                        gone().filter_ok(|(_, mark)| !matches!(mark, Mark::PutBack(_))),
+                    )?;
                 }
             } else if let Purpose::Reverts(_) = purpose
                 && let Some(target) = targets.iter().find(|it| purpose.reverts(it.id))
             {
                 // A van has only the ledger's word for other members' commits.
-                let all = standing.range(nodes, KeyRange::ALL).map_ok(|(key, _)| (key, vec![target.id]));
+                let all = standing
+                    .range(nodes, KeyRange::ALL)
+                    .map_ok(|(key, _)| (key, Mark::Withdraw(vec![target.id])));
                 standing = without(nodes, standing, all)?;
             }
             if standing.is_empty() {
@@ -88,39 +94,45 @@ impl Draft<'_> {
         Ok(Withdrawal { marks, standing, taken_by: None })
     }
 
-    /// `marks`, also naming `target` where its change has no plain write, but a rejection may have kept an earlier save.
-    fn with_kept_saves(&self, marks: Tree, target: &HeldCommit, range: &KeyRange) -> Result<Tree> {
+    /// `marks`, also naming `target` where its change has no plain write, but a decision may have kept an earlier save.
+    fn with_kept_saves(&self, marks: Tree, target: &HeldCommit, selection: &Selection) -> Result<Tree> {
         let (nodes, ledger) = (self.sight.session, self.head.mainline.ledger);
         let log = target.save_log(nodes)?;
-        if log.count() == 1
-            || target.commit.certificate.role() != Role::Van
-            || !ledger.has_merged(nodes, target.id)?
-        {
+        if log.count() == 1 {
             return Ok(marks);
         }
         let mut unnamed = Vec::new();
-        for saved in log.keys(range.clone()).filter_ok(|it| it.saves.len() > 1) {
+        for saved in log
+            .keys(selection.range.clone())
+            .filter_ok(|it| it.saves.len() > 1 && !selection.except.contains(&it.key))
+        {
             let key = saved?.key;
             let named = Mark::of(nodes, marks, &key)?.map_or(Vec::new(), |it| it.targets().to_vec());
             unnamed.extend((!named.contains(&target.id)).then_some((key, named)));
         }
-        // A van may have only the ledger's word for a rejection, and a device not even that.
-        let mut rejections = Vec::from_iter(super::Slice::under(nodes, ledger)?.map(|_| None));
+        // A van may have only the ledger's word for a decision, and a device not even that.
+        let is_unknown =
+            ledger.has_merged(nodes, target.id)? && super::Slice::under(nodes, ledger)?.is_some();
+        let mut decisions = Vec::from_iter(is_unknown.then_some(None));
         for later in ledger.purposes_since(nodes, target.ledger).take_while(|_| !unnamed.is_empty()) {
             let (id, _, purpose) = later?;
-            if purpose.rejected().is_some_and(|it| it.may_include(target.author(), target.id)) {
-                rejections.push(self.sight.peek(id)?.map(|it| it.marks));
+            if purpose.may_divide(target) {
+                decisions.push(self.sight.peek(id)?.map(|it| it.marks));
             }
+        }
+        for id in self.head.pending_in(&self.sight)?.into_iter().take_while(|_| !unnamed.is_empty()) {
+            let later = self.sight.commit(id)?;
+            decisions.extend(Purpose::of(&later.commit).may_divide(target).then_some(Some(later.marks)));
         }
         let mut widened = Vec::new();
         for (key, named) in unnamed {
             let may_cut = |marks: &Option<Tree>| -> Result<bool> {
                 let Some(marks) = marks else { return Ok(true) };
-                Ok(
-                    matches!(Mark::of(nodes, *marks, &key)?, Some(Mark::Cut(ids, _)) if ids.first() == Some(&target.id)),
-                )
+                let mark = Mark::of(nodes, *marks, &key)?;
+                Ok(mark
+                    .is_some_and(|it| it.targets().contains(&target.id) && !it.withdraws_all_of(target.id)))
             };
-            if rejections.iter().map(may_cut).process_results(|mut all| all.contains(&true))? {
+            if decisions.iter().map(may_cut).process_results(|mut all| all.contains(&true))? {
                 widened.push((key, Mark::Withdraw(named.into_iter().merge([target.id]).collect())));
             }
         }
@@ -128,35 +140,50 @@ impl Draft<'_> {
     }
 }
 
-fn wholly_withdrawn(mark: &Mark) -> &[CommitId] {
-    mark.targets().get(usize::from(matches!(mark, Mark::Cut(..)))..).unwrap_or_default()
-}
-
-fn naming(nodes: &Session, which: Withdrawing, targets: &[HeldCommit], range: &KeyRange) -> Result<Tree> {
+fn naming(
+    nodes: &Session,
+    which: Withdrawing,
+    targets: &[HeldCommit],
+    selection: &Selection,
+) -> Result<Tree> {
     let is_plain = which == Withdrawing::Writes;
-    let written = targets.iter().filter(|it| is_plain || !it.marks.is_empty()).map(|target| {
-        let writes = target.writes(nodes, range.clone());
-        writes.filter_map_ok(move |(key, _, gone)| (gone.is_empty() == is_plain).then_some((key, target.id)))
-    });
-    let written = written.kmerge_by(|left, right| left.as_ref().ok() < right.as_ref().ok());
+    let targets = targets.iter().filter(|it| is_plain || !it.marks.is_empty());
+    let selected: Vec<_> = targets.map(|it| selection.clone().of(nodes, it)).try_collect()?;
+    let mut written = Vec::new();
+    for selected in &selected {
+        selected.require_whole_splits(|_, _| Ok(false))?;
+        written.push(selected.writes()?.filter_map_ok(move |(writes, saves)| {
+            let saves = if saves == writes.saves { Vec::new() } else { saves };
+            let is_meant = writes.takes_back() != is_plain && (!writes.is_idle() || selection.divides_keys());
+            is_meant.then_some((writes.key, writes.commit, saves))
+        }));
+    }
+    let written = written.into_iter().kmerge_by(|left, right| left.as_ref().ok() < right.as_ref().ok());
     written.process_results(|written| {
-        let by_key = written.chunk_by(|(key, _)| key.clone());
-        let marks = by_key.into_iter().map(|(key, all)| (key, Mark::Withdraw(all.map(|it| it.1).collect())));
+        let by_key = written.chunk_by(|(key, ..)| key.clone());
+        let marks = by_key
+            .into_iter()
+            .map(|(key, all)| (key, Mark::withdrawing(all.map(|(_, id, saves)| (id, saves)))));
         Mark::add(nodes, Tree::EMPTY, marks)
     })?
 }
 
-/// The withdrawals `marks`, less those commits at those ascending keys.
+/// The withdrawals `marks`, less what other marks at those ascending keys have withdrawn.
 fn without(
     nodes: &Session,
     marks: Tree,
-    gone: impl Iterator<Item = larch_tree::Result<(Bytes, Vec<CommitId>)>>,
+    gone: impl Iterator<Item = larch_tree::Result<(Bytes, Mark)>>,
 ) -> Result<Tree> {
     let edits = gone.map(|item| {
-        let (key, gone) = item?;
-        let mut left = Mark::of(nodes, marks, &key)?.map_or(Vec::new(), |mark| mark.targets().to_vec());
-        left.retain(|id| !gone.contains(id));
-        Ok(Edit { key, value: (!left.is_empty()).then(|| encode(&Mark::Withdraw(left))) })
+        let (key, other) = item?;
+        let own = Mark::of(nodes, marks, &key)?.unwrap_or(Mark::Withdraw(Vec::new()));
+        let named = own.targets().iter().map(|&id| (id, own.saves_listed(id).to_vec()));
+        let is_gone = |(id, saves): &(CommitId, Vec<u32>)| {
+            other.withdraws_all_of(*id)
+                || !saves.is_empty() && saves.iter().all(|&save| other.withdraws(*id, save))
+        };
+        let left = Mark::withdrawing(named.filter(|it| !is_gone(it)));
+        Ok(Edit { key, value: (!left.targets().is_empty()).then(|| encode(&left)) })
     });
     Ok(marks.apply(nodes, edits)?)
 }

@@ -288,12 +288,23 @@ impl Branch {
         py: Python<'py>,
         commits: [Option<String>; 4],
         keys: Keys,
+        writes: crate::review::Writes,
         dry_run: bool,
     ) -> Result<Bound<'py, PyAny>> {
         let ([commit, author, since, until], branch) = (commits, self.branch.get()?.clone());
         let [since, until] = [since, until].map(|it| it.as_deref().map(larchdb::parse_time).transpose());
-        let which =
-            larchdb::Reverting { commit, author, since: since?, until: until?, range: keys.0, dry_run };
+        let which = larchdb::Reverting {
+            commit,
+            author,
+            since: since?,
+            until: until?,
+            range: keys.0,
+            except: writes.except(),
+            saves: writes.saves()?,
+            only_deletions: writes.deletions,
+            dry_run,
+            list_writes: writes.list,
+        };
         Ok(interruptibly(py, move |_| Ok(branch.revert_some(&which)?))?.to_python(py)?)
     }
 

@@ -359,13 +359,21 @@ impl Replica {
         commit: String,
         keys: Keys,
         why: String,
-        saves: Option<String>,
+        writes: crate::review::Writes,
         dry_run: bool,
     ) -> Result<Bound<'py, PyAny>> {
         self.report(py, move |replica| {
-            let saves = saves.as_deref().map(str::parse).transpose()?;
             let (first, through) = replica.review().first_and_last(&commit)?;
-            let which = larchdb::Rejecting { saves, through, range: keys.0, why, dry_run };
+            let which = larchdb::Rejecting {
+                saves: writes.saves()?,
+                through,
+                only_deletions: writes.deletions,
+                range: keys.0,
+                except: writes.except(),
+                why,
+                dry_run,
+                list_writes: writes.list,
+            };
             replica.review().reject_some(first, &which)
         })
     }

@@ -1,13 +1,50 @@
 //! The results of review, as the classes of `larchdb.records`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use larchdb::{Division, FieldCounts, HeldWork, Hold, Rejected, Reverted, ReviewPolicy, TakenBack};
+use larchdb::{
+    Bytes, Division, FieldCounts, HeldWork, Hold, Rejected, Reverted, ReviewPolicy, SaveSpan, SavedWrite,
+    TakenBack,
+};
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
-use pyo3::types::{PyTuple, PyType};
+use pyo3::types::{PyBytes, PyTuple, PyType};
 
+use crate::arguments::Data;
 use crate::records::{Made, Record, record};
+
+/// Which writes of its keys a rejection or a revert takes, and whether to list them.
+#[derive(FromPyObject)]
+#[pyo3(from_item_all)]
+pub struct Writes {
+    saves: Option<String>,
+    except_keys: Vec<Data>,
+    pub deletions: bool,
+    pub list: bool,
+}
+
+impl Writes {
+    pub fn saves(&self) -> larchdb::Result<Option<SaveSpan>> {
+        self.saves.as_deref().map(str::parse).transpose()
+    }
+
+    pub fn except(&self) -> BTreeSet<Bytes> {
+        self.except_keys.iter().map(|it| it.0.clone()).collect()
+    }
+}
+
+impl Record for SavedWrite {
+    fn to_python(self, py: Python<'_>) -> Made<'_> {
+        record!(
+            py,
+            SavedWrite(self.commit.to_string(), self.save, PyBytes::new(py, &self.key), self.is_deletion)
+        )
+    }
+}
+
+fn tuple_of(py: Python<'_>, records: Vec<impl Record>) -> PyResult<Bound<'_, PyTuple>> {
+    PyTuple::new(py, records.into_iter().map(|it| it.to_python(py)).collect::<PyResult<Vec<_>>>()?)
+}
 
 impl Record for ReviewPolicy {
     fn to_python(self, py: Python<'_>) -> Made<'_> {
@@ -113,11 +150,11 @@ impl Record for Rejected {
             may_hide_saves,
             may_have_copies,
             divisions,
+            writes,
         } = self;
         let rejection = rejection.map(|id| id.to_string());
         let copiers = PyTuple::new(py, may_have_copies.iter().map(ToString::to_string))?;
-        let divisions = divisions.into_iter().map(|it| it.to_python(py));
-        let divisions = PyTuple::new(py, divisions.collect::<PyResult<Vec<_>>>()?)?;
+        let (divisions, writes) = (tuple_of(py, divisions)?, tuple_of(py, writes)?);
         record!(
             py,
             Rejected(
@@ -129,7 +166,8 @@ impl Record for Rejected {
                 merged_since,
                 may_hide_saves,
                 copiers,
-                divisions
+                divisions,
+                writes
             )
         )
     }
@@ -139,6 +177,16 @@ impl Record for Reverted {
     fn to_python(self, py: Python<'_>) -> Made<'_> {
         let ids = |ids: &[larchdb::CommitId]| PyTuple::new(py, ids.iter().map(ToString::to_string));
         let (kept, outside) = (ids(&self.kept_withdrawals)?, ids(&self.dated_outside)?);
-        record!(py, Reverted(ids(&self.commits)?, self.keys, kept, outside))
+        record!(
+            py,
+            Reverted(
+                ids(&self.commits)?,
+                self.keys,
+                kept,
+                outside,
+                self.earlier_saves,
+                tuple_of(py, self.writes)?
+            )
+        )
     }
 }

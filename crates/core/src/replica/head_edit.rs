@@ -421,9 +421,7 @@ impl<'a> HeadEdit<'a> {
         let rules = Rules::usual(merges_fields).with(&stint).with(&rule);
         let undone = Undone::by(&Sight::new(&self.session, &self.fresh), purpose, &saves, marks);
         let undone = super::rescue::unless_damaged(undone)?.filter(|it| *it != Undone::default());
-        let rules = undone
-            .into_iter()
-            .fold(rules, |rules, undone| rules.with(&Retraction { slips: Vec::new(), undone }));
+        let rules = undone.into_iter().fold(rules, |rules, undone| rules.with(&Retraction::from(undone)));
         let held = loop {
             let (mut head, saves) = (self.head.clone(), (Measured { ..saves }, marks));
             let held = head.seal(

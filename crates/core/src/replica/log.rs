@@ -8,6 +8,7 @@ use bytes::Bytes;
 use itertools::{Either, EitherOrBoth, Itertools};
 use larch_history::past::{self, Past};
 use larch_history::saves::SaveInfo;
+use larch_history::superseded::parent_of;
 use larch_history::{Change, CommitId, HeldCommit, Ledger, MainlineId, Mark, Sight, Summary, Update, held};
 use larch_records::streams::{batches, join};
 use larch_store::Session;
@@ -16,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::conflicts::Dating;
 use super::dates::arrivals::{Arrival, Order};
-use super::review::Repeated;
+use super::review::{LaterWrites, Repeated};
 use super::revision::require_commit;
 use super::timeline::Timeline;
 use super::{Replica, Snapshot, current};
@@ -105,21 +106,31 @@ impl CommitView {
         edit: &super::HeadEdit,
     ) -> Result<impl Iterator<Item = Result<Update>> + use<'a>> {
         let session = edit.session.clone();
-        let updates = self.updates_working_out(KeyRange::ALL, |mark| matches!(mark, Mark::Withdraw(_)))?;
-        let (marks, repeated) = (self.held()?.marks, Repeated::of(edit, self.held()?)?);
-        let (log, shown) = (self.held()?.save_log(&self.session)?, edit.head.working);
-        let updates = repeated.after_kept_saves(&self.session, log, shown, updates.map_ok(|it| it.0));
-        Ok(updates
-            .map(move |update| {
-                let Update { key, old, new } = update?;
-                if !repeated.includes(&session, &key)? {
-                    return Ok(None);
+        let updates = self
+            .updates_working_out(KeyRange::ALL, |mark| matches!(mark, Mark::Withdraw(_) | Mark::Omit(..)))?;
+        let (held, shown) = (self.held()?, edit.head.working);
+        let (repeated, later) = (Repeated::of(edit, held)?, LaterWrites::after(edit, held)?);
+        let updates = updates.map_ok(|it| it.0);
+        let updates = repeated.after_kept_saves(&self.session, held.save_log(&self.session)?, shown, updates);
+        let repeat = move |batch: Result<Vec<Update>>| -> Result<_> {
+            let (batch, mut kept) = (batch?, Vec::new());
+            let keys = batch.iter().map(|it| it.key.clone()).collect_vec();
+            let stand =
+                later.as_ref().map(|it| it.stand(&session, held, &keys)).transpose()?.unwrap_or_default();
+            for (Update { key, old, new }, is_rewritten) in
+                batch.into_iter().zip(stand.into_iter().chain(std::iter::repeat(false)))
+            {
+                if repeated.includes(&session, held, &key)? {
+                    // A join replaced nothing, and so neither may its pick. Nor may it replace a later write.
+                    let is_join = !new.is_conflict()
+                        && (is_rewritten && parent_of(&key).is_none()
+                            || Mark::of(&self.session, held.marks, &key)? == Some(Mark::Join));
+                    kept.push(Update { key, old: if is_join { new.clone() } else { old }, new });
                 }
-                // A join replaced nothing, and so neither may its pick.
-                let is_join = !new.is_conflict() && Mark::of(&self.session, marks, &key)? == Some(Mark::Join);
-                Ok(Some(Update { key, old: if is_join { new.clone() } else { old }, new }))
-            })
-            .flatten_ok())
+            }
+            Ok(kept)
+        };
+        Ok(batches(updates, |it| it.weight() + SEARCH_WEIGHT).map(repeat).flatten_ok())
     }
 
     /// Whether the key is provisional among the [`changes`](CommitView::changes).

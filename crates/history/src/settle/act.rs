@@ -31,8 +31,10 @@ pub struct Act {
     pub new: State,
     /// The commits whose writes it withdraws.
     pub targets: Vec<CommitId>,
-    /// The rejections that name its commit, and withdraw only later saves.
+    /// The commits that name its commit, but withdraw only other saves.
     pub spared_by: Vec<CommitId>,
+    /// Whether it stands for only some of its commit's saves.
+    pub is_part: bool,
     /// Whether it replaces what it was shown field by field, even if it writes them all.
     pub cuts_fields: bool,
     /// Whether it writes only the fields that it changes.
@@ -83,6 +85,9 @@ impl Act {
             Some(Mark::Cut(..)) if !held.commit.rules.has::<crate::Retraction>() => {
                 (Some(Mark::Join), Vec::new())
             }
+            Some(Mark::Omit(..)) if !held.commit.rules.has::<crate::NamedSaves>() => {
+                (Some(Mark::Join), Vec::new())
+            }
             Some(Mark::Restate(paths)) => (None, paths),
             mark => (mark, Vec::new()),
         };
@@ -115,7 +120,7 @@ impl Act {
 
     pub fn draft(author: &str, update: Option<Update>, mark: Option<Mark>) -> Act {
         let kind = match (&mark, &update) {
-            (Some(Mark::Withdraw(_) | Mark::Cut(..)), _) | (_, None) => Kind::Withdraw,
+            (Some(Mark::Withdraw(_) | Mark::Cut(..) | Mark::Omit(..)), _) | (_, None) => Kind::Withdraw,
             (Some(Mark::PutBack(_)), _) => Kind::PutBack,
             (Some(Mark::Join), _) => Kind::Join,
             (None | Some(Mark::Restate(_)), _) => Kind::Put,
@@ -131,6 +136,7 @@ impl Act {
             new,
             targets,
             spared_by: Vec::new(),
+            is_part: false,
             cuts_fields: false,
             is_by_field: false,
             is_by_field_in_doubt: false,

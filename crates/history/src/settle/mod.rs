@@ -345,10 +345,7 @@ impl<'a> Case<'a> {
     }
 
     fn saw(&self, act: usize, other: usize) -> Result<bool> {
-        if act != other
-            && self.acts[act].id == self.acts[other].id
-            && !self.acts[act.min(other)].spared_by.is_empty()
-        {
+        if act != other && self.acts[act].id == self.acts[other].id && self.acts[act].is_part {
             return Ok(act > other);
         }
         let (act, other) = (self.acts[act].id, self.acts[other].id);

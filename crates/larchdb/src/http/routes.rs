@@ -191,7 +191,8 @@ const COUNT: Parameter =
 const PAGE_RANGE: &[Parameter] = &[RANGE[0], RANGE[1]];
 const HELD_PAGE: &[Parameter] = &[
     parameter("commit", Text, "Show this commit, with its edits"),
-    REJECTED_SAVES[0],
+    TAKEN_BACK[0],
+    parameter("only", Text, "With the word deletions, preview withdrawing only those"),
     parameter("through", Text, "Preview withdrawing the crew's held commits whole, up to this one"),
     WHY,
     RANGE[0],
@@ -228,9 +229,12 @@ const ORIGINS: Parameter = parameter(
 const AUTHOR: Parameter = parameter("author", Text, "Only the commits of this replica");
 const MESSAGE: Parameter = parameter("message", Text, "What the work was");
 const SOURCE: Parameter = parameter("revision", RequiredText, "The branch, tag, commit or mainline to merge");
-const REJECTED_SAVES: &[Parameter] = &[
-    parameter("saves", Text, "Withdraw these saves of the commit, such as 4-20, and not the proposed ones"),
-    parameter("dry_run", Flag, "Say what would go and what would stay, and reject nothing"),
+const TAKEN_BACK: &[Parameter] = &[
+    parameter("saves", Text, "Only what these saves of the commit wrote, such as 4-20"),
+    parameter("deletions", Flag, "Only deletions, apart from those of splits and joins"),
+    parameter("except", Bytes, "Not these keys, one on each line"),
+    parameter("dry_run", Flag, "Say what would be withdrawn, and change nothing"),
+    parameter("list", Flag, "List each write that goes"),
 ];
 const WHY: Parameter = parameter("message", Text, "What to tell the crew");
 const REVERT: &[Parameter] = &[
@@ -242,7 +246,6 @@ const REVERT: &[Parameter] = &[
         "Only commits from this date on, such as 2027-03-01 (in UTC) or 2027-03-01T18:00Z",
     ),
     parameter("until", Text, "Only commits before this date"),
-    parameter("dry_run", Flag, "Say what would be withdrawn, and change nothing"),
     BRANCH,
 ];
 const POLICY: &[Parameter] = &[
@@ -339,7 +342,7 @@ pub const ROUTES: &[Route] = &[
         .is("merge", "Saved", "Merge a version into the branch"),
     route("POST", "/v1/undo", Whole(history::undo), &[&[BRANCH]])
         .is("undo", "Saved", "Take back the newest save or merge"),
-    route("POST", "/v1/revert", Whole(review::revert), &[REVERT, RANGE])
+    route("POST", "/v1/revert", Whole(review::revert), &[REVERT, TAKEN_BACK, RANGE])
         .is("revert", "Reverted", "Withdraw the writes of a commit or an author for good, in a commit of its own"),
     route("POST", "/v1/cherry-pick", Whole(history::cherry_pick), &[&[COMMIT, BRANCH]])
         .is("cherry_pick", "Saved", "Save a commit's change on the branch"),
@@ -353,8 +356,8 @@ pub const ROUTES: &[Route] = &[
         .is("held", "Held", "On a depot: list the commits that are held for review, with what each does"),
     route("POST", "/v1/accept", Whole(review::accept), &[&[COMMIT]])
         .is("accept", "Integrated", "On a depot: let a held or barred commit merge"),
-    route("POST", "/v1/reject", Whole(review::reject), &[&[COMMIT, WHY], REJECTED_SAVES, RANGE])
-        .is("reject", "Rejected", "On a depot: withdraw a span of a held commit's saves, and merge the rest"),
+    route("POST", "/v1/reject", Whole(review::reject), &[&[COMMIT, WHY], TAKEN_BACK, RANGE])
+        .is("reject", "Rejected", "On a depot: withdraw a held commit's proposed deletions, or the writes that are named"),
     route("GET", "/v1/log", Stream(history::log), &[VERSION, TAKEN_WITHIN, &[AUTHOR, AFTER_COMMIT, LIMIT]])
         .is("log", "Commit", "List commits, newest first"),
     route("GET", "/v1/show", Stream(changes::show), &[&[COMMIT, MARKS, LIMIT], SAVES_OF_COMMIT, RANGE])

@@ -1,7 +1,7 @@
 //! Rows about review, and about taking work back.
 
 use super::{Row, version_row};
-use crate::{Division, FieldCounts, HeldWork, Hold, Rejected, Reverted, ReviewPolicy, TakenBack};
+use crate::{Division, FieldCounts, HeldWork, Hold, Rejected, Reverted, ReviewPolicy, SavedWrite, TakenBack};
 
 /// The fleet's policy.
 pub fn policy_row(policy: &ReviewPolicy) -> Row {
@@ -24,6 +24,14 @@ fn division(it: &Division) -> serde_json::Value {
         "save_count": it.save_count, "first_time": it.times[0], "last_time": it.times[1],
         "goes": it.goes, "stays": it.stays, "rewritten": it.rewritten, "in_doubt": it.is_in_doubt,
     })
+}
+
+fn write_row(it: &SavedWrite) -> Row {
+    Row::new()
+        .text("commit", it.commit)
+        .with("save", it.save)
+        .bytes("key", &it.key)
+        .with("deletion", it.is_deletion)
 }
 
 /// A held commit, with what it does.
@@ -56,11 +64,13 @@ pub fn rejected_row(it: &Rejected) -> Row {
     row.with("still_held", it.still_held)
         .with("merged_since", it.merged_since)
         .with("may_hide_saves", it.may_hide_saves)
+        .rows("writes", it.writes.iter().map(write_row))
 }
 
 /// What a revert of chosen writes did to `branch`, or would do.
 pub fn reverted_row(it: &Reverted, branch: &str) -> Row {
     let row = Row::new().texts("reverted", &it.commits).with("withdrawn", it.keys);
     let row = row.texts("kept_withdrawals", &it.kept_withdrawals).texts("dated_outside", &it.dated_outside);
+    let row = row.with("earlier_saves", it.earlier_saves).rows("writes", it.writes.iter().map(write_row));
     version_row(row.with("branch", branch), &it.branch)
 }

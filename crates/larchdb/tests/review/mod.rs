@@ -1,5 +1,6 @@
 //! Holding, accepting and rejecting work.
 
+mod a_decision_names_its_writes;
 pub(crate) mod a_decision_takes_back_just_what_was_meant;
 mod a_rejection_drops_no_value_by_a_guess;
 mod a_slip_hides_no_earlier_save;

@@ -21,8 +21,8 @@ pub enum Effect {
 
 impl Branch {
     /// Saves the change that `commit` made. Where a key is no longer as that commit found it, the commit's value
-    /// joins the key's as one more side of a [conflict](Snapshot::conflicts). Of a commit that was partly rejected, it
-    /// saves only that part.
+    /// joins the key's as one more side of a [conflict](Snapshot::conflicts). So it does where the key has been written
+    /// since a commit of this branch. Of a commit that was partly rejected or reverted, it saves only that part.
     pub fn cherry_pick(&self, commit: &str) -> Result<Snapshot> {
         let commit = self.replica.show(commit)?;
         self.update_with_room(|edit| {

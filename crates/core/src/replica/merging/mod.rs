@@ -2,6 +2,7 @@
 
 mod joining;
 mod restating;
+mod revert_losses;
 mod revert_plan;
 mod reverting;
 mod taking_back;

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 use larch_history::superseded::parent_of;
-use larch_history::{Change, CommitId, HeldCommit, Mark, Purpose, Reason, Withdrawal, Withdrawing, Work};
+use larch_history::{
+    Change, CommitId, HeldCommit, Mark, Purpose, Reason, Selection, Withdrawal, Withdrawing, Work,
+};
 use larch_records::streams::join;
 use larch_store::Session;
 use larch_tree::{KeyRange, Tree};
@@ -29,6 +31,11 @@ impl RevertPlan {
         self.writes.standing.is_empty() && self.cancelling.standing.is_empty()
     }
 
+    /// The marks of the writes that it takes, and of the withdrawals that it cancels.
+    pub fn standing(&self) -> [Tree; 2] {
+        [self.writes.standing, self.cancelling.standing]
+    }
+
     /// A commit that has done what this would.
     pub fn taken_by(&self) -> Option<CommitId> {
         self.writes.taken_by.or(self.cancelling.taken_by)
@@ -36,7 +43,7 @@ impl RevertPlan {
 
     /// The commits that lose writes, and at how many keys.
     pub fn losses(&self, session: &Session) -> Result<(BTreeSet<CommitId>, u64)> {
-        let both = [self.writes.standing, self.cancelling.standing];
+        let both = self.standing();
         let [writes, cancelled] = both.map(|it| it.range(session, KeyRange::ALL));
         let keys =
             join(writes, cancelled, |left, right| left.0.cmp(&right.0)).process_results(|all| all.count())?;
@@ -58,17 +65,17 @@ impl RevertPlan {
 
 impl HeadEdit<'_> {
     /// For the ascending `targets`, which have one author. The branch has no saves.
-    pub(super) fn plan_revert(&self, targets: &[HeldCommit], range: &KeyRange) -> Result<RevertPlan> {
+    pub(super) fn plan_revert(&self, targets: &[HeldCommit], selection: &Selection) -> Result<RevertPlan> {
         let (draft, mut open, mut fixed) = (self.draft(), Vec::new(), Vec::new());
         for target in targets.iter().filter(|it| !it.marks.is_empty()) {
             if self.may_cancel(target)? { &mut open } else { &mut fixed }.push(target.clone());
         }
-        self.require_no_slip_returns(targets, &open, range)?;
-        let writes = draft.withdrawing(Withdrawing::Writes, targets, range)?;
-        let left = draft.withdrawing(Withdrawing::Withdrawals, &fixed, range)?.standing;
+        self.require_no_slip_returns(targets, &open, selection)?;
+        let writes = draft.withdrawing(Withdrawing::Writes, targets, selection)?;
+        let left = draft.withdrawing(Withdrawing::Withdrawals, &fixed, selection)?.standing;
         Ok(RevertPlan {
             author: targets.first().map_or("", HeldCommit::author).into(),
-            cancelling: draft.withdrawing(Withdrawing::Withdrawals, &open, range)?,
+            cancelling: draft.withdrawing(Withdrawing::Withdrawals, &open, selection)?,
             splits: self.splits_among(targets, writes.standing)?,
             left: Mark::all_targets(&self.session, left)?,
             writes,
@@ -80,7 +87,7 @@ impl HeadEdit<'_> {
         &self,
         targets: &[HeldCommit],
         cancelled: &[HeldCommit],
-        range: &KeyRange,
+        selection: &Selection,
     ) -> Result<()> {
         let (session, review) = (&self.session, self.replica.review());
         let (chosen, mut slips) = (BTreeSet::from_iter(targets.iter().map(|it| it.id)), BTreeMap::new());
@@ -92,7 +99,7 @@ impl HeadEdit<'_> {
         if slips.is_empty() {
             return Ok(());
         }
-        let standing = self.draft().withdrawing(Withdrawing::Withdrawals, cancelled, range)?.standing;
+        let standing = self.draft().withdrawing(Withdrawing::Withdrawals, cancelled, selection)?.standing;
         let (mut returning, mut load) = (BTreeSet::new(), Load::default());
         for entry in standing.range(session, KeyRange::ALL) {
             let ((key, mark), mut hidden) = (entry?, Vec::new());
@@ -137,6 +144,12 @@ impl HeadEdit<'_> {
         let lineages =
             marks.range(&self.session, KeyRange::ALL).filter_ok(|(key, _)| parent_of(key).is_some());
         let lineages: Vec<_> = lineages.map_ok(|(key, mark)| (key, Mark::read(&mark))).try_collect()?;
+        if let Some((key, _)) = lineages.iter().find(|(_, mark)| matches!(mark, Mark::Omit(..))) {
+            return Err(Error::Invalid(format!(
+                "that commit splits, joins or renumbers {:?} in several saves, which can be reverted only together",
+                parent_of(key).unwrap_or_default()
+            )));
+        }
         let lineages = Mark::add(&self.session, Tree::EMPTY, lineages)?;
         let splitting = Mark::all_targets(&self.session, lineages)?;
         let changes =

@@ -1,9 +1,13 @@
 //! Reverting work that is chosen by its author, its dates and its keys.
 
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
 use itertools::Itertools;
-use larch_history::{CommitId, HeldCommit, Purpose, Summary};
+use larch_history::{CommitId, HeldCommit, Purpose, SaveSpan, SavedWrite, Selection, Summary};
 use larch_tree::KeyRange;
 
+use super::revert_losses::Losses;
 use crate::replica::dates::arrivals::Order;
 use crate::replica::{Branch, HeadEdit, Snapshot, current};
 use crate::{Error, Result};
@@ -23,8 +27,16 @@ pub struct Reverting {
     pub until: Option<u64>,
     /// Only to these keys.
     pub range: KeyRange,
+    /// None to these keys.
+    pub except: BTreeSet<Bytes>,
+    /// Only those of these saves of `commit`. Each key returns to what the earlier saves had left.
+    pub saves: Option<SaveSpan>,
+    /// Only the deletions, apart from those of splits and joins.
+    pub only_deletions: bool,
     /// Count them, and change nothing.
     pub dry_run: bool,
+    /// Fill in [`Reverted::writes`].
+    pub list_writes: bool,
 }
 
 impl Default for Reverting {
@@ -35,7 +47,11 @@ impl Default for Reverting {
             since: None,
             until: None,
             range: KeyRange::ALL,
+            except: BTreeSet::new(),
+            saves: None,
+            only_deletions: false,
             dry_run: false,
+            list_writes: false,
         }
     }
 }
@@ -51,6 +67,10 @@ pub struct Reverted {
     pub kept_withdrawals: Vec<CommitId>,
     /// The author's commits that mainline took within the times, and that stay since its clock dates them otherwise.
     pub dated_outside: Vec<CommitId>,
+    /// At how many of the keys an earlier save of a commit goes too, whose value that commit had replaced.
+    pub earlier_saves: u64,
+    /// Each write that goes, by key, if [`Reverting::list_writes`] asked for them.
+    pub writes: Vec<SavedWrite>,
     /// The branch afterwards.
     pub branch: Snapshot,
 }
@@ -70,16 +90,35 @@ impl Reverting {
 
     /// The commit, if it asks for just what [`Branch::revert`] does.
     pub fn whole_commit(&self) -> Option<&str> {
-        let Reverting { commit, author: None, since: None, until: None, range, dry_run: false } = self else {
+        let Reverting {
+            commit,
+            author: None,
+            since: None,
+            until: None,
+            dry_run: false,
+            list_writes: false,
+            ..
+        } = self
+        else {
             return None;
         };
-        commit.as_deref().filter(|_| *range == KeyRange::ALL)
+        commit.as_deref().filter(|_| self.selection().has_every_key() && !self.selection().divides_keys())
+    }
+
+    fn selection(&self) -> Selection {
+        Selection {
+            saves: self.saves.map(|it| vec![it]),
+            range: self.range.clone(),
+            except: self.except.clone(),
+            only_deletions: self.only_deletions,
+        }
     }
 }
 
 impl Branch {
     /// [`revert`](Branch::revert) for part of a commit, or for many commits of one author.
-    /// It is refused if all of those writes have been taken back already.
+    /// It is refused if all of those writes have been taken back already. So is a range of one commit in which a save
+    /// replaced an earlier one's value, until [`saves`](Reverting::saves) says which are to go.
     ///
     /// ```
     /// use larchdb::{KeyRange, Reverting};
@@ -98,6 +137,8 @@ impl Branch {
     pub fn revert_some(&self, which: &Reverting) -> Result<Reverted> {
         if which.commit.is_none() && which.author.is_none() {
             return Err(Error::Invalid("name a commit or an author to revert".into()));
+        } else if which.commit.is_none() && which.saves.is_some() {
+            return Err(Error::Invalid("name the commit whose saves are to be reverted".into()));
         }
         let only = which.commit.as_ref().map(|it| self.replica.show(it)).transpose()?.map(|it| it.entry.id);
         let mut edit = self.begin()?;
@@ -107,12 +148,18 @@ impl Branch {
         }
         edit.seal("")?;
         let Chosen { targets, dated_outside } = edit.choose_to_revert(which, only)?;
-        let plan = edit.plan_revert(&targets, &which.range)?;
+        let plan = edit.plan_revert(&targets, &which.selection())?;
         let ((commits, keys), kept_withdrawals) =
             (plan.losses(&edit.session)?, Vec::from_iter(plan.left.clone()));
         let Some(work) = plan.work(&commits) else {
             return Err(nothing_to_revert(&self.name, &Chosen { targets, dated_outside }, &kept_withdrawals));
         };
+        let losses = Losses::of(&edit, &targets, plan.standing(), which.list_writes)?;
+        let selection = which.selection();
+        if let Some(id) = only.filter(|_| !selection.has_every_key() && !selection.divides_keys()) {
+            losses.require_no_earlier_saves(&edit, id)?;
+        }
+        let Losses { earlier_saves, writes, .. } = losses;
         let branch = if which.dry_run {
             drop(edit);
             self.snapshot()?
@@ -120,7 +167,15 @@ impl Branch {
             edit.carry_out(plan, Purpose::RevertsSome(work).into())?;
             self.integrated(edit.finish()?)?
         };
-        Ok(Reverted { commits: Vec::from_iter(commits), keys, kept_withdrawals, dated_outside, branch })
+        Ok(Reverted {
+            commits: Vec::from_iter(commits),
+            keys,
+            kept_withdrawals,
+            dated_outside,
+            earlier_saves,
+            writes,
+            branch,
+        })
     }
 }
 

@@ -1,7 +1,7 @@
 //! Taking work back, by withdrawing the writes that made it.
 
-use larch_history::{Change, CommitId, HeldCommit, Purpose, Reason, Withdrawal, Withdrawing};
-use larch_tree::{KeyRange, Tree};
+use larch_history::{Change, CommitId, HeldCommit, Purpose, Reason, Selection, Withdrawal, Withdrawing};
+use larch_tree::Tree;
 
 use crate::replica::{Branch, HeadEdit, Snapshot, current};
 use crate::{Error, Result, tables};
@@ -71,7 +71,7 @@ impl HeadEdit<'_> {
             )));
         }
         self.seal("")?;
-        let plan = self.plan_revert(std::slice::from_ref(&target), &KeyRange::ALL)?;
+        let plan = self.plan_revert(std::slice::from_ref(&target), &Selection::ALL)?;
         if plan.is_empty() {
             return match plan.taken_by() {
                 Some(last) => Err(taken_back_already(target.id, last)),
@@ -94,7 +94,7 @@ impl HeadEdit<'_> {
         let target = self.retained(target)?;
         self.seal("")?;
         let Withdrawal { marks, taken_by, .. } =
-            self.draft().withdrawing(Withdrawing::Writes, std::slice::from_ref(&target), &KeyRange::ALL)?;
+            self.draft().withdrawing(Withdrawing::Writes, std::slice::from_ref(&target), &Selection::ALL)?;
         // Undoing a later save can put this one back with it.
         if taken_by.is_some() {
             return Ok(());

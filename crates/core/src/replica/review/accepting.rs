@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use itertools::Itertools;
-use larch_history::{CommitId, HeldCommit, Sight};
+use larch_history::{CommitId, HeldCommit, Sight, held};
 use larch_store::{Batch, Session};
 
 use super::evidence::Evidence;
@@ -55,7 +55,8 @@ pub fn approve(depot: &Replica, session: &Session, commits: &[CommitId]) -> Resu
         named.extend((states.state(id)? == CommitState::Held).then_some(id));
     }
     let evidence = &Reviewer::new(depot, session)?.evidence;
-    let (held, mut last) = (with_tied(evidence, &named)?, BTreeSet::new());
+    let held: Vec<_> = named.into_iter().sorted().dedup().map(|id| held(session, id)).try_collect()?;
+    let mut last = BTreeSet::new();
     require_no_barred_rejection(evidence, &held, commits)?;
     for held in held {
         APPROVED.set(&mut batch, &held.id, &());
@@ -64,21 +65,6 @@ pub fn approve(depot: &Replica, session: &Session, commits: &[CommitId]) -> Resu
     }
     commit_if_any(session, batch)?;
     FreshStarts::after(last.into_iter().map(|(id, _)| id), depot.now()).store(depot)
-}
-
-/// `named`, with the later commits that a rejection of one rests on. Without those it would merge before its rejection.
-fn with_tied(evidence: &Evidence, named: &[CommitId]) -> Result<Vec<HeldCommit>> {
-    let mut all = with_followers(evidence.sight.session, named)?;
-    let (mut rejections, mut tied) =
-        (rejections_over(evidence, &all)?, BTreeSet::from_iter(named.iter().copied()));
-    while let Some((at, _)) = rejections.iter().find_position(|it| !it.targets.is_disjoint(&tied)) {
-        let rejection = rejections.swap_remove(at).held;
-        for held in &all {
-            tied.extend(evidence.sight.saw(rejection.id, held.id)?.then_some(held.id));
-        }
-    }
-    all.retain(|held| tied.contains(&held.id));
-    Ok(all)
 }
 
 /// A rejection of part of a commit waits with the rest, so it is barred if its depot is revoked meanwhile.

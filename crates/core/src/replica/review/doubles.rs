@@ -1,22 +1,29 @@
-//! Finding the new keys that a rejection leaves, and that may be copies of the records which it brings back.
+//! New keys that may be copies of the records which a rejection brings back.
 //!
-//! A move that was saved with `put` and `delete` has no lineage, so this only tells the operator where to look.
+//! A move that was saved with `put` and `delete` has no lineage, and a record may change as it moves. So the new keys can only
+//! suggest one, and the operator must look.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, HashMap};
 
 use itertools::Itertools;
 use larch_history::{CommitId, HeldCommit, Mark, Update};
 use larch_store::Session;
 use larch_tree::{Hash, Tree};
 
-use super::Division;
 use super::days::date_of;
+use super::{Division, FieldCounts};
 use crate::Result;
 use crate::tables::COMMITS;
 
 /// Fewer new keys may have the values of deleted ones by chance.
 const FEWEST_EQUAL_VALUES: usize = 8;
 const MOST_COMMITS_SEARCHED: usize = 10_000;
+
+/// Whether the `added` keys that are left, once a rejection has taken the `rejected` edits, may be the rest of a move.
+pub fn may_be_copies(added: u64, rejected: FieldCounts) -> bool {
+    let returning = rejected.deleted.saturating_sub(rejected.added);
+    returning > 0 && added > 1 && 2 * added > returning
+}
 
 /// The commits that may double records once `marks` withdraw what the `divisions` say. `run` is the first rejected
 /// commit and its followers.
@@ -26,28 +33,23 @@ pub fn may_have_copies(
     marks: Tree,
     divisions: &[Division],
 ) -> Result<Vec<CommitId>> {
-    let returning: u64 = divisions.iter().map(|it| it.goes.deleted).sum();
-    let Some(first) = run.first().filter(|_| returning > 0) else { return Ok(Vec::new()) };
+    let rejected: FieldCounts = divisions.iter().map(|it| it.goes).sum();
+    let Some(first) = run.first().filter(|_| rejected.deleted > 0) else { return Ok(Vec::new()) };
     let earlier = earlier_that_day(session, first)?;
     let mut new_keys = HashMap::<Hash, Vec<CommitId>>::new();
     for held in earlier.values().chain(run).filter(|it| it.commit.summary.counts().added > 0) {
         for update in held.change.updates(session) {
             let Update { key, old, new } = update?;
             if let (None, Some(value)) = (old.value(), new.value())
-                && !matches!(Mark::of(session, marks, &key)?, Some(Mark::Withdraw(it)) if it.contains(&held.id))
+                && !Mark::of(session, marks, &key)?.is_some_and(|it| it.withdraws_all_of(held.id))
             {
                 new_keys.entry(Hash::of(value)).or_default().push(held.id);
             }
         }
     }
-    let adders = new_keys.values().flatten().copied();
-    // Only their number can tell records that changed as they moved.
-    if 2 * adders.clone().count() as u64 >= returning {
-        return Ok(adders.sorted().dedup().collect());
+    if may_be_copies(new_keys.values().flatten().count() as u64, rejected) {
+        return Ok(new_keys.into_values().flatten().sorted().dedup().collect());
     }
-    // Beside a move that is withdrawn, even one new key may be a copy that was edited.
-    let movers = BTreeSet::from_iter(divisions.iter().filter(|it| it.goes.added > 0).map(|it| it.commit));
-    let mut found = BTreeSet::from_iter(adders.filter(|it| movers.contains(it)));
     let mut equal = Vec::new();
     for held in run.iter().filter(|_| !new_keys.is_empty()).collect_vec() {
         for update in held.change.updates(session) {
@@ -60,10 +62,8 @@ pub fn may_have_copies(
             }
         }
     }
-    if equal.len() >= FEWEST_EQUAL_VALUES {
-        found.extend(equal.into_iter().flatten());
-    }
-    Ok(Vec::from_iter(found))
+    let are_copies = equal.len() >= FEWEST_EQUAL_VALUES;
+    Ok(equal.into_iter().flatten().filter(|_| are_copies).sorted().dedup().collect())
 }
 
 /// Its author's commits of the same date that `last` had seen, merged or not.

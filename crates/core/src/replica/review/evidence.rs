@@ -6,7 +6,7 @@ use bytes::Bytes;
 use itertools::Itertools;
 use larch_history::{CommitId, HeldCommit, KeysHeld, Mainline, Mark, Sight, State, Update};
 use larch_records::encoding::{decode, digest, encode};
-use larch_tree::{Hash, KeyRange};
+use larch_tree::Hash;
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -90,13 +90,6 @@ pub struct Evidence<'a> {
 }
 
 impl Evidence<'_> {
-    pub fn writes(&self, held: &HeldCommit, range: KeyRange) -> impl Iterator<Item = Result<Write>> {
-        held.writes(self.sight.session, range).map(move |write| match write? {
-            (_, Some(update), targets) if targets.is_empty() => Ok(Write::new(update, None)),
-            (key, ..) => self.write(held, &key),
-        })
-    }
-
     pub fn write(&self, held: &HeldCommit, key: &Bytes) -> Result<Write> {
         let session = self.sight.session;
         let [old, new] = [held.change.before, held.change.after].map(|it| it.state(session, key));

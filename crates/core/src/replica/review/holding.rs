@@ -14,7 +14,7 @@ use super::prefix::{Limits, Waiting};
 use super::rejections::Rejection;
 use super::signed_holds::{Attention, Relief, relief_along};
 use super::totals::Counting;
-use super::{Hold, ReviewPolicy, Vouched};
+use super::{Hold, HoldReason, ReviewPolicy, Vouched};
 use crate::replica::commits::Commits;
 use crate::replica::current;
 use crate::tables::{ACCEPTED, APPROVED, INBOX};
@@ -41,6 +41,11 @@ impl Verdict {
         if id < to {
             self.bound.entry(id).or_default().insert(to);
         }
+    }
+
+    /// `None` unless the commit is held in its own right.
+    pub(super) fn reason_for(&self, id: CommitId) -> Option<HoldReason> {
+        self.holds.get(&id).filter(|hold| hold.commit == id).map(|hold| hold.reason)
     }
 
     /// The commits that are held in their own right, lowest first.
@@ -73,21 +78,49 @@ impl<'a> Reviewer<'a> {
     /// Judges the inbox. A withdrawal counts only if it can merge too, so each hold that is found may lead to more.
     pub fn verdict(&self) -> Result<Verdict> {
         let (session, ledger) = (self.evidence.sight.session, self.evidence.mainline.ledger);
-        let (inbox, mut holds, mut relief) = (INBOX.keys(session)?, BTreeMap::new(), BTreeMap::new());
+        let (inbox, mut holds, mut relief) =
+            (INBOX.keys(session)?, BTreeMap::<_, Hold>::new(), BTreeMap::new());
         loop {
             let held = holds.keys().copied().collect();
             let Inbox { ready, waiting, .. } = Inbox::sort_holding(session, ledger, inbox.clone(), &held)?;
+            let mut all_holds = holds.clone();
+            for (held, needs) in &waiting {
+                let behind = needs.iter().find_map(|id| all_holds.get(id)).cloned();
+                all_holds.extend(behind.map(|hold| (held.id, hold)));
+            }
+            let mut tied = self.tied_to_holds(&ready, &all_holds)?;
+            if !tied.is_empty() {
+                holds.append(&mut tied);
+                continue;
+            }
             let mut verdict = self.judge(&ready)?;
             if verdict.holds.is_empty() {
-                for (held, needs) in waiting {
-                    let behind = needs.iter().find_map(|id| holds.get(id)).cloned();
-                    holds.extend(behind.map(|hold| (held.id, hold)));
-                }
-                return Ok(Verdict { holds, relief, ..verdict });
+                return Ok(Verdict { holds: all_holds, relief, ..verdict });
             }
             holds.append(&mut verdict.holds);
             relief.append(&mut verdict.relief);
         }
+    }
+
+    /// Those of the `ready` commits whose rejection waits behind one of the `holds`, since it names a later commit too.
+    /// They wait with it, even once accepted, or they would merge with the rejected writes.
+    fn tied_to_holds(
+        &self,
+        ready: &[HeldCommit],
+        holds: &BTreeMap<CommitId, Hold>,
+    ) -> Result<BTreeMap<CommitId, Hold>> {
+        let (sight, mut tied) = (&self.evidence.sight, BTreeMap::new());
+        if holds.is_empty() {
+            return Ok(tied);
+        }
+        let all = Candidates { ids: ready.iter().map(|held| held.id).collect(), vouched: OnceCell::new() };
+        for id in Commits::rejections(sight.session)? {
+            let Some(hold) = holds.get(&id) else { continue };
+            for &target in self.evidence.targets_of(&*sight.commit(id)?)?.intersection(&all.ids) {
+                tied.extend((!self.is_vouched(target, &all)?).then(|| (target, hold.clone())));
+            }
+        }
+        Ok(tied)
     }
 
     /// Finds those of the ascending `commits` that would be held even if all the others merged.

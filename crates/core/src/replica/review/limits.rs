@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use larch_history::{SlipKind, Summary};
+use larch_history::Summary;
 use larch_records::HoldReason;
 use serde::{Deserialize, Serialize};
 
@@ -28,14 +28,6 @@ pub struct ReviewPolicy {
 impl Default for ReviewPolicy {
     fn default() -> ReviewPolicy {
         ReviewPolicy { deletes: Some(1000), deletes_percent: 25, edits: Some(75_000), ..ReviewPolicy::OFF }
-    }
-}
-
-pub(super) fn slip_kind(reason: HoldReason) -> Option<SlipKind> {
-    match reason {
-        HoldReason::Deletes(_) => Some(SlipKind::Deletions),
-        HoldReason::Edits(_) => Some(SlipKind::Edits),
-        _ => None,
     }
 }
 
@@ -75,10 +67,10 @@ impl From<Effect> for Load {
 
 impl Load {
     pub(super) fn counts_for(self, reason: HoldReason) -> bool {
-        match slip_kind(reason) {
-            Some(SlipKind::Deletions) => self.deleted > 0,
-            Some(SlipKind::Edits) => self.replaced() > 0,
-            None => reason == HoldReason::Member && self != Load::default(),
+        match reason {
+            HoldReason::Deletes(_) => self.deleted > 0,
+            HoldReason::Edits(_) => self.replaced() > 0,
+            _ => reason == HoldReason::Member && self != Load::default(),
         }
     }
 

@@ -17,12 +17,10 @@ mod limits;
 mod net;
 mod picking;
 mod prefix;
-mod proposing;
 mod rejecting;
 mod rejections;
 mod runs;
 mod signed_holds;
-mod splits;
 mod telling;
 mod totals;
 mod vouching;
@@ -46,7 +44,7 @@ pub use self::fresh_starts::FreshStarts;
 pub(crate) use self::holding::{Reviewer, Verdict};
 pub use self::limits::ReviewPolicy;
 pub(crate) use self::limits::{Effect, Load};
-pub(crate) use self::picking::Repeated;
+pub(crate) use self::picking::{LaterWrites, Repeated};
 use self::rejecting::rejections_over;
 pub use self::rejecting::{Rejected, Rejecting};
 use self::rejections::RejectedWrites;
@@ -80,7 +78,8 @@ pub struct HeldWork {
     /// Whether the commit does not list all its saves, as when an earlier release made it. Rejecting it then also
     /// withdraws any saves that the slip replaced. If the crew runs `undo` first, those come back.
     pub may_hide_saves: bool,
-    /// What [`Review::reject`] would withdraw of this commit, and what would stay.
+    /// The deletions that [`Review::reject`] would withdraw of this commit, and what would stay. If the deletions of some
+    /// saves pass a limit alone, those are proposed. Otherwise all are, if the hold is mostly about them. A split or join is never proposed.
     pub proposal: Option<Division>,
 }
 
@@ -134,7 +133,7 @@ impl Review<'_> {
         Ok(self.held_among(|it| it == commit)?.pop())
     }
 
-    /// Those of a commit's `updates` that no operator has rejected.
+    /// What operators' rejections have left of a commit's `updates`.
     #[doc(hidden)]
     pub fn unrejected<T>(
         self,
@@ -149,11 +148,7 @@ impl Review<'_> {
             &held,
             &rejections_over(&reviewer.evidence, std::slice::from_ref(&held))?,
         );
-        read(
-            &mut updates
-                .map(|it| it.and_then(|it| Ok((!rejected.contains(&it.key)?).then_some(it))))
-                .flatten_ok(),
-        )
+        read(&mut updates.map(|it| rejected.left_of(it?)).flatten_ok())
     }
 
     fn held_among(self, is_wanted: impl Fn(CommitId) -> bool) -> Result<Vec<HeldWork>> {
@@ -173,13 +168,15 @@ impl Review<'_> {
                 .tally
                 .map_or_else(|| held.change.counts(&session).map(|it| it.tally), Ok)?;
             let keys = Summary { tally: Some(counts), ..held.commit.summary.clone() }.counts();
-            let keys = keys.minus(RejectedWrites::of(&reviewer.evidence, &held, &rejections).counts()?);
-            let unheard = reviewer.evidence.unheard_by(&held, &rejections)?;
-            let divider = dividing::Divider::new(&reviewer.evidence, &held, hold.reason, &unheard, None)?;
+            let keys = RejectedWrites::of(&reviewer.evidence, &held, &rejections).left()?.unwrap_or(keys);
+            let proposal = Rejecting::default()
+                .divider(&reviewer.evidence, &held, Some(hold.reason), &rejections)?
+                .divide(true)?;
+            let proposal = proposal.filter(|it| it.goes != FieldCounts::default());
             Ok(HeldWork {
                 is_crew_told: true,
-                proposal: divider.divide(&KeyRange::ALL, |_| Ok(false), |_| Ok(()))?.map(|it| it.division),
-                may_hide_saves: rejecting::may_erase_saves(&held, hold.reason),
+                proposal,
+                may_hide_saves: rejecting::may_erase_saves(&held),
                 hold: hold.clone(),
                 keys,
                 fields: if keys.changed > 0 {
@@ -194,12 +191,11 @@ impl Review<'_> {
         verdict.causes().filter(|hold| is_wanted(hold.commit)).map(describe).collect()
     }
 
-    /// Withdraws the writes in `range` of the [proposed](HeldWork::proposal) saves of `commit`, and the deletions that
-    /// continue them in its author's later commits. The rest merges under the author's name, unless part of the slip is
-    /// left. The crew is told `why`.
+    /// Withdraws the [proposed](HeldWork::proposal) deletions of `commit` in `range`, and those that continue them in its
+    /// author's later commits. Review then judges what is left. The crew is told `why`.
     ///
-    /// It drops written values only from one save that explains the hold by itself, or from a held member's `commit`.
-    /// Any others must be [named](Rejecting::saves), and until then it fails with [`Error::Invalid`].
+    /// It never drops a written value, and fails with [`Error::Invalid`] if there is no deletion to withdraw. To withdraw
+    /// values, [name their saves](Rejecting::saves). Repeating it changes nothing.
     pub fn reject(self, commit: CommitId, range: KeyRange, why: &str) -> Result<Rejected> {
         self.reject_some(commit, &Rejecting { range, why: why.into(), ..Rejecting::default() })
     }

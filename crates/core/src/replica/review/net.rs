@@ -21,7 +21,10 @@ pub struct Link {
     pub states: [Hash; 2],
     pub targets: Vec<CommitId>,
     pub is_put_back: bool,
-    pub is_rejected: bool,
+    /// Whether rejections have left nothing of it.
+    pub is_void: bool,
+    /// What its rejected saves had done.
+    pub rejected: Option<Effect>,
     /// Why an earlier rejection keeps it out, whatever the totals are.
     pub doubt: Option<HoldReason>,
 }
@@ -64,7 +67,7 @@ impl ByDate {
 impl Entry {
     fn note_open(&mut self, link: &Link) {
         self.open = self.open.plus(link.effect.into());
-        // Rejecting for that reason takes the fewest writes, so it is offered first.
+        // That reason says the most.
         if self.doubt != Some(HoldReason::FollowsRejected) {
             self.doubt = link.doubt.or(self.doubt);
         }
@@ -88,8 +91,8 @@ pub fn count(chain: &[Link], entries: &mut Entries) {
         if reaches_outside || is_on_other_work && has_states {
             (start, had_value) = (None, had_value || link.effect != Effect::Adds);
         }
-        if link.is_rejected {
-            entry.rejected = entry.rejected.plus(link.effect.into());
+        entry.rejected = link.rejected.map_or(entry.rejected, |it| entry.rejected.plus(it.into()));
+        if link.is_void {
             continue;
         }
         let mut withdraws = false;

@@ -28,7 +28,7 @@ pub struct Limits<'a> {
 pub struct Split {
     /// The lengths of the starts that pass, ascending. The commits between two of them must merge together.
     pub passing: Vec<usize>,
-    /// Why commits beyond the longest are held, by position. The first always has a reason.
+    /// Why commits beyond the longest are held, by position. The first has a reason, unless it is tied to one that has.
     pub reasons: BTreeMap<usize, HoldReason>,
     /// A commit that is held only for the totals of the work before it. It is judged afresh once that has merged.
     pub deferred: Option<usize>,
@@ -41,7 +41,7 @@ struct Tally {
     /// What stood at the end of the last start that passed.
     passed: ByDate,
     rejected: ByDate,
-    /// What had been rejected by each date's last standing edit. A later slip does not count against earlier work.
+    /// What had been rejected before the commit of each date's last standing edit. A slip counts only against later commits.
     rejected_beneath: BTreeMap<u64, Load>,
     /// How many keys the crew had on each date, before the run's deletions.
     keys: BTreeMap<u64, u64>,
@@ -59,10 +59,10 @@ impl Limits<'_> {
                 tally.keys.insert(*date, keys.saturating_add(deleted));
             }
             tally.standing.follow(entry);
-            tally.rejected.add(*date, entry.rejected);
             for (&date, _) in entry.gained.0.iter().filter(|(_, load)| load.replaced() > 0) {
                 tally.rejected_beneath.insert(date, tally.rejected.on(date));
             }
+            tally.rejected.add(*date, entry.rejected);
             tally.doubts += entry.doubts;
             tied_to = tied_to.max(*tie);
             if tied_to > at {
@@ -85,7 +85,9 @@ impl Limits<'_> {
             }
             judged = at + 1;
         }
-        if let Some(reason) = first_fault.filter(|_| !split.reasons.contains_key(&start)) {
+        // A commit that is tied to a held one waits for that, and needs no decision of its own.
+        let waits = !split.reasons.is_empty() && run[start].tied_to > start;
+        if let Some(reason) = first_fault.filter(|_| !waits && !split.reasons.contains_key(&start)) {
             split.reasons.insert(start, reason);
             split.deferred = (start > 0).then_some(start);
         }

@@ -1,26 +1,25 @@
-//! An operator's rejection of a held commit. It drops a written value only if the operator has named that: by its
-//! saves, in a run of commits, or by a commit that leaves no choice.
+//! An operator's rejection of held work. It withdraws the writes that its arguments name, and a value only if they name
+//! its save or its commit.
 
 use std::collections::BTreeSet;
 
+use bytes::Bytes;
 use itertools::Itertools;
 use larch_history::{
-    BranchHead, Change, CommitId, HeldCommit, Inbox, MOST_PARENTS, MOST_RETRACTED, Mark, Measured, Purpose,
-    Reason, Retraction, Rules, SaveSpan, Slip, Stint, Summary, Undone, Work, held,
+    BranchHead, Change, CommitId, HeldCommit, Inbox, MOST_PARENTS, Mark, Measured, NamedSaves, Purpose,
+    Reason, Retraction, Rules, SaveSpan, SavedWrite, Selection, Stint, Summary, Undone, Work, held,
 };
-use larch_records::streams::BATCH_WEIGHT;
 use larch_store::{Batch, Session};
 use larch_tree::{KeyRange, Tree};
 
-use super::HoldReason;
 use super::accepting::run_between;
-use super::dividing::{Divided, Divider, Division, Withdrawn};
+use super::dividing::{Divider, Division, Withdrawn};
 use super::doubles::may_have_copies;
-use super::evidence::{Evidence, Write};
+use super::evidence::Evidence;
 use super::holding::{Reviewer, Verdict};
-use super::limits::Effect;
-use super::rejections::{Rejection, Unheard};
-use super::splits::is_superseded;
+use super::rejections::Rejection;
+use super::runs::does_nothing;
+use super::{FieldCounts, HoldReason};
 use crate::replica::commits::Commits;
 use crate::replica::copies::life;
 use crate::replica::save_times::SaveTimes;
@@ -28,26 +27,78 @@ use crate::replica::{Lock, Policy};
 use crate::tables::INBOX;
 use crate::{Error, Replica, Result};
 
-/// What [`Review::reject_some`](super::Review::reject_some) is to withdraw.
+/// What [`Review::reject_some`](super::Review::reject_some) is to withdraw. With none of `saves`, `through` and
+/// `only_deletions`, that is the [proposed](super::HeldWork::proposal) deletions, and those that continue them in the
+/// crew's later held commits.
 #[derive(Clone, Debug)]
 pub struct Rejecting {
-    /// Every write of these saves of the commit. With `None`, the span that Larch [proposes](super::HeldWork::proposal),
-    /// and the same in the crew's commits that are held behind it, as long as those lose only deletions.
+    /// Every write of these saves of the commit.
     pub saves: Option<SaveSpan>,
-    /// Every write of the crew's held commits, from the first up to this one. `saves` can narrow the first.
+    /// Every write of the crew's commits, from the first up to this one. `saves` can narrow the first.
     pub through: Option<CommitId>,
+    /// Only the deletions, apart from those of splits and joins.
+    pub only_deletions: bool,
     /// Only the writes to these keys.
     pub range: KeyRange,
+    /// None of the writes to these keys.
+    pub except: BTreeSet<Bytes>,
     /// What to tell the crew.
     pub why: String,
     /// Say what would go and what would stay, and reject nothing.
     pub dry_run: bool,
+    /// Fill in [`Rejected::writes`].
+    pub list_writes: bool,
 }
 
 impl Default for Rejecting {
     fn default() -> Rejecting {
-        Rejecting { saves: None, through: None, range: KeyRange::ALL, why: String::new(), dry_run: false }
+        Rejecting {
+            saves: None,
+            through: None,
+            only_deletions: false,
+            range: KeyRange::ALL,
+            except: BTreeSet::new(),
+            why: String::new(),
+            dry_run: false,
+            list_writes: false,
+        }
     }
+}
+
+impl Rejecting {
+    fn is_plain(&self) -> bool {
+        self.saves.is_none() && self.through.is_none() && !self.only_deletions
+    }
+
+    fn selection(&self, saves: Option<SaveSpan>) -> Selection {
+        Selection {
+            saves: saves.map(|it| vec![it]),
+            range: self.range.clone(),
+            except: self.except.clone(),
+            only_deletions: self.only_deletions || self.is_plain(),
+        }
+    }
+
+    /// For the commit that the operator named, which may be held for a `reason`.
+    pub(super) fn divider<'a>(
+        &self,
+        evidence: &'a Evidence<'a>,
+        held: &'a HeldCommit,
+        reason: Option<HoldReason>,
+        rejections: &[Rejection],
+    ) -> Result<Divider<'a>> {
+        let mut divider = Divider::new(evidence, held, rejections, self.selection(self.saves))?;
+        if self.is_plain() && !divider.narrow_to_wipes()? {
+            divider.selected.selection.saves = (!is_about_deletions(held, reason)).then(Vec::new);
+        }
+        Ok(divider)
+    }
+}
+
+/// A few deletions beside a wrong import are not what the operator is after.
+fn is_about_deletions(held: &HeldCommit, reason: Option<HoldReason>) -> bool {
+    let FieldCounts { deleted, changed, .. } = held.commit.summary.counts();
+    matches!(reason, None | Some(HoldReason::Deletes(_))) || deleted > changed
 }
 
 /// What [`Review::reject`](super::Review::reject) did.
@@ -67,17 +118,17 @@ pub struct Rejected {
     pub merged_since: Option<u64>,
     /// Whether the work [may have hidden saves](super::HeldWork::may_hide_saves). The crew is asked to check its keys.
     pub may_hide_saves: bool,
-    /// The crew's commits whose new keys stand, and may be copies of the records that return, as in a renumbering.
+    /// The crew's commits whose new keys are not withdrawn, and may be copies of the records that return, as in a renumbering.
     pub may_have_copies: Vec<CommitId>,
     /// What goes and what stays in each of the rejected commits.
     pub divisions: Vec<Division>,
+    /// Each write that goes, by key, if [`Rejecting::list_writes`] asked for them.
+    pub writes: Vec<SavedWrite>,
 }
 
-/// Under any other `reason`, the operator would have rejected the replaced saves too.
-pub(super) fn may_erase_saves(held: &HeldCommit, reason: HoldReason) -> bool {
-    matches!(reason, HoldReason::Deletes(_) | HoldReason::Edits(_))
-        && !held.commit.carries_saves()
-        && held.marks.len() < held.commit.summary.edits
+/// Whether the commit may have folded a value into a later save that replaced it, and kept no trace.
+pub(super) fn may_erase_saves(held: &HeldCommit) -> bool {
+    !held.commit.carries_saves() && held.marks.len() < held.commit.summary.edits
 }
 
 /// `firsts`, with the commits of the inbox that descend from one of them and have the same author. Lowest first.
@@ -106,52 +157,46 @@ pub(super) fn rejections_over(evidence: &Evidence, commits: &[HeldCommit]) -> Re
 }
 
 pub fn reject(depot: &Replica, id: CommitId, which: &Rejecting) -> Result<Rejected> {
-    let (range, why) = (which.range.clone(), &which.why);
     let _turn = (!which.dry_run).then(|| depot.lock(Lock::Mainline)).transpose()?;
     let session = depot.session()?;
     let reviewer = Reviewer::new(depot, &session)?;
     let (evidence, verdict) = (&reviewer.evidence, reviewer.verdict()?);
-    let refuse = |reason: &str| Err(Error::Invalid(format!("commit {} {reason}", id.short())));
-    let Some(first) = evidence.sight.find(id)? else { return refuse("is not one that this depot holds") };
-    let author = first.author().to_owned();
-    match verdict.holds.get(&id) {
-        Some(hold) if hold.commit == id => {}
-        Some(hold) => {
-            return refuse(&format!("only waits behind {}; decide about that", hold.commit.short()));
-        }
-        None if is_rejected(evidence, &first, range.clone())? => {
-            return Ok(Rejected { author, ..Rejected::default() });
-        }
-        None if evidence.mainline.ledger.has_merged(&session, id)? => {
-            return refuse("has merged already; `larch revert` takes it back");
-        }
-        None => return refuse("is not one that this depot holds"),
+    let Some(first) = evidence.sight.find(id)? else { return refuse(id, "is not one that this depot holds") };
+    let (author, run) = (first.author().to_owned(), with_followers(&session, &[id])?);
+    let rejections =
+        rejections_over(evidence, if run.is_empty() { std::slice::from_ref(&first) } else { &run })?;
+    let reason = verdict.reason_for(id);
+    let divider = which.divider(evidence, &first, reason, &rejections)?;
+    let is_spent = divider.withdrawn()?.next().transpose()?.is_none();
+    let is_repeated = is_spent && divider.names_any()?;
+    if is_repeated && (which.through.is_none() || reason.is_none()) {
+        return Ok(Rejected { author, ..Rejected::default() });
     }
-    if !evidence.mainline.ledger.covers(&session, first.ledger)? {
-        return refuse("rests on mainline work that this depot has yet to merge; sync with the other depots");
+    require_held(evidence, &verdict, &first)?;
+    let division = divider.divide(which.is_plain())?;
+    if which.is_plain() {
+        require_a_safe_proposal(&session, &first, division.as_ref())?;
     }
-    let run = with_followers(&session, &[id])?;
-    let plan = plan(evidence, &verdict, id, &run, which)?;
-    let targets = plan.divisions.iter().map(|it| it.commit).collect_vec();
-    let Some(&lowest) = targets.first() else {
-        return match is_rejected(evidence, &first, range)? {
+    let followers = followers(evidence, &verdict, &run, which, &rejections, &divider)?;
+    let (mut dividers, mut divisions) = (vec![divider], Vec::from_iter(division));
+    for follower in followers {
+        divisions.extend(follower.divide(which.is_plain())?);
+        dividers.push(follower);
+    }
+    dividers.iter().try_for_each(Divider::require_whole_splits)?;
+    let Some(lowest) = divisions.first() else {
+        return match is_repeated {
             true => Ok(Rejected { author, ..Rejected::default() }),
-            false if which.saves.is_some() => {
-                refuse("has no write from those saves that is left to reject in that range")
-            }
-            false => refuse("has no held write in that range"),
+            false => refuse(id, "has no write among those that were named"),
         };
     };
-    let commits = targets.len() as u64;
+    let commits = divisions.len() as u64;
     let mut reason =
-        Reason::from(Purpose::Rejects(Work { author: author.clone(), first: lowest.into(), commits }));
-    if !why.is_empty() {
-        reason.message = format!("{}: {why}", reason.message);
+        Reason::from(Purpose::Rejects(Work { author: author.clone(), first: lowest.commit.into(), commits }));
+    if !which.why.is_empty() {
+        reason.message = format!("{}: {}", reason.message, which.why);
     }
-    let mut may_hide_saves = false;
-    for hold in targets.iter().filter_map(|id| verdict.holds.get(id)) {
-        may_hide_saves |= may_erase_saves(&held(&session, hold.commit)?, hold.reason);
-    }
+    let may_hide_saves = dividers.iter().any(|it| may_erase_saves(it.selected.held));
     let advised = format!(
         "{} (any uncommitted saves that those edits replaced are gone too, so check their keys)",
         reason.message
@@ -160,176 +205,133 @@ pub fn reject(depot: &Replica, id: CommitId, which: &Rejecting) -> Result<Reject
         reason.message = advised;
     }
     Summary::check_message(&reason.message)?;
-    let may_have_copies = may_have_copies(&session, &run, plan.marks, &plan.divisions)?;
-    let rejection =
-        (!which.dry_run).then(|| commit_beside_the_branch(depot, evidence, reason, &plan)).transpose()?;
-    let (keys, divisions) = (plan.marks.len(), plan.divisions);
-    Ok(Rejected {
-        rejection,
-        author,
-        commits,
-        keys,
-        may_hide_saves,
-        may_have_copies,
-        divisions,
-        ..Rejected::default()
-    })
-}
-
-/// Whether some of the commit's writes in `range` are rejected, and none of that kind is left there.
-fn is_rejected(evidence: &Evidence, held: &HeldCommit, range: KeyRange) -> Result<bool> {
-    let rejections = rejections_over(evidence, std::slice::from_ref(held))?;
-    let (unheard, mut has_some) = (evidence.unheard_by(held, &rejections)?, false);
-    for write in evidence.writes(held, range).take_while(|_| !unheard.is_empty()) {
-        let write = write?;
-        let (key, effect) = (&write.key, write.effect);
-        if evidence.is_rejected(held.id, key, &unheard)? {
-            has_some = true;
-        } else if unheard.iter().filter_map(|it| it.rest).any(|it| effect.counts_for(it))
-            && !is_superseded(evidence.sight.session, held, key)?
-            && !evidence.beside_slips(held, &write, &unheard)?.is_apart
-        {
-            return Ok(false);
-        }
+    let mut rejected = Rejected { author, commits, may_hide_saves, divisions, ..Rejected::default() };
+    let marks = marks_of(&session, &dividers, which.list_writes, &mut rejected)?;
+    rejected.may_have_copies = may_have_copies(&session, &run, marks, &rejected.divisions)?;
+    if !which.dry_run {
+        let Selection { only_deletions, .. } = which.selection(None);
+        let saves = which.saves.unwrap_or(SaveSpan { first: 0, last: u32::MAX });
+        let is_narrowed = !only_deletions && !which.selection(None).has_every_key();
+        let rule = NamedSaves { narrowed: is_narrowed.then_some((id.into(), saves)) };
+        let tips = evidence.sight.latest(rejected.divisions.iter().map(|it| it.commit))?;
+        rejected.rejection = Some(commit_beside_the_branch(depot, evidence, (reason, rule), tips, marks)?);
     }
-    Ok(has_some)
+    Ok(rejected)
 }
 
-/// The contents of a rejection.
-#[derive(Default)]
-struct Plan {
-    marks: Tree,
-    /// Leads back to the states that earlier saves had left, at the keys that are [cut](Mark::Cut).
-    change: Change,
-    slips: Vec<Slip>,
-    divisions: Vec<Division>,
+fn refuse<T>(id: CommitId, reason: &str) -> Result<T> {
+    Err(Error::Invalid(format!("commit {} {reason}", id.short())))
 }
 
-impl Plan {
-    /// Also withdraws those writes of `commit`. No commit in the plan is higher.
-    fn withdraw(&mut self, session: &Session, commit: CommitId, mut writes: Vec<Withdrawn>) -> Result<()> {
-        writes.sort_by(|left, right| left.key.cmp(&right.key));
-        writes.dedup_by(|left, right| left.key == right.key);
-        let earlier = self.marks.get_many(session, &writes.iter().map(|it| it.key.clone()).collect_vec())?;
-        let (mut marks, mut updates) = (Vec::new(), Vec::new());
-        for (Withdrawn { key, cut }, earlier) in writes.into_iter().zip(earlier) {
-            let earlier = earlier.map(|mark| Mark::read(&mark));
-            let targets = earlier.iter().flat_map(Mark::targets).copied().chain([commit]).dedup().collect();
-            marks.push((
-                key,
-                match (earlier, cut) {
-                    (Some(Mark::Cut(_, save)), _) => Mark::Cut(targets, save),
-                    (None, Some((save, update))) => {
-                        updates.extend((update.old != update.new).then_some(update));
-                        Mark::Cut(targets, save)
-                    }
-                    _ => Mark::Withdraw(targets),
-                },
-            ));
+fn require_held(evidence: &Evidence, verdict: &Verdict, held: &HeldCommit) -> Result<()> {
+    let (session, ledger, id) = (evidence.sight.session, evidence.mainline.ledger, held.id);
+    match verdict.holds.get(&id) {
+        Some(hold) if hold.commit != id => {
+            refuse(id, &format!("only waits for {}; decide about that", hold.commit.short()))
         }
-        (self.marks, self.change) =
-            (Mark::add(session, self.marks, marks)?, self.change.with(session, &updates)?);
-        Ok(())
+        Some(_) if ledger.covers(session, held.ledger)? => Ok(()),
+        Some(_) => {
+            refuse(id, "rests on mainline work that this depot has yet to merge; sync with the other depots")
+        }
+        None if ledger.has_merged(session, id)? => {
+            refuse(id, "has merged already; `larch revert` takes it back")
+        }
+        None => refuse(id, "is not one that this depot holds"),
     }
 }
 
-/// What it takes to reject `first` and its followers, which make up the `run`.
-///
-/// A follower that writes a rejected key again may be the crew's own repair, so it is left for another decision,
-/// with all that come after it. So is one that waits for something else as well, or that would lose a value and is not
-/// named.
-fn plan(
-    evidence: &Evidence,
-    verdict: &Verdict,
-    first: CommitId,
-    run: &[HeldCommit],
-    which: &Rejecting,
-) -> Result<Plan> {
-    let (session, ledger, range) = (evidence.sight.session, evidence.mainline.ledger, &which.range);
-    let (mut plan, mut covered) = (Plan::default(), BTreeSet::new());
-    let named = which.through.map(|last| run_between(session, first, last)).transpose()?;
-    let is_meant = |id| named.as_ref().map_or(id == first || which.saves.is_none(), |it| it.contains(&id));
-    let commits = run.iter().filter(|it| is_meant(it.id)).cloned().collect_vec();
-    let rejections = rejections_over(evidence, &commits)?;
-    'commits: for held in commits.iter().cloned() {
-        let unheard = evidence.unheard_by(&held, &rejections)?;
-        let is_repair = |write: &Write| {
-            !write.targets().is_empty() && write.targets().iter().all(|it| covered.contains(it))
+/// Withdrawing a deletion brings the record back. Anything else may lose a value, so the operator must name it.
+fn require_a_safe_proposal(session: &Session, held: &HeldCommit, proposal: Option<&Division>) -> Result<()> {
+    let id = held.id.short();
+    if proposal.is_none_or(|it| it.goes == FieldCounts::default()) {
+        let sizes = held.save_log(session)?.counts()?;
+        let all = SaveSpan { first: 0, last: sizes.len() as u32 - 1 };
+        let largest = sizes.iter().position_max_by_key(|it| it.edits).unwrap_or_default();
+        let choice = match all.last {
+            0 => "`--saves 0`".into(),
+            _ => format!("`--saves {largest}` for its largest save, or `--saves {all}` for all"),
         };
-        if held.id != first {
-            for parent in held.commit.parents.iter().filter(|it| !covered.contains(*it)) {
-                if !ledger.lists(session, *parent)? {
-                    continue 'commits;
-                }
-            }
-            for write in unrejected(evidence, &held, range.clone(), &unheard).filter_ok(|it| !is_repair(it)) {
-                if plan.marks.get(session, &write?.key)?.is_some() {
-                    continue 'commits;
-                }
-            }
-            if !ledger.covers(session, held.ledger)? {
-                continue;
-            }
-        }
-        if let Some(reason) =
-            verdict.holds.get(&held.id).filter(|it| it.commit == held.id).map(|it| it.reason)
-        {
-            let all = SaveSpan { first: 0, last: held.save_log(session)?.count() - 1 };
-            let saves = which.saves.filter(|_| held.id == first).or(named.as_ref().map(|_| all));
-            let divider = Divider::new(evidence, &held, reason, &unheard, saves)?;
-            let (earlier, earlier_change) = (plan.marks, plan.change);
-            let is_exempt = |write: &Write| {
-                // A wipe puts back the keys that the crew had just added.
-                let may_be_wiped =
-                    matches!(write.mark, Some(Mark::PutBack(_))) && write.effect == Effect::Deletes;
-                Ok(is_repair(write) && !may_be_wiped
-                    || write.is_idle() && earlier.get(session, &write.key)?.is_some())
-            };
-            let (mut batch, mut weight) = (Vec::new(), 0);
-            let divided = divider.divide(range, is_exempt, |write| {
-                weight +=
-                    write.key.len() + write.cut.as_ref().map_or(size_of::<Withdrawn>(), |it| it.1.weight());
-                batch.push(write);
-                if weight >= BATCH_WEIGHT {
-                    weight = 0;
-                    plan.withdraw(session, held.id, std::mem::take(&mut batch))?;
-                }
-                Ok(())
-            })?;
-            if let Some(Divided { division, drops_values, must_be_named }) = divided {
-                if held.id == first && must_be_named {
-                    return Err(span_is_not_named(&division, divider.span_to_suggest()));
-                }
-                if held.id != first && saves.is_none() && (drops_values || must_be_named) {
-                    (plan.marks, plan.change) = (earlier, earlier_change);
-                    continue;
-                }
-                plan.withdraw(session, held.id, batch)?;
-                plan.slips.extend(divider.slip().filter(|_| plan.slips.len() < MOST_RETRACTED));
-                plan.divisions.push(division);
-            }
-        }
-        covered.insert(held.id);
+        return Err(Error::Invalid(format!(
+            "a plain `reject` withdraws only a wipe, and commit {id} has none there, so nothing is rejected. Look with \
+             `larch show {id} --saves`, and name the span that is to go, as with {choice}. `--except KEY` spares a good row"
+        )));
+    } else if may_erase_saves(held) {
+        return Err(Error::Invalid(format!(
+            "commit {id} does not list its saves, so rejecting it would erase any uncommitted values that its deletions \
+             replaced. Have the crew `undo` the slip, which keeps those. To withdraw the deletions even so, add `--deletions`"
+        )));
     }
-    Ok(plan)
+    Ok(())
 }
 
-fn span_is_not_named(Division { commit, saves, .. }: &Division, suggested: Option<SaveSpan>) -> Error {
-    let (id, suggested) = (commit.short(), suggested.unwrap_or(*saves));
-    Error::Invalid(format!(
-        "the slip in commit {id} may be saves {saves}, but good edits could be among those, so nothing is rejected. \
-         Look with `larch show {id} --saves`, and name the span, as with `--saves {suggested}`"
-    ))
+/// The later commits of the `run` that lose writes along with the `first`.
+///
+/// A plain rejection goes on only into commits that a limit holds too, and leaves a crew's reverts alone.
+fn followers<'a>(
+    evidence: &'a Evidence<'a>,
+    verdict: &Verdict,
+    run: &'a [HeldCommit],
+    which: &Rejecting,
+    rejections: &[Rejection],
+    first: &Divider,
+) -> Result<Vec<Divider<'a>>> {
+    let (session, ledger, id) = (evidence.sight.session, evidence.mainline.ledger, first.selected.held.id);
+    let named = which.through.map(|last| run_between(session, id, last)).transpose()?.unwrap_or_default();
+    let (mut free, mut dividers) = (BTreeSet::from([id]), Vec::new());
+    for held in run.iter().filter(|it| it.id != id && (which.is_plain() || named.contains(&it.id))) {
+        // The rejection will rest on the commit, and would wait for whatever else that waits for.
+        let parents =
+            held.commit.parents.iter().filter(|it| !free.contains(*it)).map(|it| ledger.lists(session, *it));
+        let waits = parents.process_results(|mut all| all.contains(&false))?
+            || !ledger.covers(session, held.ledger)?;
+        if waits && named.contains(&held.id) {
+            return refuse(
+                held.id,
+                "also waits for other work; end the run before it, or decide about that work first",
+            );
+        } else if waits {
+            continue;
+        }
+        free.insert(held.id);
+        let mut divider = Divider::new(evidence, held, rejections, which.selection(None))?;
+        let reason = verdict.reason_for(held.id);
+        let is_taken = !which.is_plain()
+            || matches!(reason, Some(HoldReason::Deletes(_) | HoldReason::Edits(_)))
+                && !may_erase_saves(held)
+                && !matches!(Purpose::of(&held.commit), Purpose::Reverts(_) | Purpose::RevertsSome(_))
+                && match first.selected.selection.saves {
+                    Some(_) => divider.narrow_to_wipes()?,
+                    None => is_about_deletions(held, reason),
+                };
+        dividers.extend((is_taken && !does_nothing(held)).then_some(divider));
+    }
+    Ok(dividers)
 }
 
-fn unrejected(
-    evidence: &Evidence,
-    held: &HeldCommit,
-    range: KeyRange,
-    unheard: &[Unheard],
-) -> impl Iterator<Item = Result<Write>> {
-    let unless_rejected = |it: Write| Ok((!evidence.is_rejected(held.id, &it.key, unheard)?).then_some(it));
-    evidence.writes(held, range).map(move |write| unless_rejected(write?)).flatten_ok()
+/// The marks that withdraw what the ascending `dividers` name. Notes the keys in `rejected`.
+fn marks_of(
+    session: &Session,
+    dividers: &[Divider],
+    list_writes: bool,
+    rejected: &mut Rejected,
+) -> Result<Tree> {
+    let place = |it: &Result<Withdrawn>| it.as_ref().ok().map(|it| (it.writes.key.clone(), it.writes.commit));
+    let each: Vec<_> = dividers.iter().map(Divider::withdrawn).try_collect()?;
+    each.into_iter().kmerge_by(|left, right| place(left) < place(right)).process_results(|all| {
+        let by_key = all.chunk_by(|it| it.writes.key.clone());
+        let marks = by_key.into_iter().map(|(key, all)| -> Result<_> {
+            let all = all.collect_vec();
+            rejected.keys += u64::from(all.iter().any(Withdrawn::has_an_effect));
+            for it in all.iter().filter(|_| list_writes) {
+                rejected.writes.extend(it.writes.listed(&it.fresh)?);
+            }
+            let named = all.into_iter().map(|Withdrawn { writes, all, .. }| {
+                (writes.commit, if all == writes.saves { Vec::new() } else { all })
+            });
+            Ok((key, Mark::withdrawing(named)))
+        });
+        marks.process_results(|marks| Mark::add(session, Tree::EMPTY, marks))?
+    })?
 }
 
 /// A rejection of part of a commit waits behind the rest. So it is not made on `main`, which would show the held work
@@ -337,11 +339,11 @@ fn unrejected(
 fn commit_beside_the_branch(
     depot: &Replica,
     Evidence { sight, mainline, .. }: &Evidence,
-    Reason { message, purpose }: Reason,
-    &Plan { marks, change, ref slips, ref divisions }: &Plan,
+    (Reason { message, purpose }, named): (Reason, NamedSaves),
+    tips: Vec<CommitId>,
+    marks: Tree,
 ) -> Result<CommitId> {
     let (session, now, mut batch) = (sight.session, depot.now(), Batch::default());
-    let tips = sight.latest(divisions.iter().map(|it| it.commit))?;
     let mut head = BranchHead { tips, ..BranchHead::at(*mainline) };
     if head.tips.len() > MOST_PARENTS {
         return Err(Error::Invalid(format!("reject work of at most {MOST_PARENTS} branches at a time")));
@@ -356,9 +358,10 @@ fn commit_beside_the_branch(
     };
     let stint = Stint::new((depot.environment().random)(), depot.default_branch(), &head);
     let rules = purpose.added_to(Rules::usual(Policy::read(session)?.merges_fields).with(&stint));
+    let change = Change::default();
     let saves = (Measured { change, counts: change.counts(session)?, bulk: false }, marks);
     let undone = Undone::by(sight, &purpose, &saves.0, marks)?;
-    let rules = rules.with(&Retraction { slips: slips.clone(), undone });
+    let rules = rules.with(&Retraction::from(undone)).with(&named);
     let held = head.seal(session, &depot.identity(session)?, summary, Vec::new(), rules, saves)?;
     held.commit.check_form()?;
     Commits::store(&mut batch, &held);

@@ -1,12 +1,14 @@
 //! What operators have rejected, and what that means for the work which a crew did before it heard.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use itertools::Itertools;
-use larch_history::{CommitId, HeldCommit, Mark, Retraction, Slip, SlipKind, Update};
+use larch_history::superseded::lineage_key;
+use larch_history::{CommitId, HeldCommit, Mark, NamedSaves, SaveSpan, Update};
 use larch_tree::{KeyRange, Tree};
 
+use super::doubles::may_be_copies;
 use super::evidence::{Evidence, Write};
 use super::limits::Effect;
 use super::{FieldCounts, HoldReason};
@@ -24,19 +26,16 @@ pub struct Rejection {
 pub struct Unheard<'a> {
     pub rejection: &'a Rejection,
     /// Holds the commit's edits of the kind that was rejected, if the rejected work was its author's.
-    pub rest: Option<HoldReason>,
-    /// Where it found the slip, if that was in only some of the commit's saves.
-    slip: Option<Slip>,
+    rest: Option<HoldReason>,
+    /// Whether the commit's new keys may be copies of the records that the rejection brings back.
+    has_copies: bool,
+    /// The commit's saves that the rejection named, if it took only some of their keys.
+    narrowed: Option<SaveSpan>,
 }
 
-/// How a write stands to the slips that operators have found in its commit.
-#[derive(Default)]
-pub struct BesideSlips {
-    /// Whether its result comes only from other saves.
-    pub is_apart: bool,
-    /// Whether it is of a slip's kind too. The operator was then shown that it stays, so no limit holds it.
-    pub is_let_through: bool,
-}
+/// What one rejection takes of one crew's commits.
+#[derive(Default, serde::Serialize, serde::Deserialize)]
+struct Taken(BTreeMap<CommitId, FieldCounts>);
 
 impl Evidence<'_> {
     /// Those of the commits `ids` that reject one of `commits`, or work that was pending beneath one.
@@ -89,100 +88,143 @@ impl Evidence<'_> {
     pub fn unheard_by<'r>(&self, held: &HeldCommit, rejections: &'r [Rejection]) -> Result<Vec<Unheard<'r>>> {
         let mut unheard = Vec::new();
         for rejection in rejections {
-            if self.is_beneath(held, rejection)? {
-                let rest = self.kind_of(rejection, held, rejections)?;
-                let slip = Retraction::of(&rejection.held.commit)
-                    .slips
-                    .into_iter()
-                    .find(|it| it.commit == held.id.into());
-                unheard.push(Unheard { rejection, rest, slip });
+            if !self.is_beneath(held, rejection)? {
+                continue;
             }
+            let Taken(taken) = self.taken_by(rejection, held.author())?;
+            // The operator was shown which overwrites stay in a rejected commit, so only the limits judge those.
+            let rest = if taken.range(..held.id).any(|(_, it)| it.changed > 0) {
+                Some(HoldReason::REST_OF_EDITS)
+            } else {
+                taken.range(..=held.id).any(|(_, it)| it.deleted > 0).then_some(HoldReason::REST_OF_DELETES)
+            };
+            let added =
+                held.commit.summary.counts().minus(taken.get(&held.id).copied().unwrap_or_default()).added;
+            let has_copies = may_be_copies(added, taken.into_values().sum());
+            let rule = rejection.held.commit.rules.get::<NamedSaves>()?.unwrap_or_default();
+            let narrowed =
+                rule.narrowed.filter(|_| rejection.targets.contains(&held.id)).map(|(first, saves)| {
+                    if first == held.id.into() { saves } else { SaveSpan { first: 0, last: u32::MAX } }
+                });
+            unheard.push(Unheard { rejection, rest, has_copies, narrowed });
         }
         Ok(unheard)
     }
 
-    /// The kind of edits that it rejects in `held`, or in its author's earlier commits. Those
-    /// that only followed one of the `others` do not count.
-    fn kind_of(
+    fn taken_by(
         &self,
-        rejection: &Rejection,
-        held: &HeldCommit,
-        others: &[Rejection],
-    ) -> Result<Option<HoldReason>> {
-        let others = others.iter().filter(|it| it.held.id != rejection.held.id).collect_vec();
-        let ids = others.iter().map(|it| it.held.id).collect_vec();
-        let is_all_here =
-            rejection.targets.last().map(|&id| self.sight.find(id)).transpose()?.flatten().is_some();
-        let author = held.author();
-        let firsts =
-            self.findings.get_or(("kind", rejection.held.id, author, ids, is_all_here), u64::MAX, || {
-                let mut firsts: [Option<CommitId>; 2] = [None; 2];
-                for entry in rejection.held.marks.range(self.sight.session, KeyRange::ALL) {
-                    let (key, mark) = entry?;
-                    for &target in Mark::read(&mark).targets() {
-                        let Some(held) = self.sight.find(target)?.filter(|it| it.author() == author) else {
-                            continue;
-                        };
-                        let write = self.write(&held, &key)?;
-                        let first = match write.effect {
-                            _ if self.follows_rejected(&held, &write, others.iter().copied())? => continue,
-                            _ if write.is_idle() => continue,
-                            Effect::Adds => continue,
-                            Effect::Overwrites => &mut firsts[0],
-                            Effect::Deletes => &mut firsts[1],
-                        };
-                        *first = Some(first.map_or(target, |it| it.min(target)));
-                    }
-                    if firsts[0].as_ref() == rejection.targets.first() {
-                        break;
+        Rejection { held: rejection, targets, .. }: &Rejection,
+        author: &str,
+    ) -> Result<Taken> {
+        let is_all_here = targets.last().map(|&id| self.sight.find(id)).transpose()?.flatten().is_some();
+        self.findings.get_or(("taken", rejection.id, author, is_all_here), u64::MAX, || {
+            let mut taken = Taken::default();
+            for entry in rejection.marks.range(self.sight.session, KeyRange::ALL) {
+                let (key, mark) = entry.map(|(key, mark)| (key, [Mark::read(&mark)]))?;
+                for &target in mark[0].targets() {
+                    let Some(held) = self.sight.find(target)?.filter(|it| it.author() == author) else {
+                        continue;
+                    };
+                    let gone = self.divided(&held, self.write(&held, &key)?, &mark)?.gone;
+                    let counts = taken.0.entry(target).or_default();
+                    match gone {
+                        Some(Effect::Adds) => counts.added += 1,
+                        Some(Effect::Deletes) => counts.deleted += 1,
+                        Some(Effect::Overwrites) => counts.changed += 1,
+                        None => {}
                     }
                 }
-                Ok(firsts)
-            })?;
-        let mut kinds = firsts.into_iter().zip([HoldReason::REST_OF_EDITS, HoldReason::REST_OF_DELETES]);
-        Ok(kinds.find(|(first, _)| first.is_some_and(|it| it <= held.id)).map(|(_, kind)| kind))
+            }
+            Ok(taken)
+        })
     }
 
-    /// Whether the write was made over a pending one that any of the `unheard` rejections withdraws.
-    pub fn follows_rejected<'r>(
-        &self,
-        held: &HeldCommit,
-        write: &Write,
-        unheard: impl Iterator<Item = &'r Rejection>,
-    ) -> Result<bool> {
-        for rejection in unheard.filter(|_| write.targets().is_empty()) {
-            if self.rests_on_any(held, &self.rejected_at(rejection, &write.key)?)? {
-                return Ok(true);
+    /// What rejections with those `marks` at its key make of the commit's `write`.
+    pub fn divided(&self, held: &HeldCommit, write: Write, marks: &[Mark]) -> Result<Divided> {
+        let effect_of = |it: &Write| (!it.is_idle()).then_some(it.effect);
+        if marks.iter().any(|it| it.withdraws_all_of(held.id)) {
+            return Ok(Divided { gone: effect_of(&write), left: write, is_all_gone: true });
+        }
+        if marks.iter().any(|it| it.targets().contains(&held.id))
+            && let Some(writes) = held.writes_to(self.sight.session, &write.key)?
+            && let standing = writes.standing_despite(marks)
+            && standing < writes.saves.len()
+        {
+            let between = |old, new| Write::new(Update { key: write.key.clone(), old, new }, None);
+            let kept = writes.state_after(standing)?;
+            let gone = effect_of(&between(kept.clone(), writes.new));
+            return Ok(Divided { gone, left: between(writes.old, kept), is_all_gone: standing == 0 });
+        }
+        Ok(Divided { gone: None, left: write, is_all_gone: false })
+    }
+
+    /// The marks for `key` of those of the `unheard` rejections that are in force.
+    pub fn marks_in_force(&self, unheard: &[Unheard], key: &[u8]) -> Result<Vec<Mark>> {
+        let in_force = unheard.iter().filter(|it| it.rejection.is_in_force);
+        in_force.map(|it| Mark::of(self.sight.session, it.rejection.held.marks, key)).flatten_ok().collect()
+    }
+
+    /// Whether the write was made over a pending one that any of the `unheard` rejections withdraws. A revert builds on
+    /// nothing, and neither does a put-back of the rejected write itself.
+    pub fn follows_rejected(&self, held: &HeldCommit, write: &Write, unheard: &[Unheard]) -> Result<bool> {
+        let is_a_revert = !write.targets().is_empty() && !matches!(write.mark, Some(Mark::PutBack(_)));
+        for Unheard { rejection, .. } in unheard.iter().filter(|_| !is_a_revert) {
+            let Some(mark) = Mark::of(self.sight.session, rejection.held.marks, &write.key)? else {
+                continue;
+            };
+            for id in mark.targets().iter().filter(|id| !write.targets().contains(id)) {
+                if self.rests_on_any(held, [id])?
+                    && self
+                        .sight
+                        .find(*id)?
+                        .map_or(Ok(true), |it| it.loses_to(self.sight.session, &write.key, &mark))?
+                {
+                    return Ok(true);
+                }
             }
         }
         Ok(false)
     }
 
-    pub fn beside_slips(&self, held: &HeldCommit, write: &Write, unheard: &[Unheard]) -> Result<BesideSlips> {
-        let naming = unheard.iter().filter(|it| it.rejection.targets.contains(&held.id));
-        let slips = naming.map(|it| it.slip.filter(|_| it.rejection.is_in_force)).collect::<Option<Vec<_>>>();
-        let Some(slips) = slips.filter(|it| !it.is_empty()) else { return Ok(BesideSlips::default()) };
-        let saves = held.save_log(self.sight.session)?.of_key(&write.key)?;
-        let is_outside = |&save: &u32| slips.iter().all(|it| !it.saves.contains(save));
-        // An overwrite may carry on what the slip wrote there. A deletion carries nothing on.
-        let is_apart = saves.is_some_and(|it| match write.effect {
-            Effect::Deletes => it.saves.last().is_some_and(is_outside),
-            Effect::Adds | Effect::Overwrites => it.saves.iter().all(is_outside),
-        });
-        let is_of_kind = write.effect == Effect::Deletes || slips.iter().any(|it| it.kind == SlipKind::Edits);
-        Ok(BesideSlips { is_apart, is_let_through: is_apart && is_of_kind })
+    /// Whether the commit's last save to the key also wrote its lineage.
+    fn supersedes(&self, held: &HeldCommit, key: &[u8]) -> Result<bool> {
+        let (session, Ok(name)) = (self.sight.session, str::from_utf8(key)) else { return Ok(false) };
+        let Some(lineage) = held.writes_to(session, &lineage_key(name))? else { return Ok(false) };
+        Ok(held.writes_to(session, key)?.is_some_and(|it| it.saves.last() == lineage.saves.last()))
     }
 
-    pub fn is_rejected(&self, id: CommitId, key: &[u8], unheard: &[Unheard]) -> Result<bool> {
-        let naming =
-            unheard.iter().map(|it| it.rejection).filter(|it| it.is_in_force && it.targets.contains(&id));
-        naming.map(|it| self.rejected_at(it, key)).process_results(|mut all| all.any(|it| it.contains(&id)))
+    /// Why one of the `unheard` rejections keeps the write out, though it did not name it.
+    pub fn rest_of_a_slip(
+        &self,
+        held: &HeldCommit,
+        write: &Write,
+        unheard: &[Unheard],
+    ) -> Result<Option<HoldReason>> {
+        // A plain rejection spares the parent of a split or join, so only the limits judge that.
+        if let Some(rest) = unheard.iter().filter_map(|it| it.rest).find(|it| write.effect.counts_for(*it))
+            && (rest == HoldReason::REST_OF_EDITS || !self.supersedes(held, &write.key)?)
+        {
+            return Ok(Some(rest));
+        }
+        let mut is_rest = write.effect == Effect::Adds && unheard.iter().any(|it| it.has_copies);
+        if !is_rest && unheard.iter().any(|it| it.narrowed.is_some()) {
+            let saves = held.writes_to(self.sight.session, &write.key)?.map_or(Vec::new(), |it| it.saves);
+            let marks = self.marks_in_force(unheard, &write.key)?;
+            let last = saves.into_iter().rfind(|&save| !marks.iter().any(|it| it.withdraws(held.id, save)));
+            is_rest =
+                unheard.iter().filter_map(|it| it.narrowed.zip(last)).any(|(span, save)| span.contains(save));
+        }
+        Ok(is_rest.then_some(HoldReason::REST_OF_EDITS))
     }
+}
 
-    fn rejected_at(&self, rejection: &Rejection, key: &[u8]) -> Result<Vec<CommitId>> {
-        Ok(Mark::of(self.sight.session, rejection.held.marks, key)?
-            .map_or(Vec::new(), |it| it.targets().into()))
-    }
+/// One commit's write to a key, after its rejections.
+pub struct Divided {
+    /// From the commit's old state to the one that its saves now leave. If all of them are gone, this means nothing.
+    pub left: Write,
+    pub is_all_gone: bool,
+    /// What the rejected saves had done to the key.
+    pub gone: Option<Effect>,
 }
 
 impl super::Review<'_> {
@@ -193,7 +235,10 @@ impl super::Review<'_> {
         let found: Vec<_> =
             holds.iter().map(|it| crate::tables::COMMITS.get(&session, &it.commit)).try_collect()?;
         let all = super::rejections_over(evidence, &found.iter().flatten().cloned().collect_vec())?;
-        let counts = |held| RejectedWrites::of(evidence, held, &all).counts();
+        let counts = |held| {
+            let left = RejectedWrites::of(evidence, held, &all).left()?;
+            Ok(left.map_or(FieldCounts::default(), |left| held.commit.summary.counts().minus(left)))
+        };
         found.iter().map(|it| it.as_ref().map_or(Ok(FieldCounts::default()), counts)).collect()
     }
 }
@@ -211,21 +256,31 @@ impl<'a> RejectedWrites<'a> {
         RejectedWrites { evidence, held, marks: naming.map(|it| it.held.marks).collect() }
     }
 
-    pub fn contains(&self, key: &[u8]) -> Result<bool> {
-        let found = self.marks.iter().map(|&it| Mark::of(self.evidence.sight.session, it, key)).flatten_ok();
-        found.process_results(|mut all| all.any(|it| it.targets().contains(&self.held.id)))
+    pub fn marks_of(&self, key: &[u8]) -> Result<Vec<Mark>> {
+        self.marks.iter().map(|&it| Mark::of(self.evidence.sight.session, it, key)).flatten_ok().collect()
     }
 
-    pub fn counts(&self) -> Result<FieldCounts> {
-        let question = ("rejected", self.held.id, self.marks.iter().map(|it| it.hash()).collect_vec());
-        self.evidence.findings.get_or(question, self.held.commit.summary.edits, || self.count())
+    /// What is left of one of the commit's updates.
+    pub fn left_of(&self, update: Update) -> Result<Option<Update>> {
+        let marks = self.marks_of(&update.key)?;
+        let Divided { left, is_all_gone, .. } =
+            self.evidence.divided(self.held, Write::new(update, None), &marks)?;
+        let Write { key, old, new, .. } = left;
+        Ok((!is_all_gone && (marks.is_empty() || old != new)).then_some(Update { key, old, new }))
     }
 
-    fn count(&self) -> Result<FieldCounts> {
-        let updates =
-            self.held.change.updates(self.evidence.sight.session).take_while(|_| !self.marks.is_empty());
-        let counted =
-            |it: Update| Ok(if self.contains(&it.key)? { FieldCounts::of(&it) } else { Default::default() });
-        updates.map(|it| counted(it?)).sum()
+    /// What the commit does without them. `None` if there are none.
+    pub fn left(&self) -> Result<Option<FieldCounts>> {
+        let question = ("left", self.held.id, self.marks.iter().map(|it| it.hash()).collect_vec());
+        let count = || {
+            let counted = |writes: larch_history::KeyWrites| {
+                let new = writes.state_after(writes.standing_despite(&self.marks_of(&writes.key)?))?;
+                let update = Update { key: writes.key, old: writes.old, new };
+                Ok(if update.old == update.new { FieldCounts::default() } else { FieldCounts::of(&update) })
+            };
+            self.held.key_writes(self.evidence.sight.session, KeyRange::ALL)?.map(|it| counted(it?)).sum()
+        };
+        let edits = self.held.commit.summary.edits;
+        (!self.marks.is_empty()).then(|| self.evidence.findings.get_or(question, edits, count)).transpose()
     }
 }

@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
-use larch_history::{CommitId, HeldCommit, Mark, State, Writers, batches_of_writes};
+use larch_history::{CommitId, HeldCommit, Mark, State, Update, Writers, batches_of_writes};
 use larch_records::encoding::digest;
-use larch_tree::Hash;
+use larch_tree::{Hash, KeyRange};
 use parking_lot::Mutex;
 
 use super::HoldReason;
@@ -13,8 +13,7 @@ use super::days::date_of;
 use super::evidence::{Evidence, Write};
 use super::limits::{Effect, Load};
 use super::net::{self, Entries, Link};
-use super::rejections::{Rejection, Unheard};
-use super::splits::is_superseded;
+use super::rejections::{Divided, Rejection, Unheard};
 use crate::Result;
 
 /// Each crew's waiting run as it was last read. It only grows while it is held, and is judged again at every step.
@@ -92,36 +91,54 @@ impl Evidence<'_> {
                 net::count(&chain, &mut entries);
             }
         }
+        // A key whose saves cancelled out is in no change, but a rejection can keep one of them.
+        for held in
+            read.iter().filter(|it| !unheard[&it.id].is_empty() && !it.saves.is_empty() && !does_nothing(it))
+        {
+            for writes in held.key_writes(self.sight.session, KeyRange::ALL)?.filter_ok(|it| it.is_idle()) {
+                let write =
+                    writes.map(|it| Write::new(Update { key: it.key, old: it.old, new: it.new }, None))?;
+                net::count(&[self.link(held, write, &unheard[&held.id], true)?], &mut entries);
+            }
+        }
         entries.extend(known);
         Ok(entries)
     }
 
     fn link(&self, held: &HeldCommit, write: Write, unheard: &[Unheard], is_alone: bool) -> Result<Link> {
-        let is_rejected = self.is_rejected(held.id, &write.key, unheard)?;
-        // A rejection spares the parent of a split or join, so that must not keep the rest held.
-        let is_spared =
-            !unheard.is_empty() && !is_rejected && is_superseded(self.sight.session, held, &write.key)?;
-        let beside = self.beside_slips(held, &write, if is_rejected { &[] } else { unheard })?;
-        let effect = if is_spared || beside.is_let_through { Effect::Adds } else { write.effect };
-        let follows = self.follows_rejected(held, &write, unheard.iter().map(|it| it.rejection))?;
-        let rest =
-            unheard.iter().filter_map(|it| it.rest).find(|it| !beside.is_apart && effect.counts_for(*it));
+        let marks = self.marks_in_force(unheard, &write.key)?;
+        let Divided { left: write, is_all_gone, gone } = self.divided(held, write, &marks)?;
+        let follows = !is_all_gone && self.follows_rejected(held, &write, unheard)?;
+        let is_void = is_all_gone || !follows && write.is_idle();
+        let doubt = match follows {
+            true => Some(HoldReason::FollowsRejected),
+            false if is_void => None,
+            false => self.rest_of_a_slip(held, &write, unheard)?,
+        };
+        // Neither of these simply cancels its targets, so each counts as the write that it amounts to.
+        let is_a_write = follows || matches!(write.mark, Some(Mark::Omit(..)));
         let name = |state: &State| digest("larch review state", &state.values().collect_vec());
         Ok(Link {
             commit: held.id,
             date: date_of(&held.commit.summary),
-            effect,
+            effect: if write.is_idle() { Effect::Adds } else { write.effect },
             states: if is_alone {
                 [Hash([0; 32]), Hash([1; 32])]
             } else {
                 [&write.old, &write.new].map(name)
             },
-            targets: write.targets().into(),
+            targets: if is_a_write { Vec::new() } else { write.targets().into() },
             is_put_back: matches!(write.mark, Some(Mark::PutBack(_))),
-            is_rejected,
-            doubt: follows.then_some(HoldReason::FollowsRejected).or(rest),
+            is_void,
+            rejected: gone,
+            doubt,
         })
     }
+}
+
+/// Whether all of its saves cancelled out. Such a commit is only a record of them, and is neither held nor rejected.
+pub(super) fn does_nothing(held: &HeldCommit) -> bool {
+    held.commit.summary.edits == 0
 }
 
 /// A commit with no marks that outweighs the rest of the run. It is read only where the others meet it, so that a

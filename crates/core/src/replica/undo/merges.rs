@@ -144,7 +144,7 @@ impl HeadEdit<'_> {
             return Ok(!shared.is_empty());
         }
         let reverts_other_work = |(_, mark): (_, Bytes)| match Mark::read(&mark) {
-            Mark::Withdraw(targets) | Mark::Cut(targets, _) => {
+            Mark::Withdraw(targets) | Mark::Cut(targets, _) | Mark::Omit(targets, _) => {
                 targets.iter().any(|id| shared.binary_search(id).is_err())
             }
             _ => false,

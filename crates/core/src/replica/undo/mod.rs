@@ -214,9 +214,10 @@ fn pending_holder(edit: &HeadEdit, place: &Place) -> Result<Option<CommitId>> {
 }
 
 fn refusal((branch, _): &Place, what: &str, reason: &str, commit: CommitId) -> Error {
+    let id = commit.short();
     Error::Invalid(format!(
-        "the last {what} on {branch} {reason}; to take it back for the whole fleet, revert {}",
-        commit.short()
+        "the last {what} on {branch} {reason}; to take it back for the whole fleet, revert {id}. That takes all the \
+         commit's other saves too, unless you narrow it with `--saves` or `--key`. `--dry-run --list` shows what would go"
     ))
 }
 

@@ -113,7 +113,7 @@ impl Range {
     }
 }
 
-// The keys of a revert or a rejection.
+// The writes of a revert or a rejection.
 #[derive(Args)]
 pub struct TakenBack {
     /// Only this key
@@ -121,9 +121,25 @@ pub struct TakenBack {
     key: Option<OsString>,
     #[command(flatten)]
     range: Range,
+    /// Not this key. May be repeated
+    #[arg(long, value_name = "KEY", allow_hyphen_values = true)]
+    except: Vec<OsString>,
+    /// Only what these saves of the commit wrote. `larch show --saves` numbers them
+    #[arg(long, value_name = "FIRST-LAST")]
+    pub saves: Option<larchdb::SaveSpan>,
+    /// Only deletions, apart from those of splits and joins
+    #[arg(long)]
+    pub deletions: bool,
+    /// List each write that goes
+    #[arg(long)]
+    pub list: bool,
 }
 
 impl TakenBack {
+    pub fn except(&self) -> Result<std::collections::BTreeSet<larchdb::Bytes>> {
+        self.except.iter().map(|key| self.range.spelling.bytes(key)).collect()
+    }
+
     pub fn keys(&self) -> Result<KeyRange> {
         let Some(key) = &self.key else { return self.range.keys_to_take_back() };
         let only = std::ops::Bound::Included(self.range.spelling.bytes(key)?);

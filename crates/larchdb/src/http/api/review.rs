@@ -1,11 +1,13 @@
 //! Review before mainline, and reverting chosen work.
 
+use std::collections::BTreeSet;
+
 use crate::http::call::Call;
 use crate::http::lines::Lines;
 use crate::http::problem::{Outcome, Problem};
 use crate::http::reply;
 use crate::rows::{Row, held_row, policy_row, rejected_row, reverted_row, version_row};
-use crate::{KeyRange, PolicyChange, Rejecting, Reverting, ReviewPolicy, parse_time};
+use crate::{Bytes, KeyRange, PolicyChange, Rejecting, Reverting, ReviewPolicy, parse_time};
 
 pub fn policy(call: &mut Call) -> Outcome {
     Ok(reply::json(policy_row(&call.replica().review().policy()?)))
@@ -44,7 +46,10 @@ pub fn reject(call: &mut Call) -> Outcome {
         saves: call.query.text("saves").map(str::parse).transpose()?,
         range: keys_to_take_back(call)?,
         why: why.into(),
+        only_deletions: call.query.flag("deletions"),
+        except: spared_keys(call),
         dry_run: call.query.flag("dry_run"),
+        list_writes: call.query.flag("list"),
     };
     Ok(reply::json(rejected_row(&review.reject_some(commit, &which)?)))
 }
@@ -57,13 +62,22 @@ pub fn revert(call: &mut Call) -> Outcome {
         since: query.text("since").map(parse_time).transpose()?,
         until: query.text("until").map(parse_time).transpose()?,
         range: keys_to_take_back(call)?,
+        except: spared_keys(call),
+        saves: query.text("saves").map(str::parse).transpose()?,
+        only_deletions: query.flag("deletions"),
         dry_run: query.flag("dry_run"),
+        list_writes: query.flag("list"),
     };
     if let Some(commit) = which.whole_commit() {
         return Ok(super::saved(Row::new(), &branch, &branch.revert(commit)?));
     }
     let done = branch.revert_some(&which)?;
     Ok(reply::json_from(&done.branch, reverted_row(&done, branch.name())))
+}
+
+fn spared_keys(call: &Call) -> BTreeSet<Bytes> {
+    let lines = call.query.bytes("except").into_iter().flat_map(|it| it.split(|byte| *byte == b'\n'));
+    lines.map(Bytes::copy_from_slice).collect()
 }
 
 fn keys_to_take_back(call: &Call) -> Outcome<KeyRange> {

@@ -34,6 +34,7 @@ const FIELDS: &[Parameter] = &[
     field("message", Kind::Text),
     field("saves", Kind::Text),
     field("through", Kind::Text),
+    field("only", Kind::Text),
     field("prefix", Kind::Bytes),
 ];
 

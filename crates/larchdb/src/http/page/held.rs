@@ -136,14 +136,15 @@ fn one(call: &Call, status: &Status, work: &HeldWork) -> Outcome<Markup> {
             .choices {
                 section { form method="post" action="held" {
                     h2 { "Reject" }
-                    p.hint { "This withdraws the edits that go. The rest merges under the crew's name." }
+                    p.hint { "This withdraws the edits that go. The rest merges under the crew's name, unless it needs a decision too." }
                     @if work.may_hide_saves { p { b { "Have the crew undo it instead." } " The commit does not list its saves, so this also erases any uncommitted saves that it replaced." } }
                     (hidden)
                     label { "What to tell the crew" input name="message" maxlength="1000" value=(text_of("message")); }
-                    label { "Other saves than those proposed, such as 4-20 (optional)" input name="saves" value=(text_of("saves")); }
+                    label { "The saves to withdraw, such as 4-20. Without these, only the proposed deletions go" input name="saves" value=(text_of("saves")); }
                     @if let Some(newest) = newest {
                         label { "Withdraw the crew's held commits whole, up to this one (optional). Its newest is " code { (newest.short()) } input name="through" value=(text_of("through")); }
                     }
+                    label { "Which edits" select name="only" { option value="" { "Those proposed, or all of the saves given" } option value="deletions" selected[text_of("only") == "deletions"] { "Every deletion, and no value" } } }
                     label { "Only keys that start with (optional)" input name="prefix" value=(text_of("prefix")); }
                     // Enter presses a form's first button.
                     button name="choice" value="preview" { "Preview" } " "
@@ -169,7 +170,7 @@ fn divided(
             code { (commit.short()) } @if saves.first == saves.last { ": save " } @else { ": saves " } (saves) " of its " (number((*save_count).into()))
             ", saved " (times.iter().map(|&it| minute(it)).dedup().join(" to ")) "."
             @if *rewritten > 0 { " Later saves wrote " (count(*rewritten, "key")) " again, and those writes stay." }
-            @if *is_in_doubt { " " b { "Check this span." } " The saves do not show where the slip begins and ends." }
+            @if *is_in_doubt { " " b { "Check this span." } " These deletions come from several saves, and the crew may have meant some." }
         }
         table.counts {
             thead { tr { th {} th.number { "Added" } th.number { "Changed" } th.number { "Deleted" } } }
@@ -186,7 +187,8 @@ fn rejecting(call: &Call, fields: &Query) -> crate::Result<Rejecting> {
         through: typed("through").map(|it| call.replica().review().commit(it)).transpose()?,
         range: KeyRange::prefix(fields.bytes("prefix").map_or(&[], |it| it)),
         why: fields.text("message").unwrap_or_default().into(),
-        dry_run: false,
+        only_deletions: typed("only") == Some("deletions"),
+        ..Rejecting::default()
     })
 }
 
@@ -236,7 +238,7 @@ fn accept_or_reject(call: &Call, form: Query) -> Outcome<(String, Markup)> {
     let commit = replica.review().commit(form.required("commit")?)?;
     let again = format!("held?commit={commit}");
     if form.text("choice") == Some("preview") {
-        let typed = ["commit", "message", "saves", "through", "prefix"]
+        let typed = ["commit", "message", "saves", "through", "only", "prefix"]
             .map(|it| (it, form.bytes(it).map_or(&[][..], |it| it)));
         return Ok((
             link("held", &typed),
@@ -264,7 +266,7 @@ fn accept_or_reject(call: &Call, form: Query) -> Outcome<(String, Markup)> {
 
 fn copies(commits: &[CommitId]) -> Markup {
     html! {
-        "If the crew was moving those records to new keys, the rejection leaves each there twice. Check and revert the new keys of "
+        "If the crew was moving those records to new keys, each would be there twice. Check the new keys of "
         @for (at, id) in commits.iter().take(PER_PAGE).enumerate() { @if at > 0 { ", " } code { (id.short()) } }
         @if commits.len() > PER_PAGE { ", and " (number((commits.len() - PER_PAGE) as u64)) " more" } "."
     }

@@ -112,7 +112,7 @@ pub struct Revert {
     #[arg(long, value_name = "DATE", value_parser = larchdb::parse_time)]
     until: Option<u64>,
     #[command(flatten)]
-    range: TakenBack,
+    writes: TakenBack,
     /// Say what would be withdrawn, and change nothing
     #[arg(long)]
     dry_run: bool,
@@ -136,7 +136,14 @@ fn revert_some(context: &mut Context, branch: &Branch, which: &Reverting) -> Res
             )
         }
     };
-    context.out.emit(|| show::reverted_row(&done, branch.name()), text)?;
+    let lines = || [text()].into_iter().chain(super::review::write_lines(&done.writes)).join("\n");
+    context.out.emit(|| show::reverted_row(&done, branch.name()), lines)?;
+    if done.earlier_saves > 0 {
+        context.out.note(format_args!(
+            "at {}, that includes an earlier save whose value the same commit replaced; --saves or --deletions spares those",
+            show::count(done.earlier_saves, "key")
+        ));
+    }
     for (ids, what) in [
         (
             &done.kept_withdrawals,
@@ -155,8 +162,19 @@ fn revert_some(context: &mut Context, branch: &Branch, which: &Reverting) -> Res
 }
 
 pub fn revert(context: &mut Context, it: Revert) -> Result<()> {
-    let Revert { commit, author, since, until, range, dry_run, expect } = it;
-    let which = Reverting { commit, author, since, until, range: range.keys()?, dry_run };
+    let Revert { commit, author, since, until, writes, dry_run, expect } = it;
+    let which = Reverting {
+        commit,
+        author,
+        since,
+        until,
+        range: writes.keys()?,
+        except: writes.except()?,
+        saves: writes.saves,
+        only_deletions: writes.deletions,
+        dry_run,
+        list_writes: writes.list,
+    };
     let branch = context.branch(&expect)?;
     let Some(commit) = which.whole_commit() else { return revert_some(context, &branch, &which) };
     let (saved, has_kept) = progress::busy("Reverting", || branch.revert_and_tell(commit))?;
@@ -167,6 +185,12 @@ pub fn revert(context: &mut Context, it: Revert) -> Result<()> {
             .note(format_args!("what its keys show is {}; `larch sync` settles it", show::PROVISIONAL));
     }
     let reverted = context.replica()?.show(commit)?;
+    let saves = reverted.saves()?.len();
+    if saves > 1 {
+        context.out.note(format_args!(
+            "that took all {saves} saves of {commit}. `larch show {commit} --saves` lists them, and `larch cherry-pick {commit}` brings them back"
+        ));
+    }
     let marks = reverted.marks(KeyRange::ALL)?;
     let kept = marks.process_results(|marks| marks.filter(|(_, mark)| !mark.targets().is_empty()).count())?;
     if has_kept {

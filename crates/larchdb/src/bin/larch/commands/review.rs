@@ -5,7 +5,7 @@ use clap::Args;
 use indicatif::HumanCount;
 use itertools::Itertools;
 use larchdb::{
-    Division, FieldCounts, HeldWork, PolicyChange, Rejecting, ReviewPolicy, Role, SaveSpan, Status,
+    Division, FieldCounts, HeldWork, PolicyChange, Rejecting, ReviewPolicy, Role, SavedWrite, Status,
 };
 
 use crate::context::Context;
@@ -128,8 +128,8 @@ fn division_lines(
     };
     let doubt = match is_in_doubt {
         true => {
-            "\n    The saves do not show where the slip begins and ends. Check with `larch show COMMIT --saves`\n    \
-             Unless only deletions go, `reject` needs the span as --saves"
+            "\n    These deletions come from several saves, and the crew may have meant some. To spare those, look with\n    \
+             `larch show COMMIT --saves`, and give `--deletions --saves FIRST-LAST` or `--except KEY`"
         }
         false => "",
     };
@@ -139,6 +139,13 @@ fn division_lines(
         counts(goes),
         counts(stays)
     )
+}
+
+pub fn write_lines(writes: &[SavedWrite]) -> impl Iterator<Item = String> {
+    writes.iter().map(|SavedWrite { commit, save, key, is_deletion }| {
+        let what = if *is_deletion { "deletion" } else { "value" };
+        format!("  {}  save {save}  {what}  {}", commit.short(), OneLine(key))
+    })
 }
 
 fn held_text(
@@ -155,14 +162,17 @@ fn held_text(
     lines.extend(
         fields.iter().map(|(name, it)| format!("  Field {}: {}", OneLine(name.as_bytes()), counts(it))),
     );
-    lines.extend(proposal.iter().map(|it| format!("  `reject` would withdraw from {}", division_lines(it))));
+    lines.push(match proposal {
+        Some(it) => format!("  `reject` would withdraw the deletions of {}", division_lines(it)),
+        None => "  To reject it, name what goes with --saves or --deletions. `larch show COMMIT --saves` numbers the saves".into(),
+    });
     if *waiting > 0 {
         lines.push(format!("  Waiting behind it: {}", show::count(*waiting, "commit")));
     }
     if *may_hide_saves {
         lines.push(
-            "  Have the crew `undo` it: the commit does not list its saves, so `reject` would also erase any \
-             uncommitted saves that the slip replaced"
+            "  Have the crew `undo` it: the commit does not list its saves, so `reject --deletions` would also erase \
+             any uncommitted saves that the slip replaced"
                 .into(),
         );
     }
@@ -192,43 +202,49 @@ pub fn accept(context: &mut Context, Accept { commits }: Accept) -> Result<()> {
 
 #[derive(Args)]
 pub struct Reject {
-    /// The commit, as `larch held` prints it. FIRST..LAST withdraws a run of one crew's held commits whole
+    /// The commit, as `larch held` prints it. Alone, it means the deletions that `held` proposes. FIRST..LAST means all of a run of one crew's commits
     commit: String,
     /// What to tell the crew
     #[arg(short, long, value_name = "WHY", default_value = "", hide_default_value = true)]
     message: String,
-    /// Withdraw all that these saves wrote, and not the span that `larch held` proposes. `larch show --saves` numbers them
-    #[arg(long, value_name = "FIRST-LAST")]
-    saves: Option<SaveSpan>,
     /// Say what would go and what would stay, and reject nothing
     #[arg(long)]
     dry_run: bool,
     #[command(flatten)]
-    range: TakenBack,
+    writes: TakenBack,
 }
 
-pub fn reject(
-    context: &mut Context,
-    Reject { commit, message, saves, dry_run, range }: Reject,
-) -> Result<()> {
+pub fn reject(context: &mut Context, Reject { commit, message, dry_run, writes }: Reject) -> Result<()> {
     let replica = context.replica()?;
     let (first, through) = replica.review().first_and_last(&commit)?;
-    let which = Rejecting { saves, through, range: range.keys()?, why: message, dry_run };
+    let which = Rejecting {
+        saves: writes.saves,
+        through,
+        only_deletions: writes.deletions,
+        range: writes.keys()?,
+        except: writes.except()?,
+        why: message,
+        dry_run,
+        list_writes: writes.list,
+    };
     let done = progress::busy("Rejecting", || replica.review().reject_some(first, &which))?;
     let (edits, commits) = (show::count(done.keys, "edit"), show::count(done.commits, "commit"));
     let heading = match done.rejection {
         Some(id) => format!("Rejected {edits} in {commits} by {}, with commit {}", done.author, id.short()),
         None if done.commits > 0 => format!("Would reject {edits} in {commits} by {}", done.author),
-        None => format!("{commit} has been rejected already"),
+        None => format!("Those writes of {commit} have been rejected already"),
     };
     let divisions =
         done.divisions.iter().map(|it| format!("  {}: {}", it.commit.short(), division_lines(it)));
-    context.out.emit(|| show::rejected_row(&done), || [heading].into_iter().chain(divisions).join("\n"))?;
+    context.out.emit(
+        || show::rejected_row(&done),
+        || [heading].into_iter().chain(divisions).chain(write_lines(&done.writes)).join("\n"),
+    )?;
     note_still_held(context, if dry_run { 0 } else { done.still_held });
     if !done.may_have_copies.is_empty() {
         context.out.note(format_args!(
-            "if the crew was moving those records to new keys, the rejection leaves each there twice. Look with `larch \
-             show`, and `larch revert` the new keys of {}",
+            "if the crew was moving those records to new keys, each would be there twice. Look at the new keys of {} \
+             with `larch show`. Reject them if they are still held, or else revert them",
             done.may_have_copies.iter().map(|it| it.short()).join(", ")
         ));
     }
@@ -242,7 +258,7 @@ pub fn reject(
         let (date, _) = time.split_once(' ').unwrap_or_default();
         context.out.note(format_args!(
             "that crew's earlier work of that day is in mainline. To take it back too, try `larch revert --author {} \
-             --since {date} --dry-run`, with --prefix to spare good edits",
+             --since {date} --dry-run`, with --deletions or --prefix to spare good edits",
             done.author
         ));
     }

@@ -1,0 +1,60 @@
+//! The saves that a revert takes, which its commits' changes do not show.
+
+use itertools::Itertools;
+use larch_history::{CommitId, HeldCommit, Mark, SaveSpan, SavedWrite};
+use larch_tree::{KeyRange, Tree};
+
+use crate::replica::HeadEdit;
+use crate::{Error, Result};
+
+#[derive(Default)]
+pub(super) struct Losses {
+    /// The keys that lose a value which a later save of the same commit had replaced.
+    pub earlier_saves: u64,
+    /// The last saves to those keys.
+    replacing: Option<SaveSpan>,
+    pub writes: Vec<SavedWrite>,
+}
+
+impl Losses {
+    /// What those `marks` take of the `targets`. It has the `writes` only if asked to `list` them.
+    pub fn of(edit: &HeadEdit, targets: &[HeldCommit], marks: [Tree; 2], list: bool) -> Result<Losses> {
+        let (session, mut losses) = (&edit.session, Losses::default());
+        for target in targets.iter().filter(|it| list || !it.saves.is_empty()) {
+            for writes in
+                target.key_writes(session, KeyRange::ALL)?.filter_ok(|it| list || it.saves.len() > 1)
+            {
+                let writes = writes?;
+                let marks: Vec<_> =
+                    marks.iter().map(|&it| Mark::of(session, it, &writes.key)).flatten_ok().try_collect()?;
+                let earlier = (writes.standing_despite(&marks) + 1..writes.saves.len())
+                    .map(|it| writes.state_after(it));
+                let is_lost = |state: larch_history::State| state.value().is_some() && state != writes.old;
+                if earlier.process_results(|mut all| all.any(is_lost))? {
+                    losses.earlier_saves += 1;
+                    let last = writes.saves.last().map(|&it| SaveSpan { first: it, last: it });
+                    losses.replacing = losses.replacing.into_iter().chain(last).reduce(SaveSpan::joined);
+                }
+                let named = writes
+                    .saves
+                    .iter()
+                    .filter(|&&save| list && marks.iter().any(|it| it.withdraws(target.id, save)));
+                losses.writes.extend(writes.listed(&named.copied().collect_vec())?);
+            }
+        }
+        losses.writes.sort_by(|left, right| left.key.cmp(&right.key));
+        Ok(losses)
+    }
+
+    /// Somebody who reverts some keys of a commit is after one slip, and may not know of the work beneath it.
+    pub fn require_no_earlier_saves(&self, edit: &HeadEdit, commit: CommitId) -> Result<()> {
+        let Some(replacing) = self.replacing else { return Ok(()) };
+        let (id, last) = (commit.short(), edit.retained(commit)?.save_log(&edit.session)?.count() - 1);
+        Err(Error::Invalid(format!(
+            "commit {id} saved {} of those keys more than once, and this would drop their earlier values too. Look with \
+             `larch show {id} --saves`, and name the saves that are to go: `--saves {replacing}` has the last write to each \
+             of those keys, and `--saves 0-{last}` takes all",
+            self.earlier_saves
+        )))
+    }
+}

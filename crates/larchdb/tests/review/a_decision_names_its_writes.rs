@@ -1,0 +1,276 @@
+//! A rejection or revert names a set of writes, and each key ends with its last write that no decision names.
+#![allow(clippy::unwrap_used)]
+
+use itertools::Itertools;
+use larchdb::{CommitId, Edit, KeyRange, PolicyChange, Rejected, Rejecting, Replica, Reverting, Role};
+
+use crate::review::a_decision_takes_back_just_what_was_meant::{
+    commit, held, holding, range, reject, reject_saves, send, wary_fleet, with_policy,
+};
+use crate::review::a_slip_waits_for_an_operator::{delete, edit, van_with_a_calendar, yard};
+use crate::support::*;
+
+/// It holds over 40 deletions, or 40 edits.
+fn strict_fleet() -> (Fleet, Replica) {
+    let fleet = with_policy(PolicyChange { deletes: Some(40), edits: Some(40), ..PolicyChange::default() });
+    let (van, _) = van_with_a_calendar(&fleet);
+    (fleet, van)
+}
+
+fn sides(replica: &Replica, number: usize) -> Vec<String> {
+    let found = states(&main_of(replica)).remove(key(number).as_bytes()).unwrap_or_default();
+    found.into_iter().flatten().map(|it| String::from_utf8(it.into()).unwrap()).collect()
+}
+
+fn count(depot: &Replica, value: &str) -> usize {
+    states(&main_of(depot)).into_values().flatten().flatten().filter(|it| it == value).count()
+}
+
+fn saves(span: &str) -> Rejecting {
+    Rejecting { saves: Some(span.parse().unwrap()), ..Rejecting::default() }
+}
+
+fn decide(depot: &Replica, commit: CommitId, which: Rejecting) -> Rejected {
+    depot.review().reject_some(commit, &which).unwrap()
+}
+
+fn of_commit(id: CommitId) -> Reverting {
+    Reverting { commit: Some(id.short()), ..Reverting::default() }
+}
+
+#[test]
+fn the_good_rows_of_a_wrong_import_can_be_spared() {
+    let (fleet, van) = strict_fleet();
+    home(&van).save((0..60).map(|n| Edit::put(key(n), if n % 20 == 7 { "good" } else { "wrong" }))).unwrap();
+    delete(&van, 99..100);
+    let slip = fleet.sync(&van).held[0].commit;
+    let refusal = fleet.depot.review().reject(slip, KeyRange::ALL, "").unwrap_err().to_string();
+    assert!(refusal.contains("--saves 0") && refusal.contains("--except"), "{refusal}");
+    let except = [7, 27, 47].map(|n| key(n).into()).into();
+    assert_eq!(decide(&fleet.depot, slip, Rejecting { except, ..saves("0") }).keys, 57);
+    fleet.depot.accept(&[slip]).unwrap();
+    assert_eq!(
+        (["good", "wrong"].map(|it| count(&fleet.depot, it)), main_of(&fleet.depot).len()),
+        ([3, 0], 99)
+    );
+}
+
+#[test]
+fn a_plain_rejection_drops_no_value_whatever_the_hold_is_for_and_however_often_it_is_run() {
+    let (fleet, van, _) = wary_fleet();
+    edit(&van, 200..260, "value 1");
+    delete(&van, 0..50);
+    let first = commit(&van);
+    edit(&van, 0..3, "surveyed");
+    delete(&van, 50..100);
+    let second = commit(&van);
+    send(&van, &fleet.depot);
+    fleet.depot.review().set_policy(holding("van")).unwrap();
+    let rejections =
+        [first, second, first, second].map(|id| fleet.depot.review().reject(id, KeyRange::ALL, ""));
+    assert_eq!(rejections.map(|it| it.unwrap().keys), [50, 50, 0, 0]);
+    fleet.depot.accept(&[first, second]).unwrap();
+    assert_eq!((main_of(&fleet.depot).len(), count(&fleet.depot, "surveyed")), (160, 3));
+}
+
+#[test]
+fn no_save_returns_that_any_depot_has_rejected() {
+    for (spans, is_apart) in [["0", "2"], ["2", "0"]].into_iter().cartesian_product([false, true]) {
+        let (fleet, van) = strict_fleet();
+        let second = fleet.join("depot-2", Role::Depot);
+        edit(&van, 0..50, "wrong");
+        edit(&van, 30..31, "good");
+        edit(&van, 25..75, "wrong again");
+        let slip = fleet.sync(&van).held[0].commit;
+        fleet.sync(&second);
+        for (depot, span) in
+            [&fleet.depot, if is_apart { &second } else { &fleet.depot }].into_iter().zip(spans)
+        {
+            decide(depot, slip, saves(span));
+            if is_apart {
+                depot.accept(&[slip]).unwrap();
+            }
+        }
+        fleet.sync(&second);
+        for depot in [&fleet.depot, &second] {
+            assert_eq!(["wrong", "wrong again", "good"].map(|it| count(depot, it)), [0, 0, 1], "{spans:?}");
+        }
+    }
+}
+
+#[test]
+fn review_judges_what_a_rejection_leaves() {
+    for case in ["a wipe beneath", "a join beside", "new keys of the same save"] {
+        let (fleet, van) = strict_fleet();
+        let mut which = saves("1");
+        match case {
+            "a wipe beneath" => delete(&van, 0..50),
+            "a join beside" => drop(home(&van).supersede((0..50).map(key), [("joined", "all")]).unwrap()),
+            _ => (edit(&van, 99..100, "good"), which.range = range(0..100)).0,
+        }
+        match case {
+            "a wipe beneath" => edit(&van, 0..50, "junk"),
+            "a join beside" => edit(&van, 60..61, "junk"),
+            _ => {
+                home(&van).save((0..50).chain(200..203).map(|n| Edit::put(key(n), "junk"))).map(drop).unwrap()
+            }
+        }
+        let (slip, before) = (fleet.sync(&van).held[0].commit, main_of(&fleet.depot).root());
+        assert_eq!(
+            (decide(&fleet.depot, slip, which).still_held, main_of(&fleet.depot).root()),
+            (1, before),
+            "{case}"
+        );
+    }
+}
+
+#[test]
+fn a_run_goes_whole_with_its_put_backs_and_the_commits_that_pass_no_limit() {
+    let (fleet, van, _) = wary_fleet();
+    edit(&van, 60..61, "surveyed");
+    delete(&van, 0..50);
+    let first = commit(&van);
+    edit(&van, 60..61, "value 60");
+    edit(&van, 61..70, "wrong");
+    let through = Some(commit(&van));
+    send(&van, &fleet.depot);
+    assert_eq!(decide(&fleet.depot, first, Rejecting { through, ..saves("1") }).still_held, 0);
+    assert_eq!((sides(&fleet.depot, 60), count(&fleet.depot, "wrong")), (vec!["surveyed".into()], 0));
+}
+
+#[test]
+fn a_survey_between_two_wipes_outlasts_their_rejection() {
+    let (fleet, van, _) = wary_fleet();
+    delete(&van, 0..45);
+    commit(&van);
+    edit(&van, 5..6, "surveyed");
+    home(&van).save((50..95).chain([5]).map(|n| Edit::delete(key(n)))).unwrap();
+    send(&van, &fleet.depot);
+    assert_eq!(reject(&fleet.depot).commits, 2);
+    // Only the later commit needs a decision, and the first waits for it.
+    let [later] = held(&fleet.depot)[..] else { panic!("one commit is held") };
+    fleet.depot.accept(&[later]).unwrap();
+    assert_eq!((sides(&fleet.depot, 5), main_of(&fleet.depot).len()), (vec!["surveyed".into()], 100));
+}
+
+#[test]
+fn a_plain_rejection_leaves_a_later_revert_alone() {
+    let (fleet, van, _) = wary_fleet();
+    edit(&van, 200..245, "typo");
+    let typo = commit(&van);
+    fleet.sync(&van);
+    delete(&van, 0..50);
+    home(&van).revert(&typo.short()).unwrap();
+    send(&van, &fleet.depot);
+    assert_eq!(reject(&fleet.depot).commits, 1);
+    fleet.depot.accept(&held(&fleet.depot)).unwrap();
+    assert_eq!((main_of(&fleet.depot).len(), count(&fleet.depot, "typo")), (100, 0));
+}
+
+#[test]
+fn no_decision_takes_part_of_a_renumbering() {
+    for part in [range(500..501), range(3..4)] {
+        let fleet = with_policy(holding("van"));
+        let van = fleet.van("van");
+        home(&van).supersede([key(3).as_str()], [(key(500), "value 3")]).unwrap();
+        let (id, review) = (fleet.sync(&van).held[0].commit, fleet.depot.review());
+        let rejected = review.reject_some(id, &Rejecting { range: part.clone(), ..saves("0") }).map(drop);
+        fleet.depot.accept(&[id]).unwrap();
+        let reverted = home(&fleet.depot).revert_some(&Reverting { range: part, ..of_commit(id) }).map(drop);
+        assert!(
+            [rejected, reverted].into_iter().all(|it| it.unwrap_err().to_string().contains("must go whole"))
+        );
+    }
+}
+
+#[test]
+fn rejecting_the_deletions_of_a_later_commit_spares_its_renumbering() {
+    let (fleet, van, _) = wary_fleet();
+    delete(&van, 0..50);
+    commit(&van);
+    home(&van).supersede([key(90).as_str()], [(key(3), "value 90")]).unwrap();
+    delete(&van, 91..92);
+    send(&van, &fleet.depot);
+    [(); 2]
+        .map(|()| reject(&fleet.depot).keys)
+        .iter()
+        .zip([50, 1])
+        .for_each(|(keys, due)| assert_eq!(*keys, due));
+    assert_eq!(reject_saves(&fleet.depot, "0").still_held, 0);
+    assert_eq!([3, 90].map(|n| sides(&fleet.depot, n)), [["value 3"], ["value 90"]]);
+}
+
+#[test]
+fn reverting_a_wipe_by_its_save_keeps_the_mornings_survey() {
+    for (is_on_van, is_merged) in [(false, true), (true, true), (true, false)] {
+        let (fleet, van, _) = wary_fleet();
+        edit(&van, 0..2, "surveyed");
+        edit(&van, 100..101, "surveyed");
+        home(&van).save((0..30).chain([100]).map(|n| Edit::delete(key(n)))).unwrap();
+        let wipe = commit(&van);
+        if is_merged {
+            fleet.sync(&van);
+        }
+        let branch = home(if is_on_van { &van } else { &fleet.depot });
+        let refusal = branch.revert_some(&Reverting { range: range(0..30), ..of_commit(wipe) }).unwrap_err();
+        assert!(refusal.to_string().contains("--saves 2"), "{refusal}");
+        assert_eq!(
+            branch.revert_some(&Reverting { dry_run: true, ..of_commit(wipe) }).unwrap().earlier_saves,
+            2
+        );
+
+        let by_save = Reverting { saves: "2".parse().ok(), ..of_commit(wipe) };
+        let shown = branch.revert_some(&by_save).unwrap().branch;
+        assert!(branch.revert_some(&by_save).unwrap_err().to_string().contains("already"));
+        fleet.sync(&van);
+        assert_eq!((count(&fleet.depot, "surveyed"), main_of(&fleet.depot).len()), (3, 101));
+        assert_eq!(shown.root(), main_of(&fleet.depot).root(), "{is_on_van}, {is_merged}");
+        assert_eq!(home(&fleet.depot).revert(&wipe.short()).unwrap().len(), 100);
+        assert_eq!(count(&fleet.depot, "surveyed"), 0);
+    }
+}
+
+#[test]
+fn a_pick_overwrites_no_later_correction() {
+    for (reverted, is_on_van) in [(range(1..2), false), (KeyRange::ALL, false), (KeyRange::ALL, true)] {
+        let (fleet, van, _) = wary_fleet();
+        edit(&van, 1..3, "wood");
+        let id = commit(&van);
+        fleet.sync(&van);
+        edit(&fleet.depot, 2..3, "value 2");
+        fleet.sync(&van);
+        let (branch, is_whole) =
+            (home(if is_on_van { &van } else { &fleet.depot }), reverted == KeyRange::ALL);
+        branch.revert_some(&Reverting { range: reverted, ..of_commit(id) }).unwrap();
+        fleet.sync(&van);
+        branch.cherry_pick(&id.short()).unwrap();
+        fleet.sync(&van);
+        let corrected = if is_whole { vec!["value 2", "wood"] } else { vec!["value 2"] };
+        assert_eq!([1, 2].map(|n| sides(&fleet.depot, n)), [vec!["wood"], corrected], "{is_on_van}");
+    }
+}
+
+#[test]
+fn dry_runs_list_the_writes_that_go() {
+    let (scratch, _server, sync) = yard();
+    scratch.ok("policy --hold-member van");
+    for line in ["put a1 good", "delete a1", "delete a2"] {
+        scratch.ok(&format!("-C van {line}"));
+    }
+    let id = scratch.ok("-C van commit");
+    scratch.fails(11, &sync, "held for review");
+    let listed = |line: String| {
+        let writes = scratch.json(&format!("{line} --dry-run --list"))[0]["writes"].clone();
+        writes
+            .as_array()
+            .unwrap()
+            .iter()
+            .map(|it| format!("{} {}", it["save"], it["key"].as_str().unwrap()))
+            .join(", ")
+    };
+    assert_eq!(listed(format!("reject {id}")), "1 a1, 2 a2");
+    assert_eq!(listed(format!("reject {id} --saves 0-2 --except a2")), "0 a1, 1 a1");
+    scratch.ok(&format!("accept {id}"));
+    assert_eq!(listed(format!("revert {id}")), "0 a1, 1 a1, 2 a2");
+    assert_eq!(listed(format!("revert {id} --deletions --key a1")), "1 a1");
+}
