@@ -575,7 +575,10 @@ fn edits_that_were_reverted_or_rejected_do_not_return_by_way_of_another_depot() 
         let slip = home(&tablet).commit("").unwrap().unwrap();
         fleet.sync(&tablet);
         match is_rejected {
-            true => drop(fleet.depot.review().reject(slip, KeyRange::ALL, "a slip").unwrap()),
+            true => drop(crate::review::a_decision_takes_back_just_what_was_meant::reject_saves(
+                &fleet.depot,
+                "0",
+            )),
             false => drop(home(&fleet.depot).revert(&slip.short()).unwrap()),
         }
         hold(&[]);

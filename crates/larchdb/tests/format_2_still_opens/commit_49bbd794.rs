@@ -84,11 +84,17 @@ fn all_unsent_work_arrives_and_the_policy_stays_in_force() {
     assert_eq!(held_authors(&depot), ["slipped", "van", "watched"]);
 }
 
+fn deletions() -> larchdb::Rejecting {
+    larchdb::Rejecting { only_deletions: true, ..Default::default() }
+}
+
 #[test]
 fn a_save_that_only_the_van_kept_beneath_a_wipe_outlasts_the_rejection() {
     let (_dir, [depot, van]) = thaw(["depot", "slipped"]);
     let wipe = depot.review().held().unwrap().into_iter().find(|it| it.hold.author == "slipped").unwrap();
-    depot.review().reject(wipe.hold.commit, larchdb::KeyRange::ALL, "").unwrap();
+    let refusal = depot.review().reject(wipe.hold.commit, larchdb::KeyRange::ALL, "").unwrap_err();
+    assert!(refusal.to_string().contains("--deletions"), "{refusal}");
+    depot.review().reject_some(wipe.hold.commit, &deletions()).unwrap();
     van.sync(&serve(&depot, &[]).address).unwrap();
     let versions = [van.branches().unwrap(), van.tags().unwrap()].concat();
     let mut values = versions.iter().map(|name| text(&van.snapshot(name).unwrap(), "40"));
@@ -110,7 +116,7 @@ fn the_operator_and_the_crew_are_told_only_of_a_slip_that_may_hide_saves() {
     for (crew, is_old) in [(&slipped, true), (&van, false)] {
         let work =
             depot.review().held().unwrap().into_iter().find(|it| it.hold.author == crew.name()).unwrap();
-        let rejected = depot.review().reject(work.hold.commit, larchdb::KeyRange::ALL, "").unwrap();
+        let rejected = depot.review().reject_some(work.hold.commit, &deletions()).unwrap();
         crew.sync(&served.address).unwrap();
         let is_told = crew.status().unwrap().taken_back.iter().any(|it| it.message.contains("are gone too"));
         assert_eq!([work.may_hide_saves, rejected.may_hide_saves, is_told], [is_old; 3]);

@@ -14,7 +14,7 @@ fn assert_refused(branch: &Branch, commit: &str) {
     let before = branch.snapshot().unwrap().root();
     let error = branch.undo().unwrap_err();
     assert_eq!(error.kind(), ErrorKind::Invalid);
-    assert!(error.to_string().ends_with(&format!("revert {commit}")), "{error}");
+    assert!(error.to_string().contains(&format!("revert {commit}")), "{error}");
     assert_eq!(branch.snapshot().unwrap().root(), before);
 }
 

@@ -450,11 +450,12 @@ fn held_work_is_shown_and_decided_unless_more_has_come() {
 
     let [mut form, late] = [(); 2].map(|()| Form::on(&operator, &path, "Reject"));
     form.body = form.body.replace("message=", "message=It+is+%3Cstill%3E+there");
-    assert_has(&form.press(&operator), &["Rejected 1,501 edits in 2 commits by careless", "1 commit held"]);
-    assert_has(&form.press(&operator), &["Rejected 1,501 edits in 2 commits by careless", "1 commit held"]);
+    assert_has(&form.press(&operator), &["Rejected 1,500 edits in 1 commit by careless", "2 commits held"]);
+    assert_has(&form.press(&operator), &["Rejected 1,500 edits in 1 commit by careless", "2 commits held"]);
     assert_has(&late.press(&operator), &["Nothing was changed", "not held any more"]);
     let main = main_of(&fleet.depot);
     assert_eq!((main.len(), text(&main, &key(1999)).unwrap()), (2000, "good".into()));
+    assert_has(&Form::on(&operator, &path_of("careless"), "Reject").press(&operator), &["Rejected 1 edit"]);
     fleet.sync(&careless);
     assert_has(&page_of(&careless).client.ok("GET /held").text(), &["It is &lt;still&gt; there"]);
     assert_has(

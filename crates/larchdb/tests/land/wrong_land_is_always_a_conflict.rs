@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 
 use crate::devices::a_device_holds_only_its_ranges::device;
 use crate::files::a_working_copy_saves_just_its_edits::{Work, copy, depot_with};
-use crate::review::a_decision_takes_back_just_what_was_meant::reject;
+use crate::review::a_decision_takes_back_just_what_was_meant::reject_saves;
 use crate::support::*;
 
 type Pieces<'a> = [(&'a str, Range<u64>)];
@@ -426,7 +426,7 @@ fn rejecting_a_checked_in_renumbering_leaves_each_lot_once() {
         work.set("105", "owner", "Wen").checkin();
         work.sql(&format!("UPDATE work SET lot = lot + {shift}, use = 'farm'")).checkin();
         fleet.sync(&van);
-        assert_eq!(reject(&fleet.depot).still_held, 0);
+        assert_eq!(reject_saves(&fleet.depot, "0").still_held, 0);
         fleet.sync(&van);
         assert_eq!(map(&home(&van)), before);
         assert!(text(&main_of(&van), "105").unwrap().contains("Wen"));
@@ -445,7 +445,7 @@ fn a_new_outline_that_a_rejection_spares_still_conflicts_with_a_sale() {
     };
     home(&surveyor).save(street(40).map(blank)).unwrap();
     fleet.sync(&surveyor);
-    reject(&fleet.depot);
+    reject_saves(&fleet.depot, "1");
     fleet.sync(&seller);
     assert_eq!(open(&home(&seller)), ["100"]);
 }

@@ -183,7 +183,7 @@ fn a_written_off_commit_that_a_new_key_brings_back_waits_for_the_operator() {
         if is_honest {
             fleet.depot.accept(&[id]).unwrap();
         } else {
-            fleet.depot.review().reject(id, KeyRange::ALL, "A thief's").unwrap();
+            crate::review::a_decision_takes_back_just_what_was_meant::reject_saves(&fleet.depot, "0");
         }
         fleet.sync(&member);
         let expected = [is_honest.then(|| "doubted".into()), Some("later".into())];

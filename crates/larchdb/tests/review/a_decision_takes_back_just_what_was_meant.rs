@@ -53,13 +53,11 @@ pub fn reject(depot: &Replica) -> Rejected {
     depot.review().reject(held(depot)[0], KeyRange::ALL, "a slip").unwrap()
 }
 
-/// Larch must refuse to guess. The operator then names the span that it suggests.
-pub fn reject_as_advised(depot: &Replica) -> Rejected {
-    let (slip, review) = (held(depot)[0], depot.review());
-    assert!(review.held().unwrap()[0].proposal.as_ref().unwrap().is_in_doubt);
-    let refusal = review.reject(slip, KeyRange::ALL, "a slip").unwrap_err().to_string();
-    let saves = refusal.rsplit_once("--saves ").unwrap().1.trim_end_matches('`').parse().unwrap();
-    review.reject_some(slip, &Rejecting { saves: Some(saves), ..Rejecting::default() }).unwrap()
+/// A plain rejection must not drop the values, so the operator names their saves.
+pub fn reject_saves(depot: &Replica, saves: &str) -> Rejected {
+    let which =
+        Rejecting { saves: Some(saves.parse().unwrap()), why: "a slip".into(), ..Rejecting::default() };
+    depot.review().reject_some(held(depot)[0], &which).unwrap()
 }
 
 pub fn range(numbers: Range<usize>) -> KeyRange {
@@ -213,7 +211,7 @@ fn a_reverted_value_stays_out_when_an_earlier_revert_of_it_is_rejected() {
     let part = Reverting { commit: Some(slip.clone()), range: range(0..1), ..Reverting::default() };
     home(&van).revert_some(&part).unwrap();
     [&fleet.depot, &second].into_iter().for_each(|depot| send(&van, depot));
-    reject(&second);
+    reject_saves(&second, "0");
     fleet.depot.accept(&held(&fleet.depot)).unwrap();
     home(&fleet.depot).revert(&slip).unwrap();
     fleet.sync(&second);
@@ -230,7 +228,7 @@ fn a_revert_of_deletions_counts_and_is_rejected_whole() {
     begin_day(1);
     home(&van).revert(&work.short()).unwrap();
     fleet.sync(&van);
-    assert_eq!((reject(&fleet.depot).keys, main_of(&fleet.depot).len()), (30, 70));
+    assert_eq!((reject_saves(&fleet.depot, "0").keys, main_of(&fleet.depot).len()), (30, 70));
 }
 
 #[test]
@@ -339,7 +337,12 @@ fn a_rejected_renumbering_doubles_no_record() {
     home(&van).save(moved.chain([Edit::put("note", "good")])).unwrap();
     fleet.sync(&van);
     let Rejected { keys, may_have_copies, .. } = reject(&fleet.depot);
-    assert_eq!((keys, may_have_copies.len(), counts(&fleet.depot, "good")), (100, 1, (KEYS + 1, 1)));
+    assert_eq!((keys, &may_have_copies, counts(&fleet.depot, "good")), (50, &held(&fleet.depot), (KEYS, 0)));
+    let copies =
+        Rejecting { saves: "0".parse().ok(), except: ["note".into()].into(), ..Rejecting::default() };
+    fleet.depot.review().reject_some(may_have_copies[0], &copies).unwrap();
+    fleet.depot.accept(&may_have_copies).unwrap();
+    assert_eq!(counts(&fleet.depot, "good"), (KEYS + 1, 1));
 }
 
 #[test]
@@ -365,7 +368,7 @@ fn the_first_crew_of_an_empty_fleet_hears_of_a_rejection() {
     let van = fleet.van("van");
     edit(&van, 0..1, "meadow");
     fleet.sync(&van);
-    reject(&fleet.depot);
+    reject_saves(&fleet.depot, "0");
     fleet.sync(&van);
     assert!(van.status().unwrap().taken_back[0].is_rejection);
 }
@@ -380,9 +383,9 @@ fn another_crews_edit_of_rejected_work_is_held() {
     home(&other).merge("crew/van").unwrap();
     edit(&other, 0..1, "ocean, fenced");
     send(&other, &fleet.depot);
-    reject(&fleet.depot);
+    reject_saves(&fleet.depot, "0");
     assert_eq!((held(&fleet.depot), counts(&fleet.depot, "value 0").1), (vec![newest(&other)], 1));
-    assert_eq!((reject(&fleet.depot).still_held, counts(&fleet.depot, "value 0").1), (0, 1));
+    assert_eq!((reject_saves(&fleet.depot, "0").still_held, counts(&fleet.depot, "value 0").1), (0, 1));
 }
 
 #[test]
@@ -420,7 +423,7 @@ fn a_slip_and_the_saves_that_it_replaced_are_undone_one_by_one() {
 }
 
 #[test]
-fn a_renumbering_in_several_saves_is_rejected_whole() {
+fn the_copies_of_a_renumbering_in_several_saves_stay_held_until_they_are_named() {
     for (moved, is_copied_first) in [(50, true), (50, false), (3, true)] {
         let fleet = with_policy(PolicyChange { deletes: Some(2), ..PolicyChange::default() });
         let (van, _) = van_with_a_calendar(&fleet);
@@ -431,10 +434,10 @@ fn a_renumbering_in_several_saves_is_rejected_whole() {
         }
         home(&van).put("last note", "good").unwrap();
         send(&van, &fleet.depot);
-        assert_eq!(
-            (reject(&fleet.depot).keys, counts(&fleet.depot, "good")),
-            (2 * moved as u64, (KEYS + 2, 2))
-        );
+        assert_eq!((reject(&fleet.depot).keys, counts(&fleet.depot, "good")), (moved as u64, (KEYS, 0)));
+        assert_eq!(reject_saves(&fleet.depot, "1-2").keys, moved as u64);
+        fleet.depot.accept(&held(&fleet.depot)).unwrap();
+        assert_eq!(counts(&fleet.depot, "good"), (KEYS + 2, 2));
     }
 }
 
@@ -506,6 +509,7 @@ fn a_renumbering_in_several_commits_has_its_copies_named() {
         send(&van, &fleet.depot);
         let Rejected { keys, may_have_copies, .. } = reject(&fleet.depot);
         assert_eq!(keys, moved as u64);
+        fleet.depot.accept(&held(&fleet.depot)).unwrap();
         for id in may_have_copies {
             let copies =
                 Reverting { commit: Some(id.short()), range: range(500..600), ..Reverting::default() };
@@ -549,7 +553,7 @@ fn copies_are_named_in_each_of_many_commits_and_a_few_notes_are_not() {
 }
 
 #[test]
-fn a_renumbering_with_lineage_goes_whole_and_a_copy_that_was_edited_later_is_named() {
+fn a_renumbering_with_lineage_goes_whole_and_only_with_a_later_edit_of_its_lot() {
     for is_edited in [false, true] {
         let (fleet, van, _) = wary_fleet();
         let before = main_of(&fleet.depot).root();
@@ -559,13 +563,13 @@ fn a_renumbering_with_lineage_goes_whole_and_a_copy_that_was_edited_later_is_nam
         if is_edited {
             edit(&van, 500..501, "sold");
         }
-        let slip = fleet.sync(&van).held[0].commit;
-        let named = reject_as_advised(&fleet.depot).may_have_copies;
-        assert_eq!(named, Vec::from_iter(is_edited.then_some(slip)));
-        for id in named {
-            assert_eq!(counts(&fleet.depot, "sold"), (KEYS + 1, 1));
-            home(&fleet.depot).revert(&id.short()).unwrap();
+        let (slip, review) = (fleet.sync(&van).held[0].commit, fleet.depot.review());
+        assert!(review.reject(slip, KeyRange::ALL, "").unwrap_err().to_string().contains("name the span"));
+        if is_edited {
+            let moves = Rejecting { saves: "0-49".parse().ok(), ..Rejecting::default() };
+            assert!(review.reject_some(slip, &moves).unwrap_err().to_string().contains("--saves 0-50"));
         }
+        assert_eq!(reject_saves(&fleet.depot, if is_edited { "0-50" } else { "0-49" }).still_held, 0);
         assert_eq!(fleet.depot.integrate().unwrap().main.root(), before);
     }
 }
@@ -641,6 +645,8 @@ fn every_replica_counts_what_mainline_did() {
         }
         if case == "undone" {
             drop(home(&van).undo().unwrap())
+        } else if case == "overwritten" {
+            drop(reject_saves(&fleet.depot, "1"))
         } else {
             drop(reject(&fleet.depot))
         }

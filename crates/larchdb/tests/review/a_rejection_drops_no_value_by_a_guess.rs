@@ -5,7 +5,7 @@ use itertools::Itertools;
 use larchdb::{CommitId, Edit, KeyRange, PolicyChange, Rejecting, Replica};
 
 use crate::review::a_decision_takes_back_just_what_was_meant::{
-    commit, held, holding, reject, send, wary_fleet, with_policy,
+    commit, held, holding, reject, reject_saves, send, wary_fleet, with_policy,
 };
 use crate::review::a_slip_waits_for_an_operator::{delete, edit, van_with_a_calendar, yard};
 use crate::support::*;
@@ -45,6 +45,7 @@ fn new_keys_that_match_the_deletions_in_number() {
     let slip = commit(&van);
     send(&van, &fleet.depot);
     assert_eq!(reject(&fleet.depot).may_have_copies, [slip]);
+    fleet.depot.accept(&[slip]).unwrap();
     assert_eq!((main_of(&fleet.depot).len(), count(&fleet.depot, "good")), (150, 50));
 }
 
@@ -72,11 +73,13 @@ fn a_bad_day(policy: PolicyChange) -> (Fleet, Vec<CommitId>) {
 }
 
 #[test]
-fn later_commits_lose_only_deletions_unless_they_are_named() {
+fn later_commits_lose_nothing_unless_they_are_named() {
     for policy in [over_forty_edits(), holding("van")] {
         let (fleet, commits) = a_bad_day(policy);
+        let rejected = reject_saves(&fleet.depot, "0").divisions.iter().map(|it| it.commit).collect_vec();
+        assert_eq!((&rejected[..], &held(&fleet.depot)[..]), commits.split_at(1));
         let rejected = reject(&fleet.depot).divisions.iter().map(|it| it.commit).collect_vec();
-        assert_eq!((&rejected[..], &held(&fleet.depot)[..]), commits.split_at(2));
+        assert_eq!((&rejected[..], &held(&fleet.depot)[..]), commits[1..].split_at(1));
 
         let run = Rejecting { through: Some(commits[3]), ..Rejecting::default() };
         assert_eq!(fleet.depot.review().reject_some(commits[2], &run).unwrap().commits, 2);

@@ -5,14 +5,10 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use larch_store::MemoryDisk;
-use larchdb::{
-    Environment, FieldCounts, PolicyChange, Rejected, Rejecting, Replica, Role, Settings, Snapshot,
-};
+use larchdb::{Environment, FieldCounts, PolicyChange, Rejecting, Replica, Role, Settings, Snapshot};
 
 use crate::devices::a_device_holds_only_its_ranges::{device, keys};
-use crate::review::a_decision_takes_back_just_what_was_meant::{
-    commit, held, holding, reject, reject_as_advised,
-};
+use crate::review::a_decision_takes_back_just_what_was_meant::{commit, held, holding, reject, reject_saves};
 use crate::review::a_slip_waits_for_an_operator::{delete, edit};
 use crate::support::*;
 
@@ -35,13 +31,24 @@ fn meadows(version: &Snapshot) -> usize {
 
 /// How many keys mainline has once all that is held is rejected, and how many are meadows. The van has no part in that.
 fn after_rejection(fleet: &Fleet, van: &Replica) -> (usize, usize) {
-    after(fleet, van, &[reject])
+    after(fleet, van, |depot| drop(reject(depot)))
 }
 
-/// The same, if it takes those decisions in turn.
-fn after(fleet: &Fleet, van: &Replica, decisions: &[fn(&Replica) -> Rejected]) -> (usize, usize) {
+/// The same, if the operator takes the deletions of every save.
+fn after_all_deletions(fleet: &Fleet, van: &Replica) -> (usize, usize) {
+    let all = Rejecting { only_deletions: true, ..Rejecting::default() };
+    after(fleet, van, |depot| drop(depot.review().reject_some(held(depot)[0], &all).unwrap()))
+}
+
+fn accept(depot: &Replica) {
+    depot.accept(&held(depot)).unwrap();
+}
+
+/// The same, if the operator makes other decisions.
+fn after(fleet: &Fleet, van: &Replica, decide: impl Fn(&Replica)) -> (usize, usize) {
     fleet.sync(van);
-    assert_eq!(decisions.iter().map(|decide| decide(&fleet.depot).still_held).min(), Some(0));
+    decide(&fleet.depot);
+    assert_eq!(held(&fleet.depot), []);
     let main = main_of(&fleet.depot);
     fleet.sync(van);
     assert_eq!((home(van).snapshot().unwrap().root(), main.conflict_count()), (main.root(), 0));
@@ -83,7 +90,7 @@ fn a_wipe_whose_start_has_left_the_log_of_moves() {
     (0..1600).for_each(|n| drop(home(&van).put("counter", n.to_string()).unwrap()));
     delete(&van, 2..50);
     assert!(van.status().unwrap().inbox.is_empty());
-    assert_eq!((after_rejection(&fleet, &van), van.tags().unwrap()), ((KEYS + 1, 3), vec![]));
+    assert_eq!((after_all_deletions(&fleet, &van), van.tags().unwrap()), ((KEYS + 1, 3), vec![]));
 }
 
 #[test]
@@ -93,8 +100,8 @@ fn a_slip_that_overwrote_its_keys_any_number_of_times() {
         edit(&van, 0..3, "meadow");
         delete(&van, 3..5);
         (0..passes).for_each(|pass| edit(&van, 0..KEYS, ["blank", "void"][pass % 2]));
-        let decision = if passes == 1 { reject } else { reject_as_advised };
-        assert_eq!(after(&fleet, &van, &[decision]), (KEYS - 2, 3), "{passes}");
+        let decide = |depot: &Replica| drop(reject_saves(depot, &format!("2-{}", passes + 1)));
+        assert_eq!(after(&fleet, &van, decide), (KEYS - 2, 3), "{passes}");
     }
 }
 
@@ -107,7 +114,7 @@ fn saves_make_one_commit_and_no_draft_reaches_mainline() {
     edit(&van, 0..350, "blank");
     let id = commit(&van);
     assert_eq!(Vec::from_iter(van.status().unwrap().inbox.iter().map(|it| it.id)), [id]);
-    assert_eq!(after_rejection(&fleet, &van), (KEYS, 0));
+    assert_eq!(after(&fleet, &van, |depot| drop(reject_saves(depot, "3"))), (KEYS, 0));
 }
 
 #[test]
@@ -223,12 +230,17 @@ fn no_second_slip_merges_with_a_rejection() {
             _ => edit(&van, 0..310, "blank"),
         }
         let notes = if case == "wiped beside an overwrite" { 2 } else { 0 };
-        let decisions: &[fn(&Replica) -> Rejected] = match case {
-            "wiped beside an overwrite" => &[reject_as_advised, reject],
-            "repaired" | "a little repaired" => &[reject],
-            _ => &[reject_as_advised],
+        let decide = |depot: &Replica| {
+            let (first, second) = match case {
+                "overwritten and wiped" => ("2", Some("1")),
+                "wiped beside an overwrite" => ("4", Some("1")),
+                "repaired singly" => ("312-621", None),
+                _ => ("3", None),
+            };
+            assert_eq!(reject_saves(depot, first).still_held, u64::from(second.is_some()), "{case}");
+            second.into_iter().for_each(|saves| drop(reject_saves(depot, saves)));
         };
-        assert_eq!(after(&fleet, &van, decisions), (1000 + notes, 1), "{case}");
+        assert_eq!(after(&fleet, &van, decide), (1000 + notes, 1), "{case}");
         let found = states(&main_of(&fleet.depot)).into_values().flatten().flatten().collect_vec();
         assert!(!found.iter().any(|it| it == "wrong" || it == "blank"), "{case}");
     }
@@ -254,7 +266,7 @@ fn a_collection_that_keeps_nothing_for_undo() {
         delete(&van, keys);
         van.gc().unwrap();
     }
-    assert_eq!(after_rejection(&fleet, &van), (KEYS, 3));
+    assert_eq!(after_all_deletions(&fleet, &van), (KEYS, 3));
 }
 
 #[test]
@@ -276,7 +288,7 @@ fn a_full_disk() {
 #[test]
 fn the_operator_sees_the_proposal_and_can_name_another_span() {
     for (saves, still_held, left) in
-        [("2", 0, (KEYS, 3)), ("1-2", 0, (KEYS + 1, 3)), ("0-3", 0, (KEYS, 0)), ("3", 1, (KEYS, 0))]
+        [("2", 1, (KEYS, 0)), ("1-2", 0, (KEYS + 1, 3)), ("0-3", 0, (KEYS, 0)), ("3", 1, (KEYS, 0))]
     {
         let (fleet, van) = fleet_with_a_van(&MemoryDisk::new());
         edit(&van, 0..3, "meadow");
@@ -308,7 +320,7 @@ fn overwrites_in_no_order_are_rejected_only_by_a_named_span() {
     (0..310).map(|n| n * 7 % 310).for_each(|n| edit(&van, n..n + 1, "blank"));
     edit(&van, 390..391, "meadow");
     let (slip, review) = (fleet.sync(&van).held[0].commit, fleet.depot.review());
-    assert!(review.held().unwrap()[0].proposal.as_ref().unwrap().is_in_doubt);
+    assert_eq!(review.held().unwrap()[0].proposal, None);
     let refusal = review.reject_some(slip, &Rejecting::default()).unwrap_err().to_string();
     assert!(refusal.contains("--saves 0-311"), "{refusal}");
     assert_eq!(fleet.depot.status().unwrap().inbox.len(), 1);
@@ -321,33 +333,58 @@ fn overwrites_in_no_order_are_rejected_only_by_a_named_span() {
 }
 
 #[test]
-fn deletions_that_may_belong_to_a_wipe_keep_their_records_and_the_operator_is_told() {
-    for (is_in_doubt, left) in [(true, KEYS), (false, KEYS - 1)] {
+fn a_deletion_beside_a_wipe_waits_for_a_decision_of_its_own() {
+    for case in ["before", "after", "in a later commit"] {
         let (fleet, van) = fleet_with_a_van(&MemoryDisk::new());
-        delete(&van, 0..50);
-        if !is_in_doubt {
-            edit(&van, 200..201, "meadow");
+        let mut saves = [0..50, 300..301];
+        saves.rotate_left(usize::from(case == "before"));
+        for keys in saves {
+            delete(&van, keys);
+            if case == "in a later commit" {
+                commit(&van);
+            }
         }
-        delete(&van, 300..301);
-        fleet.sync(&van);
-        assert_eq!(reject(&fleet.depot).divisions[0].is_in_doubt, is_in_doubt);
-        assert_eq!(main_of(&fleet.depot).len() as usize, left);
+        let wipe = fleet.sync(&van).held[0].commit;
+        let rejected = reject(&fleet.depot);
+        assert_eq!((rejected.keys, rejected.divisions[0].is_in_doubt, rejected.still_held), (50, false, 1));
+        assert_eq!(fleet.depot.review().reject(wipe, larchdb::KeyRange::ALL, "").unwrap().rejection, None);
+        assert!(text(&main_of(&fleet.depot), &key(300)).is_some(), "{case}");
+        accept(&fleet.depot);
+        assert_eq!(
+            [0, 300].map(|n| text(&main_of(&fleet.depot), &key(n)).is_some()),
+            [true, false],
+            "{case}"
+        );
     }
 }
 
 #[test]
-fn a_later_deletion_of_a_key_that_the_span_had_edited_holds_nothing_back() {
+fn a_wipe_in_small_batches_goes_whole_and_the_operator_is_told_of_the_doubt() {
+    let (fleet, van) = fleet_with_a_van(&MemoryDisk::new());
+    for (batch, keys) in [0..5, 5..25, 30..40, 50..60, 70..73].into_iter().enumerate() {
+        delete(&van, keys);
+        home(&van).put("progress", batch.to_string()).unwrap();
+    }
+    assert_eq!(after(&fleet, &van, |depot| assert!(reject(depot).divisions[0].is_in_doubt)), (KEYS + 1, 0));
+}
+
+#[test]
+fn a_later_deletion_of_a_key_that_the_span_had_edited_stays() {
     let (fleet, van) = fleet_with_a_van(&MemoryDisk::new());
     let save = |deleted: usize, edited: std::ops::Range<usize>| {
         let edits = edited.map(|n| larchdb::Edit::put(key(n), "meadow"));
         home(&van).save(edits.chain([larchdb::Edit::delete(key(deleted))])).unwrap();
     };
     delete(&van, 0..50);
-    // Its deletion may belong to the wipe, so the span covers this save.
     save(300, 301..304);
     edit(&van, 200..201, "meadow");
     save(303, 310..315);
-    assert_eq!(after_rejection(&fleet, &van), (KEYS - 1, 2 + 1 + 5));
+    let decide = |depot: &Replica| {
+        let span = Rejecting { saves: "0-1".parse().ok(), only_deletions: true, ..Rejecting::default() };
+        depot.review().reject_some(held(depot)[0], &span).unwrap();
+        accept(depot);
+    };
+    assert_eq!(after(&fleet, &van, decide), (KEYS - 1, 2 + 1 + 5));
 }
 
 #[test]
@@ -360,7 +397,7 @@ fn a_renumbering_of_an_edited_record() {
             home(&van).put(key(500 + n), format!("{value}{ending}")).unwrap();
             delete(&van, n..n + 1);
         }
-        // Only their number suggests that changed records are copies, so they go only by name.
+        // The new keys only may be copies, so they go only by name.
         let by_name = |depot: &Replica| {
             let (slip, review) = (held(depot)[0], depot.review());
             let trial =
@@ -368,22 +405,24 @@ fn a_renumbering_of_an_edited_record() {
             assert_eq!((trial.keys, trial.may_have_copies), (50, vec![slip]));
             review
                 .reject_some(slip, &Rejecting { saves: "1-100".parse().ok(), ..Rejecting::default() })
-                .unwrap()
+                .unwrap();
         };
-        assert_eq!(after(&fleet, &van, &[if ending.is_empty() { reject } else { by_name }]), (KEYS, 1));
+        assert_eq!(after(&fleet, &van, by_name), (KEYS, 1));
     }
 }
 
 #[test]
-fn an_edit_of_what_the_slip_wrote_gets_a_decision_of_its_own() {
+fn an_edit_of_what_the_slip_wrote_stays_and_the_operator_is_told() {
     let (fleet, van) = fleet_with_a_van(&MemoryDisk::new());
     edit(&van, 0..3, "meadow");
     edit(&van, 0..KEYS, "blank");
     edit(&van, 0..1, "blank, fenced");
     fleet.sync(&van);
-    let rejected = reject(&fleet.depot);
-    assert_eq!((rejected.divisions[0].rewritten, rejected.still_held), (1, 1));
-    assert_eq!(after(&fleet, &van, &[reject_as_advised]), (KEYS, 3));
+    assert_eq!(
+        after(&fleet, &van, |depot| assert_eq!(reject_saves(depot, "1").divisions[0].rewritten, 1)),
+        (KEYS, 2)
+    );
+    assert_eq!(text(&main_of(&fleet.depot), &key(0)).unwrap(), "blank, fenced");
 }
 
 #[test]
@@ -399,7 +438,11 @@ fn work_on_other_keys_stops_no_save_from_returning() {
             "own undo" => drop(home(&van).undo().unwrap()),
             _ => delete(&fleet.depot, 360..361),
         }
-        assert_eq!(after_rejection(&fleet, &van).1, 4, "{case}");
+        let decide = |depot: &Replica| {
+            reject(depot);
+            accept(depot);
+        };
+        assert_eq!(after(&fleet, &van, decide).1, 4, "{case}");
     }
 }
 
@@ -421,7 +464,11 @@ fn a_slip_that_overwrote_key_by_key() {
         let (fleet, van) = fleet_with_a_van(&MemoryDisk::new());
         (0..3).rev().for_each(|n| edit(&van, n..n + 1, "meadow"));
         (0..saves).for_each(|n| edit(&van, n..n + 1, "blank"));
-        assert_eq!(after(&fleet, &van, &[reject_as_advised]).1, 3, "{saves}");
+        assert_eq!(
+            after(&fleet, &van, |depot| drop(reject_saves(depot, &format!("3-{}", saves + 2)))).1,
+            3,
+            "{saves}"
+        );
     }
 }
 
@@ -436,10 +483,11 @@ fn no_piece_of_a_wiped_split_returns_alone() {
         }
         let before_the_wipe = home(&van).snapshot().unwrap().root();
         delete(&van, 350..401);
-        assert_eq!(
-            (after_rejection(&fleet, &van).1, main_of(&fleet.depot).root()),
-            (pieces, before_the_wipe)
-        );
+        let decide = |depot: &Replica| {
+            assert_eq!(reject(depot).still_held, u64::from(is_deleted_first));
+            accept(depot);
+        };
+        assert_eq!((after(&fleet, &van, decide).1, main_of(&fleet.depot).root()), (pieces, before_the_wipe));
     }
 }
 

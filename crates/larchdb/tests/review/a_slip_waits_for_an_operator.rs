@@ -207,7 +207,7 @@ fn commands_show_held_work_and_reject_it_range_by_range() {
     assert_eq!(held["fields"][1], json!({"field": "use", "added": 0, "deleted": 0, "changed": 4}));
 
     let id = &held["commit"].as_str().unwrap()[..12];
-    scratch.fails(4, &format!("reject {id} --prefix c"), "no held write in that range");
+    scratch.fails(4, &format!("reject {id} --saves 0-3 --prefix c"), "has no write among those");
     scratch.fails(4, &format!("reject {id} --prefix="), "is empty");
     scratch.fails(4, &format!("reject {id} --prefix a"), "--saves 0-3");
     assert_eq!(scratch.json(&format!("reject {id} --saves 0-3 --prefix a -m blanked"))[0]["still_held"], 1);
@@ -220,7 +220,7 @@ fn commands_show_held_work_and_reject_it_range_by_range() {
     scratch.fails(0, &sync, "depot-1 rejected 2 of this crew's edits");
     assert!(scratch.ok("-C van get a1").contains("Ines") && scratch.ok("-C van get b1").contains("wood"));
     assert!(scratch.ok("-C van status").contains("blanked"));
-    assert!(scratch.ok(&format!("reject {id} --prefix a")).contains("rejected already"));
+    assert!(scratch.ok(&format!("reject {id} --saves 0-3 --prefix a")).contains("rejected already"));
     scratch.fails(4, &format!("reject {id}"), "has merged already");
 }
 
@@ -297,7 +297,7 @@ fn http_reviews_a_named_members_work() {
     let policy =
         json!({"hold_deletes": null, "hold_percent": 0, "hold_edits": null, "hold_members": ["acme", "van"]});
     assert_eq!(client.ok("GET /v1/policy").json(), policy);
-    for (key, decision) in [("c1", "reject?message=no&"), ("c2", "accept?")] {
+    for (key, decision) in [("c1", "reject?saves=0&message=no&"), ("c2", "accept?")] {
         scratch.ok(&format!("-C van put {key} new"));
         scratch.fails(11, &sync, "all of that member's work");
         assert_eq!(client.ok("GET /v1/status").json()["held"][0]["reason"], "member");

@@ -36,15 +36,17 @@ fn an_acceptance_covers_only_the_commits_that_it_names() {
 }
 
 #[test]
-fn an_accepted_commit_merges_along_with_a_rejection_that_spans_later_ones() {
+fn accepting_a_commit_lets_in_no_later_one_that_its_rejection_spans() {
     let (fleet, van, _) = wary_fleet();
-    let [first, _] = [0..50, 50..100].map(|keys| {
+    let [first, second] = [0..50, 50..100].map(|keys| {
         delete(&van, keys);
         commit(&van)
     });
     send(&van, &fleet.depot);
     fleet.depot.review().reject(first, range(5..55), "").unwrap();
     fleet.depot.accept(&[first]).unwrap();
+    assert_eq!((held(&fleet.depot), main_of(&fleet.depot).len()), (vec![second], 100));
+    fleet.depot.accept(&[second]).unwrap();
     assert_eq!((held(&fleet.depot), text(&main_of(&fleet.depot), &key(5)).is_some()), (vec![], true));
 }
 
