@@ -86,7 +86,7 @@ fn known_histories_end_right() {
         // An edit of a key that waiting work had added replaces nothing in mainline.
         "v1 wipe; v1 sync d2; v1 put a; d1 night; v1 blank a",
         "v1 wipe; v1 sync d1; v2 get d1; v2 put a; v2 blank a; v2 revert 1 a",
-        // A later commit's revert that leaves its key absent goes with the slip.
+        // A later commit's revert that leaves its key absent does not go with the slip.
         "v1 wipe; d2 sync d1; v3 wipe; v1 sync d1; v3 slip c; v3 sync d1; v3 wipe; v3 revert 2",
         // A hold that rests only on an earlier date's totals ends once that work has merged.
         "v1 wipe; v1 wipe; v1 wipe; d1 night; v1 put c; v1 wipe",

@@ -32,7 +32,8 @@ fn going_back_to_a_record_in_another_spelling_is_a_put_back() {
 fn a_pick_goes_by_the_value_that_it_finds() {
     let agreed = "spellings; v2 set k .y.; v1 set k .y.; v1 sync d1; v2 sync d1";
     ends("k=Byp", &format!("{agreed}; v2 set k B..; d1 pick 0"));
-    ends("k=Ayp", "spellings; v1 set k .y.; v1 sync d1; v2 sync d1; v2 set k .x.; v2 sync d1; d1 pick 1");
+    // A later write is never replaced, even if it set the key to what the commit found.
+    ends("k=Axp|Ayp", "spellings; v1 set k .y.; v1 sync d1; v2 sync d1; v2 set k .x.; v2 sync d1; d1 pick 1");
 }
 
 #[test]

@@ -10,7 +10,7 @@ use itertools::Itertools;
 use larch_model::Sides;
 use larch_model::oracle::{Deed, Intent, Occasion, Sight};
 use larch_workload::Random;
-use larchdb::{Bytes, CommitId, Edit, Error, KeyRange, PolicyChange, Replica, Role};
+use larchdb::{Bytes, CommitId, Edit, Error, KeyRange, PolicyChange, Rejecting, Replica, Role, SaveSpan};
 use tokio::time::sleep;
 
 use crate::crew::Task;
@@ -34,7 +34,6 @@ const FAULTS: [Fault; 7] =
 pub struct Decisions {
     /// Whether the fleet has the policy.
     is_in_force: bool,
-    /// Each with its author's commits that waited behind it there.
     accepted: BTreeSet<CommitId>,
     /// For each commit, the rejections that name it.
     pub rejections: BTreeMap<CommitId, BTreeSet<CommitId>>,
@@ -42,27 +41,23 @@ pub struct Decisions {
     pub dates: BTreeMap<CommitId, u64>,
     /// The last value that each commit's saves gave each key. It stands if a deletion after it is rejected.
     pub last_values: BTreeMap<CommitId, Contents>,
-    wipes: Vec<Wipe>,
-}
-
-/// Deletions that a crew did not mean, unlike those of its ordinary saves.
-struct Wipe {
-    author: String,
-    keys: BTreeSet<Bytes>,
-    /// All that had been made by then.
-    earlier: BTreeSet<CommitId>,
+    /// For each commit's write to a key, the rejections that withdraw it.
+    withdrawn: BTreeMap<(CommitId, Bytes), BTreeSet<CommitId>>,
 }
 
 impl History {
-    /// A mainline has no commit that passes the limit by itself, unless that was accepted or its rejection is there too.
+    /// A mainline has no commit that passes the limit by itself, unless that was accepted or rejections of all its
+    /// deletions are there too.
     pub fn check_reviewed(&self, commits: &Commits) -> Checked {
-        let Decisions { is_in_force, accepted, rejections, .. } = &self.decisions;
+        let Decisions { is_in_force, accepted, withdrawn, .. } = &self.decisions;
         for id in commits.iter().filter(|id| *is_in_force && !accepted.contains(id)) {
-            let is_rejected = rejections.get(id).is_some_and(|by| !by.is_disjoint(commits));
+            let is_gone =
+                |it: &Deed| withdrawn.get(&(*id, it.key.clone())).is_some_and(|by| !by.is_disjoint(commits));
             let is_slip =
                 self.commits[id].author.starts_with("van") && self.deletions(*id).count() > MOST_DELETES;
-            Check::SlipsAreHeld
-                .require(!is_slip || is_rejected, || format!("{id:?} merged, and nobody accepted it"))?;
+            Check::SlipsAreHeld.require(!is_slip || self.deletions(*id).all(is_gone), || {
+                format!("{id:?} merged, and nobody accepted it")
+            })?;
         }
         if *is_in_force { self.check_days(commits) } else { Ok(()) }
     }
@@ -91,16 +86,6 @@ impl History {
             })?;
         }
         Ok(())
-    }
-
-    /// Whether the commit is its crew's first to delete the key since a wipe did.
-    fn holds_a_wipe_of(&self, id: CommitId, key: &Bytes) -> bool {
-        self.decisions.wipes.iter().filter(|wipe| wipe.keys.contains(key)).any(|wipe| {
-            let since =
-                self.commits.iter().filter(|(id, it)| it.author == wipe.author && !wipe.earlier.contains(id));
-            since.map(|(id, _)| *id).filter(|id| self.deletions(*id).any(|it| it.key == key)).min()
-                == Some(id)
-        })
     }
 
     fn deletions(&self, id: CommitId) -> impl Iterator<Item = &Deed> {
@@ -177,17 +162,6 @@ impl World {
         self.work(van, Task::Commit);
     }
 
-    fn wipe(&mut self, van: usize, keys: impl Iterator<Item = String>, good: Edit) {
-        let (keys, machine) = (keys.map(Bytes::from).collect_vec(), &self.machines[van]);
-        let shown = machine.known.branches.get(&format!("crew/{}", machine.name)).map(|it| &it.working);
-        self.history.decisions.wipes.push(Wipe {
-            author: machine.name.clone(),
-            keys: keys.iter().filter(|key| shown.is_none_or(|it| it.contains_key(*key))).cloned().collect(),
-            earlier: self.history.commits.keys().copied().collect(),
-        });
-        self.commit_on_default_branch(van, keys.into_iter().map(Edit::delete).chain([good]).collect());
-    }
-
     fn act_under_review(&mut self, careless: &[usize], may_decide: bool) -> Option<()> {
         let van =
             self.choose(careless.iter().copied().filter(|&it| self.machines[it].is_running()).collect_vec())?;
@@ -195,7 +169,9 @@ impl World {
         let key = |offset: u64| format!("key-{:03}", first + offset);
         let good = Edit::put(key(8), self.random.pick(&["good", "better"]));
         match self.random.below(10) {
-            0..2 => self.wipe(van, (0..8).map(key), good),
+            0..2 => {
+                self.commit_on_default_branch(van, (0..8).map(key).map(Edit::delete).chain([good]).collect())
+            }
             2 => self.commit_on_default_branch(van, (0..3).map(key).map(Edit::delete).collect()),
             3 => self.commit_on_default_branch(van, vec![good]),
             4 => {
@@ -260,10 +236,7 @@ impl World {
 
     fn accept(&mut self, depot: &Replica, id: CommitId) -> Checked {
         self.note_decision("accepts", id);
-        let History { commits, decisions, .. } = &mut self.history;
-        let is_behind =
-            |it: &CommitId| commits[it].author == commits[&id].author && commits[it].saw.contains(&id);
-        decisions.accepted.extend(depot.status()?.inbox.iter().map(|it| it.id).filter(is_behind).chain([id]));
+        self.history.decisions.accepted.insert(id);
         Ok(depot.accept(&[id]).map(drop)?)
     }
 
@@ -273,36 +246,39 @@ impl World {
         Ok(depot.review().held_commit(id)?.is_none() || !self.history.commits[&id].saw.is_subset(&merged))
     }
 
+    /// A plain rejection comes first. If that has no deletion left to take, the operator names all the commit's saves.
     fn reject(&mut self, depot: &Replica, id: CommitId) -> Checked {
-        let rejection = match depot.review().reject(id, KeyRange::ALL, "") {
+        let mut is_named = false;
+        let rejected = match depot.review().reject(id, KeyRange::ALL, "") {
             Err(error @ Error::Invalid(_)) if self.is_beyond(depot, id)? => {
                 trace::note("operator: is told no", error);
-                None
+                return Ok(());
             }
-            Err(error @ Error::Invalid(_)) if self.history.rewrites_a_rejected_key(id) => {
-                trace::note("operator: is asked which saves to reject", error);
-                return self.accept(depot, id);
+            Err(Error::Invalid(why))
+                if why.contains("name the span") && self.history.deletions(id).count() == 0 =>
+            {
+                None
             }
             rejected => rejected?.rejection,
         };
+        let rejection = match rejected {
+            None if !self.is_beyond(depot, id)? => {
+                let last = depot.show(&id.to_string())?.saves()?.len() as u32 - 1;
+                let all = Rejecting { saves: Some(SaveSpan { first: 0, last }), ..Rejecting::default() };
+                is_named = true;
+                depot.review().reject_some(id, &all)?.rejection
+            }
+            rejection => rejection,
+        };
         let Some(rejection) = rejection else { return Ok(()) };
         self.note_decision("rejects", id);
-        self.history.add_rejection(depot, rejection, id)
+        self.history.add_rejection(depot, rejection, id, is_named)
     }
 }
 
 impl History {
-    /// Only then could a rejection here drop a written value.
-    fn rewrites_a_rejected_key(&self, id: CommitId) -> bool {
-        let rejected = self.commits[&id].saw.iter().filter(|it| self.decisions.rejections.contains_key(it));
-        let wiped = BTreeSet::from_iter(rejected.flat_map(|it| self.deletions(*it)).map(|it| &it.key));
-        self.oracle
-            .writes_of(id)
-            .any(|it| wiped.contains(&it.key) && it.written != larch_model::Value::Absent.into())
-    }
-
-    /// It must withdraw every deletion of a wipe, and no write but a deletion or one that follows a rejected write.
-    fn add_rejection(&mut self, depot: &Replica, id: CommitId, held: CommitId) -> Checked {
+    /// It must withdraw no write but a deletion, unless the `held` commit `is_named` whole. Then it must take all of that.
+    fn add_rejection(&mut self, depot: &Replica, id: CommitId, held: CommitId, is_named: bool) -> Checked {
         let commit = depot.show(&id.to_string())?;
         let (base, parents) = commit.base().expect("a depot keeps its own commit");
         let mainline = self
@@ -315,31 +291,31 @@ impl History {
         let mut withdrawn = BTreeSet::new();
         for marked in commit.marks(KeyRange::ALL)? {
             let (key, mark) = marked?;
-            withdrawn.extend(mark.targets().iter().map(|target| (*target, key.clone())));
+            for &target in mark.targets() {
+                // Naming a save that a later one replaced changes nothing.
+                let saves = depot.show(&target.to_string())?.saves_to(&key)?;
+                let takes_the_last = saves.last().is_none_or(|(save, _)| mark.withdraws(target, *save));
+                withdrawn.extend(takes_the_last.then(|| (target, key.clone())));
+            }
         }
-        let is_rejected = |it: &CommitId| self.decisions.rejections.contains_key(it);
         let mut kept = BTreeMap::new();
         for place @ (target, key) in &withdrawn {
-            let writes_it = |it: &&CommitId| self.deletions(**it).any(|deed| deed.key == key);
-            let follows_one = self.commits[target].saw.iter().filter(writes_it).any(is_rejected);
             let saved = self.decisions.last_values.get(target).and_then(|it| it.get(key));
             let cancels_out = saved.is_some() && self.oracle.writes_of(*target).all(|it| it.key != key);
-            let deletes = writes_it(&target) || cancels_out;
-            kept.extend(
-                saved
-                    .filter(|_| cancels_out || deletes && !follows_one)
-                    .map(|it| (place.clone(), it.clone())),
-            );
-            let is_due =
-                self.commits[target].author == self.commits[&held].author && (deletes || follows_one);
+            let deletes = self.deletions(*target).any(|deed| deed.key == key) || cancels_out;
+            kept.extend(saved.filter(|_| deletes && !is_named).map(|it| (place.clone(), it.clone())));
+            let is_own = self.commits[target].author == self.commits[&held].author;
+            let is_due = if is_named { *target == held } else { is_own && deletes };
             Check::SlipsAreHeld
                 .require(is_due, || format!("{id:?} withdraws the good edit of {key:?} in {target:?}"))?;
         }
-        let wiped = |deed: &&Deed| self.holds_a_wipe_of(held, &deed.key);
-        let spared =
-            self.deletions(held).filter(wiped).find(|deed| !withdrawn.contains(&(held, deed.key.clone())));
-        let is_whole = spared.is_none() || is_rejected(&held) || self.deletions(held).count() <= MOST_DELETES;
-        Check::SlipsAreHeld.require(is_whole, || format!("{id:?} spares {spared:?}"))?;
+        withdrawn
+            .iter()
+            .for_each(|place| _ = self.decisions.withdrawn.entry(place.clone()).or_default().insert(id));
+        let is_spared =
+            |deed: &&Deed| is_named && !self.decisions.withdrawn.contains_key(&(held, deed.key.clone()));
+        let spared = self.oracle.writes_of(held).find(is_spared);
+        Check::SlipsAreHeld.require(spared.is_none(), || format!("{id:?} spares {spared:?}"))?;
 
         for (target, key) in withdrawn {
             self.decisions.rejections.entry(target).or_default().insert(id);

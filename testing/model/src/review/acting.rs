@@ -2,7 +2,9 @@
 
 use itertools::Itertools;
 use larchdb::bundle::Scope;
-use larchdb::{Bytes, CommitId, Edit, KeyRange, Rejecting, Replica, Reverting, Snapshot};
+use larchdb::{
+    Bytes, CommitId, Edit, HoldReason, KeyRange, Rejecting, Replica, Reverting, SaveSpan, Snapshot,
+};
 
 use super::record::{Command, Setting, States, values};
 use super::{KEYS, Yard};
@@ -109,7 +111,7 @@ impl Yard {
             }
             ("accept", [], _) => {
                 let Some(work) = replica.review().held()?.into_iter().next() else { return Ok(None) };
-                self.record.accept(work.hold.commit, replica)?;
+                self.record.accept(work.hold.commit);
                 (Command::Other, replica.accept(&[work.hold.commit]).map(drop))
             }
             ("reject" | "reject-all", until, _) => {
@@ -119,12 +121,25 @@ impl Yard {
                     .into_iter()
                     .map(|it| (it.hold.commit, it.hold.reason))
                     .collect_vec();
-                let Some(&(first, _)) = holds.first() else { return Ok(None) };
+                let Some(&(first, reason)) = holds.first() else { return Ok(None) };
                 let range = KeyRange::within(None, None, until.first().map(|key| format!("{key}~").into()));
                 let through = (verb == "reject-all").then(|| self.record.last_behind(first, &holds));
-                let which = Rejecting { through, range: range.clone(), ..Rejecting::default() };
+                // Work that is held for more than its deletions goes only by name.
+                let last = replica.show(&first.to_string())?.saves()?.len() as u32 - 1;
+                let is_named = through.is_some() || !matches!(reason, HoldReason::Deletes(_));
+                let saves = is_named.then_some(SaveSpan { first: 0, last });
+                let which = Rejecting { saves, through, range: range.clone(), ..Rejecting::default() };
                 let done = replica.review().reject_some(first, &which).map(drop);
-                (Command::Reject { first, through, range, reasons: holds.into_iter().collect() }, done)
+                (
+                    Command::Reject {
+                        first,
+                        through,
+                        is_named,
+                        range,
+                        held: holds.into_iter().map(|it| it.0).collect(),
+                    },
+                    done,
+                )
             }
             (_, [other], Some(_)) if *other == name => return Ok(None),
             ("merge", _, Some(peer)) => {

@@ -31,6 +31,8 @@ struct Deed {
     merged: Commits,
     pending: Commits,
     is_rejection: bool,
+    /// Whether it is a rejection that named saves, and took only some of their keys.
+    is_narrowed: bool,
     /// Whether it can withdraw a withdrawal, as a rejection and an operator's revert can.
     overrules: bool,
     writes: BTreeMap<Bytes, Write>,
@@ -105,33 +107,31 @@ impl Record {
                 let write = writes.entry(key).or_default();
                 write.targets.extend(mark.targets());
                 write.adds &= write.targets.is_empty();
-                write.gives.retain(|_| !matches!(mark, Mark::Withdraw(_) | Mark::Cut(..)));
+                write.gives.retain(|_| !matches!(mark, Mark::Withdraw(_) | Mark::Omit(..)));
             }
             let (date, is_rejection) = (summary.time / 86_400, matches!(command, Command::Reject { .. }));
             let overrules =
                 is_rejection || replica.role() == Role::Depot && matches!(command, Command::Revert { .. });
-            let deed =
-                Deed { author: summary.author, date, merged, pending, is_rejection, overrules, writes };
+            let is_narrowed =
+                matches!(command, Command::Reject { is_named: true, range, .. } if *range != KeyRange::ALL);
+            let deed = Deed {
+                author: summary.author,
+                date,
+                merged,
+                pending,
+                is_rejection,
+                is_narrowed,
+                overrules,
+                writes,
+            };
             self.deeds.insert(id, deed);
             made.insert(id);
         }
         Ok(made)
     }
 
-    /// An operator's word covers the commit, and its author's that can merge only along with it and a rejection.
-    pub fn accept(&mut self, id: CommitId, depot: &Replica) -> Checked {
-        let inbox = Commits::from_iter(depot.status()?.inbox.iter().map(|it| it.id));
-        let (mut covered, mut seen) = (vec![id], Commits::new());
-        while let Some(id) = covered.pop() {
-            self.accepted.insert(id);
-            if seen.insert(id) {
-                let rejections = inbox.iter().map(|it| &self.deeds[it]).filter(|it| it.is_rejection);
-                let naming = rejections.filter(|it| it.writes.values().any(|it| it.targets.contains(&id)));
-                let is_behind = |it: &Deed| it.author == self.deeds[&id].author && it.pending.contains(&id);
-                covered.extend(naming.flat_map(|it| &it.pending).filter(|it| is_behind(&self.deeds[it])));
-            }
-        }
-        Ok(())
+    pub fn accept(&mut self, id: CommitId) {
+        self.accepted.insert(id);
     }
 
     /// Either depot of a sync may have been the first to merge a write. One must have had cause, and the other may take its
@@ -247,6 +247,22 @@ impl Record {
         })
     }
 
+    /// Whether the write is left of a save that was rejected by range, or may be a copy of a record that has come back.
+    fn is_the_rest(&self, id: CommitId, write: &Write, among: &Commits) -> bool {
+        let deed = &self.deeds[&id];
+        let mut unheard =
+            among.iter().filter(|it| !deed.saw(it)).map(|it| &self.deeds[it]).filter(|it| it.is_rejection);
+        unheard.any(|rejection| {
+            let named =
+                rejection.writes.iter().flat_map(|(key, it)| it.targets.iter().map(move |id| (id, key)));
+            let mut beneath = named.filter(|(it, _)| **it == id || deed.pending.contains(it));
+            let is_a_move = write.adds && deed.writes.values().filter(|it| it.adds).count() > 1;
+            beneath.any(|(it, key)| {
+                rejection.is_narrowed && *it == id || is_a_move && self.deeds[it].writes[key].deletes
+            })
+        })
+    }
+
     /// `id`, and its author's commits of that date which it had seen.
     fn day_until(&self, id: CommitId) -> Vec<CommitId> {
         let last = &self.deeds[&id];
@@ -359,13 +375,19 @@ impl Record {
         let day = day.map(|it| it.1).collect_vec();
         // A wipe puts back the keys that its crew had just added.
         let wiped = deed.writes.iter().filter(|(_, it)| it.deletes && !it.gives.is_empty());
-        self.reviewed(id, &waiting).chain(wiped).any(|(key, write)| {
-            deed.author == NAMED
-                || deed.pending.iter().any(|it| self.is_rejected(*it, key, here))
-                || self.continues_a_slip(id, write, here)
-                || write.deletes && day.iter().filter(|it| it.deletes).count() > MOST_DELETES
-                || !write.adds && day.iter().filter(|it| !it.adds).count() > MOST_EDITS
-        })
+        // A put-back to a rejected value builds on that, like any save.
+        let follows = |(key, write): (&Bytes, &Write)| {
+            !write.gives.is_empty()
+                && deed.pending.difference(&write.targets).any(|it| self.is_rejected(*it, key, here))
+        };
+        deed.writes.iter().any(follows)
+            || self.reviewed(id, &waiting).chain(wiped).any(|(_, write)| {
+                deed.author == NAMED
+                    || self.is_the_rest(id, write, here)
+                    || self.continues_a_slip(id, write, here)
+                    || write.deletes && day.iter().filter(|it| it.deletes).count() > MOST_DELETES
+                    || !write.adds && day.iter().filter(|it| !it.adds).count() > MOST_EDITS
+            })
     }
 
     /// Nothing is held without cause, and nothing waits but for a missing commit or a held one that its branch had.
@@ -373,26 +395,29 @@ impl Record {
         let here = merged | &status.inbox.iter().map(|it| it.id).collect();
         let held = Commits::from_iter(status.held.iter().map(|hold| hold.commit));
         self.happened.extend(status.held.iter().map(|hold| format!("held: {}", hold.reason.name())));
+        // A commit merges only along with its rejection, which may rest on a later commit that is held.
+        let (mut stopped, mut known) = (held.clone(), 0);
+        while std::mem::replace(&mut known, stopped.len()) < stopped.len() {
+            for rejection in here.difference(merged).map(|it| &self.deeds[it]).filter(|it| it.is_rejection) {
+                let named =
+                    rejection.writes.values().flat_map(|it| &it.targets).filter(|it| !merged.contains(it));
+                let waits = !rejection.pending.is_disjoint(&stopped);
+                stopped.extend(named.filter(|_| waits));
+            }
+        }
         for id in status.inbox.iter().map(|it| it.id) {
             let deed = &self.deeds[&id];
             if !held.contains(&id) {
-                let may_wait =
-                    !deed.pending.is_disjoint(&held) || !(&deed.merged | &deed.pending).is_subset(&here);
+                let may_wait = stopped.contains(&id)
+                    || !deed.pending.is_disjoint(&stopped)
+                    || !(&deed.merged | &deed.pending).is_subset(&here);
                 // No depot takes a held member's word for what has merged elsewhere.
-                let is_unheeded = deed.author == NAMED && !deed.merged.is_disjoint(&held);
+                let is_unheeded = deed.author == NAMED && !deed.merged.is_disjoint(&stopped);
                 Fault::Stuck
                     .unless(may_wait || is_unheeded, || format!("{id:?} waits for nothing of its own"))?;
                 continue;
             }
-            // What one rejection names merges together.
-            let rejections = here.iter().map(|it| &self.deeds[it]).filter(|it| it.is_rejection);
-            let named = rejections.map(|it| it.writes.values().flat_map(|it| &it.targets).collect_vec());
-            let tied = named
-                .filter(|all| all.contains(&&id))
-                .flatten()
-                .filter(|it| self.deeds[it].pending.contains(&id));
-            let has_cause =
-                tied.chain([&id]).any(|it| held.contains(it) && self.has_cause(*it, &here, merged));
+            let has_cause = self.has_cause(id, &here, merged);
             Fault::Stuck.unless(has_cause, || format!("{id:?} is held for no cause"))?;
         }
         let rejected =

@@ -49,8 +49,9 @@ fn save(replica: &Replica, writes: impl IntoIterator<Item = (u64, Value)>) -> Ch
 #[derive(Clone, Copy)]
 struct Slip {
     saves: SaveSpan,
-    /// Whether it overwrote keys in several saves, so that good ones could be among them. Larch must then ask for the span.
-    is_unclear: bool,
+    is_wipe: bool,
+    /// Whether a deletion that the crew meant would stand without the slip. It waits for a decision of its own.
+    leaves_a_deletion: bool,
 }
 
 /// The crew's saves, in order.
@@ -65,8 +66,8 @@ impl Day {
     /// The key's value if those spans are withdrawn. A write that came after a span stays.
     fn value_without(&self, number: u64, spans: &[SaveSpan]) -> Value {
         let writes = self.writes(number);
-        let gone = spans.iter().map(|span| writes.iter().rev().take_while(|it| span.contains(it.0)).count());
-        writes.iter().nth_back(gone.max().unwrap_or(0)).map_or(first_value(number), |it| it.1.clone())
+        let last = writes.into_iter().rfind(|it| !spans.iter().any(|span| span.contains(it.0)));
+        last.map_or(first_value(number), |it| it.1)
     }
 
     fn save(&mut self, van: &Replica, numbers: &[u64], deletes: bool) -> Checked {
@@ -112,7 +113,8 @@ impl Day {
             let lowest = if is_wipe { FIRST_BUSY_KEY } else { 24 };
             self.save(van, &[lowest + random.below(KEYS - lowest)], false)?;
         }
-        Ok(Slip { saves, is_unclear: !is_wipe && saves.first < saves.last })
+        let leaves_a_deletion = (0..FIRST_KEYS).any(|it| self.value_without(it, &[saves]).is_none());
+        Ok(Slip { saves, is_wipe, leaves_a_deletion })
     }
 }
 
@@ -126,33 +128,35 @@ fn decide(
 ) -> Checked<Option<SaveSpan>> {
     let (review, middle) = (depot.review(), Some(Bytes::from(key(10))));
     let choice = random.below(5);
-    let trial = review.reject_some(commit, &Rejecting { dry_run: true, ..Rejecting::default() });
+    let trial =
+        review.reject_some(commit, &Rejecting { dry_run: true, list_writes: true, ..Rejecting::default() });
     let asks = |it: &Error| it.kind() == ErrorKind::Invalid && it.to_string().contains("name the span");
-    Fault::Failed
-        .unless(trial.as_ref().map_or_else(|it| asks(it) && slip.is_unclear, |_| !slip.is_unclear), || {
-            format!("the slip of saves {} gives {trial:?}", slip.saves)
-        })?;
-    if choice > 1 && slip.is_unclear {
-        review.reject_some(commit, &Rejecting { saves: Some(slip.saves), ..Rejecting::default() })?;
-        return Ok(depot.accept(&[commit]).map(|_| Some(slip.saves))?);
-    }
+    let is_right = trial
+        .as_ref()
+        .map_or_else(|it| asks(it) && !slip.is_wipe, |it| it.writes.iter().all(|it| it.is_deletion));
+    Fault::Failed.unless(is_right, || format!("the slip of saves {} gives {trial:?}", slip.saves))?;
+    // Only a wipe in one save can be told from the crew's own deletions.
+    let named = (!slip.is_wipe || slip.saves.first < slip.saves.last).then_some(slip.saves);
+    let reject =
+        |range| review.reject_some(commit, &Rejecting { saves: named, range, ..Rejecting::default() });
     match choice {
         0 => return Ok(depot.accept(&[commit]).map(|_| None)?),
         1 => {
             let ends = [(); 2].map(|()| random.below(saves) as u32);
             let span = SaveSpan { first: ends[0].min(ends[1]), last: ends[0].max(ends[1]) };
-            match review.reject_some(commit, &Rejecting { saves: Some(span), ..Rejecting::default() }) {
-                // Later saves may have written all its keys again. If not, mainline will show it.
-                Err(error) if error.kind() == ErrorKind::Invalid => {}
-                done => drop(done?),
-            }
+            review.reject_some(commit, &Rejecting { saves: Some(span), ..Rejecting::default() })?;
             return Ok(depot.accept(&[commit]).map(|_| Some(span))?);
         }
         2 => {
-            review.reject(commit, KeyRange::within(None, middle.clone(), None), "")?;
-            review.reject(commit, KeyRange::within(None, None, middle), "")?;
+            reject(KeyRange::within(None, middle.clone(), None))?;
+            reject(KeyRange::within(None, None, middle))?;
         }
-        _ => drop(review.reject(commit, KeyRange::ALL, "")?),
+        _ => drop(reject(KeyRange::ALL)?),
+    }
+    if slip.is_wipe && slip.leaves_a_deletion {
+        Fault::Unreviewed
+            .unless(!review.held()?.is_empty(), || "deletions beside the wipe have merged".into())?;
+        depot.accept(&[commit])?;
     }
     Fault::Stuck.unless(review.held()?.is_empty(), || "good saves are still held".into())?;
     Ok(Some(slip.saves))

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use itertools::Itertools;
 use larchdb::{Bytes, CommitId, Error, HoldReason, KeyRange, Replica};
 
-use super::{Commits, Record, Values, Write, log};
+use super::{Commits, Deed, Record, Values, Write, log};
 use crate::Fault;
 use crate::violation::Checked;
 
@@ -35,8 +35,10 @@ pub enum Command {
         first: CommitId,
         /// The end of a run of commits that are to go whole.
         through: Option<CommitId>,
+        /// Whether the operator named the saves. If not, only deletions may go.
+        is_named: bool,
         range: KeyRange,
-        reasons: BTreeMap<CommitId, HoldReason>,
+        held: Commits,
     },
 }
 
@@ -79,19 +81,16 @@ impl Record {
                     only_withdraws
                         && targets.all(|&it| self.revertible(name, chosen, range, at).contains(&(it, key)))
                 }
-                Command::Reject { first, through, range, reasons } => {
+                Command::Reject { first, through, is_named, range, held } => {
                     let is_meant = |it: &CommitId| {
-                        let is_asked = |&reason| match through {
-                            Some(last) => it == last || self.deeds[last].pending.contains(it),
-                            None => {
-                                let own = &self.deeds[it].writes[key];
-                                // A revert that changed nothing has no value either.
-                                let drops_no_value =
-                                    own.deletes || own.gives.is_empty() && own.shown.is_empty();
-                                (it == first || drops_no_value) && self.is_held_for(reason, (*it, key), at)
-                            }
-                        };
-                        self.is_in_run(*first, *it) && reasons.get(it).is_some_and(is_asked)
+                        let own = &self.deeds[it].writes[key];
+                        // A later commit loses no revert, even one that deletes.
+                        let continues =
+                            self.is_in_run(*first, *it) && held.contains(it) && !own.gives.is_empty();
+                        match is_named {
+                            true => self.run(*first, *through).contains(it),
+                            false => own.deletes && (it == first || continues),
+                        }
                     };
                     only_withdraws && range.contains(key) && targets.all(is_meant)
                 }
@@ -111,6 +110,12 @@ impl Record {
     fn is_in_run(&self, first: CommitId, id: CommitId) -> bool {
         let deed = &self.deeds[&id];
         id == first || deed.pending.contains(&first) && deed.author == self.deeds[&first].author
+    }
+
+    /// `first`, and its author's commits from there `through` that one.
+    fn run(&self, first: CommitId, through: Option<CommitId>) -> Commits {
+        let later = through.iter().flat_map(|last| self.deeds[last].pending.iter().chain([last]));
+        later.copied().filter(|&it| self.is_in_run(first, it)).chain([first]).collect()
     }
 
     /// The newest of the `holds` that is `first`, or its author's and behind it.
@@ -160,7 +165,15 @@ impl Record {
                 };
                 is_idle || self.revertible(name, chosen, range, at).into_iter().any(lets_a_slip_in)
             }
-            Command::Reject { first, .. } => is_idle || !self.deeds[first].merged.is_subset(&at.merged),
+            Command::Reject { first, through, .. } => {
+                let run = self.run(*first, *through);
+                let waits = |it: &Deed| {
+                    let others =
+                        it.pending.iter().filter(|it| !self.deeds[first].saw(it) && !run.contains(it));
+                    !it.merged.is_subset(&at.merged) || others.into_iter().any(|it| !at.merged.contains(it))
+                };
+                is_idle || run.iter().any(|it| waits(&self.deeds[it]))
+            }
         };
         Fault::Failed.unless(is_fair, || format!("{command:?} is refused with no cause: {error}"))
     }
@@ -173,15 +186,13 @@ impl Record {
                 let mut all = self.revertible(name, chosen, range, at).into_iter();
                 all.find(|&(id, key)| !self.is_withdrawn(id, key, &seen))
             }
-            Command::Reject { first, through, range, reasons } => {
-                let all = self.deeds[first]
-                    .writes
-                    .keys()
-                    .filter(|key| range.contains(key))
-                    .map(|key| (*first, key));
-                let mut held =
-                    all.filter(|&place| through.is_some() || self.is_held_for(reasons[first], place, at));
-                held.find(|&(id, key)| !self.is_rejected(id, key, &(&at.here | made)))
+            Command::Reject { first, through, is_named, range, .. } => {
+                let writes = |id| self.deeds[&id].writes.iter().map(move |(key, it)| ((id, key), it));
+                let all = self.run(*first, *through).into_iter().flat_map(writes);
+                let mut asked = all
+                    .filter(|((_, key), it)| range.contains(key) && (*is_named || it.deletes))
+                    .map(|it| it.0);
+                asked.find(|&(id, key)| !self.is_rejected(id, key, &(&at.here | made)))
             }
             _ => None,
         }
@@ -197,23 +208,6 @@ impl Record {
             deed.writes.iter().filter(is_meant).map(|(key, _)| (*id, key)).collect_vec()
         };
         chosen.iter().flat_map(of_commit).collect()
-    }
-
-    /// The table of what `reject` withdraws, in the reference.
-    fn is_held_for(&self, reason: HoldReason, (id, key): Place, at: &Setting) -> bool {
-        let (deed, write) = (&self.deeds[&id], &self.deeds[&id].writes[key]);
-        match reason {
-            _ if write.targets.is_empty()
-                && deed.pending.iter().any(|it| self.is_rejected(*it, key, &at.here)) =>
-            {
-                true
-            }
-            HoldReason::Member => true,
-            HoldReason::Deletes(_) => write.deletes,
-            // Each commit here is one save.
-            HoldReason::Edits(_) => deed.writes.values().any(|it| !it.adds),
-            _ => false,
-        }
     }
 
     /// Whether the commit's author is held, or passed a limit with all its work of that date.
