@@ -264,7 +264,7 @@ class Branch(Version, Writable):
         """Withdraws the writes in a range of one commit, or of one member's commits, in one commit.
 
         A date means its start in UTC, and a `datetime` needs a time zone. `until` is not included.
-        `saves` gives the first and the last of the commit's saves to withdraw. With `deletions`, only the deletions go.
+        `saves` gives the first and the last save to withdraw. With `deletions`, only the deletions go.
         """
         _check_bounds("revert every edit", prefix, start, stop)
         times = [date_text(since), date_text(until)]

@@ -338,8 +338,8 @@ class Reverted(NamedTuple):
     """The commits whose writes a revert withdrew, and at how many keys.
 
     It left the put-backs and reverts of `kept_withdrawals`, and all of `dated_outside`, which arrived
-    within the times but are dated otherwise by their author's clock. At `earlier_saves` of the keys it also took a
-    value that the same commit had replaced. `writes` is empty unless `list_writes` asked for them.
+    within the times but are dated otherwise by their author's clock. At `earlier_saves` of the keys it
+    also took a value that the same commit had replaced. `writes` is empty unless `list_writes` was given.
     """
 
     commits: tuple[str, ...]

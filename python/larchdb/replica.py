@@ -331,11 +331,11 @@ class Replica:
         dry_run: bool = False,
         list_writes: bool = False,
     ) -> Rejected:
-        """On a depot, withdraws writes of a held commit, and tells the crew `why`. Review then judges the rest.
+        """On a depot, withdraws writes of a held commit, and tells the crew `why`. Review judges the rest.
 
-        It takes only the deletions that `held` proposes, and those that continue them in later commits, unless you
-        name more. `saves` gives the first and the last save to withdraw, and "FIRST..LAST" names all of a run of one
-        crew's commits. With `deletions`, only the deletions go.
+        Unless you name more, it takes only the deletions that `held` proposes, and those that continue
+        them in later commits. `saves` gives the first and the last save to withdraw, and "FIRST..LAST"
+        names all of a run of one crew's commits. With `deletions`, only the deletions go.
         """
         _check_bounds("reject every edit", prefix, start, stop)
         writes = _writes(saves, except_keys, deletions, list_writes)
