@@ -2,7 +2,8 @@
 
 use std::fmt::Display;
 
-use larch_formats::write_json_bytes;
+use itertools::{Either, Itertools};
+use larch_formats::{base64_of, write_json_bytes};
 use serde::Serialize;
 
 /// A JSON object whose members stay in the order that they were added.
@@ -42,6 +43,16 @@ impl Row {
         let mut row = self.separated();
         write_json_bytes(&mut row.0, name, bytes);
         row
+    }
+
+    /// Adds a list of keys. Any that are not UTF-8 go in a second one, `NAME_base64`.
+    pub fn keys(self, name: &str, keys: impl IntoIterator<Item = impl AsRef<[u8]>>) -> Row {
+        let (texts, others): (Vec<_>, Vec<_>) = keys.into_iter().partition_map(|key| {
+            String::from_utf8(key.as_ref().into())
+                .map_or_else(|_| Either::Right(base64_of(key.as_ref())), Either::Left)
+        });
+        let row = self.with(name, texts);
+        if others.is_empty() { row } else { row.with(&format!("{name}_base64"), others) }
     }
 
     /// Adds an object.

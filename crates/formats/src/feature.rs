@@ -6,7 +6,7 @@ pub use crate::fit::value::canonical;
 pub use crate::geometry::check as check_geometry;
 pub use crate::json::{Fields, Record, quoted, text_of};
 pub use crate::key::KeyPattern;
-pub use crate::marks::{KEY, LABEL, PROVISIONAL};
+pub use crate::marks::{KEY, LABEL, PARENTS, PROVISIONAL, needs_underscore};
 pub use crate::spelling::geometry::{
     has_broken_outline, has_lost_a_dimension, is_same as is_same_geometry, unwrapped, with_stored_digits,
 };

@@ -18,10 +18,15 @@ pub(crate) const MAX_DEPTH: usize = 8;
 
 /// Fails with what is wrong. `json` is valid JSON, and may be null.
 pub fn check(json: &str) -> Result<(), String> {
-    if json == "null" { Ok(()) } else { check_at(json, 0) }
+    inspect(json).map(drop)
 }
 
-fn check_at(json: &str, depth: usize) -> Result<(), String> {
+/// The same, and whether it may have a ring that is open or too short, or a line of one position.
+pub(crate) fn inspect(json: &str) -> Result<bool, String> {
+    if json == "null" { Ok(false) } else { check_at(json, 0) }
+}
+
+fn check_at(json: &str, depth: usize) -> Result<bool, String> {
     let geometry = Object::parse(json.as_bytes())
         .map_err(|_| format!("`{}` is not a GeoJSON object", excerpt(json.as_bytes())))?;
     let name = geometry.get("type").and_then(|name| text_of(name).ok()).ok_or("it has no \"type\"")?;
@@ -30,7 +35,7 @@ fn check_at(json: &str, depth: usize) -> Result<(), String> {
             return Err(format!("its collections are nested more than {MAX_DEPTH} deep"));
         }
         let members = geometry.get("geometries").and_then(items).ok_or("it has no list of \"geometries\"")?;
-        return members.into_iter().try_for_each(|member| check_at(member, depth + 1));
+        return members.into_iter().try_fold(false, |any, member| Ok(check_at(member, depth + 1)? || any));
     }
     let Some((name, nesting)) = TYPES.into_iter().find(|(known, _)| *known == name) else {
         return Err(format!("{:?} is not a type such as \"Point\" or \"Polygon\"", excerpt(name.as_bytes())));
@@ -39,17 +44,29 @@ fn check_at(json: &str, depth: usize) -> Result<(), String> {
 }
 
 /// One pass, since coordinates are most of a large file. Numbers must be inside `levels` brackets.
-fn check_coordinates(mut rest: &str, name: &str, levels: usize) -> Result<(), String> {
+fn check_coordinates(mut rest: &str, name: &str, levels: usize) -> Result<bool, String> {
     let misnested = || Err(format!("its coordinates are not nested as those of a {name}"));
-    let (mut level, mut numbers) = (0, 0);
+    let (mut level, mut numbers, mut is_suspect) = (0, 0, false);
+    // Of the line that is being read: how many positions it has, and the text from its first and its last on.
+    let (mut positions, mut ends) = (0, ["", ""]);
+    let (has_rings, has_lines) = (name.ends_with("Polygon"), name.ends_with("LineString"));
     while let Some(&first) = rest.as_bytes().first() {
         let mut length = 1;
         match first {
             b'[' if level == levels => return misnested(),
-            b'[' => (level, numbers) = (level + 1, 0),
+            b'[' if level + 1 == levels => {
+                ends = [if positions == 0 { rest } else { ends[0] }, rest];
+                (level, numbers, positions) = (levels, 0, positions + 1);
+            }
+            b'[' => (level, positions) = (level + 1, 0),
             // Programs write an empty point as one with no numbers.
             b']' if level == levels && numbers < 2 && (numbers, levels) != (0, 1) => {
                 return Err("a position has fewer than two numbers".into());
+            }
+            b']' if level + 1 == levels => {
+                let [first, last] = ends.map(|text| text.split(']').next());
+                is_suspect |= has_rings && (positions < 4 || first != last) || has_lines && positions == 1;
+                level -= 1;
             }
             b']' => level -= 1,
             b',' | b' ' | b'\t' | b'\r' | b'\n' => {}
@@ -62,7 +79,7 @@ fn check_coordinates(mut rest: &str, name: &str, levels: usize) -> Result<(), St
         }
         rest = &rest[length..];
     }
-    Ok(())
+    Ok(is_suspect)
 }
 
 /// The length of the number that `text` starts with, unless it would read as infinity.

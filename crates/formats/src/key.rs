@@ -94,13 +94,16 @@ impl KeyPattern {
         rest.is_some()
     }
 
-    /// The key of a row. A stamp can prove that the spaces around an id belong to it.
+    /// The key of a row. A stamp can prove that the spaces around an id belong to it, or that its column has
+    /// given a whole number a fraction.
     pub fn key_of<'a>(&self, texts: Vec<Cow<'a, str>>, stamp: Option<Stamp>) -> Option<Cow<'a, str>> {
-        let literal = stamp.and_then(|stamp| {
-            let parts = self.parts.iter().zip(&texts).flat_map(|((before, _), text)| [before, &text[..]]);
+        let proven = |spell: fn(&str) -> &str| {
+            let stamp = stamp?;
+            let parts = self.parts.iter().zip(&texts).flat_map(|((before, _), text)| [before, spell(text)]);
             Some(String::from_iter(parts) + &self.ending).filter(|key| stamp.is_for(key.as_bytes()))
-        });
-        literal.map(Cow::Owned).or_else(|| self.fill(texts))
+        };
+        let whole = || proven(|text| text.strip_suffix(".0").unwrap_or(text));
+        proven(|text| text).or_else(whole).map(Cow::Owned).or_else(|| self.fill(texts))
     }
 
     /// The key for the texts of the fields, in order. `None` if one of them is blank.

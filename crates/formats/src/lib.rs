@@ -40,4 +40,4 @@ pub use marks::{Marks, Row};
 pub use read::{Import, Keep, MAX_STRAYS, ReadOptions, Totals, read};
 pub use sort::{Sorted, Sorter};
 pub use stamp::{EntryDigest, ExportId, GUESSED, STAMP, SidesDigest, Stamp, short_hash};
-pub use write::{Entry, LeftOut, Source, WriteOptions, fold_parts, write, write_json_bytes};
+pub use write::{Entry, LeftOut, Source, WriteOptions, base64_of, fold_parts, write, write_json_bytes};

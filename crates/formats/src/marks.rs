@@ -10,6 +10,8 @@ pub const PROVISIONAL: &str = "larch_conflict";
 pub const KEY: &str = "larch_key";
 /// The column in which a working copy names each row's base.
 pub const LABEL: &str = "larch_row";
+/// The column in which a crew names the features that a row was split or joined from.
+pub const PARENTS: &str = "larch_parents";
 /// A shapefile keeps so many letters of a name.
 pub(crate) const SHAPEFILE_NAME: usize = 10;
 /// As many as a table can have.
@@ -19,7 +21,14 @@ const MAX_FIELDS: usize = 1 << 16;
 pub(crate) fn mark_named(name: &str) -> Option<&'static str> {
     let is_named =
         |mark: &&str| is_alike(name, mark) || is_alike(name, &mark[..mark.len().min(SHAPEFILE_NAME)]);
-    [STAMP, PROVISIONAL, KEY].into_iter().find(is_named)
+    [STAMP, PROVISIONAL, KEY, LABEL, PARENTS].into_iter().find(is_named)
+}
+
+/// Whether a layer, or a program that reads it, has another use for the name. `_fid` gets one too, so that the column
+/// `_fid` always shows `fid`.
+pub fn needs_underscore(field: &str) -> bool {
+    let name = field.trim_start_matches('_').to_ascii_lowercase();
+    name.starts_with("larch_") || matches!(&name[..], "" | "fid" | "geom" | "geometry" | "rowid")
 }
 
 /// Whether two names of columns differ at most in their case, and in what stands between their words.

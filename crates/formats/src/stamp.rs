@@ -37,13 +37,14 @@ pub struct ExportId {
 }
 
 impl ExportId {
-    /// The `turn` that marks an export of only the records in a box. Any release can read a stamp that has it.
+    /// The `turn` that marks an export of only the records in a box, or in the ranges that a device holds.
+    /// Any release can read a stamp that has it.
     pub fn turn_of_a_box(&self) -> [u8; 2] {
         let [first, second] = short_hash(&self.view);
         [first | 1, second]
     }
 
-    /// Whether it showed only the records in a box.
+    /// Whether it showed only such a part of its range.
     pub fn is_of_a_box(&self) -> bool {
         self.turn == self.turn_of_a_box()
     }

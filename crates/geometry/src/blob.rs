@@ -262,10 +262,13 @@ fn write_point(out: &mut String, point: &impl PointTrait<T = f64>) -> Written {
 }
 
 fn write_position(out: &mut String, position: &impl CoordTrait<T = f64>) -> Written {
-    if position.dim() == Dimensions::Xym {
+    // Field apps write NaN for a height or a measure that they lack.
+    let is_known = |at: usize| position.nth(at).is_some_and(|number| !number.is_nan());
+    let count = (2..position.dim().size()).rfind(|&at| is_known(at)).map_or(2, |last| last + 1);
+    if count > 2 && (position.dim() == Dimensions::Xym || !is_known(2)) {
         return Err("it has measures and no heights, which GeoJSON cannot hold");
     }
-    write_list(out, (0..position.dim().size()).filter_map(|at| position.nth(at)), |out, number| {
+    write_list(out, (0..count).filter_map(|at| position.nth(at)), |out, number| {
         write!(out, "{number}")
             .ok()
             .filter(|()| number.is_finite())

@@ -17,6 +17,8 @@ pub enum Kind {
     Truth,
     Integer,
     Real,
+    /// Some of each of those.
+    Number,
     Text,
     /// JSON that is no string, shown as text: lists, objects and very long numbers.
     Json,
@@ -51,7 +53,9 @@ impl Kind {
         match (self, other) {
             (Kind::Empty, kind) | (kind, Kind::Empty) => kind,
             _ if self == other => self,
-            (Kind::Integer, Kind::Real) | (Kind::Real, Kind::Integer) => Kind::Real,
+            (Kind::Integer | Kind::Real | Kind::Number, Kind::Integer | Kind::Real | Kind::Number) => {
+                Kind::Number
+            }
             (Kind::Text, _) | (_, Kind::Text) => Kind::Text,
             _ => Kind::Json,
         }
@@ -61,7 +65,7 @@ impl Kind {
         match self {
             Kind::Truth => "BOOLEAN",
             Kind::Integer => "INTEGER",
-            Kind::Real => "REAL",
+            Kind::Real | Kind::Number => "REAL",
             Kind::Empty | Kind::Text | Kind::Json => "TEXT",
         }
     }
@@ -72,7 +76,7 @@ impl Kind {
             _ if json == "null" => Value::Null,
             Kind::Truth => Value::Integer((json == "true").into()),
             Kind::Integer => json.parse().map_or(Value::Null, Value::Integer),
-            Kind::Real => json.parse().map_or(Value::Null, Value::Real),
+            Kind::Real | Kind::Number => json.parse().map_or(Value::Null, Value::Real),
             _ => Value::Text(text_of(json).unwrap_or(json.into()).into()),
         }
     }
@@ -125,7 +129,7 @@ pub fn means(cell: ValueRef, json: &str) -> bool {
             }
             Kind::Truth => text.eq_ignore_ascii_case(json),
             // Programs drop leading zeros, and never add them.
-            Kind::Integer | Kind::Real => is_json(text) && text.parse().is_ok_and(is_number),
+            Kind::Integer | Kind::Real | Kind::Number => is_json(text) && text.parse().is_ok_and(is_number),
             Kind::Json => {
                 text == json
                     || (is_json(text) && canonical(text).is_some_and(|it| Some(it) == canonical(json)))

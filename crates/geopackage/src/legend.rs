@@ -3,11 +3,11 @@
 use std::collections::HashMap;
 
 use itertools::Itertools;
-use larch_formats::feature::Record;
+use larch_formats::feature::{Record, needs_underscore};
 use rusqlite::Connection;
 
 use crate::columns::Kind;
-use crate::schema::{Schema, needs_underscore};
+use crate::schema::Schema;
 use crate::{Result, layer};
 
 #[derive(Default)]

@@ -45,7 +45,11 @@ impl Table {
 
     pub fn read(file: &Connection, name: &str) -> Result<Table> {
         let about = "SELECT column_name, srs_id FROM gpkg_geometry_columns WHERE table_name = ?";
-        let about: Option<(String, i32)> = file.query_row(about, [name], |row| row.try_into()).optional()?;
+        // Only a file with features needs that table.
+        let about: Option<(String, i32)> = match layer::has_table(file, "gpkg_geometry_columns")? {
+            true => file.query_row(about, [name], |row| row.try_into()).optional()?,
+            false => None,
+        };
         let (geometry, srs) = about.unzip();
         // Unlike `table_info`, this lists generated columns.
         let mut all = file.prepare("SELECT name, type, pk FROM pragma_table_xinfo(?) WHERE hidden != 1")?;
@@ -93,6 +97,19 @@ impl Table {
     }
 }
 
+/// Converting a row copies it several times, so one that cannot fit is refused first.
+pub(crate) fn check_size(row: &rusqlite::Row) -> Result<(), String> {
+    let least_bytes = |at| match row.get_ref_unwrap(at) {
+        ValueRef::Text(text) => text.len(),
+        // A coordinate of eight bytes takes at least two as JSON.
+        ValueRef::Blob(bytes) => bytes.len() / 4,
+        _ => 0,
+    };
+    // JSON in a cell may be indented.
+    let fits = (0..row.as_ref().column_count()).map(least_bytes).sum::<usize>() <= 2 * larch_tree::MAX_VALUE;
+    if fits { Ok(()) } else { Err("it is too long: a value can have 64 MiB at most".into()) }
+}
+
 pub(crate) fn geometry_in(cell: ValueRef) -> Result<String, String> {
     match cell {
         ValueRef::Null => Ok("null".into()),
@@ -103,8 +120,8 @@ pub(crate) fn geometry_in(cell: ValueRef) -> Result<String, String> {
 
 /// A layer, which reads as a GeoJSON feature collection. One with no geometry reads as an array of objects.
 pub struct Features {
-    /// Whether the layer has a working copy's labels, which are left out.
-    pub has_labels: bool,
+    /// The name of a primary key that is read as a field, though it may only number the rows.
+    pub row_numbers: Option<String>,
     /// What the file has besides, which is not read.
     pub notes: Vec<String>,
     file: Connection,
@@ -113,7 +130,8 @@ pub struct Features {
     /// lacks, but then a column that somebody has emptied would not be seen at all.
     fields: Vec<(String, bool)>,
     legend: Legend,
-    has_fid_in_key: bool,
+    /// Whether the primary key is a field.
+    has_fid: bool,
     next_fid: Option<i64>,
     separator: &'static str,
     ready: VecDeque<u8>,
@@ -136,9 +154,7 @@ impl Features {
         else {
             return Err(refusal(format!("the file's layers are {names:?}: choose one with --layer")));
         };
-        let mut table = Table::read(&file, name)?;
-        let has_labels = table.position(working_copy::LABEL).is_some();
-        table.columns.retain(|(name, _)| ![working_copy::LABEL, working_copy::PARENTS].contains(&&name[..]));
+        let table = Table::read(&file, name)?;
         let mut notes = Vec::from_iter(dropped::rules(&file, &table)?);
         if layer.is_none() {
             notes.extend(dropped::other_tables(&file, &table)?);
@@ -156,15 +172,29 @@ impl Features {
         };
         let has_fid_in_key = key.map(KeyPattern::parse).transpose()?.is_some_and(|key| key.uses(&table.fid))
             && fields.iter().all(|(field, _)| *field != table.fid);
+        // GDAL makes a property `id` the primary key.
+        let row_numbers =
+            (is_export && !has_fid_in_key && table.fid.eq_ignore_ascii_case("id")).then(|| table.fid.clone());
+        if !(is_export
+            || has_fid_in_key
+            || ["fid", "ogc_fid", "objectid", "rowid"].contains(&&table.fid.to_lowercase()[..]))
+        {
+            notes.push(format!(
+                "the primary key {:?} is taken for the rows' numbers, and left out. To keep it, convert the file with \
+                 `ogr2ogr -sql`, giving it another name",
+                table.fid
+            ));
+        }
+        let has_fid = has_fid_in_key || row_numbers.is_some();
         let ready = start.into_bytes().into();
         Ok(Features {
-            has_labels,
+            row_numbers,
             notes,
             file,
             table,
             fields,
             legend,
-            has_fid_in_key,
+            has_fid,
             next_fid: Some(i64::MIN),
             separator: "",
             ready,
@@ -191,6 +221,7 @@ impl Features {
     }
 
     fn record(&self, fid: i64, row: &rusqlite::Row) -> Result<String, String> {
+        check_size(row)?;
         let mut record = Record::default();
         for (at, ((column, kind), (field, shows_null))) in
             self.table.columns.iter().zip(&self.fields).enumerate()
@@ -205,9 +236,7 @@ impl Features {
                 record.fields.insert(field.into(), json.into());
             }
         }
-        record
-            .fields
-            .extend(self.has_fid_in_key.then(|| (self.table.fid[..].into(), fid.to_string().into())));
+        record.fields.extend(self.has_fid.then(|| (self.table.fid[..].into(), fid.to_string().into())));
         if self.table.geometry.is_some() {
             record.members =
                 Some(Fields::from([("geometry".into(), geometry_in(row.get_ref_unwrap(1))?.into())]));

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 
 use bytes::Bytes;
-use larch_formats::feature::{Record, system, text_of};
+use larch_formats::feature::{Record, needs_underscore, system, text_of};
 use larch_formats::{Source, fold_parts};
 use larch_geometry::{self as geometry, Blob};
 use larch_tree::KeyRange;
@@ -104,13 +104,6 @@ impl Schema {
             cells: self.columns.iter().map(cell).chain(own).collect(),
         }
     }
-}
-
-/// Whether a layer, or a program that reads it, has another use for the name. `_fid` gets one too, so that the column
-/// `_fid` always shows `fid`.
-pub fn needs_underscore(field: &str) -> bool {
-    let name = field.trim_start_matches('_').to_ascii_lowercase();
-    name.starts_with("larch_") || matches!(&name[..], "" | "fid" | "geom" | "geometry" | "rowid")
 }
 
 pub struct Row {

@@ -18,7 +18,7 @@ use larch_store::{Batch, Session};
 use larch_tree::{Edit, Hash, KeyRange, Tree};
 use serde::{Deserialize, Serialize};
 
-use super::imports::Imports;
+use super::imports::{HeardImports, Imports, Notice};
 use super::{BranchHead, CommitId, Ledger, Stored, Summary, Update, held, tables};
 use crate::Result;
 use crate::tables::{BASELINES, BULK, EXPORTS};
@@ -156,9 +156,7 @@ impl Shown {
     pub fn may_be_overtaken(&self, session: &Session, head: &BranchHead) -> Result<bool> {
         for commit in self.commits_since(session, head)? {
             let (id, summary) = commit?;
-            let Some(held) =
-                tables::COMMITS.get(session, &id)?.filter(|_| !super::imports::Notice::any_in(&summary))
-            else {
+            let Some(held) = tables::COMMITS.get(session, &id)?.filter(|_| !Notice::any_in(&summary)) else {
                 return Ok(true);
             };
             for update in held.change.updates(session) {
@@ -169,6 +167,11 @@ impl Shown {
             }
         }
         Ok(false)
+    }
+
+    /// On a device, the imports that it has heard of since the export.
+    pub fn heard_since(&self, session: &Session) -> Result<Vec<Notice>> {
+        HeardImports::since(session, Ledger(self.ledger))
     }
 
     /// Whether the export had all the commits of `ledger`.

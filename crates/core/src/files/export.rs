@@ -8,7 +8,7 @@ use larch_history::exports::{Shown, view_of};
 use larch_history::imports::Imports;
 use larch_records::encoding::encode;
 use larch_records::names;
-use larch_tree::{Edit, Tree};
+use larch_tree::{Coverage, Edit, Tree};
 
 use super::geopackage::Spool;
 use super::rows::NAMED_KEYS;
@@ -122,12 +122,15 @@ impl Replica {
     ) -> Result<ExportId> {
         let (session, view) = (from.nodes(), view_of(from.version().contents, range));
         // No replica may take it for an export of the whole range.
+        let held = from.coverage().filter(|held| !Coverage::from(range.clone()).without(held).is_empty());
         let view = area.map_or(view, |area| short_hash(&encode(&(view, area))));
+        let view = held.map_or(view, |held| short_hash(&encode(&(view, held))));
+        let is_partial = area.is_some() || held.is_some();
         let plain = ExportId { format: *format, fleet: origins::fleet_of(self), view, turn: [0; 2] };
-        let marked = |id: ExportId| match area {
-            Some(_) => ExportId { turn: id.turn_of_a_box(), ..id },
-            None if id.is_of_a_box() => ExportId { turn: id.turn.map(|byte| !byte), ..id },
-            None => id,
+        let marked = |id: ExportId| match is_partial {
+            true => ExportId { turn: id.turn_of_a_box(), ..id },
+            false if id.is_of_a_box() => ExportId { turn: id.turn.map(|byte| !byte), ..id },
+            false => id,
         };
         if *format == Format::JsonLines {
             let last =
@@ -141,9 +144,9 @@ impl Replica {
             }
         }
         let turn = (self.name(), Shown::next_number(session)?);
-        Ok(marked(match area {
-            Some(_) => ExportId { view: short_hash(&encode(&(view, turn))), ..plain },
-            None => ExportId { turn: short_hash(&encode(&turn)), ..plain },
+        Ok(marked(match is_partial {
+            true => ExportId { view: short_hash(&encode(&(view, turn))), ..plain },
+            false => ExportId { turn: short_hash(&encode(&turn)), ..plain },
         }))
     }
 

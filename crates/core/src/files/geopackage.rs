@@ -41,12 +41,14 @@ pub fn read_at(
     let features = Features::open(path, options.layer.as_deref(), options.key.as_deref())?;
     let as_json =
         ReadOptions { format: Some(Format::GeoJson), encoding: None, layer: None, ..options.clone() };
-    let (has_labels, notes) = (features.has_labels, features.notes.clone());
+    let (row_numbers, notes) = (features.row_numbers.clone(), features.notes.clone());
     let mut file = larch_formats::read(features, &as_json, spill_dir).map_err(|error| match error {
         Error::Io(error) => error.downcast().unwrap_or_else(Error::Io),
         other => other,
     })?;
-    file.is_of_a_working_copy = has_labels;
+    if let Some(overlay) = &mut file.overlay {
+        overlay.row_numbers = row_numbers;
+    }
     file.notes.extend(notes);
     Ok(file)
 }

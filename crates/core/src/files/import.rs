@@ -105,6 +105,13 @@ impl Branch {
             })?;
         }
         let origins = origins::find(self, (session, head), (&file.exports, &file.capacity), replaced)?;
+        if replaced.is_some() && origins.values().any(|it| it.is_of_this_fleet && it.shown.is_none()) {
+            tally.notes.push(
+                "this replica cannot tell what the export showed. If you removed a record that only the exporting replica \
+                 has yet, import the file there too"
+                    .into(),
+            );
+        }
         let (has_stamps, is_edition) = (!origins.is_empty(), options.is_edition(!origins.is_empty()));
 
         let (is_list, needs_proof) =
@@ -127,7 +134,7 @@ impl Branch {
             && !(may_revive && has_past)
             && !origins.values().any(|origin| origin.is_of_this_fleet)
             && !overlay.is_some_and(Overlay::judges_new_rows);
-        let mut shape = Shape::default();
+        let (mut shape, mut fitted) = (Shape::default(), None);
         if is_first {
             // Nothing is there to delete, and this one thread sets the pace of a founding import.
             let writes = read_ahead(edits, file.rows)?.map(|edit| {
@@ -157,6 +164,8 @@ impl Branch {
                 shape,
             };
             let edits = learn_shape(&mut judge, edits, self.replica.dir())?;
+            fitted = overlay.map(|it| it.for_table(&judge.shape));
+            judge.overlay = fitted.as_ref();
             // A deletion that other work has made too is still one of the file's edits.
             let shown = origins.values().find_map(|origin| origin.shown.as_ref()).zip(replaced);
             let gone =
@@ -186,7 +195,7 @@ impl Branch {
         let covered = replaced.map(|range| contents.count(session, range.clone())).transpose()?;
         tally.conclude(
             covered,
-            &overlay.map(|it| it.absent_columns(&shape)).unwrap_or_default(),
+            &fitted.map(|it| it.absent_columns(&shape)).unwrap_or_default(),
             has_stamps,
         )?;
         if options.dry_run {

@@ -8,6 +8,7 @@ mod import;
 pub(crate) mod layouts;
 mod origins;
 mod outcome;
+mod overtaken;
 mod past;
 mod respelt_ids;
 mod rows;
@@ -147,14 +148,13 @@ impl Imported {
         let row = Row::new().with("imported", self.rows).with("added", added).with("changed", changed);
         let row = row.with("deleted", deleted).with("unchanged", unchanged).with("stale", stale);
         let row = row.with("restated", restated);
-        let text = |key: &Bytes| String::from_utf8_lossy(key).into_owned();
-        let row =
-            row.with("joined", joined).with("joined_keys", Vec::from_iter(self.joined.iter().map(text)));
-        let row =
-            row.with("doubted", doubted).with("doubted_keys", Vec::from_iter(self.doubted.iter().map(text)));
-        let cell = |it: &Respelt| serde_json::json!({"key": text(&it.key), "field": it.field, "stored": it.stored, "found": it.found});
-        let row =
-            row.with("respelt", respelt).with("respelt_cells", Vec::from_iter(self.respelt.iter().map(cell)));
+        let row = row.with("joined", joined).keys("joined_keys", &self.joined);
+        let row = row.with("doubted", doubted).keys("doubted_keys", &self.doubted);
+        let cell = |it: &Respelt| {
+            let row = Row::new().with("field", &it.field).with("found", &it.found);
+            row.bytes("key", &it.key).with("stored", &it.stored)
+        };
+        let row = row.with("respelt", respelt).rows("respelt_cells", self.respelt.iter().map(cell));
         let row = row.with("repeats", self.repeats);
         row.with("skipped", self.skipped).with("notes", &self.notes)
     }

@@ -64,7 +64,13 @@ pub fn find(
     if !origins.is_empty() {
         let named = |notice: Notice| Some((notice.export().filter(|id| origins.contains_key(id))?, notice));
         notices.extend(imports.waiting_notices()?.into_notices().filter_map(named));
-        notices.extend(HeardImports::since(session, Default::default())?.into_iter().filter_map(named));
+        let heard = HeardImports::since(session, Default::default())?;
+        for (&id, origin) in origins.iter().take_while(|_| heard.iter().any(Notice::is_of_any_file)) {
+            let later =
+                origin.shown.as_ref().map_or(Ok(heard.clone()), |shown| shown.heard_since(session))?;
+            notices.extend(later.into_iter().find(Notice::is_of_any_file).map(|notice| (id, notice)));
+        }
+        notices.extend(heard.into_iter().filter_map(named));
         each_commit_to_search(session, head, &origins, |_, summary| {
             notices.extend(Notice::all_in(&summary).filter_map(named));
         })?;

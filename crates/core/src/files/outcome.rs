@@ -5,23 +5,22 @@ use std::ops::Bound;
 use bytes::Bytes;
 use itertools::Itertools;
 use larch_formats::feature::KeyPattern;
-use larch_formats::fit::{
-    Edits, Merged, Overlay, Receipt, Respelt, Shape, WholeValues, is_respellable_id, merge,
-};
+use larch_formats::fit::{Edits, Overlay, Receipt, Respelt, Shape, WholeValues, is_respellable_id, merge};
 use larch_formats::{Capacity, ExportId, SidesDigest, Stamp};
 use larch_history::Version;
 use larch_history::exports::Shown;
-use larch_history::superseded::parent_of;
+use larch_history::superseded::{lineage_key, parent_of};
 use larch_store::Session;
 use larch_tree::KeyRange;
 
 use super::origins::{Origin, Origins};
+use super::overtaken::{Changes, FileEdit, Meeting, changes_in};
 use super::past::{Past, Writer};
 use super::rows::Row;
 use super::selection::digest_of_sides;
 use super::strays::Strays;
 use super::{IfStale, respelt_ids};
-use crate::replica::Guessed;
+use crate::replica::{Effect, Guessed};
 use crate::{Result, State};
 
 const NEIGHBOURS_BYTES: usize = 1 << 20;
@@ -57,8 +56,14 @@ pub struct Outcome {
     pub joins: bool,
     /// What the row's export showed, if the write opens a conflict.
     pub made_from: Option<Option<Bytes>>,
+    /// What a write that does not join does, if it replaces less than the whole value.
+    pub effect: Option<Effect>,
     /// It is of the value that the branch shows, which is only a guess there. So it is saved, and changes nothing.
     pub restates: bool,
+    /// Other work has made the row's edit too. So it is saved, and changes nothing.
+    pub agrees: bool,
+    /// The row deletes a lot that has left its key. The write sets that lot against its deletion.
+    pub disputes_a_move: bool,
     pub was_present: bool,
     /// The stored record differs from the row by work that was kept.
     pub is_stale: bool,
@@ -144,6 +149,14 @@ impl Judge<'_> {
                     self.restate(key, state, &mut outcome)?;
                 }
                 outcome.write.take_if(|side| outcome.joins && !outcome.restates && state.holds(side));
+                if doubt == Doubt::UnknownRecord
+                    && outcome.write.is_none()
+                    && self.may_correct_unseen_work(row, state)?
+                {
+                    let effect = Effect::EditsFields { unedited: None };
+                    (outcome.write, outcome.effect, outcome.agrees) =
+                        (Some(current.cloned()), Some(effect), true);
+                }
                 outcome.doubt = outcome.write.as_ref().map(|_| doubt);
                 outcome.needs_past = doubt == Doubt::UnknownRecord;
                 if self.if_stale == IfStale::Merge && outcome.doubt.is_some() {
@@ -167,6 +180,16 @@ impl Judge<'_> {
             }
         }
         Ok(outcome)
+    }
+
+    /// For a row that equals the stored record, though its stamp is of another. Unless its edit has been imported, it puts
+    /// back what some work that has yet to come here replaced.
+    fn may_correct_unseen_work(&self, row: &Row, state: &State) -> Result<bool> {
+        let (key, Some((_, origin))) = (&row.edit.key, self.origin_of(row)) else { return Ok(false) };
+        Ok(origin.is_of_this_fleet
+            && !state.is_conflict()
+            && !origin.notices.iter().any(|notice| notice.covers(key))
+            && origin.receipts.get(self.session, key)?.is_empty())
     }
 
     pub fn needs_proof(&self) -> bool {
@@ -407,7 +430,17 @@ impl Judge<'_> {
         let received = origin.receipts.get(self.session, key)?;
         let mut earlier = received.clone();
         let is_new_edit = edited != base && edited.as_ref() != current;
-        if is_new_edit && origin.notices.iter().any(|notice| notice.covers(key)) {
+        let was_imported_elsewhere = current != base.as_ref() || edited != base;
+        let was_imported_elsewhere =
+            was_imported_elsewhere && origin.notices.iter().any(|notice| notice.covers(key));
+        if was_imported_elsewhere && received.is_empty() {
+            // Any cell that has changed since may have come from this export, and the row may take that back.
+            let merged = merge(base.as_ref(), edited.as_ref(), current, self.overlay.is_some()).value;
+            if merged != edited {
+                earlier.add_edit(edited.as_ref(), merged.as_ref());
+            }
+        }
+        if is_new_edit && was_imported_elsewhere {
             // Any cell that is as it was exported may have been edited there, and changed back.
             edits.suspect(
                 [&state.values().cloned().collect_vec(), std::slice::from_ref(&edited)],
@@ -441,9 +474,14 @@ impl Judge<'_> {
             return if repeats_provisional { Ok(()) } else { self.restate(key, state, outcome) };
         }
         outcome.doubt = sifted.is_doubtful.then_some(Doubt::ImportedBefore);
-        let by_field = self.overlay.is_some();
-        let Merged { mut value, clashes } =
-            merge(sifted.base.as_ref(), sifted.edited.as_ref(), current, by_field);
+        let may_be_repeat = !earlier.is_empty() || was_imported_elsewhere;
+        let meet = |base: &Option<Bytes>, edited: &Option<Bytes>| {
+            let (base, edited, is_whole) = (base.as_ref(), edited.as_ref(), self.overlay.is_none());
+            FileEdit { base, edited, is_whole, may_be_repeat }.meet(state, || self.changes_of(key, origin))
+        };
+        let Meeting { mut value, clashes, effect } = meet(&sifted.base, &sifted.edited)?;
+        outcome.effect = Some(effect).filter(|it| !matches!(it, Effect::Replaces));
+        outcome.disputes_a_move = clashes && sifted.edited.is_none() && value.is_some();
         let mut writes = value.as_ref() != current;
         outcome.joins = clashes || state.is_conflict();
         if state.is_conflict() && self.resolves {
@@ -454,11 +492,12 @@ impl Judge<'_> {
             if has_seen && (edited != base || !self.has_marks) {
                 (value, writes, outcome.joins, outcome.doubt) = (edited.clone(), true, false, None);
             } else if edited != base {
-                value = merge(base.as_ref(), edited.as_ref(), current, by_field).value;
+                value = meet(&base, &edited)?.value;
                 (writes, outcome.joins, outcome.doubt) = (!leaves_doubts, false, Some(Doubt::UnseenSides));
             }
         }
-        outcome.is_stale = if writes { value.as_ref() } else { current } != edited.as_ref();
+        outcome.is_stale =
+            !outcome.disputes_a_move && if writes { value.as_ref() } else { current } != edited.as_ref();
         outcome.write = writes.then_some(value);
         outcome.made_from = (writes && !state.is_conflict() && clashes).then(|| base.clone());
         // A row that is edited back to what the export showed is meant too.
@@ -472,7 +511,20 @@ impl Judge<'_> {
                 }
             }
         }
+        if outcome.write.is_none() && outcome.effect.is_some() {
+            outcome.write = Some(current.cloned());
+            outcome.agrees = true;
+        }
         Ok(())
+    }
+
+    fn changes_of(&self, key: &[u8], origin: &Origin) -> Result<Changes> {
+        let key = lineage_key(&String::from_utf8_lossy(key));
+        let shown = origin.shown.as_ref().filter(|shown| shown.covers_key(&key));
+        Ok(Changes {
+            shown: shown.map(|it| it.get(self.session, &key)).transpose()?.map(|it| changes_in(it.as_ref())),
+            now: changes_in(self.version.contents.get(self.session, &key)?.as_ref()),
+        })
     }
 
     /// For a row that is meant, even if the branch shows its value already.

@@ -82,7 +82,7 @@ impl Past {
         let missing = BTreeSet::from_iter(missing);
         let spans = missing.iter().filter_map(|id| deletions.unlisted.get(id)).flat_map(Coverage::ranges);
         let spans = Coverage::from_iter(spans);
-        let is_exact = spans.is_empty() || shows_deletions(session, &mainlines, missing)?;
+        let is_exact = spans.is_empty() || shows_deletions(session, &mainlines, missing, &deletions)?;
         Ok(Past {
             unseen: if is_exact { untold } else { spans },
             deletions,
@@ -161,29 +161,44 @@ fn touched(session: &Session, change: &Change, keys: &[Bytes]) -> Result<Vec<usi
     Ok(change.touches(session, keys)?.into_iter().positions(|is_touched| is_touched).collect())
 }
 
-/// Whether every key that the `missing` commits deleted is seen to go from one of `mainlines` to the next.
+/// Whether every key that the `missing` commits deleted is in one of `mainlines`, which come newest first.
+///
+/// A key escapes that only if one step both adds and deletes it. So it is enough that a step shows all of its commits'
+/// deletions, or all of their additions.
 fn shows_deletions(
     session: &Session,
     mainlines: &[Mainline],
     mut missing: BTreeSet<CommitId>,
+    deletions: &KnownDeletions,
 ) -> Result<bool> {
     let mut steps = Vec::new();
-    for (new, old) in mainlines.iter().tuple_windows() {
-        let (mut deleted, mut is_needed) = (0, false);
+    for (at, (new, old)) in mainlines.iter().tuple_windows().enumerate() {
+        let (mut added, mut deleted, mut is_needed) = (0u64, 0, false);
         for commit in new.ledger.gained_since(session, old.ledger) {
             let (id, summary) = commit?;
+            added = added.saturating_add(summary.tally.map_or(summary.edits, |tally| tally.added));
             deleted = most_deleted(id, &summary).saturating_add(deleted);
             is_needed |= missing.remove(&id);
         }
-        steps.extend(is_needed.then_some((old.version.contents, new.version.contents, deleted as usize)));
+        steps.extend(is_needed.then_some((at, added as usize, deleted as usize)));
     }
     if !missing.is_empty() {
         return Ok(false);
     }
-    for (old, new, deleted) in steps {
-        let gone = old.diff(session, new, KeyRange::ALL).filter_ok(|it| it.new.is_none());
-        if gone.take(deleted).process_results(|gone| gone.count())? < deleted {
-            return Ok(false);
+    for (at, added, deleted) in steps {
+        let [new, old] = [at, at + 1].map(|at| mainlines[at].version.contents);
+        // An edit that outlives an earlier deletion brings its key back, and is no addition.
+        let is_first = |key: Bytes| -> Result<bool> {
+            let earlier =
+                mainlines[at + 2..].iter().map(|it| it.version.contents.get_unloaded(session, &key));
+            Ok(earlier.process_results(|mut all| all.all(|it| it.is_none()))?
+                && deletions.among(session, &[key])?.is_empty())
+        };
+        let (mut differences, mut gone, mut come) = (old.diff(session, new, KeyRange::ALL), 0, 0);
+        while gone < deleted && come < added {
+            let Some(difference) = differences.next().transpose()? else { return Ok(false) };
+            gone += usize::from(difference.new.is_none());
+            come += usize::from(difference.old.is_none() && is_first(difference.key)?);
         }
     }
     Ok(true)

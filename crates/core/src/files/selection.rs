@@ -3,10 +3,11 @@
 use bytes::Bytes;
 use itertools::{Either, Itertools};
 use larch_formats::{Entry, GUESSED, SidesDigest, Source, short_hash};
-use larch_history::superseded::{Lineage, lineage_key, parent_of};
+use larch_history::superseded::parent_of;
 use larch_records::encoding::encode;
 use larch_tree::{Hash, KeyRange};
 
+use super::overtaken::changes_of;
 use crate::{Bounds, Found, Query, Replica, Result, Snapshot};
 
 /// A range of one version, which all cores can read at once through [`larch_formats::fold_parts`].
@@ -67,12 +68,7 @@ impl Source for Selection<'_> {
     }
 
     fn lineage(&self, key: &str) -> larch_tree::Result<Vec<String>> {
-        let key = lineage_key(key);
-        if self.snapshot.coverage().is_some_and(|held| !held.contains(&key)) {
-            return Ok(Vec::new());
-        }
-        let value = self.snapshot.version().contents.get(self.snapshot.nodes(), &key)?;
-        Ok(Lineage::read(value.as_ref()).changes.into_iter().map(|change| change.id).collect())
+        Ok(changes_of(self.snapshot, key)?)
     }
 
     fn sides(&self, key: &[u8]) -> larch_tree::Result<Option<SidesDigest>> {

@@ -35,21 +35,25 @@ pub fn supersede(branch: &Branch, old: &[Bytes], file: Import) -> Result<(u64, S
 
 fn records(branch: &Branch, version: &Snapshot, old: &[Bytes], file: Import) -> Result<Vec<(Bytes, Bytes)>> {
     let (mut parents, mut shape, mut new) = (Vec::new(), Shape::default(), Vec::new());
+    let mut bytes = 0usize;
     for key in old {
+        let value = version.get(key)?;
+        bytes += value.as_ref().map_or(0, Bytes::len);
+        if bytes.saturating_mul(old.len()) > MOST_BYTES {
+            return Err(too_large());
+        }
         parents.extend(
-            version
-                .get(key)?
-                .inspect(|value| shape.add(value))
-                .map(|value| (key, Stamp::digest_of(key, &value))),
+            value.inspect(|value| shape.add(value)).map(|value| (key, Stamp::digest_of(key, &value))),
         );
     }
     let (mut unproven, mut exports) = (parents.clone(), BTreeMap::new());
+    let overlay = file.overlay.map(|it| it.for_table(&shape));
     for row in file.edits.rows() {
         let Row { edit: Edit { key, value }, marks } = row?;
         marks.stamp.map_or(Ok(()), |stamp| check_is_current(stamp.entry(), &parents))?;
         exports.extend(marks.stamp.map(|stamp| (stamp.export, key.clone())));
         unproven.retain(|(_, stored)| marks.stamp.is_none_or(|stamp| stamp.entry() != *stored));
-        let value = match (value, &file.overlay) {
+        let value = match (value, &overlay) {
             (None, _) if old.contains(&key) => continue,
             (None, _) => {
                 return Err(Error::Invalid(format!(

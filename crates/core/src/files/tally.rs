@@ -138,20 +138,25 @@ impl<'a> Tally<'a> {
             let sorter = self.receipts.entry(export).or_insert_with(|| Sorter::new(self.spill_dir));
             sorter.push(Edit::put(key.clone(), encode(&receipt)))?;
         }
-        let effect = if outcome.joins { Effect::Joins(outcome.made_from) } else { Effect::Replaces };
-        let Some(value) = outcome.write.clone().filter(|_| !outcome.restates) else {
+        let effect = if outcome.joins {
+            Effect::Joins(outcome.made_from)
+        } else {
+            outcome.effect.unwrap_or(Effect::Replaces)
+        };
+        let Some(value) = outcome.write.clone().filter(|_| !outcome.restates && !outcome.agrees) else {
             self.counts.unchanged += u64::from((is_in_file || outcome.was_present) && !is_left_out);
             return Ok(outcome.write.map(|value| (Edit { key, value }, effect)));
         };
         *match (outcome.was_present, &value) {
+            _ if outcome.disputes_a_move => &mut self.counts.deleted,
             (_, None) => &mut self.counts.deleted,
             (false, _) => &mut self.counts.added,
             (true, _) => &mut self.counts.changed,
         } += 1;
-        if !outcome.was_present && value.is_some() {
+        if !outcome.was_present && value.is_some() && !outcome.disputes_a_move {
             self.last_added = Some(key.clone());
         }
-        if !is_in_file {
+        if !is_in_file && !outcome.disputes_a_move {
             self.lacking.add(&key);
         }
         Ok(Some((Edit { key, value }, effect)))
@@ -239,7 +244,7 @@ impl<'a> Tally<'a> {
                     "this replica cannot tell what the export showed, though the exporting one may, for"
                 }
                 Doubt::UnknownBox => {
-                    "the export was of a box, and only the exporting replica knows what lay in it, so no option here \
+                    "the export was of a box or of a device, and only the exporting replica knows what lay in it, so no option here \
                      deletes"
                 }
                 Doubt::ImportedBefore => {

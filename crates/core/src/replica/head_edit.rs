@@ -58,6 +58,10 @@ pub struct HeadEdit<'a> {
     pub near: Option<Version>,
     /// Whether the edit only takes back an unsealed save, so that the others keep their date.
     pub(super) is_undoing: bool,
+    /// Whether the next commit merges by field, even if the fleet does not.
+    pub(super) commits_by_field: bool,
+    /// Whether the edit's save must be such a commit, with no other save in it.
+    pub(super) ends_by_field: bool,
     /// Commits sealed by this edit, which the session does not hold.
     pub(super) fresh: Vec<HeldCommit>,
     original: BranchHead,
@@ -164,6 +168,8 @@ impl<'a> HeadEdit<'a> {
             may_copy_saves: true,
             near: None,
             is_undoing: false,
+            commits_by_field: false,
+            ends_by_field: false,
             fresh,
             original,
             recorder,
@@ -340,7 +346,7 @@ impl<'a> HeadEdit<'a> {
             _ if former.is_empty() => FORMER_STATES.remove(&mut self.batch, &self.name),
             _ => FORMER_STATES.set(&mut self.batch, &self.name, &former),
         }
-        let marks = match policy.merges_fields {
+        let marks = match policy.merges_fields || self.commits_by_field {
             true => self.guesses()?.mark_restated(self.head.mainline.version, saves.change, put_backs)?,
             false => put_backs,
         };
@@ -400,7 +406,8 @@ impl<'a> HeadEdit<'a> {
             life: super::copies::life(&self.session)?,
             ..times.dates(&self.session, &self.head.tips, &self.fresh, now)?
         };
-        let merges_fields = Policy::read(&self.session)?.merges_fields;
+        let merges_fields =
+            std::mem::take(&mut self.commits_by_field) || Policy::read(&self.session)?.merges_fields;
         let (identity, ledger) =
             (self.replica.identity(&self.session)?, current(&self.session)?.mainline.ledger);
         // An edit's first commit has all the saves.
@@ -579,9 +586,24 @@ impl<'a> HeadEdit<'a> {
     /// Makes the edit durable, and returns the branch as it then stood.
     pub fn finish(mut self) -> Result<Snapshot> {
         self.store()?;
+        if self.ends_by_field {
+            return self.seal_by_field();
+        }
         // Only a new session holds the commits that were just sealed.
         let session = if self.fresh.is_empty() { self.session } else { self.replica.session()? };
         Snapshot::of_branch(session, self.head, &self.name)
+    }
+
+    /// It follows the stored save, since the commit must carry the notices that were stored with that.
+    fn seal_by_field(self) -> Result<Snapshot> {
+        let mut next = HeadEdit::read(self._turn, self.replica, &self.name)?;
+        let saved = Snapshot::of_branch(next.session.clone(), self.head, &self.name)?;
+        next.commits_by_field = true;
+        // The save is durable, so nothing may fail it now.
+        Ok(next.seal("").and_then(|_| next.finish()).unwrap_or_else(|error| {
+            tracing::warn!(%error, "a file's edits are saved, but will be committed as whole records");
+            saved
+        }))
     }
 
     /// Writes the edit and frees the branch, so that the next edit can be made while this one waits for the disk.

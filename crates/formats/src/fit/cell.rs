@@ -1,10 +1,13 @@
 //! Whether one field of a file's record was edited, only respelt, or could be either.
 
-use super::Overlay;
+use std::sync::LazyLock;
+
 use super::change::Change;
+use super::{Overlay, value};
 use crate::Format;
 use crate::json::text_of;
-use crate::key::column_name;
+use crate::key::{KeyPattern, column_name};
+use crate::marks::KEY;
 use crate::spelling::date::Orders;
 use crate::spelling::{self, Kind, number};
 
@@ -20,6 +23,31 @@ pub(super) struct Cell<'a> {
     pub is_guarded: bool,
     /// The format that its row's stamp names.
     pub exported_as: Option<Format>,
+}
+
+/// What a cell of a working copy stores in the place of `had`, if a program has written its whole layer. `None` if that
+/// only respelt it.
+pub fn edit_in_a_layer(name: &str, json: &str, had: &str) -> Result<Option<String>, String> {
+    static LAYER: LazyLock<Overlay> = LazyLock::new(|| Overlay {
+        key: KeyPattern::parse(KEY).expect("it names one field"),
+        unit: "feature",
+        has_broken_geometry: false,
+        is_table: false,
+        was_table: false,
+        columns: Default::default(),
+        typed_columns: Default::default(),
+        unlisted_columns: Default::default(),
+        date_orders: Default::default(),
+        was_layer: false,
+        renamed: Default::default(),
+        row_numbers: None,
+    });
+    let had = Some(had);
+    let cell =
+        Cell { overlay: &LAYER, name, json, had, untyped: false, is_guarded: false, exported_as: None };
+    // The column has given a number its type already.
+    let example = had.filter(|_| Kind::of(json) == Some(Kind::Text));
+    Ok((!cell.is_unedited(None)?).then(|| value::from_json(json, example)))
 }
 
 impl Cell<'_> {
@@ -62,8 +90,8 @@ impl Cell<'_> {
         if self.is_guarded && change.had_guards() && is_typed {
             return Ok(false);
         }
-        // A shapefile has no empty text.
-        if (self.json, had) == ("null", "\"\"") && self.exported_as.is_some() {
+        // A shapefile has no empty text, and a table has nothing else for a null.
+        if matches!((self.json, had), ("null", "\"\"") | ("\"\"", "null")) && self.exported_as.is_some() {
             return Ok(true);
         }
         if change.is_a_tables_doing() {

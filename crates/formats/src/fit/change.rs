@@ -74,7 +74,19 @@ impl Change<'_> {
         self.exported_as.is_some()
             && self.had == Some(Kind::Text)
             && cell != stored
-            && (has_marks_for(kept) || (self.untyped && is_lost_in_sheet()))
+            && (has_marks_for(kept) || self.is_garbled() || (self.untyped && is_lost_in_sheet()))
+    }
+
+    /// Whether it is the stored text's UTF-8, read as if each byte were a letter.
+    fn is_garbled(&self) -> bool {
+        let is_read_as = |(byte, letter): (u8, char)| {
+            if byte.is_ascii() { letter == byte.into() } else { !letter.is_ascii() }
+        };
+        let Change { cell, stored, .. } = *self;
+        self.exported_as.is_some()
+            && !stored.is_ascii()
+            && cell.chars().count() == stored.len()
+            && stored.bytes().zip(cell.chars()).all(is_read_as)
     }
 
     /// Why it may be no edit, though it is no mere respelling.
@@ -95,6 +107,16 @@ impl Change<'_> {
             Some(
                 "A program may have cut it short, as a shapefile does. Drop that column from the file. If the value \
                  is meant, import that record alone with --exact, as GeoJSON or JSON Lines",
+            )
+        } else if self.is_garbled() {
+            Some(
+                "A program has opened the export in another encoding. Open it as UTF-8, and make the edits again",
+            )
+        } else if may_be_a_number && self.had == Some(Kind::Number) && number::has_been_a_double(cell, stored)
+        {
+            Some(
+                "JavaScript and jq 1.6 round a whole number over 2^53. Use a program that keeps every digit. If the \
+                 value is meant, import that record alone with --exact, as GeoJSON or JSON Lines",
             )
         } else if self.may_be_misread() || self.has_lost_letters() {
             Some(

@@ -163,13 +163,8 @@ impl Laying<'_> {
             let has_start = || stored.get(..start.len()).is_some_and(|stored| is_alike(stored, start));
             name.len() == SHAPEFILE_NAME && stored.len() > SHAPEFILE_NAME && has_start()
         };
-        // A GeoPackage export puts underscores before a name that differs from another only in its case.
-        let bare =
-            if self.exported_as() == Some(Format::GeoPackage) { name.trim_start_matches('_') } else { name };
-        let is_source = |stored: &&str| {
-            (is_alike(name, stored) || is_alike(bare, stored) || is_cut(stored))
-                && !self.overlay.has_column(stored)
-        };
+        let is_source =
+            |stored: &&str| (is_alike(name, stored) || is_cut(stored)) && !self.overlay.has_column(stored);
         let mut stored = old.fields.keys().map(|name| &name[..]).chain(self.shape.field_names());
         match stored.find(is_source).filter(|_| !self.is_edition) {
             Some(stored) => Err(format!(
@@ -304,7 +299,8 @@ impl Laying<'_> {
         let is_removed = move |name: &str, json: &str| {
             !row.record.fields.contains_key(name)
                 && if self.overlay.has_column(name) {
-                    json != "null" && !self.overlay.is_table
+                    // A shapefile has no empty text.
+                    json != "null" && !(self.overlay.is_table || json == "\"\"" && self.marks.stamp.is_some())
                 } else {
                     self.is_edition
                 }
@@ -412,11 +408,16 @@ impl Laying<'_> {
 
     /// An export adds a column for the key when no field holds it, and a GeoPackage numbers its rows.
     fn is_added_by_a_program(&self, name: &str, json: &str, is_old_record: bool) -> bool {
-        let holds_key = || text_of(json).is_ok_and(|text| id_of(&text).as_bytes() == self.key);
+        let holds_key =
+            || text_of(json).is_ok_and(|text| id_of(&text) == id_of(&String::from_utf8_lossy(self.key)));
         (is_old_record || !self.shape.is_empty())
             && match name.trim_start_matches('_') {
                 "key" => self.overlay.was_table && (self.overlay.key.uses(name) || holds_key()),
-                _ => name == "fid" && !self.overlay.key.uses(name) && !self.is_edition,
+                _ => {
+                    (name == "fid" || self.overlay.row_numbers.as_deref() == Some(name))
+                        && !self.overlay.key.uses(name)
+                        && !self.is_edition
+                }
             }
     }
 }

@@ -19,10 +19,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use bytes::Bytes;
+use itertools::Itertools;
 
+pub use cell::edit_in_a_layer;
 pub use ids::{is_respellable_id, lookalike_keys, respelt_from};
 pub use merge::{Merged, merge};
-pub use place::Place;
+pub use place::{OUTLINES, Place};
 pub use receipt::{Edits, Receipt, Sifted};
 pub use shape::Shape;
 pub use whole::WholeValues;
@@ -30,7 +32,7 @@ pub use whole::WholeValues;
 use crate::error::excerpt;
 use crate::json::{Object, Record, quoted};
 use crate::key::{KeyPattern, column_name, is_unfit_for_a_header};
-use crate::marks::mark_named;
+use crate::marks::{mark_named, needs_underscore};
 use crate::spelling::date::Orders;
 use crate::{Error, Marks, Result};
 
@@ -54,6 +56,12 @@ pub struct Overlay {
     pub(crate) unlisted_columns: BTreeSet<String>,
     /// For the columns that show how their dates are written.
     pub(crate) date_orders: BTreeMap<String, Orders>,
+    /// Some of the records were exported as a GeoPackage, or as GeoJSON. A stamp does not say which.
+    pub(crate) was_layer: bool,
+    /// The columns that such an export renamed, each with its field.
+    pub(crate) renamed: BTreeMap<String, String>,
+    /// A column that is only the rows' numbers, unless the table has such a field.
+    pub row_numbers: Option<String>,
 }
 
 /// A file's record, laid over a stored one.
@@ -97,6 +105,37 @@ impl Overlay {
         self.has_broken_geometry || (self.is_table && self.columns.iter().any(|name| lay::is_wkt(name)))
     }
 
+    /// The same rule for a table of that `shape`. A GeoPackage export puts underscores before the names that no column
+    /// may have, and a converted file no longer says which those were.
+    pub fn for_table(&self, shape: &Shape) -> Overlay {
+        let mut fitted = self.clone();
+        let is_stored = |name: &str| shape.field(name).is_some();
+        let is_unfit = |name: &str| {
+            needs_underscore(name)
+                || shape.field_names().any(|it| it != name && it.eq_ignore_ascii_case(name))
+        };
+        let unknown = self.columns.iter().filter(|name| self.was_layer && !is_stored(name));
+        for column in unknown {
+            // Each field in the chain is shown by the column with one more underscore.
+            let (mut chain, mut name) = (vec![&column[..]], &column[..]);
+            while let Some(shorter) = name.strip_prefix('_') {
+                name = shorter;
+                chain.extend(is_stored(name).then_some(name));
+                // A program may have added its own `fid`.
+                if is_stored(name) && is_unfit(name) && (!self.columns.contains(name) || name == "fid") {
+                    fitted
+                        .renamed
+                        .extend(chain.iter().tuple_windows().map(|(a, b)| (a.to_string(), b.to_string())));
+                    break;
+                }
+            }
+        }
+        for names in [&mut fitted.columns, &mut fitted.typed_columns, &mut fitted.unlisted_columns] {
+            *names = names.iter().map(|name| fitted.renamed.get(name).unwrap_or(name).clone()).collect();
+        }
+        fitted
+    }
+
     /// Whether keys are made of more than one field's text.
     pub fn has_key_parts(&self) -> bool {
         !self.key.is_one_field()
@@ -118,7 +157,12 @@ impl Overlay {
         if stored == Some(row) || (shape.is_empty() && stored.is_none() && !self.judges_new_rows()) {
             return as_it_is();
         }
-        let Some(record) = Record::parse(row) else { return as_it_is() };
+        let Some(mut record) = Record::parse(row) else { return as_it_is() };
+        let cells = self.renamed.iter().map(|(column, field)| (field, record.fields.remove(&column[..])));
+        for (field, json) in cells.collect_vec() {
+            record.fields.remove(&field[..]);
+            record.fields.extend(json.map(|json| (field.clone().into(), json)));
+        }
         let refusal = |problem| {
             Error::File(format!("{} {}: the record {:?}: {problem}", self.unit, marks.row, excerpt(key)))
         };

@@ -7,6 +7,11 @@ use itertools::Itertools;
 use super::merge::is_equal;
 use crate::json::{Fields, Record};
 use crate::short_hash;
+use crate::spelling::geometry;
+
+/// The members that say where a record lies. Merges depend on this list, so it never changes.
+pub const OUTLINES: [&str; 8] =
+    ["geometry", "geom", "the_geom", "wkt", "wkb", "wkb_geometry", "shape", "outline"];
 
 /// A field, or one of a feature's own members.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -20,6 +25,16 @@ impl Place {
     pub fn changed(old: &[u8], new: &[u8]) -> BTreeSet<Place> {
         let [old, new] = [old, new].map(|value| Record::parse(value).unwrap_or_default());
         Place::all([&old, &new]).into_iter().filter(|it| !is_same(it.get(&old), it.get(&new))).collect()
+    }
+
+    /// Whether two records have other outlines, as a feature's geometry or in a field such as `wkt`.
+    pub fn differ_in_outline(old: &[u8], new: &[u8]) -> bool {
+        let [old, new] = [old, new].map(|value| Record::parse(value).unwrap_or_default());
+        let is_named = |it: &Place| OUTLINES.iter().any(|name| name.eq_ignore_ascii_case(&it.name));
+        Place::all([&old, &new]).into_iter().filter(is_named).any(|place| {
+            let [old, new] = [&old, &new].map(|record| place.get(record).unwrap_or("null"));
+            !(is_equal(old, new) || place.is_member && geometry::is_same(new, old))
+        })
     }
 
     pub(super) fn all(records: [&Record; 2]) -> Vec<Place> {

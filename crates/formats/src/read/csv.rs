@@ -20,6 +20,10 @@ use crate::{Error, Marks, Result, Stamp};
 
 const MISQUOTED: &str = "a cell starts with a quote, but goes on after the quote that closes it. If the first \
     quote is a stray one, remove it. If it is part of the text, put quotes around the cell and double those inside";
+const OTHER_HEADER: &str = "this looks like the header of a second table, with other columns or another order. \
+    Import each table by itself, or give them the same columns";
+/// The bytes of spaces or of a byte order mark that a header's name may have around it.
+const MOST_PADDING: usize = 4;
 
 pub(super) fn read(
     head: &[u8],
@@ -32,6 +36,7 @@ pub(super) fn read(
         return Ok(());
     }
     let header = Header::find(head, key)?;
+    refuse_rows_above(head, &header)?;
     if header.line > 1 + u64::from(declared_delimiter(head).is_some()) {
         intake.notes.push(format!("the header is on line {}; the lines above it were left out", header.line));
     }
@@ -62,6 +67,28 @@ pub(super) fn read(
         Ok((size > 0).then_some((rows, size)))
     };
     convert(piece, |rows| columns.parse(&rows), |parsed| intake.add(parsed))
+}
+
+/// Sorting a sheet can move its header down among the rows, which must not pass for titles.
+fn refuse_rows_above(head: &[u8], header: &Header) -> Result<()> {
+    let (mut table, mut rows) = (Table::new(head, header.delimiter), Rows::default());
+    while (rows.len() as u64) < header.line && table.read_row(&mut rows).unwrap_or(false) {}
+    let width = full_width(header);
+    let is_record = |cells: &[&[u8]]| {
+        let stamp = header.stamp.and_then(|column| Stamp::parse(cells.get(column)?.trim_ascii()));
+        stamp.is_some()
+            || (width > 2 && cells.iter().take_while(|it| !it.trim_ascii().is_empty()).count() >= width)
+    };
+    match rows.iter().find(|(line, cells)| *line < header.line && is_record(cells)) {
+        Some((line, _)) => Err(Error::row(
+            line,
+            format!(
+                "this looks like a record, but the header is on line {}; move the header to the top, or remove this line",
+                header.line
+            ),
+        )),
+        None => Ok(()),
+    }
 }
 
 /// Form servers such as ODK's name last columns that no row has a cell for. A file that was cut short, or whose rows
@@ -177,7 +204,11 @@ impl<'a> Columns<'a> {
         if may_be_header && is_header(&cells) {
             return Ok(());
         }
-        let stamp = Stamp::in_cell(stamp_column.and_then(|column| cells.get(column)).unwrap_or(&""))?;
+        let stamp = Stamp::in_cell(stamp_column.and_then(|column| cells.get(column)).unwrap_or(&""));
+        if self.pattern.is_some() && !matches!(stamp, Ok(Some(_))) && self.is_another_header(&cells) {
+            return Err(OTHER_HEADER.into());
+        }
+        let stamp = stamp?;
         // DOS programs end a file with Ctrl-Z.
         let is_blank =
             |column: usize| Some(column) == *stamp_column || matches!(cells[column].trim(), "" | "\x1a");
@@ -256,6 +287,20 @@ impl<'a> Columns<'a> {
         }
         value.push(b'}');
         parsed.add_record(line, &key, value, &marks)
+    }
+
+    /// Whether the row names the key's column, and at least half of its cells name some column.
+    fn is_another_header(&self, cells: &[&str]) -> bool {
+        let names = &self.header.names;
+        let is =
+            |cell: &str, name: &str| cell.trim_start_matches('\u{feff}').trim().eq_ignore_ascii_case(name);
+        let id = &names[self.key[0]];
+        if !cells.iter().any(|cell| cell.len() <= id.len() + MOST_PADDING && is(cell, id)) {
+            return false;
+        }
+        let filled = cells.iter().filter(|cell| !cell.trim().is_empty());
+        let named = names.iter().filter(|name| filled.clone().any(|cell| is(cell, name))).count();
+        named > 1 && 2 * named >= filled.count()
     }
 
     /// Two stray quotes can also make a table that is well formed.

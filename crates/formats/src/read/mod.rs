@@ -144,6 +144,7 @@ pub fn read(input: impl Read, options: &ReadOptions, spill_dir: &Path) -> Result
         strays: BTreeSet::new(),
         has_features: false,
         has_broken_geometry: false,
+        open_outlines: Default::default(),
         has_lookalike_ids: false,
         layout: Layout::default(),
         late_crs: None,
@@ -181,6 +182,8 @@ struct Parsed {
     strays: Vec<EntryDigest>,
     has_features: bool,
     has_broken_geometry: bool,
+    /// The keys of the features with no stamp whose outlines are open or too short.
+    open_outlines: Vec<String>,
     has_geometry: bool,
     has_lookalike_ids: bool,
 }
@@ -237,6 +240,8 @@ struct Intake {
     strays: BTreeSet<EntryDigest>,
     has_features: bool,
     has_broken_geometry: bool,
+    /// How many there are, and the first of them.
+    open_outlines: (usize, Vec<String>),
     has_lookalike_ids: bool,
     layout: Layout,
     late_crs: Option<String>,
@@ -271,6 +276,9 @@ impl Intake {
             )));
         }
         self.has_broken_geometry |= parsed.has_broken_geometry;
+        let (count, first) = &mut self.open_outlines;
+        *count += parsed.open_outlines.len();
+        first.extend(parsed.open_outlines.into_iter().take(EXAMPLES - first.len()));
         self.has_features |= parsed.has_features;
         self.has_lookalike_ids |= parsed.has_lookalike_ids;
         self.sorter.push_chunk(parsed.chunk)
@@ -278,7 +286,16 @@ impl Intake {
 
     fn finish(self, format: Format, key: Option<KeyPattern>, options: &ReadOptions) -> Result<Import> {
         let Intake {
-            sorter, rows, missing, fields, notes, columns, has_lookalike_ids, layout, exports, ..
+            sorter,
+            rows,
+            missing,
+            fields,
+            mut notes,
+            columns,
+            has_lookalike_ids,
+            layout,
+            exports,
+            ..
         } = self;
         let field = options.key.as_deref().unwrap_or("key");
         if rows == 0
@@ -307,6 +324,10 @@ impl Intake {
             return Err(Error::Ids(report));
         }
         edits.late_crs = self.late_crs;
+        let (count, first) = self.open_outlines;
+        notes.extend((count > 0).then(|| {
+            format!("some programs cannot read the outlines of {first:?} ({count} in all), since a ring is open, or a ring or line has too few positions")
+        }));
         let (has_marks, is_table) =
             (columns.iter().any(|name| mark_named(name) == Some(PROVISIONAL)), format == Format::Csv);
         let is_of_a_working_copy = columns.contains(LABEL);
@@ -328,6 +349,11 @@ impl Intake {
             typed_columns: self.typed_columns,
             unlisted_columns: self.unlisted_columns,
             date_orders: self.date_orders,
+            was_layer: exports
+                .keys()
+                .any(|export| matches!(export.format, Format::GeoJson | Format::GeoPackage)),
+            row_numbers: None,
+            renamed: BTreeMap::new(),
         });
         Ok(Import {
             edits,

@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 
+use larch_tree::MAX_VALUE;
 use serde_json::value::RawValue;
 
 use super::text::NOT_UTF8;
@@ -11,7 +12,11 @@ use crate::json::{self, Object, Record, without_nan};
 use crate::key::KeyPattern;
 use crate::marks::mark_named;
 use crate::spelling::Kind;
+use crate::spelling::geometry::has_broken_outline;
 use crate::{Format, Marks, STAMP, Stamp, geometry};
+
+/// What a record may have in a file besides its value.
+const MOST_MARK_BYTES: usize = 1 << 20;
 
 /// What a collection says of its features' coordinate system. It overrules what they say themselves, since
 /// a program that reprojects them copies their own `crs` unread.
@@ -30,6 +35,9 @@ pub(super) fn add(
     crs: Option<&Declared>,
     has_guards: bool,
 ) -> Result<(), String> {
+    if text.len() > MAX_VALUE && least_stored_bytes(text) > MAX_VALUE + MOST_MARK_BYTES {
+        return Err("it is too long: a value can have 64 MiB at most".into());
+    }
     let invalid = |error| json::problem(&error);
     let mut record: Object = match serde_json::from_str(str::from_utf8(text).map_err(|_| NOT_UTF8)?) {
         Ok(record) => record,
@@ -82,8 +90,14 @@ pub(super) fn add(
     }
     parsed.has_features |= record.is_feature();
     parsed.has_geometry |= record.get("geometry").is_some_and(|geometry| geometry != "null");
-    parsed.has_broken_geometry |=
-        record.is_feature() && record.get("geometry").is_some_and(|json| geometry::check(json).is_err());
+    if let Some(json) = record.get("geometry").filter(|_| record.is_feature()) {
+        match geometry::inspect(json) {
+            Ok(true) if stamp.is_none() && has_broken_outline(json) => {
+                parsed.open_outlines.push(id.to_string())
+            }
+            inspected => parsed.has_broken_geometry |= inspected.is_err(),
+        }
+    }
     let is_marked = has_guards || fields.0.iter().any(|(name, _)| mark_named(name).is_some());
     if let Some(crs) = crs {
         record.0.retain(|(name, _)| name != "crs");
@@ -102,6 +116,12 @@ pub(super) fn add(
         value = unmarked.into_json().into();
     }
     parsed.add_record(row, &id, &value, &marks)
+}
+
+/// Parsing a wide record takes many times its size, so one that cannot fit is refused first.
+fn least_stored_bytes(text: &[u8]) -> usize {
+    let escapes = memchr::memchr_iter(b'\\', text).count();
+    text.iter().filter(|byte| !byte.is_ascii_whitespace()).count().saturating_sub(r"u0000".len() * escapes)
 }
 
 fn stamp_among(fields: &Object) -> Result<Option<Stamp>, String> {

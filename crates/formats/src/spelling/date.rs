@@ -136,6 +136,30 @@ pub(crate) fn may_be_misread(old: &str, new: &str) -> bool {
     (form(old) != form(new) && has_its_figures() == Some(true)) || is_rounded() == Some(true)
 }
 
+/// Whether a spreadsheet in another language may have made the date `new` of the text `old`, as `01.05.05` of `Mai 5`.
+pub(crate) fn may_be_made_of(old: &str, new: &str) -> bool {
+    let groups =
+        |text| str::split(text, |it: char| !it.is_ascii_digit()).filter(|it| !it.is_empty()).collect_vec();
+    let form = |text: &str| text.replace(|it: char| it.is_ascii_digit(), "");
+    let (stored, made) = (groups(old), groups(new));
+    let is_date = matches!(made.iter().map(|it| it.len()).collect_vec()[..], [2, 2, 2 | 4] | [4, 2, 2])
+        && form(new).chars().all(|it| "./- ".contains(it));
+    let has = |figure: &&str| {
+        made.iter().any(|it| {
+            whole(it)
+                .zip(whole(figure))
+                .is_some_and(|(it, own)| it == own || it.min(own) == it.max(own) % 100)
+        })
+    };
+    // A date that can be read is judged by its day.
+    is_date
+        && !(parse(old).is_some() && parse(new).is_some())
+        && form(old) != form(new)
+        && !form(old).is_empty()
+        && (1..=3).contains(&stored.len())
+        && stored.iter().all(has)
+}
+
 /// The numbers in a text that has no other words than a date or a time may.
 fn figures(text: &str) -> Option<Vec<u32>> {
     let mut words = text.split(|letter: char| !letter.is_alphabetic());
@@ -172,9 +196,10 @@ pub(crate) fn is_same(new: &str, old: &str, untyped: bool) -> bool {
         let minutes = day_number(*moment.days.first()?) * 24 * 60 - i64::from(time.zone?);
         Some(minutes * 60_000 + (time.nanoseconds / MILLISECOND) as i64)
     };
+    let has_seconds = new.time_text.split(['+', '-']).next().is_some_and(|it| it.matches(':').count() == 2);
     (is_same_day && is_same_clock && is_same_zone)
-        // Programs move a time to UTC, and to no other zone. What looks like a zone may be the end of a span.
-        || (!is_same_zone && new_time.zone == Some(0) && instant(&new, new_time).is_some_and(|at| Some(at) == instant(&old, old_time)))
+        // Programs move a time to their own zone, and show its seconds. Without those it may be a span, such as 10:30-12:00.
+        || (!is_same_zone && (new_time.zone == Some(0) || has_seconds) && instant(&new, new_time).is_some_and(|at| Some(at) == instant(&old, old_time)))
 }
 
 /// An edited date in the spelling of `example`, if that is an ISO date. It fails if day and month could be swapped.

@@ -49,7 +49,16 @@ pub(crate) fn is_rounded(new: &str, old: &str) -> bool {
         let all = numbers(&geometry).filter_map(|text| Some((number::parse(text)?, decimals(text))));
         all.sorted_by(|a, b| a.0.total_cmp(&b.0)).collect_vec()
     });
-    let kept = new.iter().map(|(_, decimals)| *decimals).max().unwrap_or(0);
+    let without_noise = |&(number, shown): &(f64, usize)| {
+        let is_all = |kept: &usize| {
+            number::parse(&format!("{number:.kept$}")).is_some_and(|it| number::is_noise(number, it))
+        };
+        (0..shown.min(10))
+            .find(is_all)
+            .filter(|_| number::digits(&number.to_string()) >= number::KEPT_DIGITS)
+            .unwrap_or(shown)
+    };
+    let kept = new.iter().map(without_noise).max().unwrap_or(0);
     let half_a_step = 0.5001 / 10_f64.powf(kept as f64);
     new.len() == old.len()
         && old.iter().filter(|(_, decimals)| *decimals > kept).dedup().count() > 1

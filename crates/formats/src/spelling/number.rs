@@ -58,6 +58,13 @@ pub(crate) fn is_rounded(new_text: &str, old_text: &str) -> bool {
         && (new_text.contains('E') || is_within(1e-10) || is_within(1e-8 * old.abs()))
 }
 
+/// Whether `new_text` is how the double that is nearest to the whole number `old_text` is printed.
+pub(crate) fn has_been_a_double(new_text: &str, old_text: &str) -> bool {
+    is_whole(old_text)
+        && new_text != old_text
+        && parse(old_text).is_some_and(|old| old.to_string() == new_text)
+}
+
 /// Whether a spreadsheet may make `new` of the plain number `old`, by showing it with a decimal comma or with groups of
 /// thousands, or by taking its point for the start of such a group.
 pub(crate) fn has_other_separators(new: &str, old: &str) -> bool {
@@ -85,8 +92,16 @@ pub(crate) fn is_same_coordinate(new_text: &str, old_text: &str) -> bool {
         || (digits(new_text) <= KEPT_DIGITS && is_printed(format!("{old:.14e}")))
         || (digits(new_text) + 5 <= digits(&old.to_string())
             && (new - old).abs() < (10.0 * last_kept_digit(old)).max(1e-14))
+        || (digits(new_text) >= KEPT_DIGITS.max(digits(old_text) + 3) && is_noise(new, old))
         // A tie may have been rounded the other way.
         || is_same(new_text, &old.to_string())
+}
+
+/// A file geodatabase keeps whole steps from an origin, such as -400 degrees, and adding that again changes the last digits.
+pub(crate) fn is_noise(new: f64, old: f64) -> bool {
+    const ORIGIN: f64 = 400.0;
+    let is_such_a_sum = ((new + ORIGIN) - ORIGIN - new).abs() < 1e-15 || new.abs() > ORIGIN;
+    is_such_a_sum && (new - old).abs() <= 1e-14 * old.abs().max(ORIGIN)
 }
 
 fn last_kept_digit(number: f64) -> f64 {

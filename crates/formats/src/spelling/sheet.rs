@@ -149,7 +149,11 @@ pub(crate) fn may_be_misread(old: &str, new: &str, untyped: bool) -> bool {
     };
     let has_gained_zeros =
         new.contains(".0") && without_zeros(old).is_some_and(|old| Some(old) == without_zeros(new));
+    let has_gained_cents = [",00", ".00"]
+        .iter()
+        .any(|it| new.contains(it) && new.replacen(it, "", 1).replace('\u{a0}', " ") == old);
     date::may_be_misread(old, new)
+        || (untyped && (has_gained_cents && number::parse(old).is_none() || date::may_be_made_of(old, new)))
         || (untyped && is_truth(old) && new.eq_ignore_ascii_case(old))
         || (untyped
             && matches!(

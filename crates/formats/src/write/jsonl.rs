@@ -19,6 +19,11 @@ pub(super) fn row(out: &mut Vec<u8>, key: &[u8], value: &[u8], stamp: Stamp) {
     out.extend_from_slice(b"}\n");
 }
 
+/// How JSON carries bytes that are not UTF-8.
+pub fn base64_of(bytes: &[u8]) -> String {
+    BASE64_STANDARD.encode(bytes)
+}
+
 /// Appends the JSON member `"name":"text"`, or `"name_base64":"..."` if `bytes` are not UTF-8.
 pub fn write_json_bytes(out: &mut Vec<u8>, name: &str, bytes: &[u8]) {
     out.push(b'"');
@@ -30,7 +35,7 @@ pub fn write_json_bytes(out: &mut Vec<u8>, name: &str, bytes: &[u8]) {
         }
         Err(_) => {
             out.extend_from_slice(b"_base64\":");
-            write_string(out, &BASE64_STANDARD.encode(bytes));
+            write_string(out, &base64_of(bytes));
         }
     }
 }

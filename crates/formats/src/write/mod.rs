@@ -9,7 +9,7 @@ mod survey;
 use std::io::Write;
 
 use bytes::Bytes;
-pub use jsonl::write_json_bytes;
+pub use jsonl::{base64_of, write_json_bytes};
 pub use source::{Entry, Source, fold_parts};
 
 use crate::error::excerpt;

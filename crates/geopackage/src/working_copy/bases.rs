@@ -148,6 +148,12 @@ impl Bases<'_> {
         self.select("until ISNULL ORDER BY key", [], read)
     }
 
+    /// The keys that have had one, and have none now.
+    pub fn gone(self) -> Result<Vec<String>> {
+        let select = "SELECT key FROM gpkg_larch_bases GROUP BY key HAVING count(until) = count(*)";
+        self.0.prepare(select)?.query_and_then([], |row| Ok(row.get(0)?))?.collect()
+    }
+
     pub fn last(self) -> Result<Option<Base>> {
         self.select("until ISNULL ORDER BY key DESC", [], |found| found.next())
     }

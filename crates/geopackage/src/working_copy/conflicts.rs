@@ -10,6 +10,7 @@ use rusqlite::Connection;
 use rusqlite::types::Value;
 
 use super::About;
+use super::age::Writing;
 use super::bases::Bases;
 use super::rows::{Cells, Reader, text_at};
 use crate::Result;
@@ -122,7 +123,8 @@ fn check_is_unedited(file: &Connection, about: &About, notes: &mut Vec<String>) 
     {
         return refuse(format!("the column {name:?} was added"));
     }
-    let (reader, mut select) = (Reader::new(schema, &table), file.prepare(&table.select("NOTNULL"))?);
+    let (reader, mut select) =
+        (Reader::new(schema, &table, None, Writing::InPlace), file.prepare(&table.select("NOTNULL"))?);
     let (mut rows, mut names) = (select.query([])?, HashSet::new());
     while let Some(row) = rows.next()? {
         let fid: i64 = row.get(0)?;

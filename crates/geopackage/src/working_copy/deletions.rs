@@ -14,9 +14,6 @@ use super::{Doubt, Edits, Stashed, WorkingCopy};
 use crate::Result;
 use crate::layer::quote;
 
-/// A program that writes a whole layer may leave out so many features unasked, however large the layer is.
-const MOST_LEFT_OUT: usize = 1000;
-
 fn outline_of(value: Option<&Bytes>) -> Option<[u8; 16]> {
     Record::parse(value?)?
         .member("geometry")
@@ -71,15 +68,18 @@ impl WorkingCopy {
     pub(super) fn suspect_deletions(&self, found: &Edits, renamed: &Offspring) -> Result<Option<String>> {
         let parents: HashSet<_> = found.edits.iter().flat_map(|edit| &edit.parents).collect();
         let deleted = found.edits.iter().filter(|edit| edit.edited.is_none());
-        let gone =
-            deleted.filter(|edit| !parents.contains(&edit.key) && !renamed.contains_key(&edit.key)).count();
+        let deleted = deleted.filter(|edit| !parents.contains(&edit.key) && !renamed.contains_key(&edit.key));
+        let (gone, mut replacing) = (deleted.clone().count(), deleted.filter(|edit| edit.doubt.is_none()));
         if gone > 1 && !Bases(&self.file).number_at_least(2 * gone)? {
             return Ok(Some("most of the working copy's features are gone".into()));
         }
-        let may_be_cut_short = found.age.writing != Writing::InPlace
-            && (gone > MOST_LEFT_OUT || (gone > 0 && self.is_unfinished(&found.table.name)?));
-        Ok(may_be_cut_short.then(|| {
-            format!("the layer was written again without {gone} of its features, perhaps by a program that was stopped")
+        // Nothing tells dropped features from those that a filter hid, or that a stopped program never wrote. But a program
+        // that leaves out just one has singled it out.
+        let may_be_unmeant = found.age.writing != Writing::InPlace
+            && replacing.next().is_some()
+            && (replacing.next().is_some() || self.is_unfinished(&found.table.name)?);
+        Ok(may_be_unmeant.then(|| {
+            format!("the layer was written again without {gone} of its features, perhaps by a program that read only some, or was stopped")
         }))
     }
 

@@ -17,7 +17,7 @@ use super::rows::{Cells, Reader, as_copy, key_of, text_at};
 use super::{Choice, LABEL, PARENTS, Stash, Stashed, Token, WorkingCopy};
 use crate::error::refusal;
 use crate::layer::quote;
-use crate::read::Table;
+use crate::read::{Table, check_size};
 use crate::schema::Schema;
 use crate::{Error, Result};
 
@@ -44,6 +44,8 @@ pub struct Edit {
     pub parents: Vec<String>,
     /// Whether its row is of another feature than its base, and has been given that one's key.
     pub takes_over_key: bool,
+    /// Whether its row was drawn, with another outline, in the place of the one that showed its base.
+    pub is_redrawn: bool,
     /// With one, the edit may join a conflict but must replace nothing.
     pub doubt: Option<Doubt>,
     /// The ids of the splits and joins of this key that the crew saw, if the file knows.
@@ -137,7 +139,7 @@ impl WorkingCopy {
         let mut found = self.survey()?;
         let (schema, pattern) =
             (found.schema.clone(), about.key.as_deref().map(KeyPattern::parse).transpose()?);
-        let reader = Reader::new(&schema, &found.table);
+        let reader = Reader::new(&schema, &found.table, pattern.as_ref(), found.age.writing);
         let [label_at, key_at, parents_at] = [LABEL, KEY, PARENTS].map(|name| found.table.position(name));
         let (mut keys, mut strangers, mut parents) = (HashMap::new(), Vec::new(), BTreeMap::new());
         let (mut offspring, mut copied, mut origins) = (Offspring::new(), HashMap::new(), HashMap::new());
@@ -149,6 +151,7 @@ impl WorkingCopy {
         }))?;
         let rows = select.query_and_then([], |row| -> Result<_> {
             let fid = row.get(0)?;
+            check_size(row).map_err(in_row(fid, None))?;
             let label = Label::read(self, fid, text_at(row, label_at))?;
             let [typed, named_parents] = [key_at, parents_at].map(|at| text_at(row, at));
             Ok((Cells::of(row), Labels { fid, typed, named_parents, label }))
@@ -262,6 +265,12 @@ impl WorkingCopy {
                 edit.takes_over_key =
                     bases.earlier(id)?.first().is_none_or(|first| first.value.is_some() && has_other_outline);
             }
+            if edit.unlabelled.is_some()
+                && !origins.contains_key(&edit.key)
+                && let [Some(base), Some(edited)] = edit.records()?
+            {
+                edit.is_redrawn = Place::differ_in_outline(&base, &edited);
+            }
             edit.lineage =
                 edit.base_id.filter(|_| about.has_lineages).map(|id| bases.lineage(id)).transpose()?;
         }
@@ -279,6 +288,7 @@ impl WorkingCopy {
                 found.outdated.len()
             )
         }));
+        found.notes.extend(reader.note());
         found.suspect_deletions = self.suspect_deletions(&found, &offspring)?;
         Ok(found)
     }
@@ -412,6 +422,7 @@ impl Edits {
                 edited: self.stash.keep(edited, None)?,
                 parents: Vec::new(),
                 takes_over_key: false,
+                is_redrawn: false,
                 lineage: None,
                 doubt,
                 base_id,

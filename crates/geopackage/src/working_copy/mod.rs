@@ -30,8 +30,7 @@ use bases::Bases;
 use bytes::Bytes;
 pub use conflicts::{Choice, Conflict, Side};
 pub use edits::{Doubt, Edit, Edits};
-pub(crate) use larch_formats::feature::LABEL;
-use larch_formats::feature::{KEY, KeyPattern, Record};
+use larch_formats::feature::{KEY, KeyPattern, LABEL, PARENTS, Record};
 use larch_formats::{LeftOut, Source};
 use larch_tree::KeyRange;
 use naming::KeyFields;
@@ -50,8 +49,6 @@ use crate::{Bounds, Result, guard};
 
 /// Programs list no table as a layer if its name starts with `gpkg_`.
 pub(crate) const ABOUT: &str = "gpkg_larch_about";
-/// The column in which a crew names the features that a row was split or joined from.
-pub(crate) const PARENTS: &str = "larch_parents";
 const OWN: &OwnColumns = &[(KEY, Kind::Text), (PARENTS, Kind::Text), (LABEL, Kind::Text)];
 const FORMAT: u32 = 1;
 
@@ -338,6 +335,20 @@ impl WorkingCopy {
         let mut keys = BTreeSet::from_iter(Bases(&self.file).outermost(is_outside)?);
         keys.extend(edits.edits.iter().map(|edit| &edit.key).filter(|key| is_outside(key)).cloned());
         Ok(keys.iter().map(|key| (&key[..]..=&key[..]).into()).chain([self.range()]).collect())
+    }
+
+    /// Visits what the last refresh left for each key that the file has ever shown, unless it left that out of date.
+    pub fn each_shown<E: From<crate::Error>>(
+        &self,
+        mut visit: impl FnMut(String, Option<Bytes>) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let bases = Bases(&self.file);
+        let gone = bases.gone()?.into_iter().map(|key| (key, None));
+        bases.all(|current| {
+            let all = current.map(|base| (base.key, base.value)).chain(gone);
+            all.filter(|(key, _)| !self.about.lingering.contains(key))
+                .try_for_each(|(key, value)| visit(key, value))
+        })?
     }
 
     /// Whether there is anything to [`recover`](WorkingCopy::recover).

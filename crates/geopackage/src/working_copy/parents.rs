@@ -20,7 +20,8 @@ impl Edits {
         self.edits.binary_search_by(|edit| edit.key[..].cmp(key)).ok()
     }
 
-    pub(super) fn of(&self, key: &str) -> Option<&Edit> {
+    /// The edit of `key`, if there is one.
+    pub fn of(&self, key: &str) -> Option<&Edit> {
         Some(&self.edits[self.position(key)?])
     }
 

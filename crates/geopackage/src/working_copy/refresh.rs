@@ -13,6 +13,7 @@ use larch_tree::{Coverage, KeyRange};
 use super::age::Writing;
 use super::bases::{Base, Bases};
 use super::batches::map_in_batches;
+use super::unseen::News;
 use super::{Conflict, Edits, OWN, Origin, Stashed, WorkingCopy, conflicts, track_edits};
 use crate::Result;
 use crate::layer::{Writer, quote};
@@ -80,7 +81,14 @@ impl WorkingCopy {
         }
         let changed = renewals.iter().filter(|it| it.is_news);
         let news = changed.clone().count();
-        let changed = changed.filter_map(|it| Some((&it.key[..], it.old.as_ref()?.id, it.value.as_ref()?)));
+        let changed = changed.filter_map(|it| {
+            Some(News {
+                key: &it.key,
+                old: it.old.as_ref()?.id,
+                value: it.value.as_ref()?,
+                lineage: &it.lineage,
+            })
+        });
         self.note_unseen_work(&edits, &changed.collect_vec())?;
         let keeps_table = edits.is_tracked && schema == self.about.schema && edits.table.srs == schema.srs();
         self.about.generation += i64::from(!renewals.is_empty());

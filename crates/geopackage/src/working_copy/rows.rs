@@ -1,15 +1,20 @@
 //! The record that one row of a working copy stands for.
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
+use std::sync::{Mutex, PoisonError};
 
 use bytes::Bytes;
+use itertools::Itertools;
 use larch_formats::feature::{
     Fields, KeyPattern, Record, check_geometry, has_broken_outline, has_lost_a_dimension, is_same_geometry,
     text_of, unwrapped, with_stored_digits,
 };
+use larch_formats::fit::edit_in_a_layer;
 use larch_geometry::Blob;
 use rusqlite::types::ValueRef;
 
+use super::age::Writing;
 use crate::columns::{Kind, means};
 use crate::read::{Table, geometry_in};
 use crate::schema::Schema;
@@ -72,14 +77,39 @@ pub struct Reader<'a> {
     schema: &'a Schema,
     /// Where each of the schema's columns is. A field whose column has been dropped stays as it is.
     positions: Vec<Option<usize>>,
+    key: Option<&'a KeyPattern>,
+    /// Whether a program has written every row, and so may have respelt cells that nobody edited.
+    is_rewritten: bool,
+    /// The columns in which it has.
+    respelt: Mutex<BTreeSet<&'a str>>,
 }
 
 impl<'a> Reader<'a> {
-    pub fn new(schema: &'a Schema, table: &Table) -> Reader<'a> {
+    pub fn new(
+        schema: &'a Schema,
+        table: &Table,
+        key: Option<&'a KeyPattern>,
+        writing: Writing,
+    ) -> Reader<'a> {
         Reader {
             schema,
             positions: schema.columns.iter().map(|column| table.position(&column.name)).collect(),
+            key,
+            is_rewritten: writing != Writing::InPlace,
+            respelt: Mutex::default(),
         }
+    }
+
+    /// A note on the cells that differed, and were taken for no edit.
+    pub fn note(&self) -> Option<String> {
+        let columns = self.respelt.lock().unwrap_or_else(PoisonError::into_inner);
+        (!columns.is_empty()).then(|| {
+            format!(
+                "some cells of {} were taken for another program's spelling of what is stored. To change only a \
+                 spelling, edit the cell in place",
+                columns.iter().map(|name| format!("{name:?}")).join(", ")
+            )
+        })
     }
 
     /// `base` with the row's edits, and its very bytes if there are none.
@@ -92,8 +122,19 @@ impl<'a> Reader<'a> {
             let Some(cell) = position.map(|at| row.get(at)) else { continue };
             let had = record.fields.get(&column.field[..]).map_or("null", |json| json);
             if !means(cell, had) {
-                let json =
-                    column.kind.json(cell, had).map_err(|problem| format!("{:?} {problem}", column.name))?;
+                // Lot 3 must not get the key `3.0` because another lot is 2.5.
+                let is_id =
+                    column.kind == Kind::Number && self.key.is_some_and(|key| key.uses(&column.field));
+                let kind = if is_id { Kind::Integer } else { column.kind };
+                let mut json =
+                    kind.json(cell, had).map_err(|problem| format!("{:?} {problem}", column.name))?;
+                if self.is_rewritten {
+                    let Some(edited) = edit_in_a_layer(&column.name, &json, had)? else {
+                        self.respelt.lock().unwrap_or_else(PoisonError::into_inner).insert(&column.name);
+                        continue;
+                    };
+                    json = edited;
+                }
                 record.fields.insert(column.field[..].into(), json.into());
                 is_edited = true;
             }

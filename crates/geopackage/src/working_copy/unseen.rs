@@ -17,6 +17,17 @@ use crate::Result;
 
 /// Stands for an editor that cannot be seen, such as another user's.
 const UNKNOWN_PROGRAM: &str = "unknown";
+/// In place of a cell's digest, for a row that now shows other land.
+const EVERY_CELL: [u8; 8] = [0; 8];
+
+/// A key that other work changes in the file.
+pub struct News<'a> {
+    pub key: &'a str,
+    /// The id of its base until then.
+    pub old: i64,
+    pub value: &'a Stashed,
+    pub lineage: &'a [String],
+}
 
 impl WorkingCopy {
     /// A row that has been `copied` with its new label was read after it changed. Where the copy has the edit too, that
@@ -45,14 +56,14 @@ impl WorkingCopy {
                 // The pieces of a split have other outlines.
                 hidden.retain(|place| !place.is_outline());
             }
-            let replaces = hidden.is_none_or(|cells| cells.iter().any(|it| unseen.contains(&it.digest())));
+            let replaces = unseen.contains(&EVERY_CELL)
+                || hidden.is_none_or(|cells| cells.iter().any(|it| unseen.contains(&it.digest())));
             edit.doubt = replaces.then_some(Doubt::MayHaveBeenUnsaved);
         }
         Ok(())
     }
 
-    /// `news` has the id of the old base, and the new record, of each key that other work changes in the file.
-    pub(super) fn note_unseen_work(&mut self, found: &Edits, news: &[(&str, i64, &Stashed)]) -> Result<()> {
+    pub(super) fn note_unseen_work(&mut self, found: &Edits, news: &[News]) -> Result<()> {
         if news.is_empty() && self.about.open_in.is_empty() {
             return Ok(());
         }
@@ -61,10 +72,14 @@ impl WorkingCopy {
             self.file.execute_batch("DELETE FROM gpkg_larch_unseen")?;
         }
         let mut insert = self.file.prepare("INSERT OR IGNORE INTO gpkg_larch_unseen VALUES (?, ?)")?;
-        for (key, old, new) in news.iter().filter(|_| !programs.is_empty()) {
-            let Some(old) = Bases(&self.file).by_id(*old)?.and_then(|base| base.value) else { continue };
-            for place in Place::changed(&old, &new.load()?) {
-                insert.execute(params![key, place.digest()])?;
+        let bases = Bases(&self.file);
+        for News { key, old: id, value, lineage } in news.iter().filter(|_| !programs.is_empty()) {
+            let Some(old) = bases.by_id(*id)?.and_then(|base| base.value) else { continue };
+            let new = value.load()?;
+            let has_moved = bases.lineage(*id)? != *lineage || Place::differ_in_outline(&old, &new);
+            let cells = Place::changed(&old, &new).into_iter().map(|place| place.digest());
+            for cell in cells.chain(has_moved.then_some(EVERY_CELL)) {
+                insert.execute(params![key, cell])?;
             }
         }
         // Whoever settles a conflict has seen its sides.

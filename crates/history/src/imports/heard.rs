@@ -27,7 +27,7 @@ impl HeardImports {
     ) -> Result<()> {
         let slices_before = Slice::count_in(session, last)?;
         for (id, notices) in imports {
-            if !HEARD_IMPORTS.has(session, &id)? {
+            if notices.iter().any(Notice::is_of_any_file) || !HEARD_IMPORTS.has(session, &id)? {
                 HEARD_IMPORTS.set(batch, &id, &HeardImports { slices_before, notices });
             }
         }

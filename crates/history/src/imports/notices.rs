@@ -23,6 +23,8 @@ const MOST_KEYS: u64 = 64;
 const MOST_WAITING: usize = 1000;
 /// In place of an export's name, on a notice of keys that a commit has put back, or before 0.4 resolved. No file has it.
 const OLD_VALUES: &str = "=";
+/// The same, on a notice that tells a device of more imports than it could be sent.
+const ANY_FILE: &str = "*";
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Notice {
@@ -79,6 +81,19 @@ impl Notice {
 
     pub fn of_any_old_value() -> Notice {
         Notice { export: OLD_VALUES.into(), receipts: [0; 4], keys: None, sketch: None }
+    }
+
+    pub fn of_any_file() -> Notice {
+        Notice { export: ANY_FILE.into(), ..Notice::of_any_old_value() }
+    }
+
+    pub fn is_of_any_file(&self) -> bool {
+        self.is_of(ANY_FILE)
+    }
+
+    /// What it is of.
+    pub fn file(&self) -> &str {
+        &self.export
     }
 
     pub fn is_of_old_values(&self) -> bool {

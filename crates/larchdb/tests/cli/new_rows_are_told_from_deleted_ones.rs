@@ -175,3 +175,24 @@ fn a_record_that_its_own_crew_deleted_before_a_sync_stays_deleted() {
         assert_eq!(office.refused(replica, &[1, 3].map(key)), [key(1)], "on {replica}");
     }
 }
+
+#[test]
+fn a_van_that_has_only_met_a_van_adds_new_keys_though_two_crews_deleted_one_record() {
+    let office = Office::with_keys(2000);
+    let Office { larch, address, .. } = &office;
+    larch.ok("policy --off");
+    ["east", "west", "ahead", "behind"].iter().for_each(|name| office.join(name, ""));
+    for (crew, first) in [("east", 2), ("west", 4)] {
+        larch.write(
+            "day.jsonl",
+            deletions((first..4000).step_by(80).chain([0]).map(key)) + "\n" + &put(&[key(first + 5)]),
+        );
+        larch.ok(&format!("-C {crew} import day.jsonl"));
+        office.sync(crew, address);
+    }
+    office.sync("ahead", address);
+    let (_server, at_van) = larch.serve("ahead");
+    office.sync("behind", &at_van);
+    larch.write("rows.jsonl", put(&[key(82), key(83)]));
+    assert_eq!(larch.json("-C behind import rows.jsonl --dry-run")[0]["doubted_keys"], json!([key(82)]));
+}

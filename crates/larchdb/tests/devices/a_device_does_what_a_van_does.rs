@@ -64,6 +64,30 @@ fn an_import_that_was_made_elsewhere_undoes_no_correction() {
 }
 
 #[test]
+fn nor_does_one_that_a_thousand_later_imports_have_buried() {
+    let fleet = Fleet::with_keys(1002).without_review();
+    let (tablet, main) = (device(&fleet, "tablet", &keys(0..1002)), home(&fleet.depot));
+    drop(fleet.served);
+    let export = |range: KeyRange| {
+        let (how, mut text) = (ExportOptions { format: Format::JsonLines, range, name: None }, Vec::new());
+        fleet.depot.export("main", &how, &mut text, drop).unwrap();
+        String::from_utf8(text).unwrap().replace("value ", "edit ")
+    };
+    let import = |replica: &Replica, text: &str| {
+        let file = read(text.as_bytes(), &ReadOptions::default(), fleet.dir.path()).unwrap();
+        home(replica).import_file(file, false, || Ok(())).and_then(|_| home(replica).commit(""))
+    };
+    let [first, unused, others] = [0..1, 1..2, 2..1002].map(|it| export((key(it.start)..key(it.end)).into()));
+    import(&fleet.depot, &first).unwrap();
+    commit_edit(&main, Edit::put(key(0), "value 0"));
+    others.lines().for_each(|line| _ = import(&fleet.depot, line).unwrap());
+    fleet.depot.integrate().unwrap();
+    tablet.sync(&serve(&fleet.depot, &[]).address).unwrap();
+    assert!(import(&tablet, &first).unwrap_err().to_string().contains("was saved before"));
+    import(&tablet, &unused).unwrap();
+}
+
+#[test]
 fn its_ledger_is_mended_though_a_whole_segment_is_lost() {
     let fleet = Fleet::with_keys(900);
     let tablet = device(&fleet, "tablet", &keys(0..300));

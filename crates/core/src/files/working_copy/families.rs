@@ -20,6 +20,12 @@ pub struct Family<'a> {
     children: Vec<&'a Edit>,
 }
 
+impl Family<'_> {
+    pub fn keys(&self) -> impl Iterator<Item = &String> {
+        self.parents.iter().chain(&self.children).map(|edit| &edit.key)
+    }
+}
+
 /// The changes among `edits`, which are in order of key. One that frees a key comes before the one that takes it.
 pub fn families<'a>(edits: &'a [Edit], version: &Snapshot) -> Result<Vec<Family<'a>>> {
     let mut links = BTreeMap::<usize, Vec<usize>>::new();

@@ -1,6 +1,7 @@
 //! A GeoPackage that a crew edits in any GIS program, and checks in as often as it likes.
 
 mod families;
+mod missing_work;
 mod plan;
 pub(crate) mod receipts;
 mod slips;
@@ -185,8 +186,9 @@ pub fn save_and_refresh(
         let version = branch.snapshot()?;
         let copies = Copies::of(&edits, cursor, branch.name(), &version)?;
         copies.add_restored(&copy, &mut edits)?;
-        let mut report = Plan::of(&edits, &copies, version.clone())?.report;
-        let slips = slips::find((&edits, &shown, elsewhere.as_ref()), arrival, &copies, branch, &version)?;
+        let missing = missing_work::find((&copy, &edits), &copies, branch, &version)?;
+        let mut report = Plan::of(&edits, &copies, &missing, version.clone())?.report;
+        let slips = slips::find((&edits, &shown, elsewhere.as_ref()), arrival, &missing, branch, &version)?;
         report.notes.extend(slips.iter().map(|slip| match options.force {
             true => slip.problem.clone(),
             false => format!("this check-in will be refused: {slip}"),
@@ -205,11 +207,12 @@ pub fn save_and_refresh(
     let version = Snapshot::new(edit.session.clone(), edit.head.clone());
     let copies = Copies::of(&edits, cursor, branch.name(), &version)?;
     copies.add_restored(&copy, &mut edits)?;
-    let slips = slips::find((&edits, &shown, elsewhere.as_ref()), arrival, &copies, branch, &version)?;
+    let missing = missing_work::find((&copy, &edits), &copies, branch, &version)?;
+    let slips = slips::find((&edits, &shown, elsewhere.as_ref()), arrival, &missing, branch, &version)?;
     if !slips.is_empty() && !options.force {
         return Err(Error::Invalid(slips.iter().join("\n")));
     }
-    let Plan { writes, mut report, passed_over, .. } = Plan::of(&edits, &copies, version.clone())?;
+    let Plan { writes, mut report, passed_over, .. } = Plan::of(&edits, &copies, &missing, version.clone())?;
     report.notes.extend(slips.into_iter().map(|slip| slip.problem));
     edits.choices.retain(|choice| !passed_over.contains(&choice.key));
     edit.write_or_join(

@@ -4,12 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use larch_formats::feature::excerpt;
-use larch_formats::fit::{Merged, merge};
 use larch_geopackage::{Choice, Doubt, Edit, Edits, Stash, Stashed};
 
-use super::families::families;
+use super::families::{Family, families};
+use super::missing_work::MissingWork;
 use super::receipts::Copies;
 use super::{CheckedIn, as_shown};
+use crate::files::overtaken::{Changes, FileEdit, Meeting, changes_of};
 use crate::files::rows::Keys;
 use crate::replica::Effect;
 use crate::{Error, Result, Snapshot, State};
@@ -24,7 +25,12 @@ pub struct Plan<'a> {
 }
 
 impl<'a> Plan<'a> {
-    pub fn of(found: &'a Edits, copies: &Copies, version: Snapshot) -> Result<Plan<'a>> {
+    pub fn of(
+        found: &'a Edits,
+        copies: &Copies,
+        missing: &MissingWork,
+        version: Snapshot,
+    ) -> Result<Plan<'a>> {
         let report = CheckedIn {
             added: 0,
             changed: 0,
@@ -48,8 +54,16 @@ impl<'a> Plan<'a> {
             plan.report.notes.push("these edits were saved when the file was last sent".into());
             return Ok(plan);
         }
+        let families = families(&found.edits, &plan.report.saved)?;
+        let in_families = BTreeSet::from_iter(families.iter().flat_map(Family::keys));
         for edit in &found.edits {
-            plan.merge(edit, copies.may_have_saved(edit)?)?;
+            let (is_repeat, is_ahead) = (copies.may_have_saved(edit)?, missing.contains_key(&edit.key));
+            plan.add(edit, is_repeat, is_ahead || in_families.contains(&edit.key))?;
+        }
+        for (key, shown) in missing.iter().filter(|(key, _)| found.of(key).is_none()) {
+            if !plan.writes.contains_key(key.as_bytes()) {
+                plan.write_stashed(key.clone().into(), shown.clone(), Effect::Joins(None));
+            }
         }
         for edit in &found.edits {
             if copies.was_uploaded || copies.may_have_saved(edit)? {
@@ -57,7 +71,7 @@ impl<'a> Plan<'a> {
             }
         }
         found.restored.iter().try_for_each(|(key, record)| plan.take_back(key, [record; 2], copies))?;
-        families(&found.edits, &plan.report.saved)?.iter().try_for_each(|family| plan.record(family))?;
+        families.iter().try_for_each(|family| plan.record(family))?;
         plan.explain_doubts(found);
         Ok(plan)
     }
@@ -126,7 +140,7 @@ impl<'a> Plan<'a> {
         }
         let state = self.report.saved.state(key)?;
         let planned = self.writes.get(key.as_bytes());
-        let replaces = matches!(planned, Some((_, Effect::Replaces)));
+        let replaces = planned.is_some_and(|(_, effect)| !matches!(effect, Effect::Joins(_)));
         if replaces && (state.is_conflict() || !copies.was_uploaded) {
             return Ok(());
         }
@@ -144,8 +158,9 @@ impl<'a> Plan<'a> {
         Ok(())
     }
 
-    /// If an edit `is_repeat` and the branch lacks it, somebody may have corrected it. So it replaces nothing.
-    fn merge(&mut self, edit: &Edit, is_repeat: bool) -> Result<()> {
+    /// If an edit `is_repeat` and the branch lacks it, somebody may have corrected it. So it replaces nothing. One that
+    /// `is_whole` is part of a split or join, or rests on work that the branch lacks.
+    fn add(&mut self, edit: &Edit, is_repeat: bool, is_whole: bool) -> Result<()> {
         let (key, [base, edited]) = (Bytes::from(edit.key.clone()), edit.records()?);
         if key.len() > crate::MAX_KEY {
             return Err(Error::Invalid(format!(
@@ -164,10 +179,20 @@ impl<'a> Plan<'a> {
                 edit.key
             )));
         }
-        let Merged { value, clashes } =
-            merge(base.as_ref(), edited.as_ref(), state.value(), !edit.takes_over_key);
+        let own = FileEdit {
+            base: base.as_ref(),
+            edited: edited.as_ref(),
+            is_whole: edit.takes_over_key || edit.is_redrawn || is_whole,
+            may_be_repeat: is_doubted || is_chosen || is_whole,
+        };
+        let changes =
+            || Ok(Changes { shown: edit.lineage.clone(), now: changes_of(&self.report.saved, &edit.key)? });
+        let Meeting { value, clashes, effect } = own.meet(&state, changes)?;
         // A value that the branch shows may be only a guess, so it is saved even so.
-        if state.holds(&value) && !self.report.saved.must_restate(&key)? {
+        if state.holds(&value)
+            && matches!(effect, Effect::Replaces)
+            && !self.report.saved.must_restate(&key)?
+        {
             return Ok(());
         }
         match (&base, &edited) {
@@ -178,7 +203,8 @@ impl<'a> Plan<'a> {
         let effect = match state.is_conflict() {
             true => Effect::Joins(None),
             false if (clashes || is_doubted) && !is_chosen => Effect::Joins(Some(base)),
-            false => Effect::Replaces,
+            false if is_chosen => Effect::Replaces,
+            false => effect,
         };
         self.write_stashed(key, self.stash.keep(value, edit.edited.as_ref())?, effect);
         Ok(())

@@ -72,7 +72,8 @@ impl<'a> Copies<'a> {
             let is_news = |notice: &Notice| {
                 let mut names =
                     others.iter().map(|(receipts, name)| (receipts, name)).chain([(&receipts, &file)]);
-                names.any(|(receipts, name)| notice.is_of(name) && !receipts.include(notice))
+                notice.is_of_any_file()
+                    || names.any(|(receipts, name)| notice.is_of(name) && !receipts.include(notice))
             };
             notices.extend(imports.waiting_notices()?.into_notices().filter(is_news));
             let shown = origin_in(session, cursor)?.map_or(Ledger::default(), |(it, _)| it.ledger);

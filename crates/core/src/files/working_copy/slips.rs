@@ -3,11 +3,10 @@
 use std::collections::HashSet;
 use std::fmt;
 
-use larch_formats::fit::Place;
 use larch_geopackage::{Doubt, Edit, Edits, Intended, Origin, Stashed};
 
 use super::families::rests_on_an_unknown_change;
-use super::receipts::Copies;
+use super::missing_work::MissingWork;
 use super::{Arrival, standing};
 use crate::files::rows::Keys;
 use crate::{Branch, Result, Snapshot};
@@ -27,12 +26,12 @@ impl fmt::Display for Slip {
 pub fn find(
     (found, origin, elsewhere): (&Edits, &Origin, Option<&Intended>),
     arrival: Arrival,
-    copies: &Copies,
+    missing: &MissingWork,
     branch: &Branch,
     version: &Snapshot,
 ) -> Result<Vec<Slip>> {
     let (mut of_unknown_age, mut premature) = (Keys::default(), Keys::default());
-    let is_covered = found.edits.is_empty() || standing::is_covered(origin, branch, version)?;
+    missing.keys().for_each(|key| premature.add(key.as_bytes()));
     let (parents, mut baseless): (HashSet<_>, _) =
         (found.edits.iter().flat_map(|edit| &edit.parents).collect(), Keys::default());
     for edit in &found.edits {
@@ -42,16 +41,13 @@ pub fn find(
         if edit.doubt == Some(Doubt::UnknownAge) {
             of_unknown_age.add(edit.key.as_bytes());
         }
-        if !is_covered && would_leave_no_write(edit, version)? && !copies.has_saved(edit)? {
-            premature.add(edit.key.as_bytes());
-        }
     }
     let slips = [
         other_branch(origin, branch, version)?.or_else(|| foreign_upload(origin, arrival, branch)),
         elsewhere.map_or(Ok(None), |intended| changed_since(intended, &found.edits))?,
         premature.named().map(|keys| Slip {
-            problem: format!("the file shows work that {} may not have yet, so its corrections of {keys} cannot be saved here", branch.name()),
-            advice: "Sync first, or check the file in where it came from. To drop those corrections",
+            problem: format!("the file shows work on {keys} that {} may not have yet, and may be its only copy", branch.name()),
+            advice: "Sync first, or check the file in where it came from. If that replica is lost, then to save each of those rows as one side of a conflict",
         }),
         baseless.named().map(|keys| Slip {
             problem: format!("the file splits or joins {keys} after an earlier split or join that {} does not have", branch.name()),
@@ -109,16 +105,4 @@ fn other_branch(origin: &Origin, branch: &Branch, version: &Snapshot) -> Result<
         problem: format!("the working copy is of the branch {name}, and not of {}", branch.name()),
         advice: "Name its own branch with -b. To move the file and its edits to this one",
     }))
-}
-
-/// Whether the version has some part of the edit already, perhaps only because it lacks what that part corrects.
-fn would_leave_no_write(edit: &Edit, version: &Snapshot) -> Result<bool> {
-    let (state, [base, edited]) = (version.state(&edit.key)?, &edit.records()?);
-    Ok(match (base, edited, state.value()) {
-        _ if state.holds(edited) => true,
-        (Some(base), Some(edited), Some(stored)) => {
-            !Place::changed(base, edited).is_subset(&Place::changed(stored, edited))
-        }
-        _ => false,
-    })
 }

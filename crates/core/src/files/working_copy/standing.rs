@@ -1,14 +1,22 @@
 //! Where in history the version that a working copy shows stood, in terms that any replica can check.
 
+use std::collections::BTreeSet;
+
 use itertools::Itertools;
+use larch_formats::short_hash;
 use larch_geopackage::Origin;
-use larch_history::imports::{Imports, Notice};
-use larch_history::{CommitId, Slice, Summary, held};
+use larch_history::imports::{HeardImports, Imports, Notice};
+use larch_history::{CommitId, Ledger, Slice, Summary, held};
 use larch_records::names;
+use larch_tree::KeyRange;
 use serde::{Deserialize, Serialize};
 
+use crate::replica::copies::life;
 use crate::replica::watch::resume::origin_in;
 use crate::{Branch, Result, Snapshot, tables};
+
+/// Every check-in lists the unmerged keys afresh, so more than this stand for every key.
+const MOST_LISTED: usize = 4096;
 
 #[derive(Serialize, Deserialize)]
 pub struct Standing {
@@ -22,6 +30,37 @@ pub struct Standing {
     saves_height: Option<u32>,
     /// The name that the file had at its last check-in, if that is among those saves.
     checked_in_as: Option<String>,
+    /// That of the replica. Larch 0.4.0 left out this and the rest.
+    #[serde(default)]
+    life: Option<u32>,
+    /// How many of the `newest` its mainline lacked.
+    #[serde(default)]
+    tips: Option<usize>,
+    /// The keys in which it differed from its mainline.
+    #[serde(default)]
+    unmerged: Suspects,
+}
+
+/// Some keys, by their digests. `None` is every key.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Suspects(Option<BTreeSet<u32>>);
+
+impl Suspects {
+    fn digest(key: &[u8]) -> u32 {
+        u32::from_le_bytes(short_hash(key))
+    }
+
+    fn unmerged_in(version: &Snapshot) -> Result<Suspects> {
+        let updates =
+            version.head().mainline.version.diff(version.nodes(), version.head().working, KeyRange::ALL);
+        let keys: Vec<_> =
+            updates.take(MOST_LISTED + 1).map_ok(|it| Suspects::digest(&it.key)).try_collect()?;
+        Ok(Suspects((keys.len() <= MOST_LISTED).then(|| keys.into_iter().collect())))
+    }
+
+    pub fn include(&self, key: &str) -> bool {
+        self.0.as_ref().is_none_or(|keys| keys.contains(&Suspects::digest(key.as_bytes())))
+    }
 }
 
 fn merged_commits(version: &Snapshot) -> Result<u64> {
@@ -49,6 +88,9 @@ pub fn origin(branch: &Branch, version: &Snapshot, checked_in_as: Option<String>
             .has_saves()
             .then(|| base.mainline.ledger.next_height(session, &base.tips))
             .transpose()?,
+        life: Some(life(session)?),
+        tips: Some(head.tips.len()),
+        unmerged: Suspects::unmerged_in(version)?,
     };
     let (fleet, cursor) = (replica.fleet().to_string(), version.watch_cursor());
     Ok(Origin { fleet, cursor, standing: serde_json::json!(standing) })
@@ -78,39 +120,71 @@ pub fn other_local_branch(origin: &Origin, branch: &Branch, version: &Snapshot) 
     Ok((is_other && tables::BRANCHES.has(version.nodes(), &shown.branch)?).then_some(shown.branch))
 }
 
-/// Whether `version` of `branch` is known to have all the work that the file shows.
-pub fn is_covered(origin: &Origin, branch: &Branch, version: &Snapshot) -> Result<bool> {
+/// The keys in which the file may show work that `version` of `branch` lacks. `None` if that is known to have it all.
+pub fn keys_ahead(origin: &Origin, branch: &Branch, version: &Snapshot) -> Result<Option<Suspects>> {
     let (session, head) = (version.nodes(), version.head());
     let (ledger, pending) = (head.mainline.ledger, head.pending(session, &[])?);
-    let has_all = |ids: &[CommitId]| {
-        let merged = ids.iter().filter(|id| !pending.contains(id)).map(|id| ledger.lists(session, *id));
-        merged.process_results(|mut merged| merged.all(|is_merged| is_merged))
+    let lacking = |ids: &[CommitId]| -> Result<Vec<CommitId>> {
+        let unlisted = |&id| Ok((!pending.contains(&id) && !ledger.lists(session, id)?).then_some(id));
+        ids.iter().map(unlisted).flatten_ok().collect()
     };
     let Ok(shown) = Standing::deserialize(&origin.standing) else {
-        let Some((mainline, tips)) = origin_in(session, &origin.cursor)? else { return Ok(false) };
-        return Ok(ledger.covers(session, mainline.ledger)? && has_all(&tips)?);
+        let is_covered = match origin_in(session, &origin.cursor)? {
+            Some((mainline, tips)) => ledger.covers(session, mainline.ledger)? && lacking(&tips)?.is_empty(),
+            None => false,
+        };
+        return Ok((!is_covered).then(Suspects::default));
     };
-    if merged_commits(version)? < shown.merged || !has_all(&shown.newest)? {
-        return Ok(false);
+    let (last, tips) =
+        shown.newest.split_at(shown.tips.map_or(0, |it| shown.newest.len().saturating_sub(it)));
+    // A device lists no other member's commits, so it can only count them.
+    let lacks_last = Slice::under(session, ledger)?.is_none() && !lacking(last)?.is_empty();
+    if merged_commits(version)? < shown.merged || lacks_last {
+        return Ok(Some(Suspects::default()));
     }
-    // A replica that was restored has other saves under the same names.
-    let receipts =
-        shown.checked_in_as.as_ref().map(|name| Imports::of(session, branch.name()).receipts(name));
-    let is_same_branch = shown.member == branch.replica.name()
-        && shown.branch == branch.name()
-        && receipts.transpose()?.is_none_or(|it| it.exist());
-    let holds_saves = |summary: &Summary| match &shown.checked_in_as {
-        Some(name) => Notice::all_in(summary).any(|notice| notice.is_of(name)),
-        None => summary.author == shown.member,
-    };
-    let Some(height) = shown.saves_height.filter(|_| !(is_same_branch && head.has_saves())) else {
-        return Ok(true);
-    };
-    let pending = pending
-        .iter()
-        .filter(|id| id.height >= height)
-        .map(|&id| Ok((id, held(session, id)?.commit.summary)));
-    let merged = (0..ledger.len()).rev().map(|rank| ledger.at_rank(session, rank)).flatten_ok();
-    let merged = merged.take_while(|commit| !commit.as_ref().is_ok_and(|(id, _)| id.height < height));
-    pending.chain(merged).process_results(|mut later| later.any(|(_, summary)| holds_saves(&summary)))
+    let is_own = shown.is_of(branch, version)?;
+    for id in lacking(tips)? {
+        // A branch that has dropped a commit of its own, as an undo may, did so knowingly.
+        if !(is_own && tables::COMMITS.has(session, &id)?) {
+            return Ok(Some(shown.unmerged));
+        }
+    }
+    Ok((!is_own && !shown.has_saves_in(version, &pending)?).then_some(shown.unmerged))
+}
+
+impl Standing {
+    /// Whether `version` comes from the very branch that the file shows. A replica that was restored, or cloned again,
+    /// has other saves under the same names.
+    fn is_of(&self, branch: &Branch, version: &Snapshot) -> Result<bool> {
+        let session = version.nodes();
+        let receipts =
+            self.checked_in_as.as_ref().map(|name| Imports::of(session, branch.name()).receipts(name));
+        let (own, has_receipts) = (life(session)?, receipts.transpose()?.map(|it| it.exist()));
+        Ok(self.member == branch.replica.name()
+            && self.branch == branch.name()
+            && self.life.is_none_or(|it| it == own)
+            && has_receipts != Some(false))
+    }
+
+    /// Whether some commit of `version` holds the saves that were in none.
+    fn has_saves_in(&self, version: &Snapshot, pending: &BTreeSet<CommitId>) -> Result<bool> {
+        let (session, ledger) = (version.nodes(), version.head().mainline.ledger);
+        let Some(height) = self.saves_height else { return Ok(true) };
+        if let Some(name) = &self.checked_in_as
+            && HeardImports::since(session, Ledger::default())?.iter().any(|notice| notice.is_of(name))
+        {
+            return Ok(true);
+        }
+        let holds_saves = |summary: &Summary| match &self.checked_in_as {
+            Some(name) => Notice::all_in(summary).any(|notice| notice.is_of(name)),
+            None => summary.author == self.member && self.life.is_none_or(|it| it == summary.life),
+        };
+        let pending = pending
+            .iter()
+            .filter(|id| id.height >= height)
+            .map(|&id| Ok((id, held(session, id)?.commit.summary)));
+        let merged = (0..ledger.len()).rev().map(|rank| ledger.at_rank(session, rank)).flatten_ok();
+        let merged = merged.take_while(|commit| !commit.as_ref().is_ok_and(|(id, _)| id.height < height));
+        pending.chain(merged).process_results(|mut later| later.any(|(_, summary)| holds_saves(&summary)))
+    }
 }

@@ -17,6 +17,11 @@ pub enum Effect {
     /// It joins them, unless it is among them. One that opens a conflict may give the value that it was made from,
     /// which is then the base.
     Joins(Option<Option<Bytes>>),
+    /// It was made from an older value, and writes only the fields in which it differs from `unedited`. That is the
+    /// key's value, less any of these edits that other work has made too.
+    EditsFields {
+        unedited: Option<Bytes>,
+    },
 }
 
 impl Branch {
@@ -95,6 +100,9 @@ impl HeadEdit<'_> {
                 return Ok((key, found.joined(&value, self.replica.name()).with_base(base)));
             }
             restated.note(&key, &value)?;
+            if let Effect::EditsFields { unedited } = effect {
+                restated.note_edit(&key, unedited, before.state(nodes, &key)?, &value)?;
+            }
             if !self.resolves && !before.conflicts.is_empty() && is_open(&key)? {
                 return Err(crate::Error::InConflict { key });
             }

@@ -1,12 +1,14 @@
-//! Saves of the very value that a branch has guessed for a key.
+//! Writes of a value that the branch shows already. A commit holds only what differs, so they get one of their own.
 //!
-//! A commit holds only what differs, so such a save would be in none, and a wrong guess would lose it. It is
-//! committed at once as a join, which changes nothing if the guess was right and is a side if it was not.
+//! - A wrong guess would lose a save of the guessed value. It is committed as a join, which changes nothing if the guess
+//!   was right and is a side if it was not.
+//! - A revert would lose a file's edit that other work has made too. It is committed with the file's old value.
 
 use bytes::Bytes;
 use itertools::Itertools;
+use larch_formats::fit::Place;
 use larch_history::imports::ImportedCells;
-use larch_history::{Change, CommitId, Guesses, Mark, Measured, Update, Version, may_be_object};
+use larch_history::{Change, CommitId, Guesses, Mark, Measured, State, Update, Version, may_be_object};
 use larch_records::streams::batches;
 use larch_store::Session;
 use larch_tree::Tree;
@@ -15,6 +17,9 @@ use crate::Result;
 use crate::replica::{HeadEdit, Policy, undo};
 
 const MESSAGE: &str = "Provisional values that were saved as they stood";
+const AGREED_MESSAGE: &str = "A file's edits that other work had made too";
+/// So many bytes of agreeing edits wait in memory.
+const MOST_WAITING: usize = 1 << 20;
 
 /// Tells the values that a branch may be wrong to show.
 pub struct Guessed {
@@ -51,6 +56,30 @@ pub struct Restated {
     guessed: Guessed,
     /// Ascending keys, each with the position of the value among its sides.
     found: Vec<(Bytes, usize)>,
+    agreed: Agreed,
+    /// Whether some record has fields that its writer never saw.
+    carries_fields: bool,
+}
+
+/// The edits that other work has made too.
+#[derive(Default)]
+struct Agreed {
+    change: Change,
+    marks: Tree,
+    waiting: Vec<Update>,
+    weight: usize,
+}
+
+impl Agreed {
+    fn store(&mut self, session: &Session) -> Result<()> {
+        if !self.waiting.is_empty() {
+            self.change = self.change.with(session, &self.waiting)?;
+            // The mark says that the old value is not the one that the branch showed.
+            let marks = self.waiting.drain(..).map(|update| (update.key, Mark::Restate(Vec::new())));
+            (self.marks, self.weight) = (Mark::add(session, self.marks, marks)?, 0);
+        }
+        Ok(())
+    }
 }
 
 impl Restated {
@@ -67,6 +96,33 @@ impl Restated {
         }
         Ok(())
     }
+
+    /// Follows [`note`](Restated::note), for a write that [edits the fields](super::Effect::EditsFields) of a key.
+    pub fn note_edit(
+        &mut self,
+        key: &Bytes,
+        unedited: Option<Bytes>,
+        found: State,
+        value: &Option<Bytes>,
+    ) -> Result<()> {
+        let Restated { guessed, agreed, .. } = self;
+        self.carries_fields |= !found.holds(value);
+        let is_in_the_saves = || -> Result<bool> {
+            let sealed = guessed.sealed.state(&guessed.session, key)?;
+            let [old, own, new] =
+                [sealed.value(), unedited.as_ref(), found.value()].map(|it| it.cloned().unwrap_or_default());
+            Ok(sealed != found && Place::changed(&own, &new).is_subset(&Place::changed(&old, &new)))
+        };
+        if !found.holds(&unedited)
+            && self.found.last().is_none_or(|(last, _)| last != key)
+            && !is_in_the_saves()?
+        {
+            let update = Update { key: key.clone(), old: State::Settled(unedited), new: found };
+            agreed.weight += update.weight();
+            agreed.waiting.push(update);
+        }
+        if agreed.weight > MOST_WAITING { agreed.store(&guessed.session) } else { Ok(()) }
+    }
 }
 
 impl HeadEdit<'_> {
@@ -79,7 +135,12 @@ impl HeadEdit<'_> {
     }
 
     pub(in crate::replica) fn restated(&self) -> Result<Restated> {
-        Ok(Restated { guessed: self.guessed()?, found: Vec::new() })
+        Ok(Restated {
+            guessed: self.guessed()?,
+            found: Vec::new(),
+            agreed: Agreed::default(),
+            carries_fields: false,
+        })
     }
 
     /// Saves `after`, and first commits those of the `restated` values that a commit of the saves would not hold.
@@ -88,9 +149,13 @@ impl HeadEdit<'_> {
         mut after: Version,
         restated: Restated,
     ) -> Result<()> {
-        let Restated { guessed: Guessed { session, sealed, .. }, found } = restated;
+        let Restated { guessed: Guessed { session, sealed, .. }, found, mut agreed, carries_fields } =
+            restated;
+        agreed.store(&session)?;
+        self.ends_by_field = carries_fields && !Policy::read(&session)?.merges_fields;
         let save = Change { before: self.head.working, after }.updates(&session);
-        if ImportedCells::are_corrected_by(&session, &self.head, save)?
+        if self.ends_by_field
+            || ImportedCells::are_corrected_by(&session, &self.head, save)?
             || self.must_seal_before(after)?
             || after != self.head.working && self.must_seal_for_the_date()?
         {
@@ -102,7 +167,7 @@ impl HeadEdit<'_> {
                 sealed.state(&session, &key)?.is_conflict() && !after.state(&session, &key)?.is_conflict();
             unrecorded.extend((!settles).then_some((key, side)));
         }
-        if unrecorded.is_empty() {
+        if unrecorded.is_empty() && agreed.marks.is_empty() {
             return self.save(after);
         }
         // Where an earlier save has changed the key, sealing that is enough to make this one a change too.
@@ -110,7 +175,7 @@ impl HeadEdit<'_> {
         self.seal("")?;
         let mut commit = None;
         // A commit has one write for each key, and a cherry-pick can repeat several sides of one.
-        while !unrecorded.is_empty() {
+        while !(unrecorded.is_empty() && agreed.marks.is_empty()) {
             let mut last = None;
             let firsts =
                 unrecorded.extract_if(.., |(key, _)| last.replace(key.clone()).as_ref() != Some(key));
@@ -118,7 +183,7 @@ impl HeadEdit<'_> {
                 let value = sealed.state(&session, &key)?.values().nth(side).cloned().flatten();
                 Ok((key, value))
             });
-            commit = self.commit_restated(values)?.or(commit);
+            commit = self.commit_restated(values, std::mem::take(&mut agreed))?.or(commit);
         }
         let states = save.updates(&session).map_ok(|update| (update.key, update.new));
         let number = self.head.moves;
@@ -135,9 +200,10 @@ impl HeadEdit<'_> {
     fn commit_restated(
         &mut self,
         values: impl Iterator<Item = Result<(Bytes, Option<Bytes>)>>,
+        agreed: Agreed,
     ) -> Result<Option<CommitId>> {
         let (mut joins, mut marks, draft, session) =
-            (Change::default(), Tree::EMPTY, self.draft(), &self.session);
+            (agreed.change, agreed.marks, self.draft(), &self.session);
         let updates = values.map(|it| it.and_then(|(key, value)| draft.restating(key, value)));
         for batch in batches(updates.flatten_ok(), Update::weight) {
             let batch = batch?;
@@ -148,6 +214,8 @@ impl HeadEdit<'_> {
             return Ok(None);
         }
         let joins = Measured { change: joins, counts: joins.counts(session)?, bulk: false };
-        self.commit_measured(MESSAGE, Vec::new(), joins, marks).map(Some)
+        self.commits_by_field = !agreed.marks.is_empty();
+        let message = if self.commits_by_field { AGREED_MESSAGE } else { MESSAGE };
+        self.commit_measured(message, Vec::new(), joins, marks).map(Some)
     }
 }

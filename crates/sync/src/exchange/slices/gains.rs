@@ -15,8 +15,10 @@ use crate::{Access, Result};
 
 /// For a new range, so many of mainline's highest commits are searched for imports.
 const MOST_SEARCHED: usize = 200_000;
-/// A slice tells of the imports in so many commits, the highest first.
+/// A slice tells which keys were imported in so many commits, the highest first.
 const MOST_TOLD: usize = 1000;
+/// Of earlier commits it only names the files, up to so many.
+const MOST_NAMED: usize = 10_000;
 
 #[derive(Default)]
 pub struct Gains {
@@ -61,7 +63,8 @@ impl Cutter<'_> {
                 importers.push((*id, summary.clone()));
             }
         }
-        self.note_imports(session, &keys, importers.into_iter().rev().map(Ok), &mut gains)?;
+        let untold = self.note_imports(session, &keys, importers.into_iter().rev().map(Ok), &mut gains)?;
+        gains.imports.extend(untold.map(|id| (id, vec![Notice::of_any_file()])));
         let added = held.map_or(keys.clone(), |held| keys.without(held));
         if !added.is_empty() {
             let all = new.commits(session, &[]).rev().take(MOST_SEARCHED);
@@ -70,24 +73,35 @@ impl Cutter<'_> {
         Ok(gains)
     }
 
+    /// Gives the highest commit that there was no room to tell of.
     fn note_imports(
         &self,
         session: &Session,
         keys: &Coverage,
-        mut importers: impl Iterator<Item = Result<(CommitId, Summary)>>,
+        importers: impl Iterator<Item = Result<(CommitId, Summary)>>,
         gains: &mut Gains,
-    ) -> Result<()> {
+    ) -> Result<Option<CommitId>> {
         let (others, is_limited) = (Coverage::all().without(keys), Access::of(self.device).only.is_some());
         let is_import = |notices: &[Notice]| !notices.iter().all(Notice::is_of_old_values);
         let mut imports = gains.imports.iter().filter(|(_, it)| is_import(it)).count();
-        while imports < MOST_TOLD
-            && let Some((id, summary)) = importers.next().transpose()?
-        {
+        let mut named = BTreeSet::new();
+        for importer in importers {
+            let (id, summary) = importer?;
             // An edit that was imported and then changed back is in no commit.
             if let Some(held) = COMMITS.get(session, &id)?
                 && !Stint::of(&held.commit)?.has_returned_any()
                 && !held.writes_beyond(session, &others)?
             {
+                continue;
+            }
+            if imports >= MOST_TOLD {
+                let is_new = |it: &Notice| !it.is_of_old_values() && named.insert(it.file().to_owned());
+                let files =
+                    Vec::from_iter(Notice::all_in(&summary).filter(is_new).map(|it| it.for_every_key()));
+                if named.len() > MOST_NAMED {
+                    return Ok(Some(id));
+                }
+                gains.imports.extend((!files.is_empty()).then_some((id, files)));
                 continue;
             }
             let notices = Notice::all_in(&summary).map(|it| if is_limited { it.for_every_key() } else { it });
@@ -98,6 +112,6 @@ impl Cutter<'_> {
                 gains.imports.push((id, notices));
             }
         }
-        Ok(())
+        Ok(None)
     }
 }

@@ -162,7 +162,7 @@ pub fn verify(context: &mut Context, Verify { repair_from }: Verify) -> Result<(
             .texts("damaged_deltas", verified.damaged_deltas.iter().copied())
             .with("attachments", attachments.sound.count + attachments.damaged.len() as u64)
             .texts("damaged_attachments", &attachments.damaged)
-            .texts("absent_attachments", absent.iter().map(|it| String::from_utf8_lossy(&it.0)))
+            .keys("absent_attachments", absent.iter().map(|it| &it.0))
             .texts("leftovers", &leftovers)
             .texts("holes", &holes)
     };

@@ -87,7 +87,7 @@ pub fn checkin(context: &mut Context, Checkin { file, force, dry_run, expect }: 
     ] {
         text.extend((count > 0).then(|| format!(". {} {ending}", show::count(count, noun))));
     }
-    let joined = done.joined.iter().map(|key| String::from_utf8_lossy(key));
-    let row = done.row().texts("joined_keys", joined).with("notes", &done.notes).with("dry_run", dry_run);
+    let row =
+        done.row().keys("joined_keys", &done.joined).with("notes", &done.notes).with("dry_run", dry_run);
     print_save(context, &text, row, branch.name(), &done.saved)
 }

@@ -1,0 +1,103 @@
+//! An edit in a file meets what has been saved since the file showed its record. Imports and check-ins both come here.
+//!
+//! **The rule:** it ends as a commit would that was made on the version which the file showed, and merges by field. The
+//! one exception is a corrected outline, which keeps another crew's edit of a field.
+
+use bytes::Bytes;
+use larch_formats::fit::{Merged, Place, merge};
+use larch_history::superseded::{Lineage, is_same_land, lineage_key};
+
+use crate::replica::Effect;
+use crate::{Result, Snapshot, State};
+
+/// What a file has done to one key.
+pub struct FileEdit<'a> {
+    /// What the file showed.
+    pub base: Option<&'a Bytes>,
+    pub edited: Option<&'a Bytes>,
+    /// It is of no record, or gives the key other land. Any other change of the key then clashes with it.
+    pub is_whole: bool,
+    /// The branch may have it from a copy of the same file.
+    pub may_be_repeat: bool,
+}
+
+/// The [splits and joins](changes_in) that a key has been through.
+pub struct Changes {
+    /// When the file showed it, if that is known.
+    pub shown: Option<Vec<String>>,
+    pub now: Vec<String>,
+}
+
+impl Changes {
+    fn differ(&self) -> bool {
+        self.shown.iter().flatten().next_back() != self.now.last()
+    }
+}
+
+/// What comes of a [`FileEdit`].
+pub struct Meeting {
+    /// The record with both sets of edits. Where they clash, it has the file's. If the file deletes a lot that has left
+    /// its key, it is that lot.
+    pub value: Option<Bytes>,
+    pub clashes: bool,
+    /// For one that does not clash.
+    pub effect: Effect,
+}
+
+/// The ids of the changes in the value of a key of lineage.
+pub fn changes_in(lineage: Option<&Bytes>) -> Vec<String> {
+    Lineage::read(lineage).changes.into_iter().map(|change| change.id).collect()
+}
+
+/// Those that `key` has been through in `version`.
+pub fn changes_of(version: &Snapshot, key: &str) -> Result<Vec<String>> {
+    let key = lineage_key(key);
+    if version.coverage().is_some_and(|held| !held.contains(&key)) {
+        return Ok(Vec::new());
+    }
+    Ok(changes_in(version.version().contents.get(version.nodes(), &key)?.as_ref()))
+}
+
+impl FileEdit<'_> {
+    /// `state` is the key's on the branch. Few edits need its `changes`.
+    pub fn meet(&self, state: &State, changes: impl Fn() -> Result<Changes>) -> Result<Meeting> {
+        let (base, edited, current) = (self.base, self.edited, state.value());
+        let is_overtaken = edited != base && current != base;
+        let is_gone_already = is_overtaken && edited.is_none() && *state == State::Settled(None);
+        if is_gone_already && !self.may_be_repeat && changes()?.differ() {
+            // The lot lives on under other keys, so the two deletions only seem to agree.
+            return Ok(Meeting { value: base.cloned(), clashes: true, effect: Effect::Replaces });
+        }
+        let by_field = !(self.is_whole || is_overtaken && self.is_of_other_land(current, changes)?);
+        let Merged { value, clashes } = merge(base, edited, current, by_field);
+        if !is_overtaken || clashes || state.is_conflict() {
+            return Ok(Meeting { value, clashes, effect: Effect::Replaces });
+        }
+        let unedited = match self.may_be_repeat {
+            true => current.cloned(),
+            false => merge(edited, base, current, by_field).value,
+        };
+        let is_plain =
+            unedited.as_ref() == current && (value.as_ref() == edited || value.as_ref() == current);
+        let effect = if is_plain { Effect::Replaces } else { Effect::EditsFields { unedited } };
+        Ok(Meeting { value, clashes, effect })
+    }
+
+    /// Whether `current` may stand for other land than the file's row does.
+    fn is_of_other_land(
+        &self,
+        current: Option<&Bytes>,
+        changes: impl Fn() -> Result<Changes>,
+    ) -> Result<bool> {
+        let (Some(base), Some(edited), Some(current)) = (self.base, self.edited, current) else {
+            return Ok(false);
+        };
+        if [base, edited].into_iter().any(|own| is_same_land(&Some(own.clone()), &Some(current.clone()))) {
+            return Ok(false);
+        }
+        if Place::differ_in_outline(base, current) {
+            return Ok(true);
+        }
+        Ok(changes()?.differ())
+    }
+}

@@ -1,0 +1,85 @@
+//! A refresh removes no work that only the file has, and a filtered layer deletes nothing unasked.
+#![allow(clippy::unwrap_used)]
+
+use larchdb::files::{Extent, IfStale, ImportOptions};
+use larchdb::{Choice, Coverage, KeyRange};
+
+use crate::devices::a_device_holds_only_its_ranges::device;
+use crate::files::a_file_replaces_only_what_its_writer_saw::{export, fleet_with, read};
+use crate::files::a_working_copy_saves_just_its_edits::{Work, counts, lot, lots_in, six_lots};
+use crate::support::*;
+
+#[test]
+fn a_lost_vans_work_is_refused_and_then_saved_as_sides() {
+    for (is_committed, has_more_edits) in itertools::iproduct!([true, false], [true, false]) {
+        let fleet = fleet_with(["a", "b", "c", "d", "e"]);
+        let work = Work::of(&fleet.van("van-1"), &Extent::default());
+        work.set("a", "owner", "Buyer").erase("b").draw("x").checkin();
+        is_committed.then(|| work.branch.commit("").unwrap());
+        work.checkin();
+        home(&fleet.depot).put("d", lot("d", "Wen", "wood")).unwrap();
+
+        let work = Work { branch: home(&fleet.van("van-2")), ..work };
+        has_more_edits.then(|| work.set("a", "use", "farm").set("c", "use", "farm"));
+        let mut due = lots_in(&work);
+        work.is_refused("shows work on \"a\", \"b\", \"x\" that");
+        assert_eq!(work.force().joined, ["a", "b", "x"]);
+        work.branch.resolve(KeyRange::ALL, &Choice::Author("van-2".into())).unwrap();
+        work.checkin();
+        due.get_mut("d").unwrap()[0] = "Wen".into();
+        assert_eq!(lots_in(&work), due);
+    }
+}
+
+#[test]
+fn so_is_work_that_a_checkout_showed_if_the_van_is_cloned_again() {
+    let fleet = fleet_with(["a", "b"]);
+    let lost = fleet.van("van-1");
+    home(&lost).put("a", lot("a", "Buyer", "wood")).unwrap();
+    let work = Work::of(&lost, &Extent::default());
+    fleet.depot.revoke("van-1").unwrap();
+    let van = fleet.van_at("van-1", Default::default(), &fleet.dir.path().join("again"));
+    home(&van).put("b", lot("b", "Wen", "wood")).unwrap();
+    Work { branch: home(&van), ..work }.is_refused("shows work on \"a\" that");
+}
+
+#[test]
+fn work_that_was_undone_leaves_the_file() {
+    for is_committed in [true, false] {
+        let fleet = fleet_with(["a", "b"]);
+        let work = Work::of(&fleet.van("van-1"), &Extent::default());
+        work.set("a", "owner", "Typo").checkin();
+        is_committed.then(|| work.branch.commit("").unwrap());
+        work.branch.undo().unwrap();
+        assert_eq!(counts(&work.checkin()), [0, 0, 0, 1]);
+    }
+}
+
+#[test]
+fn a_device_that_is_current_refreshes_a_depots_file() {
+    let fleet = fleet_with(["a", "b"]);
+    fleet.depot.integrate().unwrap();
+    let work = Work::of(&fleet.depot, &Extent { range: ("a".."c").into(), ..Extent::default() });
+    home(&fleet.depot).put("a", lot("a", "Wen", "wood")).unwrap();
+    fleet.depot.integrate().unwrap();
+    let tablet = device(&fleet, "tablet", &Coverage::from(KeyRange::from("a".."c")));
+    assert_eq!(counts(&Work { branch: home(&tablet), ..work }.checkin()), [0, 0, 0, 1]);
+}
+
+#[test]
+fn a_layer_that_was_read_through_a_filter_deletes_nothing_unasked() {
+    let (_dir, work) = six_lots();
+    work.write(work.copied("frame").erase("c").erase("e")).is_refused("without 2 of its features");
+    assert_eq!(counts(&work.force()), [0, 0, 2, 0]);
+}
+
+#[test]
+fn a_devices_export_deletes_no_key_that_it_never_held() {
+    for if_stale in [IfStale::KeepMine, IfStale::Overwrite] {
+        let fleet = fleet_with(["a", "b", "c", "x"]);
+        let tablet = device(&fleet, "tablet", &Coverage::from(KeyRange::from("a".."d")));
+        let options = ImportOptions { replace: Some(KeyRange::ALL), if_stale, ..ImportOptions::default() };
+        let file = read(&fleet.depot, &export(&tablet, None), "lot");
+        assert_eq!(home(&fleet.depot).import_with(file, &options, || Ok(())).unwrap().saved.len(), 4);
+    }
+}
