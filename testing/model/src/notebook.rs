@@ -38,6 +38,8 @@ pub struct Notebook {
     pub committed: Vec<(CommitId, Vec<Deed>)>,
     /// The commit that followed a depot's revert, to cancel what its target had taken back.
     pub cancelling: Option<(CommitId, Vec<Deed>)>,
+    /// Whether the last step imported an edit that other work had overtaken. Such an edit writes only its own fields.
+    pub has_overtaken_edits: bool,
     /// What `undo` would take back, as far as the crew can be sure. The newest is last.
     pub moves: Vec<Move>,
     /// The commits that were sealed on this branch, on this disk or on one that it was copied from.
@@ -115,6 +117,7 @@ impl Notebook {
             errand: Vec::new(),
             committed: Vec::new(),
             cancelling: None,
+            has_overtaken_edits: false,
             stint: Stint::default(),
             is_copied: false,
             imported: Vec::new(),

@@ -67,6 +67,7 @@ impl Witness {
             _ => Grain::Either,
         };
         let errand = std::mem::take(&mut notebook.errand);
+        let has_overtaken_edits = std::mem::take(&mut notebook.has_overtaken_edits);
         let is_as_left = || {
             let detail = || format!("{name} shows {}, but was left at {}", show(&found), show(&expected));
             Fault::WrongView.unless(found == expected, detail)
@@ -156,6 +157,7 @@ impl Witness {
             let start = start.as_ref().filter(|_| made.first() == Some(&commit));
             let (made_on, sight) =
                 start.map_or((notebook.origin.mainline, &notebook.sight), |it| (it.mainline, &it.sight));
+            let grain = if has_overtaken_edits && grain == Grain::Whole { Grain::Either } else { grain };
             let occasion = Occasion { commit, author: replica.name(), sight, grain };
             for deed in deeds {
                 let mainline = self.mainlines.get(&made_on);

@@ -26,7 +26,7 @@ impl Work {
     }
 
     /// As geopandas does, which drops the table with its triggers.
-    fn write(&self, frame: &Work) -> &Work {
+    pub fn write(&self, frame: &Work) -> &Work {
         self.sql(&format!(
             "ATTACH '{}' AS frame; DROP TRIGGER IF EXISTS main.larch_delete; DELETE FROM main.work;
              INSERT INTO main.work SELECT * FROM frame.work",
@@ -63,7 +63,7 @@ impl Work {
     }
 }
 
-fn fleet_with(keys: impl IntoIterator<Item = impl ToString>) -> Fleet {
+pub fn fleet_with(keys: impl IntoIterator<Item = impl ToString>) -> Fleet {
     let (fleet, keys) = (Fleet::with_keys(0), keys.into_iter().map(|key| key.to_string()));
     home(&fleet.depot).save(keys.map(|key| Edit::put(key.clone(), lot(&key, "Ines", "wood")))).unwrap();
     fleet
@@ -119,7 +119,7 @@ fn a_frame_deletes_no_feature_that_it_never_had() {
         work.checkin();
         frame.erase("a").erase("f").sql("INSERT INTO work (lot) VALUES ('x')");
         for (field, cell) in [("use", "farm"), ("owner", "Omar")] {
-            let done = work.write(frame.set("x", field, cell)).checkin();
+            let done = work.write(frame.set("x", field, cell)).force();
             assert!(done.joined.is_empty() && done.notes.concat().contains("\"cc\""), "{done:?}");
             assert_eq!(work.keys(), if keys.is_empty() { "cc x" } else { "b c cc d e x" });
             assert_eq!(work.texts(&format!("SELECT {field} FROM work WHERE lot = 'x'")), [cell]);
@@ -390,7 +390,7 @@ fn a_replica_that_is_behind_the_file_drops_no_correction() {
         work.set("b", "owner", "Ines")
             .set("b", "use", "farm")
             .erase("x")
-            .is_refused("corrections of \"b\", \"x\"");
+            .is_refused("shows work on \"b\", \"x\"");
         fleet.sync(&ahead);
         fleet.sync(&behind);
         assert_eq!(text(&work.checkin().saved, "b"), Some(lot("b", "Ines", "farm")));
@@ -466,7 +466,7 @@ fn a_layer_that_was_only_partly_written_deletes_nothing() {
     }
 }
 
-fn read(replica: &Replica, text: &str, key: &str) -> Import {
+pub fn read(replica: &Replica, text: &str, key: &str) -> Import {
     files::read(
         text.as_bytes(),
         &ReadOptions { key: Some(key.into()), ..ReadOptions::default() },
@@ -475,7 +475,7 @@ fn read(replica: &Replica, text: &str, key: &str) -> Import {
     .unwrap()
 }
 
-fn export(replica: &Replica, area: Option<&str>) -> String {
+pub fn export(replica: &Replica, area: Option<&str>) -> String {
     let (options, mut text) =
         (ExportOptions { format: Format::GeoJsonLines, range: KeyRange::ALL, name: None }, Vec::new());
     replica

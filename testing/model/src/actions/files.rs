@@ -3,17 +3,17 @@
 use std::collections::BTreeMap;
 
 use itertools::Itertools;
-use larchdb::KeyRange;
 use larchdb::files::{ExportOptions, Format, IfStale, ImportOptions, ReadOptions, read};
 use larchdb::rows::{Row, value_row};
+use larchdb::{KeyRange, Mark, Snapshot};
 
 use super::writing::{note_repeated, note_repeats, note_restated};
 use super::{Scene, Slot};
-use crate::notebook::{File, KEYS};
+use crate::notebook::{Contents, File, KEYS};
 use crate::oracle::{Deed, Intent, repeat};
 use crate::value::IN_SITE;
 use crate::violation::Checked;
-use crate::witness::contents_of;
+use crate::witness::{contents_of, sight_of};
 use crate::{Fault, Sides, Value};
 
 /// Exports the whole branch as JSON Lines, in place of the crew's last file.
@@ -137,6 +137,7 @@ pub fn reimport(scene: &mut Scene) -> Checked<bool> {
         .imported
         .extend(deeds.iter().filter(|it| it.intent == Intent::Put && has_stamps).cloned());
     let mut repeated = note_restated(scene, &imported.saved, meant)?;
+    note_overtaken(scene, &imported.saved, &file, &before)?;
     repeated.retain(|(key, value)| {
         *value != Value::Absent && file.rows[key] == *value && !before[key].is_conflict()
     });
@@ -156,6 +157,36 @@ pub fn reimport(scene: &mut Scene) -> Checked<bool> {
     }
     note_repeated(scene, repeated);
     Ok(before != after)
+}
+
+/// An edit is a write even if other work has made it too. The import then makes a commit in which it replaces what the
+/// file had shown.
+fn note_overtaken(scene: &mut Scene, saved: &Snapshot, file: &File, before: &Contents) -> Checked {
+    let (replica, notebook) = (scene.replica(), scene.notebook());
+    let is_overtaken =
+        |key: &str| file.rows[key] != file.saved[key] && before[key] != file.saved[key].clone().into();
+    notebook.has_overtaken_edits = KEYS.into_iter().any(is_overtaken);
+    for id in &sight_of(saved, "", "")?.0.pending - &notebook.sight.pending {
+        let view = replica.show(&id.to_string())?;
+        for marked in
+            view.marks(KeyRange::ALL)?.filter(|_| view.entry.summary.message.starts_with("A file's edits"))
+        {
+            let (key, Mark::Restate(_)) = marked? else { continue };
+            let name = super::scene::known_key(&key);
+            Fault::CameBack.unless(is_overtaken(name), || {
+                format!("the import wrote {name}, though its row agreed with nothing")
+            })?;
+            let unedited =
+                laid_over(&before[name], &file.rows[name], &file.saved[name]).filter(|_| file.is_table);
+            let shown = unedited.unwrap_or_else(|| file.saved[name].clone()).into();
+            if notebook.committed.last().is_none_or(|(last, _)| *last != id) {
+                notebook.committed.push((id, Vec::new()));
+            }
+            let deed = Deed { key, intent: Intent::Put, shown, written: before[name].clone() };
+            notebook.committed.last_mut().expect("it was just added").1.push(deed);
+        }
+    }
+    Ok(())
 }
 
 /// The record that reads give, with the cells that a table's row has changed since it was `saved`.
