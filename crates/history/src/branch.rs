@@ -11,7 +11,7 @@ use super::change::Measured;
 use super::conflict_entry::Unloaded;
 use super::purpose::ShortId;
 use super::rules::{
-    CurrentSides, KeysHeld, LastingDoubts, MovedLand, OwnBases, SettledSides, SoundRecords, Successions,
+    CurrentSides, KeysHeld, LastingDoubts, OwnBases, SettledSides, SoundRecords, Successions, WholeLots,
 };
 use super::saves::{CarriesSaves, Saves};
 use super::settle::{Act, may_be_object};
@@ -108,7 +108,7 @@ impl BranchHead {
             rules = rules.with(&Successions);
         }
         if merges_fields || counts.writes_lineage || !Mark::all_targets(session, marks)?.is_empty() {
-            rules = rules.with(&MovedLand);
+            rules = rules.with(&WholeLots);
         }
         if Mark::any(session, marks, |it| matches!(it, Mark::PutBack(_)))? {
             rules = rules.with(&LastingDoubts);

@@ -10,7 +10,7 @@ use larch_tree::{Hash, Value};
 
 use super::contest::Contest;
 use super::settle::{Act, may_be_object};
-use super::superseded::land_move;
+use super::superseded::{land_move, lot_role};
 use super::{CommitId, HeldCommit, Mark, Sight, State, Update, Version};
 use crate::{Error, Result};
 
@@ -66,6 +66,8 @@ impl<'a> KeyReader<'a> {
 
     /// `act`, with what the rest of its commit and the commits under that say of it.
     pub fn in_context(&self, held: &HeldCommit, act: Act) -> Result<Act> {
+        let lot = lot_role(self.sight, held, self.key, &act)?;
+        let act = Act { lot, is_by_field: act.is_by_field && !lot.starts_a_use, ..act };
         Ok(Act {
             may_carry_lost_work: act.is_by_field && self.sight.may_carry_lost_work(held)?,
             land_move: land_move(self.sight, held, self.key, &act)?,

@@ -28,6 +28,7 @@ const KNOWN: &[Known] = &[
     known::<super::Retraction>(),
     known::<MovedLand>(),
     known::<super::NamedSaves>(),
+    known::<WholeLots>(),
     known::<TypedGeometries>(),
 ];
 
@@ -140,7 +141,7 @@ impl Rule for LastingDoubts {
     const TAG: u32 = 13;
 }
 
-/// Rule 16, which a commit names if it merges by field, writes a lineage or takes writes back. A write that gives a key other land
+/// Rule 16, which a commit of Larch 0.4 names if it merges by field, writes a lineage or takes writes back. A write that gives a key other land
 /// conflicts with each edit of the old land, if neither had seen the other. A write does that if:
 ///
 /// - it changes the record's outline, even by a revert or a put-back;
@@ -153,6 +154,20 @@ pub struct MovedLand;
 
 impl Rule for MovedLand {
     const TAG: u32 = 16;
+}
+
+/// Rule 18, which a commit names in the place of rule 16. A key stands for another lot once a commit writes its lineage, or
+/// creates a feature there. Writes to different lots never combine:
+///
+/// - Such a write is of the whole record, and each edit that had not seen it is a side as its author wrote it.
+/// - If a write with lineage is withdrawn, each write that was made on it is a side too, against what the key has without them.
+///
+/// Rule 16 still goes for outlines and deletions. But a withdrawal that only removes a side gives the key no other land.
+#[derive(Serialize, Deserialize)]
+pub struct WholeLots;
+
+impl Rule for WholeLots {
+    const TAG: u32 = 18;
 }
 
 /// Rule 21, which every commit that merges by field names: an object with `type` and `coordinates` is a geometry only if

@@ -116,7 +116,8 @@ impl<'a> Draft<'a> {
         }
         // A put-back is final, and a split or join must be reverted whole.
         let lineage = [&update.key[..], LINEAGE_SUFFIX.as_bytes()].concat();
-        if self.head.working.contents.get(self.sight.session, &lineage)?.is_some() {
+        let since_mainline = Change { before: self.head.mainline.version, after: self.head.working };
+        if since_mainline.touches(self.sight.session, &[lineage.into()])? == [true] {
             return Ok(None);
         }
         let reader = KeyReader::new(&self.sight, &update.key);

@@ -165,9 +165,17 @@ impl<'a> Window<'a> {
     }
 
     /// They can decide whether a put-back counts. And they can have replaced a write that was written off at the
-    /// time of their burial, or that lay under one.
+    /// time of their burial, or that lay under one. And a split among them can show that two deletions are of different lots.
     fn do_buried_writes_matter(&self) -> Result<bool> {
+        let has_deletions = self.acts.values().filter(|act| act.is_a_deletion()).count() > 1;
         for &buried in self.inside.iter().filter(|id| !self.acts.contains_key(id)) {
+            if has_deletions
+                && let lot = self.act(buried)?.lot
+                && lot.starts_a_use
+                && lot.has_lineage
+            {
+                return Ok(true);
+            }
             for &lower in self.acts.keys().take_while(|id| id.height < buried.height) {
                 if self.sight.saw(buried, lower)? {
                     return Ok(true);
@@ -187,9 +195,10 @@ impl<'a> Window<'a> {
             && any(|act| act.is_plain() && !act.is_by_field)
     }
 
-    /// Whether any older write may be the one that accounts for a field, which lost work or a guess has put in doubt.
+    /// Whether any older write may be the one that accounts for a field, which lost work or a guess has put in doubt,
+    /// or the one that stands once a split is taken back.
     fn needs_every_write(&self) -> bool {
-        self.acts.values().any(|act| act.may_carry_lost_work || act.is_on_a_guess)
+        self.acts.values().any(|act| act.may_carry_lost_work || act.is_on_a_guess || act.lot.takes_a_use_back)
     }
 
     /// Without the older writes, every field of such a guess would seem wrong. Before rule 5 it did.

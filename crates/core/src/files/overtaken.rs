@@ -46,7 +46,7 @@ pub struct Meeting {
 
 /// The ids of the changes in the value of a key of lineage.
 pub fn changes_in(lineage: Option<&Bytes>) -> Vec<String> {
-    Lineage::read(lineage).changes.into_iter().map(|change| change.id).collect()
+    Lineage::read(lineage).ids().cloned().collect()
 }
 
 /// Those that `key` has been through in `version`.

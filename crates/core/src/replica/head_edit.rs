@@ -214,7 +214,7 @@ impl<'a> HeadEdit<'a> {
         });
         let version = self.head.working.apply(&self.session, states)?;
         self.check_sides(self.head.working, version, self.resolves)?;
-        let version = with_rulings(self, version, Settled::ByValue)?;
+        let version = with_rulings(self, version, Settled::ByValue)?.version;
         self.save_with_joins(version, restated)
     }
 

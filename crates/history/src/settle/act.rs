@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use larch_tree::Hash;
 
-use super::LandMove;
 use super::fields::{Sameness, is_too_wide, may_be_object};
+use super::{LandMove, LotRole};
 use crate::forks::Doubt;
 use crate::rules::{
     CurrentSides, EqualValues, LastingDoubts, OwnBases, SettledSides, SoundRecords, TypedGeometries,
@@ -60,6 +60,7 @@ pub struct Act {
     /// Whether it resolves a conflict, and names [`SettledSides`].
     pub settles_lost_work: bool,
     pub land_move: Option<LandMove>,
+    pub lot: LotRole,
     /// Whether the fields that it leaves alone may hold the values of commits that are written off.
     pub may_carry_lost_work: bool,
     /// If that is since it has a footing: the earlier writes that it had surely seen.
@@ -150,6 +151,7 @@ impl Act {
             may_give_a_base: false,
             settles_lost_work: false,
             land_move: None,
+            lot: LotRole::default(),
             may_carry_lost_work: false,
             seen_by_footing: Default::default(),
             is_format_1: false,

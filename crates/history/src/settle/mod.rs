@@ -9,19 +9,21 @@ mod moved_land;
 mod replacing;
 mod sides;
 mod undisputed;
+mod whole_lots;
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::ops::Range;
 
 pub use act::{Act, Kind};
 use bytes::Bytes;
 use fields::{Fields, Part, Parts};
-pub use fields::{Sameness, guessed_fields, is_too_wide, may_be_object, returns_a_field, with_edit};
+pub use fields::{Sameness, guessed_fields, is_too_wide, may_be_object, members, returns_a_field, with_edit};
 pub use guessing::restate_wrong_guesses;
 pub use hidden::join_hidden_withdrawals;
 use itertools::Itertools;
 pub use moved_land::{LandMove, is_a_disputed_deletion};
 use replacing::Judge;
+pub use whole_lots::LotRole;
 
 use super::{CommitId, Side, Sight, State};
 use crate::Result;
@@ -306,7 +308,16 @@ impl<'a> Case<'a> {
 
     /// The key's state. `is_buried` tells the acts that are known to be replaced, whatever their values.
     pub fn settle(&self, is_buried: impl Fn(CommitId) -> bool) -> Result<Verdict> {
-        let judge = Judge::new(self);
+        self.settle_without(&BTreeMap::new(), &is_buried)
+    }
+
+    /// The same, if those [strays](whole_lots::strays) were withdrawn too.
+    fn settle_without(
+        &self,
+        strays: &BTreeMap<usize, usize>,
+        is_buried: &dyn Fn(CommitId) -> bool,
+    ) -> Result<Verdict> {
+        let judge = Judge::new(self, strays);
         let is_left = |claim: &usize| self.claims[*claim].act.is_none_or(|act| !is_buried(self.acts[act].id));
         let cells = (0..self.fields.len())
             .map(|field| Ok(judge.latest(field)?.into_iter().filter(is_left).collect_vec()));
@@ -316,7 +327,29 @@ impl<'a> Case<'a> {
             let is_a_write = |act: usize| judge.stands(act) && self.acts[act].kind != Kind::Withdraw;
             !covers.contains(&true) && is_left(claim) && act.is_some_and(is_a_write)
         });
-        sides::verdict(self, &judge, cells.collect::<Result<_>>()?, respellings.collect())
+        let cells = cells.collect::<Result<Vec<_>>>()?;
+        if !self.acts.iter().any(|act| act.lot.starts_a_use || act.lot.takes_a_use_back) {
+            return sides::verdict(self, &judge, cells, respellings.collect());
+        }
+        let latest = cells.iter().flatten().copied().collect();
+        if strays.is_empty()
+            && let strays = whole_lots::strays(self, &judge, &latest)?
+            && !strays.is_empty()
+        {
+            // What a stray has buried counts again.
+            let without = self.settle_without(&strays, &|_| false)?;
+            return whole_lots::with_strays(self, &cells, &strays, without);
+        }
+        if let Some(verdict) = whole_lots::unmixed(self, &judge, &cells, &latest)? {
+            return Ok(verdict);
+        }
+        let verdict = sides::verdict(self, &judge, cells, respellings.collect())?;
+        match verdict.state {
+            State::Settled(None) => {
+                Ok(whole_lots::disputed_deletion(self, &judge, &latest)?.unwrap_or(verdict))
+            }
+            _ => Ok(verdict),
+        }
     }
 
     /// The positions of an act's claims.

@@ -8,6 +8,7 @@ use itertools::Itertools;
 
 use super::fields::{members, name_of_value};
 use super::replacing::Judge;
+use super::whole_lots::is_resolved;
 use super::{Act, Case, Kind};
 use crate::{Result, Side, State};
 
@@ -58,6 +59,12 @@ impl Act {
     pub fn changes_an_outline(&self) -> bool {
         let new = self.new.value().cloned();
         self.old.values().any(|old| have_one_outline(old, &new) == Some(false))
+    }
+
+    /// Whether it leaves an outline that no side had. Taking one side out of a conflict does not.
+    pub fn brings_an_outline(&self) -> bool {
+        let new = self.new.value().cloned();
+        self.old.values().all(|old| have_one_outline(old, &new) == Some(false))
     }
 
     fn found_or_left(&self, land: &Option<Bytes>) -> bool {
@@ -114,17 +121,6 @@ fn displaces(case: &Case, judge: &Judge, mover: usize, editor: usize) -> Result<
         && !case.saw(mover, editor)?
         && !edit.found_or_left(&moved.new.value().cloned())
         && !is_resolved(case, judge, [mover, editor])?)
-}
-
-/// A resolution by field need not write each field of the edit, since its sides may agree there.
-fn is_resolved(case: &Case, judge: &Judge, [mover, editor]: [usize; 2]) -> Result<bool> {
-    for (later, act) in case.acts.iter().enumerate().skip(mover.max(editor) + 1) {
-        let resolves = act.is_plain() && act.old.is_conflict() && judge.stands(later);
-        if resolves && case.saw(later, mover)? && case.saw(later, editor)? {
-            return Ok(true);
-        }
-    }
-    Ok(false)
 }
 
 /// The `latest` claims have all deleted the key. If one handed the land on and another meant it to go, they only seem to

@@ -44,11 +44,13 @@ pub struct Judge<'a> {
 }
 
 impl<'a> Judge<'a> {
-    pub fn new(case: &'a Case<'a>) -> Judge<'a> {
+    /// Each of `strays` counts as withdrawn by the act that it comes with.
+    pub fn new(case: &'a Case<'a>, strays: &BTreeMap<usize, usize>) -> Judge<'a> {
         let mut withdrawers = vec![Vec::new(); case.acts.len()];
         for act in 0..case.acts.len() {
             targets_of(case, act).for_each(|target| withdrawers[target].push(act));
         }
+        strays.iter().for_each(|(&stray, &taker)| withdrawers[stray].push(taker));
         let writes = (0..case.acts.len()).filter(|&act| case.acts[act].kind == Kind::Put);
         let (standing, withdrawn): (Vec<_>, Vec<_>) =
             writes.clone().partition(|&act| withdrawers[act].is_empty());
@@ -263,7 +265,7 @@ impl<'a> Judge<'a> {
         self.withdrawers[act].is_empty()
     }
 
-    fn is_withdrawn(&self, act: usize, viewer: Viewer) -> Result<bool> {
+    pub fn is_withdrawn(&self, act: usize, viewer: Viewer) -> Result<bool> {
         for &withdrawer in &self.withdrawers[act] {
             if viewer.map_or(Ok(true), |viewer| self.case.saw(viewer, withdrawer))? {
                 return Ok(true);
@@ -351,7 +353,7 @@ fn after(acts: &[usize], act: usize) -> impl Iterator<Item = usize> {
 }
 
 /// The positions of the acts that `act` withdraws.
-fn targets_of<'a>(case: &'a Case, act: usize) -> impl Iterator<Item = usize> + 'a {
+pub fn targets_of<'a>(case: &'a Case, act: usize) -> impl Iterator<Item = usize> + 'a {
     let act = &case.acts[act];
     let lower = act.targets.iter().filter(|target| target.height < act.id.height);
     let of_commit =

@@ -1,13 +1,14 @@
-//! What rules [12](Successions) and [16](MovedLand) make of the writes to a parent and to its lineage.
+//! What rules [12](Successions), [16](MovedLand) and [18](WholeLots) make of the writes to a parent and to its lineage.
 
 use bytes::Bytes;
 use itertools::Itertools;
 
-use super::{lineage_key, parent_of};
+use super::{is_a_feature, lineage_key, parent_of};
 use crate::reader::KeyReader;
-use crate::rules::{MovedLand, Successions};
-use crate::settle::{Act, Kind, LandMove};
-use crate::{CommitId, HeldCommit, Result, Sight, State, Stint};
+use crate::rules::{MovedLand, Successions, WholeLots};
+use crate::saves::CarriesSaves;
+use crate::settle::{Act, Kind, LandMove, LotRole};
+use crate::{CommitId, HeldCommit, Mark, Result, Sight, State, Stint};
 
 /// A write that may lose or double land, depending on the key's other writes.
 #[derive(Clone, Copy)]
@@ -69,18 +70,58 @@ impl Risk {
 /// What `act`, which `held` does to `key`, does with that key's land.
 pub fn land_move(sight: &Sight, held: &HeldCommit, key: &[u8], act: &Act) -> Result<Option<LandMove>> {
     let rules = &held.commit.rules;
-    if !rules.has::<MovedLand>() {
+    if !rules.has::<MovedLand>() && !rules.has::<WholeLots>() {
         return Ok(None);
     }
     let lineage = || if rules.has::<Successions>() { changed_lineage(sight, held, key) } else { Ok(None) };
     if act.is_a_deletion() {
         return Ok(lineage()?.map(|lineage| LandMove::HandsOn { lineage }));
     }
-    // A child has no lineage of its own, so any key that is taken back with a split may be one.
+    // Larch 0.4 gave a child no lineage, so any key that is taken back with a split may be one.
     let is_taken_back = rules.has::<Successions>() && !act.targets.is_empty();
-    let replaces =
-        act.may_hide_a_move() && (is_taken_back || lineage()?.is_some() || act.changes_an_outline());
+    let replaces = act.may_hide_a_move()
+        && match rules.has::<WholeLots>() {
+            false => is_taken_back || lineage()?.is_some() || act.changes_an_outline(),
+            true if act.targets.is_empty() => act.changes_an_outline(),
+            true if act.lot.takes_a_use_back => false,
+            true => act.brings_an_outline() || is_taken_back && act.new.value().is_none(),
+        };
     Ok(replaces.then_some(LandMove::Replaces))
+}
+
+/// What `act`, which `held` does to `key`, has to do with the lot there.
+pub fn lot_role(sight: &Sight, held: &HeldCommit, key: &[u8], act: &Act) -> Result<LotRole> {
+    let (rules, is_of_lineage) = (&held.commit.rules, parent_of(key).is_some());
+    // Larch 0.3 wrote lineage with no rule to say so.
+    let may_have_lineage = rules.has::<Successions>() || !rules.has::<CarriesSaves>();
+    let has_lineage = may_have_lineage && (is_of_lineage || changed_lineage(sight, held, key)?.is_some());
+    let mut role = LotRole { has_lineage, is_of_lineage, ..LotRole::default() };
+    if !rules.has::<WholeLots>() {
+        return Ok(role);
+    }
+    if act.targets.is_empty() {
+        role.starts_a_use = act.is_plain()
+            && !is_of_lineage
+            && (has_lineage || act.cuts_fields && creates_a_feature(sight, held, key, act)?);
+    } else if let Ok(key) = str::from_utf8(key) {
+        let mark = || Mark::of(sight.session, held.marks, &lineage_key(key));
+        role.takes_a_use_back = is_of_lineage || mark()?.is_some_and(|it| !it.targets().is_empty());
+    }
+    Ok(role)
+}
+
+/// Whether the key was absent before `act` gave it a feature, if only between two saves of the commit.
+pub(super) fn creates_a_feature(sight: &Sight, held: &HeldCommit, key: &[u8], act: &Act) -> Result<bool> {
+    let mut was_absent = act.old == State::Settled(None);
+    if !was_absent && act.new.value().is_some() {
+        let log = held.save_log(sight.session)?;
+        if let Some(found) = (log.count() > 1).then(|| log.of_key(key)).transpose()?.flatten() {
+            for &save in found.saves.iter().skip(1) {
+                was_absent |= log.state_before(&found, save)? == State::Settled(None);
+            }
+        }
+    }
+    Ok(was_absent && act.new.value().is_some_and(is_a_feature))
 }
 
 fn changed_lineage(sight: &Sight, held: &HeldCommit, key: &[u8]) -> Result<Option<Bytes>> {

@@ -1,9 +1,13 @@
-//! Splits and joins. Each leaves a record under a key of its own for every parent, so two that share a parent conflict
-//! by the ordinary rules. Only resolving that conflict is special: see [`Ruling`].
+//! Splits, joins and renumberings. Each writes the [`Lineage`] of every key that it frees or fills, so two that share a
+//! key conflict by the ordinary rules. The last change in a lineage tells one [`Use`] of the key from another.
+//! Resolving is special: see [`Ruling`].
 
 mod family;
 mod merging;
 mod ruling;
+mod seen;
+mod survey;
+mod uses;
 mod words;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,12 +17,13 @@ use bytes::Bytes;
 use itertools::Itertools;
 pub use larch_formats::LINEAGE_SUFFIX;
 use larch_formats::feature::{Record, is_same_geometry};
-use larch_geometry::Place;
 use larch_records::encoding::digest;
 use larch_tree::Coverage;
-pub use merging::{Risk, land_move, was_also_deleted};
+pub use merging::{Risk, land_move, lot_role};
 pub use ruling::Ruling;
 use serde::{Deserialize, Serialize};
+pub use survey::Land;
+pub use uses::Uses;
 
 use crate::{Error, Result};
 
@@ -42,13 +47,10 @@ pub fn is_same_land(first: &Option<Bytes>, second: &Option<Bytes>) -> bool {
     first == second || outline(first).zip(outline(second)).is_some_and(|(a, b)| is_same_geometry(&a, &b))
 }
 
-/// Whether `value` is `wrong` land under a key that should have `due`: its outline is more like the first. One key can
-/// stand for a piece or for the whole, and an edit may have moved the corners of either.
-pub fn is_rather(value: &Option<Bytes>, wrong: &Option<Bytes>, due: &Option<Bytes>) -> bool {
-    let [value, wrong, other] = [value, wrong, due].map(|it| Place::of(it.as_ref()?)?.ground());
-    value.zip(wrong).is_some_and(|(value, wrong)| {
-        due.is_none() || other.is_some_and(|due| value.unlikeness(&wrong) < value.unlikeness(&due))
-    })
+/// Merges depend on this, so it never changes.
+fn is_a_feature(value: &Bytes) -> bool {
+    let members = crate::settle::members(value).unwrap_or_default();
+    members.iter().any(|(name, text)| name == "type" && text.as_ref() == b"\"Feature\"")
 }
 
 pub fn too_large() -> Error {
@@ -71,6 +73,9 @@ fn any_parent_outside(only: &Coverage) -> Option<String> {
 fn reaches_further() -> Error {
     Error::NotHeld("every key of an earlier split or join of that record".into())
 }
+
+/// One use of a key: the id of the last change that freed or filled it, or `None` before any has.
+pub type Use = Option<String>;
 
 /// Keys with their values.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -113,6 +118,9 @@ pub struct Succession {
     /// For each of its keys that had a lineage, the last change in that.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     follows: BTreeMap<String, String>,
+    /// Up to Larch 0.4, only the parents' lineages listed a change.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    marks_children: bool,
 }
 
 impl Succession {
@@ -135,30 +143,14 @@ impl Succession {
             overruled += lineage.overruled.len();
         }
         let id = hex::encode(&digest("larch succession", &(&from.0, &into.0, &follows, overruled)).0[..8]);
-        Ok(Succession { id, into, from, follows })
+        Ok(Succession { id, into, from, follows, marks_children: true })
     }
 
-    pub fn parents(&self) -> impl Iterator<Item = &String> {
+    pub fn parents(&self) -> impl Iterator<Item = &String> + Clone {
         self.from.0.keys()
     }
 
-    /// The children that are no parents, each with what tells this use of its key from earlier and later ones.
-    pub fn new_keys(&self) -> impl Iterator<Item = (String, Option<String>)> {
-        let new = self.into.0.keys().filter(|key| !self.from.0.contains_key(*key));
-        new.map(|key| (key.clone(), self.follows(key).cloned()))
-    }
-
-    /// The children, each with the last change in its lineage once this one is made.
-    pub fn outcomes(&self) -> impl Iterator<Item = (String, Option<String>)> {
-        self.into.0.keys().map(|key| (key.clone(), self.last_afterwards(key).cloned()))
-    }
-
-    /// Whether this is the next change to a `child` that `earlier` made.
-    pub fn replaces_child_of(&self, earlier: &Succession, child: &str) -> bool {
-        self.from.0.contains_key(child) && self.follows(child) == earlier.last_afterwards(child)
-    }
-
-    pub fn keys(&self) -> impl Iterator<Item = &String> {
+    pub fn keys(&self) -> impl Iterator<Item = &String> + Clone {
         self.parents().merge(self.into.0.keys()).dedup()
     }
 
@@ -170,21 +162,30 @@ impl Succession {
         self.into.0.get(key).cloned()
     }
 
-    pub fn follows(&self, key: &str) -> Option<&String> {
-        self.follows.get(key)
+    /// Whether the key's lineage lists this change, as long as it stands.
+    pub fn is_listed_at(&self, key: &str) -> bool {
+        self.marks_children || self.from.0.contains_key(key)
     }
+}
 
-    /// The last change in the key's lineage, once this one is made.
-    fn last_afterwards(&self, key: &str) -> Option<&String> {
-        if self.from.0.contains_key(key) { Some(&self.id) } else { self.follows(key) }
-    }
+/// A change that gave a free key to one of its children.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct Origin {
+    id: String,
+    /// A key whose lineage has the whole change.
+    parent: String,
+    /// How many of the key's own changes came before it.
+    after: usize,
 }
 
 /// What has become of one key.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Lineage {
-    /// Oldest first. There are several if a child kept the key, and was superseded in its turn.
+    /// Those in which it was a parent, oldest first.
     pub changes: Vec<Succession>,
+    /// Those in which it was only a child, oldest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    origins: Vec<Origin>,
     /// The changes that resolving or reverting has taken back.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub overruled: Vec<Succession>,
@@ -195,12 +196,8 @@ pub struct Lineage {
     /// split, and so conflicts with a split by somebody who has not heard.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     related: BTreeSet<String>,
-    /// The children that were split or joined again before any commit had them. The commit has no write of those, so
-    /// only this tells it from that of a crew which made the same change and kept them.
-    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
-    continued: BTreeSet<String>,
-    /// Counts the saves and reverts that changed some record, and nothing else here. They too must conflict with what
-    /// they had not heard of.
+    /// Counts the rulings that changed the record, and nothing else here. They too must conflict with what they had not
+    /// heard of.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     retold: Option<u64>,
     /// On a limited member, this alone stands for a lineage that names keys outside its ranges.
@@ -234,7 +231,10 @@ impl Lineage {
     /// Every key that it names.
     fn keys(&self) -> impl Iterator<Item = &String> {
         let changes = self.changes.iter().chain(&self.overruled);
-        changes.flat_map(Succession::keys).chain(self.related.union(&self.continued))
+        changes
+            .flat_map(Succession::keys)
+            .chain(&self.related)
+            .chain(self.origins.iter().map(|it| &it.parent))
     }
 
     pub fn is_withheld(&self) -> bool {
@@ -258,48 +258,65 @@ impl Lineage {
 
     /// It is inside a list, so that merging by field never mixes two.
     pub fn value(&self) -> Option<Bytes> {
-        let is_empty = self.changes.is_empty() && self.overruled.is_empty() && self.related.is_empty();
+        let is_empty = self.last_id().is_none() && self.overruled.is_empty() && self.related.is_empty();
         (!is_empty).then(|| self.to_bytes())
     }
 
-    pub fn then(mut self, change: &Succession) -> Lineage {
-        self.changes.push(change.clone());
+    /// The lineage of `key`, once `change` has been made.
+    pub fn then(mut self, key: &str, change: &Succession) -> Lineage {
+        match change.parents().next() {
+            Some(parent) if change.before(key).is_none() => {
+                let (id, parent, after) = (change.id.clone(), parent.clone(), self.changes.len());
+                self.origins.push(Origin { id, parent, after });
+            }
+            _ => self.changes.push(change.clone()),
+        }
         self
     }
 
-    /// The lineage of `key`, which is a parent or a child of `change`, once that has been reverted.
-    pub fn revert(&mut self, key: &str, change: &Succession) {
-        if !change.from.0.contains_key(key) {
-            if change.parents().all(|parent| self.related.contains(parent)) {
-                self.retell();
-            }
-            return self.related.extend(change.parents().cloned());
-        }
-        self.changes.retain(|it| it.id != change.id);
-        if let Err(at) = self.overruled.binary_search_by_key(&&change.id, |it| &it.id) {
+    /// The ids of all the changes that have freed or filled the key, oldest first.
+    pub fn ids(&self) -> impl Iterator<Item = &String> {
+        let changes = self.changes.iter().enumerate().map(|(at, it)| ((at, true), &it.id));
+        let origins = self.origins.iter().map(|it| ((it.after, false), &it.id));
+        changes.merge_by(origins, |left, right| left.0 < right.0).map(|(_, id)| id)
+    }
+
+    /// The key's present [`Use`].
+    pub fn last_id(&self) -> Option<&String> {
+        self.ids().last()
+    }
+
+    /// As it was when it had only its first `count` [ids](Lineage::ids).
+    pub fn cut_to(mut self, count: usize) -> Lineage {
+        let kept = BTreeSet::from_iter(self.ids().take(count).cloned());
+        self.changes.retain(|it| kept.contains(&it.id));
+        self.origins.retain(|it| kept.contains(&it.id));
+        self
+    }
+
+    /// The lineage of `key`, once `change` has been reverted.
+    pub fn without(self, key: &str, change: &Succession) -> Lineage {
+        let count = self.ids().take_while(|id| **id != change.id).count();
+        let mut lineage = self.cut_to(count);
+        lineage.note_overruled(key, change);
+        lineage.reverted.extend(change.before(key).map(|_| change.id.clone()));
+        lineage
+    }
+
+    fn note_overruled(&mut self, key: &str, change: &Succession) {
+        if change.before(key).is_none() {
+            self.related.extend(change.parents().cloned());
+        } else if let Err(at) = self.overruled.binary_search_by_key(&&change.id, |it| &it.id) {
             self.overruled.insert(at, change.clone());
         }
-        self.reverted.insert(change.id.clone());
     }
 
-    /// Notes that `children` were split or joined again. Their keys may have been so before.
-    pub fn note_continued(&mut self, children: Vec<String>) {
-        if children.iter().any(|child| self.continued.contains(child)) {
-            self.retell();
-        }
-        self.continued.extend(children);
-    }
-
-    /// Without what it has only in order to conflict.
-    pub fn story(self) -> Lineage {
-        Lineage { continued: BTreeSet::new(), retold: None, ..self }
-    }
-
-    fn retell(&mut self) {
-        self.retold = Some(self.retold.unwrap_or(0).wrapping_add(1));
-    }
-
-    pub fn last_id(&self) -> Option<&String> {
-        self.changes.last().map(|change| &change.id)
+    /// This lineage, with the changes that stand in `other`. A change that is made again is no longer overruled.
+    pub fn with_changes_of(mut self, key: &str, other: Lineage) -> Lineage {
+        other.overruled.iter().for_each(|change| self.note_overruled(key, change));
+        self.related.extend(other.related.iter().cloned());
+        self.overruled.retain(|it| !other.ids().contains(&it.id));
+        self.reverted.retain(|id| !other.ids().contains(id));
+        Lineage { changes: other.changes, origins: other.origins, ..self }
     }
 }

@@ -8,13 +8,14 @@ const MOST_NAMED: usize = 12;
 
 impl Lineage {
     pub fn in_words(&self, parent: &str) -> String {
-        let standing = match &self.changes[..] {
-            [] if self.is_withheld() => format!("a change of {parent} that reaches other ranges"),
-            [] => format!("{parent} stays as it is"),
-            changes => {
-                let later = self.continued.iter().map(|child| format!("{child} was split or joined again"));
-                changes.iter().map(Succession::in_words).chain(later.take(MOST_NAMED)).join("; then ")
-            }
+        let told = |id: &String| match self.origins.iter().find(|it| it.id == *id) {
+            Some(origin) => Some(format!("{parent} came from {}", origin.parent)),
+            None => self.changes.iter().find(|it| it.id == *id).map(Succession::in_words),
+        };
+        let standing = match self.last_id() {
+            None if self.is_withheld() => format!("a change of {parent} that reaches other ranges"),
+            None => format!("{parent} stays as it is"),
+            Some(_) => self.ids().filter_map(told).join("; then "),
         };
         match &self.overruled[..] {
             [] => standing,
@@ -24,7 +25,7 @@ impl Lineage {
 }
 
 impl Succession {
-    fn in_words(&self) -> String {
+    pub fn in_words(&self) -> String {
         let verb = match (self.from.0.len(), self.into.0.len()) {
             (1, 1) => "was replaced by",
             (1, _) => "was split into",

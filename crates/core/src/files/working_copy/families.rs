@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bytes::Bytes;
 use larch_formats::fit::Place;
 use larch_geopackage::{Edit, Stashed};
 use larch_history::superseded::{Entries, Lineage, Succession, is_same_land, lineage_key};
@@ -101,10 +100,7 @@ fn changes_land(edit: &Edit) -> Result<bool> {
 /// that change's other pieces.
 pub fn rests_on_an_unknown_change(edit: &Edit, version: &Snapshot) -> Result<bool> {
     let Some(seen) = edit.lineage.iter().flatten().next_back() else { return Ok(false) };
-    let is_known = version.state(lineage_key(&edit.key))?.values().any(|side| {
-        let lineage = Lineage::read(side.as_ref());
-        lineage.changes.iter().chain(&lineage.overruled).any(|change| change.id == *seen)
-    });
+    let is_known = Lineage::has_on_record(&edit.key, seen, |key| version.state(key))?;
     Ok(!is_known && !is_same_land(&version.get(&edit.key)?, &Stashed::read(&edit.base)?))
 }
 
@@ -127,7 +123,7 @@ impl Plan<'_> {
         }
         let version = self.report.saved.clone();
         let (mut from, mut into) = (Entries::default(), Entries::default());
-        let (mut lineages, mut effects) = (BTreeMap::new(), Vec::new());
+        let mut lineages = BTreeMap::new();
         for Edit { key, edited, .. } in children {
             let value = Stashed::read(self.writes.get(key.as_bytes()).map_or(edited, |(value, _)| value))?;
             into.0.extend(value.map(|value| (key.clone(), value)));
@@ -138,73 +134,36 @@ impl Plan<'_> {
             let (parent, state) = (version.state(key)?, version.state(lineage_key(key))?);
             let replaces = matches!(planned, Some((_, Effect::Replaces)));
             let stored = Lineage::read_whole(state.value())?;
-            let mut seen = seen.clone();
-            // A record under a key that was freed came after every change of that key, whatever the file has noted.
-            if parent == State::Settled(Some(base.clone()))
-                && !state.is_conflict()
-                && stored.changes.last().is_some_and(|last| last.after(key).is_none())
-            {
-                seen.iter_mut().for_each(|seen| seen.extend(stored.changes.iter().map(|it| it.id.clone())));
-            }
-            let mut lineage = as_seen(stored.clone(), (key, &Some(base.clone())), seen.as_deref(), &parent);
-            if lineage == stored && version.dispute_that_shows(key)?.is_some() {
-                lineage.changes.pop();
-            }
-            let is_current = lineage == stored && parent.value().is_some();
-            effects.push(match is_current {
+            let lineage = Lineage::as_seen(key, (base, seen.as_deref()), |key| version.state(key))?;
+            let is_current = lineage.ids().eq(stored.ids()) && parent.value().is_some();
+            let effect = match is_current {
                 _ if state.is_conflict() => Effect::Joins(None),
                 false => Effect::Joins(Some(lineage.value())),
                 true => Effect::Replaces,
-            });
-            lineages.insert(&key[..], lineage);
+            };
+            lineages.insert(key.clone(), (lineage, effect));
             from.0.insert(
                 key.clone(),
                 parent.value().filter(|_| replaces && is_current).unwrap_or(base).clone(),
             );
         }
-        let stored = |key: &str| match self.writes.get(&lineage_key(key)) {
-            Some((planned, _)) => Ok(Lineage::read(Stashed::read(planned)?.as_ref())),
-            None => Ok(Lineage::read(version.get(lineage_key(key))?.as_ref())),
-        };
-        let change =
-            Succession::new(from, into, |key| lineages.get(key).cloned().map_or_else(|| stored(key), Ok))?;
-        for (key, lineage) in version.continued_by(&change)? {
-            if !self.writes.contains_key(&key) {
-                self.write(key, Some(lineage), Effect::Replaces)?;
-            }
+        for key in into.0.keys().filter(|key| !from.0.contains_key(*key)).cloned().collect::<Vec<_>>() {
+            let (lineage, effect) = match self.writes.get(&lineage_key(&key)) {
+                Some((planned, Effect::Joins(base))) => {
+                    (Stashed::read(planned)?, Effect::Joins(base.clone()))
+                }
+                Some((planned, _)) => (Stashed::read(planned)?, Effect::Replaces),
+                None => match version.state(lineage_key(&key))? {
+                    State::Settled(value) => (value, Effect::Replaces),
+                    disputed => (disputed.value().cloned(), Effect::Joins(None)),
+                },
+            };
+            lineages.insert(key, (Lineage::read_whole(lineage.as_ref())?, effect));
         }
-        for ((parent, lineage), effect) in lineages.into_iter().zip(effects) {
-            self.write(lineage_key(parent), lineage.then(&change).value(), effect)?;
+        let change = Succession::new(from, into, |key| Ok(lineages[key].0.clone()))?;
+        for (key, (lineage, effect)) in lineages {
+            self.write(lineage_key(&key), lineage.then(&key, &change).value(), effect)?;
         }
         Ok(())
     }
-}
-
-/// A parent's lineage as it was when the crew read its `base`. Where the file has not noted what was `seen`, a needless
-/// conflict is better than none.
-fn as_seen(
-    mut lineage: Lineage,
-    (key, base): (&str, &Option<Bytes>),
-    seen: Option<&[String]>,
-    now: &State,
-) -> Lineage {
-    let (changes, last) = (&lineage.changes, lineage.changes.len().saturating_sub(1));
-    let made_base = changes.iter().rposition(|it| it.after(key) == *base).map(|at| at + 1);
-    let replaced_base = changes.iter().rposition(|it| is_same_land(&it.before(key), base));
-    let is_intact = now.values().all(|side| is_same_land(side, base));
-    let guess = if is_intact { changes.len() } else { replaced_base.max(made_base).unwrap_or(last) };
-    let is_seen = |change: &&Succession| seen.is_some_and(|seen| seen.contains(&change.id));
-    let noted = changes.iter().take_while(is_seen).count().max(made_base.unwrap_or(0));
-    lineage.changes.truncate(match seen {
-        None => guess,
-        // The file showed one side, which may be an edit that knew nothing of those changes.
-        Some(_) if now.is_conflict() => noted.min(guess),
-        Some(_) => noted,
-    });
-    let withdrawn = seen.into_iter().flatten().filter_map(|id| {
-        let at = lineage.overruled.iter().position(|change| change.id == *id)?;
-        Some(lineage.overruled.remove(at))
-    });
-    lineage.changes.extend(withdrawn);
-    lineage
 }

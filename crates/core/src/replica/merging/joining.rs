@@ -31,7 +31,9 @@ impl Branch {
     pub fn cherry_pick(&self, commit: &str) -> Result<Snapshot> {
         let commit = self.replica.show(commit)?;
         self.update_with_room(|edit| {
-            edit.repeating_saves_of(commit.held()?, |edit| edit.pick(commit.updates_to_repeat(edit)?))
+            edit.repeating_saves_of(commit.held()?, |edit| {
+                edit.pick(edit.land_for_pick(commit.held()?.change, commit.updates_to_repeat(edit)?))
+            })
         })
     }
 }
@@ -108,7 +110,7 @@ impl HeadEdit<'_> {
             }
             Ok((key, State::Settled(value)))
         });
-        let after = with_rulings(self, before.apply(nodes, states)?, Settled::ByValue)?;
+        let after = with_rulings(self, before.apply(nodes, states)?, Settled::ByValue)?.version;
         self.save_with_joins(after, restated)
     }
 

@@ -6,7 +6,6 @@ pub(crate) mod merges;
 mod refused;
 mod saves;
 mod shared;
-mod splits;
 mod trim;
 
 pub use caller::{Caller, Interface};
@@ -22,6 +21,7 @@ use serde::{Deserialize, Serialize};
 pub use shared::save_shared;
 pub use trim::trim;
 
+use super::superseding::resolves_a_lineage;
 use super::{Branch, HeadEdit, Policy, Snapshot, current};
 use crate::tables::{HELD_BY, MOVES, RESTATED_BY, Stored};
 use crate::{Error, Result};
@@ -153,10 +153,16 @@ impl Branch {
                 let nothing = || Error::Invalid(format!("nothing is left to undo on {}", self.name));
                 let (last, rest) = shared::split_last(&edit.session, last.ok_or_else(nothing)?)?;
                 if let Some(commit) = holder
-                    && let Some(lineages) = splits::lineages_in(edit, last.change)?
+                    && resolves_a_lineage(&edit.session, last.change)?
                 {
-                    splits::undo(edit, &place, &last, commit, lineages)?;
-                } else if let Some(old) = holder
+                    return Err(refusal(
+                        &place,
+                        "save",
+                        "resolves a split or join, and is in a commit",
+                        commit,
+                    ));
+                }
+                if let Some(old) = holder
                     && !last.form.is_format_1()
                     && !RESTATED_BY.has(&edit.session, &place)?
                     && let Some(new) = refused::leave_out(edit, old, last.change)?

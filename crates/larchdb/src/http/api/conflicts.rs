@@ -67,11 +67,12 @@ pub fn resolve(call: &mut Call) -> Outcome {
             "give one of author, newest=true, provisional=true, or side (counting from 1, for one key only)",
         )
     })?;
-    let (resolved, version) = branch.resolve_matching(&filter, &choice)?;
-    if resolved == 0 && version.find_conflicts(&filter).next().is_some() {
+    let (resolved, version, notes) = branch.resolve_and_tell(&filter, &choice)?;
+    if resolved == 0 && version.find_conflicts(&filter.as_resolved_on(&version)).next().is_some() {
         return Err(Problem::invalid("no side fits that choice; /v1/conflicts lists the sides"));
     } else if resolved == 0 && key.is_some() && filter.author.is_none() {
         return Err(Problem::not_found(format!("that key is not in conflict on {}", branch.name())));
     }
-    Ok(saved(Row::new().with("resolved", resolved), &branch, &version))
+    let row = Row::new().with("resolved", resolved);
+    Ok(saved(if notes.is_empty() { row } else { row.texts("notes", &notes) }, &branch, &version))
 }

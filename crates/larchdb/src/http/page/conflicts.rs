@@ -239,19 +239,20 @@ fn keep_sides(call: &Call, form: Query) -> Outcome<(String, Markup)> {
     let branch = call.replica().branch(call.replica().default_branch())?;
     let branch =
         branch.through(crate::Interface::Page).permitted_by(call.pass.permit()).provided(is_as_shown);
-    let notice = match branch.resolve_matching(&filter, &choice) {
+    let notice = match branch.resolve_and_tell(&filter, &choice) {
         Err(Error::Unmet) => forms::not_done(
             html! { "The sides changed after the page showed them, or somebody else settled them. This is how they stand now." },
         ),
         Err(error) if error.kind() == ErrorKind::Invalid => forms::not_done(sentence(&error.to_string())),
         Err(error) => return Err(error.into()),
-        Ok((0, _)) => forms::not_done(
+        Ok((0, ..)) => forms::not_done(
             html! { "No side fits that choice. The conflicts stay open, because " (choice.why_some_stay_open(&filter)) "." },
         ),
-        Ok((resolved, after)) => forms::done(html! {
+        Ok((resolved, after, notes)) => forms::done(html! {
             b { "Resolved " (count(resolved, "conflict")) "." }
             @if let Choice::Side(position) = choice { " Side " (position + 1) " of " (text::key(first.strip_suffix(crate::LINEAGE_SUFFIX.as_bytes()).unwrap_or(first))) " was kept." }
             @else if after.find_conflicts(&filter).next().is_some() { " The others stay open, because " (choice.why_some_stay_open(&filter)) "." }
+            @for note in &notes { " " (sentence(note)) }
         }),
     };
     Ok((search.link(call.query.bytes("from")), notice))

@@ -186,9 +186,10 @@ pub fn resolve(context: &mut Context, it: Resolve) -> Result<()> {
         None if it.provisional => Choice::Provisional,
         None => Choice::Author(filter.author.take().expect("some choice is required")),
     };
-    let (resolved, saved) = progress::busy("Resolving", || branch.resolve_matching(&filter, &choice))?;
+    let (resolved, saved, notes) = progress::busy("Resolving", || branch.resolve_and_tell(&filter, &choice))?;
+    notes.into_iter().for_each(|note| context.out.note(OneLine(&note)));
     let left_open = saved
-        .find_conflicts(&filter)
+        .find_conflicts(&filter.as_resolved_on(&saved))
         .take((resolved == 0 || it.newest || filter.field.is_some()).into())
         .next()
         .transpose()?;

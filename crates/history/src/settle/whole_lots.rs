@@ -1,0 +1,180 @@
+//! [Rule 18](crate::rules::WholeLots): writes to different lots never combine, though the lots have had one key.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use itertools::Itertools;
+
+use super::replacing::{Judge, targets_of};
+use super::{Case, Claim, Kind, Verdict};
+use crate::{Result, Side, State};
+
+/// What a write has to do with the lot under its key.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct LotRole {
+    /// Its commit also writes the key's lineage, or the key is one of lineage.
+    pub has_lineage: bool,
+    /// Under rule 18, it gives the key another lot, or none.
+    pub starts_a_use: bool,
+    /// Under rule 18, it withdraws a write that has lineage.
+    pub takes_a_use_back: bool,
+    /// What it withdraws is a lineage.
+    pub is_of_lineage: bool,
+}
+
+/// The *strays*: standing writes that were made on a lot which has since been taken back. Each comes with the act that
+/// took it back. It is empty unless one of them is among the `latest` claims.
+pub fn strays(case: &Case, judge: &Judge, latest: &BTreeSet<usize>) -> Result<BTreeMap<usize, usize>> {
+    let mut strays = BTreeMap::new();
+    for taker in case.acts.iter().positions(|act| act.lot.takes_a_use_back) {
+        for maker in targets_of(case, taker).filter(|&it| case.acts[it].lot.has_lineage) {
+            for builder in (maker + 1..case.acts.len()).filter(|&it| judge.stands(it)) {
+                // A revert is refused if it has heard of a later change, so what it has heard of is only a note.
+                if matches!(case.acts[builder].kind, Kind::Put | Kind::Join)
+                    && case.saw(builder, maker)?
+                    && !judge.is_withdrawn(maker, Some(builder))?
+                    && !(case.acts[taker].lot.is_of_lineage && case.saw(taker, builder)?)
+                    && !is_resolved(case, judge, [taker, builder])?
+                {
+                    strays.insert(builder, taker);
+                }
+            }
+        }
+    }
+    let shows = latest.iter().filter_map(|&it| case.claims[it].act).any(|act| strays.contains_key(&act));
+    Ok(if shows { strays } else { BTreeMap::new() })
+}
+
+/// Sets the latest of the `strays`, each as its author wrote it, against what the key has `without` them.
+pub fn with_strays(
+    case: &Case,
+    cells: &[Vec<usize>],
+    strays: &BTreeMap<usize, usize>,
+    without: Verdict,
+) -> Result<Verdict> {
+    let is_a_stray = |claim: &usize| case.claims[*claim].act.is_some_and(|act| strays.contains_key(&act));
+    let claims = outermost(case, cells, &cells.iter().flatten().copied().filter(is_a_stray).collect(), &[])?;
+    let Verdict { state, mut writers, has_nameless_side } = without;
+    let takers = strays.values().unique().map(|&taker| &case.acts[taker]);
+    let mut sides = match &state {
+        State::Conflict(sides) => sides.to_vec(),
+        State::Settled(value) => takers.map(|it| Side::by(value.clone(), &it.author, it.id)).collect(),
+    };
+    for Claim { act, side, .. } in claims.iter().map(|&claim| &case.claims[claim]) {
+        let Some(act) = act.map(|act| &case.acts[act]) else { continue };
+        // Both remove the key, but only one means its land to go.
+        if state == State::Settled(None) && act.is_a_deletion() && !act.lot.has_lineage {
+            sides.push(Side { value: act.old.value().cloned(), authors: Vec::new(), ..side.clone() });
+        }
+        sides.push(side.clone());
+        writers.insert(act.id);
+    }
+    writers.extend(strays.values().map(|&taker| case.acts[taker].id));
+    let state = State::from_sides(sides);
+    writers.retain(|_| state.is_conflict());
+    Ok(Verdict { state, writers, has_nameless_side })
+}
+
+/// If some of the `latest` claims edit a lot that has lost its key, every side is a record as its author wrote it.
+pub fn unmixed(
+    case: &Case,
+    judge: &Judge,
+    cells: &[Vec<usize>],
+    latest: &BTreeSet<usize>,
+) -> Result<Option<Verdict>> {
+    let mut movers = Vec::new();
+    for mover in case.acts.iter().positions(|act| act.lot.starts_a_use).filter(|&it| judge.stands(it)) {
+        for &claim in latest {
+            if is_displaced(case, judge, claim, mover)? {
+                movers.push(mover);
+                break;
+            }
+        }
+    }
+    if movers.is_empty() {
+        return Ok(None);
+    }
+    let claims = outermost(case, cells, latest, &movers)?;
+    let state = State::from_sides(claims.iter().map(|&claim| case.claims[claim].side.clone()));
+    let acts = claims.iter().filter(|_| state.is_conflict()).map(|&claim| case.claims[claim].act);
+    Ok(Some(Verdict {
+        writers: acts.clone().flatten().map(|act| case.acts[act].id).collect(),
+        has_nameless_side: acts.clone().any(|act| act.is_none()),
+        state,
+    }))
+}
+
+fn is_displaced(case: &Case, judge: &Judge, claim: usize, mover: usize) -> Result<bool> {
+    let Some(editor) = case.claims[claim].act else { return Ok(case.fields.len() > 1) };
+    Ok(editor != mover
+        && case.acts[editor].is_by_field
+        && judge.stands(editor)
+        && !case.saw(editor, mover)?
+        && !case.saw(mover, editor)?
+        && !is_resolved(case, judge, [mover, editor])?)
+}
+
+/// The `latest` claims have all deleted the key. If one deleted a lot that had moved away, they only seem to agree.
+pub fn disputed_deletion(case: &Case, judge: &Judge, latest: &BTreeSet<usize>) -> Result<Option<Verdict>> {
+    let acts = BTreeSet::from_iter(latest.iter().filter_map(|&claim| case.claims[claim].act));
+    let deletions =
+        acts.iter().filter(|&&it| case.acts[it].is_a_deletion() && !case.acts[it].lot.has_lineage);
+    let movers = case.acts.iter().positions(|act| act.lot.starts_a_use && act.lot.has_lineage);
+    let mut sides = Vec::new();
+    for (&deleter, mover) in deletions.cartesian_product(movers.filter(|&it| judge.stands(it))) {
+        if !case.saw(deleter, mover)?
+            && !case.saw(mover, deleter)?
+            && !is_resolved(case, judge, [mover, deleter])?
+        {
+            let (deletion, author) = (&case.acts[deleter], &case.acts[mover].author);
+            sides.push(Side::by(deletion.old.value().cloned(), author, deletion.id));
+        }
+    }
+    Ok((!sides.is_empty()).then(|| Verdict {
+        state: State::from_sides(latest.iter().map(|&claim| case.claims[claim].side.clone()).chain(sides)),
+        writers: acts.iter().map(|&act| case.acts[act].id).collect(),
+        has_nameless_side: latest.iter().any(|&claim| case.claims[claim].act.is_none()),
+    }))
+}
+
+/// Those of `claims` whose work no later one among them carries. None carries work across one of the `movers`.
+fn outermost(
+    case: &Case,
+    cells: &[Vec<usize>],
+    claims: &BTreeSet<usize>,
+    movers: &[usize],
+) -> Result<Vec<usize>> {
+    let knows = |claim: usize, other: usize| match case.claims[claim].act {
+        Some(act) => Ok(act == other || case.saw(act, other)?),
+        None => Ok(false),
+    };
+    let carries = |later: usize, claim: usize| -> Result<bool> {
+        let ([own, other], act) = ([later, claim].map(|it| &case.claims[it]), case.claims[claim].act);
+        let mut fields = cells.iter().positions(|cell| cell.contains(&claim));
+        if own.act == act || fields.any(|field| own.parts[field] != other.parts[field]) {
+            return Ok(false);
+        }
+        for &mover in movers {
+            if knows(later, mover)? != knows(claim, mover)? {
+                return Ok(false);
+            }
+        }
+        act.map_or(Ok(true), |act| knows(later, act))
+    };
+    let mut kept = Vec::new();
+    for &claim in claims {
+        let later = claims.range(claim + 1..).map(|&later| carries(later, claim));
+        kept.extend((!later.process_results(|mut all| all.contains(&true))?).then_some(claim));
+    }
+    Ok(kept)
+}
+
+/// A resolution by field need not write each field of the edit, since its sides may agree there.
+pub fn is_resolved(case: &Case, judge: &Judge, [mover, editor]: [usize; 2]) -> Result<bool> {
+    for (later, act) in case.acts.iter().enumerate().skip(mover.max(editor) + 1) {
+        let resolves = act.is_plain() && act.old.is_conflict() && judge.stands(later);
+        if resolves && case.saw(later, mover)? && case.saw(later, editor)? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}

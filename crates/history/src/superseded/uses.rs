@@ -1,0 +1,348 @@
+//! Which [`Use`] of its key a value was written for.
+//!
+//! A depot has every commit, so it looks up the lineage that the value's writer had seen. A van has only the values that
+//! the changes record, and may be unable to tell.
+
+use std::cell::OnceCell;
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use itertools::Itertools;
+
+use super::family::Family;
+use super::merging::{creates_a_feature, was_also_deleted};
+use super::{Lineage, Succession, Use, is_a_feature, is_same_land, lineage_key};
+use crate::past::{self, Past};
+use crate::reader::KeyReader;
+use crate::settle::{Act, is_a_disputed_deletion};
+use crate::{BranchHead, CommitId, HeldCommit, Mark, Result, Sight, State, Update, Writers, is_on_a_depot};
+
+/// Answers for one branch.
+pub struct Uses<'a> {
+    sight: Sight<'a>,
+    head: &'a BranchHead,
+    is_on_a_depot: bool,
+    /// The pending commits, and on a depot the merged ones. Few saves need them.
+    commits: OnceCell<(Writers, Option<Past>)>,
+}
+
+/// One key's history.
+struct Trail<'a> {
+    uses: &'a Uses<'a>,
+    family: &'a Family,
+    key: &'a str,
+    /// Ascending.
+    acts: Vec<Act>,
+    lineage_writers: BTreeSet<CommitId>,
+}
+
+impl<'a> Uses<'a> {
+    /// `fresh` are commits that `session` does not hold yet.
+    pub fn new(
+        session: &'a larch_store::Session,
+        fresh: &[HeldCommit],
+        head: &'a BranchHead,
+    ) -> Result<Self> {
+        let sight = Sight::new(session, fresh).within(head.mainline.ledger);
+        Ok(Uses { sight, head, is_on_a_depot: is_on_a_depot(session)?, commits: OnceCell::new() })
+    }
+
+    fn writers(&self, sorted_keys: &[Bytes]) -> Result<Vec<BTreeSet<CommitId>>> {
+        let (pending, merged) = match self.commits.get() {
+            Some(commits) => commits,
+            None => {
+                let pending = Writers::direct(&self.sight, self.head.pending_in(&self.sight)?)?;
+                let merged = self.is_on_a_depot.then(|| Past::merged(&self.sight, self.head.mainline.ledger));
+                let merged = merged.transpose()?;
+                self.commits.get_or_init(|| (pending, merged))
+            }
+        };
+        let mut writers =
+            pending.of(&self.sight, sorted_keys)?.into_iter().map(BTreeSet::from_iter).collect_vec();
+        if let Some(merged) = merged {
+            writers
+                .iter_mut()
+                .zip(merged.writers(&self.sight, sorted_keys)?)
+                .for_each(|(all, more)| all.extend(more));
+        }
+        Ok(writers)
+    }
+
+    fn acts(&self, key: &Bytes) -> Result<Vec<Act>> {
+        let reader = KeyReader::new(&self.sight, key);
+        let whole = |id| {
+            let act = reader.act(id)?;
+            Ok(Act { old: reader.restore(act.old.clone())?, new: reader.restore(act.new.clone())?, ..act })
+        };
+        self.writers(std::slice::from_ref(key))?.into_iter().flatten().map(whole).collect()
+    }
+
+    fn state(&self, key: &[u8]) -> Result<State> {
+        self.head.working.state(self.sight.session, key)
+    }
+
+    /// Those of `keys` that have a lineage, or are known to have had one.
+    pub fn with_lineage(&self, keys: Vec<String>) -> Result<Vec<String>> {
+        let (lineages, keys): (Vec<_>, Vec<_>) =
+            keys.into_iter().map(|it| (lineage_key(&it), it)).sorted().unzip();
+        let stored = self.head.working.contents.get_many_unloaded(self.sight.session, &lineages)?;
+        let writers = if self.is_on_a_depot { self.writers(&lineages)? } else { Vec::new() };
+        let had_one = |at: usize| stored[at].is_some() || writers.get(at).is_some_and(|it| !it.is_empty());
+        Ok(keys.into_iter().enumerate().filter_map(|(at, key)| had_one(at).then_some(key)).collect())
+    }
+
+    /// The uses for which the key has `value`, as a side or in the place of its sides. There are several if writes to
+    /// different lots agree, and none if this replica cannot tell.
+    pub(super) fn of(&self, family: &Family, key: &str, value: &Option<Bytes>) -> Result<BTreeSet<Use>> {
+        let state = self.state(key.as_bytes())?;
+        let found = match (&state, self.state(&lineage_key(key))?) {
+            (State::Settled(_), State::Settled(lineage)) => {
+                [Lineage::read(lineage.as_ref()).last_id().cloned()].into()
+            }
+            (_, lineage) if self.is_on_a_depot => {
+                self.trail(family, key)?.in_saves(state, &lineage, value)?
+            }
+            _ => return Ok(by_values(family, key, &state, value)),
+        };
+        Ok(found.into_iter().map(|it| with_unlisted_maker(family, key, it, value)).collect())
+    }
+
+    fn trail(&'a self, family: &'a Family, key: &'a str) -> Result<Trail<'a>> {
+        let lineage_writers = self.writers(&[lineage_key(key)])?.into_iter().flatten().collect();
+        Ok(Trail { uses: self, family, key, acts: self.acts(&key.to_owned().into())?, lineage_writers })
+    }
+
+    /// Whether all the sides of the key's conflict are of one lot, so that their fields may be mixed.
+    pub fn are_one_lot(&self, key: &[u8]) -> Result<bool> {
+        let (Ok(key), State::Conflict(sides)) = (str::from_utf8(key), self.state(key)?) else {
+            return Ok(true);
+        };
+        if sides.iter().all(|side| is_same_land(&side.value, &sides[0].value)) {
+            return Ok(true);
+        }
+        let may_be_land = sides.iter().filter_map(|side| side.value.as_ref()).any(is_a_feature);
+        if !may_be_land && self.state(&lineage_key(key))? == State::Settled(None) {
+            return Ok(true);
+        }
+        let family = match Family::of(key, |key| self.state(key)) {
+            Err(crate::Error::NotHeld(_)) => return Ok(false),
+            family => family?,
+        };
+        let uses: Vec<_> = sides.iter().map(|side| self.of(&family, key, &side.value)).try_collect()?;
+        if !uses.iter().all(|it| it.len() == 1 && *it == uses[0]) {
+            return Ok(false);
+        }
+        let acts = if self.is_on_a_depot { self.acts(&key.to_owned().into())? } else { Vec::new() };
+        let writers =
+            acts.iter().filter(|act| sides.iter().any(|side| side.commits.contains(&act.id.short())));
+        for act in acts.iter().filter(|act| act.is_plain()) {
+            if creates_a_feature(&self.sight, &*self.sight.commit(act.id)?, key.as_bytes(), act)? {
+                let knows = writers.clone().map(|it| Ok(it.id == act.id || self.sight.saw(it.id, act.id)?));
+                if !knows.collect::<Result<Vec<_>>>()?.iter().all_equal() {
+                    return Ok(false);
+                }
+            }
+        }
+        Ok(true)
+    }
+
+    /// Whether somebody deleted the absent `parent` while another split or joined it, as far as this replica can see.
+    /// Merging finds the rest.
+    pub(super) fn was_also_deleted(&self, parent: &str) -> Result<bool> {
+        let key = Bytes::from(parent.to_owned());
+        let writers = self.writers(std::slice::from_ref(&key))?.into_iter().flatten().collect_vec();
+        was_also_deleted(&self.sight, &key, &writers)
+    }
+
+    /// The changes that were sides of the key's lineage when somebody resolved that.
+    pub(super) fn once_disputed(&self, key: &str) -> Result<Vec<Succession>> {
+        let acts = if self.is_on_a_depot { self.acts(&lineage_key(key))? } else { Vec::new() };
+        let sides = acts
+            .iter()
+            .filter(|act| act.is_plain() && act.old.is_conflict())
+            .flat_map(|act| act.old.values());
+        Ok(sides.flat_map(|side| Lineage::read(side.as_ref()).changes).collect())
+    }
+}
+
+impl Trail<'_> {
+    /// For the branch's `state` and `lineage`, which may owe something to saves that are in no commit yet.
+    fn in_saves(&self, state: State, lineage: &State, value: &Option<Bytes>) -> Result<BTreeSet<Use>> {
+        let (nodes, sealed) = (self.uses.sight.session, self.uses.head.sealed);
+        let old = sealed.state(nodes, self.key.as_bytes())?;
+        let mut found = BTreeSet::new();
+        for value in sides_like(&state, value) {
+            found.extend(if old == state || state.is_conflict() && old.holds(value) {
+                self.in_state(&old, value, Act::DRAFT)?
+            } else {
+                let update = Update { key: Bytes::new(), old: old.clone(), new: state.clone() };
+                let rules = sealed.state(nodes, &lineage_key(self.key))? != *lineage;
+                self.in_write(&Act::draft("", Some(update), None), (lineage, rules), value)?
+            });
+        }
+        Ok(found)
+    }
+
+    /// For a `state` that the commit `viewer` found.
+    fn in_state(&self, state: &State, value: &Option<Bytes>, viewer: CommitId) -> Result<BTreeSet<Use>> {
+        let (seen, mut found) = (self.seen_by(viewer)?, BTreeSet::new());
+        for value in sides_like(state, value) {
+            let labels =
+                state.sides(None).into_iter().filter(|it| it.value == *value).flat_map(|it| it.commits);
+            let labels = labels.collect_vec();
+            // A revert is named on the side that it uncovered, but did not write that.
+            let is_named = |act: &&Act| labels.contains(&act.id.short()) && !act.lot.takes_a_use_back;
+            let mut writers = seen.iter().copied().filter(is_named).collect_vec();
+            if writers.is_empty() {
+                writers = may_have_written(&seen, value);
+            }
+            // By field, a side also names the writes that gave it only fields on which all sides agree.
+            let latest = self.uses.sight.latest(writers.iter().map(|act| act.id))?;
+            writers.retain(|act| latest.contains(&act.id));
+            found.extend(writers.is_empty().then(|| self.family.undisputed(self.key).0));
+            for act in writers {
+                let rules = self.lineage_writers.contains(&act.id);
+                found.extend(self.in_write(act, (&self.lineage_after(act.id)?, rules), value)?);
+            }
+        }
+        Ok(found)
+    }
+
+    /// For a `value` that is credited to `act`. Its commit left that lineage, and `wrote` it or not.
+    fn in_write(
+        &self,
+        act: &Act,
+        (lineage, wrote): (&State, bool),
+        value: &Option<Bytes>,
+    ) -> Result<BTreeSet<Use>> {
+        let (sight, key) = (&self.uses.sight, self.key);
+        // A disputed deletion has the record that it found as a side.
+        if act.is_a_deletion() && value.is_some() {
+            return self.in_state(&act.old, value, act.id);
+        }
+        // A file's edit names the record that its row had shown, which may be of an earlier use.
+        let mark = (act.id != Act::DRAFT)
+            .then(|| Mark::of(sight.session, sight.commit(act.id)?.marks, key.as_bytes()));
+        let made_from = match mark.transpose()?.flatten() {
+            _ if wrote => None,
+            Some(Mark::Restate(_)) if !act.old.is_conflict() => Some(act.old.value().cloned()),
+            _ => act.new.base().filter(|base| act.adds_sides() && !act.old.holds(base)),
+        };
+        if let Some(base) = made_from {
+            let was_written =
+                self.seen_by(act.id)?.iter().any(|it| it.targets.is_empty() && it.new.holds(&base));
+            let matches = matching(self.family, key, &base);
+            match (was_written, matches.is_empty()) {
+                (_, false) if base.is_some() => return Ok(matches),
+                (true, _) => return self.in_state(&State::Settled(base.clone()), &base, act.id),
+                _ => {}
+            }
+        }
+        let uses = lineage.values().map(|side| Lineage::read(side.as_ref()).last_id().cloned());
+        let uses = BTreeSet::from_iter(uses);
+        let made_it = |it: &Use| self.family.maker(it).is_some_and(|change| change.after(key) == *value);
+        if uses.len() == 1 {
+            Ok(uses)
+        } else if wrote && !act.old.holds(value) && uses.iter().any(made_it) {
+            Ok(uses.into_iter().filter(made_it).collect())
+        } else {
+            self.in_state(&act.old, value, act.id)
+        }
+    }
+
+    fn seen_by(&self, viewer: CommitId) -> Result<Vec<&Act>> {
+        let saw = |id| Ok(viewer == Act::DRAFT || self.uses.sight.saw(viewer, id)?);
+        self.acts.iter().map(|act| saw(act.id).map(|saw| saw.then_some(act))).flatten_ok().collect()
+    }
+
+    fn lineage_after(&self, commit: CommitId) -> Result<State> {
+        let (sight, mut writers) = (&self.uses.sight, BTreeSet::new());
+        for &writer in &self.lineage_writers {
+            writers.extend((writer == commit || sight.saw(commit, writer)?).then_some(writer));
+        }
+        past::settled(sight, &lineage_key(self.key), &writers)
+    }
+}
+
+/// Among the standing `acts`. A record that merging has made is no write's value, and may owe something to any of them.
+fn may_have_written<'a>(acts: &[&'a Act], value: &Option<Bytes>) -> Vec<&'a Act> {
+    let withdrawn = BTreeSet::from_iter(acts.iter().flat_map(|act| &act.targets));
+    let mut found = acts.to_vec();
+    found.retain(|act| act.targets.is_empty() && !withdrawn.contains(&act.id));
+    let gives_it = |act: &&Act| act.new.holds(value) && !(act.adds_sides() && act.old.holds(value));
+    if value.is_none() || found.iter().any(gives_it) {
+        found.retain(gives_it);
+    }
+    found
+}
+
+/// The sides of `state` that `value` may have been made from.
+fn sides_like<'a>(state: &'a State, value: &Option<Bytes>) -> Vec<&'a Option<Bytes>> {
+    state
+        .values()
+        .max_set_by_key(|side| (*side == value, is_same_land(side, value), side.is_some() == value.is_some()))
+}
+
+/// A change of Larch 0.4 is not in its children's lineages, so what was written on it seems to be of the use before.
+fn with_unlisted_maker(family: &Family, key: &str, found: Use, value: &Option<Bytes>) -> Use {
+    let makers = family.enders(key, &found).filter(|it| !it.is_listed_at(key));
+    let makers = makers.filter(|it| value.is_some() || family.stands(it));
+    let likeliest = makers.max_by_key(|it| (is_same_land(&it.after(key), value), family.stands(it)));
+    likeliest.map(|it| it.id.clone()).or_else(|| found.clone())
+}
+
+/// The uses in which the key is known to have had that value, or else that outline.
+fn matching(family: &Family, key: &str, value: &Option<Bytes>) -> BTreeSet<Use> {
+    let known = family.known_values(key).into_iter().filter(|(_, known)| is_same_land(known, value));
+    let now = family.use_now(key);
+    let likeliest = known.max_set_by_key(|(found, known)| (now.as_ref() == Some(found), known == value));
+    likeliest.into_iter().map(|(found, _)| found).collect()
+}
+
+/// What a van can tell.
+fn by_values(family: &Family, key: &str, state: &State, value: &Option<Bytes>) -> BTreeSet<Use> {
+    let (known, now) = (family.known_values(key), family.undisputed(key).0);
+    let before_now = family.maker(&now).map(|last| family.use_before(last, key));
+    let mut found = BTreeSet::new();
+    for side in sides_like(state, value) {
+        let mut uses = matching(family, key, side);
+        if is_a_disputed_deletion(state) && side.is_none() {
+            uses.extend(state.values().flat_map(|record| by_values_of_record(family, key, state, record)));
+        } else if side.is_none()
+            && uses.iter().any(|it| family.maker(it).is_some_and(|it| !family.stands(it)))
+        {
+            // A fallen change no longer frees the key, so somebody has deleted what came back.
+            uses = [now.clone()].into();
+        } else if uses.is_empty() {
+            uses = by_values_of_record(family, key, state, side);
+        }
+        if uses.is_empty() {
+            let is_outcome =
+                |it: &Option<Bytes>| family.maker(&now).is_some_and(|last| last.after(key) == *it);
+            let base = state.base().filter(|_| state.is_conflict());
+            let is_recorded = |it: &Option<Bytes>| known.iter().any(|(_, known)| known == it);
+            match base {
+                // Had it seen the last change, it would have replaced that side.
+                Some(_) if state.values().any(is_outcome) => uses.extend(before_now.clone()),
+                // Both are edits of the lot that has the key now.
+                Some(base)
+                    if !state.values().any(is_recorded) && (is_outcome(&base) || !is_recorded(&base)) =>
+                {
+                    uses.insert(now.clone());
+                }
+                _ if known.is_empty() => _ = uses.insert(None),
+                _ => return uses,
+            }
+        }
+        found.append(&mut uses);
+    }
+    found
+}
+
+/// An edited record is of the only use in which the key had land, unless the sides were drawn under a free key.
+fn by_values_of_record(family: &Family, key: &str, state: &State, record: &Option<Bytes>) -> BTreeSet<Use> {
+    let with_land = family.known_values(key).into_iter().filter(|(_, known)| known.is_some());
+    let uses = BTreeSet::from_iter(with_land.map(|(found, _)| found));
+    let is_sure = record.is_some() && uses.len() == 1 && state.base() != Some(None);
+    if is_sure { uses } else { BTreeSet::new() }
+}
