@@ -376,7 +376,7 @@ def test_two_splits_of_a_parcel_conflict_and_one_is_left(fleet: Fleet) -> None:
     fleet.larch("van-2", "resolve", parent, "--author=van-1")
     fleet.sync("van-2", "van-1")
     after = fleet.values("van-1")
-    ends = ("", "\x01lineage", "E", "N\x01lineage", "S\x01lineage", "W")
+    ends = ("", "\x01lineage", "E", "E\x01lineage", "N\x01lineage", "S\x01lineage", "W", "W\x01lineage")
     assert sorted(after.keys() ^ before.keys()) == [parent + end for end in ends]
     assert sum(
         shapely.from_geojson(after[parent + side]).area for side in "WE"

@@ -34,7 +34,9 @@ def test_a_split_and_a_join_leave_their_lineage(main: Branch) -> None:
     main["17"] = "whole"
     main.supersede("17", {"17A": b"west", "17B": b"\xff"})
     joined = main.supersede(["17A", "17B"], {"18": "whole"})
-    assert list(joined) == [b"17\x01lineage", b"17A\x01lineage", b"17B\x01lineage", b"18"]
+    assert list(joined) == [b"17\x01lineage", b"17A\x01lineage", b"17B\x01lineage", b"18", b"18\x01lineage"]
     assert main.leftovers() == main.holes() == []
-    main["17"] = "again"
+    main["17"] = "other land"
+    assert main.leftovers() == []
+    main["17"] = "whole"
     assert main.leftovers() == [b"17"]

@@ -358,7 +358,10 @@ fn a_feature_that_an_old_frame_added_can_be_renamed_after_a_kill() {
         if is_by_the_frame { work.write(frame.set("x", "lot", "y")) } else { work.set("x", "lot", "y") }
             .checkin();
         // The frame's row never got a label, so nothing ties it to the old key.
-        assert_eq!(work.keys(), if is_by_the_frame { "a c d e f y" } else { "a c d e f x\u{1}lineage y" });
+        assert_eq!(
+            work.keys(),
+            if is_by_the_frame { "a c d e f y" } else { "a c d e f x\u{1}lineage y y\u{1}lineage" }
+        );
     }
 }
 

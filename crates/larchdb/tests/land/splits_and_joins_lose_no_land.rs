@@ -113,15 +113,35 @@ fn every_way_of_resolving_takes_the_other_changes_back() {
 }
 
 #[test]
-fn a_child_that_has_been_worked_on_is_spared_and_reported() {
-    let (_dir, _depot, main) = after(&["B > W=3 E=4; > W=3x E=4x; E > E1=4 E2=", "B > N=4 S=3"]);
+fn a_child_that_has_been_worked_on_is_spared_and_can_still_win() {
+    for (side, expected) in [(0, "A=12 C=56 D=78 N=4 S=3"), (1, "A=12 C=56 D=78 E1=4 E2= W=3x")] {
+        let (_dir, _depot, main) = after(&["B > W=3 E=4; > W=3x E=4x; E > E1=4 E2=", "B > N=4 S=3"]);
+        choose(&main, "B", "N").unwrap();
+        assert_eq!(open(&main).map(|(key, _)| key).collect_vec(), ["E1", "E2", "W"]);
+        while open(&main).next().is_some() {
+            let last = open(&main).last().unwrap().0;
+            let sides = &states(&main.snapshot().unwrap())[&last];
+            let names_an_origin =
+                |it: &Option<larchdb::Bytes>| it.as_ref().unwrap().windows(7).any(|it| it == b"origins");
+            let side = if last.ends_with(b"lineage") {
+                sides.iter().position(names_an_origin).unwrap()
+            } else {
+                side
+            };
+            main.resolve((&last..=&last).into(), &Choice::Side(side)).unwrap();
+        }
+        assert_eq!((&map(&main)[..], main.snapshot().unwrap().land().unwrap()), (expected, Land::default()));
+    }
+}
+
+#[test]
+fn leftovers_and_holes_are_reported() {
+    let (_dir, _depot, main) = after(&["B > W=3 E=4", "B > N=4 S=3"]);
     let leftovers =
         |version: larchdb::Result<larchdb::Snapshot>| version.unwrap().leftovers().unwrap().iter().join(" ");
-    assert_eq!(leftovers(choose(&main, "B", "N")), "E1 E2 W");
-    assert_eq!(open(&main).map(|(key, _)| key).collect_vec(), ["E1", "E2", "W"]);
-    assert_eq!(leftovers(main.resolve(KeyRange::ALL, &Choice::Provisional).map(|it| it.1)), "E1 E2 W");
-    assert_eq!(map(&main), "A=12 C=56 D=78 E1=4 E2= N=4 S=3 W=3x");
-    assert_eq!(leftovers(main.save(["E1", "E2", "W"].map(Edit::delete))), "");
+    assert_eq!(leftovers(choose(&main, "B", "N")), "");
+    assert_eq!(leftovers(main.put("W", "3")), "W");
+    assert_eq!(leftovers(main.put("W", "other land")), "");
     assert_eq!(leftovers(main.put("B", "34")), "B");
     assert_eq!(main.delete("N").unwrap().land().unwrap().holes.iter().join(" "), "N");
 }
@@ -186,9 +206,9 @@ fn a_revert_conflicts_with_what_it_had_not_heard_of() {
     type Unheard = fn(&Branch);
     let cases: [(&str, Unheard, &str, &[&str]); 4] = [
         ("B > N=4 S=3", |main| drop(choose(main, "B", "W").unwrap()), "B", &["E=4 W=3", "N=4 S=3"]),
-        ("", |main| change(main, "E > X=4"), "E", &["B=34"]),
-        ("", |main| change(main, "E C > X=456"), "E", &["B=34"]),
-        ("", |main| change(main, "W E > B=43"), "E", &["B=34"]),
+        ("", |main| change(main, "E > X=4"), "E", &["B=34", "W=3 X=4"]),
+        ("", |main| change(main, "E C > X=456"), "E", &["B=34", "D=78 W=3 X=456"]),
+        ("", |main| change(main, "W E > B=43"), "E", &["B=34", "B=43"]),
     ];
     for (rival, unheard, disputed, expected) in cases {
         let mut outcomes = Vec::new();
@@ -492,7 +512,16 @@ fn two_crews_splits_meet_in_a_working_copy() {
         fleet.sync(&vans[1]);
         assert_eq!(
             states(&main_of(&fleet.depot)).keys().collect_vec(),
-            [&lineage("7")[..], "7E", &lineage("7N"), &lineage("7S"), "7W", "8"]
+            [
+                &lineage("7")[..],
+                "7E",
+                &lineage("7E"),
+                &lineage("7N"),
+                &lineage("7S"),
+                "7W",
+                &lineage("7W"),
+                "8"
+            ]
         );
         assert_eq!(main_of(&fleet.depot).conflict_count(), 0);
     }
@@ -508,7 +537,7 @@ fn tables_leave_lineage_out_and_no_replace_deletes_it() {
         let range = if is_list { KeyRange::prefix(b"8") } else { KeyRange::ALL };
         let exported =
             depot.export("main", &ExportOptions { format, range, name: None }, &mut file, |_| ()).unwrap();
-        assert_eq!((exported.keys, exported.left_out_count), (1, 0));
+        assert_eq!((exported.keys, exported.left_out_count), (1 + u64::from(is_list), 0));
         let options = ReadOptions { key: (!is_list).then(|| "lot".into()), ..ReadOptions::default() };
         let how = ImportOptions {
             replace: Some(KeyRange::ALL),
@@ -529,7 +558,7 @@ fn a_file_of_children_takes_the_options_that_its_refusal_advises() {
     scratch.fails(4, "supersede 7 --with halves.csv --key lot", "--totals");
     scratch.ok("supersede 7 --with halves.csv --key lot --totals skip");
     let keys = scratch.json("scan").into_iter().map(|row| row["key"].as_str().unwrap().to_owned());
-    assert_eq!(keys.collect_vec(), [&lineage("7"), "7E", "7W"]);
+    assert_eq!(keys.collect_vec(), [&lineage("7"), "7E", &lineage("7E"), "7W", &lineage("7W")]);
 }
 
 #[test]
@@ -544,7 +573,7 @@ fn deleting_a_settled_lineage_ends_its_holes_and_a_late_rival_still_conflicts() 
     let after = main.delete(lineage("7")).unwrap();
     assert_eq!(
         (after.land().unwrap(), after.len(), text(&after, "7A").unwrap()),
-        (Land::default(), 1, "a".into())
+        (Land::default(), 3, "a".into())
     );
     late.supersede(["7"], [("7C", "ab")]).unwrap();
     assert!(main.merge("late").unwrap().state(lineage("7")).unwrap().is_conflict());

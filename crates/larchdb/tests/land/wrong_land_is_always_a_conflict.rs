@@ -154,14 +154,14 @@ fn a_write_that_keeps_a_parent_puts_its_split_in_question() {
     other.commit("").unwrap();
     supersede(&other, &["7E"], &[("7X", 4..6), ("7Y", 6..8)]);
     main.merge("other").unwrap();
-    assert_eq!(open(&main), ["7E"]);
+    assert_eq!(open(&main), ["7E", "7E*"]);
     main.resolving().put("7E", parcel("7E", &(4..8))).unwrap();
     assert_eq!(open(&main), ["7E*"]);
 }
 
 #[test]
 fn an_equal_split_conflicts_with_one_that_was_taken_further_in_its_commit() {
-    for (is_checked_in, side) in [false, true].into_iter().cartesian_product(0..2) {
+    for (is_checked_in, is_cut) in [false, true].into_iter().cartesian_product([false, true]) {
         let (_dir, depot, main, other) = road();
         for crew in [&main, &other] {
             supersede(crew, &["7"], &[("7W", 0..4), ("7E", 4..8)]);
@@ -172,10 +172,11 @@ fn an_equal_split_conflicts_with_one_that_was_taken_further_in_its_commit() {
             false => supersede(&main, &["7E"], &pieces),
         }
         main.merge("other").unwrap();
-        assert_eq!(open(&main), ["7*"]);
-        resolve(&main, "7*", side).unwrap();
+        assert_eq!(open(&main), ["7E*"]);
+        keep(&main, "7E*", if is_cut { "7X" } else { "\"changes\":[]" });
         depot.integrate().unwrap();
-        assert_eq!(map(&main), "7W=0..4 7X=4..6 7Y=6..8 8=8..16 9=16..24");
+        let east = if is_cut { "7X=4..6 7Y=6..8" } else { "7E=4..8" };
+        assert_eq!(map(&main), format!("7W=0..4 {east} 8=8..16 9=16..24"));
     }
 }
 
